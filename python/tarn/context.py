@@ -6,7 +6,7 @@ from datetime import datetime, timedelta
 from random import Random
 from typing import Any, Generic, NamedTuple, TypeVar, overload
 
-from tarn import _ambient, _native
+from tarn import _ambient, _columns, _native
 from tarn._time import MICROSECOND, Duration, Time, from_micros, to_micros, to_timedelta
 
 K = TypeVar("K")
@@ -87,6 +87,7 @@ class Collection:
     def __init__(self, name: str, *, time_to_live: Duration | None = None) -> None:
         time: timedelta | None = None if time_to_live is None else to_timedelta(time_to_live)
         self._native = _collection(name, time)
+        _columns.collections_declared[f"{self._kind}-{name}"] = self
 
 
 class ValueState(Collection, Generic[V]):

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import contextlib
+import functools
 import inspect
 import itertools
 import json
@@ -14,7 +15,7 @@ from pathlib import Path
 from typing import Any, Literal, NoReturn, TypeVar
 
 import msgspec
-from tarn import _ambient, _classes, _hints, _json, _native, _process, _sources, _vetting
+from tarn import _ambient, _classes, _columns, _hints, _json, _native, _process, _sources, _vetting
 from tarn._initial import Initial, Migration
 from tarn._time import Duration, Time, to_micros, to_timedelta
 from tarn.context import CONTEXT
@@ -56,6 +57,8 @@ class Job:
         self._functions: list[tuple[str, Callable[..., Any]]] = []
         self._names: set[str] = set()
         self._key_types: dict[str, Any] = {}
+        # For each stage, the hint of what it keeps, and the value that this starts with.
+        self._value_types: dict[str, tuple[Any, object]] = {}
         self._initial_states: dict[str, Initial] = {}
         self._default_versions: dict[str, int] = {}
         self._migrations: list[tuple[str, Migration]] = []
@@ -229,7 +232,8 @@ class Job:
         _ambient.rebind()
         if mistakes := [it for stage, function in self._functions for it in _vetting.mistakes(stage, function)]:
             raise _native.PlanError(f'job "{self.name}" cannot run: {"; and ".join(mistakes)}')
-        job = _native.Job(self.name, self.version, self.dead_letters, self._parse_key, self._check_default)
+        hints = functools.partial(_columns.describe, self._key_types, self._value_types)
+        job = _native.Job(self.name, self.version, self.dead_letters, self._parse_key, self._check_default, hints)
         made: list[Any] = []
         for call in self._calls:
             made.append(call(job, made))

@@ -9,12 +9,9 @@ mod run;
 use clap::Parser;
 use std::process::ExitCode;
 
-#[cfg(not(test))]
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// The launcher shares its machine with the workers, and more threads than this would only hand work about.
 const THREADS_MAX: usize = 2;
+const LOWEST_PRIORITY: i32 = 19;
 
 /// Tarn runs stream jobs exactly once, with a standby ready for every task.
 #[derive(Parser)]
@@ -32,6 +29,11 @@ enum Command {
     Send(commands::send::Options),
     /// Print a stream's committed messages as JSON lines
     Tail(commands::tail::Options),
+    /// Write a running job's state to a folder or bucket as Parquet; `tarn run --from` starts from that
+    Savepoint(commands::savepoint::Options),
+    /// Read a savepoint for a job that starts from it. The job runs this, and gives its request on standard input
+    #[command(hide = true)]
+    ImportState,
     /// Make certificates and tokens for trying a job on several machines
     Certs(commands::certs::Options),
     #[command(flatten)]
@@ -48,6 +50,10 @@ fn main() -> ExitCode {
 }
 
 fn execute(command: Command) -> anyhow::Result<()> {
+    if let Command::Savepoint(_) = command {
+        // Before there are other threads, which inherit it. The job may be on this machine.
+        rustix::process::setpriority_process(None, LOWEST_PRIORITY)?;
+    }
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS_MAX).enable_all().build()?;
     runtime.block_on(async {
         match command {
@@ -58,6 +64,8 @@ fn execute(command: Command) -> anyhow::Result<()> {
             Command::State(options) => commands::state::run(options).await,
             Command::Send(options) => commands::send::run(options).await,
             Command::Tail(options) => commands::tail::run(options).await,
+            Command::Savepoint(options) => commands::savepoint::run(options).await,
+            Command::ImportState => commands::import::run().await,
             Command::Certs(options) => commands::certs::run(options),
         }
     })

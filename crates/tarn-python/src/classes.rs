@@ -10,9 +10,6 @@ use std::sync::LazyLock;
 
 /// Hashes of a class's module, name and fields, 32 bits each, which are the same in every process.
 pub type Id = u128;
-pub const ID_BYTES: usize = 12;
-/// A key has only the low bytes of an id. Without the module, the key stays the same when its class is moved.
-pub const KEY_ID_BYTES: usize = 8;
 
 #[derive(FromPyObject)]
 pub struct Class {

@@ -32,6 +32,8 @@ struct CPython {
     parse_key: Py<PyAny>,
     /// Gives the refusal of [`Interpreter::check_default`], if there is one.
     check_default: Py<PyAny>,
+    /// Gives [`Interpreter::type_hints`] as JSON.
+    type_hints: Py<PyAny>,
 }
 
 impl Interpreter for CPython {
@@ -50,6 +52,15 @@ impl Interpreter for CPython {
 
     fn message_key<'a>(&self, key: &'a [u8], encoding: KeyEncoding, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
         keys::in_message(key, encoding, buffer)
+    }
+
+    fn type_hints(&self) -> serde_json::Value {
+        // Without hints a savepoint goes by the values that it finds, so a failure here costs only some column names.
+        let json = python(|py| {
+            let json = self.type_hints.call0(py).and_then(|json| json.extract::<String>(py));
+            json.inspect_err(|error| error.print(py)).ok()
+        });
+        json.and_then(|json| serde_json::from_str(&json).ok()).unwrap_or_else(|| serde_json::json!({}))
     }
 
     fn check_key(&self, key: &[u8]) -> Result<(), String> {
@@ -85,10 +96,11 @@ impl Job {
         dead_letters: Option<&str>,
         parse_key: Py<PyAny>,
         check_default: Py<PyAny>,
+        type_hints: Py<PyAny>,
     ) -> Job {
         Class::forget_ids();
         let job = tarn::Job::new(name);
-        job.interpreter(CPython { parse_key, check_default });
+        job.interpreter(CPython { parse_key, check_default, type_hints });
         job.version(version);
         dead_letters.into_iter().for_each(|stream| job.dead_letters(stream));
         Job(job)
@@ -199,6 +211,7 @@ impl Job {
         warm_up: Py<PyAny>,
     ) -> PyResult<u8> {
         let CommandLine { command } = CommandLine::parse_from(words);
+        self.0.follow(&command);
         let program = self.take().build().map_err(|error| PlanError::new_err(error.to_string()))?;
         let mut arguments = Arguments::default();
         identity.into_iter().for_each(|(name, value)| arguments.add(name, [OsStr::new(&value)]));

@@ -1,11 +1,11 @@
 //! The commands that every job's binary has.
 
-use crate::admission::upgrade;
+use crate::admission::{import, upgrade};
 use crate::job::Job;
 use crate::program::Program;
 use crate::record_recovery::Recovery;
 use crate::refusal::{Refusal, exit_code};
-use crate::settings::{Given, Settings};
+use crate::settings::{Given, Settings, Start};
 use crate::{Arguments, coordinator, logs, record_recovery, threads, worker};
 use anyhow::{Context, Result};
 use rustix::fs::Mode;
@@ -28,6 +28,21 @@ pub enum Command {
     Describe(Given),
     /// Say whether the job could go on from what its control store holds, and change nothing
     Check(Given),
+    /// Carry out --from and --import, as a coordinator would, but ask on standard input for any consent
+    #[command(hide = true)]
+    ImportState(Given),
+}
+
+impl Command {
+    /// What the job starts from, unless its settings are wrong, which [`run`] reports.
+    pub fn start(&self) -> Option<Start> {
+        let (Self::Worker(given)
+        | Self::Coordinator(given)
+        | Self::Describe(given)
+        | Self::Check(given)
+        | Self::ImportState(given)) = self;
+        given.resolve().ok().map(|settings| settings.start)
+    }
 }
 
 /// Carries out `command` for `program`, which was made from `arguments`. A failure is explained on standard error.
@@ -39,6 +54,7 @@ pub fn run(command: Command, program: Arc<dyn Program>, arguments: Arguments) ->
         Command::Coordinator(given) => prepare(&given).and_then(|settings| coordinator::run(settings, program)),
         Command::Describe(given) => describe(&given, program.as_ref()),
         Command::Check(given) => given.resolve().map(with_arguments).and_then(|settings| check(settings, program)),
+        Command::ImportState(given) => prepare(&given).and_then(|settings| import_state(settings, program)),
     };
     exit_code(outcome)
 }
@@ -87,6 +103,19 @@ fn check(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
             job.check_against(&record)?;
         }
         Ok(writeln!(io::stdout(), "job \"{}\" may start", job.plan.name)?)
+    })
+}
+
+fn import_state(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
+    let ask = |warning: &str| {
+        eprint!("{warning}\n\nThis cannot be undone. Type yes to go on: ");
+        let reply = io::stdin().lines().next().and_then(Result::ok).unwrap_or_default();
+        eprintln!();
+        reply.trim() == "yes"
+    };
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let news = import::carry_out(&Job::new(settings, program)?, &ask).await?;
+        Ok(news.iter().try_for_each(|news| writeln!(io::stdout(), "{news}"))?)
     })
 }
 

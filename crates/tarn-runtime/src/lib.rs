@@ -26,6 +26,7 @@ mod record_recovery;
 mod refusal;
 mod release;
 mod retry;
+pub mod savepoint;
 pub mod settings;
 pub mod shape;
 pub mod status;

@@ -31,6 +31,9 @@ pub trait Program: Send + Sync {
     /// The stages whose state it would take on from a job that has stopped, or why it cannot go on from that job.
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String>;
 
+    /// What the `tarn` command must know, beside the plan, in order to export or import the stages' state.
+    fn describe_state(&self) -> serde_json::Value;
+
     /// Gets the id of each sink's schema from its registry, or says why it cannot. No sink could take a step without.
     fn vet_schemas(&self, setting: TaskSetting) -> BoxFuture<'static, Result<(), String>>;
 

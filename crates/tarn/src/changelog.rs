@@ -10,7 +10,7 @@ use crate::operators::broadcast::{BroadcastState, WithBroadcast, empty_replica};
 use crate::operators::shuffle::Route;
 use crate::operators::table::JoinTable;
 use crate::stream::Stream;
-use crate::succession::STATE;
+use crate::succession::{BROADCAST, STATE};
 use either::Either;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -118,7 +118,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         broadcast: Broadcast<B, V>,
         on_record: impl Fn(T, &mut S, &BTreeMap<B, V>, &mut StateContext<K>) -> I + Send + Sync + 'static,
     ) -> Stream<I::Item, K> {
-        self.graph.borrow_mut().note_state(&broadcast.name, "broadcast state");
+        self.graph.borrow_mut().note_state(&broadcast.name, BROADCAST);
         self.graph.borrow_mut().note_type::<(B, V)>(&broadcast.name, STATE);
         self.graph.borrow_mut().replicas.insert(broadcast.name.clone(), empty_replica::<B, V>);
         let takes_copy = AtomicBool::new(false);

@@ -14,6 +14,7 @@ use crate::outline::StageLinks;
 use crate::pipe::{AnyPipe, Pipe, Reader};
 use crate::ports::Ports;
 use crate::queryable::View;
+use crate::stored::{Clocks, Description};
 use crate::succession::{KEY, Kept, Succession};
 use crate::task::{Replicas, Task};
 use crate::time::Watermarks;
@@ -33,7 +34,7 @@ use tarn_runtime::status::Outline;
 /// Makes one task's copy of something.
 pub(crate) type Recipe<T> = Box<dyn Fn(&mut Wiring) -> Box<T> + Send + Sync>;
 
-type NoteSchema = Box<dyn Fn(&mut Schemas) + Send + Sync>;
+type NoteSchema = Box<dyn Fn(&Graph, &mut Schemas) + Send + Sync>;
 
 #[derive(Default)]
 pub(crate) struct Graph {
@@ -66,6 +67,10 @@ pub(crate) struct Graph {
     pub views: BTreeMap<String, View>,
     /// For each stage that keeps broadcast state, what makes a standby's copy.
     pub replicas: BTreeMap<String, fn() -> Box<dyn AnyReplica>>,
+    /// The stages that may have collections, each with the timers that it may set.
+    pub processes: BTreeMap<String, Clocks>,
+    /// The streams that have other names than the job's code gives them.
+    pub renamed: BTreeMap<String, String>,
     pub links: StageLinks,
     pub paths: Paths,
     pub ports: Ports,
@@ -230,6 +235,10 @@ impl Graph {
         self.succession.state.insert(stage.to_owned(), words.into());
     }
 
+    pub fn note_source(&mut self, stage: &str, stream: &str) {
+        self.note_state(stage, format!("its place in stream {stream}"));
+    }
+
     /// Refuses the job if a `T` would not survive being encoded. `role` leads up to the stage, as "the state of" does.
     #[inline(never)]
     pub fn check_stored<T: Data>(&mut self, role: &str, stage: &str) {
@@ -322,9 +331,14 @@ impl Program for Graph {
         self.succession.heirs(former)
     }
 
+    fn describe_state(&self) -> serde_json::Value {
+        let hints = self.interpreter.as_ref().map(|interpreter| interpreter.type_hints());
+        serde_json::to_value(Description { processes: self.processes.clone(), hints }).expect("it is plain data")
+    }
+
     fn vet_schemas(&self, setting: TaskSetting) -> BoxFuture<'static, Result<(), String>> {
         let mut schemas = Schemas::new(setting);
-        self.sink_schemas.iter().for_each(|note| note(&mut schemas));
+        self.sink_schemas.iter().for_each(|note| note(self, &mut schemas));
         Box::pin(schemas.vet_sinks())
     }
 

@@ -27,6 +27,9 @@ pub trait Interpreter: Send + Sync + 'static {
     /// What a message has for this key: the key itself, what this has put in `buffer`, or `None` for null.
     fn message_key<'a>(&self, key: &'a [u8], encoding: KeyEncoding, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]>;
 
+    /// For savepoints: what the job's code says of the types of its keys and values.
+    fn type_hints(&self) -> serde_json::Value;
+
     /// In an upgrade: fails if the job has a collection of this name, and could not read this key or element of it.
     fn check_element(&self, collection: &str, element: &[u8]) -> Result<(), String>;
 

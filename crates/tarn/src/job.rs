@@ -136,10 +136,10 @@ impl Job {
         let (watermarks, time_of) = timing.unzip();
         let vertex = graph.add_vertex(Vertex { source: Some(stream.to_owned()), watermarks, ..Vertex::default() });
         let (records, rejects) = (graph.add_port(vertex), graph.add_port(vertex));
-        graph.note_state(name, format!("its place in stream {stream}"));
+        graph.note_source(name, stream);
         let (stream, format) = (stream.to_owned(), Arc::new(format));
         graph.add_node(vertex, Label::Stage(name.to_owned()), move |wiring| Source {
-            stream: stream.clone(),
+            stream: wiring.graph.real_name(&stream).to_owned(),
             format: format.for_task(&mut wiring.schemas).map_or_else(|| format.clone(), Arc::new),
             records: wiring.writer(records),
             rejects: wiring.writer(rejects),

@@ -7,6 +7,7 @@ use crate::operators::lookup::LookupStage;
 use crate::operators::reorder::{self, Reorder};
 use crate::operators::stateful::{self, Stateful};
 use crate::service::{Lookup, Outcome, Service};
+use crate::stored::Clocks;
 use crate::stream::Stream;
 use crate::succession::{ANSWERS, KEYED_VALUES, STATE, WAITING};
 use std::sync::Arc;
@@ -109,6 +110,8 @@ impl<T: Data, K: Data> Stream<T, K> {
         graph.vertices[vertex.0].reads_watermark |= is_timed;
         drop(graph);
         let functions = Arc::new((on_record, on_timer));
+        let clocks = Clocks { processing_time: has_timers, event_time: has_timers && is_timed };
+        self.graph.borrow_mut().processes.insert(name.to_owned(), clocks);
         self.add_stage(name, move |input, output, wiring| {
             Stateful::new(input, output, functions.clone(), wiring, is_timed, has_timers)
         })

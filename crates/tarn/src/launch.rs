@@ -6,6 +6,7 @@ use clap::error::ErrorKind;
 use clap::{Arg, ArgMatches, Args, FromArgMatches, Parser, Subcommand};
 use std::ffi::OsString;
 use std::process::ExitCode;
+use tarn_runtime::settings::Start;
 use tarn_runtime::{Arguments, Command};
 
 /// A Tarn job
@@ -51,6 +52,7 @@ pub fn try_main<A: Parser + Args>(describe: impl FnOnce(A) -> Result<Job, Error>
 
 fn run(job: Job, command: Command, own: clap::Command, matches: ArgMatches) -> ExitCode {
     let shared = job.shared_arguments(&own, &matches);
+    job.follow(&command);
     match job.build() {
         Ok(program) => tarn_runtime::run(command, program, shared),
         Err(error) => tarn_runtime::exit_code(Err(error.into())),
@@ -94,6 +96,12 @@ fn match_words(
 ) -> Result<(Command, ArgMatches), clap::Error> {
     let binary = words.first().map_or("JOB-BINARY".into(), |binary| binary.to_string_lossy());
     let advice = format!("This is a Tarn job. To run it on this machine:\n\n  tarn run -- {binary} [job's arguments]");
+    let is_own = |flag: &str| own.get_arguments().any(|argument| argument.get_long() == Some(flag));
+    let give_way = |setting: Arg| match setting.get_long().filter(|it| Start::YIELDING_FLAGS.contains(it) && is_own(it))
+    {
+        Some(flag) => setting.clone().long(format!("tarn-{flag}")),
+        None => setting,
+    };
     let mut whole = Command::augment_subcommands(own.clone()).about(own.get_about().cloned().unwrap_or_default());
     whole = whole.long_about(None).after_help(&advice);
 
@@ -104,7 +112,7 @@ fn match_words(
     };
     // With the subcommand in front, it makes no difference on which side of it the job's arguments were.
     words[1..=position].rotate_right(1);
-    let settings = whole.find_subcommand(&words[1]).expect("it was found by its name").clone();
+    let settings = whole.find_subcommand(&words[1]).expect("it was found by its name").clone().mut_args(give_way);
     if let Some(name) = own.get_arguments().find_map(|argument| clash(argument, &settings)) {
         let message = format!("the job's argument \"{name}\" is also one of Tarn's settings; rename it in the job\n");
         return Err(clap::Error::raw(ErrorKind::ArgumentConflict, message));
@@ -161,6 +169,17 @@ mod tests {
         for line in ["./job", "./job --prefix a", "./job --help"] {
             assert!(parse_line::<Arguments>(line).unwrap_err().to_string().contains("tarn run -- ./job"));
         }
+    }
+
+    #[test]
+    fn a_job_may_have_arguments_named_like_those_of_savepoints() {
+        #[derive(Debug, Parser)]
+        struct Copying {
+            #[arg(long)]
+            from: String,
+        }
+        let (arguments, command) = parse_line::<Copying>("job --from a worker --tarn-from b").unwrap();
+        assert_eq!((&*arguments.from, command.start().unwrap().from.as_deref()), ("a", Some("b")));
     }
 
     #[test]

@@ -75,11 +75,14 @@ mod ports;
 pub mod precompiled;
 mod queryable;
 mod rank;
+mod renaming;
 mod rows;
 mod service;
 mod sorted;
 mod spot_check;
 mod step;
+#[doc(hidden)]
+pub mod stored;
 mod stream;
 mod succession;
 mod table;

@@ -48,8 +48,11 @@ impl Graph {
         let (vertex, StageLinks { inputs, sinks, .. }) = (&self.vertices[id.0], &self.links);
         let inputs_of = |stage: &str| Some((stage.to_owned(), inputs.get(stage)?.clone()));
         let streams = sinks.iter().filter(|((writer, _), _)| self.renumbered[writer.0] == id);
-        let streams =
-            streams.map(|((_, name), stages)| Output { name: name.clone(), table: false, stages: stages.clone() });
+        let streams = streams.map(|((_, name), stages)| Output {
+            name: self.real_name(name).to_owned(),
+            table: false,
+            stages: stages.clone(),
+        });
         let table =
             vertex.table.iter().map(|table| Output { name: table.name.clone(), table: true, stages: Vec::new() });
         Outline {

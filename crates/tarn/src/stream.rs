@@ -253,13 +253,17 @@ impl<T: Data, K: 'static> Stream<T, K> {
         let (id, stream, format) = (graph.output_id(stream), stream.to_owned(), Arc::new(format));
         graph.vertices[port.vertex.0].sink = true;
         let (its_stream, its_format) = (stream.clone(), format.clone());
-        graph.sink_schemas.push(Box::new(move |schemas| drop(its_format.for_task(&its_stream, schemas))));
+        graph
+            .sink_schemas
+            .push(Box::new(move |graph, schemas| drop(its_format.for_task(graph.real_name(&its_stream), schemas))));
         graph.add_node(port.vertex, Label::After(stage), move |wiring| Sink {
             input: wiring.reader(port),
             keyed: route.is_keyed(),
             id,
-            stream: stream.clone(),
-            format: format.for_task(&stream, &mut wiring.schemas).map_or_else(|| format.clone(), Arc::new),
+            stream: wiring.graph.real_name(&stream).to_owned(),
+            format: format
+                .for_task(wiring.graph.real_name(&stream), &mut wiring.schemas)
+                .map_or_else(|| format.clone(), Arc::new),
             time_of,
             draft: Default::default(),
         });

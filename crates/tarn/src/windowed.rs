@@ -8,7 +8,7 @@ use crate::operators::sessions::{self, Sessions};
 use crate::operators::windows::{self, FixedWindows};
 use crate::operators::{Operator, Pipes};
 use crate::stream::Stream;
-use crate::succession::{STATE, WAITING};
+use crate::succession::{SESSIONS, STATE, WAITING, WINDOWS};
 use crate::time::{Timed, micros};
 use crate::wall_clock::{WallClock, Zone};
 use either::Either;
@@ -166,7 +166,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
     ) -> WithLate<Window<K, A>, T, K> {
         let Windows { length_us, step_us, zone } = windows;
         let zone = zone.map_or(String::new(), |zone| format!(", in the time zone {}", zone.name));
-        self.graph.borrow_mut().note_state(name, format!("windows of {length_us} us, every {step_us} us{zone}"));
+        self.graph.borrow_mut().note_state(name, format!("{WINDOWS} {length_us} us, every {step_us} us{zone}"));
         self.graph.borrow_mut().note_type::<A>(name, STATE);
         self.show_state(name, move |it| windows::show::<A>(it, windows));
         let fold = Arc::new(fold);
@@ -185,7 +185,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         fold: impl Fn(&mut A, &T) + Send + Sync + 'static,
         merge: impl Fn(&mut A, A) + Send + Sync + 'static,
     ) -> WithLate<Window<K, A>, T, K> {
-        self.graph.borrow_mut().note_state(name, format!("sessions with a gap of {} us", micros(gap)));
+        self.graph.borrow_mut().note_state(name, format!("{SESSIONS} {} us", micros(gap)));
         self.graph.borrow_mut().note_type::<A>(name, STATE);
         self.show_state(name, sessions::show::<A>);
         let (gap_us, functions) = (micros(gap), Arc::new((fold, merge)));

@@ -12,11 +12,11 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tarn_runtime::status::{Answer, JobState, Status};
 
-const ASK_INTERVAL: Duration = Duration::from_millis(100);
+pub const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// The same news is told again this often, to show that the command is alive.
 const REMIND_INTERVAL: Duration = Duration::from_secs(5);
 /// How long there may be no leader to ask.
-const LEADERLESS_PATIENCE: Duration = Duration::from_secs(15);
+pub const LEADERLESS_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -142,7 +142,7 @@ async fn hear_of_end(client: Client, url: String) -> Option<JobState> {
 }
 
 /// While nobody answers, `last_word` may know the outcome.
-async fn repeat_until_done(
+pub async fn repeat_until_done(
     target: &Target,
     mut path: String,
     mut last_word: impl FnMut() -> Option<Result<&'static str>>,
@@ -181,7 +181,7 @@ async fn repeat_until_done(
 }
 
 /// If nothing has ever answered, the address is more likely wrong than the job down.
-fn may_pass(failure: &Failure, was_answered: bool) -> bool {
+pub fn may_pass(failure: &Failure, was_answered: bool) -> bool {
     match failure {
         // A proxy answers in one of these ways for a server that is absent.
         Failure::Absent(_) | Failure::Refused(StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT, _) => was_answered,

@@ -2,7 +2,9 @@
 
 pub mod admin;
 pub mod certs;
+pub mod import;
 pub mod new;
+pub mod savepoint;
 pub mod send;
 pub mod state;
 pub mod status;

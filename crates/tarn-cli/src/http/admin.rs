@@ -21,6 +21,8 @@ pub fn routes() -> Router<Arc<Api>> {
     Router::new()
         .route("/scale/{workers}", post(scale))
         .route("/checkpoint", post(pass_on))
+        .route("/savepoint/pin", post(pin))
+        .route("/savepoint/hold/{milliseconds}/{takes_answers}", post(pass_on))
         .route("/stop", post(end))
         .route("/upgrade", post(async || Problem::bad_request(NO_ORDER)))
         .route("/launch/{order}", post(launch))
@@ -32,6 +34,10 @@ pub fn routes() -> Router<Arc<Api>> {
 
 async fn pass_on(State(api): State<Arc<Api>>, OriginalUri(uri): OriginalUri) -> Outcome {
     respond(api.leader.post(uri.path_and_query().map_or("", |path| path.as_str()), Default::default()).await?)
+}
+
+async fn pin(State(api): State<Arc<Api>>, OriginalUri(uri): OriginalUri) -> Result<Json<serde_json::Value>, Problem> {
+    Ok(Json(api.leader.post(uri.path(), Default::default()).await?))
 }
 
 /// A caller that is told to ask again must still find the launcher there.

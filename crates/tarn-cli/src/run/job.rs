@@ -5,6 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::Access;
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -79,6 +80,24 @@ impl Job {
             bail!("{}", String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("error: "));
         }
         Ok(output.status.success())
+    }
+
+    /// Has the binary carry out `--from` and `--import`, and gives its news. It may ask the user for consent.
+    pub async fn import_state(&self, given: &Given, dir: &Path, has_consent: bool) -> Result<String> {
+        let mut given = given.clone();
+        given.set("dir", dir.join("check"));
+        // No worker runs yet, so the import may have the memory of them all.
+        let settings = given.resolve()?;
+        given.set("memory", format!("{}MiB", (settings.memory_bytes >> 20) * u64::from(settings.workers)));
+        let mut command = self.command("import-state", &given);
+        if has_consent {
+            let (reply, mut replying) = std::io::pipe()?;
+            writeln!(replying, "yes")?;
+            command.stdin(reply);
+        }
+        let output = command.stdout(Stdio::piped()).spawn()?.wait_with_output().await?;
+        ensure!(output.status.success(), "the job has not been started");
+        Ok(String::from_utf8_lossy(&output.stdout).into_owned())
     }
 
     /// Asks the binary for its plan, which also shows whether it accepts its arguments.

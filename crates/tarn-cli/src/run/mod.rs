@@ -54,6 +54,9 @@ pub struct Options {
     /// Let the console kill workers, to show a recovery
     #[arg(long)]
     kill_button: bool,
+    /// With --from: consent to repeat output without being asked
+    #[arg(long)]
+    yes: bool,
     /// The job's binary, and its own arguments
     #[arg(last = true, required = true, value_name = "JOB-BINARY")]
     job: Vec<OsString>,
@@ -102,6 +105,10 @@ pub async fn run(options: Options) -> Result<()> {
     given.set_default("checkpoints", folder.checkpoints());
     tokio::spawn(local::serve(store_listener, transport, store.clone()));
     KeptCode::clear_all(folder.path());
+    if settings.start.has_state() {
+        given.set_default("tarn-command", std::env::current_exe()?);
+        job.import_state(&given, folder.path(), options.yes).await?.lines().for_each(say);
+    }
     // The folder remembers no parallelism that the job would refuse.
     if job.check(&given, folder.path()).await? || !is_resumed {
         folder.remember(&plan.name, &settings)?;

@@ -6,6 +6,7 @@
 
 pub(crate) mod home;
 mod identity;
+pub(crate) mod import;
 mod probe;
 mod stores;
 pub(crate) mod upgrade;

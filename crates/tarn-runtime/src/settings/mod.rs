@@ -7,12 +7,14 @@
 mod given;
 mod machine;
 mod security;
+mod start;
 mod values;
 
 pub use given::Given;
 pub use machine::machine_memory_bytes;
 pub use security::{Secret, Security};
-pub use values::{Advertised, KafkaOption, parse_duration, path_parser};
+pub use start::{Start, StartAt};
+pub use values::{Advertised, KafkaOption, parse_duration, path_parser, size as parse_size};
 
 use anyhow::{Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
@@ -178,6 +180,10 @@ pub struct Settings {
     #[arg(long, value_name = "ADDR", value_parser = values::address)]
     pub local: Option<SocketAddr>,
 
+    /// What the job starts from
+    #[command(flatten)]
+    pub start: Start,
+
     /// Who may connect
     #[command(flatten)]
     pub security: Security,
@@ -289,6 +295,10 @@ impl Settings {
             self.retention().is_none() || self.kafka.is_none(),
             "retention is for the launcher's own log; with --kafka, set retention.ms on the topics instead"
         );
+        ensure!(
+            self.start.start_at.is_empty() || self.start.has_state(),
+            "start-at is set, but neither from nor import is; a new source starts where the job's code says"
+        );
         self.check_security()?;
         // A checkpoint is a cut too.
         self.cut_interval = self.cut_interval.min(self.checkpoint_interval);
@@ -306,6 +316,7 @@ impl Settings {
         let settings = [
             ("etcd", Some(self.etcd.join(",")), "docs/etcd.md says how to log in"),
             ("kafka", self.kafka.clone(), "give it as --kafka-option sasl.password=.."),
+            ("from", self.start.from.clone(), s3_remedy),
             ("checkpoints", self.checkpoints.clone(), s3_remedy),
         ];
         for (setting, address, remedy) in settings.into_iter().chain(s3_endpoints) {

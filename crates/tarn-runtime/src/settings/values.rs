@@ -49,7 +49,8 @@ pub(super) fn places(text: &str) -> Result<String, String> {
     Ok(places.collect::<Result<Vec<_>, _>>()?.join(","))
 }
 
-pub(super) fn size(text: &str) -> Result<u64, String> {
+/// A number of bytes, with its unit.
+pub fn size(text: &str) -> Result<u64, String> {
     match text.parse::<bytesize::ByteSize>() {
         Ok(size) if text.ends_with(char::is_alphabetic) => Ok(size.as_u64()),
         _ => Err("write a number and a unit, such as 512MiB or 4GB".into()),

@@ -26,3 +26,7 @@ pub(crate) async fn has_job(settings: &Settings, plan: &Plan, _: u64) -> Result<
 pub(crate) fn greeter(settings: &Settings, plan: &Plan) -> Result<Option<Greeter>> {
     check(settings, plan).map(|()| None)
 }
+
+pub(crate) async fn retire(_: &Job, _: u64) -> tarn_connectors::Result<()> {
+    Ok(())
+}

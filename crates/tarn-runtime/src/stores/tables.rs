@@ -49,6 +49,13 @@ pub(crate) async fn has_job(settings: &Settings, plan: &Plan, instance: u64) -> 
     Ok(server.has_job(instance).await)
 }
 
+/// Takes the job's tables from this instance of it.
+pub(crate) async fn retire(job: &Job, instance: u64) -> tarn_connectors::Result<()> {
+    let server = postgres_server(&job.settings, &job.plan).map_err(|error| Error::Fatal(format!("{error:#}")))?;
+    let Some(server) = server else { return Ok(()) };
+    server.retire(instance).await
+}
+
 pub(crate) fn greeter(settings: &Settings, plan: &Plan) -> Result<Option<Greeter>> {
     let Some(server) = postgres_server(settings, plan)? else { return Ok(None) };
     Ok(Some(Box::new(move || {

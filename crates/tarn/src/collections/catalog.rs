@@ -59,8 +59,8 @@ pub(crate) const REMEDY: &str = "put the old type back, or give the collection a
 /// One part of a collection, as it was stored.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct Entry {
-    part: String,
-    shape: Shape,
+    pub part: String,
+    pub shape: Shape,
     /// The last version of the job that has had it.
     version: u32,
     /// A binary whose code has said that its hidden parts are laid out as this one's.

@@ -45,7 +45,7 @@ struct Head {
 pub(crate) struct Links {
     previous: Option<KeyBytes>,
     next: Option<KeyBytes>,
-    expires_us: u64,
+    pub expires_us: u64,
 }
 
 /// A place in a walk along a chain.
@@ -78,10 +78,16 @@ pub(crate) struct Entry<'a> {
     pub value: &'a [u8],
 }
 
+/// The parts that a chain was named with, and the rest of the key of one of its rows. That is empty for its head.
+pub(crate) fn label_of(row_key: &[u8]) -> Option<(&[u8], &[u8])> {
+    let mut rest = row_key.get(2..)?;
+    take_field(&mut rest)?;
+    Some((take_field(&mut rest)?, rest))
+}
+
 /// The entry in one of a chain's rows, unless that is its head.
 pub(crate) fn entry_in<'a>(row_key: &'a [u8], row: &'a [u8]) -> Result<Option<Entry<'a>>> {
-    let mut rest = row_key.get(2..).unwrap_or_default();
-    let label = take_field(&mut rest).and_then(|_| take_field(&mut rest)).ok_or_else(damaged)?;
+    let (label, rest) = label_of(row_key).ok_or_else(damaged)?;
     let Some(id) = rest.strip_prefix(b".") else { return Ok(None) };
     Ok(Some(Entry { label, id, value: postcard::take_from_bytes::<Links>(row)?.1 }))
 }

@@ -228,6 +228,12 @@ impl<B: Data + Ord, V: Data> AnyReplica for Replica<B, V> {
     }
 }
 
+/// The slot of the stage that keeps an entry in the engine's row with this key, if one does.
+pub(crate) fn slot_of_entry(row_key: &[u8]) -> Option<u8> {
+    let (slot, number) = row_key.strip_prefix(ROW_PREFIX)?.split_first()?;
+    (number.len() == size_of::<u64>()).then_some(*slot)
+}
+
 fn row_key(slot: u8, number: usize) -> Vec<u8> {
     [ROW_PREFIX, &[slot], &(number as u64).to_be_bytes()].concat()
 }

@@ -17,7 +17,7 @@ use tarn_protocol::Watermark;
 use tarn_state::State;
 
 #[derive(Default)]
-pub(super) struct Deadlines {
+pub(crate) struct Deadlines {
     /// It never goes back, though the task's may when an idle input wakes.
     pub watermark_us: u64,
     /// Until the watermark reaches them.

@@ -6,7 +6,7 @@
 pub(crate) mod batch;
 pub(crate) mod broadcast;
 mod caller;
-mod deadlines;
+pub(crate) mod deadlines;
 mod hold;
 pub(crate) mod join;
 pub(crate) mod lookup;

@@ -22,7 +22,7 @@ use tarn_state::{Row, State};
 /// What follows the key in the key of a row: a time or another number, and then a smaller number.
 pub(super) type Suffix = (u64, u32);
 
-const SUFFIX_BYTES: usize = size_of::<u64>() + size_of::<u32>();
+pub(crate) const SUFFIX_BYTES: usize = size_of::<u64>() + size_of::<u32>();
 
 pub(super) fn row_key(key: &[u8], (major, minor): Suffix) -> Vec<u8> {
     [key, &major.to_be_bytes(), &minor.to_be_bytes()].concat()

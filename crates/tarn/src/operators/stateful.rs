@@ -38,7 +38,7 @@ pub(crate) struct Stateful<T, U, K, S, F, G> {
 type Due = Vec<((Tag, Timer), ())>;
 
 /// Its timers by the clock, its purges, its watermark and timers by that, and the shapes of its collections.
-type Memo<'a> = (&'a [u8], &'a [u8], &'a [u8], Vec<catalog::Entry>);
+pub(crate) type Memo<'a> = (&'a [u8], &'a [u8], &'a [u8], Vec<catalog::Entry>);
 
 /// All that the stage keeps.
 struct Memory<K, S> {

@@ -85,14 +85,14 @@ struct Member {
 
 /// What a cut holds beside state. Everything in it goes by a stage's name.
 #[derive(Default, Serialize, Deserialize)]
-struct Memo {
-    slots: Slots,
-    parts: BTreeMap<String, bytes::Bytes>,
+pub(crate) struct Memo {
+    pub slots: Slots,
+    pub parts: BTreeMap<String, bytes::Bytes>,
     /// Whether its timers have lineages, which depends on the stages after it.
-    keeps_lineage: bool,
+    pub keeps_lineage: bool,
     /// For each stage that has had any. They are kept here so that a replay counts none twice.
     late_records: BTreeMap<String, u64>,
-    portion: Portion,
+    pub portion: Portion,
     awaited_turn: u8,
     /// See [`Succession::defaults`].
     defaults: BTreeMap<String, Vec<u8>>,

@@ -40,6 +40,15 @@ impl Coordinator {
         after
     }
 
+    /// Puts off the next periodic checkpoint, and says whether one that was [wanted](Self::want_checkpoint) now would be
+    /// the next cut to open.
+    pub fn make_way_for_checkpoint(&mut self, now: Time) -> bool {
+        self.ticker.checkpoint_began_at = now;
+        let (progress, tick) = (&self.record.progress, self.ticker.tick);
+        let is_open = tick.is_checkpoint() && tick.cut() > Some(progress.cut);
+        progress.cut.epoch == tick.epoch && progress.uploading == Tick::ZERO && !is_open
+    }
+
     /// Whether the job has ended, and only new workers are heard, so that it is about to start again.
     pub fn is_restarting(&self, now: Time) -> bool {
         let assignment = &self.record.assignment;

@@ -5,12 +5,17 @@ use super::resuming::explain_failure;
 use crate::coordinator::CoordinatorLoop;
 use crate::status::Answer;
 use axum::http::StatusCode;
+use std::time::Duration;
 use tarn_protocol::coordinator::Ending;
 use tarn_protocol::{Epoch, JobPhase, Record, Tick, Waiver};
 
 pub(crate) enum Request {
     /// One that is later than this tick, or than now.
     Checkpoint(Option<Tick>),
+    /// For so long. With the flag, tasks go on taking the answers to lookups.
+    HoldInput(Duration, bool),
+    /// The checkpoint that follows such a hold.
+    EndHold(bool),
     End(Ending),
     /// With what earlier answers said: the epoch of the first, and the tick at which the new version was ready.
     Upgrade(Option<Epoch>, Option<Tick>),
@@ -48,6 +53,8 @@ impl CoordinatorLoop {
             )),
             Request::End(ending) => self.end(ending),
             Request::Checkpoint(after) => self.checkpoint(after),
+            Request::HoldInput(time, takes_answers) => self.hold_input(time, takes_answers),
+            Request::EndHold(takes_answers) => self.end_hold(takes_answers),
             Request::Drain(name) => self.drain(&name),
         }
     }
@@ -62,7 +69,7 @@ impl CoordinatorLoop {
         })
     }
 
-    fn checkpoint(&mut self, after: Option<Tick>) -> Outcome {
+    pub(super) fn checkpoint(&mut self, after: Option<Tick>) -> Outcome {
         let (after, last) = (self.coordinator.want_checkpoint(after), self.coordinator.record().progress.checkpoint);
         if last > after {
             return done(format!("checkpoint {last} is complete"));

@@ -1,4 +1,4 @@
-//! What operators ask of the leader: stops, upgrades, recovery from a failure, and queries of state.
+//! What operators ask of the leader: stops, upgrades, savepoints, recovery from a failure, and queries of state.
 
 pub(crate) mod admin;
 pub(crate) mod damage;
@@ -6,4 +6,5 @@ pub(crate) mod losses;
 pub(crate) mod query;
 pub(crate) mod recover;
 pub(crate) mod resuming;
+pub(crate) mod savepoint;
 pub(crate) mod upgrade;

@@ -23,6 +23,9 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::Range;
 use tarn_state::{Row, State};
 
+/// The key of a run's row starts with this, and then with its owner.
+pub(crate) const ROW_PREFIX: &[u8] = b"\xfftimers";
+
 /// The size at which a run is closed.
 const RUN_BYTES: usize = 32 * 1024;
 
@@ -441,7 +444,7 @@ impl Run {
 
 impl Part {
     fn row(self, owner: Owner, number: u32, state: &mut State) -> Result<Row> {
-        let key = [b"\xfftimers", &owner[..], &[self as u8], &number.to_be_bytes()].concat();
+        let key = [ROW_PREFIX, &owner[..], &[self as u8], &number.to_be_bytes()].concat();
         let mut rows = Vec::new();
         state.resolve(&[&key], &mut rows)?;
         Ok(rows[0])

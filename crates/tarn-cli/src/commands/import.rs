@@ -1,0 +1,21 @@
+//! `tarn import-state`, which a job runs in order to start from a savepoint, so that it needs no Parquet of its own.
+
+use anyhow::{Context, Result};
+use std::io::{self, Write};
+use tarn_runtime::savepoint::Request;
+use tokio::task::block_in_place;
+
+pub async fn run() -> Result<()> {
+    let line = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    let request =
+        serde_json::from_str(&line).context("the job's request cannot be read; use the `tarn` of its release")?;
+    // The job holds the other end for as long as it waits.
+    std::thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL)
+    });
+    block_in_place(|| match request {
+        Request::Describe(url) => Ok(io::stdout().write_all(&serde_json::to_vec(&tarn_savepoint::describe(&url)?)?)?),
+        Request::Import(order) => tarn_savepoint::import(&order),
+    })
+}

@@ -1,0 +1,121 @@
+//! The made-up job whose stopping point an import is, and where its sources stand.
+//!
+//! Its first vertices are those of the job that is to start, and hold all that belongs to keys. So each new task adopts
+//! one task's files as they are. The savepoint's own vertices follow, with their watermarks, positions and other small things.
+
+use super::{IMPORT_OF, is_unused_import, sources};
+use crate::job::{Instance, Job, outline};
+use crate::program::{Plan, PlannedVertex};
+use crate::refusal::Refusal;
+use crate::retry::persist;
+use crate::savepoint::{Input, Origin};
+use crate::settings::StartAt;
+use anyhow::{Result, anyhow, bail};
+use std::collections::{BTreeMap, BTreeSet};
+use tarn_connectors::Continuity;
+use tarn_protocol::{Record, Vertex};
+
+pub(super) struct Former {
+    pub plan: Plan,
+    pub heirs: BTreeSet<String>,
+    /// What the operator should know of the choices that were made.
+    pub news: Vec<String>,
+}
+
+pub(super) async fn make_up(
+    job: &Job,
+    instance: &Instance,
+    record: &Record,
+    origin: Option<&Origin>,
+) -> Result<Former> {
+    let nothing = || Plan { state: BTreeMap::new(), vertices: Vec::new(), ..(*job.plan).clone() };
+    let mut plan = origin.map_or_else(nothing, |origin| origin.plan.clone());
+    let bare = |vertex: &PlannedVertex| PlannedVertex {
+        source: None,
+        table: None,
+        arrivals: Vec::new(),
+        shape: Vertex { upstreams: Vec::new(), sink: false, ..vertex.shape.clone() },
+        ..vertex.clone()
+    };
+    plan.vertices = job.plan.vertices.iter().chain(&plan.vertices).map(bare).collect();
+    (plan.name, plan.outputs) = (format!("{IMPORT_OF}{}", sources(job)), job.plan.outputs.clone());
+
+    let is_imported = |stage: &str| {
+        let mut tables = job.settings.start.imports.iter().filter_map(|(table, _)| table.strip_prefix(stage));
+        tables.any(|rest| rest.is_empty() || rest.starts_with('/'))
+    };
+    for (stage, kept) in job.plan.state.iter().filter(|(stage, _)| is_imported(stage)) {
+        if !plan.state.contains_key(stage) {
+            plan.state.insert(stage.clone(), kept.clone());
+            plan.shapes.insert(stage.clone(), job.plan.shapes.get(stage).cloned().unwrap_or_default());
+        }
+    }
+
+    let saved_input = |stage: &str| origin.and_then(|origin| origin.inputs.get(stage));
+    let own_sources = job.plan.vertices.iter().filter_map(|it| Some((&it.stages[0], it.source.as_ref()?)));
+    let shared = Vec::from_iter(own_sources.filter_map(|(stage, stream)| Some((stage, stream, saved_input(stage)?))));
+    // A source may have another stream now. Whether its offsets mean anything there is decided below.
+    plan.state.extend(shared.iter().map(|(stage, ..)| ((*stage).clone(), job.plan.state[*stage].clone())));
+    let heirs_of = |plan: &Plan| {
+        let refuse = |why| anyhow!("{} cannot start from {}: {why}", outline(&job.plan), sources(job));
+        job.program.heirs(plan).map_err(refuse)
+    };
+    let is_log_new = instance.stores.kafka.is_none() && (!record.progress.started || has_never_run(record));
+    let mut news = Vec::new();
+    for (stage, stream, saved) in &shared {
+        match job.settings.start.start_of(stream) {
+            Some(StartAt::Afresh(start)) => news.push(format!("stream {stream:?} is read from {start}")),
+            None if is_log_new => {
+                news.push(format!("stream {stream:?} is new in this folder, and is read from its start"))
+            }
+            _ if saved.partitions.is_empty() => {}
+            _ => continue,
+        }
+        plan.state.remove(*stage);
+    }
+    let heirs = heirs_of(&plan)?;
+    for (stage, stream, saved) in shared.into_iter().filter(|(stage, ..)| heirs.contains(*stage)) {
+        // The embedded log notes nothing by which to tell its messages from those of another folder.
+        let is_other_log = instance.stores.kafka.is_none() && origin.is_some_and(|it| it.instance != instance.id);
+        let doubt = match is_other_log && job.settings.start.start_of(stream).is_none() {
+            true => Some("it is in another folder than the job that the savepoint was taken of".to_owned()),
+            false => {
+                persist("look at the job's input", || find_break(instance, stream, saved)).await.map_err(Refusal)?
+            }
+        };
+        if let Some(why) = doubt {
+            bail!(
+                "stream {stream:?} does not go on from where the savepoint had read to, since {why}. Nothing has been \
+                 changed. Say where to start reading, with --start-at {stream}=earliest, latest, a time or group:NAME"
+            );
+        }
+        let vertex = plan.vertices.iter_mut().rfind(|vertex| vertex.stages[0] == *stage);
+        vertex.ok_or_else(|| anyhow!("the savepoint has no source {stage:?}"))?.source = Some(stream.clone());
+    }
+    Ok(Former { plan, heirs, news })
+}
+
+fn has_never_run(record: &Record) -> bool {
+    is_unused_import(record) && record.progress.checkpoints == 0
+}
+
+/// Why a source could not go on in `stream` from the `saved` positions, if it could not.
+async fn find_break(instance: &Instance, stream: &str, saved: &Input) -> tarn_connectors::Result<Option<String>> {
+    let input = &instance.stores.input;
+    let held = input.extent(stream).await?.offsets;
+    for (&partition, &at) in &saved.partitions {
+        let offset = at.offset;
+        return Ok(Some(match held.get(partition as usize) {
+            None => format!("it has no partition {partition}"),
+            Some(held) if offset > held.end => {
+                format!("partition {partition} ends at {}, before offset {offset}", held.end)
+            }
+            Some(held) if offset < held.start => format!("partition {partition} no longer has offset {offset}"),
+            _ => match input.continuity(stream, partition, at).await? {
+                Continuity::Unbroken | Continuity::UnreadableUntil(_) => continue,
+                _ => format!("partition {partition} has other messages before offset {offset}"),
+            },
+        }));
+    }
+    Ok(None)
+}

@@ -1,0 +1,200 @@
+//! `--from` and `--import`: giving the control store a record of a stopped job that has the wanted state.
+//!
+//! The `tarn` command writes that job's stopping point. All that can be refused is refused before the record is stored,
+//! and that one swap is the whole change. What follows is the reshaping that any other version of a job would do.
+
+mod former;
+mod outputs;
+
+use crate::job::{Job, plan_of};
+use crate::refusal::Refusal;
+use crate::retry::persist;
+use crate::savepoint::{Import, Origin, Request};
+use crate::stored_record;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use std::process::Stdio;
+use std::sync::Arc;
+use tarn_connectors::ControlStore;
+use tarn_protocol::{Assignment, JobPhase, Progress, Record, Tick, wire};
+use tokio::io::AsyncWriteExt;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Says whether the operator consents to what these words describe.
+pub(crate) type Ask<'a> = &'a dyn Fn(&str) -> bool;
+
+/// Has the job start with the state that its settings name, unless it has done so before. Gives what to tell the operator.
+///
+/// It may be cut short at any point, and several coordinators may do it at once.
+pub(crate) async fn carry_out(job: &Job, ask: Ask<'_>) -> Result<Vec<String>, Refusal> {
+    if !job.settings.start.has_state() {
+        return Ok(Vec::new());
+    }
+    let work = async {
+        let record = read_record(job).await?;
+        let goes_back = job.settings.start.go_back == Some(consent_id(job, &record));
+        // Files that the job's code turned out not to accept may have been mended since.
+        let has_failed = is_unused_import(&record) && record.progress.halt.is_some();
+        if !goes_back && !has_failed && is_done(job, &record).await? {
+            return Ok(vec![format!(
+                "the job has started from {} before, and resumes; to go back to that again, end it and add --go-back {}",
+                sources(job),
+                consent_id(job, &record)
+            )]);
+        }
+        let is_overtaken = async || {
+            let later = read_record(job).await?;
+            anyhow::Ok(
+                later.progress.checkpoint != record.progress.checkpoint
+                    && consent_id(job, &later) != consent_id(job, &record)
+                    && is_done(job, &later).await?,
+            )
+        };
+        let overtaken = async {
+            while !is_overtaken().await? {
+                tokio::time::sleep(job.settings.silence).await;
+            }
+            Ok(Vec::new())
+        };
+        match tokio::select! { outcome = import(job, &record, ask) => outcome, outcome = overtaken => outcome } {
+            Err(_) if is_overtaken().await? => Ok(Vec::new()),
+            outcome => outcome,
+        }
+    };
+    work.await.map_err(|error: anyhow::Error| Refusal(format!("{error:#}")))
+}
+
+async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>> {
+    let start = &job.settings.start;
+    let origin: Option<Origin> = match &start.from {
+        Some(url) => Some(serde_json::from_slice(&run_command(job, &Request::Describe(url.clone())).await?)?),
+        None => None,
+    };
+    let id = if record.version > 0 { record.assignment.instance } else { choose_instance(job).await? };
+    let instance = job.instance(id, record.assignment.generation())?;
+    let former::Former { plan: former, heirs, mut news } =
+        former::make_up(job, &instance, record, origin.as_ref()).await?;
+    let takeover = outputs::vet(job, &instance, record, origin.as_ref()).await?;
+    if let Some(warning) = takeover.warning(job) {
+        let id = consent_id(job, record);
+        ensure!(
+            start.go_back.as_ref() == Some(&id) || ask(&warning),
+            "{warning} Nothing has been changed. To consent, start the job with --go-back {id}, or give `tarn run` --yes"
+        );
+    }
+
+    let epoch = record.assignment.epoch.max(origin.as_ref().map(|it| it.checkpoint.epoch).unwrap_or_default()).next();
+    // Each attempt writes a checkpoint of its own. The job's first pruning removes those that no record came to name.
+    let tick = Tick { epoch, span: rand::random_range(0..100_000_000) | 1, beat: 0 };
+    let import = Import {
+        from: start.from.clone(),
+        replacements: start.imports.clone(),
+        plan: (*job.plan).clone(),
+        state: job.program.describe_state(),
+        heirs,
+        checkpoints: job.settings.checkpoints.clone().expect("a job has a place for checkpoints"),
+        instance: id,
+        tick,
+        dir: job.settings.dir.join("import"),
+        memory_bytes: job.settings.memory_bytes,
+    };
+    run_command(job, &Request::Import(import.into())).await?;
+    takeover.carry_out(job, &instance).await?;
+
+    let first_format = match record.progress.started {
+        true => record.assignment.first_format,
+        false => origin.map(|origin| origin.first_format),
+    };
+    let assignment = Assignment {
+        epoch,
+        instance: id,
+        first_format,
+        job: serde_json::to_string(&former)?,
+        identity: job.identity.to_stored(),
+        members: Vec::new(),
+        tasks: Vec::new(),
+        ..(*record.assignment).clone()
+    };
+    let Progress { checkpoints, started, claimed, recounted, .. } = record.progress;
+    let kept = Progress { checkpoints, started, claimed, recounted, ..Progress::default() };
+    let progress = Progress { cut: tick, checkpoint: tick, phase: JobPhase::Stopped, ..kept };
+    let encoded = stored_record::encode_assignment(&assignment);
+    let swap = || job.control.swap(record.version, Some(encoded.clone()), wire::encode(&progress));
+    ensure!(
+        persist("store the job's record", swap).await.map_err(Refusal)?,
+        "the job's record has changed meanwhile, so some process of it still runs; end them all, and try again"
+    );
+    is_done(job, &Record { version: record.version + 1, assignment: Arc::new(assignment), progress }).await?;
+    news.insert(0, format!("the job starts from {}", sources(job)));
+    Ok(news)
+}
+
+/// How the name of a made-up job begins. The [`sources`] of its state follow.
+const IMPORT_OF: &str = "the import of ";
+
+fn sources(job: &Job) -> String {
+    let start = &job.settings.start;
+    let imports = start.imports.iter().map(|(table, files)| format!("{table}={files}"));
+    Vec::from_iter(start.from.iter().map(|url| url.trim_end_matches('/').to_owned()).chain(imports)).join(" and ")
+}
+
+/// The sources of the record's last checkpoint, if that is an import and not the job's own.
+fn imported_sources(record: &Record) -> Option<String> {
+    Some(plan_of(record.job_of_checkpoint()).ok()?.name.strip_prefix(IMPORT_OF)?.to_owned())
+}
+
+/// Whether the job has taken no step since an import, so that another may replace that unasked.
+fn is_unused_import(record: &Record) -> bool {
+    imported_sources(record).is_some()
+}
+
+/// Whether the job in `record` has started from the state that the settings name. Settings are left in deployments, so a
+/// subrecord remembers that for when the record no longer shows it.
+async fn is_done(job: &Job, record: &Record) -> Result<bool> {
+    let name = format!("imports/{:016x}/{:016x}", record.assignment.instance, xxh3_64(sources(job).as_bytes()));
+    let note = job.control.subrecord(&name);
+    if imported_sources(record) == Some(sources(job)) {
+        return write_once(&*note, 1).await.map(|_| true);
+    }
+    Ok(record.version > 0 && persist("reach the control store", || note.read()).await.map_err(Refusal)?.version > 0)
+}
+
+/// All attempts agree on the instance, so that none leaves files where the job would never prune.
+async fn choose_instance(job: &Job) -> Result<u64> {
+    write_once(&*job.control.subrecord("imports/instance"), rand::random()).await
+}
+
+/// Stores `number` unless the subrecord has one, and gives the one that it has then.
+async fn write_once(store: &dyn ControlStore, number: u64) -> Result<u64> {
+    let write = || async { store.swap(0, None, wire::encode(&number)).await.and(store.read().await) };
+    Ok(wire::decode(&persist("reach the control store", write).await.map_err(Refusal)?.progress)?)
+}
+
+/// What the operator must give in order to go back. It changes when the job does, so that it serves only once.
+fn consent_id(job: &Job, record: &Record) -> String {
+    let since = if is_unused_import(record) { record.progress.checkpoint } else { record.assignment.stopping_point };
+    format!("{:016x}", xxh3_64(&wire::encode(&(record.assignment.instance, since, sources(job)))))
+}
+
+async fn read_record(job: &Job) -> Result<Record> {
+    Ok(super::read_record(job).await?)
+}
+
+/// What the `tarn` command prints in answer to `request`.
+async fn run_command(job: &Job, request: &Request) -> Result<Vec<u8>> {
+    let path = &job.settings.start.command;
+    let mut command = tokio::process::Command::new(path);
+    command.arg("import-state").stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
+    let mut child = command.spawn().with_context(|| {
+        format!("cannot run {}, which reads savepoints; put it on the PATH, or give --tarn-command", path.display())
+    })?;
+    // The command exits when this closes, and so never outlives this process.
+    let mut input = child.stdin.take().ok_or_else(|| anyhow!("the command has no input"))?;
+    // If it has exited already, its own words say more than this error would.
+    let _ = input.write_all(format!("{}\n", serde_json::to_string(request)?).as_bytes()).await;
+    let output = child.wait_with_output().await?;
+    match String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("error: ") {
+        _ if output.status.success() => Ok(output.stdout),
+        "" => bail!("{} ended with {}. Nothing has been changed", path.display(), output.status),
+        complaint => bail!("{complaint}. Nothing has been changed"),
+    }
+}

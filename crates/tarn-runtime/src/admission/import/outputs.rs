@@ -1,0 +1,128 @@
+//! Whose outputs a job that starts from a savepoint would write, and what it takes to make them its own.
+
+use super::{is_unused_import, read_record, sources};
+use crate::admission::upgrade::list_processes;
+use crate::admission::{STANDSTILL_SILENCES, find_survivor};
+use crate::job::{Instance, Job};
+use crate::program::Plan;
+use crate::refusal::Refusal;
+use crate::retry::persist;
+use crate::savepoint::Origin;
+use crate::{history, record_recovery, stores};
+use anyhow::{Result, bail, ensure};
+use tarn_protocol::{Epoch, Record};
+use tokio::time::sleep;
+
+/// In silences: how long brokers get to learn that a run has been retired.
+const RETIREMENT_SILENCES: u32 = 20;
+
+/// What starting does to an earlier run of the job.
+pub(super) enum Takeover {
+    None,
+    /// The job in this control store gives up its state.
+    GoingBack,
+    /// The run that the savepoint was taken of has these outputs and another control store. It loses the outputs.
+    Retiring(Box<Instance>),
+}
+
+/// Refuses a start that would harm another job, or a run of this one that is still alive.
+pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin: Option<&Origin>) -> Result<Takeover> {
+    origin.map_or(Ok(()), |origin| vet_shadow(job, &origin.plan))?;
+    let standstill = || sleep(job.settings.silence * STANDSTILL_SILENCES);
+    if record.version > 0 {
+        // An earlier release's record must be migrated before it is replaced.
+        job.read_record().await?;
+        let (survivor, ()) = tokio::join!(find_survivor(job, list_processes(job).await?), standstill());
+        ensure!(
+            survivor.is_none() && read_record(job).await?.version == record.version,
+            "job {:?} is running, so it cannot start from {}; end all its processes first, or give a shadow --job-name",
+            job.plan.name,
+            sources(job)
+        );
+    }
+    if record.progress.started {
+        history::vet(job, record).await?;
+        return Ok(if is_unused_import(record) { Takeover::None } else { Takeover::GoingBack });
+    }
+    let Err(rival) = persist("look at the job's outputs", || instance.stores.output.vet_new()).await else {
+        return Ok(Takeover::None);
+    };
+    // The setting may have been left in a deployment that has since lost its control store.
+    let rival = record_recovery::vet(job, record).await.err().unwrap_or(Refusal(rival));
+    let Some(origin) = origin.filter(|origin| origin.plan.name == job.plan.name) else { bail!(rival) };
+    // A run keeps the same claim through all its generations.
+    let original = job.instance(origin.instance, Epoch::default())?;
+    let read_claims = async || {
+        let mut claims = Vec::new();
+        for store in original.stores.claims.all() {
+            claims.extend(store.peek_claim().await.ok().filter(|claim| claim.version > 0));
+        }
+        claims
+    };
+    let claims = read_claims().await;
+    ensure!(!claims.is_empty(), rival);
+    standstill().await;
+    ensure!(
+        read_claims().await == claims,
+        "the job that the savepoint was taken of is still running on these outputs; stop it first, or start a shadow, \
+         with --job-name and a --stream for each output"
+    );
+    Ok(Takeover::Retiring(original.into()))
+}
+
+/// Stores keep two runs of one job from sharing an output, but not two jobs of different names.
+fn vet_shadow(job: &Job, original: &Plan) -> Result<()> {
+    let is_originals =
+        |stream: &&String| original.outputs.contains(stream) || original.inputs().any(|it| it == *stream);
+    let streams = job.plan.outputs.iter().filter(is_originals).filter(|_| job.settings.kafka.is_some());
+    let tables = job.plan.tables().map(|(_, table)| &table.name);
+    let mut shared = streams.chain(tables.filter(|name| original.tables().any(|(_, table)| table.name == **name)));
+    let is_meant = |name: &String| job.settings.start.streams.contains(&(name.clone(), name.clone()));
+    match shared.find(|name| job.plan.name != original.name && !is_meant(name)) {
+        None => Ok(()),
+        Some(name) => bail!(
+            "job {:?} would write to {name:?}, which belongs to job {:?}, of which the savepoint was taken. Nothing has been \
+             changed. Give it an output of its own, as with --stream {name}={}-{name}. If that name is meant, as on \
+             other servers, say --stream {name}={name}",
+            job.plan.name,
+            original.name,
+            job.plan.name
+        ),
+    }
+}
+
+impl Takeover {
+    /// What the operator must consent to, if anything.
+    pub fn warning(&self, job: &Job) -> Option<String> {
+        let loss = match self {
+            Takeover::None => return None,
+            Takeover::GoingBack => "gives up the state that it has now",
+            Takeover::Retiring(_) => {
+                "takes its outputs from the run that has another control store, which can never go on"
+            }
+        };
+        let outputs = job.plan.outputs.iter().chain(job.plan.tables().map(|(_, table)| &table.name));
+        Some(format!(
+            "To start from {}, job {:?} {loss}. Whatever input it has read since then is read again, so the output for \
+             that is REPEATED in {}, and may differ from what readers have seen.",
+            sources(job),
+            job.plan.name,
+            Vec::from_iter(outputs.map(|name| format!("{name:?}"))).join(" and ")
+        ))
+    }
+
+    pub async fn carry_out(self, job: &Job, instance: &Instance) -> Result<()> {
+        let Takeover::Retiring(original) = self else { return Ok(()) };
+        if let Some(kafka) = &original.stores.kafka {
+            persist("retire the job's earlier run", || kafka.retire()).await.map_err(Refusal)?;
+        }
+        persist("retire the job's earlier run", || stores::tables::retire(job, original.id)).await.map_err(Refusal)?;
+        for _ in 0..RETIREMENT_SILENCES {
+            if instance.stores.output.vet_new().await.is_ok() {
+                break;
+            }
+            sleep(job.settings.silence).await;
+        }
+        Ok(())
+    }
+}

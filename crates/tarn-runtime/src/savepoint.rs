@@ -1,0 +1,123 @@
+//! What a job and the `tarn` command tell each other about savepoints.
+//!
+//! The command reads and writes the Parquet, so that no job is built with it. It exports from a checkpoint, and it
+//! imports by writing a stopping point, from which the job goes on as from any other.
+
+use crate::program::Plan;
+use crate::worker::{Began, TaskMeta};
+use anyhow::{Result, anyhow};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use tarn_connectors::InputPosition;
+use tarn_protocol::{Epoch, Tick, memo_of_part, part_at_rest};
+
+/// A job's last checkpoint, which its leader has promised not to remove for a while.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pinned {
+    /// The job's setting of that name.
+    pub checkpoints: String,
+    /// Whether the job is on its way to a stopping point.
+    pub is_stopping: bool,
+    /// Whether it has come to one, which is this checkpoint.
+    pub has_stopped: bool,
+    /// See [`Assignment::generation`](tarn_protocol::Assignment::generation).
+    pub generation: Epoch,
+    /// The job and the checkpoint. It has no inputs and no time, which only the checkpoint knows.
+    pub origin: Origin,
+}
+
+/// The job that a savepoint was taken of.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Origin {
+    /// The stored format of the job's release, in which the engine's own rows are.
+    pub stored_format: u32,
+    /// The stored format in which the job first started. It decides how sinks write keys.
+    pub first_format: u32,
+    /// Tells that run of the job from any other.
+    pub instance: u64,
+    /// The checkpoint that was exported.
+    pub checkpoint: Tick,
+    /// The latest clock reading of any step before it.
+    pub clock_us: u64,
+    /// By the name of each source.
+    pub inputs: BTreeMap<String, Input>,
+    /// Its stages, and what they keep.
+    pub plan: Plan,
+    /// See [`Program::describe_state`](crate::program::Program::describe_state).
+    pub state: serde_json::Value,
+}
+
+/// How far a source, or one of its tasks, has read.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Input {
+    /// See [`StepInput::origin`](crate::program::StepInput::origin).
+    pub generation: u32,
+    /// By number.
+    pub partitions: BTreeMap<u32, InputPosition>,
+}
+
+/// What a job that is about to start asks of the command.
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// To print the [`Origin`] of the savepoint at this URL.
+    Describe(String),
+    /// To write a stopping point.
+    Import(Box<Import>),
+}
+
+/// A stopping point to be written.
+#[derive(Serialize, Deserialize)]
+pub struct Import {
+    /// The savepoint's URL, if there is one.
+    pub from: Option<String>,
+    /// Tables, each with the URL of the user's files that take its place.
+    pub replacements: Vec<(String, String)>,
+    /// The plan of the job that is to start.
+    pub plan: Plan,
+    /// That job's [`Origin::state`].
+    pub state: serde_json::Value,
+    /// The stages whose state it takes on.
+    pub heirs: BTreeSet<String>,
+    /// Its setting of that name.
+    pub checkpoints: String,
+    /// Its instance.
+    pub instance: u64,
+    /// The stopping point. Its first tasks are those of `plan`, with all that belongs to keys. The savepoint's own tasks
+    /// follow, with the rest.
+    pub tick: Tick,
+    /// A folder for temporary files.
+    pub dir: PathBuf,
+    /// How much memory the command may use for state.
+    pub memory_bytes: u64,
+}
+
+/// What one task has in a checkpoint, beside its rows and its frames.
+#[derive(Default)]
+pub struct SavedTask {
+    /// Empty unless it is a source's.
+    pub input: Input,
+    /// The clock reading of its last step.
+    pub clock_us: u64,
+    /// What [`Stages::cut`](crate::program::Stages::cut) gave.
+    pub memo: Bytes,
+}
+
+impl SavedTask {
+    /// Reads a task's part of a checkpoint. The task's secret is left behind.
+    pub fn of_part(part: &[u8]) -> Result<SavedTask> {
+        let meta: TaskMeta = postcard::from_bytes(&memo_of_part(part).map_err(|why| anyhow!(why))?)?;
+        let input = Input { generation: meta.began.origin().try_into()?, partitions: meta.positions };
+        Ok(SavedTask { input, clock_us: meta.clock_us, memo: meta.stages })
+    }
+
+    /// Its part of the stopping point `tick`.
+    pub fn into_part(self, tick: Tick) -> Bytes {
+        let SavedTask { input, clock_us, memo } = self;
+        // A partition that the savepoint does not know is younger than it, and so is read from its start.
+        let began = Began::Replaced(Epoch(input.generation));
+        let meta = TaskMeta { positions: input.partitions, began, clock_us, stages: memo, ..TaskMeta::default() };
+        part_at_rest(tick, postcard::to_stdvec(&meta).expect("a memo can always be encoded").into())
+    }
+}

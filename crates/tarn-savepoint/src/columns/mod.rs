@@ -1,0 +1,8 @@
+//! Between plain values and Arrow's arrays.
+
+mod numbers;
+mod read;
+mod write;
+
+pub use read::{Reader, reader};
+pub use write::Builder;

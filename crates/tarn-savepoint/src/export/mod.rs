@@ -1,0 +1,124 @@
+//! Writing a savepoint from a checkpoint, each task by itself.
+
+mod checkpoint;
+mod files;
+
+pub use checkpoint::Checkpoint;
+
+use crate::layout::Layout;
+use crate::manifest::{self, Manifest, SavedFile, SavedTable};
+use crate::place::Place;
+use crate::python::Hints;
+use crate::store::Workspace;
+use anyhow::{Context, Result, bail};
+use files::Files;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use tarn::stored::{Description, Disassembly, Table};
+use tarn_protocol::TaskId;
+
+/// What an export may use of this machine.
+pub struct Resources {
+    /// How many tasks are exported at once.
+    pub threads: usize,
+    /// For the rows of them all.
+    pub memory_bytes: u64,
+    /// Where their checkpoints' files are kept meanwhile.
+    pub dir: PathBuf,
+}
+
+/// A savepoint that has no manifest yet.
+pub struct Draft {
+    place: Place,
+    tables: Mutex<BTreeMap<Table, SavedTable>>,
+}
+
+impl Draft {
+    /// Refuses a place that has any file. Nothing is written yet.
+    pub fn new(url: &str) -> Result<Draft> {
+        let place = Place::new(url)?;
+        if let Some(name) = place.list(1)?.first() {
+            bail!("{} exists already, and Tarn replaces no savepoint; give a new folder, or delete this one", place.address(name));
+        }
+        Ok(Draft { place, tables: Mutex::default() })
+    }
+
+    /// Shows that the place can be written, and keeps any other savepoint from it.
+    pub fn begin(&self) -> Result<()> {
+        self.place.write(manifest::UNFINISHED, b"This savepoint is being written, or was cut short.\n".into())
+    }
+
+    /// Removes all that it has written.
+    pub fn abandon(&self) -> Result<()> {
+        let tables = std::mem::take(&mut *self.tables.lock());
+        tables.values().flat_map(|table| &table.files).try_for_each(|file| self.place.remove(&file.path))?;
+        self.place.remove(manifest::UNFINISHED)
+    }
+
+    /// Writes the tables of every task, and calls `on_task` after each.
+    pub fn export(&self, checkpoint: &Checkpoint, resources: &Resources, on_task: &(dyn Fn() + Sync)) -> Result<()> {
+        let description: Description = serde_json::from_value(checkpoint.origin.state.clone())?;
+        let hints: Option<Hints> = description.hints.clone().map(serde_json::from_value).transpose()?;
+        let workspace = Workspace::new(&resources.dir, resources.memory_bytes)?;
+        let export = |task| {
+            self.export_task(checkpoint, task, &description, hints.as_ref(), &workspace)
+                .with_context(|| format!("cannot export task {task}"))
+                .inspect(|()| on_task())
+        };
+        let threads = rayon::ThreadPoolBuilder::new().num_threads(resources.threads).build()?;
+        threads.install(|| checkpoint.origin.plan.topology().tasks().par_bridge().try_for_each(export))
+    }
+
+    fn export_task(
+        &self,
+        checkpoint: &Checkpoint,
+        task: TaskId,
+        description: &Description,
+        hints: Option<&Hints>,
+        workspace: &Workspace,
+    ) -> Result<()> {
+        let disassembly = Disassembly::new(&checkpoint.origin.plan, description, task.0, &checkpoint.memos[task.0 as usize])?;
+        let tables = disassembly.tables.clone();
+        let mut open: Vec<Option<Files>> = tables.iter().map(|_| None).collect();
+        let mut state = checkpoint.store.download(task, workspace)?;
+        disassembly.run(&mut state, tempfile::tempfile_in(workspace.dir())?, &mut |index, row| {
+            let (table, cells) = &tables[index];
+            let files = open[index].get_or_insert_with(|| {
+                // All of a table's files have the same columns, so the first row of any task decides what no hint does.
+                let mut all = self.tables.lock();
+                let saved = all.entry(table.clone()).or_insert_with(|| {
+                    let mut layout = Layout::new(table, cells, hints);
+                    hints.inspect(|hints| layout.learn(hints, row));
+                    SavedTable { table: table.clone(), files: Vec::new(), cells: layout }
+                });
+                Files::new(table, task, &saved.cells)
+            });
+            files.push(row)?.map_or(Ok(()), |file| self.save(table, file))
+        })?;
+        for ((table, _), files) in tables.iter().zip(open) {
+            files.map(Files::finish).transpose()?.flatten().map_or(Ok(()), |file| self.save(table, file))?;
+        }
+        Ok(())
+    }
+
+    fn save(&self, table: &Table, (file, bytes): (SavedFile, Vec<u8>)) -> Result<()> {
+        self.place.write(&file.path, bytes)?;
+        self.tables.lock().get_mut(table).expect("a table is listed with its first row").files.push(file);
+        Ok(())
+    }
+
+    /// Writes the manifest. Gives the name of each stage's tables, with their rows and bytes.
+    pub fn finish(self, checkpoint: Checkpoint) -> Result<Vec<(String, u64, u64)>> {
+        let mut tables = Vec::from_iter(self.tables.into_inner().into_values());
+        tables.iter_mut().for_each(|table| table.files.sort_by(|one, other| one.path.cmp(&other.path)));
+        let manifest = Manifest::new(checkpoint.origin, tables);
+        self.place.write(manifest::NAME, manifest.encode()?)?;
+        self.place.remove(manifest::UNFINISHED)?;
+        let sum_up = |SavedTable { table, files, .. }: &SavedTable| {
+            (table.to_string(), files.iter().map(|it| it.rows).sum(), files.iter().map(|it| it.size_bytes).sum())
+        };
+        Ok(manifest.tables.iter().filter(|saved| !saved.table.stage.is_empty()).map(sum_up).collect())
+    }
+}

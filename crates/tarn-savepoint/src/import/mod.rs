@@ -1,0 +1,78 @@
+//! Writing a stopping point from a savepoint and from users' files.
+//!
+//! Each file is read once, and its rows are [dealt](deal) to the tasks that are to have them, on the local disk. Then
+//! each task's state is put together and uploaded by itself.
+
+mod deal;
+mod pieces;
+
+use crate::manifest::Manifest;
+use crate::misfit::Misfit;
+use crate::place::Place;
+use crate::store::{Store, Workspace};
+use anyhow::Result;
+use deal::Dealt;
+use pieces::Piece;
+use rayon::prelude::*;
+use tarn::stored::{Assembly, Conflict, Description};
+use tarn_protocol::TaskId;
+use tarn_runtime::savepoint::{Import, Origin, SavedTask};
+
+/// The state gets to flush and evict after about this much.
+const STEP_BYTES: usize = 256 << 10;
+
+/// The job that the savepoint at `url` was taken of.
+pub fn describe(url: &str) -> Result<Origin> {
+    Ok(Manifest::read(&Place::new(url)?)?.job)
+}
+
+/// Carries out `order`. After a failure the stopping point may exist in part, which does no harm while no record names it.
+pub fn import(order: &Import) -> Result<()> {
+    // The folder is this process's alone, and an import that was killed has left its files there.
+    let _ = std::fs::remove_dir_all(&order.dir);
+    let workspace = Workspace::new(&order.dir, order.memory_bytes)?;
+    let description: Description = serde_json::from_value(order.state.clone())?;
+    let open = |url| Place::new(url).and_then(|place| Ok((Manifest::read(&place)?, place)));
+    let savepoint = order.from.as_deref().map(open).transpose()?;
+    let pieces = pieces::list(order, &description, savepoint.as_ref(), workspace.dir())?;
+
+    let origin = savepoint.as_ref().map(|(manifest, _)| &manifest.job);
+    let own_tasks = order.plan.topology().task_count() as u32;
+    let tasks = own_tasks + origin.map_or(0, |origin| origin.plan.topology().task_count() as u32);
+    let dealt = Dealt::new(&pieces, &order.plan, tasks, workspace.dir())?;
+
+    let store = Store::new(&order.checkpoints, &order.plan.name, order.instance, order.tick)?;
+    (0..tasks).map(TaskId).par_bridge().try_for_each(|task| {
+        let (mut assembly, saved) = match origin.zip(task.0.checked_sub(own_tasks)) {
+            Some((origin, former)) => (Assembly::default(), former_task(origin, TaskId(former))),
+            None => {
+                let tables = pieces.iter().filter(|piece| piece.is_wanted).map(|piece| &piece.table);
+                (Assembly::of_keys(&order.plan, &description, task, tables)?, SavedTask::default())
+            }
+        };
+        let (mut state, mut step_bytes) = (workspace.empty_state(task), 0);
+        dealt.take(task, |piece, row, cells| {
+            let Piece { table, file, .. } = &pieces[piece];
+            if let Some(Conflict { cell, reason }) = assembly.add(&mut state, table, cells)? {
+                return Err(Misfit::new(reason).within(cell).in_file(file, row));
+            }
+            step_bytes += cells.iter().map(|cell| cell.len() + size_of::<u64>()).sum::<usize>();
+            if step_bytes >= STEP_BYTES {
+                step_bytes = 0;
+                state.absorb()?;
+            }
+            Ok(())
+        })?;
+        let memo = assembly.finish(&mut state)?.into();
+        store.upload(task, state, SavedTask { memo, ..saved }.into_part(order.tick))
+    })
+}
+
+/// What the manifest has of one of the savepoint's tasks.
+fn former_task(origin: &Origin, task: TaskId) -> SavedTask {
+    let (vertex, index) = origin.plan.topology().locate(task);
+    let vertex = &origin.plan.vertices[vertex.0];
+    let mut input = vertex.source.as_ref().and(origin.inputs.get(&vertex.stages[0])).cloned().unwrap_or_default();
+    input.partitions.retain(|partition, _| partition % vertex.shape.parallelism == index);
+    SavedTask { input, clock_us: origin.clock_us, ..SavedTask::default() }
+}

@@ -1,0 +1,154 @@
+//! Which files an import reads, in pieces that can be read at the same time.
+
+use crate::layout::Layout;
+use crate::manifest::{Manifest, SavedFile};
+use crate::place::Place;
+use crate::python::Hints;
+use anyhow::{Context, Result, anyhow, ensure};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+};
+use parquet::file::reader::ChunkReader;
+use rayon::prelude::*;
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use tarn::stored::{Contents, Description, Table};
+use tarn_runtime::savepoint::Import;
+
+/// About how much of a file is decoded at a time.
+const BATCH_BYTES: i64 = 512 << 10;
+/// A dictionary may make rows far larger than they are in the file.
+const BATCH_ROWS_MAX: i64 = 4096;
+
+/// Some rows of one file.
+pub(super) struct Piece {
+    pub table: Table,
+    pub layout: Arc<Layout>,
+    /// What people call the file.
+    pub file: String,
+    pub first_row: u64,
+    /// Otherwise it is only checked for damage.
+    pub is_wanted: bool,
+    source: Source,
+}
+
+enum Source {
+    Saved(Place, SavedFile),
+    /// One row group of a user's file.
+    Own(PathBuf, ArrowReaderMetadata, usize),
+}
+
+/// Files in a bucket that are not the savepoint's are downloaded to `dir`.
+pub(super) fn list(
+    order: &Import,
+    description: &Description,
+    savepoint: Option<&(Manifest, Place)>,
+    dir: &Path,
+) -> Result<Vec<Piece>> {
+    let (mut pieces, mut replaced) = (Vec::new(), BTreeSet::new());
+    for (number, (name, files)) in order.replacements.iter().enumerate() {
+        let refuse = |why| anyhow!("--import {name}={files} cannot be used: {why}");
+        let table = Table::importable(name, &order.plan, description).map_err(refuse)?;
+        ensure!(order.heirs.contains(&table.stage), refuse("the job's code discards what that stage kept".into()));
+        let layout = Arc::new(layout_of(&table, order, savepoint.map(|(manifest, _)| manifest))?.ok_or_else(|| {
+            refuse("neither the savepoint nor the job's plan has its type; check its name, or name it in `queryable`".into())
+        })?);
+        for (file, path) in find_files(files, &dir.join(format!("download-{number}")))? {
+            pieces.extend(of_own_file(&table, &layout, &file, path).with_context(|| format!("{file} is no sound Parquet file"))?);
+        }
+        replaced.insert(table);
+    }
+    let Some((manifest, place)) = savepoint else { return Ok(pieces) };
+    for saved in manifest.tables.iter().filter(|saved| !replaced.contains(&saved.table)) {
+        let (table, layout) = (&saved.table, Arc::new(saved.cells.clone()));
+        pieces.extend(saved.files.iter().map(|file| Piece {
+            table: table.clone(),
+            layout: layout.clone(),
+            file: place.address(&file.path),
+            first_row: 0,
+            is_wanted: table.contents == Contents::Tasks || table.contents != Contents::Entries && order.heirs.contains(&table.stage),
+            source: Source::Saved(place.clone(), file.clone()),
+        }));
+    }
+    Ok(pieces)
+}
+
+/// A stage that the savepoint has is given in the savepoint's types, and then goes through the job's migrations.
+fn layout_of(table: &Table, order: &Import, manifest: Option<&Manifest>) -> Result<Option<Layout>> {
+    if let Some(saved) = manifest.and_then(|manifest| manifest.tables.iter().find(|saved| saved.table == *table)) {
+        return Ok(Some(saved.cells.clone()));
+    }
+    let origin = manifest.map(|manifest| &manifest.job).filter(|origin| origin.plan.state.contains_key(&table.stage));
+    for (plan, state) in origin.map(|origin| (&origin.plan, &origin.state)).into_iter().chain([(&order.plan, &order.state)]) {
+        let description: Description = serde_json::from_value(state.clone())?;
+        let hints: Option<Hints> = description.hints.map(serde_json::from_value).transpose()?;
+        let mut shapes = plan.shapes.get(&table.stage).cloned().unwrap_or_default();
+        if hints.as_ref().is_some_and(|hints| hints.has_collection(&table.contents)) {
+            shapes.extend(table.contents.parts_as_bytes());
+        }
+        if let Some(cells) = table.cells(&shapes, plan) {
+            return Ok(Some(Layout::new(table, &cells, hints.as_ref())));
+        }
+    }
+    Ok(None)
+}
+
+/// The address and the local path of each file that `url` means. That is one file, a folder of them, or a pattern.
+fn find_files(url: &str, spare: &Path) -> Result<Vec<(String, PathBuf)>> {
+    let (folder, pattern) = match url.find(['*', '?']) {
+        Some(at) => url[..at].rfind('/').map_or((".", url), |slash| (&url[..=slash], &url[slash + 1..])),
+        None if let Some(path) = Place::new(url)?.localize("", spare.into())? => return Ok(vec![(url.into(), path)]),
+        None => (url, "**/*.parquet"),
+    };
+    let (place, pattern) = (Place::new(folder)?, glob::Pattern::new(pattern).with_context(|| format!("{url} is no pattern"))?);
+    let options = glob::MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
+    let mut names = place.list(usize::MAX)?;
+    names.retain(|name| pattern.matches_with(name, options));
+    names.sort();
+    ensure!(!names.is_empty(), "there is no Parquet file at {url}; name a file, a folder of *.parquet, or a pattern");
+    let localize = |(number, name): (usize, &String)| {
+        let path = place.localize(name, spare.with_extension(number.to_string()))?;
+        Ok((place.address(name), path.with_context(|| format!("{} has just been removed", place.address(name)))?))
+    };
+    names.par_iter().enumerate().map(localize).collect()
+}
+
+fn of_own_file(table: &Table, layout: &Arc<Layout>, file: &str, path: PathBuf) -> Result<Vec<Piece>> {
+    let (metadata, mut next_row) = (metadata_of(&File::open(&path)?)?, 0);
+    let groups = metadata.metadata().row_groups().iter().enumerate();
+    Ok(Vec::from_iter(groups.map(|(number, group)| {
+        let (first_row, source) = (next_row, Source::Own(path.clone(), metadata.clone(), number));
+        next_row += group.num_rows() as u64;
+        Piece { table: table.clone(), layout: layout.clone(), file: file.to_owned(), first_row, is_wanted: true, source }
+    })))
+}
+
+/// Without the writer's own notes on Arrow types, each of Parquet's types is read in one way only.
+fn metadata_of(file: &impl ChunkReader) -> Result<ArrowReaderMetadata> {
+    Ok(ArrowReaderMetadata::load(file, ArrowReaderOptions::new().with_skip_arrow_metadata(true))?)
+}
+
+impl Piece {
+    pub fn open(&self) -> Result<ParquetRecordBatchReader> {
+        let opened = match &self.source {
+            Source::Own(path, metadata, group) => {
+                File::open(path).map_err(Into::into).and_then(|file| batches(file, metadata.clone(), vec![*group]))
+            }
+            Source::Saved(place, file) => {
+                let bytes = file.read(place)?;
+                metadata_of(&bytes).and_then(|it| batches(bytes, it.clone(), (0..it.metadata().num_row_groups()).collect()))
+            }
+        };
+        opened.with_context(|| format!("cannot read {}", self.file))
+    }
+}
+
+fn batches(file: impl ChunkReader + 'static, metadata: ArrowReaderMetadata, groups: Vec<usize>) -> Result<ParquetRecordBatchReader> {
+    let sizes = groups.iter().map(|group| metadata.metadata().row_group(*group));
+    let row_bytes = sizes.map(|group| group.total_byte_size() / group.num_rows().max(1)).fold(1, i64::max);
+    let rows = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX) as usize;
+    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
+    Ok(builder.with_row_groups(groups).with_batch_size(rows).build()?)
+}

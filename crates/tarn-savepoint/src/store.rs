@@ -1,0 +1,77 @@
+//! Reading a task's state from a checkpoint, and writing one as a task's part of a checkpoint.
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use std::path::Path;
+use std::time::Duration;
+use tarn_protocol::{TaskId, Tick};
+use tarn_state::{Pool, SpreadCheckpoints, State};
+use tempfile::TempDir;
+use tokio::runtime::Handle;
+
+const PARTS_AT_ONCE: usize = 32;
+
+/// One checkpoint of one job. Each call blocks.
+pub struct Store {
+    checkpoints: SpreadCheckpoints,
+    tick: Tick,
+    runtime: Handle,
+}
+
+/// The memory and the disk of the states that are open.
+pub struct Workspace {
+    pool: Pool,
+    dir: TempDir,
+}
+
+/// Whether `error` says that a file of the checkpoint has gone, so that a later checkpoint may do.
+pub fn is_checkpoint_lost(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(tarn_state::Error::Checkpoint { .. }))
+}
+
+impl Workspace {
+    pub fn new(parent: &Path, memory_bytes: u64) -> Result<Workspace> {
+        let dir = std::fs::create_dir_all(parent).and_then(|()| TempDir::with_prefix_in("tarn-savepoint-", parent));
+        let dir = dir.with_context(|| format!("cannot make a temporary folder in {}", parent.display()))?;
+        Ok(Workspace { pool: Pool::new(memory_bytes as usize)?, dir })
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn empty_state(&self, task: TaskId) -> State {
+        State::create(&self.pool, self.dir().join(format!("task-{task}")))
+    }
+}
+
+impl Store {
+    pub fn new(urls: &str, job: &str, instance: u64, tick: Tick) -> Result<Store> {
+        Ok(Store { checkpoints: SpreadCheckpoints::new(urls, job, instance)?, tick, runtime: Handle::current() })
+    }
+
+    pub fn parts(&self, tasks: impl Iterator<Item = TaskId>) -> Result<Vec<Bytes>> {
+        let reads = stream::iter(tasks).map(|task| self.checkpoints.of(task).meta(task, self.tick));
+        Ok(self.runtime.block_on(reads.buffered(PARTS_AT_ONCE).try_collect())?)
+    }
+
+    pub fn download(&self, task: TaskId, workspace: &Workspace) -> Result<State> {
+        let dir = workspace.dir().join(format!("task-{task}"));
+        self.runtime.block_on(self.checkpoints.of(task).download(task, self.tick, &dir))?;
+        Ok(State::open(&workspace.pool, dir)?)
+    }
+
+    pub fn upload(&self, task: TaskId, mut state: State, part: Bytes) -> Result<()> {
+        state.absorb()?;
+        let mut pending = Box::pin(state.snapshot().ready());
+        let snapshot = loop {
+            while state.maintain()? {}
+            match self.runtime.block_on(async { pending.as_mut().now_or_never() }) {
+                Some(snapshot) => break snapshot?,
+                None => std::thread::sleep(Duration::from_millis(1)),
+            }
+        };
+        Ok(self.runtime.block_on(self.checkpoints.of(task).upload(task, self.tick, Tick::ZERO, &snapshot, part))?)
+    }
+}

@@ -1,0 +1,59 @@
+//! Running a job under other names than its code gives it and its streams, and from other places in its inputs.
+
+use crate::graph::Graph;
+use crate::job::Job;
+use tarn_runtime::Command;
+use tarn_runtime::settings::{Start, StartAt};
+
+impl Job {
+    /// Applies the settings `job-name`, `stream` and `start-at`. Call it once the job has been described.
+    #[doc(hidden)]
+    pub fn follow(&self, command: &Command) {
+        let Some(start) = command.start() else { return };
+        let graph = &mut *self.graph.borrow_mut();
+        graph.rename(&start);
+        graph.move_starts(&start);
+    }
+}
+
+impl Graph {
+    /// The name of the stream that the job's code calls `stream`.
+    pub fn real_name<'a>(&'a self, stream: &'a str) -> &'a str {
+        self.renamed.get(stream).map_or(stream, String::as_str)
+    }
+
+    fn rename(&mut self, start: &Start) {
+        start.job_name.iter().for_each(|name| self.name.clone_from(name));
+        self.renamed = start.streams.iter().cloned().collect();
+        let of_vertices = self
+            .vertices
+            .iter_mut()
+            .flat_map(|vertex| vertex.source.iter_mut().chain(vertex.table.iter_mut().map(|table| &mut table.name)));
+        let mut unused = self.renamed.clone();
+        for name in of_vertices.chain(&mut self.outputs).chain(&mut self.dead_letters).chain(&mut self.timed_output) {
+            unused.remove(name);
+            self.renamed.get(name).into_iter().for_each(|new| name.clone_from(new));
+        }
+        let unknown =
+            |old| format!("--stream names \"{old}\", which is none of its streams or tables, so check the spelling");
+        self.mistakes.extend(unused.into_keys().map(unknown));
+        for (_, output) in self.outputs.iter().enumerate().filter(|(at, it)| self.outputs[..*at].contains(it)) {
+            self.mistakes.push(format!("--stream calls two outputs \"{output}\", so give each its own name"));
+        }
+    }
+
+    fn move_starts(&mut self, start: &Start) {
+        let sources = self.vertices.iter().filter_map(|it| Some((it.stages().next()?.to_owned(), it.source.clone()?)));
+        let sources = Vec::from_iter(sources);
+        for (stage, stream) in &sources {
+            self.note_source(stage, stream);
+            if let Some(StartAt::Afresh(offsets)) = start.start_of(stream) {
+                self.starting_offsets.insert(stage.clone(), offsets.clone());
+            }
+        }
+        let named = start.start_at.iter().filter_map(|(stream, _)| stream.as_ref());
+        for stream in named.filter(|stream| sources.iter().all(|(_, input)| input != *stream)) {
+            self.mistakes.push(format!("--start-at names \"{stream}\", which it does not read, so check the spelling"));
+        }
+    }
+}
