@@ -18,6 +18,9 @@ pub trait Brokers: Send + Sync {
     /// Whether this instance of the job has written to the cluster.
     async fn has_job(&self) -> Result<bool>;
 
+    /// Removes this instance's claim, so that it can never go on and another may have its outputs.
+    async fn retire(&self) -> Result<()>;
+
     /// Tells which brokers answer, until it is dropped. Those that were lost at the `last` hearing must answer first.
     async fn watch_brokers(&self, silence: Duration, last: StoreReach, tell: Box<dyn FnMut(StoreReach) + Send>);
 

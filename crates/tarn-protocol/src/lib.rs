@@ -39,6 +39,7 @@ mod log;
 pub mod message;
 mod outline;
 mod replica;
+mod savepoint;
 mod topology;
 mod trace;
 mod waiver;
@@ -57,6 +58,7 @@ pub use ids::{CoordinatorId, Epoch, Role, TaskId, Tick, Time, WorkerId};
 pub use job_phase::{JobPhase, memo_at_rest};
 pub use outline::Outline;
 pub use replica::primary::first_offset_in;
+pub use savepoint::{frames_in_flight, part_at_rest};
 pub use topology::{Topology, Vertex, VertexId};
 pub use trace::TraceEvent;
 pub use waiver::{

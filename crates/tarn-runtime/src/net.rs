@@ -117,6 +117,17 @@ pub(crate) enum ToWorker {
     Ban(Option<Ban>),
     /// The coordinator's clock, now and then, and before any order that follows a new choice of time.
     Clock(Reading),
+    HoldInput(InputHold),
+}
+
+/// Has tasks take steps only for frames, so that none is in flight at the checkpoint that a savepoint is made of.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct InputHold {
+    /// It ends for a task whose clock has passed this tick, and for all after `time`.
+    pub last: tarn_protocol::Tick,
+    pub time: std::time::Duration,
+    /// Whether they also take steps for the answers to lookups.
+    pub takes_answers: bool,
 }
 
 /// A stage that would cost the job any worker that ran it.

@@ -164,6 +164,13 @@ impl crate::Brokers for Kafka {
         Kafka::has_job(self).await
     }
 
+    async fn retire(&self) -> Result<()> {
+        match self.pins.all().await?.get(&(self.job.instance, self.claims_name(self.job.instance))) {
+            Some(pin) if self.exists(pin).await? => self.client.delete_topic(&pin.topic()).await,
+            _ => Ok(()),
+        }
+    }
+
     async fn watch_brokers(&self, silence: Duration, last: StoreReach, tell: Box<dyn FnMut(StoreReach) + Send>) {
         Kafka::watch_brokers(self, silence, last, tell).await
     }

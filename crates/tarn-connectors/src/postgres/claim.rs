@@ -43,6 +43,7 @@ const TAKE_TURN: &str = "SELECT pg_advisory_xact_lock(hashtext('tarn_jobs'))";
 const ARE_CREATED: &str =
     "SELECT bool_and(to_regclass(name) IS NOT NULL) FROM unnest('{tarn_jobs, tarn_claims, tarn_sinks}'::text[]) name";
 const IS_KNOWN: &str = "SELECT FROM tarn_jobs WHERE instance = $1";
+const RETIRE: &str = "DELETE FROM tarn_jobs WHERE instance = $1";
 const RIVAL: &str = "SELECT instance FROM tarn_jobs WHERE instance <> $1 AND name = $2 AND tables && $3 LIMIT 1";
 const CLAIM: &str =
     "INSERT INTO tarn_jobs VALUES ($1, $2, $3) ON CONFLICT (instance) DO UPDATE SET name = $2, tables = $3";
@@ -61,6 +62,16 @@ impl super::Server {
                 && session.client.query_opt(IS_KNOWN, &[&instance.cast_signed()]).await?.is_some())
         };
         super::server::in_time(look).await
+    }
+
+    /// Removes an instance's claim, so that it can never go on and another may have its tables.
+    pub async fn retire(&self, instance: u64) -> Result<()> {
+        if !self.has_job(instance).await? {
+            return Ok(());
+        }
+        let remove =
+            async { Ok(self.connect("tarn").await?.client.execute(RETIRE, &[&instance.cast_signed()]).await?) };
+        in_time(remove).await.map(drop)
     }
 }
 

@@ -63,6 +63,11 @@ impl Line {
     }
 
     /// It may be lost, like any order.
+    pub fn tell_hold(&self, hold: crate::net::InputHold) {
+        let _ = self.orders.try_send(wire::encode(&ToWorker::HoldInput(hold)));
+    }
+
+    /// It may be lost, like any order.
     pub fn ask_to_leave(&self) {
         let _ = self.orders.try_send(wire::encode(&ToWorker::Leave));
     }

@@ -166,7 +166,9 @@ pub(crate) async fn tidy(
         tracing::warn!("cannot trim the ledger until the next checkpoint: {error}");
     }
     let mut warnings = Vec::new();
-    if let Err(error) = instance.checkpoints.prune(checkpoint, job.topology.task_count() as u32).await {
+    if !process.savepoints.are_being_read()
+        && let Err(error) = instance.checkpoints.prune(checkpoint, job.topology.task_count() as u32).await
+    {
         warnings.push(format!("cannot remove old checkpoints until the next one: {error}"));
     }
     if let Some(backups) = Backups::of(&instance)

@@ -173,6 +173,12 @@ impl Checkpoints {
         })
     }
 
+    /// The store that a URL of [`new`](Checkpoints::new) names and the path in it, for files that are no checkpoints.
+    pub fn place(url: &str) -> Result<(Arc<dyn ObjectStore>, ObjectPath)> {
+        let Checkpoints { patient_store, root, .. } = Checkpoints::new(url, "job", 0)?;
+        Ok((patient_store, root.parent().and_then(|job| job.parent()).unwrap_or_default()))
+    }
+
     fn on(store: impl ObjectStore, origin: &str, root: ObjectPath, folder: Option<PathBuf>) -> Checkpoints {
         let limit = || Arc::new(Semaphore::new(TRANSFERS_MAX));
         let store = Arc::new(store);

@@ -41,7 +41,7 @@ pub(crate) struct Ticker {
     open_cut: Option<Tick>,
     cut_opened_at: Time,
     /// When the last checkpoint to complete began, and when the last one to begin did.
-    checkpoint_began_at: Time,
+    pub checkpoint_began_at: Time,
     pub checkpoint_opened_at: Time,
     /// An operator waits for a checkpoint that is later than this.
     pub checkpoint_wanted_after: Option<Tick>,

@@ -1,8 +1,8 @@
 //! A coordinator's HTTP, on a thread of its own.
 
 use crate::coordinator::operations::admin::{Outcome, Request};
-use crate::coordinator::operations::query;
 use crate::coordinator::operations::recover::{self, Case};
+use crate::coordinator::operations::{query, savepoint};
 use crate::coordinator::{Note, Process, Reply};
 use crate::monitor::{self, console, metrics};
 use crate::retry;
@@ -122,6 +122,8 @@ fn admin_routes() -> Router<Arc<Process>> {
     let end = |ending| post(async move |State(process)| administer(process, Request::End(ending)).await);
     Router::new()
         .route("/checkpoint", post(checkpoint))
+        .route("/savepoint/pin", post(pin))
+        .route("/savepoint/hold/{milliseconds}/{takes_answers}", post(hold))
         .route("/stop", end(Ending::Stop))
         .route("/upgrade", post(upgrade))
         .route("/upgrade/{from}", post(upgrade))
@@ -160,6 +162,25 @@ async fn recover(process: Arc<Process>, consent: Option<u64>) -> Response {
 
 async fn checkpoint(State(process): State<Arc<Process>>, query: RawQuery) -> Response {
     administer_after(process, query, Request::Checkpoint).await
+}
+
+async fn pin(State(process): State<Arc<Process>>) -> Result<Response, Spare> {
+    ask(&process, Note::Leads).await?;
+    let record = process.led.borrow().clone().ok_or(Spare { leader: None, knows_job: true, is_in_doubt: false })?;
+    Ok(match savepoint::pin(&process, &record) {
+        Ok(pinned) => Json(pinned).into_response(),
+        Err(error) => problem(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")),
+    })
+}
+
+/// The leader times the hold, since the caller may be slow or far away.
+async fn hold(State(process): State<Arc<Process>>, Path((milliseconds, takes_answers)): Path<(u16, bool)>) -> Response {
+    let time = Duration::from_millis(milliseconds.into());
+    match ask(&process, |reply| Note::Admin(Request::HoldInput(time, takes_answers), reply)).await {
+        Ok(Ok(answer)) if answer.done => tokio::time::sleep(time).await,
+        other => return other.map_or_else(Spare::into_response, respond),
+    }
+    administer(process, Request::EndHold(takes_answers)).await
 }
 
 async fn upgrade(State(process): State<Arc<Process>>, from: Option<Path<u32>>, query: RawQuery) -> Response {

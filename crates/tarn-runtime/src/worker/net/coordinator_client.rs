@@ -274,6 +274,10 @@ async fn take_orders(
                 *process.ban.lock() = ban;
                 continue;
             }
+            ToWorker::HoldInput(hold) => {
+                *process.input_hold.lock() = Some((hold, std::time::Instant::now()));
+                continue;
+            }
             ToWorker::Clock(reading) => {
                 // Later orders wait, since they may let a task step.
                 if process.clock.glance(reading) {

@@ -328,6 +328,13 @@ impl TaskRunner {
 
     pub fn choose(&mut self, offer: Offer) -> Option<Bytes> {
         let Offer { has_frames, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
+        let hold =
+            self.process.input_hold.lock().filter(|(hold, at)| offer.tick <= hold.last && at.elapsed() < hold.time);
+        if hold.is_some_and(|(hold, _)| !hold.takes_answers) && !has_frames && self.has_room() {
+            self.last_step = LastStep::Neither;
+            return None;
+        }
+        let is_stopping = is_stopping || hold.is_some();
         if is_stopping {
             // Timers alone cause no step now, so the frames that are left must not wait for them.
             self.last_step = LastStep::Neither;
