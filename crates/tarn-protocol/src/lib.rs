@@ -22,6 +22,7 @@
 //! | Watermarks never overtake records | `replica/primary/watermarks.rs` |
 
 mod assignment;
+pub mod background;
 mod checksum;
 mod config;
 pub mod coordinator;
@@ -34,6 +35,7 @@ mod grid;
 mod history;
 mod ids;
 mod job_phase;
+mod lag;
 pub mod link_codec;
 mod log;
 pub mod message;
@@ -56,6 +58,7 @@ pub use grid::Grid;
 pub use history::Claim;
 pub use ids::{CoordinatorId, Epoch, Role, TaskId, Tick, Time, WorkerId};
 pub use job_phase::{JobPhase, memo_at_rest};
+pub use lag::{Lag, Stamp};
 pub use outline::Outline;
 pub use replica::primary::first_offset_in;
 pub use savepoint::{frames_in_flight, part_at_rest};

@@ -53,7 +53,9 @@ impl Type {
     fn project_many(&self, count: usize, stored: &mut &[u8], out: &mut Vec<u8>) -> Option<()> {
         put_length(Some(count).filter(|count| *count <= stored.len().max(UNITS_MAX))?, out);
         match self.fixed_bytes() {
-            Some(size_bytes) => stored.split_off(..count.checked_mul(size_bytes)?).map(|all| out.extend_from_slice(all)),
+            Some(size_bytes) => {
+                stored.split_off(..count.checked_mul(size_bytes)?).map(|all| out.extend_from_slice(all))
+            }
             None => (0..count).try_for_each(|_| self.project(stored, out)),
         }
     }
@@ -70,13 +72,17 @@ impl Type {
                 let count = take_length(plain).expect(WELL_FORMED);
                 match self {
                     Type::Array(length, _) if *length == count => {}
-                    Type::Array(length, _) => return Err(Misfit::new(format!("it has {count} elements, and needs {length}"))),
+                    Type::Array(length, _) => {
+                        return Err(Misfit::new(format!("it has {count} elements, and needs {length}")));
+                    }
                     _ => put_length(count, out),
                 }
                 return (0..count).try_for_each(|index| item.restore(plain, out).map_err(|it| it.within(index)));
             }
             Type::Struct(fields) => {
-                return fields.iter().try_for_each(|(name, field)| field.restore(plain, out).map_err(|it| it.within(name)));
+                return fields
+                    .iter()
+                    .try_for_each(|(name, field)| field.restore(plain, out).map_err(|it| it.within(name)));
             }
             Type::Unit => _ = take_flag(plain),
             Type::Char => match take_text(plain) {

@@ -78,7 +78,8 @@ impl Layout {
 
     fn is_spread(&self, cell: usize, plain: &Type) -> bool {
         // SQL does not tell the cases of a name apart.
-        let is_free = |(name, _): &(String, Type)| self.other_names(cell).all(|other| !other.eq_ignore_ascii_case(name));
+        let is_free =
+            |(name, _): &(String, Type)| self.other_names(cell).all(|other| !other.eq_ignore_ascii_case(name));
         self.0[cell].role == Role::Value && matches!(plain, Type::Struct(fields) if fields.iter().all(is_free))
     }
 
@@ -203,13 +204,19 @@ impl RowReader {
             }
             let plain = form.stored.plain();
             // A user may also give the value as one struct.
-            let has_namesake = matches!(&plain, Type::Struct(fields) if fields.iter().any(|(name, _)| *name == form.name));
+            let has_namesake =
+                matches!(&plain, Type::Struct(fields) if fields.iter().any(|(name, _)| *name == form.name));
             let is_spread = layout.is_spread(cell, &plain) && (own.is_none() || has_namesake);
             let read = match own {
                 _ if is_spread => reader(&plain, &form.name, &left),
                 Some(column) => reader(&plain, &form.name, column),
-                None if form.role == Role::Engine && matches!(plain, Type::Option(_)) => reader(&plain, &form.name, &nulls),
-                None => return Err(Misfit::new(format!("the file lacks it, and has only [{}]", names.join(", "))).within(form.name)),
+                None if form.role == Role::Engine && matches!(plain, Type::Option(_)) => {
+                    reader(&plain, &form.name, &nulls)
+                }
+                None => {
+                    return Err(Misfit::new(format!("the file lacks it, and has only [{}]", names.join(", ")))
+                        .within(form.name));
+                }
             };
             readers.push(CellReader { is_plain: plain == form.stored, form, read, is_spread });
         }
@@ -229,7 +236,8 @@ impl RowReader {
         (self.exact)(row, exact).map_err(|it| it.within(EXACT))?;
         let mut originals = take_sized(&mut &exact[1..]);
         for (reader, cell) in self.readers.iter().zip(&mut self.cells) {
-            let damaged = || Misfit::new("it is not as it was exported; leave it as it was, or make it null").within(EXACT);
+            let damaged =
+                || Misfit::new("it is not as it was exported; leave it as it was, or make it null").within(EXACT);
             let original = originals.as_mut().map(|all| take_sized(all).ok_or_else(damaged)).transpose()?;
             cell.clear();
             plain.clear();
@@ -248,7 +256,8 @@ impl CellReader {
         let value = original.and_then(|original| framing.open(original, &mut framed));
         if let Some(original) = original {
             let mut exported = Vec::new();
-            let had_columns = value.is_some_and(|mut it| stored.project(&mut it, &mut exported).is_some() && it.is_empty());
+            let had_columns =
+                value.is_some_and(|mut it| stored.project(&mut it, &mut exported).is_some() && it.is_empty());
             // A cell that had no columns was exported as nulls.
             let is_untouched = match &read {
                 Ok(()) if had_columns => exported == *plain,
@@ -263,7 +272,9 @@ impl CellReader {
         read?;
         match (stored, value.and_then(|mut value| take_sized(&mut value))) {
             _ if self.is_plain => std::mem::swap(plain, cell),
-            (Type::Python(PythonForm::Value, hint), Some(value)) => with_length(cell, |out| hint.mend(plain, value, out))?,
+            (Type::Python(PythonForm::Value, hint), Some(value)) => {
+                with_length(cell, |out| hint.mend(plain, value, out))?
+            }
             _ => stored.restore(&mut &plain[..], cell)?,
         }
         framing.close(cell);

@@ -76,7 +76,9 @@ impl Manifest {
         let damaged = |why: &dyn std::fmt::Display| format!("is damaged: its {NAME} {why}");
         let unreadable = |error: serde_json::Error| damaged(&format_args!("cannot be read ({error})"));
         let later = |kind, format, own| {
-            format!("has {kind} format {format} in its {NAME}, and this release reads up to {own}; use a later release of Tarn")
+            format!(
+                "has {kind} format {format} in its {NAME}, and this release reads up to {own}; use a later release of Tarn"
+            )
         };
         let Version { savepoint_format } = serde_json::from_slice(bytes).map_err(unreadable)?;
         if savepoint_format > FORMAT {
@@ -103,7 +105,9 @@ impl SavedFile {
     pub fn read(&self, place: &Place) -> Result<Bytes> {
         let flaw = match place.read(&self.path)? {
             None => "is missing".to_owned(),
-            Some(bytes) if bytes.len() as u64 != self.size_bytes => format!("has {} bytes, and had {}", bytes.len(), self.size_bytes),
+            Some(bytes) if bytes.len() as u64 != self.size_bytes => {
+                format!("has {} bytes, and had {}", bytes.len(), self.size_bytes)
+            }
             Some(bytes) if checksum(&bytes) != self.checksum => "does not match its checksum".to_owned(),
             Some(bytes) => return Ok(bytes),
         };

@@ -22,7 +22,9 @@ pub struct Place {
 impl Place {
     pub fn new(url: &str) -> Result<Place> {
         let (store, root) = tarn_state::Checkpoints::place(url).map_err(|error| match error {
-            tarn_state::Error::Url { reason, .. } => anyhow!("cannot use {url:?}: {reason}; give a folder, or s3://bucket/prefix"),
+            tarn_state::Error::Url { reason, .. } => {
+                anyhow!("cannot use {url:?}: {reason}; give a folder, or s3://bucket/prefix")
+            }
             other => other.into(),
         })?;
         Ok(Place { url: url.trim_end_matches('/').to_owned(), store, root, runtime: Handle::current() })
@@ -40,7 +42,8 @@ impl Place {
     /// The names of up to `limit` of its files, at any depth.
     pub fn list(&self, limit: usize) -> Result<Vec<String>> {
         let name = |path: Path| path.as_ref()[self.root.as_ref().len()..].trim_start_matches('/').to_owned();
-        let list = async { self.store.list(Some(&self.root)).take(limit).map_ok(|it| name(it.location)).try_collect().await };
+        let list =
+            async { self.store.list(Some(&self.root)).take(limit).map_ok(|it| name(it.location)).try_collect().await };
         self.runtime.block_on(list).with_context(|| format!("cannot list {}", self.url))
     }
 
@@ -84,6 +87,8 @@ impl Place {
     }
 
     pub fn remove(&self, name: &str) -> Result<()> {
-        self.runtime.block_on(self.store.delete(&self.path(name)?)).with_context(|| format!("cannot remove {}", self.address(name)))
+        self.runtime
+            .block_on(self.store.delete(&self.path(name)?))
+            .with_context(|| format!("cannot remove {}", self.address(name)))
     }
 }

@@ -53,7 +53,8 @@ impl Type {
     fn of_node(shape: &Shape, number: usize, within: &mut Vec<usize>) -> Option<Type> {
         let Node { kind, names, parts } = shape.0.get(number).filter(|_| !within.contains(&number))?;
         within.push(number);
-        let mut parts: Vec<Type> = parts.iter().map(|part| Type::of_node(shape, *part, within)).collect::<Option<_>>()?;
+        let mut parts: Vec<Type> =
+            parts.iter().map(|part| Type::of_node(shape, *part, within)).collect::<Option<_>>()?;
         within.pop();
         // Aliases are among the names, and nothing says whose they are.
         let named = |parts: Vec<Type>| match names.len() == parts.len() {
@@ -116,7 +117,8 @@ impl Type {
     /// Not all readers take a map whose keys have parts, so that is a list of its entries.
     pub fn plain_map(entry: Type) -> Type {
         let is_simple = |key: &Type| matches!(key, Type::Text | Type::Bytes | Type::Signed(_) | Type::Unsigned(_));
-        let has_simple_key = matches!(&entry, Type::Struct(fields) if fields.first().is_some_and(|it| is_simple(&it.1)));
+        let has_simple_key =
+            matches!(&entry, Type::Struct(fields) if fields.first().is_some_and(|it| is_simple(&it.1)));
         if has_simple_key { Type::Map(entry.into()) } else { Type::List(entry.into()) }
     }
 

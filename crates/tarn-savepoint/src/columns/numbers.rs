@@ -47,7 +47,9 @@ pub(super) fn reader(plain: &Type, name: &str, array: &ArrayRef) -> Option<Reade
         }));
     }
     let numbers = match (array.data_type(), &plain) {
-        (DataType::Timestamp(unit, _), _) if plain == Type::Timestamp || name.ends_with("_us") => microseconds(array, *unit),
+        (DataType::Timestamp(unit, _), _) if plain == Type::Timestamp || name.ends_with("_us") => {
+            microseconds(array, *unit)
+        }
         (_, Type::Timestamp) => return None,
         _ => numbers(array)?,
     };
@@ -106,7 +108,9 @@ impl Number {
             }
             Type::Float(_) => Some(self.as_float().to_bits().into()),
             Type::Unsigned(size_bytes) => self.as_whole().filter(|it| *it >= 0 && fits(it, size_bytes * 8)),
-            _ => self.as_whole().filter(|it| plain.fixed_bytes().is_some_and(|size_bytes| fits(it, size_bytes * 8 - 1))),
+            _ => {
+                self.as_whole().filter(|it| plain.fixed_bytes().is_some_and(|size_bytes| fits(it, size_bytes * 8 - 1)))
+            }
         }
     }
 
@@ -127,7 +131,9 @@ impl Number {
 
     fn objection(self, plain: &Type) -> String {
         match self {
-            Number::Float(number, limit) if number.is_finite() && number.abs() >= limit && !matches!(plain, Type::Float(_)) => {
+            Number::Float(number, limit)
+                if number.is_finite() && number.abs() >= limit && !matches!(plain, Type::Float(_)) =>
+            {
                 format!("{self} is a float so large that it may have been rounded; write the column as integers")
             }
             _ => format!("{self} is not {}", in_words(plain)),

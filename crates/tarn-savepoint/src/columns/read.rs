@@ -38,8 +38,12 @@ pub fn reader(plain: &Type, name: &str, array: &ArrayRef) -> Reader {
 fn of_values(plain: &Type, name: &str, array: &ArrayRef) -> Option<Reader> {
     match (plain, array.data_type()) {
         (Type::Bool, DataType::Boolean) => of_array(array.as_boolean(), |it, row, out| out.push(it.value(row).into())),
-        (Type::Text, DataType::Utf8) => of_array(array.as_string::<i32>(), |it, row, out| put_sized(it.value(row).as_bytes(), out)),
-        (Type::Bytes, DataType::Binary) => of_array(array.as_binary::<i32>(), |it, row, out| put_sized(it.value(row), out)),
+        (Type::Text, DataType::Utf8) => {
+            of_array(array.as_string::<i32>(), |it, row, out| put_sized(it.value(row).as_bytes(), out))
+        }
+        (Type::Bytes, DataType::Binary) => {
+            of_array(array.as_binary::<i32>(), |it, row, out| put_sized(it.value(row), out))
+        }
         (Type::Bytes, DataType::FixedSizeBinary(_)) => {
             of_array(array.as_fixed_size_binary(), |it, row, out| put_sized(it.value(row), out))
         }
@@ -50,12 +54,15 @@ fn of_values(plain: &Type, name: &str, array: &ArrayRef) -> Option<Reader> {
         }
         (Type::List(entry) | Type::Map(entry), DataType::Map(..)) => {
             let map = array.as_map();
-            let entries = StructArray::try_from(vec![("key", map.keys().clone()), ("value", map.values().clone())]).ok()?;
+            let entries =
+                StructArray::try_from(vec![("key", map.keys().clone()), ("value", map.values().clone())]).ok()?;
             Some(of_list(entry, name, map.offsets().clone(), &(Arc::new(entries) as ArrayRef)))
         }
         (Type::Struct(fields), DataType::Struct(_)) => Some(of_struct(fields, array.as_struct())),
         // Serde takes a short array for a tuple.
-        (Type::Struct(fields), DataType::List(_)) if numbered(fields).iter().all(|(number, (name, _))| number == name) => {
+        (Type::Struct(fields), DataType::List(_))
+            if numbered(fields).iter().all(|(number, (name, _))| number == name) =>
+        {
             let list = array.as_list::<i32>().clone();
             let parts = Vec::from_iter(fields.iter().map(|(_, field)| reader(field, name, list.values())));
             Some(Box::new(move |row, out| {
@@ -63,7 +70,10 @@ fn of_values(plain: &Type, name: &str, array: &ArrayRef) -> Option<Reader> {
                 if count != parts.len() {
                     return Err(Misfit::new(format!("it has {count} elements, and needs {}", parts.len())));
                 }
-                parts.iter().enumerate().try_for_each(|(index, read)| read(start + index, out).map_err(|it| it.within(index)))
+                parts
+                    .iter()
+                    .enumerate()
+                    .try_for_each(|(index, read)| read(start + index, out).map_err(|it| it.within(index)))
             }))
         }
         _ => numbers::reader(plain, name, array),
@@ -79,7 +89,8 @@ fn of_array<A: Clone + 'static>(array: &A, put: impl Fn(&A, usize, &mut Vec<u8>)
 }
 
 fn of_list(item: &Type, name: &str, offsets: OffsetBuffer<i32>, items: &ArrayRef) -> Reader {
-    let (read, as_stored) = (reader(item, name, items), numbers::as_stored(item, items).filter(|_| items.null_count() == 0));
+    let (read, as_stored) =
+        (reader(item, name, items), numbers::as_stored(item, items).filter(|_| items.null_count() == 0));
     Box::new(move |row, out| {
         let (start, end) = (offsets[row] as usize, offsets[row + 1] as usize);
         put_length(end - start, out);
@@ -114,7 +125,9 @@ pub(super) fn in_words(plain: &Type) -> String {
         Type::Signed(size_bytes) => format!("an integer of {} bits", size_bytes * 8),
         Type::Unsigned(size_bytes) => format!("an unsigned integer of {} bits", size_bytes * 8),
         Type::Float(size_bytes) => format!("a float of {} bits", size_bytes * 8),
-        Type::Struct(fields) => format!("a struct of {}", Vec::from_iter(fields.iter().map(|it| it.0.as_str())).join(", ")),
+        Type::Struct(fields) => {
+            format!("a struct of {}", Vec::from_iter(fields.iter().map(|it| it.0.as_str())).join(", "))
+        }
         Type::Bool => "a boolean".into(),
         Type::Timestamp => "a timestamp".into(),
         Type::Bytes => "bytes".into(),

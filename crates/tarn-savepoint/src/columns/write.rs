@@ -25,7 +25,9 @@ enum Kind {
     Fixed(usize),
     Bool,
     /// Parquet has no integer of 128 bits, so that is written as text.
-    Wide { is_signed: bool },
+    Wide {
+        is_signed: bool,
+    },
     Sized,
     List,
     Struct,
@@ -35,7 +37,9 @@ impl Builder {
     pub fn new(plain: &Type) -> Builder {
         use DataType::*;
         let mut parts = Vec::new();
-        let fixed = |size_bytes: usize, by_size: [DataType; 4]| (Kind::Fixed(size_bytes), by_size[size_bytes.ilog2() as usize].clone());
+        let fixed = |size_bytes: usize, by_size: [DataType; 4]| {
+            (Kind::Fixed(size_bytes), by_size[size_bytes.ilog2() as usize].clone())
+        };
         let (kind, data_type) = match plain {
             Type::Option(inner) => return Builder { is_optional: true, ..Builder::new(inner) },
             Type::Bool => (Kind::Bool, Boolean),
@@ -53,7 +57,8 @@ impl Builder {
             }
             Type::Map(entry) => {
                 let mut entries = Builder::new(entry);
-                let (key, value) = (entries.parts[0].field("key").with_nullable(false), entries.parts[1].field("value"));
+                let (key, value) =
+                    (entries.parts[0].field("key").with_nullable(false), entries.parts[1].field("value"));
                 entries.data_type = Struct(vec![key, value].into());
                 parts.push(entries);
                 (Kind::List, Map(parts[0].field("key_value").with_nullable(false).into(), false))

@@ -28,11 +28,16 @@ impl Checkpoint {
     /// Reads every task's part.
     pub fn read(Pinned { checkpoints, generation, mut origin, .. }: Pinned) -> Result<Checkpoint> {
         let (format, own) = (origin.stored_format, Release::this().stored_format);
-        ensure!(format == own, "the job has stored format {format}, and this command {own}; use the `tarn` of the job's release");
+        ensure!(
+            format == own,
+            "the job has stored format {format}, and this command {own}; use the `tarn` of the job's release"
+        );
         let store = Store::new(&checkpoints, &origin.plan.name, origin.instance, origin.checkpoint)?;
         let topology = origin.plan.topology();
         let parts = store.parts(topology.tasks()).with_context(|| {
-            format!("cannot read the job's checkpoints at {checkpoints}; if they have another URL here, give --checkpoints")
+            format!(
+                "cannot read the job's checkpoints at {checkpoints}; if they have another URL here, give --checkpoints"
+            )
         })?;
         let has_frames_in_flight = frames_in_flight(&topology, &parts).map_err(|why| anyhow!(why))? > 0;
         let (mut memos, mut uncommitted, mut awaits_answers) = (Vec::new(), Vec::new(), false);

@@ -40,7 +40,10 @@ impl Draft {
     pub fn new(url: &str) -> Result<Draft> {
         let place = Place::new(url)?;
         if let Some(name) = place.list(1)?.first() {
-            bail!("{} exists already, and Tarn replaces no savepoint; give a new folder, or delete this one", place.address(name));
+            bail!(
+                "{} exists already, and Tarn replaces no savepoint; give a new folder, or delete this one",
+                place.address(name)
+            );
         }
         Ok(Draft { place, tables: Mutex::default() })
     }
@@ -79,7 +82,8 @@ impl Draft {
         hints: Option<&Hints>,
         workspace: &Workspace,
     ) -> Result<()> {
-        let disassembly = Disassembly::new(&checkpoint.origin.plan, description, task.0, &checkpoint.memos[task.0 as usize])?;
+        let disassembly =
+            Disassembly::new(&checkpoint.origin.plan, description, task.0, &checkpoint.memos[task.0 as usize])?;
         let tables = disassembly.tables.clone();
         let mut open: Vec<Option<Files>> = tables.iter().map(|_| None).collect();
         let mut state = checkpoint.store.download(task, workspace)?;

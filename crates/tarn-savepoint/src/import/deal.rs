@@ -36,7 +36,8 @@ impl Dealt {
     pub fn new(pieces: &[Piece], plan: &Plan, tasks: u32, dir: &Path) -> Result<Dealt> {
         let dealt = Dealt { dir: dir.to_owned(), blocks: (0..tasks).map(|_| Mutex::default()).collect() };
         // The first mistake in the order of the files is the one to show.
-        let mistake = pieces.par_iter().enumerate().find_map_first(|(number, piece)| dealt.deal(number, piece, plan).err());
+        let mistake =
+            pieces.par_iter().enumerate().find_map_first(|(number, piece)| dealt.deal(number, piece, plan).err());
         mistake.map_or(Ok(dealt), Err)
     }
 
@@ -55,7 +56,8 @@ impl Dealt {
         let (mut row, mut cell_count) = (piece.first_row, 0);
         for batch in batches {
             let batch = batch.with_context(|| format!("{} is damaged at or after row {}", piece.file, row + 1))?;
-            let mut reader = RowReader::new(&piece.layout, &batch).map_err(|misfit| misfit.in_file(&piece.file, row))?;
+            let mut reader =
+                RowReader::new(&piece.layout, &batch).map_err(|misfit| misfit.in_file(&piece.file, row))?;
             cell_count = reader.cells.len();
             for index in 0..batch.num_rows() {
                 reader.read(index).map_err(|misfit| misfit.in_file(&piece.file, row))?;
@@ -82,8 +84,9 @@ impl Dealt {
             drop(blocks);
             // A job may have more tasks than a process may have open files.
             let file = File::options().create(true).truncate(false).write(true).open(self.path(task));
-            file.and_then(|file| file.write_all_at(buffer, start))
-                .with_context(|| format!("cannot write in {}, which needs room for all the state", self.dir.display()))?;
+            file.and_then(|file| file.write_all_at(buffer, start)).with_context(|| {
+                format!("cannot write in {}, which needs room for all the state", self.dir.display())
+            })?;
             buffer.clear();
         }
         Ok(())
@@ -95,7 +98,8 @@ impl Dealt {
 
     /// Shows `visit` the piece, the number and the cells of each of a task's rows, in the order of the files.
     pub fn take(&self, task: TaskId, mut visit: impl FnMut(usize, u64, &[&[u8]]) -> Result<()>) -> Result<()> {
-        let (mut blocks, path) = (std::mem::take(&mut *self.blocks[task.0 as usize].lock()), self.path(task.0 as usize));
+        let (mut blocks, path) =
+            (std::mem::take(&mut *self.blocks[task.0 as usize].lock()), self.path(task.0 as usize));
         if blocks.is_empty() {
             return Ok(());
         }

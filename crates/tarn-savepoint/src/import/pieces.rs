@@ -53,10 +53,16 @@ pub(super) fn list(
         let table = Table::importable(name, &order.plan, description).map_err(refuse)?;
         ensure!(order.heirs.contains(&table.stage), refuse("the job's code discards what that stage kept".into()));
         let layout = Arc::new(layout_of(&table, order, savepoint.map(|(manifest, _)| manifest))?.ok_or_else(|| {
-            refuse("neither the savepoint nor the job's plan has its type; check its name, or name it in `queryable`".into())
+            refuse(
+                "neither the savepoint nor the job's plan has its type; check its name, or name it in `queryable`"
+                    .into(),
+            )
         })?);
         for (file, path) in find_files(files, &dir.join(format!("download-{number}")))? {
-            pieces.extend(of_own_file(&table, &layout, &file, path).with_context(|| format!("{file} is no sound Parquet file"))?);
+            pieces.extend(
+                of_own_file(&table, &layout, &file, path)
+                    .with_context(|| format!("{file} is no sound Parquet file"))?,
+            );
         }
         replaced.insert(table);
     }
@@ -68,7 +74,8 @@ pub(super) fn list(
             layout: layout.clone(),
             file: place.address(&file.path),
             first_row: 0,
-            is_wanted: table.contents == Contents::Tasks || table.contents != Contents::Entries && order.heirs.contains(&table.stage),
+            is_wanted: table.contents == Contents::Tasks
+                || table.contents != Contents::Entries && order.heirs.contains(&table.stage),
             source: Source::Saved(place.clone(), file.clone()),
         }));
     }
@@ -81,7 +88,9 @@ fn layout_of(table: &Table, order: &Import, manifest: Option<&Manifest>) -> Resu
         return Ok(Some(saved.cells.clone()));
     }
     let origin = manifest.map(|manifest| &manifest.job).filter(|origin| origin.plan.state.contains_key(&table.stage));
-    for (plan, state) in origin.map(|origin| (&origin.plan, &origin.state)).into_iter().chain([(&order.plan, &order.state)]) {
+    for (plan, state) in
+        origin.map(|origin| (&origin.plan, &origin.state)).into_iter().chain([(&order.plan, &order.state)])
+    {
         let description: Description = serde_json::from_value(state.clone())?;
         let hints: Option<Hints> = description.hints.map(serde_json::from_value).transpose()?;
         let mut shapes = plan.shapes.get(&table.stage).cloned().unwrap_or_default();
@@ -102,8 +111,10 @@ fn find_files(url: &str, spare: &Path) -> Result<Vec<(String, PathBuf)>> {
         None if let Some(path) = Place::new(url)?.localize("", spare.into())? => return Ok(vec![(url.into(), path)]),
         None => (url, "**/*.parquet"),
     };
-    let (place, pattern) = (Place::new(folder)?, glob::Pattern::new(pattern).with_context(|| format!("{url} is no pattern"))?);
-    let options = glob::MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
+    let (place, pattern) =
+        (Place::new(folder)?, glob::Pattern::new(pattern).with_context(|| format!("{url} is no pattern"))?);
+    let options =
+        glob::MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
     let mut names = place.list(usize::MAX)?;
     names.retain(|name| pattern.matches_with(name, options));
     names.sort();
@@ -121,7 +132,14 @@ fn of_own_file(table: &Table, layout: &Arc<Layout>, file: &str, path: PathBuf) -
     Ok(Vec::from_iter(groups.map(|(number, group)| {
         let (first_row, source) = (next_row, Source::Own(path.clone(), metadata.clone(), number));
         next_row += group.num_rows() as u64;
-        Piece { table: table.clone(), layout: layout.clone(), file: file.to_owned(), first_row, is_wanted: true, source }
+        Piece {
+            table: table.clone(),
+            layout: layout.clone(),
+            file: file.to_owned(),
+            first_row,
+            is_wanted: true,
+            source,
+        }
     })))
 }
 
@@ -138,14 +156,19 @@ impl Piece {
             }
             Source::Saved(place, file) => {
                 let bytes = file.read(place)?;
-                metadata_of(&bytes).and_then(|it| batches(bytes, it.clone(), (0..it.metadata().num_row_groups()).collect()))
+                metadata_of(&bytes)
+                    .and_then(|it| batches(bytes, it.clone(), (0..it.metadata().num_row_groups()).collect()))
             }
         };
         opened.with_context(|| format!("cannot read {}", self.file))
     }
 }
 
-fn batches(file: impl ChunkReader + 'static, metadata: ArrowReaderMetadata, groups: Vec<usize>) -> Result<ParquetRecordBatchReader> {
+fn batches(
+    file: impl ChunkReader + 'static,
+    metadata: ArrowReaderMetadata,
+    groups: Vec<usize>,
+) -> Result<ParquetRecordBatchReader> {
     let sizes = groups.iter().map(|group| metadata.metadata().row_group(*group));
     let row_bytes = sizes.map(|group| group.total_byte_size() / group.num_rows().max(1)).fold(1, i64::max);
     let rows = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX) as usize;

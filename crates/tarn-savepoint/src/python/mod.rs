@@ -65,15 +65,17 @@ impl Hints {
             (Role::Engine, _) => return,
             (Role::Key, _) => (PythonForm::Key, self.keys.get(&table.stage)),
             (Role::MapKey, _) => (PythonForm::MapKey, declared.and_then(|hints| hints.first())),
-            (_, Contents::Values | Contents::Windows | Contents::Sessions) => (PythonForm::Value, self.values.get(&table.stage)),
+            (_, Contents::Values | Contents::Windows | Contents::Sessions) => {
+                (PythonForm::Value, self.values.get(&table.stage))
+            }
             _ => (PythonForm::Value, declared.and_then(|hints| hints.last())),
         };
         match stored {
             Type::Bytes => *stored = Type::Python(form, hint.cloned().unwrap_or(Hint::Unknown)),
             Type::Option(part) | Type::List(part) => self.apply(part, table, role),
-            Type::Struct(fields) => {
-                fields.iter_mut().for_each(|(name, it)| self.apply(it, table, if name == "key" { Role::Key } else { role }))
-            }
+            Type::Struct(fields) => fields
+                .iter_mut()
+                .for_each(|(name, it)| self.apply(it, table, if name == "key" { Role::Key } else { role })),
             _ => {}
         }
     }
@@ -114,7 +116,9 @@ impl Hints {
     fn of_class(&self, stored_id: &[u8]) -> Option<Hint> {
         let sharing = |size_bytes| {
             self.classes.iter().find(|hint| match hint {
-                Hint::Object(id, _) | Hint::Wrapper(id, _) | Hint::Timestamp([id, ..]) => is_class(id, &stored_id[..size_bytes]),
+                Hint::Object(id, _) | Hint::Wrapper(id, _) | Hint::Timestamp([id, ..]) => {
+                    is_class(id, &stored_id[..size_bytes])
+                }
                 _ => false,
             })
         };
@@ -143,7 +147,9 @@ impl Hint {
             DataType::Struct(fields) if numbered(fields).iter().all(|(name, field)| name == field.name()) => {
                 Hint::Tuple(fields.iter().map(|field| part(field.data_type())).collect())
             }
-            DataType::Struct(fields) => Hint::Fields(fields.iter().map(|it| (it.name().clone(), part(it.data_type()))).collect()),
+            DataType::Struct(fields) => {
+                Hint::Fields(fields.iter().map(|it| (it.name().clone(), part(it.data_type()))).collect())
+            }
             _ => Hint::Text,
         }
     }

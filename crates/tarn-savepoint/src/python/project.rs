@@ -59,7 +59,9 @@ impl Hint {
                 let parts = parts.get(..fields.len())?;
                 fields.iter().zip(parts).for_each(|((_, hint), part)| hint.project_field(part, out));
             }
-            (Hint::Wrapper(id, inner), OBJECT | OBJECT_IN_KEY) if is_class(id, head.bytes) => inner.project(parts.first()?, out)?,
+            (Hint::Wrapper(id, inner), OBJECT | OBJECT_IN_KEY) if is_class(id, head.bytes) => {
+                inner.project(parts.first()?, out)?
+            }
             (Hint::Timestamp([id, zone_id, _]), OBJECT | OBJECT_IN_KEY) if is_class(id, head.bytes) => {
                 out.extend(instant_us(&parts, zone_id)?.to_le_bytes())
             }

@@ -25,7 +25,10 @@ impl Hint {
     pub fn mend(&self, mut plain: &[u8], original: &[u8], out: &mut Vec<u8>) -> Result<(), Misfit> {
         let (fields, head, parts) = match (self, split(original)) {
             (Hint::Object(id, fields), Some((head, parts)))
-                if head.tag == OBJECT && is_class(id, head.bytes) && parts.len() >= fields.len() => (fields, head, parts),
+                if head.tag == OBJECT && is_class(id, head.bytes) && parts.len() >= fields.len() =>
+            {
+                (fields, head, parts)
+            }
             _ => return self.restore(false, &mut plain, out),
         };
         put_head(OBJECT, head.number, out);
@@ -81,13 +84,17 @@ impl Hint {
             }
             Hint::Object(id, fields) => {
                 put_class(id, fields.len(), is_key, out);
-                fields.iter().try_for_each(|(name, it)| it.restore_field(is_key, plain, out).map_err(|it| it.within(name)))?;
+                fields
+                    .iter()
+                    .try_for_each(|(name, it)| it.restore_field(is_key, plain, out).map_err(|it| it.within(name)))?;
             }
             Hint::Wrapper(id, inner) => {
                 put_class(id, 1, is_key, out);
                 inner.restore(is_key, plain, out)?;
             }
-            Hint::Timestamp(ids) => put_instant(i64::from_le_bytes(take_array(plain).expect(WELL_FORMED)), ids, is_key, out)?,
+            Hint::Timestamp(ids) => {
+                put_instant(i64::from_le_bytes(take_array(plain).expect(WELL_FORMED)), ids, is_key, out)?
+            }
         }
         Ok(())
     }
@@ -103,7 +110,11 @@ impl Hint {
 }
 
 pub(super) fn put_integer(number: i64, out: &mut Vec<u8>) {
-    if number < 0 { put_head(NEGATIVE, !number.cast_unsigned(), out) } else { put_head(NATURAL, number.cast_unsigned(), out) }
+    if number < 0 {
+        put_head(NEGATIVE, !number.cast_unsigned(), out)
+    } else {
+        put_head(NATURAL, number.cast_unsigned(), out)
+    }
 }
 
 /// Equal keys must have equal bytes.
@@ -132,7 +143,12 @@ fn put_class(id: &ClassId, part_count: usize, is_key: bool, out: &mut Vec<u8>) {
 }
 
 /// As a `datetime` in UTC. `python/tarn/_layouts.py` has the order of the parts.
-fn put_instant(time_us: i64, [datetime, zone, offset]: &[ClassId; 3], is_key: bool, out: &mut Vec<u8>) -> Result<(), Misfit> {
+fn put_instant(
+    time_us: i64,
+    [datetime, zone, offset]: &[ClassId; 3],
+    is_key: bool,
+    out: &mut Vec<u8>,
+) -> Result<(), Misfit> {
     let at = DateTime::from_timestamp_micros(time_us).filter(|at| (1..=9999).contains(&at.year()));
     let at = at.ok_or_else(|| Misfit::new("it is outside the years 1 to 9999, which a datetime can have"))?;
     let reading = [at.year() as u32, at.month(), at.day(), at.hour(), at.minute(), at.second(), at.nanosecond() / 1000];
