@@ -67,7 +67,7 @@ audit: build
 
 # Gives each decoder ten million inputs, and prints a line for it. Some make files, which is far quicker in memory.
 fuzz:
-	TMPDIR=/dev/shm FUZZ_INPUTS=$${FUZZ_INPUTS:-10000000} $(CHECKED) test $(WHOLE) --lib --bins fuzz:: -- --nocapture
+	TMPDIR=/dev/shm FUZZ_INPUTS=$${FUZZ_INPUTS:-10000000} $(CHECKED) test $(WHOLE) --lib --test fuzz fuzz:: -- --nocapture
 
 # Rewrites the pinned layouts of stored and sent types. First read "Stored bytes" in CONTRIBUTING.md.
 pin:

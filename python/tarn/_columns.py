@@ -99,8 +99,10 @@ def _of_class(cls: type, item: Hint, within: tuple[type, ...]) -> Hint:
     layout, id = _layouts.of(cls), _classes.id_parts(cls)
     if cls is datetime:
         return {"timestamp": [id, _classes.id_parts(timezone), _classes.id_parts(timedelta)]}
-    if cls is Decimal or (issubclass(cls, enum.Enum) and not issubclass(cls, enum.Flag)):
-        return {"wrapper": [id, "text"]}
+    if issubclass(cls, enum.Enum) and not issubclass(cls, enum.Flag):
+        return {"wrapper": [id, {"one_of": [member.name for member in cls]}]}
+    if cls is Decimal:
+        return {"wrapper": [id, "decimal"]}
     if cls in (UUID, bytearray) or "DESCRIPTOR" in vars(cls):
         return {"wrapper": [id, "bytes"]}
     if cls is collections.Counter:

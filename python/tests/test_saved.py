@@ -70,9 +70,9 @@ def answers(card: int) -> Iterator[list[Any]]:
         yield ["session", card, session[0].second, str(sum(it.amount for it in session))]
 
 
-def start(folder: Path, parallelism: int) -> Launcher:
+def start(folder: Path, parallelism: int, *more: str) -> Launcher:
     flags = ["--parallelism", str(parallelism), "--partitions", "1", "--silence", "2s", "--disk-reserve", "1MiB"]
-    return Launcher(folder, JOB, flags=flags)
+    return Launcher(folder, JOB, flags=[*flags, *more])
 
 
 @pytest.mark.parametrize("parallelism", [2, 3])
@@ -80,8 +80,12 @@ def start(folder: Path, parallelism: int) -> Launcher:
 def test_a_saved_job_goes_on(tmp_path: Path, fixture: Path, parallelism: int) -> None:
     with tarfile.open(fixture) as archive:
         archive.extractall(tmp_path)
+    assert_goes_on(tmp_path, parallelism)
+
+
+def assert_goes_on(folder: Path, parallelism: int, *flags: str) -> None:
     expected = Counter(json.dumps(row) for card in range(CARDS) for row in answers(card))
-    with start(tmp_path, parallelism) as launcher:
+    with start(folder, parallelism, *flags) as launcher:
         launcher.await_protection()
         pay(launcher, [*ALL[SAVED_AT:], Payment(0, 0, Decimal(0), 1_700_100_000)])
         messages = [json.loads(line) for line in launcher.lines("out", expected.total())]

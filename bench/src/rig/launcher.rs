@@ -14,6 +14,8 @@ use std::process::{Command, Stdio};
 
 pub struct Launcher {
     words: Vec<OsString>,
+    /// Further flags of `tarn run`.
+    flags: Vec<String>,
     variables: Vec<(&'static str, String)>,
     group: Option<Group>,
     data: PathBuf,
@@ -34,6 +36,7 @@ impl Launcher {
         };
         Ok(Launcher {
             words,
+            flags: Vec::new(),
             variables: options.variables.clone(),
             group: None,
             data,
@@ -74,7 +77,8 @@ impl Processes for Launcher {
 
     fn start(&mut self) -> Result<()> {
         let mut command = Command::new(&self.words[0]);
-        command.args(&self.words[1..]).envs(self.variables.clone());
+        let job = self.words.iter().rposition(|word| word == "--").unwrap_or(self.words.len());
+        command.args(&self.words[1..job]).args(&self.flags).args(&self.words[job..]).envs(self.variables.clone());
         command.stdin(Stdio::null()).stdout(log_file(&self.log)?).stderr(log_file(&self.log)?);
         self.group = Some(Group::spawn(&mut command)?);
         Ok(())
@@ -93,6 +97,13 @@ impl Processes for Launcher {
     fn set_parallelism(&mut self, parallelism: u32) -> Result<()> {
         let flag = self.words.iter_mut().find(|word| word.to_string_lossy().starts_with("--parallelism="));
         *flag.context("this engine is not Tarn")? = format!("--parallelism={parallelism}").into();
+        Ok(())
+    }
+
+    fn set_variant(&mut self, name: &str, flags: Vec<String>) -> Result<()> {
+        let dir = self.words.iter().position(|word| word == "--dir").context("this engine is not Tarn")?;
+        self.data.set_extension(name);
+        (self.words[dir + 1], self.flags) = (self.data.clone().into(), flags);
         Ok(())
     }
 

@@ -16,6 +16,10 @@ pub(super) trait Processes: Send + Sync {
     fn set_parallelism(&mut self, _parallelism: u32) -> Result<()> {
         bail!("only a job under `tarn run` can be given another parallelism")
     }
+    /// From the next start on, gives `tarn run` these further flags, and a folder that has `name` as its extension.
+    fn set_variant(&mut self, _name: &str, _flags: Vec<String>) -> Result<()> {
+        bail!("only a job under `tarn run` can be started otherwise")
+    }
     /// Has Kestrel be this version from the next start on, and gives the arguments of the `tarn upgrade` to it.
     fn set_version(&mut self, _version: u32) -> Result<Vec<OsString>> {
         bail!("only a job under `tarn run` can be upgraded")

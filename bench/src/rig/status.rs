@@ -7,6 +7,20 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+/// A run of fused stages.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Vertex {
+    pub partitions: Vec<Partition>,
+}
+
+/// One partition of a source's stream.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Partition {
+    /// Whether it has been read to its end, and nothing has come for a while.
+    pub quiet: bool,
+}
+
 /// A job at one moment.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default)]
@@ -15,6 +29,7 @@ pub struct Status {
     pub error: Option<String>,
     pub warnings: Vec<String>,
     pub protected: bool,
+    pub vertices: Vec<Vertex>,
     /// Whether the leader has found nothing to move. Other engines do not say.
     pub settled: Option<bool>,
     /// The hosts that are yet to get their primaries back.

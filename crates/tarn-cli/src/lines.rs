@@ -16,7 +16,7 @@ use tarn_connectors::{Headers, Message, RESERVED_HEADER, without_byte_order_mark
 /// The media type of JSON lines.
 pub const MEDIA_TYPE: &str = "application/x-ndjson";
 
-const EXAMPLE: &str = r#"{"key": "alice", "value": {"amount": 5}}"#;
+pub const EXAMPLE: &str = r#"{"key": "alice", "value": {"amount": 5}}"#;
 /// How much of a line an error shows, from its flaw on.
 const EXCERPT_CHARACTERS: usize = 20;
 
@@ -278,26 +278,5 @@ mod tests {
             parse(&line, 1, &mut messages).unwrap();
             prop_assert_eq!(packed::messages(&messages).collect::<Vec<_>>(), [message]);
         }
-    }
-}
-
-#[cfg(test)]
-mod fuzz {
-    use super::*;
-    use tarn_fuzz::Fuzz;
-
-    #[test]
-    fn bodies() {
-        let examples = [EXAMPLE, r#"{"key_words":[1,2],"value_base64":"YQ==","offset":1}"#, r#"{"value":"\u00e9\n"}"#];
-        Fuzz::new("HTTP bodies of JSON lines").examples(examples).run(|line| {
-            let (mut messages, mut printed, mut again) = (Vec::new(), Vec::new(), Vec::new());
-            let is_accepted = bare_value(line).is_none() && parse(line, 1, &mut messages).is_ok();
-            // The same bytes as a value, which is how a reader may meet any.
-            let message = Message { timestamp_ms: Some(7), ..Message::new(None, line) };
-            write(&mut printed, 0, 0, message, false);
-            parse(&printed, 1, &mut again).unwrap();
-            assert!(packed::messages(&again).eq([message]));
-            is_accepted
-        });
     }
 }

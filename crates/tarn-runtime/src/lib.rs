@@ -21,6 +21,8 @@ mod migration;
 pub mod monitor;
 mod net;
 pub mod program;
+#[doc(hidden)]
+pub mod python_values;
 pub mod query;
 mod record_recovery;
 mod refusal;

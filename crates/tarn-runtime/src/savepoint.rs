@@ -4,6 +4,7 @@
 //! imports by writing a stopping point, from which the job goes on as from any other.
 
 use crate::program::Plan;
+use crate::shape::Shape;
 use crate::worker::{Began, TaskMeta};
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
@@ -91,6 +92,31 @@ pub struct Import {
     pub dir: PathBuf,
     /// How much memory the command may use for state.
     pub memory_bytes: u64,
+}
+
+/// One cell of each row of a savepoint's table. It is encoded as state is.
+#[derive(Clone)]
+pub struct Cell {
+    /// That of its column, unless its fields are columns of their own.
+    pub name: &'static str,
+    /// Its type.
+    pub shape: Shape,
+    /// What it is to its row.
+    pub role: Role,
+}
+
+/// What a [`Cell`] is to its row.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// The key that the row belongs to.
+    Key,
+    /// The key of an entry in a map collection.
+    MapKey,
+    /// What the job keeps.
+    Value,
+    /// Something whose type is the engine's, and not the job's.
+    Engine,
 }
 
 /// What one task has in a checkpoint, beside its rows and its frames.

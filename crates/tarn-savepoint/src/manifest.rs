@@ -1,11 +1,11 @@
 //! `manifest.json`, which is written last and so makes a savepoint of the files beside it.
 
-use crate::layout::Layout;
 use crate::place::Place;
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tarn::stored::Table;
+use tarn_columns::Layout;
 use tarn_runtime::Release;
 use tarn_runtime::savepoint::Origin;
 

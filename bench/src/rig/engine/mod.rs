@@ -70,6 +70,19 @@ impl Engine {
         self.launch()
     }
 
+    /// Waits for the launcher to exit. From the next start on, gives `tarn run` these further flags, and a folder of its own unless `name` is empty.
+    pub fn set_variant(&mut self, name: &str, flags: Vec<String>) -> Result<()> {
+        wait_for("`tarn run` to exit", || Ok(self.processes.ensure_supervised().err().map(drop)))?;
+        // Another job counts its epochs apart.
+        self.watcher.watch.lock().status.epoch = 0;
+        self.processes.set_variant(name, flags)
+    }
+
+    /// A path in the job's folder, beside those of its workers.
+    pub fn place_for(&self, name: &str) -> Result<PathBuf> {
+        self.processes.worker_folder(name)
+    }
+
     /// Starts a `tarn` command that talks to the job.
     pub fn begin_command(&self, words: &str) -> Result<Child> {
         let mut command = Command::new(self.options.binary("tarn")?);

@@ -132,7 +132,7 @@ impl Site {
     }
 }
 
-fn call(s3: &Servers, request: &str) -> String {
+pub fn call(s3: &Servers, request: &str) -> String {
     let (address, mut answer) = (s3.endpoints.trim_start_matches("http://"), String::new());
     let mut server = TcpStream::connect(address).unwrap();
     write!(server, "{request} HTTP/1.0\r\nHost: {address}\r\nContent-Length: 0\r\n\r\n").unwrap();

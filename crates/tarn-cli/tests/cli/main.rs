@@ -37,6 +37,7 @@ mod restores;
 mod resuming;
 mod rows;
 mod saved;
+mod savepoints;
 mod security;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;

@@ -259,7 +259,7 @@ impl Drop for Paused {
 }
 
 /// A process that is started by hand. Dropping it kills it.
-pub struct ByHand(Child);
+pub struct ByHand(pub Child);
 
 impl ByHand {
     pub fn await_exit(&mut self) -> Option<i32> {

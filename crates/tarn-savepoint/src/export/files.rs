@@ -1,6 +1,5 @@
 //! One task's Parquet files of one table.
 
-use crate::layout::{Layout, RowWriter};
 use crate::manifest::{SavedFile, checksum};
 use anyhow::Result;
 use object_store::path::Path;
@@ -8,6 +7,7 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use tarn::stored::Table;
+use tarn_columns::{Layout, RowWriter};
 use tarn_protocol::TaskId;
 
 /// In bytes of stored cells. A batch stays in the processor's cache.

@@ -5,10 +5,8 @@ mod files;
 
 pub use checkpoint::Checkpoint;
 
-use crate::layout::Layout;
 use crate::manifest::{self, Manifest, SavedFile, SavedTable};
 use crate::place::Place;
-use crate::python::Hints;
 use crate::store::Workspace;
 use anyhow::{Context, Result, bail};
 use files::Files;
@@ -17,6 +15,8 @@ use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use tarn::stored::{Description, Disassembly, Table};
+use tarn_columns::Hints;
+use tarn_columns::Layout;
 use tarn_protocol::TaskId;
 
 /// What an export may use of this machine.
@@ -93,7 +93,7 @@ impl Draft {
                 // All of a table's files have the same columns, so the first row of any task decides what no hint does.
                 let mut all = self.tables.lock();
                 let saved = all.entry(table.clone()).or_insert_with(|| {
-                    let mut layout = Layout::new(table, cells, hints);
+                    let mut layout = Layout::new(&table.stage, &table.contents.to_string(), cells, hints);
                     hints.inspect(|hints| layout.learn(hints, row));
                     SavedTable { table: table.clone(), files: Vec::new(), cells: layout }
                 });

@@ -7,7 +7,6 @@ mod deal;
 mod pieces;
 
 use crate::manifest::Manifest;
-use crate::misfit::Misfit;
 use crate::place::Place;
 use crate::store::{Store, Workspace};
 use anyhow::Result;
@@ -15,6 +14,7 @@ use deal::Dealt;
 use pieces::Piece;
 use rayon::prelude::*;
 use tarn::stored::{Assembly, Conflict, Description};
+use tarn_columns::Misfit;
 use tarn_protocol::TaskId;
 use tarn_runtime::savepoint::{Import, Origin, SavedTask};
 

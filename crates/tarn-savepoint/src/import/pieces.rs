@@ -1,9 +1,7 @@
 //! Which files an import reads, in pieces that can be read at the same time.
 
-use crate::layout::Layout;
 use crate::manifest::{Manifest, SavedFile};
 use crate::place::Place;
-use crate::python::Hints;
 use anyhow::{Context, Result, anyhow, ensure};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
@@ -15,6 +13,8 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tarn::stored::{Contents, Description, Table};
+use tarn_columns::Hints;
+use tarn_columns::Layout;
 use tarn_runtime::savepoint::Import;
 
 /// About how much of a file is decoded at a time.
@@ -98,7 +98,7 @@ fn layout_of(table: &Table, order: &Import, manifest: Option<&Manifest>) -> Resu
             shapes.extend(table.contents.parts_as_bytes());
         }
         if let Some(cells) = table.cells(&shapes, plan) {
-            return Ok(Some(Layout::new(table, &cells, hints.as_ref())));
+            return Ok(Some(Layout::new(&table.stage, &table.contents.to_string(), &cells, hints.as_ref())));
         }
     }
     Ok(None)

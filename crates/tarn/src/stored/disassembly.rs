@@ -1,6 +1,6 @@
 //! Taking one task's state apart into tables.
 
-use super::{Cell, Clock, Contents, Description, Table, in_stage};
+use super::{Clock, Contents, Description, Table, in_stage};
 use crate::collections::chain::{self, Chain, NEVER};
 use crate::encoding::encode;
 use crate::operators::deadlines::Deadlines;
@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Seek};
 use tarn_runtime::program::Plan;
+use tarn_runtime::savepoint::Cell;
 use tarn_state::State;
 
 /// The state gets to evict after this many timers or elements have been read.

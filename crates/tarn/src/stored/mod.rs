@@ -5,7 +5,6 @@
 
 mod assembly;
 mod disassembly;
-pub mod python;
 
 pub use assembly::{Assembly, Conflict};
 pub use disassembly::Disassembly;
@@ -20,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 use tarn_runtime::program::Plan;
+use tarn_runtime::savepoint::{Cell, Role};
 use tarn_runtime::shape::{Kind, Node, Shape};
 
 /// See [`Program::describe_state`](tarn_runtime::program::Program::describe_state).
@@ -68,24 +68,6 @@ pub enum Contents {
     Tasks,
 }
 
-/// One cell of each of a table's rows.
-#[derive(Clone)]
-pub struct Cell {
-    pub name: &'static str,
-    pub shape: Shape,
-    pub role: Role,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    Key,
-    MapKey,
-    Value,
-    /// Its type is the engine's, and not the job's.
-    Engine,
-}
-
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Clock {
@@ -118,12 +100,12 @@ impl Table {
             Contents::List(_) => vec![key()?, engine("position", shape_of::<u64>()), expiry(), value(&parts[0])?],
             Contents::Map(_) => vec![key()?, of_job("map_key", &parts[0], Role::MapKey)?, expiry(), value(&parts[1])?],
             Contents::Windows => {
-                let value = value(STATE.0)?.within(Kind::Option, &[]);
+                let value = within(value(STATE.0)?, Kind::Option, &[]);
                 vec![key()?, engine("end_us", shape_of::<u64>()), value]
             }
             Contents::Sessions => {
-                let session = value(STATE.0)?.within(Kind::Struct, &["start_us", "end_us", "timer_us", "value"]);
-                vec![key()?, Cell { name: "sessions", ..session.within(Kind::List, &[]) }]
+                let session = within(value(STATE.0)?, Kind::Struct, &["start_us", "end_us", "timer_us", "value"]);
+                vec![key()?, Cell { name: "sessions", ..within(session, Kind::List, &[]) }]
             }
             Contents::Entries => {
                 let mut pair = value(STATE.0)?;
@@ -211,16 +193,14 @@ impl fmt::Display for Table {
     }
 }
 
-impl Cell {
-    /// The same cell, as the last part of a type of this kind. Each of `names` before the last is a `u64`.
-    fn within(mut self, kind: Kind, names: &[&str]) -> Cell {
-        let nodes = &mut self.shape.0;
-        nodes.iter_mut().flat_map(|node| &mut node.parts).for_each(|part| *part += 1);
-        let parts = std::iter::repeat_n(nodes.len() + 1, names.len().saturating_sub(1)).chain([1]).collect();
-        nodes.insert(0, Node { kind, names: names.iter().map(|name| (*name).to_owned()).collect(), parts });
-        nodes.extend(shape_of::<u64>().0);
-        self
-    }
+/// The same cell, as the last part of a type of this kind. Each of `names` before the last is a `u64`.
+fn within(mut cell: Cell, kind: Kind, names: &[&str]) -> Cell {
+    let nodes = &mut cell.shape.0;
+    nodes.iter_mut().flat_map(|node| &mut node.parts).for_each(|part| *part += 1);
+    let parts = std::iter::repeat_n(nodes.len() + 1, names.len().saturating_sub(1)).chain([1]).collect();
+    nodes.insert(0, Node { kind, names: names.iter().map(|name| (*name).to_owned()).collect(), parts });
+    nodes.extend(shape_of::<u64>().0);
+    cell
 }
 
 /// Notes in `plan` each lookup in which records wait, given one task's memo. Gives whether there is any.

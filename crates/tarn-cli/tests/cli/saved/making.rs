@@ -5,7 +5,7 @@ use super::{FIXTURES, model};
 use crate::servers::{run, script};
 use crate::*;
 
-const TABLES: &str =
+pub const TABLES: &str =
     "CREATE TABLE counts (card int, count bigint); CREATE TABLE latest (card int PRIMARY KEY, count bigint)";
 
 /// The folder for the stored format of the build that runs this job.
@@ -26,7 +26,7 @@ fn pack(dir: &Path, member: &str, archive: &Path) {
 }
 
 /// Runs the job through its tables, a checkpoint and most of the payments that it is to be saved with.
-fn begin(site: &Site, build: &Build) -> Launcher {
+pub fn begin(site: &Site, build: &Build) -> Launcher {
     let launcher = site.start(build, "--parallelism 2");
     site.send(&launcher, "names", &model::names());
     site.send(&launcher, "limits", &model::limits());
@@ -43,7 +43,7 @@ fn begin(site: &Site, build: &Build) -> Launcher {
     launcher
 }
 
-fn send_the_last(site: &Site, launcher: &Launcher) {
+pub fn send_the_last(site: &Site, launcher: &Launcher) {
     site.send(launcher, "payments", &model::payments(200..model::SAVED_AT));
     site.await_answers(launcher, model::SAVED_AT);
 }

@@ -5,6 +5,7 @@
 
 mod making;
 mod model;
+mod savepoints;
 mod site;
 
 use crate::servers::run;

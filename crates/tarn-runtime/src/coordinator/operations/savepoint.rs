@@ -53,7 +53,7 @@ pub(crate) fn pin(process: &Process, record: &Record) -> Result<Pinned> {
     };
     Ok(Pinned {
         checkpoints: urls.collect::<Result<Vec<_>, _>>()?.join(","),
-        is_stopping: progress.is_shutting_down(),
+        is_stopping: matches!(progress.phase, JobPhase::Stopping | JobPhase::AtRest(_)),
         has_stopped: progress.phase == JobPhase::Stopped,
         generation: assignment.generation(),
         origin,

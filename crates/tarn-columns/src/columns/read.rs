@@ -6,6 +6,7 @@ use super::numbers;
 use crate::misfit::Misfit;
 use crate::types::{Type, numbered, put_length, put_sized};
 use arrow_array::cast::AsArray;
+use arrow_array::types::Decimal128Type;
 use arrow_array::{Array, ArrayRef, StructArray};
 use arrow_buffer::OffsetBuffer;
 use arrow_schema::DataType;
@@ -38,7 +39,12 @@ pub fn reader(plain: &Type, name: &str, array: &ArrayRef) -> Reader {
 fn of_values(plain: &Type, name: &str, array: &ArrayRef) -> Option<Reader> {
     match (plain, array.data_type()) {
         (Type::Bool, DataType::Boolean) => of_array(array.as_boolean(), |it, row, out| out.push(it.value(row).into())),
-        (Type::Text, DataType::Utf8) => {
+        (Type::Decimal, DataType::Decimal128(..)) => {
+            of_array(array.as_primitive::<Decimal128Type>(), |it, row, out| {
+                put_sized(it.value_as_string(row).as_bytes(), out)
+            })
+        }
+        (Type::Text | Type::Decimal, DataType::Utf8) => {
             of_array(array.as_string::<i32>(), |it, row, out| put_sized(it.value(row).as_bytes(), out))
         }
         (Type::Bytes, DataType::Binary) => {
@@ -130,6 +136,7 @@ pub(super) fn in_words(plain: &Type) -> String {
         }
         Type::Bool => "a boolean".into(),
         Type::Timestamp => "a timestamp".into(),
+        Type::Decimal => "a decimal".into(),
         Type::Bytes => "bytes".into(),
         Type::List(_) => "a list".into(),
         Type::Map(_) => "a map".into(),

@@ -13,7 +13,7 @@ use arrow_array::{ArrayRef, RecordBatch, StructArray, make_array, new_null_array
 use arrow_schema::{DataType, FieldRef, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tarn::stored::{Cell, Role, Table};
+use tarn_runtime::savepoint::{Cell, Role};
 use tarn_runtime::shape::Kind;
 
 const EXACT: &str = "_exact";
@@ -45,8 +45,8 @@ enum Framing {
 }
 
 impl Layout {
-    /// A Python job has `hints`.
-    pub fn new(table: &Table, cells: &[Cell], hints: Option<&Hints>) -> Layout {
+    /// For the table that a stage has under this name. A Python job has `hints`.
+    pub fn new(stage: &str, table: &str, cells: &[Cell], hints: Option<&Hints>) -> Layout {
         let form = |Cell { name, shape, role }: &Cell| {
             let is_bare = matches!(&shape.0[0].kind, Kind::Scalar(name) if name.starts_with("a bare"));
             let (framing, mut stored) = match Type::of_shape(shape) {
@@ -54,7 +54,7 @@ impl Layout {
                 Some(stored) => (if is_bare { Framing::Bare } else { Framing::None }, stored),
                 None => (Framing::Bare, Type::Bytes),
             };
-            hints.inspect(|hints| hints.apply(&mut stored, table, *role));
+            hints.inspect(|hints| hints.apply(&mut stored, stage, table, *role));
             Form { name: (*name).to_owned(), role: *role, framing, stored }
         };
         Layout(cells.iter().map(form).collect())
@@ -118,11 +118,13 @@ pub struct RowWriter {
     /// For each cell, its form, whether that [is lossy](Type::is_lossy), and its columns.
     cells: Vec<(Form, bool, Vec<Builder>)>,
     exact: Builder,
+    /// That of its batches.
     pub schema: SchemaRef,
     buffers: [Vec<u8>; 3],
 }
 
 impl RowWriter {
+    /// One that has no rows yet.
     pub fn new(layout: &Layout) -> RowWriter {
         let (mut cells, mut fields, exact) = (Vec::new(), Vec::new(), Builder::new(&Type::Bytes));
         for (cell, form) in layout.0.iter().enumerate() {
@@ -135,6 +137,7 @@ impl RowWriter {
         RowWriter { cells, exact, schema: Schema::new(fields).into(), buffers: Default::default() }
     }
 
+    /// Adds a row, given its stored cells.
     pub fn push(&mut self, row: &[&[u8]]) {
         let ([framed, plain, again], mut is_exact) = (&mut self.buffers, true);
         for ((form, is_lossy, columns), cell) in self.cells.iter_mut().zip(row) {
@@ -185,6 +188,7 @@ struct CellReader {
 }
 
 impl RowReader {
+    /// A column that is missing or unknown may be refused here, or at the first row.
     pub fn new(layout: &Layout, batch: &RecordBatch) -> Result<RowReader, Misfit> {
         let (schema, nulls) = (batch.schema(), new_null_array(&DataType::Null, batch.num_rows()));
         let names = Vec::from_iter(schema.fields().iter().map(|field| field.name().as_str()));

@@ -4,21 +4,22 @@ use std::fmt::Display;
 
 const NULL: &str = "it is null, but the state needs a value there";
 
-/// Boxed, since every cell's reader may give one.
+/// A reason, and the path of the field that it concerns. It is boxed, since every cell's reader may give one.
 #[derive(Debug)]
 pub struct Misfit(Box<(Vec<String>, String)>);
 
 impl Misfit {
+    /// For a whole value.
     #[cold]
     pub fn new(reason: impl Display) -> Misfit {
         Misfit(Box::new((Vec::new(), reason.to_string())))
     }
 
-    pub fn null() -> Misfit {
+    pub(crate) fn null() -> Misfit {
         Misfit::new(NULL)
     }
 
-    pub fn is_null(&self) -> bool {
+    pub(crate) fn is_null(&self) -> bool {
         self.0.1 == NULL
     }
 

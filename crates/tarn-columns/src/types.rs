@@ -20,6 +20,8 @@ pub enum Type {
     /// Microseconds since 1970, in eight bytes.
     Timestamp,
     Text,
+    /// A number of any precision, as text.
+    Decimal,
     Bytes,
     Option(Box<Type>),
     List(Box<Type>),

@@ -5,7 +5,7 @@ use crate::convert::{WELL_FORMED, parse_json, take_flag, take_text};
 use crate::misfit::Misfit;
 use crate::types::{PythonForm, take_array, take_length, take_sized};
 use chrono::{DateTime, Datelike, Timelike};
-use tarn::stored::python::*;
+use tarn_runtime::python_values::*;
 
 impl Hint {
     /// See [`Type::restore`](crate::types::Type::restore).
@@ -52,7 +52,15 @@ impl Hint {
             Hint::Bool => out.push(if take_flag(plain) { TRUE } else { FALSE }),
             Hint::Int => put_integer(i64::from_le_bytes(take_array(plain).expect(WELL_FORMED)), out),
             Hint::Float => put_float(f64::from_le_bytes(take_array(plain).expect(WELL_FORMED)), is_key, out),
-            Hint::Text => put_field(TEXT, take_sized(plain).expect(WELL_FORMED), out),
+            Hint::Text | Hint::Decimal | Hint::OneOf(_) => match (self, take_text(plain)) {
+                (Hint::Decimal, text) if text.parse::<f64>().is_err() => {
+                    return Err(Misfit::new(format!("{text:?} is no number")));
+                }
+                (Hint::OneOf(names), text) if names.iter().all(|name| name != text) => {
+                    return Err(Misfit::new(format!("{text:?} is none of {names:?}")));
+                }
+                (_, text) => put_field(TEXT, text.as_bytes(), out),
+            },
             Hint::Bytes => put_field(BYTES, take_sized(plain).expect(WELL_FORMED), out),
             Hint::Optional(_) => self.restore_field(is_key, plain, out)?,
             Hint::List(item) | Hint::TupleOf(item) => {

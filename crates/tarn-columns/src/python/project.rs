@@ -3,7 +3,7 @@
 use super::{ClassId, Hint, is_class, json, split};
 use crate::types::{PythonForm, put_length, put_sized, with_length};
 use chrono::NaiveDate;
-use tarn::stored::python::*;
+use tarn_runtime::python_values::*;
 
 impl Hint {
     /// See [`Type::project`](crate::types::Type::project).
@@ -35,7 +35,9 @@ impl Hint {
             (Hint::Int, _) => out.extend(integer(value)?.to_le_bytes()),
             (Hint::Float, FLOAT) => out.extend(head.bytes),
             (Hint::Float, _) => out.extend((integer(value)? as f64).to_le_bytes()),
-            (Hint::Text, TEXT) => put_sized(str::from_utf8(head.bytes).ok()?.as_bytes(), out),
+            (Hint::Text | Hint::Decimal | Hint::OneOf(_), TEXT) => {
+                put_sized(str::from_utf8(head.bytes).ok()?.as_bytes(), out)
+            }
             (Hint::Bytes, BYTES) => put_sized(head.bytes, out),
             (Hint::List(item) | Hint::TupleOf(item), LIST | TUPLE) => {
                 put_length(parts.len(), out);

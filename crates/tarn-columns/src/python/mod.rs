@@ -8,8 +8,8 @@ use crate::types::{PythonForm, Type, numbered, take_length, take_sized};
 use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tarn::stored::python::*;
-use tarn::stored::{Contents, Role, Table};
+use tarn_runtime::python_values::*;
+use tarn_runtime::savepoint::Role;
 
 /// Hashes of a class's fields, name and module.
 type ClassId = [u32; 3];
@@ -26,6 +26,10 @@ pub enum Hint {
     Int,
     Float,
     Text,
+    /// Text that is a number.
+    Decimal,
+    /// Text that is one of these.
+    OneOf(Vec<String>),
     Bytes,
     Optional(Box<Hint>),
     List(Box<Hint>),
@@ -54,34 +58,33 @@ pub struct Hints {
 }
 
 impl Hints {
-    pub fn has_collection(&self, contents: &Contents) -> bool {
-        self.collections.contains_key(&contents.to_string())
+    /// Whether the job declares the collection whose table has this name.
+    pub fn has_collection(&self, table: &str) -> bool {
+        self.collections.contains_key(table)
     }
 
     /// Makes Python values of the byte strings in the type of one of a table's cells.
-    pub fn apply(&self, stored: &mut Type, table: &Table, role: Role) {
-        let declared = self.collections.get(&table.contents.to_string());
-        let (form, hint) = match (role, &table.contents) {
+    pub(crate) fn apply(&self, stored: &mut Type, stage: &str, table: &str, role: Role) {
+        let declared = self.collections.get(table);
+        let (form, hint) = match (role, table) {
             (Role::Engine, _) => return,
-            (Role::Key, _) => (PythonForm::Key, self.keys.get(&table.stage)),
+            (Role::Key, _) => (PythonForm::Key, self.keys.get(stage)),
             (Role::MapKey, _) => (PythonForm::MapKey, declared.and_then(|hints| hints.first())),
-            (_, Contents::Values | Contents::Windows | Contents::Sessions) => {
-                (PythonForm::Value, self.values.get(&table.stage))
-            }
+            (_, "values" | "windows" | "sessions") => (PythonForm::Value, self.values.get(stage)),
             _ => (PythonForm::Value, declared.and_then(|hints| hints.last())),
         };
         match stored {
             Type::Bytes => *stored = Type::Python(form, hint.cloned().unwrap_or(Hint::Unknown)),
-            Type::Option(part) | Type::List(part) => self.apply(part, table, role),
+            Type::Option(part) | Type::List(part) => self.apply(part, stage, table, role),
             Type::Struct(fields) => fields
                 .iter_mut()
-                .for_each(|(name, it)| self.apply(it, table, if name == "key" { Role::Key } else { role })),
+                .for_each(|(name, it)| self.apply(it, stage, table, if name == "key" { Role::Key } else { role })),
             _ => {}
         }
     }
 
     /// Replaces each unknown hint in a type by what a `sample` of it has there.
-    pub fn learn(&self, stored: &mut Type, sample: &mut &[u8]) -> Option<()> {
+    pub(crate) fn learn(&self, stored: &mut Type, sample: &mut &[u8]) -> Option<()> {
         match stored {
             Type::Python(form, hint @ Hint::Unknown) => {
                 *hint = match (form, take_sized(sample)?) {
@@ -157,7 +160,8 @@ impl Hint {
     /// See [`Type::plain`].
     pub fn plain(&self) -> Type {
         match self {
-            Hint::Unknown | Hint::Json | Hint::Text => Type::Text,
+            Hint::Unknown | Hint::Json | Hint::Text | Hint::OneOf(_) => Type::Text,
+            Hint::Decimal => Type::Decimal,
             Hint::Bool => Type::Bool,
             Hint::Int => Type::Signed(size_of::<i64>()),
             Hint::Float => Type::Float(size_of::<f64>()),

@@ -1,0 +1,20 @@
+//! Stored values as Arrow's columns, and back, without the job's code.
+//!
+//! ```text
+//!   stored cell ◄── convert, python ──► plain value ◄── columns ──► array
+//! ```
+//!
+//! A Rust job's values go by their shapes, and a Python job's by its type hints.
+
+mod columns;
+mod convert;
+#[cfg(test)]
+mod fuzz;
+mod layout;
+mod misfit;
+mod python;
+mod types;
+
+pub use layout::{Layout, RowReader, RowWriter};
+pub use misfit::Misfit;
+pub use python::Hints;
