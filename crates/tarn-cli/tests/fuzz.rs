@@ -5,6 +5,8 @@ mod lines;
 
 mod fuzz {
     use super::lines::*;
+    use tarn_connectors::Message;
+    use tarn_connectors::local::packed;
     use tarn_fuzz::Fuzz;
 
     #[test]

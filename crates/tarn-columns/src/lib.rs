@@ -18,3 +18,4 @@ mod types;
 pub use layout::{Layout, RowReader, RowWriter};
 pub use misfit::Misfit;
 pub use python::Hints;
+pub use types::{put_length, put_sized, take_length, take_sized};

@@ -144,6 +144,7 @@ pub fn numbered<T>(parts: impl IntoIterator<Item = T>) -> Vec<(String, T)> {
     parts.into_iter().enumerate().map(|(index, part)| (format!("_{index}"), part)).collect()
 }
 
+/// Takes what [`put_length`] appended.
 #[inline]
 pub fn take_length(bytes: &mut &[u8]) -> Option<usize> {
     u64::from_le_bytes(take_array(bytes)?).try_into().ok()
@@ -154,18 +155,20 @@ pub fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     bytes.split_off(..N)?.first_chunk().copied()
 }
 
-/// Text or bytes.
+/// Takes what [`put_sized`] appended.
 #[inline]
 pub fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = take_length(bytes)?;
     bytes.split_off(..length)
 }
 
+/// Appends a length or a count.
 #[inline]
 pub fn put_length(length: usize, out: &mut Vec<u8>) {
     out.extend((length as u64).to_le_bytes());
 }
 
+/// Appends text or bytes, after their length.
 #[inline]
 pub fn put_sized(bytes: &[u8], out: &mut Vec<u8>) {
     put_length(bytes.len(), out);

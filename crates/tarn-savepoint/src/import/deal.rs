@@ -1,7 +1,6 @@
 //! Dealing rows to tasks, by way of a temporary file for each task.
 
 use super::pieces::Piece;
-use crate::types::{put_length, put_sized, take_length, take_sized};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -9,6 +8,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use tarn_columns::RowReader;
+use tarn_columns::{put_length, put_sized, take_length, take_sized};
 use tarn_connectors::partition_of;
 use tarn_protocol::{TaskId, VertexId};
 use tarn_runtime::program::Plan;

@@ -94,7 +94,7 @@ fn layout_of(table: &Table, order: &Import, manifest: Option<&Manifest>) -> Resu
         let description: Description = serde_json::from_value(state.clone())?;
         let hints: Option<Hints> = description.hints.map(serde_json::from_value).transpose()?;
         let mut shapes = plan.shapes.get(&table.stage).cloned().unwrap_or_default();
-        if hints.as_ref().is_some_and(|hints| hints.has_collection(&table.contents)) {
+        if hints.as_ref().is_some_and(|hints| hints.has_collection(&table.contents.to_string())) {
             shapes.extend(table.contents.parts_as_bytes());
         }
         if let Some(cells) = table.cells(&shapes, plan) {

@@ -62,7 +62,8 @@ pub(crate) async fn await_vacancy(job: &Job) -> Result<Record, Refusal> {
 
 /// If `record` starts a generation of the job, has Kafka carry over all that the job has not given up.
 pub(crate) async fn renew_topics(process: &Process, instance: &Instance, record: &Record) -> Result<(), String> {
-    let Some(kafka) = &instance.stores.kafka else { return Ok(()) };
+    // A job that starts from a savepoint is reshaping before it has any topics.
+    let Some(kafka) = instance.stores.kafka.as_ref().filter(|_| record.progress.started) else { return Ok(()) };
     let is_reshaping = record.progress.phase == JobPhase::Reshaping;
     let mut renewal = match record.waiver_of_checkpoint() {
         Some(waiver) => Renewal {
