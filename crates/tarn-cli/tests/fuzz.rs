@@ -1,5 +1,6 @@
 //! The command's decoders under the fuzzer, whose allocator cannot be in one binary with the command's own.
 
+#[expect(dead_code)]
 #[path = "../src/lines.rs"]
 mod lines;
 

@@ -9,7 +9,7 @@ use crate::settings::{Given, Settings, Start};
 use crate::{Arguments, coordinator, logs, record_recovery, threads, worker};
 use anyhow::{Context, Result};
 use rustix::fs::Mode;
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -110,7 +110,7 @@ fn import_state(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let ask = |warning: &str| {
         eprint!("{warning}\n\nThis cannot be undone. Type yes to go on: ");
         let reply = io::stdin().lines().next().and_then(Result::ok).unwrap_or_default();
-        eprintln!();
+        eprintln!("{}", if io::stdin().is_terminal() { "" } else { &reply });
         reply.trim() == "yes"
     };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {

@@ -166,7 +166,8 @@ fn a_shadow_on_a_cluster_starts_from_a_bucket_and_leaves_the_original_alone() {
     let (kafka, etcd, s3) = (Broker::with_topic("in", 3), Servers::start("etcd", &[]), Servers::start("s3", &[]));
     std::thread::scope(|scope| ["copy", "shadow"].map(|topic| scope.spawn(|| kafka.create_topic(topic, 1))).map(drop));
     leaders::call(&s3, "PUT /bucket");
-    let keys = [("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b"), ("AWS_ENDPOINT", &s3.endpoints)];
+    let endpoint = format!("http://{}", s3.endpoints);
+    let keys = [("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b"), ("AWS_ENDPOINT", &endpoint)];
     let ([dir, shared, moved], on_kafka) =
         ([(); 3].map(|()| TempDir::new().unwrap()), format!("--kafka {}", kafka.0.endpoints));
     let original = start(&dir, &on_kafka, "");
