@@ -8,14 +8,13 @@ import enum
 import json
 import types
 import typing
-import weakref
 from collections.abc import Mapping
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from typing import Any
 from uuid import UUID
 
-from tarn import _classes, _hints, _layouts
+from tarn import _classes, _hints, _layouts, context
 
 Hint = str | dict[str, Any]
 
@@ -23,13 +22,10 @@ SCALARS = {bool: "bool", int: "int", float: "float", str: "text", bytes: "bytes"
 # The hints of the parts that `_layouts` stores.
 STANDARD_PARTS: dict[type, Any] = {date: int, time: int | None, timedelta: int}
 
-# By the name of their tables. Their type arguments are known only once they have been made.
-collections_declared: weakref.WeakValueDictionary[str, Any] = weakref.WeakValueDictionary()
-
 
 def describe(key_types: Mapping[str, Any], value_types: Mapping[str, tuple[Any, object]]) -> str:
     """`value_types` has each stage's hint and initial value. The result is JSON."""
-    declared = {name: typing.get_args(getattr(it, "__orig_class__", None)) for name, it in collections_declared.items()}
+    declared = {name: typing.get_args(getattr(it, "__orig_class__", None)) for name, it in context._declared.items()}
     return json.dumps(
         {
             "keys": {stage: _of_key(hint) for stage, hint in key_types.items() if _of_key(hint) != "json"},

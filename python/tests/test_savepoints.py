@@ -26,6 +26,12 @@ def in_folder(tmp_path: Path) -> Iterator[None]:
         yield
 
 
+def sql(query: str) -> duckdb.DuckDBPyRelation:
+    result = duckdb.sql(query)
+    assert result is not None
+    return result
+
+
 def ledger(flags: str) -> Launcher:
     return Launcher(Path.cwd(), JOBS / "ledger.py", flags=["--disk-reserve", "1MiB", *flags.split()])
 
@@ -44,12 +50,12 @@ def test_every_kind_of_value_and_state_goes_through_a_savepoint(tmp_path: Path, 
         launcher.await_protection()
         launcher.tarn("savepoint", "--stop", "monday")
         launcher.process.wait()
-    accounts = duckdb.sql("SELECT key.brand, key.number, count FROM 'monday/account/values/*.parquet' ORDER BY 2")
+    accounts = sql("SELECT key.brand, key.number, count FROM 'monday/account/values/*.parquet' ORDER BY 2")
     assert accounts.fetchall() == [("BLUE", 0, 22), ("RED", 1, 22), ("BLUE", 2, 21)]
     assert sorted(pd.read_parquet("monday/account/list-recent")["text"]) == [str(it) for it in range(56, 65)]
     for table in json.loads(Path("monday/manifest.json").read_text())["tables"]:
         folder, rows = Path("monday", table["files"][0]["path"]).parent, sum(it["rows"] for it in table["files"])
-        assert len(pd.read_parquet(folder)) == len(duckdb.sql(f"FROM '{folder}/*.parquet'").df()) == rows
+        assert len(pd.read_parquet(folder)) == len(sql(f"FROM '{folder}/*.parquet'").df()) == rows
     test_saved.assert_goes_on(tmp_path, 3, "--from", "monday", "--yes")
 
 
@@ -70,9 +76,9 @@ def test_pandas_mends_a_savepoint() -> None:
 
 
 def test_duckdb_makes_values_timers_and_collections() -> None:
-    duckdb.sql(ACCOUNTS).to_parquet("accounts.parquet")
-    duckdb.sql("SELECT 2 AS key, TIMESTAMP '2020-01-01' AS due_us, 'processing' AS clock").to_parquet("timers.parquet")
-    duckdb.sql("FROM (VALUES (3, 'b', 1), (3, 'a', 2)) AS t(key, map_key, value)").to_parquet("shops.parquet")
+    sql(ACCOUNTS).to_parquet("accounts.parquet")
+    sql("SELECT 2 AS key, TIMESTAMP '2020-01-01' AS due_us, 'processing' AS clock").to_parquet("timers.parquet")
+    sql("FROM (VALUES (3, 'b', 1), (3, 'a', 2)) AS t(key, map_key, value)").to_parquet("shops.parquet")
     imports = ["account=accounts.parquet", "account/timers=timers.parquet", "account/map-shops=shops.parquet"]
     with ledger(" ".join(f"--import {it}" for it in imports)) as launcher:
         assert pay(launcher, [3], 2) == [
@@ -94,7 +100,7 @@ def test_duckdb_makes_values_timers_and_collections() -> None:
     ],
 )
 def test_a_mistake_is_refused_with_its_file_row_and_field(columns: str, refusal: str) -> None:
-    duckdb.sql(f"SELECT {columns} FROM ({ACCOUNTS})").to_parquet("accounts.parquet")
+    sql(f"SELECT {columns} FROM ({ACCOUNTS})").to_parquet("accounts.parquet")
     with ledger("--import account=accounts.parquet") as launcher:
         assert launcher.process.wait(timeout=60) == 1
         assert f"accounts.parquet, {refusal}" in launcher.log.read_text()

@@ -6,7 +6,7 @@
 //! leave out what is usual.
 
 use crate::message::{Ack, Body, Frames, FromStandby, Message, Receipt, Steps, TaskMessage, ToStandby};
-use crate::{Epoch, Reliance, Stamp, TaskId, Tick};
+use crate::{Epoch, Reliance, Role, Stamp, TaskId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,7 @@ enum Form {
         /// How far the floor is below the first of them.
         unacked: u64,
         steps: Steps,
+        after: Vec<(Role, u64)>,
     },
     StepsReceived {
         from: i32,
@@ -105,21 +106,14 @@ impl LinkCodec {
             Form::Epoch(_) | Form::Tick(_) => return None,
             Form::Frame { to, first, origin, payload, .. } => {
                 self.origin = Stamp(self.origin.0.wrapping_add_signed(origin));
-                (
-                    to,
-                    Body::Frames(Frames {
-                        first,
-                        payloads: vec![payload],
-                        tick: self.tick,
-                        origin: self.origin,
-                        carried: None,
-                    }),
-                )
+                let (payloads, tick, origin) = (vec![payload], self.tick, self.origin);
+                (to, Body::Frames(Frames { first, payloads, tick, origin, ..Frames::default() }))
             }
             Form::Consumed { to, count, .. } => (to, ack(count, count)),
             Form::Taken { to, count, consumed, .. } => (to, ack(count, consumed)),
-            Form::Steps { unacked, steps, .. } => {
-                (self.from, Body::ToStandby(ToStandby::Steps { floor: steps.first.wrapping_sub(unacked), steps }))
+            Form::Steps { unacked, steps, after, .. } => {
+                let floor = steps.first.wrapping_sub(unacked);
+                (self.from, Body::ToStandby(ToStandby::Steps { floor, steps, after }))
             }
             Form::StepsReceived { count, .. } => {
                 (self.from, Body::FromStandby(FromStandby::Steps(Receipt { received: count, resend: false })))
@@ -149,8 +143,8 @@ fn short_form(from: i32, last_origin: &mut Stamp, task_message: &TaskMessage) ->
                 Form::Taken { from, to, count, consumed }
             }
         }
-        Body::ToStandby(ToStandby::Steps { floor, ref steps }) if is_within_task => {
-            Form::Steps { from, unacked: steps.first.wrapping_sub(floor), steps: steps.clone() }
+        Body::ToStandby(ToStandby::Steps { floor, ref steps, ref after }) if is_within_task => {
+            Form::Steps { from, unacked: steps.first.wrapping_sub(floor), steps: steps.clone(), after: after.clone() }
         }
         Body::FromStandby(FromStandby::Steps(Receipt { received: count, resend: false })) if is_within_task => {
             Form::StepsReceived { from, count }

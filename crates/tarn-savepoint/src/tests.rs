@@ -188,3 +188,16 @@ fn no_bit_of_a_manifest_can_be_flipped_unnoticed() {
         assert!(Manifest::decode(&flipped).is_err() && Manifest::decode(&sound[..index]).is_err(), "byte {index}");
     }
 }
+
+#[test]
+fn a_python_dictionary_that_is_mended_keeps_the_entries_that_had_no_column() {
+    use tarn_runtime::python_values::{DICT, NATURAL, TEXT, TRUE};
+    let hint = serde_json::json!({"fields": [["n", "int"], ["absent", {"optional": "int"}]]});
+    let cells =
+        serde_json::json!([{"name": "value", "role": "value", "framing": "bare", "type": {"python": ["value", hint]}}]);
+    let layout = serde_json::from_value(cells).unwrap();
+    let row = |n| [vec![vec![DICT, 2, TEXT, 1, b'x', TRUE, TEXT, 1, b'n', NATURAL, n]]];
+    let (schema, mut columns, _) = write(&layout, &row(1)).into_parts();
+    columns[0] = Arc::new(Int64Array::from(vec![2]));
+    assert_eq!(read(&layout, &RecordBatch::try_new(schema, columns).unwrap()).unwrap(), row(2));
+}

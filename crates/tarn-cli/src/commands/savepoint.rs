@@ -140,7 +140,7 @@ impl Session {
             let pinned: Pinned = self.post(PIN, true).await?;
             if pinned.has_stopped {
                 let _ = self.post::<Answer>("/admin/stop", false).await;
-                self.tell("the job has stopped");
+                self.tell("the job has stopped; if this export fails, start the job again and repeat it");
                 return self.read(pinned);
             }
             if !pinned.is_stopping {

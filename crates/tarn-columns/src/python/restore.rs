@@ -23,26 +23,44 @@ impl Hint {
 
     /// Like `restore_whole` for a value, but each field that is still as it was exported stays as `original` has it.
     pub fn mend(&self, mut plain: &[u8], original: &[u8], out: &mut Vec<u8>) -> Result<(), Misfit> {
-        let (fields, head, parts) = match (self, split(original)) {
+        match (self, split(original)) {
             (Hint::Object(id, fields), Some((head, parts)))
                 if head.tag == OBJECT && is_class(id, head.bytes) && parts.len() >= fields.len() =>
             {
-                (fields, head, parts)
+                put_head(OBJECT, head.number, out);
+                out.extend(head.bytes);
+                for ((name, hint), part) in fields.iter().zip(&parts) {
+                    hint.mend_field(&mut plain, part, out).map_err(|it| it.within(name))?;
+                }
+                out.extend(parts[fields.len()..].concat());
+            }
+            (Hint::Fields(fields), Some((Head { tag: DICT, .. }, parts))) => {
+                let mut entries = Vec::from_iter(parts.chunks(2).map(<[_]>::concat));
+                for (name, hint) in fields {
+                    let mut entry = Vec::new();
+                    put_field(TEXT, name.as_bytes(), &mut entry);
+                    let (key_bytes, old) = (entry.len(), entries.iter_mut().find(|old| old.starts_with(&entry)));
+                    let value = old.as_ref().map_or(&[NONE][..], |old| &old[key_bytes..]);
+                    hint.mend_field(&mut plain, value, &mut entry).map_err(|it| it.within(name))?;
+                    match old {
+                        Some(old) => *old = entry,
+                        None => entries.extend((entry[key_bytes..] != [NONE]).then_some(entry)),
+                    }
+                }
+                put_dict(entries, false, out);
             }
             _ => return self.restore(false, &mut plain, out),
-        };
-        put_head(OBJECT, head.number, out);
-        out.extend(head.bytes);
-        for ((name, hint), part) in fields.iter().zip(&parts) {
-            let mut exported = Vec::new();
-            hint.project_field(part, &mut exported);
-            // No plain value is the start of another of its type.
-            match plain.strip_prefix(&exported[..]) {
-                Some(rest) => (plain, ()) = (rest, out.extend(*part)),
-                None => hint.restore_field(false, &mut plain, out).map_err(|it| it.within(name))?,
-            }
         }
-        out.extend(parts[fields.len()..].concat());
+        Ok(())
+    }
+
+    fn mend_field(&self, plain: &mut &[u8], original: &[u8], out: &mut Vec<u8>) -> Result<(), Misfit> {
+        let mut exported = Vec::new();
+        self.project_field(original, &mut exported);
+        // No plain value is the start of another of its type.
+        let Some(rest) = plain.strip_prefix(&exported[..]) else { return self.restore_field(false, plain, out) };
+        *plain = rest;
+        out.extend(original);
         Ok(())
     }
 

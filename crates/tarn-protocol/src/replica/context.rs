@@ -6,9 +6,10 @@ use crate::driver::Driver;
 use crate::lag::StampClock;
 use crate::message::{Body, Message, TaskMessage};
 use crate::{
-    Assignment, Config, Lag, Placement, Progress, Record, Stamp, TaskId, Tick, Time, Topology, Watermarks, WorkerId,
+    Assignment, Config, Lag, Placement, Progress, Record, Role, Stamp, TaskId, Tick, Time, Topology, Watermarks,
+    WorkerId,
 };
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// What all of a worker's roles share.
 pub(crate) struct Shared {
@@ -44,6 +45,8 @@ impl Shared {
 pub(crate) struct Outgoing {
     /// Those for roles on this same worker.
     pub local: VecDeque<TaskMessage>,
+    /// How much of its log is safe, as each primary that has run on this worker last said (rule 2).
+    pub safe_ends: BTreeMap<TaskId, (Role, u64)>,
     pub links: Links,
     pub uploads: Uploads,
     /// How many channels have been probed in this sweep.
