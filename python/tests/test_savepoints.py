@@ -39,7 +39,7 @@ def ledger(flags: str) -> Launcher:
 def pay(launcher: Launcher, cards: list[int], count: int) -> list[str]:
     launcher.await_protection()
     launcher.send("payments", *({"card": card, "cents": card * 100} for card in cards))
-    return sorted(launcher.values("out", count))
+    return sorted(map(json.loads, launcher.values("out", count)))
 
 
 @pytest.mark.parametrize("fixture", sorted(test_saved.FIXTURES.iterdir())[-1:], ids=lambda it: it.name)

@@ -123,7 +123,8 @@ fn a_column_of_another_type_is_taken_only_where_nothing_is_lost() {
     let with = |name: &str, column: ArrayRef| {
         let sound = ["key", "count", "seen_us"].map(|name| (name, Arc::new(Int32Array::from(vec![1, 2])) as ArrayRef));
         let columns = BTreeMap::from_iter(sound.into_iter().chain([(name, column)]));
-        read(&layout, &RecordBatch::try_from_iter(columns).unwrap()).map(|mut rows| rows.remove(1))
+        let columns = columns.into_iter().map(|(name, column)| (name, column, true));
+        read(&layout, &RecordBatch::try_from_iter_with_nullable(columns).unwrap()).map(|mut rows| rows.remove(1))
     };
     let card = |key: u64, count, seen_us| Ok(vec![encoded(&key), encoded(&Card { count, seen_us })]);
     let floats = |second| Arc::new(Float64Array::from(vec![Some(1.0), second]));
