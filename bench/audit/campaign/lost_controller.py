@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """The broker that leads Kafka's controllers loses power. Output must resume while it is away, without a stall.
 
-This is expected to fail, for kafka-45. Its arguments are further settings of the brokers, as NAME=VALUE."""
+Its arguments are further settings of the brokers, as NAME=VALUE."""
 
-import re
 import signal
 import sys
 import time
@@ -11,13 +10,10 @@ import time
 sys.dont_write_bytecode = True
 from scene import Scene, tell  # noqa: E402
 from singly import LONGEST_STALL  # noqa: E402
-from world import ROOT, sh  # noqa: E402
 
 scene = Scene(brokers=3, broker_settings=sys.argv[1:], parallelism=3)
 stores = scene.stores
-quorum = sh(f"{ROOT}/scripts/servers tool MetadataQuorumCommand --bootstrap-server {stores.kafka} describe --status")
-[leader_id] = re.findall(r"LeaderId:\s+(\d+)", quorum)
-broker = stores.brokers[int(leader_id) - 1]
+broker = stores.active_controller()
 
 # The bug needs brokers that have passed a request on to this controller before, as they do for a takeover.
 with scene.job.down(scene.job.workers()[:1]):

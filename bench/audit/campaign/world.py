@@ -251,6 +251,11 @@ class Stores:
         except OSError:
             pass
 
+    def active_controller(self) -> Node:
+        quorum = sh(f"{ROOT}/scripts/servers tool MetadataQuorumCommand --bootstrap-server {self.kafka} describe --status")
+        [leader_id] = re.findall(r"LeaderId:\s+(\d+)", quorum)
+        return self.brokers[int(leader_id) - 1]
+
     def kafka_is_whole(self):
         try:
             cluster = self.admin.list_topics(timeout=3)

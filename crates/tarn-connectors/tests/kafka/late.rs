@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::spawn;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 use tarn_connectors::{Output, Result, Writer};
 
 /// The first request that has these bytes is held back, and its repetitions are lost.
@@ -41,6 +41,8 @@ struct Proxy {
     is_lax: AtomicBool,
     /// Loses every request to create a topic or partitions.
     lacks_controller: AtomicBool,
+    /// Never answers such a request, like a broker that is waiting for a former controller.
+    forwards_in_vain: AtomicBool,
     has_lost_answer: AtomicBool,
     /// The request, and the open connection on which the broker is to get it.
     held: Mutex<Option<(Vec<u8>, TcpStream)>>,
@@ -55,6 +57,7 @@ impl Proxy {
                 |key: ApiKey| request[5] == key as u8,
                 |value: &str| request.windows(value.len()).any(|bytes| bytes == value.as_bytes()),
             );
+            let is_for_controller = is(ApiKey::CreateTopics) || is(ApiKey::CreatePartitions);
             if has(UNCONFIRMED) && !self.has_lost_answer.swap(true, SeqCst) {
                 broker.write_all(&request)?;
                 return read_frame(&mut broker).map(drop);
@@ -65,8 +68,10 @@ impl Proxy {
             } else if has(REPEATED) && !self.is_holding() {
                 *self.held.lock().unwrap() = Some((request, broker));
                 return Ok(());
-            } else if (is(ApiKey::CreateTopics) || is(ApiKey::CreatePartitions)) && self.lacks_controller.load(SeqCst) {
+            } else if is_for_controller && self.lacks_controller.load(SeqCst) {
                 return Ok(());
+            } else if is_for_controller && self.forwards_in_vain.load(SeqCst) {
+                return read_frame(&mut client).map(drop);
             } else if is(ApiKey::Produce) && self.is_lax.load(SeqCst) {
                 request = without_second_producer(request);
             }
@@ -298,6 +303,28 @@ async fn a_successor_does_not_rely_on_its_marker_until_the_wire_is_tripped() {
     opening.join().unwrap().unwrap();
     write(&job.process(), 0..2, true).await;
     assert_eq!(job.outsider.consume(job.output(0), "%s"), ["other", "other", HELD]);
+}
+
+#[tokio::test]
+async fn a_takeover_and_a_repeat_trip_their_wires_while_the_brokers_pass_nothing_on_to_the_controller() {
+    let network = Network::start();
+    for value in [HELD, REPEATED] {
+        network.proxy.forwards_in_vain.store(false, SeqCst);
+        let job = network.new_job();
+        job.claim().await;
+        network.proxy.forwards_in_vain.store(true, SeqCst);
+        let mut writer = network.hold_a_batch(&job, value).await;
+        let going_on = async {
+            match value {
+                HELD => drop(write(&job.process(), 0..2, true).await),
+                _ => await_written(&mut writer, 2).await.unwrap(),
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), going_on).await.expect("the sink waits for the broker");
+        drop(writer);
+        network.empty_and_move_output(&job).await;
+        network.assert_refused(&job, "emptied and moved");
+    }
 }
 
 #[tokio::test]

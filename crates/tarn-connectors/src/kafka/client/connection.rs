@@ -62,6 +62,7 @@ spoken! {
     CreateTopicsRequest: 5..=7,
     DeleteRecordsRequest: 2..=2,
     DeleteTopicsRequest: 6..=6,
+    DescribeClusterRequest: 1..=1,
     DescribeConfigsRequest: 4..=4,
     FetchRequest: 13..=16,
     FindCoordinatorRequest: 4..=6,

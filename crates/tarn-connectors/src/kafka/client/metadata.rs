@@ -151,6 +151,7 @@ pub(super) struct Metadata {
     /// When each last was. One that has been dropped may still answer and list itself, and so seem to leave again and again.
     departed_at: HashMap<i32, Instant>,
     controller_id: i32,
+    pub(super) cluster_id: Option<StrBytes>,
     /// Every topic that has been asked about, with the last answer: `Ok(None)` if it does not exist.
     topics: HashMap<TopicName, Option<Attempt<Option<Arc<Layout>>>>>,
 }
@@ -171,7 +172,7 @@ impl Metadata {
         }
         self.seats =
             response.brokers.iter().map(|each| (each.node_id.0, each.rack.as_deref().map(Into::into))).collect();
-        self.controller_id = response.controller_id.0;
+        (self.controller_id, self.cluster_id) = (response.controller_id.0, response.cluster_id);
         for topic in response.topics {
             let Some(name) = topic.name.clone() else { continue };
             let Some(known) = self.topics.get_mut(&name) else { continue };

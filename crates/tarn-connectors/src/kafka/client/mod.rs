@@ -4,6 +4,7 @@
 
 mod admin;
 mod connection;
+mod controllers;
 mod deadline;
 mod failure;
 mod fetch;
@@ -153,10 +154,12 @@ impl Client {
     /// The same, but only over a connection that meets these terms.
     async fn send_by<R: Api>(&self, broker: &Broker, request: &R, terms: Option<&Terms<'_>>) -> Attempt<R::Response> {
         self.pool.await_quota::<R>(&broker.address).await?;
+        // The default sink's writes wait for no coordinator, and giving one up costs a trip.
+        let departures = if terms.is_some() { u64::MAX } else { self.departures() };
         tokio::select! {
             biased;
             response = self.pool.send(&broker.address, request, terms) => response,
-            why = self.await_departure(broker, self.departures()) => {
+            why = self.await_departure(broker, departures) => {
                 Err(Failure::Stale(format!("the Kafka broker {} {why}", broker.address)))
             }
         }

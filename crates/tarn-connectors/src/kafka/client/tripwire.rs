@@ -6,6 +6,7 @@
 //!
 //! That check is no documented feature of Kafka, so a broker is probed for it before it is sent a wire.
 
+use super::controllers::Verdict;
 use super::failure::{Attempt, Failure, check, only};
 use super::metadata::Broker;
 use super::topics::{IN_SYNC_MIN, in_sync_wanted, is_against_policy, with_setting};
@@ -92,6 +93,11 @@ impl Wiring {
 }
 
 impl Tripwire {
+    /// How many partitions its topic has once it is tripped.
+    fn partitions(&self) -> i32 {
+        2 * (self.index as i32 + 1)
+    }
+
     /// Its part of a request.
     pub(super) fn entry(&self) -> TopicProduceData {
         entry(&self.topic, [0, 1].map(|half| empty_batch(2 * self.index as i32 + half, Some(half.into()))).into())
@@ -223,37 +229,8 @@ impl Client {
 
     /// Tells whether it created the topic.
     async fn create_partitions_of(&self, wire: &Tripwire, broker: &Broker, has_topic: bool) -> Attempt<bool> {
-        let (name, count) = (wire.topic.name.clone(), 2 * (wire.index as i32 + 1));
-        let timeout_ms = self.options.request_timeout.as_millis() as i32;
-        let ask = async |broker: &Broker| {
-            if has_topic {
-                let topic = CreatePartitionsTopic::default().with_name(name.clone()).with_assignments(None);
-                let request = CreatePartitionsRequest::default().with_topics(vec![topic.with_count(count)]);
-                let result = only(self.send(broker, &request.with_timeout_ms(timeout_ms)).await?.results)?;
-                return Ok::<_, Failure>((result.error_code, result.error_message));
-            }
-            let create = async |topic: CreatableTopic| {
-                let topic = topic.with_name(name.clone()).with_num_partitions(count);
-                let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(timeout_ms);
-                let result = only(self.send(broker, &request).await?.topics)?;
-                Ok::<_, Failure>((result.error_code, result.error_message))
-            };
-            // Wires are tripped just when a broker has failed, and a cluster with ZooKeeper places replicas only on live
-            // brokers. So they get no more than a bookmark needs in sync, unless a managed service insists.
-            let replicas = self.existing_layout(&wire.wiring.topics[0]).await?.replicas(0).len();
-            let few = CreatableTopic::default().with_replication_factor(in_sync_wanted(replicas) as i16);
-            match create(with_setting(few, IN_SYNC_MIN, "1")).await? {
-                (code, _) if is_against_policy(code) || code == ResponseError::InvalidReplicationFactor.code() => {
-                    create(CreatableTopic::default().with_replication_factor(replicas as i16)).await
-                }
-                answer => Ok(answer),
-            }
-        };
-        // This broker has just answered, and passes the request on unless the cluster uses ZooKeeper.
-        let (mut code, mut message) = ask(broker).await?;
-        if code == ResponseError::NotController.code() {
-            (code, message) = ask(&self.controller()?).await?;
-        }
+        let ask = |node| self.request_partitions(wire, node, has_topic);
+        let ((code, message), count) = (self.ask_controller(broker, ask).await?, wire.partitions());
         match ResponseError::try_from_code(code) {
             None => Ok(!has_topic),
             // Another process has been quicker.
@@ -264,6 +241,33 @@ impl Client {
                 wire.topic,
                 message.unwrap_or_default()
             ))),
+        }
+    }
+
+    async fn request_partitions(&self, wire: &Tripwire, node: Broker, has_topic: bool) -> Attempt<Verdict> {
+        let (name, count) = (&wire.topic.name, wire.partitions());
+        let timeout_ms = self.options.request_timeout.as_millis() as i32;
+        if has_topic {
+            let topic = CreatePartitionsTopic::default().with_name(name.clone()).with_assignments(None);
+            let request = CreatePartitionsRequest::default().with_topics(vec![topic.with_count(count)]);
+            let result = only(self.send(&node, &request.with_timeout_ms(timeout_ms)).await?.results)?;
+            return Ok((result.error_code, result.error_message));
+        }
+        let create = async |topic: CreatableTopic| {
+            let topic = topic.with_name(name.clone()).with_num_partitions(count);
+            let request = CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(timeout_ms);
+            let result = only(self.send(&node, &request).await?.topics)?;
+            Ok::<_, Failure>((result.error_code, result.error_message))
+        };
+        // Wires are tripped just when a broker has failed, and a cluster with ZooKeeper places replicas only on live
+        // brokers. So they get no more than a bookmark needs in sync, unless a managed service insists.
+        let replicas = self.existing_layout(&wire.wiring.topics[0]).await?.replicas(0).len();
+        let few = CreatableTopic::default().with_replication_factor(in_sync_wanted(replicas) as i16);
+        match create(with_setting(few, IN_SYNC_MIN, "1")).await? {
+            (code, _) if is_against_policy(code) || code == ResponseError::InvalidReplicationFactor.code() => {
+                create(CreatableTopic::default().with_replication_factor(replicas as i16)).await
+            }
+            answer => Ok(answer),
         }
     }
 

@@ -1,0 +1,101 @@
+//! Getting a request to Kafka's active controller, also when the brokers have lost track of it.
+//!
+//! A broker passes such requests on one at a time, to the controller that it last heard of. It looks for another only once
+//! that connection fails, which takes 30 s if the controller has fallen silent, however long ago a new one was elected.
+//! So a request that a broker sits on is also put to the controllers themselves (KIP-919).
+
+use super::Client;
+use super::failure::{Attempt, Failure, check};
+use super::metadata::Broker;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::DescribeClusterRequest;
+use kafka_protocol::protocol::StrBytes;
+use std::collections::BTreeSet;
+use std::future::{pending, ready};
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// Over ten times what a broker and a sound controller take.
+const FORWARDING_PATIENCE: Duration = Duration::from_millis(500);
+/// How often a controller is asked again while it is not the active one.
+const ELECTION_POLL: Duration = Duration::from_millis(250);
+/// The brokers' settings that list the controllers, of a static quorum and of a dynamic one.
+const QUORUM_SETTINGS: [&str; 2] = ["controller.quorum.voters", "controller.quorum.bootstrap.servers"];
+const CONTROLLER_ENDPOINTS: i8 = 2;
+
+/// A response's error code and message.
+pub(super) type Verdict = (i16, Option<StrBytes>);
+
+fn is_not_active((code, _): &Verdict) -> bool {
+    *code == ResponseError::NotController.code()
+}
+
+impl Client {
+    /// Has `ask` put its request to `broker`, and to others if need be. The request may be carried out more than once.
+    pub(super) async fn ask_controller<F: Future<Output = Attempt<Verdict>>>(
+        &self,
+        broker: &Broker,
+        ask: impl Fn(Broker) -> F,
+    ) -> Attempt<Verdict> {
+        let forwarded = async {
+            match ask(broker.clone()).await? {
+                // With ZooKeeper a broker passes nothing on, and the controller is one of the brokers.
+                verdict if is_not_active(&verdict) => ask(self.controller()?).await,
+                verdict => Ok(verdict),
+            }
+        };
+        let direct = async {
+            sleep(FORWARDING_PATIENCE).await;
+            match Box::pin(self.ask_quorum(&ask)).await {
+                Some(verdict) => verdict,
+                None => pending().await,
+            }
+        };
+        tokio::select! {
+            verdict = forwarded => verdict,
+            verdict = direct => Ok(verdict),
+        }
+    }
+
+    /// Gives `None` if the cluster keeps its controllers from this client.
+    async fn ask_quorum<F: Future<Output = Attempt<Verdict>>>(&self, ask: &impl Fn(Broker) -> F) -> Option<Verdict> {
+        let settings = self.broker_settings(&QUORUM_SETTINGS).await.ok()??;
+        let asked = FuturesUnordered::new();
+        for address in BTreeSet::from_iter(settings.values().flat_map(|list| addresses_in(list))) {
+            asked.push(async move {
+                let verdict = self.ask_until_active(Broker { id: -1, address: address.into() }, ask).await;
+                verdict.inspect_err(|why| tracing::debug!("cannot ask the Kafka controller {address}: {why:?}")).ok()
+            });
+        }
+        asked.filter_map(ready).next().await
+    }
+
+    async fn ask_until_active<F: Future<Output = Attempt<Verdict>>>(
+        &self,
+        controller: Broker,
+        ask: &impl Fn(Broker) -> F,
+    ) -> Attempt<Verdict> {
+        // The address is meant for brokers. From here, one such as `localhost:9093` may lead to another cluster.
+        let request = DescribeClusterRequest::default().with_endpoint_type(CONTROLLER_ENDPOINTS);
+        let cluster = self.ask(&controller.address, &request).await?;
+        check(cluster.error_code, "describe its controllers")?;
+        if Some(cluster.cluster_id) != self.metadata.read().cluster_id {
+            return Err(Failure::Stale("it belongs to another cluster".into()));
+        }
+        loop {
+            match ask(controller.clone()).await {
+                Ok(verdict) if is_not_active(&verdict) => {}
+                Err(Failure::Stale(_)) => {}
+                outcome => return outcome,
+            }
+            sleep(ELECTION_POLL).await;
+        }
+    }
+}
+
+/// Of a list of `HOST:PORT` or of `ID@HOST:PORT`.
+fn addresses_in(list: &str) -> impl Iterator<Item = &str> {
+    list.split(',').filter_map(|entry| entry.trim().rsplit('@').next()).filter(|address| !address.is_empty())
+}
