@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """A broker is cut off from the others, while clients still reach it. Takeovers beside it must not wait for it.
 
-Its argument says whether that broker leads Kafka's controllers: `leader`, the default, or `follower`."""
+That broker leads Kafka's controllers, unless the argument is `follower`. With `hidden`, workers cannot reach the
+controllers' own ports, which is expected to fail, for what is left of kafka-45."""
 
+import subprocess
 import sys
 import time
 
@@ -16,6 +18,9 @@ REQUEST_TIMEOUT_S = 10
 scene = Scene(brokers=3, parallelism=3)
 brokers = scene.stores.brokers
 broker = brokers[(brokers.index(scene.stores.active_controller()) + (sys.argv[1:] == ["follower"])) % 3]
+for host in scene.hosts * (sys.argv[1:] == ["hidden"]):
+    rules = "add table ip hidden { chain out { type filter hook output priority 0; tcp dport 19095-19097 drop; }; }"
+    subprocess.run([*host.enter, "nft", rules], check=True)
 
 
 def wait_after(what: str, began: float) -> float:
