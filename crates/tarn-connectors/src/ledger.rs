@@ -6,7 +6,7 @@ use crate::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
 use std::collections::HashSet;
-use tarn_protocol::TaskId;
+use tarn_protocol::LedgerKey;
 
 /// The end of the ledger at some moment, in terms that only the store that gave it understands.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,22 +15,23 @@ pub struct LedgerMark(pub Vec<u64>);
 /// Where decision logs are kept.
 #[async_trait]
 pub trait Ledger: Send + Sync {
-    /// Returns once every entry is as durable as committed output. Calls may overlap.
-    async fn append(&self, entries: &[(TaskId, Bytes)]) -> Result<()>;
+    /// Returns once every entry is as durable as committed output. Calls may overlap. Entries of one group are
+    /// cheapest to write together.
+    async fn append(&self, entries: &[(LedgerKey, Bytes)]) -> Result<()>;
 
     /// Shows `visit` every entry of the task that was confirmed before this call and has not been trimmed, at least once.
     /// It may also show entries of the task that were not confirmed, but never another task's. It holds only a few
     /// megabytes at a time.
-    async fn scan(&self, task: TaskId, visit: &mut (dyn FnMut(Bytes) -> Result<()> + Send)) -> Result<()>;
+    async fn scan(&self, key: LedgerKey, visit: &mut (dyn FnMut(Bytes) -> Result<()> + Send)) -> Result<()>;
 
     /// All that a [scan](Ledger::scan) shows, without repeats.
-    async fn read(&self, task: TaskId) -> Result<Vec<Bytes>> {
+    async fn read(&self, key: LedgerKey) -> Result<Vec<Bytes>> {
         let (mut entries, mut seen) = (Vec::new(), HashSet::new());
         let mut keep = |entry: Bytes| {
             entries.extend(seen.insert(entry.clone()).then_some(entry));
             Ok(())
         };
-        self.scan(task, &mut keep).await?;
+        self.scan(key, &mut keep).await?;
         Ok(entries)
     }
 

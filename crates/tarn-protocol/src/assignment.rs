@@ -89,6 +89,17 @@ pub struct Placement {
     pub standbys: Vec<StandbySlot>,
     /// A move that is under way.
     pub moving: Option<Move>,
+    /// The tasks with this number have their entries together in the ledger. It lasts until the job is reshaped.
+    pub ledger_group: u32,
+}
+
+/// What the ledger files a task's entries under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LedgerKey {
+    /// Whose entries they are.
+    pub task: TaskId,
+    /// Its [`Placement::ledger_group`].
+    pub group: u32,
 }
 
 /// A standby's appointment (rule 11).
@@ -216,6 +227,11 @@ impl Assignment {
     /// Every task with its placement.
     pub fn placements(&self) -> impl Iterator<Item = (TaskId, &Placement)> {
         self.tasks.iter().enumerate().map(|(task, placement)| (TaskId(task as u32), placement))
+    }
+
+    /// Where a task's entries are in the ledger.
+    pub fn ledger_key(&self, task: TaskId) -> LedgerKey {
+        LedgerKey { task, group: self.tasks[task.index()].ledger_group }
     }
 
     /// Whether `role` is a task's present primary.

@@ -48,7 +48,7 @@ mod watermark;
 pub mod wire;
 pub mod worker;
 
-pub use assignment::{Assignment, Member, Move, Placement, Progress, Record, StandbySlot};
+pub use assignment::{Assignment, LedgerKey, Member, Move, Placement, Progress, Record, StandbySlot};
 pub use checksum::StandIns;
 pub use config::{Carry, Config, Limits, Safeguard};
 pub use coordinator::Coordinator;

@@ -12,7 +12,7 @@ use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use std::net::SocketAddr;
 use tarn_connectors::local::{self, packed};
 use tarn_connectors::{Input, JobIdentity, Ledger, Message, Output, Position, Written};
-use tarn_protocol::{Epoch, Role, TaskId};
+use tarn_protocol::{Epoch, LedgerKey, Role, TaskId};
 use tokio::task::JoinSet;
 
 const PARTITIONS: u32 = 4;
@@ -90,7 +90,7 @@ async fn copy(store: SocketAddr, partition: u32) {
                 Written { stream: 0, message: Message::new(batch.message(index).key, &[2; 200]) }.append(&mut frame);
             }
         }
-        client.append(&[(task, Bytes::from_static(&[3; 500]))]).await.unwrap();
+        client.append(&[(LedgerKey { task, group: task.0 }, Bytes::from_static(&[3; 500]))]).await.unwrap();
         writer.commit(&[frame.into()], Position::default()).await.unwrap();
     }
 }

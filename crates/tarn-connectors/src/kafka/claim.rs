@@ -156,8 +156,8 @@ impl Kafka {
     }
 }
 
-/// Tasks are dealt out in turn, to workers and to partitions alike. So if this number divides the workers', all of a
-/// worker's tasks share a partition, and its write to the ledger is one request.
+/// Each worker of a large job writes one group of the ledger, and groups are dealt out to partitions in turn. So if this
+/// number divides the workers', every partition has as many writers.
 fn own_partitions(tasks: u32, workers: u32) -> u32 {
     let most = tasks.div_ceil(TASKS_PER_PARTITION).next_power_of_two().min(OWN_PARTITIONS_MAX);
     (most / 2 + 1..=most).rfind(|count| workers.is_multiple_of(*count)).unwrap_or(most)
@@ -168,7 +168,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_worker_of_a_large_job_writes_to_one_partition_of_the_ledger() {
+    fn the_workers_of_a_large_job_divide_evenly_among_the_partitions_of_the_ledger() {
         assert_eq!([192, 600, 1000].map(|workers| own_partitions(3072, workers)), [96, 120, 125]);
         // With few workers that would make a rollback read too much.
         assert_eq!(own_partitions(3072, 8), OWN_PARTITIONS_MAX);

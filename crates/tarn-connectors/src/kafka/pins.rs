@@ -37,12 +37,8 @@ impl Pin {
     }
 
     /// The partition of one of Tarn's own topics that serves a task.
-    pub fn index_for(&self, task: TaskId) -> u32 {
-        task.0 % self.partitions
-    }
-
     pub fn partition_for(&self, task: TaskId) -> Partition {
-        self.topic().partition(self.index_for(task))
+        self.topic().partition(task.0 % self.partitions)
     }
 }
 

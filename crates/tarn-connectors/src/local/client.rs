@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_protocol::{Epoch, Role, TaskId};
+use tarn_protocol::{Epoch, LedgerKey, Role, TaskId};
 
 /// The store is on this machine, so only a stalled disk or a stopped launcher takes this long.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -259,14 +259,15 @@ impl Writer for SinkWriter {
 
 #[async_trait]
 impl Ledger for Client {
-    async fn append(&self, entries: &[(TaskId, Bytes)]) -> Result<()> {
-        call!(self.ledger, Request::LedgerAppend { instance: self.job.instance, entries: entries.to_vec() })
+    async fn append(&self, entries: &[(LedgerKey, Bytes)]) -> Result<()> {
+        let entries = entries.iter().map(|(key, entry)| (key.task, entry.clone())).collect();
+        call!(self.ledger, Request::LedgerAppend { instance: self.job.instance, entries })
     }
 
-    async fn scan(&self, task: TaskId, visit: &mut (dyn FnMut(Bytes) -> Result<()> + Send)) -> Result<()> {
+    async fn scan(&self, key: LedgerKey, visit: &mut (dyn FnMut(Bytes) -> Result<()> + Send)) -> Result<()> {
         let mut cursor = Some(0);
         while let Some(from) = cursor {
-            let request = Request::LedgerRead { instance: self.job.instance, task, from };
+            let request = Request::LedgerRead { instance: self.job.instance, task: key.task, from };
             let (entries, next) = call!(self.ledger, request, Reply::LedgerPage { entries, next } => (entries, next))?;
             entries.into_iter().try_for_each(&mut *visit)?;
             cursor = next;

@@ -4,11 +4,16 @@ use super::{Clients, Streams};
 use bytes::Bytes;
 use std::time::{Duration, Instant};
 use tarn_connectors::{Error, JobIdentity, Message, Output, Position, Reader, StreamId, Writer, Written, partition_of};
-use tarn_protocol::{Epoch, Role, TaskId, Tick};
+use tarn_protocol::{Epoch, LedgerKey, Role, TaskId, Tick};
 use tokio::time::sleep;
 
 /// Most scenarios use this key alone, and so one partition.
 const KEY: &[u8] = b"key";
+
+pub fn ledger_key(task: u32) -> LedgerKey {
+    // A store that went by the task's number in one place and by its group in another would lose entries.
+    LedgerKey { task: TaskId(task), group: task + 1 }
+}
 
 pub fn role(task: u32, since: u32) -> Role {
     Role { task: TaskId(task), since: Epoch(since) }
@@ -225,43 +230,43 @@ pub async fn a_job_whose_claim_is_gone_is_refused(subject: &impl Streams) {
 pub async fn the_ledger_gives_each_task_its_own_confirmed_entries(subject: &impl Streams) {
     let (job, clients) = start(subject).await;
     let entry = |task: u32, index: u8| Bytes::from([task as u8, index].repeat(50_000));
-    let appends: Vec<_> = (0..60).map(|index| [0, 1].map(|task| (TaskId(task), entry(task, index)))).collect();
+    let appends: Vec<_> = (0..60).map(|index| [0, 1].map(|task| (ledger_key(task), entry(task, index)))).collect();
     futures::future::try_join_all(appends.iter().map(|entries| clients.ledger.append(entries))).await.unwrap();
 
     let reader = subject.connect(job.clone());
     for task in [0, 1] {
-        let mut found = reader.ledger.read(TaskId(task)).await.unwrap();
+        let mut found = reader.ledger.read(ledger_key(task)).await.unwrap();
         found.sort();
         found.dedup();
         assert!(found.into_iter().eq((0..60).map(|index| entry(task, index))), "task {task}");
     }
-    assert_eq!(reader.ledger.read(TaskId(2)).await, Ok(Vec::new()));
+    assert_eq!(reader.ledger.read(ledger_key(2)).await, Ok(Vec::new()));
 
     let stranger = subject.connect(elsewhere(another_instance(&job)));
     claim_new(&*stranger.output).await.unwrap();
-    assert_eq!(stranger.ledger.read(TaskId(0)).await, Ok(Vec::new()));
+    assert_eq!(stranger.ledger.read(ledger_key(0)).await, Ok(Vec::new()));
 }
 
 pub async fn the_ledger_takes_an_entry_that_holds_the_largest_message(subject: &impl Streams) {
     let (_, clients) = start(subject).await;
     let entry = Bytes::from_iter((0..tarn_connectors::MESSAGE_BYTES_MAX + 100).map(|index| (index % 251) as u8));
-    clients.ledger.append(&[(TaskId(0), entry.clone())]).await.unwrap();
-    assert!(clients.ledger.read(TaskId(0)).await.unwrap() == [entry]);
+    clients.ledger.append(&[(ledger_key(0), entry.clone())]).await.unwrap();
+    assert!(clients.ledger.read(ledger_key(0)).await.unwrap() == [entry]);
 }
 
 pub async fn a_trim_keeps_everything_after_its_mark(subject: &impl Streams) {
     let (job, clients) = start(subject).await;
     let coordinator = subject.connect(job);
     let earliest = coordinator.ledger.mark().await.unwrap();
-    clients.ledger.append(&[(TaskId(0), "old".into())]).await.unwrap();
+    clients.ledger.append(&[(ledger_key(0), "old".into())]).await.unwrap();
     let mark = coordinator.ledger.mark().await.unwrap();
-    clients.ledger.append(&[(TaskId(0), "new".into()), (TaskId(2), "new".into())]).await.unwrap();
+    clients.ledger.append(&[(ledger_key(0), "new".into()), (ledger_key(2), "new".into())]).await.unwrap();
 
     // As a deposed coordinator might: again, and out of order.
     for mark in [&mark, &mark, &earliest] {
         coordinator.ledger.trim(mark).await.unwrap();
     }
     for task in [0, 2] {
-        assert!(clients.ledger.read(TaskId(task)).await.unwrap().contains(&"new".into()), "task {task}");
+        assert!(clients.ledger.read(ledger_key(task)).await.unwrap().contains(&"new".into()), "task {task}");
     }
 }

@@ -1,6 +1,6 @@
 //! Brokers that stop, die and freeze under load.
 
-use crate::conformance::streams::{commit, frame, position, role};
+use crate::conformance::streams::{commit, frame, ledger_key, position, role};
 use crate::servers::{Servers, assert_fatal, eventually, run, settled};
 use crate::{Job, read};
 use bytes::Bytes;
@@ -12,7 +12,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 use tarn_connectors::kafka::Kafka;
 use tarn_connectors::{Error, Input, Ledger, Output, Result, partition_of};
-use tarn_protocol::TaskId;
 use tokio::task::JoinSet;
 
 const TASKS: u32 = 4;
@@ -74,7 +73,7 @@ impl Load {
         let appended = &self.appended[task as usize];
         while !self.stopping.load(SeqCst) {
             let entry = Bytes::from(appended.load(SeqCst).to_string());
-            if passing(self.kafka.append(&[(TaskId(task), entry)]).await).is_some() {
+            if passing(self.kafka.append(&[(ledger_key(task), entry)]).await).is_some() {
                 appended.fetch_add(1, SeqCst);
             }
             tokio::time::sleep(Duration::from_millis(10)).await;
@@ -105,7 +104,7 @@ impl Load {
         for task in 0..TASKS {
             let confirmed = self.appended[task as usize].load(SeqCst);
             let entries =
-                eventually("the ledger is read", async || passing(Ledger::read(&reader, TaskId(task)).await)).await;
+                eventually("the ledger is read", async || passing(Ledger::read(&reader, ledger_key(task)).await)).await;
             let entries = BTreeSet::from_iter(entries);
             assert!((0..confirmed).all(|count| entries.contains(count.to_string().as_bytes())), "task {task}");
         }

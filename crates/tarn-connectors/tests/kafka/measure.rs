@@ -4,7 +4,7 @@
 //! TARN_KAFKA=$(scripts/servers start kafka) cargo test --release --test kafka -- --ignored --nocapture figures
 //! ```
 
-use crate::conformance::streams::{frame, position, role};
+use crate::conformance::streams::{frame, ledger_key, position, role};
 use crate::output::leave_transaction_open;
 use crate::{Job, read};
 use bytes::Bytes;
@@ -13,7 +13,6 @@ use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
 use tarn_connectors::kafka::Kafka;
 use tarn_connectors::{Input, Ledger, Output, Writer};
-use tarn_protocol::TaskId;
 
 const BEAT: Duration = Duration::from_millis(10);
 
@@ -140,7 +139,7 @@ async fn takeovers(job: &Job, kafka: &Kafka) {
 }
 
 async fn ledger(kafka: &Kafka) {
-    let entries: Vec<_> = (0..8).map(|task| (TaskId(task), Bytes::from(vec![7; 300]))).collect();
+    let entries: Vec<_> = (0..8).map(|task| (ledger_key(task), Bytes::from(vec![7; 300]))).collect();
     let mut samples = Samples::new();
     for _ in 0..6000 {
         samples.time(kafka.append(&entries)).await.unwrap();
@@ -148,7 +147,7 @@ async fn ledger(kafka: &Kafka) {
     samples.print("ledger append, 8 tasks in 4 partitions");
     let mut samples = Samples::new();
     for task in 0..8 {
-        samples.time(Ledger::read(kafka, TaskId(task))).await.unwrap();
+        samples.time(Ledger::read(kafka, ledger_key(task))).await.unwrap();
     }
     samples.print("ledger read, 6,000 entries");
 }

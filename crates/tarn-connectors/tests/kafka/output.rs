@@ -1,13 +1,13 @@
 //! Transactions, positions and claims, with the output read by a standard consumer.
 
 use crate::Job;
-use crate::conformance::streams::{commit, frame, position, role};
+use crate::conformance::streams::{commit, frame, ledger_key, position, role};
 use crate::servers::{assert_fatal, eventually};
 use bytes::Bytes;
 use tarn_connectors::kafka::Kafka;
 use tarn_connectors::{ClaimStore, StoredClaim};
 use tarn_connectors::{Error, Input, JobIdentity, Ledger, Message, Output, Position, Written};
-use tarn_protocol::{Role, TaskId};
+use tarn_protocol::Role;
 
 /// Leaves a message in the first stream and position 999 in an open transaction, as a writer that died would.
 pub async fn leave_transaction_open(kafka: &Kafka, sink: Role) {
@@ -156,7 +156,7 @@ async fn a_position_that_was_deleted_is_not_taken_for_nothing_committed() {
     }
     let restarted = job.process();
     let (opened, read, claimed) =
-        tokio::join!(kafka.open(role(0, 4)), Ledger::read(&kafka, TaskId(0)), restarted.claim(false));
+        tokio::join!(kafka.open(role(0, 4)), Ledger::read(&kafka, ledger_key(0)), restarted.claim(false));
     for outcome in [opened.map(drop), read.map(drop), claimed] {
         assert_fatal(outcome, "has been deleted");
     }

@@ -1,7 +1,7 @@
 //! The ledger on six brokers, where each task has two partitions.
 
 use crate::Job;
-use crate::conformance::streams::claim_new;
+use crate::conformance::streams::{claim_new, ledger_key};
 use crate::servers::Servers;
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 use tarn_connectors::Ledger;
 use tarn_connectors::kafka::Kafka;
-use tarn_protocol::TaskId;
 
 /// Enough to reach every partition.
 const TASKS: u32 = 4;
@@ -22,7 +21,7 @@ fn entry(task: u32, number: u32) -> Bytes {
 async fn append(kafka: &Kafka, numbers: Range<u32>) -> Duration {
     let mut longest = Duration::ZERO;
     for number in numbers {
-        let entries = Vec::from_iter((0..TASKS).map(|task| (TaskId(task), entry(task, number))));
+        let entries = Vec::from_iter((0..TASKS).map(|task| (ledger_key(task), entry(task, number))));
         let began = Instant::now();
         kafka.append(&entries).await.unwrap();
         longest = longest.max(began.elapsed());
@@ -31,7 +30,7 @@ async fn append(kafka: &Kafka, numbers: Range<u32>) -> Duration {
 }
 
 async fn read(kafka: &Kafka, task: u32) -> BTreeSet<Bytes> {
-    BTreeSet::from_iter(kafka.read(TaskId(task)).await.unwrap())
+    BTreeSet::from_iter(kafka.read(ledger_key(task)).await.unwrap())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,13 +1,12 @@
 //! Fetches that readers share, and quotas.
 
-use crate::conformance::streams::claim_new;
+use crate::conformance::streams::{claim_new, ledger_key};
 use crate::servers::{assert_fatal, eventually};
 use crate::{Job, read};
 use futures::future::join_all;
 use std::time::Duration;
 use tarn_connectors::kafka::{Kafka, Options, usage};
 use tarn_connectors::{Error, Input, Ledger, Reader};
-use tarn_protocol::TaskId;
 
 /// Readers of these topics and partitions that have each read one message, and so have caught up.
 async fn caught_up(job: &Job, kafka: &Kafka, partitions: &[(&str, u32)]) -> Vec<Box<dyn Reader>> {
@@ -65,7 +64,7 @@ async fn a_quota_is_honoured_and_named_in_a_warning() {
     let is_warned = |quota: &str| usage::warnings().iter().any(|warning| warning.contains(quota));
 
     // A broker allows ten seconds' worth at once, and then makes the client wait until it is within its quota again.
-    let entry = |size_bytes| [(TaskId(0), vec![0; size_bytes].into())];
+    let entry = |size_bytes| [(ledger_key(0), vec![0; size_bytes].into())];
     let throttled_at = eventually("writes are throttled", async || {
         let began = std::time::Instant::now();
         kafka.append(&entry(400_000)).await.ok()?;

@@ -1,13 +1,12 @@
 //! TLS, SASL and ACLs.
 
-use crate::conformance::streams::{claim_new, commit, role};
+use crate::conformance::streams::{claim_new, commit, ledger_key, role};
 use crate::servers::{PORT, assert_fatal, eventually, settled};
 use crate::tokens::{Issuer, TOKEN_LIFE};
 use crate::{Job, SHARED, read};
 use std::time::Duration;
 use tarn_connectors::kafka::{Kafka, Options};
 use tarn_connectors::{Error, Input, Output};
-use tarn_protocol::TaskId;
 
 fn connect(job: &Job, mechanism: &str, username: &str, password: &str, authority: &str) -> Kafka {
     connect_with(job, [mechanism, username, password, authority], &[])
@@ -144,9 +143,9 @@ async fn the_documented_acls_are_enough_and_an_unreadable_output_is_refused_at_t
         crate::losses::write(&kafka, frames, false).await;
     }
     let ledger: &dyn tarn_connectors::Ledger = &kafka;
-    ledger.append(&[(TaskId(0), "step".into())]).await.unwrap();
+    ledger.append(&[(ledger_key(0), "step".into())]).await.unwrap();
     ledger.trim(&ledger.mark().await.unwrap()).await.unwrap();
-    assert_eq!(ledger.read(TaskId(0)).await, Ok(Vec::new()));
+    assert_eq!(ledger.read(ledger_key(0)).await, Ok(Vec::new()));
 
     // The broker then answers for the two outputs in the other order.
     allow(&format!("--topic {} --operation DescribeConfigs", job.output(1)));

@@ -1,12 +1,11 @@
 //! The topics that a job creates, and its warnings about those that it finds.
 
 use crate::Job;
-use crate::conformance::streams::{claim_new, commit, role};
+use crate::conformance::streams::{claim_new, commit, ledger_key, role};
 use crate::losses::write;
 use crate::servers::{Servers, assert_fatal, script, settled};
 use bytes::Bytes;
 use tarn_connectors::{Ledger, Output};
-use tarn_protocol::TaskId;
 
 #[tokio::test]
 async fn outputs_are_created_as_safe_as_the_ledger_and_unsafe_topics_are_named() {
@@ -55,8 +54,8 @@ async fn topics_are_created_with_as_much_as_a_managed_service_allows() {
     let mut job = Job { options: vec![("replication.factor", "1")], ..Job::on(&servers.endpoints) };
     let kafka = job.claim().await;
     let entry = Bytes::from(vec![7; 3 << 20]);
-    kafka.append(&[(TaskId(0), entry.clone())]).await.unwrap();
-    assert!(Ledger::read(&kafka, TaskId(0)).await.unwrap() == [entry]);
+    kafka.append(&[(ledger_key(0), entry.clone())]).await.unwrap();
+    assert!(Ledger::read(&kafka, ledger_key(0)).await.unwrap() == [entry]);
     commit(&mut settled(async || kafka.open(role(0, 1)).await).await.unwrap().0, "value", 1).await.unwrap();
     let described = job.outsider.tool("TopicCommand", &["--describe", "--topic", &job.own_topic("bookmarks")]);
     let kept = ["cleanup.policy=compact", "retention.ms=-1", "max.message.bytes=8388608", "segment.bytes=67108864"];

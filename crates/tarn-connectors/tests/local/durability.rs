@@ -1,6 +1,6 @@
 //! Restarts, and damaged files.
 
-use crate::conformance::streams::{assert_output, commit, frame, position, reader_of, role};
+use crate::conformance::streams::{assert_output, commit, frame, ledger_key, position, reader_of, role};
 use crate::conformance::{Controls, Streams};
 use crate::{LIMITS, Served};
 use std::fs;
@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use tarn_connectors::local::{ControlClient, Limits, Store, packed, serve};
 use tarn_connectors::transport::Transport;
 use tarn_connectors::{ControlStore, Error, Result};
-use tarn_protocol::TaskId;
 use tempfile::TempDir;
 
 #[tokio::test]
@@ -18,9 +17,9 @@ async fn everything_that_was_confirmed_survives_a_restart() {
     clients.output.claim(true).await.unwrap();
     let (mut writer, _) = clients.output.open(role(0, 2)).await.unwrap();
     commit(&mut writer, "before", 1).await.unwrap();
-    clients.ledger.append(&[(TaskId(1), "trimmed".into())]).await.unwrap();
+    clients.ledger.append(&[(ledger_key(1), "trimmed".into())]).await.unwrap();
     let mark = clients.ledger.mark().await.unwrap();
-    clients.ledger.append(&[(TaskId(1), "kept".into())]).await.unwrap();
+    clients.ledger.append(&[(ledger_key(1), "kept".into())]).await.unwrap();
     Controls::connect(&served).swap(0, Some("who".into()), "how far".into()).await.unwrap();
 
     let served = served.stop().await.serve(Limits { partitions: 7, ..LIMITS }).await;
@@ -32,9 +31,9 @@ async fn everything_that_was_confirmed_survives_a_restart() {
     assert_eq!(at, position(1));
     commit(&mut writer, "after", 2).await.unwrap();
     assert_output(&clients, &served.job(), &["before", "after"]).await;
-    clients.ledger.append(&[(TaskId(1), "later".into())]).await.unwrap();
+    clients.ledger.append(&[(ledger_key(1), "later".into())]).await.unwrap();
     clients.ledger.trim(&mark).await.unwrap();
-    assert_eq!(clients.ledger.read(TaskId(1)).await.unwrap(), ["kept", "later"]);
+    assert_eq!(clients.ledger.read(ledger_key(1)).await.unwrap(), ["kept", "later"]);
     assert_eq!(Controls::connect(&served).read().await.unwrap().assignment, "who");
 }
 

@@ -1,7 +1,8 @@
 //! Stored format 19, where it differs from format 20. Nothing here may change.
 
+use super::format20::{self, Placement};
 use serde::Deserialize;
-use tarn_protocol::{Claim, CoordinatorId, Epoch, Grid, Member, Placement, Tick, Waiver, WorkerId};
+use tarn_protocol::{Claim, CoordinatorId, Epoch, Grid, Member, Tick, Waiver, WorkerId};
 
 /// The first half of the control record.
 #[derive(Deserialize)]
@@ -27,7 +28,7 @@ pub(super) struct Assignment {
     rollbacks: u64,
 }
 
-impl From<Assignment> for tarn_protocol::Assignment {
+impl From<Assignment> for format20::Assignment {
     fn from(old: Assignment) -> Self {
         Self {
             epoch: old.epoch,

@@ -17,6 +17,7 @@
 //! Claims and the checkpoint store's markers are read before the migration, so every release must read their earlier forms.
 
 mod format19;
+mod format20;
 
 use crate::history;
 use crate::job::Job;
@@ -53,7 +54,8 @@ fn is_migratable(packed: &Packed) -> bool {
 
 fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malformed> {
     let assignment = match packed.format {
-        19 => wire::decode::<format19::Assignment>(packed.assignment)?.into(),
+        19 => format20::Assignment::from(wire::decode::<format19::Assignment>(packed.assignment)?).into(),
+        20 => wire::decode::<format20::Assignment>(packed.assignment)?.into(),
         _ => wire::decode(packed.assignment)?,
     };
     Ok((assignment, wire::decode(packed.progress)?))

@@ -1,6 +1,6 @@
 //! The ledger: one message for each entry or [part](parts) of one, keyed by its task, in a topic that only Tarn trims.
 //!
-//! Where there are enough brokers, each task has two partitions and an entry may be in either: see [`pairs`].
+//! Where there are enough brokers, each group of tasks has two partitions and an entry may be in either: see [`pairs`].
 
 mod pairs;
 mod parts;
@@ -19,7 +19,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use parts::Assembler;
 use std::time::Duration;
-use tarn_protocol::TaskId;
+use tarn_protocol::{LedgerKey, TaskId};
 use tokio::time::Instant;
 
 /// Appends that overlap each take a connection to every broker that they write to.
@@ -32,7 +32,7 @@ type Entry = (u32, TaskId, Bytes);
 
 #[async_trait]
 impl Ledger for Kafka {
-    async fn append(&self, entries: &[(TaskId, Bytes)]) -> Result<()> {
+    async fn append(&self, entries: &[(LedgerKey, Bytes)]) -> Result<()> {
         let pin = self.ledger_pin().await?;
         let called_at = Instant::now();
         if pin.is_paired {
@@ -41,7 +41,7 @@ impl Ledger for Kafka {
         } else {
             let _turn = self.appends.acquire().await;
             let started_at = Instant::now();
-            let entries = entries.iter().map(|(task, entry)| (pin.index_for(*task), *task, entry.clone()));
+            let entries = entries.iter().map(|(key, entry)| (key.group % pin.partitions, key.task, entry.clone()));
             append_to(&self.client, pin.topic(), entries.collect()).await?;
             self.client.record_latency(started_at.elapsed());
         }
@@ -52,12 +52,12 @@ impl Ledger for Kafka {
         Ok(())
     }
 
-    async fn scan(&self, task: TaskId, visit: &mut (dyn FnMut(Bytes) -> Result<()> + Send)) -> Result<()> {
-        let (visit, assembler) = (Mutex::new(visit), Mutex::new(Assembler::new(task)));
+    async fn scan(&self, key: LedgerKey, visit: &mut (dyn FnMut(Bytes) -> Result<()> + Send)) -> Result<()> {
+        let (visit, assembler) = (Mutex::new(visit), Mutex::new(Assembler::new(key.task)));
         let pass_on = |(): &mut (), scanned: Scanned<'_>| {
             assembler.lock().add(scanned.key, scanned.value).map_or(Ok(()), |entry| visit.lock()(entry))
         };
-        for partition in partitions_of(&self.ledger_pin().await?, task) {
+        for partition in partitions_of(&self.ledger_pin().await?, key) {
             self.client.scan(&partition, ScanEnd::Acknowledged, pass_on).await?;
         }
         Ok(())
@@ -86,9 +86,9 @@ impl Kafka {
 }
 
 /// Wherever the task's entries may be.
-fn partitions_of(pin: &Pin, task: TaskId) -> Vec<Partition> {
+fn partitions_of(pin: &Pin, key: LedgerKey) -> Vec<Partition> {
     let count = if pin.is_paired { pin.partitions / 2 } else { pin.partitions };
-    (task.0 % count..pin.partitions).step_by(count as usize).map(|index| pin.topic().partition(index)).collect()
+    (key.group % count..pin.partitions).step_by(count as usize).map(|index| pin.topic().partition(index)).collect()
 }
 
 async fn append_to(client: &Client, topic: Topic, entries: Vec<Entry>) -> Result<()> {

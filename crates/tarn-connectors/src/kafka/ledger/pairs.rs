@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_protocol::TaskId;
+use tarn_protocol::LedgerKey;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -52,12 +52,12 @@ impl Pairs {
         Ok(Pairs { client, topic, pairs, groups: groups.values().map(|_| Group::new()).collect() })
     }
 
-    pub async fn append(&self, entries: &[(TaskId, Bytes)]) -> Result<()> {
+    pub async fn append(&self, entries: &[(LedgerKey, Bytes)]) -> Result<()> {
         let mut by_group = BTreeMap::<usize, [Vec<Entry>; 2]>::new();
-        for (task, entry) in entries {
-            let (group, indexes) = self.pairs[task.0 as usize % self.pairs.len()];
+        for (key, entry) in entries {
+            let (group, indexes) = self.pairs[key.group as usize % self.pairs.len()];
             for (side, index) in by_group.entry(group).or_default().iter_mut().zip(indexes) {
-                side.push((index, *task, entry.clone()));
+                side.push((index, key.task, entry.clone()));
             }
         }
         try_join_all(by_group.into_iter().map(|(group, sides)| self.race(&self.groups[group], sides))).await.map(drop)

@@ -6,6 +6,7 @@ pub(crate) mod takeover;
 
 use super::health::{self, Fault, Finding};
 use super::{Action, Change, Coordinator};
+use crate::coordinator::placement::ledger_groups;
 use crate::history::UNCLAIMED_EPOCHS_MAX;
 use crate::message::Report;
 use crate::{Epoch, Member, Tick, Time, WorkerId};
@@ -156,6 +157,9 @@ impl Coordinator {
         let may_be_downloading = self.record.is_restoring() && progress.checkpoint != Tick::ZERO;
         if !holders.is_empty() || may_be_downloading {
             holders.place(&self.record, &mut next, &self.topology, &runners);
+        }
+        if self.record.assignment.tasks.is_empty() {
+            ledger_groups::form(&mut next);
         }
         next.members = members;
         self.failover.needs_rollback_since = None;

@@ -5,6 +5,7 @@ pub(crate) mod disks;
 pub(crate) mod drain;
 pub(crate) mod groups;
 pub(crate) mod hot_tasks;
+pub(crate) mod ledger_groups;
 pub(crate) mod load;
 pub(crate) mod overwork;
 pub(crate) mod pairs;

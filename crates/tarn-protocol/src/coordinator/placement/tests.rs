@@ -3,7 +3,7 @@
 use super::load::Load;
 use super::returning::Displaced;
 use super::task_load::TaskLoads;
-use super::{balance, hot_tasks, pairs, standbys};
+use super::{balance, hot_tasks, ledger_groups, pairs, standbys};
 use crate::coordinator::failover::takeover;
 use crate::coordinator::reports::Contacts;
 use crate::message::{LoadReport, Report};
@@ -147,6 +147,17 @@ fn protected(hosts: u64, workers_each: u64, topology: &Topology) -> Assignment {
     takeover::roll_back(&mut assignment, &mut Progress::default(), topology, all);
     standbys::fill(&mut assignment, topology, &TaskLoads::default(), 1);
     assignment
+}
+
+#[test]
+fn a_worker_starts_with_one_group_in_the_ledger_unless_a_rollback_would_read_too_much() {
+    for (workers, groups) in [(600, 600), (1000, 1000), (8, 192)] {
+        let mut assignment = Assignment::default();
+        takeover::roll_back(&mut assignment, &mut Progress::default(), &chain(6, 512), members(workers, 1));
+        ledger_groups::form(&mut assignment);
+        let written = BTreeSet::from_iter(assignment.tasks.iter().map(|it| (it.ledger_group, it.primary)));
+        assert!(written.iter().map(|(group, _)| *group).eq(0..groups), "{workers} workers");
+    }
 }
 
 /// With how many others the average host shares a task.

@@ -16,8 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use tarn_connectors::{Continuity, Error, Extent, InputPosition, Ledger, Position};
 use tarn_protocol::{
-    CutBack, JobPhase, LEDGER_LOSS, Outline, Record, Repairs, Role, TaskId, Tick, VertexId, Waiver, memo_of_part,
-    uncommitted_in_part,
+    CutBack, JobPhase, LEDGER_LOSS, LedgerKey, Outline, Record, Repairs, Role, TaskId, Tick, VertexId, Waiver,
+    memo_of_part, uncommitted_in_part,
 };
 use tokio::sync::Semaphore;
 
@@ -240,7 +240,7 @@ impl Assessment<'_> {
         target: Option<Tick>,
     ) -> Option<BTreeMap<u32, Range<u64>>> {
         let target = target?;
-        if target <= self.record.progress.checkpoint {
+        if target <= self.record.progress.checkpoint || self.record.assignment.tasks.is_empty() {
             return Some(BTreeMap::new());
         }
         // A ledger that has lost steps, or that an earlier waiver has replaced, would show too few.
@@ -249,7 +249,8 @@ impl Assessment<'_> {
             return None;
         }
         let _permit = self.ledger_scans.acquire().await;
-        find_reads(&*self.instance.stores.ledger, task, Outline::after_part(part, target).ok()?).await.ok()
+        let key = self.record.assignment.ledger_key(task);
+        find_reads(&*self.instance.stores.ledger, key, Outline::after_part(part, target).ok()?).await.ok()
     }
 
     async fn part(&self, task: TaskId) -> Result<Option<Bytes>> {
@@ -262,8 +263,8 @@ impl Assessment<'_> {
 }
 
 /// The offsets that the steps in `outline` read. The ledger may be far larger than memory, so it is scanned twice.
-async fn find_reads(ledger: &dyn Ledger, task: TaskId, mut outline: Outline) -> Result<BTreeMap<u32, Range<u64>>> {
-    ledger.scan(task, &mut |entry| outline.add(&entry).map_err(Error::Fatal)).await?;
+async fn find_reads(ledger: &dyn Ledger, key: LedgerKey, mut outline: Outline) -> Result<BTreeMap<u32, Range<u64>>> {
+    ledger.scan(key, &mut |entry| outline.add(&entry).map_err(Error::Fatal)).await?;
     let (sieve, mut reads) = (outline.into_sieve(), BTreeMap::new());
     let mut add_reads = |entry: Bytes| {
         for choices in sieve(&entry)? {
@@ -274,7 +275,7 @@ async fn find_reads(ledger: &dyn Ledger, task: TaskId, mut outline: Outline) -> 
         }
         Ok(())
     };
-    ledger.scan(task, &mut |entry| add_reads(entry).map_err(Error::Fatal)).await?;
+    ledger.scan(key, &mut |entry| add_reads(entry).map_err(Error::Fatal)).await?;
     Ok(reads)
 }
 

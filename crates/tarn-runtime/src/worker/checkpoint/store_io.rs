@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tarn_connectors::{Error, Ledger};
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Repairs, Role, TaskId, Tick, unrestorable};
+use tarn_protocol::{LedgerKey, Repairs, Role, Tick, unrestorable};
 use tarn_state::{CheckpointId, Checkpoints, Materializer, State, Transfer};
 use tokio::sync::oneshot;
 
@@ -28,6 +28,7 @@ pub(crate) async fn restore(
     instance: Instance,
     primary: Role,
     id: CheckpointId,
+    key: LedgerKey,
     repairs: Option<Repairs>,
 ) {
     let (replays, repairs) = (repairs.is_none(), repairs.unwrap_or_default());
@@ -35,7 +36,7 @@ pub(crate) async fn restore(
     let (scanner, store) = (process.clone(), instance.stores.ledger.clone());
     // Every commit will wait for the connection that this opens.
     let ledger = run_on(&process.stores, async move {
-        let scan = || scan_ledger(&scanner, &*store, primary);
+        let scan = || scan_ledger(&scanner, &*store, primary, key);
         if replays { persist("read the ledger", scan).await.map(Some) } else { Ok(None) }
     });
     let dir = state_dir(&process, primary);
@@ -69,7 +70,12 @@ pub(crate) async fn restore(
     }
 }
 
-async fn scan_ledger(process: &Process, store: &dyn Ledger, primary: Role) -> tarn_connectors::Result<LedgerPages> {
+async fn scan_ledger(
+    process: &Process,
+    store: &dyn Ledger,
+    primary: Role,
+    key: LedgerKey,
+) -> tarn_connectors::Result<LedgerPages> {
     let _permit = process.ledger_scans.acquire().await;
     let path = state_dir(process, primary).with_extension("ledger");
     let unwritable = |error: io::Error| match error.kind() {
@@ -80,7 +86,7 @@ async fn scan_ledger(process: &Process, store: &dyn Ledger, primary: Role) -> ta
     };
     // A replay takes no cut, so the pages can have the room of those.
     let mut pages = LedgerPages::new(path.clone(), process.job.config().limits.unheld_bytes);
-    store.scan(primary.task, &mut |entry| pages.push(entry).map_err(unwritable)).await?;
+    store.scan(key, &mut |entry| pages.push(entry).map_err(unwritable)).await?;
     pages.close_page().map_err(unwritable)?;
     Ok(pages)
 }
@@ -234,7 +240,7 @@ pub(crate) async fn write_ledger(
     process: Arc<Process>,
     instance: Instance,
     write: u64,
-    entries: Vec<(TaskId, Bytes)>,
+    entries: Vec<(LedgerKey, Bytes)>,
     writers: Vec<Role>,
 ) {
     if let Err(reason) = persist("write the ledger", || instance.stores.ledger.append(&entries)).await {

@@ -16,7 +16,8 @@ impl Checkpointing for WorkerDriver {
     fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>) {
         let id = local_copies::id_in(&self.assignment, checkpoint, primary.task);
         let repairs = waiver.map(|waiver| waiver.repairs.clone());
-        let restore = store_io::restore(self.process.clone(), self.instance(), primary, id, repairs.clone());
+        let key = self.assignment.ledger_key(primary.task);
+        let restore = store_io::restore(self.process.clone(), self.instance(), primary, id, key, repairs.clone());
         let (background, repairs) = (BackgroundTask::start(&self.process.bulk, restore), repairs.unwrap_or_default());
         self.replicas.insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, background, false) });
     }

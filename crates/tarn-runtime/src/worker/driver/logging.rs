@@ -14,6 +14,7 @@ impl Logging for WorkerDriver {
         self.process.counters.decision_bytes_to_ledger.add(size_bytes);
         self.process.counters.decision_bytes.add(size_bytes);
         let writers = entries.iter().filter_map(|(task, _)| self.primary_of(*task)).collect();
+        let entries = entries.into_iter().map(|(task, entry)| (self.assignment.ledger_key(task), entry)).collect();
         let work = store_io::write_ledger(self.process.clone(), self.instance(), write, entries, writers);
         self.ledger_writes.retain(|background| !background.is_finished());
         self.ledger_writes.push(BackgroundTask::start(&self.process.stores, work));
