@@ -42,6 +42,8 @@ An earlier trip would have every sink write a bookmark while Kafka still waits f
 So a dead worker's sinks wait while Kafka has no controller, and all other sinks go on. That costs time and no answer. `a_successor_does_not_rely_on_its_marker_until_the_wire_is_tripped` has the partition forget, and accept the late batch,
 while the trip is held up. The successor then finds that batch, where one that had not waited would have written it again.
 
+Brokers can lose track of a controller that is there, so a trip [also asks the controllers themselves](bugs/kafka-45-trip-behind-a-lost-controller.md). That page has the argument that no sound design does without them.
+
 A trip counts once each partition's *leader* shows it, in an answer that also names the leaders. Brokers apply metadata in order, so every later leader knows of it too.
 
 ## A writer's own repeat
@@ -96,7 +98,7 @@ The crashes are `tarn-bench crash --workers 8 --rate 40000 --faults 10 --checkpo
 | Payments a second, saturated, in thousands | 1,000, 801, 967 | 982, 973, 997 |
 
 So a trip adds about 40 ms to a sink's open, and about 18 ms to one commit of each other sink. The change in the worst wait is within these runs' spread. Nothing shows in a steady commit or in throughput.
-An earlier trial put a trip alone at 33 ms on one broker, and a wire at 26 µs of the broker's time for each request. A job of hundreds of workers, and a real outage of the controller, have not been measured.
+An earlier trial put a trip alone at 33 ms on one broker, and a wire at 26 µs of the broker's time for each request. A job of hundreds of workers has not been measured.
 
 The fault suite's `broker-away` passed with both, side by side on the same four crowded cores. A killed broker made output wait 14.2 s at 72ae7e51 and 15.8 s with tripwires, and a frozen one 62 and 70 s. Another run with tripwires had 13.1 and 62 s.
 These are too few runs to show a difference or to rule one out.

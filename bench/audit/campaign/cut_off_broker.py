@@ -10,6 +10,7 @@ import time
 
 sys.dont_write_bytecode = True
 from scene import Scene, tell  # noqa: E402
+from singly import LONGEST_STALL  # noqa: E402
 from world import wait_for  # noqa: E402
 
 # A takeover that waits for that broker takes a request's timeout at least.
@@ -35,7 +36,8 @@ wait_for(scene.is_well, 60)
 
 waits_s = []
 with scene.network.cut([broker], [it for it in brokers if it is not broker]):
-    wait_after(f"the loss of {broker}", time.time())
+    if wait_after(f"the loss of {broker}", time.time()) > LONGEST_STALL:
+        scene.end(f"stall: no output for {LONGEST_STALL} s")
     for worker in 2 * scene.job.workers():
         wait_for(scene.is_well, 60)
         time.sleep(3)

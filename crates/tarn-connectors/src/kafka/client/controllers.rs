@@ -2,13 +2,13 @@
 //!
 //! A broker passes such requests on one at a time, to the controller that it last heard of. It looks for another only once
 //! that connection fails, which takes 30 s if the controller has fallen silent, however long ago a new one was elected.
-//! So a request that a broker sits on is also put to the controllers themselves (KIP-919).
+//! So a request that a broker sits on is also put to the controllers themselves (KIP-919), and to other brokers.
 
 use super::Client;
 use super::failure::{Attempt, Failure, check};
 use super::metadata::Broker;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::DescribeClusterRequest;
 use kafka_protocol::protocol::StrBytes;
@@ -19,6 +19,7 @@ use tokio::time::sleep;
 
 /// Over ten times what a broker and a sound controller take.
 const FORWARDING_PATIENCE: Duration = Duration::from_millis(500);
+const BROKERS_ASKED: usize = 3;
 /// How often a controller is asked again while it is not the active one.
 const ELECTION_POLL: Duration = Duration::from_millis(250);
 /// The brokers' settings that list the controllers, of a static quorum and of a dynamic one.
@@ -46,16 +47,22 @@ impl Client {
                 verdict => Ok(verdict),
             }
         };
-        let direct = async {
+        let otherwise = async {
             sleep(FORWARDING_PATIENCE).await;
-            match Box::pin(self.ask_quorum(&ask)).await {
+            let mut others = self.brokers();
+            // Every process picks the same, so that those have all found the new controller after one wait.
+            others.sort_by_key(|other| other.id);
+            let others = others.into_iter().take(BROKERS_ASKED).filter(|other| other != broker);
+            let others = FuturesUnordered::from_iter(others.map(&ask)).map(Result::ok);
+            let verdicts = stream::select(others, stream::once(Box::pin(self.ask_quorum(&ask))));
+            match verdicts.filter_map(|verdict| ready(verdict.filter(|it| !is_not_active(it)))).next().await {
                 Some(verdict) => verdict,
                 None => pending().await,
             }
         };
         tokio::select! {
             verdict = forwarded => verdict,
-            verdict = direct => Ok(verdict),
+            verdict = otherwise => Ok(verdict),
         }
     }
 
