@@ -55,7 +55,9 @@ impl Remote for StoredFiles {
             read.ok_or_else(|| Error::Unavailable(format!("file {name} is neither here nor on its way")))
         };
         let reads = stream::iter(ranges.iter().map(start).collect::<Result<Vec<_>>>()?);
-        match futures::executor::block_on(self.runtime.spawn(reads.buffered(READS_MAX).try_collect())) {
+        let reading = self.runtime.spawn(reads.buffered(READS_MAX).try_collect());
+        // The caller may be inside a task of Tokio's, which cannot yield to renew its budget.
+        match futures::executor::block_on(tokio::task::unconstrained(reading)) {
             Ok(answers) => answers.map_err(|error| Error::Unavailable(error.to_string())),
             Err(stopped) => Err(Error::Unavailable(stopped.to_string())),
         }
