@@ -47,3 +47,16 @@ Debian 12's RocksDB is 7.8, and the bindings are for 11.8. A prebuilt library wo
 
 **Wrong guesses.** That RocksDB was nearly all of it: once it is compiled in units, Rust takes longer. And that all of
 `utilities/transactions` and the trie index could go: compaction and the options' registry call into them.
+
+## Since state has had a store of its own
+
+With [segments](segments.md), a job needs RocksDB only to read the tables that stored formats 19 and 20 saved. That happens in the job's own workers.
+
+| option | verdict |
+| --- | --- |
+| A reader of RocksDB's tables in Rust | No feature to choose, but a second implementation of another project's format, which would run once for each job |
+| The `tarn` command converts the checkpoint | Every upgrade on a cluster would need one more step, and all state would pass through one process |
+| A feature that is off by default | Existing projects would be refused until they were edited |
+| **A feature that is on by default, and that `tarn new` leaves out** | Chosen. A build without it refuses old tables before it has changed anything, and says what to add |
+
+The embedded log's server has a feature of its own, which only the `tarn` command turns on. A new project no longer needs `.cargo/config.toml` or libclang.
