@@ -198,9 +198,9 @@ fn rows_give_way_to_what_is_kept_beside_them_but_never_altogether() {
     worker.pool.leave_room_for(usize::MAX);
     let cached_bytes = eventually(|| {
         while state.maintain().unwrap() {}
-        Some(state.stats().cached_bytes as usize).filter(|cached_bytes| *cached_bytes < BUDGET_BYTES / 4)
+        Some(state.stats().cached_bytes as usize).filter(|cached_bytes| *cached_bytes <= BUDGET_BYTES / 100 * 38)
     });
-    assert!(cached_bytes > BUDGET_BYTES / 10 && !state.is_congested());
+    assert!(cached_bytes > BUDGET_BYTES / 4 && !state.is_congested());
     verify(&mut state, 0..15_000, 1).unwrap();
 }
 

@@ -32,9 +32,9 @@ fn a_file_that_matches_its_checksum_but_cannot_be_read_is_told_from_a_failing_di
     let (worker, other) = (Worker::new(ROOMY), Worker::new(ROOMY));
     let snapshot = snapshot(&mut filled(&worker));
     let path = snapshot.view().segments()[0].path().to_owned();
-    // Flipping these bits leaves a CRC-32C as it was. They lie across the end of the file's last checked part.
+    // Flipping these bits leaves a CRC-32C as it was. They lie across two parts that have checksums of their own.
     let mut bytes = fs::read(&path).unwrap();
-    let start = bytes.len() - 5;
+    let start = snapshot.list().files()[0].tail().start as usize - 2;
     bytes[start..].iter_mut().zip([0xf1, 0x76, 0xec, 0x05, 0x01]).for_each(|(byte, bits)| *byte ^= bits);
     fs::write(&path, bytes).unwrap();
     let error = State::open_cold(&other.pool, &other.receive(&snapshot).unwrap()).err().unwrap();
@@ -54,7 +54,8 @@ fn damage_to_any_file_of_a_received_snapshot_never_gives_a_wrong_row() {
                 match State::open(&other.pool, &received).and_then(|mut state| verify(&mut state, 0..400, 1)) {
                     Err(error) => assert!(matches!(error, Error::Disk { .. }), "{error}"),
                     // A flipped bit may lie where no read goes, such as in a range that a merge has replaced.
-                    Ok(()) => assert_eq!(from, CRAMPED),
+                    // A file that is removed stays readable for as long as it is open.
+ Ok(()) => assert!(from == CRAMPED || !other.folder.path_of(file.name).exists()),
                 }
             }
         }

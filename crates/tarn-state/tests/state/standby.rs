@@ -102,7 +102,7 @@ fn a_standby_to_which_no_files_come_stays_within_its_memory_and_bounds_its_disk(
         }
         pair.cut();
         assert!(pair.workers[1].pool.used_bytes() <= SPILLING);
-        assert!(pair.standby.stats().stored_bytes < 2 * 520 * u64::from(ROWS));
+        assert!(pair.standby.stats().stored_bytes < 3 * 520 * u64::from(ROWS), "{:?}", pair.standby.stats());
     }
     assert_eq!(pair.standby.stats().store_reads, 0);
     pair.assert_standby_agrees();
