@@ -79,6 +79,8 @@ pub(crate) struct Stages {
     pub to_resend: BTreeSet<u32>,
     /// The next offset of its partition, if it is a source.
     pub offset: u32,
+    /// How many records its last step dealt with.
+    pub last_records: u32,
     /// How many records it has read of each producer's next frame, where that is any.
     begun: BTreeMap<TaskId, usize>,
     parallelism: u32,
@@ -104,6 +106,7 @@ impl Stages {
             uncut: BTreeSet::new(),
             to_resend: BTreeSet::new(),
             offset,
+            last_records: 0,
             begun: if begun.is_empty() { BTreeMap::new() } else { decode(begun) },
             parallelism: vertices[vertex.0].parallelism,
             downstream_parallelisms: topology.downstreams(vertex).map(|next| vertices[next.0].parallelism).collect(),
@@ -145,6 +148,7 @@ impl Stages {
             let last = trail.last().expect("a record has its sender's stamp");
             work.push((last.hash % (KEYS_PER_TASK * self.parallelism), Cause::Record(last.link), trail));
         }
+        self.last_records = work.len() as u32;
         let mut draws = Rng::with_seed(u64::from(seed) ^ noise);
         for (key, cause, trail) in &mut work {
             let draw = draws.u64(..) ^ trail.last().map_or(0, |last| u64::from(last.hash));

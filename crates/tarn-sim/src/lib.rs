@@ -26,7 +26,7 @@ mod world;
 pub use drill::is_drilled;
 pub use failure::{Failure, FailureKind};
 pub use moment::{Moment, Operation};
-pub use setup::{Fencing, Setup};
+pub use setup::{Costs, Fencing, Setup};
 pub use sim::Sim;
 pub use trial::{Outcome, Summary, Trial};
 pub use world::{BarrierId, Node, Packet, Store, Traffic};

@@ -52,6 +52,21 @@ pub struct Setup {
     pub event_time: bool,
     /// Whether workers' ids are chosen so that, given enough workers, each role starts on one of its own.
     pub roles_apart: bool,
+    /// What work takes of each worker's one core. Without this it takes no time.
+    pub processor: Option<Costs>,
+}
+
+/// Times on a worker's core.
+#[derive(Clone, Copy, Debug)]
+pub struct Costs {
+    /// One record in one task.
+    pub record: Duration,
+    /// Either end of the copying of a task's state.
+    pub copy: Duration,
+    /// A task's part of a checkpoint.
+    pub upload: Duration,
+    /// Whether background work takes all that it can get, which shows what the shares are for.
+    pub ignores_shares: bool,
 }
 
 /// The kinds of output store.
@@ -122,6 +137,7 @@ impl Setup {
             nondeterministic: None,
             event_time: false,
             roles_apart: true,
+            processor: None,
         }
     }
 
@@ -157,6 +173,7 @@ impl Setup {
             nondeterministic: None,
             event_time: false,
             roles_apart: false,
+            processor: None,
             upload_time: MILLI * pick(rng, &[0, 30, 300]),
             restore_time: MILLI * [0, 0, 100, 500][(seed >> 8) as usize % 4],
             archive_frames: if seed.is_multiple_of(3) { 4 } else { usize::MAX },

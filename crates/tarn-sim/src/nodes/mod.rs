@@ -5,6 +5,7 @@ mod coordinator;
 mod driver;
 mod greetings;
 pub(crate) mod key_log;
+mod processor;
 mod worker;
 
 pub(crate) use coordinator::CoordinatorNode;

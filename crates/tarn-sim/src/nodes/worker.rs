@@ -2,6 +2,7 @@
 
 use super::driver::{Holdings, LocalCheckpoints, ROOM_BYTES, SimDriver, Upload};
 use super::greetings::Greetings;
+use super::processor::Processor;
 use super::{Life, Process};
 use crate::FailureKind;
 use crate::world::{Cargo, Due, Node, Reply, Store, World};
@@ -44,6 +45,7 @@ pub(crate) struct WorkerNode {
     unanswered_beats: [u32; BROKERS.len()],
     greetings: Greetings,
     tally: Tally,
+    processor: Processor,
 }
 
 impl WorkerNode {
@@ -75,6 +77,7 @@ impl WorkerNode {
             unanswered_beats: [GOOD_BEATS + 1; BROKERS.len()],
             greetings: Greetings::new(),
             tally: Tally::default(),
+            processor: Processor::default(),
         }
     }
 
@@ -120,6 +123,7 @@ impl WorkerNode {
             let longest =
                 if self.process.is_starved { world.setup.config.silence / 3 } else { world.setup.flush_interval };
             let delay = ROUND_TIME + world.up_to(longest);
+            let delay = delay.max(self.processor.busy_until.saturating_sub(self.process.clock(world)));
             world.schedule(delay, Due::Turn(Node::Worker(self.index)));
         }
     }
@@ -136,6 +140,7 @@ impl WorkerNode {
         }
         self.round_at = world.now;
         let (me, now, machine) = (Node::Worker(self.index), self.process.clock(world), &mut self.machine);
+        let arrived = self.processor.admit(world.setup.processor, std::mem::take(&mut self.process.inbox));
         let mut driver = SimDriver {
             me,
             version: self.process.version,
@@ -145,10 +150,11 @@ impl WorkerNode {
             local: &mut self.local,
             uploads: &mut self.uploads,
             has_stepped: false,
+            records: 0,
             is_congested: self.process.is_congested,
             is_disk_full: self.process.disk.is_some_and(|disk| disk.is_full),
         };
-        for (from, cargo) in self.process.inbox.drain(..) {
+        for (from, cargo) in arrived {
             match (from, cargo) {
                 (Node::Worker(sender), Cargo::Message(message)) => {
                     machine.on_message(now, &mut driver, ids[sender], message);
@@ -175,6 +181,9 @@ impl WorkerNode {
         let local = Event::LocalCopies(describe(driver.local, instance));
         machine.on_event(now, &mut driver, local);
         let busy = machine.poll(now, &mut driver);
+        if let Some(costs) = driver.world.setup.processor {
+            self.processor.end_round(now, costs, machine, driver.records);
+        }
         let (mut report, leader) =
             (machine.report(now), Node::Coordinator(machine.record().assignment.leader.0 as usize));
         if world.is_overloaded {
@@ -195,7 +204,7 @@ impl WorkerNode {
             self.machine.tallies(now).into_iter().for_each(|tallies| world.send(me, leader, Cargo::Tallies(tallies)));
             self.has_lost_time = false;
         }
-        if busy {
+        if busy || self.processor.has_work() {
             self.wake(world);
         }
     }

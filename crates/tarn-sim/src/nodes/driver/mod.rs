@@ -97,6 +97,8 @@ pub(super) struct SimDriver<'a> {
     pub local: &'a mut LocalCheckpoints,
     pub uploads: &'a mut BTreeMap<TaskId, Upload>,
     pub has_stepped: bool,
+    /// How many records this round's steps have dealt with.
+    pub records: u32,
     pub is_congested: bool,
     pub is_disk_full: bool,
 }

@@ -83,7 +83,9 @@ impl Stepping for SimDriver<'_> {
             Some(event_time) => event_time.run(choices, frames, is_source, |own| stages.run(own, frames, noise)),
             None => Ok(stages.run(choices, frames, noise)),
         };
-        let message_age = (stages.offset > first).then(|| self.world.input_age(primary.task, first)).flatten();
+        let (has_read, records) = (stages.offset > first, stages.last_records);
+        self.records += records;
+        let message_age = has_read.then(|| self.world.input_age(primary.task, first)).flatten();
         let made = made.inspect_err(|overtaken| self.world.fail(FailureKind::Wrong.because(overtaken)))?;
         let frames = made.frames.iter().map(|(_, frame)| frame).chain([&made.sink]);
         let size_bytes = frames.map(|frame| frame.len() + FRAME_OVERHEAD_BYTES).sum();
