@@ -9,7 +9,7 @@ use std::time::Duration;
 
 /// A worker's clock is taken to run at most one part in this many faster than the leader's.
 const DRIFT_DIVISOR: u32 = 100;
-const LATE_FROM_MS: u32 = 100;
+pub(crate) const LATE_FROM_MS: u32 = 100;
 
 /// A reading, in milliseconds, of the clock that the leader sends with each tick. Hosts' own clocks may differ by seconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

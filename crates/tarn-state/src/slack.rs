@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tarn_protocol::background::{Allowance, Chore};
 
@@ -23,6 +23,8 @@ thread_local! {
 #[derive(Clone, Debug)]
 pub struct Slack {
     origin: Instant,
+    /// How much of the time of threads other than the event loop is charged.
+    thread_percent: Arc<AtomicU32>,
     accounts: Arc<[Account; Chore::ALL.len()]>,
 }
 
@@ -54,7 +56,7 @@ struct Running {
 
 impl Default for Slack {
     fn default() -> Slack {
-        Slack { origin: Instant::now(), accounts: Arc::default() }
+        Slack { origin: Instant::now(), thread_percent: Arc::new(100.into()), accounts: Arc::default() }
     }
 }
 
@@ -90,7 +92,7 @@ impl Slack {
         while let Some(wait) = self.wait(chore) {
             tokio::time::sleep(wait).await;
         }
-        self.charge(chore, Duration::from_secs_f64(size_bytes as f64 / MOVED_BYTES_PER_SECOND));
+        self.charge(chore, Duration::from_secs_f64(size_bytes as f64 / MOVED_BYTES_PER_SECOND), 100);
     }
 
     /// From now on, `chore` may take so many cores.
@@ -98,7 +100,12 @@ impl Slack {
         self.account(chore).allowance.lock().set_share(self.origin.elapsed(), cores);
     }
 
-    /// All the time that has been charged to `chore`.
+    /// From now on, only this part of the time that is spent [off the event loop](Slack::run) counts against a share.
+    pub fn set_thread_percent(&self, percent: u32) {
+        self.thread_percent.store(percent, Relaxed);
+    }
+
+    /// All the time that has gone to `chore`.
     pub fn spent(&self, chore: Chore) -> Duration {
         *self.account(chore).spent.lock()
     }
@@ -107,8 +114,8 @@ impl Slack {
         &self.accounts[chore as usize]
     }
 
-    fn charge(&self, chore: Chore, cost: Duration) {
-        self.account(chore).allowance.lock().charge(self.origin.elapsed(), cost);
+    fn charge(&self, chore: Chore, cost: Duration, percent: u32) {
+        self.account(chore).allowance.lock().charge(self.origin.elapsed(), cost * percent / 100);
         *self.account(chore).spent.lock() += cost;
     }
 
@@ -140,14 +147,18 @@ fn switch_to(next: Option<Running>) -> Option<Running> {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.slack.charge(self.chore, thread_time().saturating_sub(self.began));
+        self.slack.charge(self.chore, thread_time().saturating_sub(self.began), 100);
     }
 }
 
 impl Running {
     fn charge(&mut self) {
         let before = std::mem::replace(&mut self.charged_until, thread_time());
-        self.slack.charge(self.chore, self.charged_until.saturating_sub(before));
+        self.slack.charge(
+            self.chore,
+            self.charged_until.saturating_sub(before),
+            self.slack.thread_percent.load(Relaxed),
+        );
     }
 }
 

@@ -1,20 +1,26 @@
 //! The share of a worker's time that each [`Chore`] gets.
 //!
 //! Nobody can say beforehand how much time is spare: workers share cores, and a busy one batches better. So the *slack* is
-//! found by feedback. It falls as inputs queue anywhere in the job, until the queues stop growing. Beneath it each chore has
+//! found by feedback. It falls as inputs queue, here or elsewhere, until the queues stop growing. Beneath it each chore has
 //! a *floor*, which rises for as long as the chore is overdue, so that a job that is always behind still gets it done.
 
 use super::{Allowance, Chore};
-use crate::{Config, JobPhase, Record, Tick, Time};
+use crate::lag::LATE_FROM_MS;
+use crate::{Config, JobPhase, Lag, Record, Tick, Time};
 use std::time::Duration;
 
 /// The slack while nothing queues, and the wait in a queue that halves it. Lag takes a tick or two to come round, so a
 /// steeper fall would make the slack swing.
 const SLACK_CORES_MAX: f64 = 4.0;
 const HALVING_WAIT: Duration = Duration::from_millis(20);
+/// A queue at another worker counts for this fraction of its length, since that worker may share nothing with this one.
+const ELSEWHERE_DIVISOR: u32 = 4;
 const FLOOR_CORES_MIN: f64 = 0.05;
 const FLOOR_CORES_MAX: f64 = 0.5;
 const FLOOR_DOUBLING_TIME: Duration = Duration::from_secs(4);
+/// If the job's queues have not shrunk in this long, it is short of a worker, and only new standbys let it move tasks to
+/// one. To hold those back would prolong the trouble, so their floor doubles at once.
+const REVIEW_TIME: Duration = Duration::from_millis(500);
 /// A checkpoint begins at this share, however much is spare, and doubles it so many times in its interval. That spreads one
 /// of any size without knowing the size: the share at which it ends is about what it needs.
 const CHECKPOINT_CORES_FIRST: f64 = 0.1;
@@ -29,6 +35,11 @@ const OWN_CORES: f64 = 1.0;
 pub(crate) struct Policy {
     /// Since when some task has lacked a standby, or one has been joining.
     rebuilding_since: Option<Time>,
+    /// How much further its floor has risen than that time explains.
+    rebuilding_boost: Duration,
+    /// When the queues were last reviewed, and the shortest that they were in the time before that and in the time since.
+    reviewed_at: Time,
+    least_queued_ms: [u32; 2],
     /// Since when a checkpoint has been under way. If one is given up, the next goes on at the pace that it had reached.
     checkpointing_since: Option<Time>,
     /// The last checkpoint to begin, and the last to complete.
@@ -47,6 +58,9 @@ impl Policy {
         let progress = &record.progress;
         let is_rebuilding = record.is_rebuilding() || !record.is_protected(config.tolerate);
         self.rebuilding_since = is_rebuilding.then(|| self.rebuilding_since.unwrap_or(now));
+        if !is_rebuilding {
+            self.rebuilding_boost = Duration::ZERO;
+        }
         if std::mem::replace(&mut self.complete, progress.checkpoint) != progress.checkpoint {
             self.checkpointing_since = None;
         }
@@ -55,11 +69,23 @@ impl Policy {
         self.is_checkpoint_wanted = progress.is_checkpoint_wanted;
     }
 
-    /// Takes a new tick, and the longest wait for a step that came with it.
-    pub fn on_tick(&mut self, now: Time, tick: Tick, queued: Duration) {
+    /// Takes a new tick, and the longest waits for a step at this worker and in the whole job.
+    pub fn on_tick(&mut self, now: Time, tick: Tick, own: Lag, job: Lag) {
         self.note_checkpoint(now, tick.cut().filter(|cut| cut.is_checkpoint()).unwrap_or_default());
-        self.queued = queued;
+        self.queued = own.queued().max(job.queued() / ELSEWHERE_DIVISOR);
+        self.review(now, job);
         self.late_since = (self.slack() < FLOOR_CORES_MAX).then(|| self.late_since.unwrap_or(now));
+    }
+
+    fn review(&mut self, now: Time, job: Lag) {
+        self.least_queued_ms[1] = self.least_queued_ms[1].min(job.queued_ms);
+        if now >= self.reviewed_at + REVIEW_TIME {
+            let [before, since] = self.least_queued_ms;
+            if self.rebuilding_since.is_some() && before >= 2 * LATE_FROM_MS && since >= before {
+                self.rebuilding_boost += FLOOR_DOUBLING_TIME;
+            }
+            (self.reviewed_at, self.least_queued_ms) = (now, [since, job.queued_ms]);
+        }
     }
 
     fn note_checkpoint(&mut self, now: Time, checkpoint: Tick) {
@@ -73,11 +99,12 @@ impl Policy {
             return Allowance::UNLIMITED_CORES;
         }
         let slack = if has_primaries { self.slack() } else { self.slack().max(OWN_CORES) };
+        let boost = doubled(self.rebuilding_boost, FLOOR_DOUBLING_TIME);
         let doubled =
             |since: Option<Time>, every| doubled(since.map_or(Duration::ZERO, |at| now.saturating_sub(at)), every);
         let floor_since = |since| FLOOR_CORES_MIN * doubled(since, FLOOR_DOUBLING_TIME);
         let (floor, ceiling) = match chore {
-            Chore::Rebuild => (floor_since(self.rebuilding_since), f64::INFINITY),
+            Chore::Rebuild => (floor_since(self.rebuilding_since) * boost, f64::INFINITY),
             Chore::Checkpoint if self.is_checkpoint_wanted => (floor_since(self.checkpointing_since), f64::INFINITY),
             Chore::Checkpoint => {
                 let every = config.checkpoint_interval / CHECKPOINT_DOUBLINGS;
@@ -113,11 +140,25 @@ mod tests {
         policy.share(SECOND * seconds, &Config::default(), chore, true)
     }
 
+    fn queued(queued_ms: u32) -> Lag {
+        Lag { queued_ms, ..Lag::default() }
+    }
+
+    #[test]
+    fn standbys_are_hurried_if_holding_them_back_does_not_shrink_the_queues() {
+        let shares = [[300, 400, 500, 600], [600, 500, 400, 300]].map(|queues_ms| {
+            let mut policy = Policy { rebuilding_since: Some(Time::ZERO), ..Policy::default() };
+            (1..).zip(queues_ms).for_each(|(at, ms)| policy.on_tick(SECOND * at, Tick::ZERO, queued(ms), queued(ms)));
+            share(&policy, 4, Chore::Rebuild)
+        });
+        assert_eq!(shares, [0.4, 0.1]);
+    }
+
     #[test]
     fn the_slack_falls_as_inputs_queue_but_only_to_a_floor_that_rises() {
         let mut policy = Policy { rebuilding_since: Some(Time::ZERO), ..Policy::default() };
         let shares = [0, 60, 5000].map(|queued_ms| {
-            policy.on_tick(Time::ZERO, Tick::ZERO, Duration::from_millis(queued_ms));
+            policy.on_tick(Time::ZERO, Tick::ZERO, queued(queued_ms), queued(queued_ms));
             share(&policy, 0, Chore::Rebuild)
         });
         assert_eq!(shares, [4.0, 0.5, 0.05]);
@@ -130,11 +171,11 @@ mod tests {
     #[test]
     fn a_checkpoint_gains_pace_and_hands_that_on_if_it_is_given_up() {
         let (mut policy, checkpoint) = (Policy::default(), |epoch| Tick::start_of(Epoch(epoch)).next_span(true));
-        policy.on_tick(100 * SECOND, checkpoint(1), Duration::ZERO);
+        policy.on_tick(100 * SECOND, checkpoint(1), queued(0), queued(0));
         assert_eq!([100, 106].map(|seconds| share(&policy, seconds, Chore::Checkpoint)), [0.1, 0.2]);
-        policy.on_tick(112 * SECOND, checkpoint(2), Duration::ZERO);
+        policy.on_tick(112 * SECOND, checkpoint(2), queued(0), queued(0));
         assert_eq!(share(&policy, 112, Chore::Checkpoint), 0.4);
-        policy.on_tick(112 * SECOND, checkpoint(2), SECOND);
+        policy.on_tick(112 * SECOND, checkpoint(2), queued(0), queued(5000));
         assert_eq!(share(&policy, 112, Chore::Checkpoint), 0.1);
     }
 }

@@ -11,6 +11,7 @@ fn loaded(percent: u32, ignores_shares: bool) -> Setup {
     let costs = Costs { record: MS * 8 * percent / 100, copy: MS * 300, upload: MS * 300, ignores_shares };
     let mut setup = Setup { processor: Some(costs), input_interval: MS * 5, ..packed(&[8, 8], 1, 4) };
     setup.config.checkpoint_interval = Duration::from_secs(20);
+    setup.costs_permille = vec![percent as u16 * 10 / 4; 16];
     setup
 }
 
