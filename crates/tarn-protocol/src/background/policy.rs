@@ -15,7 +15,7 @@ const SLACK_CORES_MAX: f64 = 4.0;
 const HALVING_WAIT: Duration = Duration::from_millis(20);
 /// A queue at another worker counts for this fraction of its length, since that worker may share nothing with this one.
 const ELSEWHERE_DIVISOR: u32 = 4;
-const FLOOR_CORES_MIN: f64 = 0.05;
+const FLOOR_CORES_MIN: f64 = 0.1;
 const FLOOR_CORES_MAX: f64 = 0.5;
 const FLOOR_DOUBLING_TIME: Duration = Duration::from_secs(4);
 /// If the job's queues have not shrunk in this long, it is short of a worker, and only new standbys let it move tasks to
@@ -25,7 +25,7 @@ const REVIEW_TIME: Duration = Duration::from_millis(500);
 /// of any size without knowing the size: the share at which it ends is about what it needs.
 const CHECKPOINT_CORES_FIRST: f64 = 0.1;
 const CHECKPOINT_DOUBLINGS: u32 = 5;
-/// A checkpoint's floor is this much of that share.
+/// A checkpoint's floor is this much of that share, and a quarter of that while standbys are being made.
 const CHECKPOINT_FLOOR_FRACTION: f64 = 0.25;
 /// A worker with no primary delays no record by using the core that it was given.
 const OWN_CORES: f64 = 1.0;
@@ -35,6 +35,8 @@ const OWN_CORES: f64 = 1.0;
 pub(crate) struct Policy {
     /// Since when some task has lacked a standby, or one has been joining.
     rebuilding_since: Option<Time>,
+    /// When that last ended.
+    rebuilt_at: Option<Time>,
     /// How much further its floor has risen than that time explains.
     rebuilding_boost: Duration,
     /// When the queues were last reviewed, and the shortest that they were in the time before that and in the time since.
@@ -57,6 +59,7 @@ impl Policy {
     pub fn on_record(&mut self, now: Time, config: &Config, record: &Record) {
         let progress = &record.progress;
         let is_rebuilding = record.is_rebuilding() || !record.is_protected(config.tolerate);
+        self.rebuilt_at = self.rebuilding_since.map(|_| now).or(self.rebuilt_at);
         self.rebuilding_since = is_rebuilding.then(|| self.rebuilding_since.unwrap_or(now));
         if !is_rebuilding {
             self.rebuilding_boost = Duration::ZERO;
@@ -109,7 +112,10 @@ impl Policy {
             Chore::Checkpoint => {
                 let every = config.checkpoint_interval / CHECKPOINT_DOUBLINGS;
                 let spread = CHECKPOINT_CORES_FIRST * doubled(self.checkpointing_since, every);
-                (spread * CHECKPOINT_FLOOR_FRACTION, spread)
+                // One failure makes another likely, and that would void a checkpoint which was still being spread.
+                let has_failed = self.rebuilt_at.is_some_and(|at| now < at + config.checkpoint_interval / 2);
+                let fraction = CHECKPOINT_FLOOR_FRACTION / if self.rebuilding_since.is_some() { 4.0 } else { 1.0 };
+                (spread * fraction, if has_failed { f64::INFINITY } else { spread })
             }
             Chore::Compaction => (floor_since(self.late_since), f64::INFINITY),
         };
@@ -151,7 +157,7 @@ mod tests {
             (1..).zip(queues_ms).for_each(|(at, ms)| policy.on_tick(SECOND * at, Tick::ZERO, queued(ms), queued(ms)));
             share(&policy, 4, Chore::Rebuild)
         });
-        assert_eq!(shares, [0.4, 0.1]);
+        assert_eq!(shares, [0.5, 0.2]);
     }
 
     #[test]
@@ -161,9 +167,9 @@ mod tests {
             policy.on_tick(Time::ZERO, Tick::ZERO, queued(queued_ms), queued(queued_ms));
             share(&policy, 0, Chore::Rebuild)
         });
-        assert_eq!(shares, [4.0, 0.5, 0.05]);
+        assert_eq!(shares, [4.0, 0.5, 0.1]);
         for chore in [Chore::Rebuild, Chore::Compaction] {
-            assert_eq!([8, 86_400].map(|seconds| share(&policy, seconds, chore)), [0.2, 0.5]);
+            assert_eq!([8, 86_400].map(|seconds| share(&policy, seconds, chore)), [0.4, 0.5]);
         }
         assert_eq!(policy.share(Time::ZERO, &Config::default(), Chore::Rebuild, false), OWN_CORES);
     }
