@@ -6,7 +6,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use std::path::Path;
 use std::time::Duration;
 use tarn_protocol::{TaskId, Tick};
-use tarn_state::{Pool, SpreadCheckpoints, State};
+use tarn_state::{Folder, Pool, SpreadCheckpoints, State};
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 
@@ -57,9 +57,9 @@ impl Store {
     }
 
     pub fn download(&self, task: TaskId, workspace: &Workspace) -> Result<State> {
-        let dir = workspace.dir().join(format!("task-{task}"));
-        self.runtime.block_on(self.checkpoints.of(task).download(task, self.tick, &dir))?;
-        Ok(State::open(&workspace.pool, dir)?)
+        let folder = Folder::new(workspace.dir().join(format!("saved-{task}")));
+        let (snapshot, _) = self.runtime.block_on(self.checkpoints.of(task).download(task, self.tick, &folder))?;
+        Ok(State::open(&workspace.pool, &snapshot)?)
     }
 
     pub fn upload(&self, task: TaskId, mut state: State, part: Bytes) -> Result<()> {

@@ -5,6 +5,7 @@ mod coordinator;
 mod driver;
 pub(crate) mod files;
 mod greetings;
+mod processor;
 mod worker;
 
 pub(crate) use coordinator::CoordinatorNode;

@@ -212,8 +212,8 @@ async fn a_task_that_an_upgrade_has_renumbered_uses_the_files_that_it_had() {
 }
 
 /// Anything may happen between checkpoints, uploads and prunings may be late, and the last complete checkpoint must
-/// always restore. Unless it `knows_base`, a primary may not have heard that the last checkpoint has completed.
-async fn live(seed: u64, knows_base: bool) -> Result<()> {
+/// always restore.
+async fn live(seed: u64) -> Result<()> {
     let mut random = fastrand::Rng::with_seed(seed);
     let (mut task, mut late) = (Task::new(if seed.is_multiple_of(2) { ROOMY } else { SPILLING }).await, Vec::new());
     for _ in 0..40 {
@@ -230,14 +230,7 @@ async fn live(seed: u64, knows_base: bool) -> Result<()> {
             }
             4 => task.roll_back().await?,
             5 => late.push((task.cut(), task.last())),
-            _ => {
-                task.checkpoint(random.u8(..3) > 0).await;
-                if let [.., (stale, _), _, (cut, _)] = task.complete[..]
-                    && !knows_base
-                {
-                    task.place.checkpoints.upload(TASK, cut, stale, &task.primary.copy, META).await?;
-                }
-            }
+            _ => _ = task.checkpoint(random.u8(..3) > 0).await,
         }
         task.change(keys, version);
         if let Some(((cut, snapshot), base)) = late.pop_if(|_| random.bool()) {
@@ -254,18 +247,20 @@ async fn live(seed: u64, knows_base: bool) -> Result<()> {
 #[tokio::test]
 async fn the_last_complete_checkpoint_always_restores() {
     for seed in 0..12 {
-        live(seed, true).await.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        live(seed).await.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
     }
 }
 
 #[tokio::test]
 async fn a_part_that_builds_on_a_guessed_base_loses_its_files() {
-    for seed in 0..100 {
-        if let Err(error) = live(2 * seed, false).await {
-            return assert!(error.to_string().contains("is missing"), "{error}");
-        }
+    for (base, is_whole) in [(tick(1, 2), true), (tick(1, 1), false)] {
+        let (task, other) = (Task::new(ROOMY).await, Worker::new(ROOMY));
+        let (store, unrelated) = (&task.place.checkpoints, snapshot_of(&mut other.create(), 100, 2));
+        store.upload(TASK, tick(1, 2), tick(1, 1), &unrelated, META).await.unwrap();
+        store.upload(TASK, tick(1, 3), base, &task.primary.copy, META).await.unwrap();
+        task.place.prune(tick(1, 2)).await;
+        assert_eq!(task.place.restore(tick(1, 3), &other).await.is_ok(), is_whole);
     }
-    panic!("no seed needs the true base");
 }
 
 #[test]
