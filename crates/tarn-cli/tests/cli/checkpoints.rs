@@ -261,9 +261,7 @@ fn a_checkpoint_that_matches_its_checksums_but_cannot_be_opened_fails_the_job_by
 
 #[test]
 fn a_bad_block_that_its_files_checksum_vouches_for_fails_the_job_by_name() {
-    /// RocksDB's tables end with this, and begin with a block of rows.
-    const TABLE_MAGIC: u64 = 0x88e2_41b7_85f4_cff7;
-    // With so many pages, and so little memory, the state is in tables.
+    // With so many pages, and so little memory, the rows stay on disk.
     let (dir, flags) =
         (TempDir::new().unwrap(), FLAGS.replace("128MiB", "16MiB") + " --workers 1 --tolerate 0 --silence 2s");
     let start = || Launcher::start_as(&dir, &mut tarn_run_job(dir.path(), &flags, &example("template"), ""));
@@ -273,15 +271,16 @@ fn a_bad_block_that_its_files_checksum_vouches_for_fails_the_job_by_name() {
     fs::remove_dir_all(dir.path().join("worker-1")).unwrap();
     for path in objects(&dir, "files", 2) {
         let mut bytes = fs::read(&path).unwrap();
-        if bytes.ends_with(&TABLE_MAGIC.to_le_bytes()) {
-            bytes.iter_mut().zip(POLYNOMIAL.to_le_bytes()).for_each(|(byte, bits)| *byte ^= bits);
+        // A file begins with its blocks of rows. A block's own checksum notices only the flips that cross its end.
+        for start in (0..bytes.len() / 2).step_by(3) {
+            bytes[start..].iter_mut().zip(POLYNOMIAL.to_le_bytes()).for_each(|(byte, bits)| *byte ^= bits);
         }
         fs::write(path, bytes).unwrap();
     }
 
     let launcher = start();
     launcher.send_visits(SPILLING_PAGES);
-    let said = launcher.recover_from("matches its checksums, but cannot be opened: Corruption: block");
+    let said = launcher.recover_from("matches its checksums, but cannot be opened: the file is damaged: the block");
     assert!(said.contains("task 2 (") && !said.contains("task 3 ("), "{said}");
     launcher.await_state("running");
 }

@@ -19,7 +19,7 @@ use tempfile::TempDir;
 
 pub const TASK: TaskId = TaskId(7);
 pub const META: Bytes = Bytes::from_static(b"meta");
-pub const BUCKET: &str = "tarn-state-tests";
+pub const BUCKET: &str = "tarnstatetests";
 
 pub fn tick(epoch: u32, span: u32) -> Tick {
     Tick { epoch: Epoch(epoch), span, beat: 0 }
