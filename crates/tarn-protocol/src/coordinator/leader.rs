@@ -145,7 +145,8 @@ impl Coordinator {
         changed |= drain::advance(&mut next, &self.topology, &self.placer.loads, tolerate, cut);
         // A standby that lacks files would be a slow primary, so only a failure promotes it.
         let have_files = !self.reports().any(|(_, report)| report.lacks_files);
-        let is_protected = have_files && next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
+        let is_protected =
+            have_files && next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
         if !changed && is_protected && self.record.is_protected(tolerate) {
             changed = overwork::plan(&mut next, &self.health.overworked());
         }

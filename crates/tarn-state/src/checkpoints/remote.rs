@@ -55,7 +55,9 @@ impl Remote for StoredFiles {
             read.ok_or_else(|| Error::Unavailable(format!("file {name} is neither here nor on its way")))
         };
         let reads = stream::iter(ranges.iter().map(start).collect::<Result<Vec<_>>>()?);
-        match futures::executor::block_on(self.runtime.spawn(reads.buffered(READS_MAX).try_collect())) {
+        // The caller may be inside a Tokio task, whose budget of polls would run out while it blocks here.
+        let answers = tokio::task::unconstrained(self.runtime.spawn(reads.buffered(READS_MAX).try_collect()));
+        match futures::executor::block_on(answers) {
             Ok(answers) => answers.map_err(|error| Error::Unavailable(error.to_string())),
             Err(stopped) => Err(Error::Unavailable(stopped.to_string())),
         }

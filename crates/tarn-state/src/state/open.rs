@@ -56,6 +56,12 @@ impl State {
         self.maintain_until(|state| !state.is_writing())
     }
 
+    /// Maintains the state until it has nothing left to write or to merge. Blocks.
+    pub fn settle(&mut self) -> Result<()> {
+        // A standby starts a sweep only when it sees that its store has switched.
+        (0..2).try_for_each(|_| self.maintain_until(|state| !state.is_writing() && !state.store.is_merging()))
+    }
+
     /// Blocks.
     pub(super) fn maintain_until(&mut self, is_done: impl Fn(&State) -> bool) -> Result<()> {
         loop {

@@ -161,6 +161,11 @@ impl Store {
         self.0.pool.jobs_queued().load(Relaxed)
     }
 
+    /// Blocks while a job is changing the files.
+    pub fn is_merging(&self) -> bool {
+        self.0.changing.lock().is_merging
+    }
+
     pub fn queued_bytes(&self) -> usize {
         self.0.queue.lock().size_bytes
     }

@@ -110,7 +110,7 @@ fn rows_that_come_and_go_leave_nothing_behind_on_primary_standby_or_disk() {
                 let mark = standby.mark();
                 standby.follow(mark, snapshot);
             }
-            settle(&mut standby);
+            standby.settle().unwrap();
         }
         for stats in [primary.stats(), standby.stats()] {
             assert_eq!(stats.cached_rows, 200);
@@ -268,7 +268,7 @@ fn a_state_that_has_spilled_costs_what_any_other_does_once_it_fits_again() {
     let worker = Worker::new(4 << 20);
     let mut state = spilled_and_shrunk(&worker);
     await_refill(&mut state);
-    settle(&mut state);
+    state.settle().unwrap();
     assert_eq!(worker.pool.used_bytes() as u64, state.stats().cached_bytes, "its store keeps no index in memory");
     // Its files are written afresh from memory when they are stale, and never merged. Deleted rows leave no trace.
     for version in 2..8 {

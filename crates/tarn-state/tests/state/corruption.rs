@@ -55,7 +55,7 @@ fn damage_to_any_file_of_a_received_snapshot_never_gives_a_wrong_row() {
                     Err(error) => assert!(matches!(error, Error::Disk { .. }), "{error}"),
                     // A flipped bit may lie where no read goes, such as in a range that a merge has replaced.
                     // A file that is removed stays readable for as long as it is open.
- Ok(()) => assert!(from == CRAMPED || !other.folder.path_of(file.name).exists()),
+                    Ok(()) => assert!(from == CRAMPED || !other.folder.path_of(file.name).exists()),
                 }
             }
         }
@@ -77,7 +77,7 @@ fn files_that_are_damaged_under_a_live_state_give_an_error() {
 fn a_file_that_is_damaged_before_its_first_snapshot_gets_into_no_copy_and_no_checkpoint() {
     let (worker, other) = (Worker::new(CRAMPED), Worker::new(CRAMPED));
     let mut state = filled(&worker);
-    settle(&mut state);
+    state.settle().unwrap();
     for path in files_under(worker.disk.path()) {
         // A merge may remove it first.
         let _ = fs::File::options().write(true).open(path).and_then(|file| file.write_all_at(b"damage", 100));

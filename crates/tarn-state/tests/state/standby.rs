@@ -34,7 +34,7 @@ impl Pair {
         self.cut();
         let (mark, snapshot) = (self.standby.mark(), snapshot(&mut self.primary));
         self.standby.follow(mark, self.workers[1].receive(&snapshot).unwrap());
-        settle(&mut self.standby);
+        self.standby.settle().unwrap();
         snapshot
     }
 
@@ -65,7 +65,7 @@ fn a_row_that_was_on_disk_goes_as_a_patch_and_the_standby_neither_reads_nor_writ
     poke(&mut pair.primary, 0..500);
     assert!(pair.primary.stats().store_reads >= 500);
     assert!(pair.cut() < 500 * 24);
-    settle(&mut pair.standby);
+    pair.standby.settle().unwrap();
     assert_eq!(pair.standby.stats().store_reads, 0);
     pair.assert_standby_has_only(&snapshot);
     files.iter().for_each(|path| flip_all(path));
@@ -82,6 +82,9 @@ fn a_standby_that_follows_has_just_its_primarys_files_and_its_first_snapshot_add
             let snapshot = pair.checkpoint();
             pair.assert_standby_has_only(&snapshot);
         }
+        // So that no merge is due when the standby takes over.
+        pair.primary.settle().unwrap();
+        pair.checkpoint();
         let before_bytes = pair.standby.stats().stored_bytes;
         poke(&mut pair.primary, 1000..1100);
         pair.cut();

@@ -71,12 +71,6 @@ pub fn relieve(state: &mut State) -> Result<()> {
     })
 }
 
-/// Maintains a state until it has nothing left to write.
-pub fn settle(state: &mut State) {
-    // A job that ends just after the maintaining may call for more.
-    eventually(|| (!state.is_writing() & !state.maintain().unwrap() & !state.is_writing()).then_some(()));
-}
-
 pub fn finish(state: &mut State, pending: PendingSnapshot) -> Result<Snapshot> {
     let mut ready = Box::pin(pending.ready());
     eventually(|| state.maintain().err().map(Err).or_else(|| ready.as_mut().now_or_never()))
