@@ -1,6 +1,7 @@
 """What a stage may know beside its record and its state: time, chance, timers, and its key's collections."""
 
 import functools
+import weakref
 from collections.abc import Callable, Iterator, Mapping, MutableMapping
 from datetime import datetime, timedelta
 from random import Random
@@ -14,6 +15,8 @@ V = TypeVar("V")
 D = TypeVar("D")
 
 _collection = functools.cache(_native.Collection)
+# The collections, by the names of their tables in a savepoint.
+_declared: weakref.WeakValueDictionary[str, Any] = weakref.WeakValueDictionary()
 
 
 class Timer(NamedTuple):
@@ -87,6 +90,7 @@ class Collection:
     def __init__(self, name: str, *, time_to_live: Duration | None = None) -> None:
         time: timedelta | None = None if time_to_live is None else to_timedelta(time_to_live)
         self._native = _collection(name, time)
+        _declared[f"{self._kind}-{name}"] = self
 
 
 class ValueState(Collection, Generic[V]):

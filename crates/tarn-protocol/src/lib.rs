@@ -41,6 +41,7 @@ mod log;
 pub mod message;
 mod outline;
 mod replica;
+mod savepoint;
 mod topology;
 mod trace;
 mod waiver;
@@ -48,7 +49,7 @@ mod watermark;
 pub mod wire;
 pub mod worker;
 
-pub use assignment::{Assignment, Member, Move, Placement, Progress, Record, StandbySlot};
+pub use assignment::{Assignment, LedgerKey, Member, Move, Placement, Progress, Record, StandbySlot};
 pub use checksum::StandIns;
 pub use config::{Carry, Config, Limits, Safeguard};
 pub use coordinator::Coordinator;
@@ -60,6 +61,7 @@ pub use job_phase::{JobPhase, memo_at_rest};
 pub use lag::{Lag, Stamp};
 pub use outline::Outline;
 pub use replica::primary::first_offset_in;
+pub use savepoint::{frames_in_flight, part_at_rest};
 pub use topology::{Topology, Vertex, VertexId};
 pub use trace::TraceEvent;
 pub use waiver::{

@@ -18,6 +18,7 @@
 
 mod format19;
 mod tables;
+mod format20;
 
 use crate::history;
 use crate::job::Job;
@@ -54,7 +55,8 @@ fn is_migratable(packed: &Packed) -> bool {
 
 fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malformed> {
     let assignment = match packed.format {
-        19 => wire::decode::<format19::Assignment>(packed.assignment)?.into(),
+        19 => format20::Assignment::from(wire::decode::<format19::Assignment>(packed.assignment)?).into(),
+        20 => wire::decode::<format20::Assignment>(packed.assignment)?.into(),
         _ => wire::decode(packed.assignment)?,
     };
     Ok((assignment, wire::decode(packed.progress)?))
