@@ -1,4 +1,4 @@
-//! What can be set. Safety depends on none of it.
+//! What can be set. Safety depends on none of it, as long as [`Finality`] changes only at a stopping point.
 
 use crate::{TaskId, Topology};
 use std::time::Duration;
@@ -12,6 +12,8 @@ pub struct Config {
     pub workers: usize,
     /// When a frame may carry decisions instead of waiting for the standbys.
     pub carry: Carry,
+    /// What output waits for. Every worker must have the same, from one stopping point to the next.
+    pub finality: Finality,
     /// From this many members on, frames go by way of relays instead of directly.
     pub relays_from: usize,
     /// From this many members on, ticks and reports go by way of a tree.
@@ -44,6 +46,15 @@ pub enum Carry {
     Pessimistic,
     /// Carry the whole log to every consumer.
     Classic,
+}
+
+/// What must be durable before a sink commits a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finality {
+    /// Every task's steps up to the frame's tick.
+    Global,
+    /// Only the steps that led to the frame. `journal/local-finality.md` has the amendments to the rules, and the argument.
+    Local,
 }
 
 /// Bounds on one task's queues. A task that reaches one takes no live step, which pushes back to the source.
@@ -82,7 +93,7 @@ pub enum Safeguard {
     CarryOrWait,
     /// Rule 2: a standby takes the steps that follow an early frame only after the step that made it.
     StepsInOrder,
-    /// Rule 2: the frames of those steps wait until the step that made it is safe.
+    /// Rules 2 and 4: the output of those steps waits until the step that made it is safe.
     DebtsFirst,
     /// Rule 8: a takeover stands only if it reproduces all that its consumers received.
     OrphanCheck,
@@ -131,6 +142,28 @@ pub enum Safeguard {
     Seal,
     /// A watermark is reported only once its step is final and the frames before it are consumed.
     WatermarkWait,
+    /// Rule 2: a frame leaves its worker only once its step is in the ledger. From here to `SinkSeal`, finality is local.
+    FrameAfterLedger,
+    /// Rule 4: a sink commits a frame only once its step is in the ledger.
+    CommitAfterLedger,
+    /// Rule 4: and only once that step is on every standby.
+    CommitAfterStandbys,
+    /// Rule 4: the tick that it stores is at least its last frame's.
+    CommitTick,
+    /// Rule 9: a rollback ends a log at the first step whose frames no producer's log makes.
+    DropOrphans,
+    /// Rule 10: a new primary shares its seal only once it has passed rule 8's check.
+    CheckBeforeSeal,
+    /// Rule 10: and only once its consumers have, and theirs.
+    ConsumersCheckFirst,
+    /// Rule 10: it takes no live step until the control store has named it after its seal was safe.
+    OwnerAfterSeal,
+    /// Rule 10: nor until the same holds for its consumers.
+    ConsumersSealFirst,
+    /// Rule 10: a reader leaves out the incarnations that a later seal has passed over.
+    SealChain,
+    /// Rule 12: a sink's log must reach the incarnation that made its last commit.
+    SinkSeal,
     /// One worker's word against another is believed later than two workers'. From here on, what is at stake is only
     /// whom the leader evicts, and when.
     SecondWitness,
@@ -191,6 +224,11 @@ impl Config {
         self.heartbeat_interval() * 4
     }
 
+    /// Whether finality is local, and this safeguard of it is kept.
+    pub(crate) fn keeps_local(&self, safeguard: Safeguard) -> bool {
+        self.finality == Finality::Local && self.keeps(safeguard)
+    }
+
     pub(crate) fn keeps(&self, safeguard: Safeguard) -> bool {
         self.without != Some(safeguard)
     }
@@ -219,6 +257,7 @@ impl Default for Config {
             tolerate: 1,
             workers: 1,
             carry: Carry::Bounded { percent: 10 },
+            finality: Finality::Global,
             relays_from: 40,
             tree_from: 40,
             tick_interval: Duration::from_millis(10),

@@ -7,14 +7,14 @@
 //! | rule | home |
 //! | --- | --- |
 //! | 1. Ticks follow causality | `worker/gate.rs`, and `replica/primary/stepping.rs` for a step's tick |
-//! | 2. Carry or wait | `replica/primary/carry.rs` |
+//! | 2. Carry or wait | `replica/primary/carry.rs`, and `replica/primary/debts.rs` within a worker |
 //! | 3. Report a tick | `replica/primary/report.rs` |
 //! | 4. Commit only final output | `replica/primary/sink.rs` |
 //! | 5. Cuts need no barriers | `replica/primary/cuts.rs` |
 //! | 6. A cut is complete | `coordinator/finality/ticker.rs`, and `coordinator/finality/checkpoints.rs` for a checkpoint |
 //! | 7. Takeover, and 8. Check, don't count | `replica/primary/takeover.rs` |
 //! | 9. Rollback | `coordinator/failover/takeover.rs`, `coordinator/failover/local_copies.rs`, `replica/primary/ledger_reader.rs` |
-//! | 10. The ledger is fenced by seals | `log.rs` |
+//! | 10. The ledger is fenced by seals | `log.rs`, and `replica/primary/seal.rs` under local finality |
 //! | 11. Standbys join and leave in order | `coordinator/placement/standbys.rs`, and `replica/stale.rs` and `coordinator/placement/returning.rs` for a copy that returns |
 //! | 12. A replay that differs stops the job | `replica/primary/stepping.rs`, `checksum.rs` |
 //! | 13. One history commits to an output | `history.rs` |
@@ -50,7 +50,7 @@ pub mod worker;
 
 pub use assignment::{Assignment, Member, Move, Placement, Progress, Record, StandbySlot};
 pub use checksum::StandIns;
-pub use config::{Carry, Config, Limits, Safeguard};
+pub use config::{Carry, Config, Finality, Limits, Safeguard};
 pub use coordinator::Coordinator;
 pub use cut::memo_of_part;
 pub use grid::Grid;

@@ -5,7 +5,7 @@
 //! senders come in order, so each is written as a short step from the last. And the commonest letters have forms that
 //! leave out what is usual.
 
-use crate::message::{Ack, Body, Frames, FromStandby, Message, Receipt, Steps, TaskMessage, ToStandby};
+use crate::message::{Ack, Body, Frames, FromStandby, Message, Receipt, SealStage, Steps, TaskMessage, ToStandby};
 use crate::{Epoch, Reliance, Role, Stamp, TaskId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -89,7 +89,8 @@ impl LinkCodec {
     pub fn read(&mut self, Sign(form): Sign) -> Option<Message> {
         let ack = |count, consumed| {
             let receipt = Receipt { received: count, resend: false };
-            Body::Ack(Ack { receipt, credited: count, consumed, relied: Reliance::default(), replaying_at: None })
+            let (relied, seal) = (Reliance::default(), SealStage::Established);
+            Body::Ack(Ack { receipt, credited: count, consumed, relied, replaying_at: None, seal })
         };
         match form {
             Form::Epoch(epoch) => self.epoch = epoch,
@@ -136,6 +137,7 @@ fn short_form(from: i32, last_origin: &mut Stamp, task_message: &TaskMessage) ->
             consumed,
             relied: Reliance { time_us: 0, as_of: None },
             replaying_at: None,
+            seal: SealStage::Established,
         }) if credited == count => {
             if consumed == count {
                 Form::Consumed { from, to, count }

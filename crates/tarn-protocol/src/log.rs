@@ -21,7 +21,7 @@ pub struct Step {
     pub leaves_frame: bool,
     /// The driver's own decisions: the clock, the seed, source offsets and lookup answers. Empty only in a seal.
     pub choices: Bytes,
-    /// Of its output.
+    /// Of its output. A seal has none, and names here the incarnation that chose the step before it.
     #[serde(with = "postcard::fixint::le")]
     pub checksum: u32,
     /// The driver's hints as to which stage is to blame if the checksum differs.
@@ -32,8 +32,13 @@ pub struct Step {
 
 impl Step {
     /// Rule 10: the empty step with which an incarnation ends the log that it inherited.
-    pub(crate) fn seal(by: Epoch) -> Step {
-        Step { by, tick: Tick::start_of(by), ..Step::default() }
+    pub(crate) fn seal(by: Epoch, follows: Epoch) -> Step {
+        Step { by, tick: Tick::start_of(by), checksum: follows.0, ..Step::default() }
+    }
+
+    /// If it is a seal, the incarnation that chose the step before it.
+    pub(crate) fn follows(&self) -> Option<Epoch> {
+        self.is_seal().then_some(Epoch(self.checksum))
     }
 
     pub(crate) fn is_seal(&self) -> bool {
@@ -128,6 +133,11 @@ impl Log {
         self.size_bytes -= dropped.map(|step| step.size_bytes()).sum::<usize>();
         self.first = offset;
     }
+
+    pub fn drop_from(&mut self, offset: u64) {
+        let dropped = self.steps.drain((offset - self.first) as usize..);
+        self.size_bytes -= dropped.map(|step| step.size_bytes()).sum::<usize>();
+    }
 }
 
 /// Steps of one task, from any of its incarnations, with holes.
@@ -168,7 +178,12 @@ impl Fragments {
     }
 
     pub(crate) fn add(&mut self, steps: Steps) {
-        self.extend((steps.first..=u64::MAX).zip(steps.steps));
+        self.add_except(steps, &[]);
+    }
+
+    /// Adds those that no `void` incarnation chose.
+    pub(crate) fn add_except(&mut self, steps: Steps, void: &[Epoch]) {
+        self.extend((steps.first..=u64::MAX).zip(steps.steps).filter(|(_, step)| !void.contains(&step.by)));
     }
 
     /// Whether it holds another incarnation's step at the offset of any of these.
@@ -248,7 +263,7 @@ mod tests {
     /// The incarnation that chose the step at each offset. Zero is a hole.
     fn fragments(incarnations: &[u32]) -> Fragments {
         let held = (0..).zip(incarnations).filter(|(_, by)| **by > 0);
-        Fragments(held.map(|(offset, by)| (offset, Step::seal(Epoch(*by)).into())).collect())
+        Fragments(held.map(|(offset, by)| (offset, Step::seal(Epoch(*by), Epoch(0)).into())).collect())
     }
 
     #[test]

@@ -72,6 +72,8 @@ pub enum Body {
         /// How many frames it has received or its log consumes, whichever is more.
         needs: u64,
     },
+    /// To a consumer whose replay waits for more: the log that the producer has restored makes only so many frames (rule 9).
+    NoMoreThan(u64),
     /// From a primary to one of its standbys.
     ToStandby(ToStandby),
     /// From a standby to its primary.
@@ -86,7 +88,7 @@ impl Body {
             Body::Ack(ack) => ack.credited <= ack.receipt.received,
             Body::FromStandby(FromStandby::Joins(_)) => false,
             Body::Answer { .. } | Body::FromStandby(_) => true,
-            Body::Frames(_) | Body::Ask | Body::ToStandby(_) => false,
+            Body::Frames(_) | Body::Ask | Body::NoMoreThan(_) | Body::ToStandby(_) => false,
         }
     }
 }
@@ -123,6 +125,20 @@ pub struct Ack {
     pub relied: Reliance,
     /// Until it is live, a tick below which it has replayed every step.
     pub replaying_at: Option<Tick>,
+    /// How far its seal has come.
+    pub seal: SealStage,
+}
+
+/// Rule 10: how far a new primary has come in fencing the ledger. Under global finality it begins at the last stage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SealStage {
+    /// It or a later task has yet to pass rule 8's check, so the seal may hide steps that committed output came from.
+    #[default]
+    Withheld,
+    /// The seal is on its way to the ledger and the standbys.
+    Shared,
+    /// Every takeover and every rollback will find the seal.
+    Established,
 }
 
 /// What a primary tells a standby. A flow's `floor` is where it starts for a standby that has seen none of it.

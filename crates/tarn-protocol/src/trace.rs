@@ -66,4 +66,10 @@ pub enum TraceEvent {
     SinkReopened,
     /// A cut was dropped because the epoch changed.
     CutAbandoned,
+    /// A new primary's seal is safe, and the control store has named it since. From here on, finality is local.
+    SealEstablished,
+    /// A rollback ended a log at a step whose frames no producer's log makes.
+    DroppedOrphans,
+    /// A rollback left out an incarnation that a later seal had passed over.
+    VoidedIncarnation,
 }

@@ -28,5 +28,5 @@ pub use failure::{Failure, FailureKind};
 pub use moment::{Moment, Operation};
 pub use setup::{Fencing, Setup};
 pub use sim::Sim;
-pub use trial::{Outcome, Summary, Trial};
+pub use trial::{Outcome, Summary, Trial, is_local};
 pub use world::{BarrierId, Node, Packet, Store, Traffic};

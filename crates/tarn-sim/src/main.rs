@@ -54,6 +54,9 @@ struct Flavour {
     /// Drills the leader in telling a late worker from a failed one.
     #[arg(long)]
     drilled: bool,
+    /// Has every seed run under local finality. Otherwise only the odd seeds from 1000000000 on do.
+    #[arg(long)]
+    local: bool,
 }
 
 #[derive(Args)]
@@ -80,8 +83,8 @@ fn main() -> ExitCode {
     }
     let passed = match command {
         Command::Run { seeds, flavour } => run(&seeds, flavour),
-        Command::Trace { seed, without, flavour: Flavour { event_time, operated, drilled }, verbose } => {
-            let failure = Trial { without, event_time, operated, drilled, verbosity: verbose.saturating_add(1) }
+        Command::Trace { seed, without, flavour: Flavour { event_time, operated, drilled, local }, verbose } => {
+            let failure = Trial { without, event_time, operated, drilled, local, verbosity: verbose.saturating_add(1) }
                 .run(seed)
                 .failure;
             // A long story is often piped to something that stops reading.
@@ -99,12 +102,13 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(seeds: &Seeds, Flavour { event_time, operated, drilled }: Flavour) -> bool {
-    let summary = Trial { event_time, operated, drilled, ..Trial::default() }.run_all(seeds.range());
+fn run(seeds: &Seeds, Flavour { event_time, operated, drilled, local }: Flavour) -> bool {
+    let summary = Trial { event_time, operated, drilled, local, ..Trial::default() }.run_all(seeds.range());
     for moment in Moment::all().chain(Operation::all().filter(|_| operated)) {
         println!("{moment:24}{:>12}", summary.counts.get(&moment).unwrap_or(&0));
     }
-    let flags = [(event_time, " --event-time"), (operated, " --operated"), (drilled, " --drilled")];
+    let flags =
+        [(event_time, " --event-time"), (operated, " --operated"), (drilled, " --drilled"), (local, " --local")];
     show(&summary.failures, &flags.map(|(is_set, flag)| if is_set { flag } else { "" }).concat());
     println!("{} of {} seeds failed", summary.failures.len(), seeds.seeds);
     summary.failures.is_empty()

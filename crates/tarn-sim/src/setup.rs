@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use std::time::Duration;
-use tarn_protocol::{Carry, Config, Limits, TaskId, Topology, Vertex, VertexId};
+use tarn_protocol::{Carry, Config, Finality, Limits, TaskId, Topology, Vertex, VertexId};
 
 /// Everything about a run except its faults.
 #[derive(Clone, Debug)]
@@ -19,6 +19,8 @@ pub struct Setup {
     pub coordinators_share_hosts: bool,
     /// The protocol's settings.
     pub config: Config,
+    /// A version of the job's code that runs under global finality, whatever the settings say.
+    pub global_version: Option<u64>,
     /// How the output store fences.
     pub fencing: Fencing,
     /// The longest that a sound link takes. Each link has a latency of its own.
@@ -106,6 +108,7 @@ impl Setup {
                 checkpoint_interval: Duration::from_secs(2),
                 ..Config::default()
             },
+            global_version: None,
             fencing: Fencing::LastWins,
             link_latency: MILLI / 2,
             store_latency: MILLI,
@@ -141,6 +144,7 @@ impl Setup {
             sizes_bytes: (0..measured as u64).map(|task| (task % 3) << 30).collect(),
             costs_permille: (0..measured).map(|_| pick(rng, &[10, 100, 300, 600, 900])).collect(),
             config: draw_config(rng, tolerate, hosts.len()),
+            global_version: Some(2),
             hosts,
             coordinators: pick(rng, &[1, 2, 2, 2, 3]),
             fencing: pick(
@@ -161,6 +165,11 @@ impl Setup {
             restore_time: MILLI * [0, 0, 100, 500][(seed >> 8) as usize % 4],
             archive_frames: if seed.is_multiple_of(3) { 4 } else { usize::MAX },
         }
+    }
+
+    pub(crate) fn config_of(&self, version: u64) -> Config {
+        let finality = if self.global_version == Some(version) { Finality::Global } else { self.config.finality };
+        Config { finality, ..self.config.clone() }
     }
 
     pub(crate) fn host_count(&self) -> usize {
@@ -190,6 +199,7 @@ fn draw_config(rng: &mut Rng, tolerate: usize, workers: usize) -> Config {
         tolerate,
         workers,
         carry: pick(rng, &carries),
+        finality: Finality::Global,
         relays_from: pick(rng, &[0, 5, usize::MAX]),
         tree_from: pick(rng, &[0, 5, usize::MAX]),
         tick_interval: MILLI * pick(rng, &[10, 20]),

@@ -8,8 +8,16 @@ use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use tarn_protocol::Safeguard;
+use tarn_protocol::{Finality, Safeguard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// From this seed on, every odd one runs under local finality. Tests and the journal name earlier ones for their runs.
+const FIRST_MIXED_SEED: u64 = 1_000_000_000;
+
+/// Whether only local finality has this safeguard.
+pub fn is_local(safeguard: Safeguard) -> bool {
+    (Safeguard::FrameAfterLedger as usize..=Safeguard::SinkSeal as usize).contains(&(safeguard as usize))
+}
 
 /// How to run seeds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,6 +30,8 @@ pub struct Trial {
     pub operated: bool,
     /// Whether the run is a drill of the leader's verdicts. It is anyway if a safeguard of those is taken away.
     pub drilled: bool,
+    /// Whether finality is local. It is anyway if the seed draws that, or if a safeguard of it is taken away.
+    pub local: bool,
     /// How much to print; see [`Sim::trace`].
     pub verbosity: u8,
 }
@@ -48,8 +58,10 @@ pub struct Summary {
 
 impl Trial {
     /// Runs one seed.
-    pub fn run(self, seed: u64) -> Outcome {
+    pub fn run(mut self, seed: u64) -> Outcome {
         let mut rng = Rng::with_seed(xxh3_64_with_seed(b"tarn", seed));
+        let is_drawn = seed >= FIRST_MIXED_SEED && seed % 2 == 1;
+        self.local |= is_drawn || self.without.is_some_and(is_local);
         if self.drilled || self.without.is_some_and(is_drilled) {
             let drill = Drill::draw(&mut rng);
             return self.conduct(Setup { seed: rng.u64(..), ..(drill.setup)() }, |sim| {
@@ -74,6 +86,7 @@ impl Trial {
 
     fn conduct(self, mut setup: Setup, run: impl FnOnce(&mut Sim) -> Result<(), Failure>) -> Outcome {
         setup.config.without = self.without;
+        setup.config.finality = if self.local { Finality::Local } else { Finality::Global };
         setup.event_time = self.event_time || self.without == Some(Safeguard::WatermarkWait);
         let mut sim = Sim::new(setup);
         sim.trace(self.verbosity);

@@ -1,15 +1,30 @@
 //! A few thousand seeds, and the evidence that they would notice a bug.
 
 use strum::VariantArray;
-use tarn_protocol::{Safeguard, TaskId};
-use tarn_sim::{Moment, Operation, Setup, Sim, Trial, is_drilled};
+use tarn_protocol::{Safeguard, TaskId, TraceEvent};
+use tarn_sim::{Moment, Operation, Setup, Sim, Trial, is_drilled, is_local};
+
+const ONLY_IF_LOCAL: [TraceEvent; 3] =
+    [TraceEvent::SealEstablished, TraceEvent::DroppedOrphans, TraceEvent::VoidedIncarnation];
 
 #[test]
 fn seeds_keep_every_promise_and_reach_every_rare_path() {
     let summary = Trial::default().run_all(0..5000);
     assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED`");
     let unreached: Vec<Moment> = Moment::all().filter(|moment| !summary.counts.contains_key(moment)).collect();
-    assert_eq!(unreached, []);
+    assert_eq!(unreached, ONLY_IF_LOCAL.map(Moment::from));
+}
+
+#[test]
+fn so_they_do_under_local_finality() {
+    let local = Trial { local: true, ..Trial::default() };
+    for trial in [local, Trial { event_time: true, ..local }] {
+        let summary = trial.run_all(0..800);
+        assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED` as {trial:?}");
+        assert!(ONLY_IF_LOCAL.iter().all(|event| summary.counts.contains_key(&Moment::from(*event))));
+    }
+    let summary = Trial { operated: true, ..local }.run_all(0..500);
+    assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED --local --operated`");
 }
 
 #[test]
@@ -70,7 +85,13 @@ fn taking_away_any_safeguard_makes_some_seed_fail() {
         let (seed, _) = trial.first_failure(0..20_000).unwrap_or_else(|| panic!("no seed needs {safeguard:?}"));
         let event_time = safeguard == Safeguard::WatermarkWait;
         let operated = matches!(safeguard, Safeguard::RestBeforeStop | Safeguard::UnchangedHeir);
-        let kept = Trial { event_time, operated, drilled: is_drilled(safeguard), ..Trial::default() };
+        let kept = Trial {
+            event_time,
+            operated,
+            drilled: is_drilled(safeguard),
+            local: is_local(safeguard),
+            ..Trial::default()
+        };
         assert_eq!(kept.run(seed).failure, None, "seed {seed} fails even with {safeguard:?}");
     }
 }

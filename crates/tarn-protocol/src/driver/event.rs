@@ -52,6 +52,8 @@ pub enum Event {
     },
     /// The ledger has confirmed the write with this number.
     InLedger(u64),
+    /// What the control store held at some moment after a primary's seal was safe.
+    ReadAfterSeal(Role, Record),
     /// A sink is open. The store has all of the frames before the range, and may have a part of each within it. The
     /// tick is the highest frontier that any of them was committed under.
     SinkOpened(Role, std::ops::Range<u64>, Tick),

@@ -8,6 +8,9 @@ pub trait Logging {
     /// Appends entries to the ledger. Ends in [`Event::InLedger`](super::Event::InLedger).
     fn write_ledger(&mut self, write: u64, entries: Vec<(TaskId, Bytes)>);
 
+    /// Rule 10: reads the control store for a primary whose seal is safe. Ends in [`Event::ReadAfterSeal`](super::Event::ReadAfterSeal).
+    fn read_after_seal(&mut self, primary: Role);
+
     /// Reads a page of the ledger that was [restored](super::Event::Restored). The pages are kept until the primary
     /// [goes live](super::Stepping::go_live), and it asks for one at a time. Ends in [`Event::LedgerRead`](super::Event::LedgerRead).
     fn read_ledger(&mut self, primary: Role, page: usize);

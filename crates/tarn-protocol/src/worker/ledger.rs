@@ -1,8 +1,8 @@
-//! Writes the new steps of all a worker's primaries to the ledger together, once a tick.
+//! Writes the new steps of all a worker's primaries to the ledger together: once a tick, or under local finality once a round.
 
 use super::Driver;
 use super::roles::Roles;
-use crate::{Role, Tick, wire};
+use crate::{Config, Finality, Role, Tick, wire};
 use std::collections::VecDeque;
 
 /// With more than this outstanding, steps wait and go in a larger write.
@@ -25,11 +25,13 @@ struct Write {
 }
 
 impl LedgerWriter {
-    /// No tick can be reported before the next is heard, so writing any sooner would only make more writes.
-    pub fn poll(&mut self, heard: Tick, limit_bytes: usize, roles: &mut Roles, driver: &mut dyn Driver) {
-        while heard != self.written_at && self.outstanding.len() < WRITES_MAX {
-            if !self.write(limit_bytes, roles, driver) {
-                self.written_at = heard;
+    /// No tick can be reported before the next is heard, so writing any sooner would only make more writes. But under local
+    /// finality every frame waits for its write.
+    pub fn poll(&mut self, heard: Tick, config: &Config, roles: &mut Roles, driver: &mut dyn Driver) {
+        let mut is_due = heard != self.written_at || config.finality == Finality::Local;
+        while is_due && self.outstanding.len() < WRITES_MAX {
+            if !self.write(config.limits.log_window_bytes(), roles, driver) {
+                (self.written_at, is_due) = (heard, false);
             }
         }
     }

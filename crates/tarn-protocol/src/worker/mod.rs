@@ -240,8 +240,8 @@ impl Worker {
 
     /// Takes the end of some slow work.
     pub fn on_event(&mut self, now: Time, driver: &mut dyn Driver, event: Event) {
-        if let Event::OwnerRead(_, record) = &event {
-            // A sink that is no longer the owner ends here, with its role.
+        if let Event::OwnerRead(_, record) | Event::ReadAfterSeal(_, record) = &event {
+            // A primary that is no longer the owner ends here, with its role.
             self.adopt(now, driver, record.clone());
         }
         let (roles, cx) = (&mut self.roles, &mut Cx { now, shared: &self.shared, post: &mut self.post, driver });
@@ -276,6 +276,7 @@ impl Worker {
                 }
             }
             Event::Unarchived { primary: role, .. }
+            | Event::ReadAfterSeal(role, _)
             | Event::SinkOpened(role, ..)
             | Event::OwnerRead(role, _)
             | Event::Committed(role, _)
@@ -310,7 +311,7 @@ impl Worker {
                 self.open(now, driver, self.shared.me, task_message);
             }
         }
-        self.ledger.poll(self.shared.heard, self.shared.config.limits.log_window_bytes(), &mut self.roles, driver);
+        self.ledger.poll(self.shared.heard, &self.shared.config, &mut self.roles, driver);
         self.measure_lag(now, driver);
         if self.tree.has_head() {
             self.tree.pass_up(driver, self.standing());
@@ -359,8 +360,7 @@ impl Worker {
                     // A slow disk may still hold frames that a cut has let go, and another cut would not hasten it.
                     report.needs_cut |= self.archive_needs_cut && primary.has_archive() || primary.standby_needs_cut();
                     report.lost_decisions |= primary.has_lost_decisions();
-                    report.awaits_frontier |=
-                        !record.assignment.grid.tree && primary.awaits_frontier(self.shared.frontier);
+                    report.awaits_frontier |= !record.assignment.grid.tree && primary.awaits_frontier(&self.shared);
                 }
                 RoleState::Standby(standby) => {
                     let placement = &record.assignment.tasks[task.index()];

@@ -2,6 +2,7 @@
 
 mod faults;
 mod flapping;
+mod ledger_races;
 mod operations;
 mod plots;
 mod regime;
@@ -16,7 +17,7 @@ use fastrand::Rng;
 use faults::{AVOIDABLE, Fault, HOST_LOSSES, Remedy};
 use std::time::Duration;
 use strum::VariantArray;
-use tarn_protocol::{Progress, TaskId, Time, TraceEvent};
+use tarn_protocol::{Finality, Progress, TaskId, Time, TraceEvent};
 use timing::PATIENCE;
 
 /// The middles of things, at which faults are aimed.
@@ -132,6 +133,9 @@ impl Nemesis<'_> {
         for _ in 0..self.rng.u8(1..=8) {
             match self.rng.u8(..8) {
                 0 | 1 if self.has_started() => self.plot(regime),
+                4 | 5 if self.has_started() && self.sim.world.setup.config.finality == Finality::Local => {
+                    self.race_for_the_ledger(regime)
+                }
                 2 => _ = self.wait_for(self.silence * 8, Sim::is_protected),
                 // An idle task has corners of its own.
                 3 => self.sim.set_input_flowing(self.rng.bool()),

@@ -33,8 +33,13 @@ impl Nemesis<'_> {
         let starved = self.starve_standby(task);
         let consumers = topology.consumers(task).into_iter().map(|consumer| self.sim.primary(consumer));
         let holders = [self.sim.primary(task)].into_iter().chain(self.sim.standbys(task)).chain(consumers);
-        let mut victims = Vec::new();
-        for holder in holders.filter(|holder| Some(*holder) != starved) {
+        self.take_all_but_last_copies(holders.filter(|holder| Some(*holder) != starved).collect());
+    }
+
+    /// Takes away as many of these workers as leaves every task a copy.
+    pub(super) fn take_all_but_last_copies(&mut self, holders: Vec<Node>) {
+        let (topology, mut victims) = (self.sim.world.setup.topology.clone(), Vec::new());
+        for holder in holders {
             let stays = |worker: &Node| *worker != holder && !victims.contains(worker);
             if topology.tasks().all(|task| stays(&self.sim.primary(task)) || self.sim.standbys(task).iter().any(stays))
             {

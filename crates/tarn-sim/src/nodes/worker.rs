@@ -56,7 +56,7 @@ impl WorkerNode {
         WorkerNode {
             process: Process::start(world, slot),
             member: Member { id, name, host, ..Member::default() },
-            machine: Worker::new(id, world.setup.config.clone(), world.setup.topology.clone()),
+            machine: Worker::new(id, world.setup.config_of(world.version), world.setup.topology.clone()),
             replicas: Holdings::default(),
             leftovers: BTreeSet::new(),
             local: LocalCheckpoints::new(),
@@ -152,7 +152,7 @@ impl WorkerNode {
                     machine.on_message(now, &mut driver, ids[sender], message);
                 }
                 // A real worker exits when it reads the record of other code.
-                (_, Cargo::Reply(Reply::Event(Event::OwnerRead(_, record))))
+                (_, Cargo::Reply(Reply::Event(Event::OwnerRead(_, record) | Event::ReadAfterSeal(_, record))))
                     if record.assignment.job != driver.version.to_string() => {}
                 (_, Cargo::Order(Order::Witness(store))) => self.greetings.on_asked(store),
                 (_, Cargo::Order(Order::Alone(broker))) => {

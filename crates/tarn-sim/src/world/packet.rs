@@ -77,6 +77,7 @@ pub(crate) enum Cargo {
 pub(crate) enum Call {
     Read,
     ReadOwner(Role),
+    ReadAfterSeal(Role),
     Swap(Record),
     Append(u64, Vec<(TaskId, Bytes)>),
     ReadLedger(Role, Option<Bytes>),
@@ -234,6 +235,11 @@ impl Packet {
         matches!(self.cargo, Cargo::Call(Call::Append(..)))
     }
 
+    /// The task whose ledger it reads, if it reads one.
+    pub fn ledger_reader(&self) -> Option<TaskId> {
+        if let Cargo::Call(Call::ReadLedger(primary, _)) = self.cargo { Some(primary.task) } else { None }
+    }
+
     /// The size of the entries that it writes to the ledger.
     pub fn ledger_bytes(&self) -> usize {
         let Cargo::Call(Call::Append(_, entries)) = &self.cargo else { return 0 };
@@ -266,7 +272,7 @@ impl Packet {
 impl Call {
     pub fn store(&self) -> Store {
         match self {
-            Call::Read | Call::ReadOwner(_) | Call::Swap(_) => Store::Control,
+            Call::Read | Call::ReadOwner(_) | Call::ReadAfterSeal(_) | Call::Swap(_) => Store::Control,
             Call::Append(..) | Call::ReadLedger(..) | Call::MarkLedger | Call::TrimLedger(_) => Store::Ledger,
             Call::Open(_)
             | Call::Fence { .. }

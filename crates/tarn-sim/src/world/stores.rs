@@ -90,6 +90,7 @@ impl World {
         match call {
             Call::Read => Some(Reply::Stored(Some(record.clone()))),
             Call::ReadOwner(sink) => Some(Reply::Event(Event::OwnerRead(sink, record.clone()))),
+            Call::ReadAfterSeal(primary) => Some(Reply::Event(Event::ReadAfterSeal(primary, record.clone()))),
             Call::Swap(next) => Some(Reply::Stored(Some(self.swap(caller, next)))),
             Call::Append(write, entries) => {
                 for (task, entry) in entries {

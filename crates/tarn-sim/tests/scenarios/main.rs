@@ -16,6 +16,7 @@ mod lag;
 mod last_resort;
 mod links;
 mod local;
+mod local_finality;
 mod long_logs;
 mod memory;
 mod operations;

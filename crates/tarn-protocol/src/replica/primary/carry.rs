@@ -1,10 +1,13 @@
 //! Rule 2: a frame leaves when the decisions that made it will be on f other hosts on arrival. Only a frame for a task
 //! with the same worker and the same standbys may leave [early](super::debts).
+//!
+//! Under local finality those decisions must be in the ledger too. So all that led to a frame is durable when it arrives.
 
+use super::Primary;
 use super::standbys::Standbys;
 use crate::log::{Log, Steps};
 use crate::replica::Cx;
-use crate::{Carry, Epoch, Placement, Safeguard, TaskId, WorkerId};
+use crate::{Carry, Config, Epoch, Placement, Safeguard, TaskId, WorkerId};
 
 /// The rule, as it stands for one task at one moment.
 pub(super) struct Rule<'a> {
@@ -22,6 +25,14 @@ pub(super) enum Verdict {
     Wait,
 }
 
+impl Primary {
+    /// See [`Rule::gate`].
+    pub(super) fn gate(&self, config: &Config) -> u64 {
+        let free_end = if config.keeps(Safeguard::DebtsFirst) { self.debts.free_end() } else { u64::MAX };
+        if config.keeps_local(Safeguard::FrameAfterLedger) { free_end.min(self.in_ledger) } else { free_end }
+    }
+}
+
 impl<'a> Rule<'a> {
     pub fn new<'c: 'a>(cx: &Cx<'c>, task: TaskId, log: &'a Log, standbys: &Standbys, gate: u64) -> Rule<'a> {
         let mut acked: Vec<_> = standbys.steps_acked().collect();
@@ -29,7 +40,6 @@ impl<'a> Rule<'a> {
         if !cx.config().keeps(Safeguard::CarryOrWait) {
             acked.clear();
         }
-        let gate = if cx.config().keeps(Safeguard::DebtsFirst) { gate } else { u64::MAX };
         Rule { log, acked, gate, placement: cx.placement(task) }
     }
 

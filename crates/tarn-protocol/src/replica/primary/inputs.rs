@@ -4,7 +4,7 @@ use super::arrivals::{Arrival, Arrivals};
 use super::sent_log::FRAME_OVERHEAD_BYTES;
 use crate::flow::Inflow;
 use crate::log::{Fragments, Step};
-use crate::message::{Ack, Body, Frames};
+use crate::message::{Ack, Body, Frames, SealStage};
 use crate::replica::Cx;
 use crate::topology::place_of;
 use crate::{Epoch, Reliance, TaskId, Tick, TraceEvent};
@@ -30,6 +30,8 @@ pub(super) struct Inputs {
     uncut: FixedBitSet,
     /// The inputs whose producer has asked what is held of its log, and awaits the answer.
     asked: BTreeSet<usize>,
+    /// An input from which the log's next step needs a frame that its producer's log does not make.
+    orphaned_by: Option<usize>,
     /// See [`Ack::relied`].
     pub relied: Reliance,
     /// See [`Ack::replaying_at`].
@@ -177,6 +179,25 @@ impl Inputs {
         has_all
     }
 
+    /// Takes a producer's word that the log which it has restored makes only so many `frames`.
+    pub fn on_no_more_than(&mut self, producer: TaskId, frames: u64) {
+        let input = self.input_from(producer).filter(|input| self.inputs[*input].step_needs > frames);
+        self.orphaned_by = input.or(self.orphaned_by);
+    }
+
+    /// Whether the log's next step needs a frame that will not come. If so, the rest of the log needs no frames any more.
+    pub fn take_orphaned(&mut self) -> bool {
+        // A producer that has been restored again may have found a longer log, and sent the frame after all.
+        let lacks_frame = |input: usize| self.inputs[input].step_needs > self.inputs[input].flow.received;
+        let is_orphaned = self.orphaned_by.take().is_some_and(lacks_frame);
+        if is_orphaned {
+            for channel in &mut self.inputs {
+                (channel.log_needs, channel.step_needs, channel.log_begins_another) = (0, 0, false);
+            }
+        }
+        is_orphaned
+    }
+
     /// The earliest frame that has not been previewed, with its producer. A replay names the input.
     pub fn preview(&mut self, input: Option<u32>) -> Option<(TaskId, &[u8])> {
         self.arrivals.preview(input).map(|frame| (self.inputs[frame.input as usize].producer, &frame.payload[..]))
@@ -236,13 +257,12 @@ impl Inputs {
         }
     }
 
-    pub fn send_acks(&mut self, cx: &mut Cx) {
+    pub fn send_acks(&mut self, cx: &mut Cx, seal: SealStage) {
         while let Some(input) = self.urgent.pop() {
             let channel = &mut self.inputs[input];
             let credited = channel.taken.max(channel.step_needs);
-            let (relied, replaying_at) = (self.relied, self.replaying_at);
-            let ack =
-                Ack { receipt: channel.flow.receipt(), credited, consumed: channel.consumed, relied, replaying_at };
+            let (consumed, relied, replaying_at) = (channel.consumed, self.relied, self.replaying_at);
+            let ack = Ack { receipt: channel.flow.receipt(), credited, consumed, relied, replaying_at, seal };
             channel.told_replaying_at = replaying_at;
             (channel.untold, channel.untold_bytes, channel.put_off, channel.urgent) = (false, 0, 0, false);
             cx.tell(self.task, channel.producer, Body::Ack(ack));
@@ -267,6 +287,10 @@ impl Inputs {
                 self.hurry(input);
             }
         }
+    }
+
+    pub fn hurry_all(&mut self) {
+        (0..self.inputs.len()).for_each(|input| self.hurry(input));
     }
 
     fn hurry(&mut self, input: usize) {

@@ -3,14 +3,19 @@
 //! The driver keeps the entries in pages, in any order, and says at which offset each page begins. They are read in that
 //! order, so the steps before the next page's first are settled: nothing that is unread can overrule them. They are read
 //! twice. A [`Survey`] finds what must be known before the first step, and then the replay holds two pages at a time.
+//!
+//! Under local finality the target only bounds the replay. The ledger has every step that committed output came from, but
+//! of the other steps up to the target it has only some, and zombies may add more while it is read. So a log may end early,
+//! and two rollbacks may end it at different places.
 
 use super::Primary;
 use crate::cut::Cut;
 use crate::log::{Fragments, Log, Steps};
 use crate::replica::Cx;
-use crate::{Epoch, LEDGER_LOSS, Reliance, Role, Safeguard, Tick, TraceEvent, wire};
+use crate::{Epoch, Finality, JobPhase, LEDGER_LOSS, Reliance, Role, Safeguard, TaskId, Tick, TraceEvent, wire};
 use bytes::Bytes;
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 /// The offset of the first step in an entry of the ledger. A damaged one gives zero, and is reported when it is read.
 pub fn first_offset_in(entry: &[u8]) -> u64 {
@@ -30,6 +35,10 @@ struct Reader {
     by: Epoch,
     has_ended: bool,
     is_contested: bool,
+    /// For each seal that has been read, the incarnation that it follows.
+    seals: BTreeMap<Epoch, Epoch>,
+    /// The incarnations whose steps are left out.
+    void: Vec<Epoch>,
 }
 
 impl Reader {
@@ -43,9 +52,10 @@ impl Reader {
         self.unread.pop();
         for entry in entries {
             let damaged = |error| format!("task {}'s ledger is damaged: {error}", self.primary.task);
-            let written = wire::decode(&entry).map_err(damaged)?;
+            let written: Steps = wire::decode(&entry).map_err(damaged)?;
+            self.seals.extend(written.steps.iter().filter_map(|step| Some((step.by, step.follows()?))));
             self.is_contested |= self.unsettled.contradicts(&written);
-            self.unsettled.add(written);
+            self.unsettled.add_except(written, &self.void);
         }
         let next_first = self.unread.last().map_or(u64::MAX, |(first, _)| *first);
         let complete = self.unsettled.take_before(next_first);
@@ -56,6 +66,16 @@ impl Reader {
         self.by = log.range(0, log.end()).last().map_or(self.by, |step| step.by);
         (self.end, self.has_ended) = (log.end(), log.end() < next_first);
         Ok((log, met_zombie))
+    }
+
+    /// Rule 10: the incarnations that the newest seal does not descend from. The seal of such a one may have landed late,
+    /// in the middle of the log that a successor had inherited.
+    fn passed_over(&self) -> Vec<Epoch> {
+        let (mut ancestor, mut passed_over) = (Epoch(u32::MAX), Vec::new());
+        for (&by, &follows) in self.seals.iter().rev() {
+            if by > ancestor { passed_over.push(by) } else { ancestor = follows }
+        }
+        passed_over
     }
 }
 
@@ -86,6 +106,8 @@ impl Survey {
             by: cut.by,
             has_ended: false,
             is_contested: false,
+            seals: BTreeMap::new(),
+            void: Vec::new(),
         };
         Ok(Survey { cut, rereader: reader.clone(), reader, relied: Reliance::default() })
     }
@@ -106,19 +128,34 @@ impl Survey {
         }
         let steps = log.range(0, log.end()).filter(|step| !step.is_seal());
         self.relied = steps.map(|step| cx.driver.relied(role, &step.choices)).fold(self.relied, Reliance::max);
+        if self.reader.unread.is_empty() && cx.config().keeps_local(Safeguard::SealChain) {
+            // Only the last page shows which seal is the newest. If that voids any steps, the survey starts again.
+            self.rereader.void = self.reader.passed_over();
+            if self.rereader.void != self.reader.void {
+                cx.driver.mark(role.task, TraceEvent::VoidedIncarnation);
+                (self.reader, self.relied) = (self.rereader.clone(), Reliance::default());
+            }
+        }
         Ok(())
     }
+}
 
-    /// Rule 12: whoever ran this task at the target had its seal in the ledger. If that is gone, the steps that it hid
-    /// are back, and they could replay without a fault into a history that is not the committed one.
-    fn check_seal(&self, cx: &Cx) -> Result<(), String> {
-        let Reader { primary: Role { task, .. }, target, by, .. } = self.reader;
-        match cx.placement(task).predecessor_in(target.epoch) {
-            Some(due) if by < due && cx.config().keeps(Safeguard::Seal) => {
-                Err(format!("{LEDGER_LOSS}: task {task}'s log has nothing of incarnation {due}"))
-            }
-            _ => Ok(()),
+/// Rule 12: whoever ran this task at `tick` had its seal in the ledger. If that is gone, the steps that it hid are back,
+/// and they could replay without a fault into a history that is not the committed one.
+fn check_seal(cx: &Cx, task: TaskId, last_by: Epoch, tick: Tick) -> Result<(), String> {
+    match cx.placement(task).predecessor_in(tick.epoch) {
+        Some(due) if last_by < due && cx.config().keeps(Safeguard::Seal) => {
+            Err(format!("{LEDGER_LOSS}: task {task}'s log has nothing of incarnation {due}"))
         }
+        _ => Ok(()),
+    }
+}
+
+/// The tick up to which every task's log is known to have been in the ledger.
+fn whole_through(cx: &Cx) -> Tick {
+    match cx.config().finality {
+        Finality::Global => cx.progress().target.unwrap_or_default(),
+        Finality::Local => cx.progress().least_target,
     }
 }
 
@@ -140,7 +177,7 @@ impl Primary {
         if survey.reader.is_contested {
             cx.driver.mark(role.task, TraceEvent::OverruledInLedger);
         }
-        survey.check_seal(cx)?;
+        check_seal(cx, role.task, survey.reader.by, whole_through(cx))?;
         let mut primary = Primary::new(cx, role, survey.cut);
         primary.inputs.relied = survey.relied;
         // These steps are final and came from the ledger, so writing them again would add nothing.
@@ -156,6 +193,32 @@ impl Primary {
         Ok(primary)
     }
 
+    /// Rule 9: ends the log before its next step, which has this `tick` and needs a frame that will not come. No committed
+    /// output came from that step, unless the ledger has lost entries, and then a sink finds that its log is too short.
+    pub(super) fn drop_orphans(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {
+        if tick <= whole_through(cx) {
+            let task = self.role.task;
+            return Err(format!("{LEDGER_LOSS}: task {task} consumed more than its producers' logs explain"));
+        }
+        self.log.drop_from(self.offset);
+        (self.rereading, self.to_ledger, self.in_ledger) = (None, self.offset, self.offset);
+        self.seal(cx);
+        cx.driver.mark(self.role.task, TraceEvent::DroppedOrphans);
+        Ok(())
+    }
+
+    /// Rule 12: under local finality a sink's commit vouches only for that sink's own seal. That is enough, since a producer
+    /// that replays another history makes frames that fail their consumers' checksums.
+    pub(super) fn check_sink_seal(&self, cx: &Cx) -> Result<(), String> {
+        let record = &cx.shared.record;
+        let has_read_ledger =
+            record.is_restoring() && record.progress.phase != JobPhase::Reshaping && record.pending_waiver().is_none();
+        match self.sink.as_ref().filter(|_| has_read_ledger && cx.config().keeps_local(Safeguard::SinkSeal)) {
+            Some(sink) => check_seal(cx, self.role.task, self.seal.follows, sink.stored_tick),
+            None => Ok(()),
+        }
+    }
+
     /// Lets go of the steps that have been replayed, and asks for more in time. Nobody needs them from this task: they
     /// are final and in the ledger, and every standby will begin at a later cut.
     pub(super) fn turn_ledger_page(&mut self, cx: &mut Cx) {
@@ -167,7 +230,8 @@ impl Primary {
     }
 
     pub fn take_ledger_page(&mut self, cx: &mut Cx, entries: Vec<Bytes>) -> Result<(), String> {
-        let mut rereading = self.rereading.take().expect("a page comes only when it was asked for");
+        // The log may have been ended while this page was on its way.
+        let Some(mut rereading) = self.rereading.take() else { return Ok(()) };
         let (log, _) = rereading.reader.take(entries)?;
         self.inherit_steps(cx, &log);
         if log.end() < rereading.inherited_end {

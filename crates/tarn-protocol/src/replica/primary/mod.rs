@@ -12,6 +12,7 @@ mod ledger_reader;
 mod origins;
 mod outputs;
 mod report;
+mod seal;
 mod sent_log;
 mod sink;
 mod standbys;
@@ -37,6 +38,7 @@ use inputs::Inputs;
 use ledger_reader::Rereading;
 use origins::Origins;
 use outputs::Outputs;
+use seal::Seal;
 use sink::Sink;
 use standbys::Standbys;
 use std::ops::Range;
@@ -48,6 +50,7 @@ pub(crate) struct Primary {
     pub role: Role,
     phase: Phase,
     log: Log,
+    seal: Seal,
     /// After a rollback, while the ledger has more of the inherited log.
     rereading: Option<Rereading>,
     /// How many steps have been run, and who chose the last of them.
@@ -130,6 +133,7 @@ impl Primary {
             role,
             phase: Phase::LostDecisions,
             log: Log::starting_at(offset),
+            seal: Seal::new(cx.config()),
             rereading: None,
             offset,
             by,
@@ -164,6 +168,7 @@ impl Primary {
             Body::Ack(ack) => self.on_ack(cx, from, ack),
             Body::Ask => self.on_ask(cx, from),
             Body::Answer { carried, needs } => self.on_consumer_answer(cx, from, carried, needs),
+            Body::NoMoreThan(frames) => self.inputs.on_no_more_than(from, frames),
             Body::FromStandby(FromStandby::Joins(copy)) => self.standbys.on_joins(sender, copy),
             Body::FromStandby(FromStandby::Answer { steps, is_all }) => {
                 self.on_fellow_answer(cx, sender, steps, is_all)
@@ -185,10 +190,14 @@ impl Primary {
     }
 
     /// Rule 12: a rollback asks nobody what they need, so a consumer's wait is the only sign of a log that is too short.
+    /// Under local finality that need be no loss, and the consumer's log [ends there](Primary::drop_orphans) instead.
     fn on_ack(&mut self, cx: &mut Cx, consumer: TaskId, ack: Ack) {
-        let is_overdrawn = self.outputs.made_for(consumer).is_some_and(|made| made < ack.credited);
-        if is_overdrawn && matches!(self.phase, Phase::Live) && !cx.shared.record.has_cut() {
-            self.phase = Phase::LostLedger(consumer);
+        let too_few = self.outputs.made_for(consumer).filter(|made| *made < ack.credited);
+        if let Some(made) = too_few.filter(|_| self.is_live() && !cx.shared.record.has_cut()) {
+            match cx.config().keeps_local(Safeguard::DropOrphans) {
+                true => cx.tell(self.role.task, consumer, Body::NoMoreThan(made)),
+                false => self.phase = Phase::LostLedger(consumer),
+            }
         }
         self.outputs.on_ack(cx, consumer, ack);
         if self.outputs.is_stranded(consumer) && !matches!(self.phase, Phase::LostDecisions | Phase::LostLedger(_)) {
@@ -200,6 +209,7 @@ impl Primary {
     pub fn on_event(&mut self, cx: &mut Cx, event: Event) {
         match event {
             Event::Unarchived { channel, first, frames, .. } => self.outputs.on_unarchived(cx, channel, first, frames),
+            Event::ReadAfterSeal(..) => self.establish_seal(cx),
             event => {
                 if let Some(sink) = &mut self.sink {
                     sink.on_event(cx, event);
@@ -212,6 +222,7 @@ impl Primary {
     /// job must stop.
     pub fn poll(&mut self, cx: &mut Cx, has_turn: bool) -> Result<bool, String> {
         self.finish_gathering(cx);
+        self.advance_seal(cx);
         let busy = match self.phase {
             Phase::Replaying { .. } => has_turn && cx.driver.is_ready(self.role) && self.replay(cx)?,
             Phase::Live => self.work(cx, has_turn)?,
@@ -238,18 +249,19 @@ impl Primary {
             }
         }
         self.debts.settle(cx);
-        self.standbys.send_steps(cx, &self.log, &self.debts);
-        let rule = carry::Rule::new(cx, self.role.task, &self.log, &self.standbys, self.debts.free_end());
+        self.standbys.send_steps(cx, &self.log, self.shared_end(), &self.debts);
+        let rule = carry::Rule::new(cx, self.role.task, &self.log, &self.standbys, self.gate(cx.config()));
         cx.post.safe_ends.insert(self.role.task, (self.role, rule.stable().min(self.log.end())));
         self.outputs.send(cx, &rule);
-        self.inputs.send_acks(cx);
+        self.inputs.send_acks(cx, self.seal.stage());
         if cx.driver.is_step_time() {
             self.feed_early_changes(cx);
             self.review_joining(cx);
         }
         self.standbys.send_pieces(cx);
         self.outputs.shed(cx, self.cuts.none_recorded() && !cx.shared.record.has_cut());
-        self.sink.as_mut().map_or(Ok(()), |sink| sink.commit(cx))
+        let safe_end = self.committable_end(cx.config());
+        self.sink.as_mut().map_or(Ok(()), |sink| sink.commit(cx, safe_end))
     }
 
     /// Rule 5: a consumer acknowledges only what final steps consumed, so it never takes that back.
@@ -266,6 +278,7 @@ impl Primary {
         self.outputs.sweep(cx);
         self.standbys.sweep(cx);
         self.ask_again_if_overdue(cx);
+        self.ask_after_seals(cx);
     }
 
     fn uncommitted_bytes(&self) -> usize {
@@ -284,7 +297,7 @@ impl Primary {
 
     /// The next of the steps that the ledger has not been given, about `limit_bytes` of them.
     pub fn take_for_ledger(&mut self, limit_bytes: usize) -> Option<Steps> {
-        let end = self.log.end();
+        let end = self.shared_end();
         let run = (self.to_ledger < end).then(|| self.log.copy_bytes(self.to_ledger, end, limit_bytes))?;
         self.to_ledger = run.end();
         Some(run)

@@ -8,7 +8,7 @@ use super::sent_log::{FRAME_OVERHEAD_BYTES, Sent, SentLog};
 use crate::cut::Promised;
 use crate::cut::Tail;
 use crate::flow::{Outflow, take_bytes};
-use crate::message::{Ack, Body, Frames};
+use crate::message::{Ack, Body, Frames, SealStage};
 use crate::replica::Cx;
 use crate::topology::place_of;
 use crate::{Epoch, Reliance, Role, Stamp, TaskId, Tick, TraceEvent};
@@ -81,6 +81,7 @@ struct Peer {
     relied: Reliance,
     /// It has no step below this left to replay.
     replayed_below: Tick,
+    seal: SealStage,
     unarchiving: bool,
     /// How many probes have been left out since the last. Its word changes nothing, since a waiting replay repeats it.
     probes_spared: u8,
@@ -154,6 +155,18 @@ impl Outputs {
     /// Whether every consumer has spoken.
     pub fn are_located(&self) -> bool {
         self.outputs.iter().all(|output| output.peer.located)
+    }
+
+    /// Rule 10: whether every consumer has said that its seal has reached `stage`.
+    pub fn have_seals_at(&self, stage: SealStage) -> bool {
+        self.outputs.iter().all(|output| output.peer.seal >= stage)
+    }
+
+    pub fn probe_seals_below(&self, cx: &mut Cx, stage: SealStage) {
+        for output in self.outputs.iter().filter(|output| output.peer.seal < stage) {
+            output.probe(cx, self.role.task);
+            cx.doubt(output.consumer);
+        }
     }
 
     /// Whether it has made every frame that a consumer says it has.
@@ -501,7 +514,7 @@ impl OutputChannel {
 
 impl Peer {
     fn on_ack(&mut self, ack: Ack) {
-        (self.located, self.relied) = (true, ack.relied);
+        (self.located, self.relied, self.seal) = (true, ack.relied, self.seal.max(ack.seal));
         self.replayed_below = self.replayed_below.max(ack.replaying_at.unwrap_or(Tick::MAX));
         self.flow.on_receipt(ack.receipt);
         self.credited = self.credited.max(ack.credited);

@@ -3,7 +3,8 @@
 
 use super::{Phase, Primary};
 use crate::message::ProgressReport;
-use crate::{Config, Safeguard, Tick, Topology, Watermarks};
+use crate::replica::Shared;
+use crate::{Config, Finality, Safeguard, Tick, Topology, Watermarks};
 
 impl Primary {
     pub fn standing(&self, config: &Config, topology: &Topology) -> ProgressReport {
@@ -46,8 +47,21 @@ impl Primary {
         self.outputs.await_standbys()
     }
 
-    pub fn awaits_frontier(&self, frontier: Tick) -> bool {
-        self.sink.as_ref().is_some_and(|sink| sink.log().last_tick() > frontier)
+    pub fn awaits_frontier(&self, shared: &Shared) -> bool {
+        let Shared { config, record, frontier, .. } = shared;
+        (config.finality == Finality::Global || frontier.epoch < record.assignment.rollback)
+            && self.sink.as_ref().is_some_and(|sink| sink.log().last_tick() > *frontier)
+    }
+
+    /// Rule 4: how much of the log may have its output committed, wherever the frontier is.
+    pub(super) fn committable_end(&self, config: &Config) -> u64 {
+        if config.finality == Finality::Global {
+            return 0;
+        }
+        let on_standbys = self.standbys.steps_acked().map(|(acked, _)| (acked, Safeguard::CommitAfterStandbys));
+        let others = [(self.in_ledger, Safeguard::CommitAfterLedger), (self.debts.free_end(), Safeguard::DebtsFirst)];
+        let ends = on_standbys.chain(others).filter(|(_, safeguard)| config.keeps(*safeguard));
+        ends.map(|(end, _)| end).fold(self.offset, u64::min)
     }
 
     /// How much of the log is safe.

@@ -1,4 +1,5 @@
 //! Rule 4: a sink commits only the frames of final steps, with their count and the frontier, through a fenced writer.
+//! Under local finality it also commits those of its safe steps, and stores the last one's tick if that is higher.
 //!
 //! A store may take each commit whole, in a transaction. Or each of its partitions may advance alone: then it confirms
 //! only the frames that all of them have, is given more meanwhile, and itself skips what a predecessor has written.
@@ -7,7 +8,7 @@
 //! Some stores let whoever fences last win, even a zombie. So a sink writes only if the control store still named it
 //! *after* it fenced, and one that finds itself fenced asks whether it is still the owner, and if so starts over.
 
-use super::sent_log::SentLog;
+use super::sent_log::{Sent, SentLog};
 use crate::cut::Tail;
 use crate::driver::Event;
 use crate::flow::take_bytes;
@@ -27,6 +28,8 @@ pub(super) struct Sink {
     /// How many frames this incarnation found any part of in the store, and how many its inherited log explains.
     found: Option<u64>,
     inherited: Option<u64>,
+    /// The tick that the store had with its count when it was last opened.
+    pub stored_tick: Tick,
     has_committed: bool,
 }
 
@@ -74,6 +77,7 @@ impl Sink {
             phase: Phase::Fencing,
             found: None,
             inherited: None,
+            stored_tick: Tick::ZERO,
             has_committed: false,
         }
     }
@@ -82,9 +86,9 @@ impl Sink {
         &self.log
     }
 
-    pub fn push(&mut self, now: Time, payload: Bytes, tick: Tick, origin: Stamp) {
+    pub fn push(&mut self, now: Time, payload: Bytes, tick: Tick, log_end: u64, origin: Stamp) {
         self.made.push_back(Made { number: self.log.end(), at: now, origin });
-        self.log.push(payload, tick, 0, origin);
+        self.log.push(payload, tick, log_end, origin);
     }
 
     /// The earliest origin among the first frames that the store has yet to confirm. An outage leaves very many.
@@ -114,6 +118,7 @@ impl Sink {
     pub fn on_event(&mut self, cx: &mut Cx, event: Event) {
         self.phase = match (self.phase, event) {
             (Phase::Fencing, Event::SinkOpened(_, found, frontier)) => {
+                self.stored_tick = frontier;
                 let Range { start: confirmed, end: begun } = self.own_counts(cx, found, frontier);
                 let counts = Counts { confirmed, given: confirmed, begun, is_told: false, is_closed: false };
                 let is_due = self.found.is_none() || cx.config().keeps(Safeguard::OwnerRecheck);
@@ -168,8 +173,9 @@ impl Sink {
         Phase::Idle(counts)
     }
 
-    /// Commits what is final, if no commit is under way. The driver may prepare for that as soon as there is any output.
-    pub fn commit(&mut self, cx: &mut Cx) -> Result<(), String> {
+    /// Commits what is final or was made by the log up to `safe_end`, if no commit is under way. The driver may prepare
+    /// for that as soon as there is any output.
+    pub fn commit(&mut self, cx: &mut Cx, safe_end: u64) -> Result<(), String> {
         let Phase::Idle(counts) = self.phase else { return Ok(()) };
         // Until a waiver has a checkpoint, a rollback needs the store's count as it was.
         if cx.shared.record.pending_waiver().is_some() {
@@ -188,8 +194,9 @@ impl Sink {
         if has_more && !cx.driver.prepare_commit(self.role) {
             return Ok(());
         }
-        let ready =
-            self.log.from(counts.given).take_while(|sent| sent.tick <= frontier).map(|sent| sent.payload.clone());
+        let may_be_final = |tick: Tick| cx.progress().none_final_from.is_none_or(|epoch| tick.epoch < epoch);
+        let is_ready = |sent: &&Sent| sent.tick <= frontier || sent.log_end <= safe_end && may_be_final(sent.tick);
+        let ready = self.log.from(counts.given).take_while(is_ready).map(|sent| sent.payload.clone());
         let frames: Vec<Bytes> = take_bytes(ready, cx.config().limits.commit_bytes, Bytes::len).collect();
         if frames.is_empty() {
             self.flush(cx, counts, has_more);
@@ -197,7 +204,9 @@ impl Sink {
             let given = counts.given + frames.len() as u64;
             let begun = counts.begun.max(given);
             self.phase = Phase::Committing(Counts { given, begun, is_told: true, is_closed: false, ..counts });
-            cx.driver.commit(self.role, frames, given, frontier);
+            // Rule 9: by rule 1, no step that led to these frames has a higher tick than the last of them.
+            let last = self.log.from(given - 1).next().filter(|_| cx.config().keeps(Safeguard::CommitTick));
+            cx.driver.commit(self.role, frames, given, last.map_or(frontier, |last| last.tick.max(frontier)));
         }
         Ok(())
     }

@@ -191,7 +191,7 @@ impl Standbys {
         self.drop_held_pieces();
     }
 
-    pub fn send_steps(&mut self, cx: &mut Cx, log: &Log, debts: &Debts) {
+    pub fn send_steps(&mut self, cx: &mut Cx, log: &Log, shared_end: u64, debts: &Debts) {
         let is_sole = self.steps_acked().count() == 1;
         for standby in &mut self.standbys {
             let Some(flow) = &mut standby.steps else { continue };
@@ -199,7 +199,7 @@ impl Standbys {
             flow.on_floor(log.first());
             // Rule 2: steps with debts go only to a sole standby, and not again once it may have refused them.
             let takes_debts = is_sole && debts.free_end() >= standby.refused_end;
-            let end = if takes_debts { log.end() } else { debts.free_end().min(log.end()) };
+            let end = if takes_debts { shared_end } else { debts.free_end().min(shared_end) };
             if flow.sent >= end {
                 continue;
             }

@@ -19,7 +19,8 @@ impl Primary {
         // Even a task that is idle or pushed back follows the ticks, so that the frontier never waits for it.
         self.advance(cx, cx.shared.heard)?;
         let phase = cx.progress().phase;
-        if !phase.allows_steps() || cx.shared.record.is_restoring() || self.backpressure(cx.shared).is_some() {
+        let may_step = phase.allows_steps() && self.seal.allows_steps() && !cx.shared.record.is_restoring();
+        if !may_step || self.backpressure(cx.shared).is_some() {
             return Ok(false);
         }
         self.preview_arrivals(cx);
@@ -65,11 +66,16 @@ impl Primary {
                 if self.awaits_sink_count(cx) || self.awaits_consumers(cx) {
                     return Ok(false);
                 }
+                self.check_sink_seal(cx)?;
                 self.finish_replay(cx);
                 return Ok(true);
             };
             if step.is_seal() {
                 self.finish_step(cx, &step, StepResult::default(), Stamp::NONE);
+                continue;
+            }
+            if self.inputs.take_orphaned() {
+                self.drop_orphans(cx, step.tick)?;
                 continue;
             }
             self.inputs.replaying_at = Some(step.tick);
@@ -161,10 +167,9 @@ impl Primary {
         }
         if !made.sink.is_empty() {
             let (sink, mut rest) = (self.sink.as_mut().expect("only a sink makes output to commit"), made.sink);
-            made.sink_parts
-                .into_iter()
-                .for_each(|size_bytes| sink.push(cx.now, rest.split_to(size_bytes), step.tick, origin));
-            sink.push(cx.now, rest, step.tick, origin);
+            let mut push = |frame| sink.push(cx.now, frame, step.tick, self.offset, origin);
+            made.sink_parts.into_iter().for_each(|size_bytes| push(rest.split_to(size_bytes)));
+            push(rest);
         }
     }
 

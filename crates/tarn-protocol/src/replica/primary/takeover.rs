@@ -5,7 +5,7 @@
 //! worker refuses the old incarnation.
 
 use super::{Phase, Primary, standbys};
-use crate::log::{Fragments, Log, Step};
+use crate::log::{Fragments, Log};
 use crate::message::{Body, ToStandby};
 use crate::replica::Cx;
 use crate::{Safeguard, TaskId, Tick, Time, TraceEvent, WorkerId};
@@ -128,12 +128,6 @@ impl Primary {
         for step in steps.range(0, steps.end()) {
             self.inputs.count_inherited(step);
             self.log.push(step.clone());
-        }
-    }
-
-    pub(super) fn seal(&mut self, cx: &Cx) {
-        if cx.config().keeps(Safeguard::Seal) {
-            self.log.push(Step::seal(self.role.since));
         }
     }
 

@@ -11,6 +11,10 @@ impl Logging for SimDriver<'_> {
         self.world.call(self.me, Call::Append(write, entries));
     }
 
+    fn read_after_seal(&mut self, primary: Role) {
+        self.world.call(self.me, Call::ReadAfterSeal(primary));
+    }
+
     fn read_ledger(&mut self, primary: Role, page: usize) {
         let replica = self.replica(primary);
         assert!(!replica.is_live, "a live task reads no ledger");
