@@ -8,6 +8,7 @@ CARGO := scripts/with-tools cargo
 CHECKED := $(CARGO) --config .cargo/overflow-checks.toml
 SCENARIO ?= steady
 SINKS ?= idempotent transactional
+FINALITY ?= global
 # The cluster cases need root, and fail without it unless SKIP_CLUSTER=1 is given.
 FAULTS := target/release/tarn-bench faults $(if $(filter 1,$(SKIP_CLUSTER)),--skip-cluster)
 
@@ -57,9 +58,9 @@ demo: build
 bench: build
 	@target/release/tarn-bench $(SCENARIO) $(ARGS)
 
-# Runs the suite once with each Kafka sink.
+# Runs the suite once with each Kafka sink. FINALITY=local runs it under the other rule.
 faults: build
-	@for sink in $(SINKS); do echo "sink=$$sink" >&2; $(FAULTS) --sink $$sink $(ARGS) || exit; done
+	@for sink in $(SINKS); do echo "sink=$$sink" >&2; TARN_FINALITY=$(FINALITY) $(FAULTS) --sink $$sink $(ARGS) || exit; done
 
 # Strikes real processes with overlapping faults, and checks bench/audit/promises.md from outside. Needs root.
 audit: build

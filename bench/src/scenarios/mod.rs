@@ -14,6 +14,7 @@ mod scaling;
 mod series;
 mod setup;
 mod silence;
+mod stalls;
 mod sweep;
 mod upgrade;
 mod wide;
@@ -41,6 +42,8 @@ pub enum Scenario {
     Crash(Setup),
     /// Workers that are paused, cut off, half cut off or far too slow
     Silence(silence::Flags),
+    /// The share of payments that wait while one worker is paused
+    Stalls(Setup),
     /// The leading coordinator killed and paused, by turns
     Coordinator(Setup),
     /// Two workers killed at once, where two failures are tolerated
@@ -85,6 +88,7 @@ impl Scenario {
             Scenario::Idle(setup) => setup.at_full_size().perform(quiet::idle),
             Scenario::Crash(setup) => setup.at_full_size().perform(recovery::crash),
             Scenario::Silence(flags) => silence::run(flags),
+            Scenario::Stalls(setup) => stalls::run(setup),
             Scenario::Coordinator(setup) => setup.at_full_size().perform(recovery::coordinator),
             Scenario::Neighbours(setup) => setup.at_full_size().tolerating(2).perform(recovery::neighbours),
             Scenario::Rolling(setup) => setup.at_full_size().perform(recovery::rolling),

@@ -102,6 +102,9 @@ pub struct Plan {
     /// cannot take over from the other.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_transactional: bool,
+    /// It comes from the settings too, and is here because a rollback must read the ledger by the rule that it was written by.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_local_finality: bool,
 }
 
 /// A change to a stage's state that a job's code declares.
@@ -181,6 +184,7 @@ impl Plan {
             "an output is gone, or a new one comes before an old one (dead letters count as the last)",
         )?;
         require(self.is_transactional == former.is_transactional, "its kafka-option sink differs")?;
+        require(self.has_local_finality == former.has_local_finality, "its --finality differs")?;
         require(self.version >= former.version, "its version is lower")?;
         let is_new = |change: &&Declared| !former.has_made(change);
         if let Some(Declared { stage, .. }) = self.changes.iter().find(is_new) {

@@ -315,6 +315,7 @@ impl Program for Graph {
             vertices,
             outputs: self.outputs.clone(),
             is_transactional: false,
+            has_local_finality: false,
         }
     }
 

@@ -1,4 +1,4 @@
-//! The two kinds of Kafka sink, in a real job.
+//! The two kinds of Kafka sink, and the two rules of finality, in a real job.
 
 use crate::histories::{Site, assert_turned_away};
 use crate::*;
@@ -7,13 +7,23 @@ const TRANSACTIONS: &str = "--kafka-option sink=transactional";
 
 #[test]
 fn a_stopped_job_changes_from_one_kind_of_sink_to_the_other_and_back() {
+    assert_only_a_stopped_job_changes(TRANSACTIONS, "its kafka-option sink differs");
+}
+
+#[test]
+fn a_stopped_job_changes_from_one_rule_of_finality_to_the_other_and_back() {
+    assert_only_a_stopped_job_changes("--finality local", "its --finality differs");
+}
+
+/// Runs a job without a flag and with it, by turns. Each time it is killed, rolls back, and is then stopped.
+fn assert_only_a_stopped_job_changes(flag: &str, refusal: &str) {
     let (site, dir) = (Site::new(), TempDir::new().unwrap());
-    for (turn, flags) in (0..).zip(["", TRANSACTIONS, "", TRANSACTIONS]) {
+    for (turn, flags) in (0..).zip(["", flag, "", flag]) {
         let launcher = site.start(&dir, flags, "");
         site.send(turn * 1000..turn * 1000 + 500);
         drop(launcher);
-        let other = if flags.is_empty() { TRANSACTIONS } else { "" };
-        assert_turned_away(&mut site.command(&dir, other, ""), "its kafka-option sink differs");
+        let other = if flags.is_empty() { flag } else { "" };
+        assert_turned_away(&mut site.command(&dir, other, ""), refusal);
 
         let launcher = site.start(&dir, flags, "");
         site.send(turn * 1000 + 500..(turn + 1) * 1000);

@@ -53,6 +53,13 @@ pub struct Settings {
     #[arg(long, value_name = "MODE", default_value = "bounded")]
     pub carry: Carry,
 
+    // With `local`, a silent worker delays only the records that pass through its tasks. It is off by default because every
+    // shuffle then waits for a write to the ledger, and because it has not yet run on separate machines. Turn it on where
+    // there are so many machines that one is often stalled (see `journal/local-finality.md`).
+    /// What must be durable before output is committed; only a stopped job can change it
+    #[arg(long, value_name = "RULE", default_value = "global")]
+    pub finality: Finality,
+
     /// Whether frames go by way of relays, so that a worker has about 2√N links instead of N; auto is from 40 workers
     #[arg(long, value_name = "WHEN", default_value = "auto")]
     pub relays: When,
@@ -217,6 +224,15 @@ pub enum Carry {
     Pessimistic,
     /// The whole log, to every consumer
     Classic,
+}
+
+/// What must be durable before output is committed (rule 4).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Finality {
+    /// The decisions of every task up to the same tick
+    Global,
+    /// Only the decisions that led to that output
+    Local,
 }
 
 /// How long the leader waits for a worker's heartbeats.

@@ -119,7 +119,9 @@ pub(crate) fn run(
 
 impl EventLoop {
     fn take(&mut self, note: Note) -> Result<()> {
-        if let Note::Order(Order::Assign(record)) | Note::Done(Event::OwnerRead(_, record)) = &note {
+        if let Note::Order(Order::Assign(record))
+        | Note::Done(Event::OwnerRead(_, record) | Event::ReadAfterSeal(_, record)) = &note
+        {
             self.prepare_for(record)?;
         }
         let EventLoop { worker, driver, .. } = self;

@@ -4,6 +4,7 @@ use super::WorkerDriver;
 use crate::threads::BackgroundTask;
 use crate::worker::checkpoint::store_io;
 use crate::worker::net::sent_log_files::Request;
+use crate::worker::ownership;
 use bytes::Bytes;
 use tarn_protocol::worker::Logging;
 use tarn_protocol::{Role, TaskId};
@@ -23,6 +24,10 @@ impl Logging for WorkerDriver {
         let pages = self.replica(primary).ledger_pages.clone().expect("they came before the word of them");
         let process = self.process.clone();
         self.process.stores.spawn_blocking(move || store_io::read_ledger_page(&process, primary, &pages, page));
+    }
+
+    fn read_after_seal(&mut self, primary: Role) {
+        self.process.stores.spawn(ownership::read_after_seal(self.process.clone(), self.instance(), primary));
     }
 
     fn archive(&mut self, primary: Role, channel: usize, first: u64, frames: Vec<Bytes>) {

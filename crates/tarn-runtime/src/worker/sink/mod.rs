@@ -3,9 +3,8 @@
 pub(crate) mod limits;
 pub(crate) mod samples;
 
-use super::Process;
 use super::inbox::Note;
-use crate::history;
+use super::{Process, ownership};
 use crate::job::Instance;
 use crate::retry::{self, Backoff, persist};
 use crate::threads::BackgroundTask;
@@ -227,20 +226,9 @@ impl Caller {
     }
 
     async fn read_owner(&mut self) -> Result<tarn_protocol::Record, String> {
-        let (job, claims) = (&self.process.job, &self.instance.stores.claims);
+        let claims = &self.instance.stores.claims;
         // Rule 13: a copy of the control store would name its own sinks as the owners just as well.
         let claim = if self.writes_table() { &claims.tables } else { &claims.streams };
-        let read = async {
-            match claim {
-                Some(store) => persist("check who owns a sink", || history::read_record_for_sink(job, &**store)).await,
-                None => persist("read the control store", || job.read_record()).await,
-            }
-        };
-        let record = self.process.doubts.during(Store::Control, read).await?;
-        // An emptied store would otherwise look like one that has no news.
-        if record.assignment.instance != self.instance.id || record.assignment.epoch < self.role.since {
-            return Err("the control store has lost this job's record; restore it, or start the job afresh".to_owned());
-        }
-        Ok(record)
+        ownership::read_record(&self.process, &self.instance, self.role, claim.as_deref()).await
     }
 }
