@@ -3,6 +3,7 @@
 
 mod checkpoints;
 mod cluster;
+mod finality;
 mod garbage;
 mod hidden_clock;
 mod local;
@@ -59,6 +60,7 @@ const CASES: &[Case] = &[
     short("kill-everything", outages::kill_everything, "the job resumes from its folder, with every acknowledged input"),
     short("kill-leader", outages::kill_leader, "a spare coordinator leads, and can arrange a takeover"),
     short("pause-leader", outages::pause_leader, "a leader that wakes after it was replaced does no harm"),
+    short("local-finality", finality::run, "output that did not wait for the frontier outlasts takeovers and a rollback"),
     short("tolerate-0", workers::tolerate_0, "without standbys, a rollback gives the right answers"),
     short("tolerate-2", workers::tolerate_2, "two workers die together, with no rollback"),
     short("tolerate-3", workers::tolerate_3, "three workers die together, with no rollback"),

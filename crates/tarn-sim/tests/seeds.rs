@@ -80,7 +80,10 @@ fn a_seed_repeats_its_run_exactly() {
 
 #[test]
 fn taking_away_any_safeguard_makes_some_seed_fail() {
-    for &safeguard in Safeguard::VARIANTS {
+    // Fewer than one seed in a thousand needs these, so each has a story in `scenarios/local_finality.rs` instead.
+    let rare =
+        [Safeguard::ConsumersCheckFirst, Safeguard::OwnerAfterSeal, Safeguard::ConsumersSealFirst, Safeguard::SinkSeal];
+    for &safeguard in Safeguard::VARIANTS.iter().filter(|safeguard| !rare.contains(safeguard)) {
         let trial = Trial { without: Some(safeguard), ..Trial::default() };
         let (seed, _) = trial.first_failure(0..20_000).unwrap_or_else(|| panic!("no seed needs {safeguard:?}"));
         let event_time = safeguard == Safeguard::WatermarkWait;

@@ -308,7 +308,7 @@ fn is_urgent(message: &Message) -> bool {
     match &task_message.body {
         Body::Frames(_) | Body::Ack(_) => false,
         Body::ToStandby(ToStandby::Pieces { .. }) | Body::FromStandby(FromStandby::Pieces { .. }) => false,
-        Body::ToStandby(_) | Body::FromStandby(_) | Body::Ask | Body::Answer { .. } => true,
+        Body::ToStandby(_) | Body::FromStandby(_) | Body::Ask | Body::Answer { .. } | Body::NoMoreThan(_) => true,
     }
 }
 

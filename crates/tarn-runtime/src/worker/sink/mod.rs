@@ -6,7 +6,7 @@ pub(crate) mod samples;
 use super::inbox::Note;
 use super::{Process, ownership};
 use crate::job::Instance;
-use crate::retry::{self, Backoff, persist};
+use crate::retry::{self, Backoff};
 use crate::threads::BackgroundTask;
 use bytes::Bytes;
 use parking_lot::Mutex;
