@@ -29,7 +29,7 @@ impl LedgerWriter {
     /// finality every frame waits for its write.
     pub fn poll(&mut self, heard: Tick, config: &Config, roles: &mut Roles, driver: &mut dyn Driver) {
         let mut is_due = heard != self.written_at || config.finality == Finality::Local;
-        while is_due && self.outstanding.len() < if config.finality == Finality::Local { 1 } else { WRITES_MAX } {
+        while is_due && self.outstanding.len() < WRITES_MAX {
             if !self.write(config.limits.log_window_bytes(), roles, driver) {
                 (self.written_at, is_due) = (heard, false);
             }

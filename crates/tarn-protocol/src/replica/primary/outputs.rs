@@ -292,7 +292,7 @@ impl Outputs {
             output.is_active = false;
             // An early frame keeps all its consumer's output from carrying decisions, which a few records are not worth.
             let is_main = output.sizes.unconsumed > self.sizes.unconsumed / 2;
-            let is_early = is_main && cx.config().finality == crate::Finality::Local && rule.shares_fate_with(cx, output.consumer);
+            let is_early = is_main && rule.shares_fate_with(cx, output.consumer);
             if output.send(cx, self.role, channel, rule, is_early) && !std::mem::replace(&mut output.is_held, true) {
                 self.held.push(channel);
             }
