@@ -33,3 +33,16 @@ So a channel is early only while it has more than half of its producer's unconsu
 A standby that has refused steps is not sent them again until their debts are paid. Sending them at once would only have them refused again, and then wait for a probe.
 
 In 2,000 seeds, frames left early 18,665 times, and standbys refused steps 942 times.
+
+## What it gains
+
+Three runs each of Kestrel through Kafka, on one EPYC machine, without early frames (c07874a5) and with them (373d9b8d). The first run without them was on a busy host.
+
+| | without | with |
+| --- | --- | --- |
+| 32 workers at 40,000 a second: median wait, ms | 86, 86, 91 | 73, 72, 75 |
+| the same: p99, ms | 125, 125, 138 | 114, 113, 117 |
+| 8 workers at 40,000 a second: median wait, ms | 50, 28, 28 | 27, 28, 30 |
+| 8 workers, saturated: thousands a second | 698, 819, 785 | 772, 833, 773 |
+
+So it saves a period where workers have one, and changes nothing that can be measured where they step in every round.
