@@ -7,6 +7,9 @@ use crate::program::Plan;
 use std::collections::BTreeSet;
 use tarn_protocol::{TaskId, VertexId};
 
+/// How many heirs may each read a whole task. To deal its rows costs two reads and a write.
+const READERS_MAX: u32 = 2;
+
 /// A task of the stopped job that may have something for a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Forebear {
@@ -18,6 +21,8 @@ pub struct Forebear {
     pub is_rescaled: bool,
     /// Whether its places in the input are the new task's to go on from.
     pub has_positions: bool,
+    /// If it has too many heirs for each to read it whole, the index of the one that deals its rows to the others.
+    pub dealer: Option<u32>,
 }
 
 impl Plan {
@@ -30,11 +35,14 @@ impl Plan {
             let divisor = greatest_common_divisor(vertex.shape.parallelism, own.shape.parallelism);
             let is_rescaled = vertex.shape.parallelism != own.shape.parallelism;
             let has_positions = vertex.source.is_some() && is_heir(&vertex.stages[0]);
+            // Only a vertex that records are sent to has rows that belong to keys.
+            let is_dealt = own.shape.parallelism / divisor > READERS_MAX && !vertex.shape.upstreams.is_empty();
             for (its_index, task) in (0..).zip(topology.tasks_of(VertexId(id))) {
                 let is_replaced = its_index == index && forebears.first().is_none_or(|first| !first.is_replaced);
                 if its_index % divisor == index % divisor {
                     let place = if is_replaced { 0 } else { forebears.len() };
-                    forebears.insert(place, Forebear { task, is_replaced, is_rescaled, has_positions });
+                    let dealer = is_dealt.then_some(its_index % own.shape.parallelism);
+                    forebears.insert(place, Forebear { task, is_replaced, is_rescaled, has_positions, dealer });
                 }
             }
         }

@@ -293,6 +293,19 @@ pub trait Stages {
     /// stages that have adopted a state or been restored from nothing, and keeps of those only what their next cut gives.
     fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure>;
 
+    /// Shows `put` each row of one task of a stopped job that other tasks of this vertex would inherit, until it answers
+    /// false. A row comes with the index of its heir, or with none if all need it.
+    fn deal(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure>;
+
+    /// As [`inherit`](Stages::inherit), from rows that another task has [dealt](Stages::deal). Each of `sections` is some
+    /// rows, after whether they are for all. Those are put in the legacy's state, which starts empty.
+    fn inherit_dealt(
+        &mut self,
+        legacy: Legacy<'_>,
+        sections: &mut dyn Iterator<Item = (bool, bytes::Bytes)>,
+        state: &mut State,
+    ) -> Result<(), Failure>;
+
     /// Whether any record waits for the answer to a lookup.
     fn awaits_answers(&self) -> bool;
 

@@ -33,6 +33,7 @@ mod people;
 mod record_recovery;
 mod refusals;
 mod releases;
+mod rescaling;
 mod restores;
 mod resuming;
 mod rows;

@@ -17,7 +17,7 @@ impl Launcher {
     }
 
     /// One of the workers' counters, once every worker has reported that it restored something.
-    fn counted_since_restore(&self, name: &str) -> u64 {
+    pub fn counted_since_restore(&self, name: &str) -> u64 {
         eventually("the workers have reported", || {
             let status = self.status();
             let counters = Vec::from_iter(status["workers"].as_array()?.iter().map(|worker| &worker["counters"]));

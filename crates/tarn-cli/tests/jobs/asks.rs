@@ -13,6 +13,9 @@ struct Arguments {
     /// The name of the lookup.
     #[arg(long, default_value = "ask")]
     lookup: String,
+    /// Its two stages that count are in different tasks.
+    #[arg(long)]
+    split: bool,
 }
 
 impl Service for Arguments {
@@ -26,7 +29,7 @@ impl Service for Arguments {
 
 fn main() -> ExitCode {
     tarn::main(|arguments: Arguments| {
-        let (job, name) = (Job::new("asks"), arguments.lookup.clone());
+        let (job, name, is_split) = (Job::new("asks"), arguments.lookup.clone(), arguments.split);
         let keyed = job.source("read", "in", Json).key_by(|(key, _): &(u64, u64)| *key);
         keyed.clone().sink("arrived", Json);
         let ask = |(_, message): &(u64, u64)| (message % 3 > 0).then_some(());
@@ -36,7 +39,13 @@ fn main() -> ExitCode {
             *count += 1;
             (key, message, is_answered, *count)
         });
-        counted.sink("out", Json);
+        let counted = if is_split { counted.key_by(|(key, ..)| *key) } else { counted };
+        let recounted = counted.map_with_state("recount", |record, count: &mut u64, _| {
+            *count += 1;
+            assert_eq!(*count, record.3);
+            record
+        });
+        recounted.sink("out", Json);
         job
     })
 }

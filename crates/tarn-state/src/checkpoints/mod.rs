@@ -37,6 +37,7 @@ mod chain;
 mod claim;
 mod copies;
 mod download;
+mod exchange;
 mod inventory;
 mod layout;
 mod marker;

@@ -3,13 +3,17 @@
 
 use super::{Member, Memo, Slots, Task};
 use crate::collections::chain;
+use crate::encoding::{put_field, take_field};
 use crate::fault::{Fault, blame};
 use crate::format::Schemas;
+use crate::interpreter::Occasion;
 use crate::operators::{Bequest, ENGINE_SLOT, Operator, Restore};
 use crate::succession::Succession;
+use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
-use tarn_runtime::program::{Failure, Legacy, Plan};
-use tarn_state::State;
+use tarn_connectors::partition_of;
+use tarn_runtime::program::{Failure, Legacy, Plan, Stages};
+use tarn_state::{Row, State};
 
 /// The new state gets to flush and evict after this many rows.
 const ROWS_PER_STEP: usize = 1024;
@@ -28,6 +32,33 @@ struct Heir<'a> {
 
 /// By the slot that they take on.
 struct Heirs<'a>(BTreeMap<u8, Heir<'a>>);
+
+/// A key, a slot and a value.
+type RawRow<'a> = (&'a [u8], u8, &'a [u8]);
+
+/// A state that is given many rows.
+struct Filling<'a> {
+    state: &'a mut State,
+    rows: Vec<Row>,
+    count: usize,
+}
+
+impl<'a> Filling<'a> {
+    fn new(state: &'a mut State) -> Self {
+        Filling { state, rows: Vec::new(), count: 0 }
+    }
+
+    fn put(&mut self, (key, slot, value): RawRow<'_>) -> Result<(), Fault> {
+        self.rows.clear();
+        self.state.resolve(&[key], &mut self.rows)?;
+        self.state.set(self.rows[0], slot, value);
+        self.count += 1;
+        if self.count.is_multiple_of(ROWS_PER_STEP) {
+            self.state.absorb()?;
+        }
+        Ok(())
+    }
+}
 
 impl Task {
     /// Whether it can do without rewriting every row.
@@ -87,37 +118,84 @@ impl Task {
             blame(stage, || operator.inherit(bequest))?;
         }
 
-        let (mut rows, mut count) = (Vec::new(), 0);
-        let mut put = |key: &[u8], slot: u8, value: &[u8]| -> Result<(), Fault> {
-            rows.clear();
-            state.resolve(&[key], &mut rows)?;
-            state.set(rows[0], slot, value);
-            count += 1;
-            if count % ROWS_PER_STEP == 0 {
-                state.absorb()?;
-            }
-            Ok(())
+        let (heirs, mut filling) = (Heirs::of(self, names, &slots, version), Filling::new(state));
+        left.scan(|key, slot, value| self.take_row(&heirs, (key, slot, value), &mut filling))
+    }
+
+    /// Adds one of a former task's rows, if it is this task's now.
+    fn take_row(
+        &self,
+        heirs: &Heirs<'_>,
+        (key, slot, value): RawRow<'_>,
+        filling: &mut Filling<'_>,
+    ) -> Result<(), Failure> {
+        let Some((heir, own_key)) = heirs.owner_of(key, slot).filter(|(_, key)| self.portion.has_key(key)) else {
+            return Ok(());
         };
-        let heirs = Heirs::of(self, names, &slots, version);
-        left.scan(|key, slot, value| {
-            let Some((heir, own_key)) = heirs.owner_of(key, slot).filter(|(_, key)| portion.has_key(key)) else {
-                return Ok(());
-            };
-            blame(heir.stage, || self.succession.check_key(own_key))?;
-            let own_slots = || self.slots.of(heir.stage).map(|(slot, _)| slot);
-            let Some((first_slot, newest_slot)) = own_slots().next().zip(own_slots().last()) else { return Ok(()) };
-            blame(heir.stage, || match slot {
-                ENGINE_SLOT => {
-                    heir.is_opaque.then(|| heir.operator.check_entry(key, value)).transpose()?;
-                    put(&chain::renamed(key, first_slot), slot, value)
-                }
-                _ => {
-                    let value = self.succession.convert(heir.stage, heir.version, value)?;
-                    heir.operator.check_value(key, &value)?;
-                    put(key, newest_slot, &value)
-                }
-            })
+        blame(heir.stage, || self.succession.check_key(own_key))?;
+        let own_slots = || self.slots.of(heir.stage).map(|(slot, _)| slot);
+        let Some((first_slot, newest_slot)) = own_slots().next().zip(own_slots().last()) else { return Ok(()) };
+        blame(heir.stage, || match slot {
+            ENGINE_SLOT => {
+                heir.is_opaque.then(|| heir.operator.check_entry(key, value)).transpose()?;
+                filling.put((&chain::renamed(key, first_slot), slot, value))
+            }
+            _ => {
+                let value = self.succession.convert(heir.stage, heir.version, value)?;
+                heir.operator.check_value(key, &value)?;
+                filling.put((key, newest_slot, &value))
+            }
         })
+    }
+
+    pub(super) fn deal_rows(
+        &self,
+        legacy: Legacy<'_>,
+        put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool,
+    ) -> Result<(), Failure> {
+        let (heirs, mut row) =
+            (Heirs::of(self, legacy.heirs, &self.slots_in(legacy.memo)?, legacy.version), Vec::new());
+        legacy.state.scan_while(|key, slot, value| {
+            let heir = heirs.owner_of(key, slot).map(|(_, key)| partition_of(key, self.portion.parallelism));
+            let is_for_all = slot == ENGINE_SLOT && chain::owner_of(key).is_none();
+            if heir == Some(self.portion.index) || heir.is_none() && !is_for_all {
+                return Ok(true);
+            }
+            row.clear();
+            row.push(slot);
+            [key, value].into_iter().for_each(|field| put_field(field, &mut row));
+            Ok(put(heir, &row))
+        })
+    }
+
+    pub(super) fn take_dealt(
+        &mut self,
+        legacy: Legacy<'_>,
+        sections: &mut dyn Iterator<Item = (bool, Bytes)>,
+        state: &mut State,
+    ) -> Result<(), Failure> {
+        let (slots, mut left, mut own) = (self.slots_in(legacy.memo)?, Filling::new(legacy.state), Filling::new(state));
+        // The interpreter is not held while the next section is awaited.
+        for (is_for_all, section) in sections {
+            self.in_interpreter(Occasion::Upgrade, |task| {
+                let (heirs, mut rest) = (Heirs::of(task, legacy.heirs, &slots, legacy.version), &section[..]);
+                while let Some(&slot) = rest.split_off_first() {
+                    let mut field =
+                        || take_field(&mut rest).expect("a section that matches its checksum has whole rows");
+                    let row = (field(), slot, field());
+                    match is_for_all {
+                        true => blame(task.first_stage(), || left.put(row))?,
+                        false => task.take_row(&heirs, row, &mut own)?,
+                    }
+                }
+                Ok::<_, Failure>(())
+            })?;
+        }
+        self.inherit(legacy, state)
+    }
+
+    fn slots_in(&self, memo: &[u8]) -> Result<Slots, Failure> {
+        blame(self.first_stage(), || Ok(postcard::from_bytes::<Memo>(memo)?.slots))
     }
 
     /// Decodes the memo of a task of `version`, and checks the defaults of the `heirs` against it.

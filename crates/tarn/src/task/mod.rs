@@ -246,6 +246,19 @@ impl Stages for Task {
         self.in_interpreter(Occasion::Upgrade, |task| task.take_share(legacy, state))
     }
 
+    fn deal(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure> {
+        self.deal_rows(legacy, put)
+    }
+
+    fn inherit_dealt(
+        &mut self,
+        legacy: Legacy<'_>,
+        sections: &mut dyn Iterator<Item = (bool, bytes::Bytes)>,
+        state: &mut State,
+    ) -> Result<(), Failure> {
+        self.take_dealt(legacy, sections, state)
+    }
+
     fn awaits_answers(&self) -> bool {
         self.operators().any(Operator::awaits_answers)
     }

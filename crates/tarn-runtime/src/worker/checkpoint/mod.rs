@@ -1,5 +1,6 @@
 //! Moving a task's state in bulk: to and from the object store, the local disk and other workers.
 
+mod exchange;
 pub(crate) mod ledger_pages;
 pub(crate) mod leftovers;
 pub(crate) mod local_copies;

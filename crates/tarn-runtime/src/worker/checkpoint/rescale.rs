@@ -2,7 +2,8 @@
 //!
 //! A task keeps the files of the one that it replaces, so only the rows that change owner are written anew.
 
-use super::store_io::load;
+use super::exchange::{Exchange, Put, READS_AT_ONCE};
+use super::store_io::{load, read_part};
 use crate::job::Instance;
 use crate::program::{Forebear, Legacy, Plan, Stages};
 use crate::status::Work;
@@ -13,21 +14,29 @@ use crate::worker::replica::state_dir;
 use crate::worker::source::starting_offsets::Began;
 use crate::worker::task::{TaskMeta, setting_of, stop_job};
 use bytes::Bytes;
-use std::collections::BTreeSet;
+use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::from_fn;
+use std::path::PathBuf;
 use std::sync::Arc;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Role, memo_at_rest};
+use tarn_protocol::{Role, TaskId, Tick, memo_at_rest};
 use tarn_state::{CheckpointId, State};
 use tokio::sync::mpsc;
 
 /// What a task needs in order to take its share.
+#[derive(Clone)]
 struct Heir {
     process: Arc<Process>,
     instance: Instance,
     role: Role,
     former: Plan,
     stages: BTreeSet<String>,
+    stopping_point: Tick,
 }
+
+/// A forebear with its rows and its memo. If another task has dealt those rows, the state is empty and they arrive in sections.
+type Left = (Forebear, State, Bytes, Option<mpsc::Receiver<(bool, Bytes)>>);
 
 /// What a task starts from.
 struct Inheritance {
@@ -47,7 +56,7 @@ pub(crate) async fn inherit(
     let work = async {
         let former: Plan = serde_json::from_str(&former_job).map_err(|error| error.to_string())?;
         let stages = process.job.program.heirs(&former)?;
-        Heir { process: process.clone(), instance, role, former, stages }.gather(at).await
+        Heir { process: process.clone(), instance, role, former, stages, stopping_point: at.tick }.gather(at).await
     };
     match work.await {
         Ok(Inheritance { state, memo, is_unchanged }) => {
@@ -59,29 +68,85 @@ pub(crate) async fn inherit(
 }
 
 impl Heir {
-    /// Downloads each forebear while the one before is sifted, on a thread of its own because stages cannot move.
+    /// Fetches what each forebear has left while the one before is sifted, on a thread of its own because stages cannot move.
     async fn gather(self, checkpoint: CheckpointId) -> Result<Inheritance, String> {
-        let (process, instance, role) = (self.process.clone(), self.instance.clone(), self.role);
-        let (vertex, index) = process.job.topology.locate(role.task);
-        let forebears = process.job.plan.forebears(vertex, index, &self.former, &self.stages);
-        let (sender, receiver) = mpsc::channel(1);
-        let sifting = tokio::task::spawn_blocking(move || self.sift(receiver));
-        for (number, forebear) in forebears.iter().enumerate() {
+        let (vertex, index) = self.process.job.topology.locate(self.role.task);
+        let forebears = self.process.job.plan.forebears(vertex, index, &self.former, &self.stages);
+        // Each task deals before it waits for any other, and takes a thread for sifting only when it need wait no more.
+        let mut dealt = BTreeMap::new();
+        for forebear in forebears.iter().filter(|it| it.dealer == Some(index)) {
+            dealt.insert(forebear.task, self.deal(forebear.task, self.load(forebear, checkpoint).await?).await?);
+        }
+        let look = |task| {
+            let (heir, id) = (&self, CheckpointId { task, ..checkpoint });
+            async move {
+                let memo = memo_at_rest(&read_part(&heir.process, &heir.instance, id).await?)?;
+                Ok::<_, String>((task, (heir.exchange(task).await_sections(index).await?, memo)))
+            }
+        };
+        let others = forebears.iter().filter(|it| it.dealer.is_some_and(|dealer| dealer != index));
+        let looks = stream::iter(Vec::from_iter(others.map(|it| look(it.task))));
+        let mut awaited: BTreeMap<_, _> = looks.buffer_unordered(READS_AT_ONCE).try_collect().await?;
+
+        let ((sender, receiver), heir) = (mpsc::channel(1), self.clone());
+        let sifting = tokio::task::spawn_blocking(move || heir.sift(receiver));
+        for forebear in &forebears {
             let Ok(place) = sender.reserve().await else { break };
-            tracing::info!("task {} goes on from former task {}", role.task, forebear.task);
-            let own_dir = state_dir(&process, role);
-            let dir = if forebear.is_replaced { own_dir } else { own_dir.with_extension(format!("former-{number}")) };
-            let transfer = process.pending_metrics.lock().begin(role.task, Work::Restore);
-            let id = CheckpointId { task: forebear.task, ..checkpoint };
-            let (state, part) = load(&process, &instance, id, dir, &transfer).await?;
-            place.send((*forebear, state, memo_at_rest(&part)?));
+            tracing::info!("task {} goes on from former task {}", self.role.task, forebear.task);
+            if let Some((sections, memo)) = awaited.remove(&forebear.task) {
+                let (rows, arriving) = mpsc::channel(1);
+                let empty = State::create(&self.process.pool, self.dir_of(forebear));
+                place.send((*forebear, empty, memo, Some(arriving)));
+                self.exchange(forebear.task).read_sections(sections, rows).await?;
+            } else {
+                let (state, memo) = match dealt.remove(&forebear.task) {
+                    Some(loaded) => loaded,
+                    None => self.load(forebear, checkpoint).await?,
+                };
+                place.send((*forebear, state, memo, None));
+            }
         }
         drop(sender);
         sifting.await.unwrap_or_else(|panic| die(panic))
     }
 
-    fn sift(self, mut forebears: mpsc::Receiver<(Forebear, State, Bytes)>) -> Result<Inheritance, String> {
-        let Heir { process, instance, role, former, stages: heirs } = self;
+    /// A forebear's rows and its memo.
+    async fn load(&self, forebear: &Forebear, checkpoint: CheckpointId) -> Result<(State, Bytes), String> {
+        let transfer = self.process.pending_metrics.lock().begin(self.role.task, Work::Restore);
+        let id = CheckpointId { task: forebear.task, ..checkpoint };
+        let (state, part) = load(&self.process, &self.instance, id, self.dir_of(forebear), &transfer).await?;
+        Ok((state, memo_at_rest(&part)?))
+    }
+
+    fn dir_of(&self, forebear: &Forebear) -> PathBuf {
+        let own = state_dir(&self.process, self.role);
+        if forebear.is_replaced { own } else { own.with_extension(format!("former-{}", forebear.task)) }
+    }
+
+    fn exchange(&self, former: TaskId) -> Exchange {
+        Exchange::new(
+            &self.process,
+            &self.instance,
+            self.stopping_point,
+            former,
+            self.process.job.topology.locate(self.role.task).0,
+        )
+    }
+
+    /// Deals a forebear's rows to its other heirs, and gives it back.
+    async fn deal(&self, former: TaskId, (mut state, memo): (State, Bytes)) -> Result<(State, Bytes), String> {
+        let heir = self.clone();
+        let deal = move |put: Put<'_>| {
+            let stages = heir.process.job.program.instantiate(setting_of(&heir.process, &heir.instance, heir.role));
+            let (version, heirs, its_memo) = (heir.former.version, &heir.stages, open_memo(&memo)?.stages);
+            stages.deal(Legacy { version, heirs, memo: &its_memo, state: &mut state }, put).map_err(stop_job)?;
+            Ok((state, memo))
+        };
+        self.exchange(former).write(deal).await
+    }
+
+    fn sift(self, mut forebears: mpsc::Receiver<Left>) -> Result<Inheritance, String> {
+        let Heir { process, instance, role, former, stages: heirs, .. } = self;
         let setting = setting_of(&process, &instance, role);
         let (index, parallelism) = (setting.index, setting.plan.vertices[setting.vertex.0].shape.parallelism);
         let (mut stages, mut memo) = (process.job.program.instantiate(setting), TaskMeta::default());
@@ -91,9 +156,8 @@ impl Heir {
             stages.restore(&[], &mut state).map(|()| state).map_err(stop_job)
         };
         let (mut own, mut writes_at_start) = (None, None);
-        while let Some((forebear, mut left, its_memo)) = forebears.blocking_recv() {
-            let TaskMeta { positions, began, clock_us, stages: its_memo, .. } =
-                postcard::from_bytes(&its_memo).map_err(|error| format!("the stopping point is damaged: {error}"))?;
+        while let Some((forebear, mut left, its_memo, dealt)) = forebears.blocking_recv() {
+            let TaskMeta { positions, began, clock_us, stages: its_memo, .. } = open_memo(&its_memo)?;
             let is_own = |(partition, _): &(u32, _)| forebear.has_positions && partition % parallelism == index;
             memo.positions.extend(positions.into_iter().filter(is_own));
             memo.began = if forebear.has_positions { began } else { memo.began };
@@ -105,7 +169,13 @@ impl Heir {
                 (own, writes_at_start) = (Some(left), (forebear.task == role.task).then_some(writes));
             } else {
                 let state = own.take().map_or_else(|| afresh(&mut *stages), Ok)?;
-                stages.inherit(legacy, own.insert(state)).map_err(stop_job)?;
+                let inherited = match dealt {
+                    Some(mut rows) => {
+                        stages.inherit_dealt(legacy, &mut from_fn(|| rows.blocking_recv()), own.insert(state))
+                    }
+                    None => stages.inherit(legacy, own.insert(state)),
+                };
+                inherited.map_err(stop_job)?;
             }
         }
         let mut state = own.map_or_else(|| afresh(&mut *stages), Ok)?;
@@ -114,4 +184,8 @@ impl Heir {
         let memo = postcard::to_stdvec(&memo).expect("a memo can always be encoded").into();
         Ok(Inheritance { is_unchanged: writes_at_start == Some(state.writes()), state, memo })
     }
+}
+
+fn open_memo(memo: &[u8]) -> Result<TaskMeta, String> {
+    postcard::from_bytes(memo).map_err(|error| format!("the stopping point is damaged: {error}"))
 }
