@@ -1,4 +1,4 @@
-"""What type hints say about the columns that state has in a savepoint. See `Hint` in the crate `tarn-savepoint`.
+"""What type hints say about the columns that state has in a savepoint. See `Hint` in the crate `tarn-columns`.
 
 A hint may be wrong without harm: a value that does not fit its columns is saved beside them, exactly as it is stored.
 """

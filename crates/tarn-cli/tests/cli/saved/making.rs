@@ -17,7 +17,7 @@ fn folder_for(launcher: &Launcher) -> PathBuf {
     folder
 }
 
-fn pack(dir: &Path, member: &str, archive: &Path) {
+pub fn pack(dir: &Path, member: &str, archive: &Path) {
     let left_out = ["./*.log", "./said", "./url", "LOG", "LOG.old.*", "*.tmp"].map(|name| format!("--exclude={name}"));
     let mut tar = Command::new("tar");
     tar.args(["--create", "--xz", "--sparse", "--sort=name", "--owner=0", "--group=0", "--numeric-owner"]);

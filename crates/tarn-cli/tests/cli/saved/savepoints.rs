@@ -1,10 +1,14 @@
 //! Every kind of state goes through a savepoint to another parallelism, with every answer right.
 
-use super::making::{TABLES, begin, send_the_last};
+use super::making::{TABLES, begin, pack, send_the_last};
 use super::site::{Build, Layout, Site, Stores};
-use super::{assert_goes_on, for_each_format, restore};
+use super::{assert_goes_on, for_each_format, restore, unpack};
 use crate::servers::run;
 use crate::*;
+
+/// Each is a savepoint of the job `saved`, named after its own format and its stored format.
+/// See "Stored bytes" in `CONTRIBUTING.md`.
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/savepoints");
 
 /// Stops the job with a savepoint, and gives the flags that start from it.
 fn save(mut launcher: Launcher, dir: &TempDir) -> String {
@@ -50,4 +54,29 @@ fn a_job_in_kafka_and_postgres_moves_to_another_etcd() {
     let site = Site::new(Layout::Kafka(&stores));
     assert_refused(&mut site.command(&Build::this(), &flags.replace("--yes", "")), "which can never go on");
     assert_goes_on(&site, &flags);
+}
+
+#[test]
+fn savepoints_that_releases_have_taken_go_on() {
+    let archives = Vec::from_iter(std::fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().file_name()));
+    assert!(!archives.is_empty());
+    for archive in archives {
+        // This run only fills the streams as they were when the savepoint was taken.
+        let site = Site::new(Layout::Memory);
+        let flags = run_until_saved(&site);
+        std::fs::remove_dir_all(site.dir.path().join("savepoint")).unwrap();
+        unpack(FIXTURES.as_ref(), archive.to_str().unwrap().trim_end_matches(".tar.xz"), site.dir.path());
+        assert_goes_on(&site, &format!("{flags} --start-at saved"));
+    }
+}
+
+#[test]
+#[ignore = "run it once for each new format of savepoints, or stored format"]
+fn save_a_savepoint() {
+    let site = Site::new(Layout::Memory);
+    run_until_saved(&site);
+    let manifest: Value =
+        serde_json::from_slice(&std::fs::read(site.dir.path().join("savepoint/manifest.json")).unwrap()).unwrap();
+    let name = format!("{}-{}.tar.xz", manifest["savepoint_format"], manifest["job"]["stored_format"]);
+    pack(site.dir.path(), "savepoint", &Path::new(FIXTURES).join(name));
 }
