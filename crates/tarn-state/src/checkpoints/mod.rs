@@ -37,6 +37,7 @@ mod base;
 mod buckets;
 mod claim;
 mod download;
+mod exchange;
 mod inventory;
 mod layout;
 mod marker;
