@@ -2,37 +2,27 @@
 
 use crate::error::{At, Result};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::{fs, io, thread};
 
 /// Removes a folder when it is dropped, without making the dropping thread wait for the disk.
 #[derive(Debug)]
 pub(crate) struct Folder {
     path: PathBuf,
-    left_at: OnceLock<PathBuf>,
 }
 
 impl Folder {
     /// Takes charge of `path`, which need not exist yet.
     pub fn own(path: PathBuf) -> Folder {
-        Folder { path, left_at: OnceLock::new() }
+        Folder { path }
     }
 
     pub fn path(&self) -> &Path {
         &self.path
     }
-
-    /// When it is dropped it is moved there instead, unless that name is taken.
-    pub fn leave_at(&self, path: PathBuf) {
-        let _ = self.left_at.set(path);
-    }
 }
 
 impl Drop for Folder {
     fn drop(&mut self) {
-        if self.left_at.get().is_some_and(|left_at| fs::rename(&self.path, left_at).is_ok()) {
-            return;
-        }
         // Moving it aside first frees the name at once, so a successor's files are never removed by mistake.
         let doomed = sibling(&self.path, "removed");
         if fs::rename(&self.path, &doomed).is_ok() {
