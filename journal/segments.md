@@ -19,7 +19,7 @@ These figures are from that trial, for one payment, with primary and standby tog
 | RocksDB with patches as merge operands | 28, 23 | 44 | 690 | 2.1 |
 | Segments with patches | 6, 5 | 10 | 480 | 2.2 |
 
-A store of our own is 2,500 lines that can lose people's state, so it had to beat RocksDB on other loads too. We built it in full, as `tarn-segments`, and
+A store of our own is 3,500 lines that can lose people's state, so it had to beat RocksDB on other loads too. We built it in full, as `tarn-segments`, and
 put it behind the same operations as the release's store and as RocksDB with patches.
 
 RESULTS

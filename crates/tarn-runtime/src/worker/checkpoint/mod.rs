@@ -1,7 +1,7 @@
 //! Moving a task's state in bulk: to and from the object store, the local disk and other workers.
 
-pub(crate) mod lazy_copy;
 mod exchange;
+pub(crate) mod lazy_copy;
 pub(crate) mod ledger_pages;
 pub(crate) mod local_copies;
 pub(crate) mod rescale;
