@@ -47,3 +47,21 @@ Now its task's upload fails until somebody deletes it, and the status names the 
 ## A failed pruning
 
 It was only logged, while the bucket grew. The leader now keeps the last tidying's failures in the status, until a tidying succeeds.
+
+## A request for each file
+
+**The problem.** Each primary asked for each of its objects at each checkpoint, which at 8 TB is over 100,000 requests. In an earlier model, at S3's 5,500 reads a second, 31 of 512 tasks had finished after two minutes.
+Names began with the tick, so all new objects fell in one range of keys. The leader's listings were over a hundred pages, one after another.
+
+| option | verdict |
+| --- | --- |
+| Only the leader compares tags, from its one listing | The fewest requests. But only a primary can mend an object, so damage would cost a checkpoint and need a new message |
+| **A prefix for each task, which its primary lists** | Chosen. One request for each thousand files, and damage is still mended in the very next checkpoint |
+
+A prefix is the task's number with its bits reversed, so the prefixes of any job differ from their first letter on. The leader lists one page, and if there is more it lists the prefixes side by side.
+A test counts as many requests for a checkpoint of twenty unchanged files as for one. An object is now known by its tag alone, because a header and a listing give its time to different precisions.
+
+## Google's and Azure's stores
+
+Both are the library's clients, with the same two patiences. Against Azurite, a job took checkpoints, stopped with `--verify`, lost every worker's disk, and went on with the right counts.
+`fake-gcs-server` refused the library's uploads, so `gs://` is tested only against the S3 stand-in, whose XML is close to Google's. Neither has met the real service, nor a file large enough to be sent in pieces.

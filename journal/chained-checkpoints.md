@@ -1,5 +1,7 @@
 # Chained checkpoints
 
+**This has been replaced by [one way to copy state](one-way-to-copy.md).**
+
 **The problem.** A standby writes its own files, so once it is promoted the object store has none of them. Its first checkpoint had to wait for its whole
 state: about 195 s for 15 GB at the top rate (computed). With a crash every few minutes somewhere in the job, no checkpoint would have completed. A trade, a handover
 and a rollback from a standby's local copy all have the same effect.

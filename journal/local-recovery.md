@@ -1,5 +1,7 @@
 # Rolling back from local disks
 
+**A local copy is now only a list of files, which a standby shares with its primary: see [one way to copy state](one-way-to-copy.md).**
+
 **The problem.** One task that lost both its copies made every task download its checkpoint, and then send a snapshot to a new standby. So did a stop and
 start, and a loss of power to everything. At the target that is 8 TB from the object store and 8 TB more between workers, nearly all of it to machines that had it.
 

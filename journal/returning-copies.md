@@ -1,5 +1,7 @@
 # A copy that returns
 
+**This has been replaced by [one way to copy state](one-way-to-copy.md).**
+
 **The problem.** An eviction threw away every copy on the worker, however soon it came back. With a few GB of state on eight workers, pausing
 one of them for 0.9 s every five seconds left the job protected 26% of the time. On 200 machines, where somebody is always late, the first real
 failure then met a job with no standbys. [Comparing digests](reusing-a-disk.md) sent little, but both sides still read the whole state, and

@@ -1,5 +1,7 @@
 # Reusing what is on a worker's disk
 
+**This has been replaced by [one way to copy state](one-way-to-copy.md).**
+
 **Problem.** A worker that was paused for a second lost all its roles, and each was then copied again whole. At Kestrel's
 13 GB a worker and the default rebuild rate that is minutes without protection, although nearly every row is still on
 its disk.

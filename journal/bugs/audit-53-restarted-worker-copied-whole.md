@@ -1,4 +1,4 @@
-# audit-53: a worker that returns can be sent whole tasks (partly fixed)
+# audit-53: a worker that returns can be sent whole tasks (fixed)
 
 It is what was left of [audit-51](audit-51-returning-worker-copied-whole.md). It breaks P23, and costs time and traffic. No output is wrong.
 
@@ -28,6 +28,9 @@ Two more mixed 52 faults with upgrades, stops and rollbacks, and broke no promis
 **Cost.** Each new primary copies that list once, on the event loop, at its first cut: 16 MiB at most, within the bound that it had. That was not timed. A worker that is not a member keeps its old local copies on disk until it is.
 The leader cannot tell whether a primary still has the keys, so it may seat a worker whose copy turns out too stale, and the task is then copied once more.
 
-**Not fixed.** A task that has had a second new primary meanwhile is still sent whole to a worker that was paused, or whose copy is of an earlier checkpoint. So is a task that the worker did not hold, when moves were under way.
+**What that left.** A task that has had a second new primary meanwhile is still sent whole to a worker that was paused, or whose copy is of an earlier checkpoint. So is a task that the worker did not hold, when moves were under way.
 By reading, so is one whose changed keys take more than 16 MiB, an eighth of its state or a sixteenth of the worker's memory, or if a checkpoint completes between the death and the takeover and another follows.
-`a_paused_worker_whose_task_has_moved_again_is_sent_no_snapshot_of_it` is expected to fail.
+`a_paused_worker_whose_task_has_moved_again_is_sent_no_snapshot_of_it` was expected to fail.
+
+**The rest.** [One way to copy state](../one-way-to-copy.md) replaced the lists of keys. A worker keeps every file that the present primary still has, however often the task has moved.
+The test is now `a_paused_worker_whose_task_has_moved_again_keeps_its_files_of_it`.
