@@ -60,7 +60,7 @@ impl Report {
             ["decision_bytes_to_standbys", "decision_bytes_carried", "decision_bytes_to_ledger"].map(bytes);
         self.decision_bytes_per_payment = ratio(self.decision_bytes as f64, payments);
         [self.rebuild_core_seconds, self.checkpoint_core_seconds] =
-            ["rebuild_milliseconds", "checkpoint_milliseconds"].map(|name| bytes(name) as f64 / 1e3);
+            ["rebuild_ms", "checkpoint_ms"].map(|name| bytes(name) as f64 / 1e3);
         self.relayed_bytes = bytes("relayed_bytes");
         self.state_bytes_per_payload_byte = ratio(self.state_bytes as f64, self.payload_bytes as f64);
         (self.peak_rss_bytes, self.peak_worker_rss_bytes) =

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tarn_protocol::background::{Allowance, Chore};
 
@@ -23,8 +23,6 @@ thread_local! {
 #[derive(Clone, Debug)]
 pub struct Slack {
     origin: Instant,
-    /// How much of the time of threads other than the event loop is charged.
-    thread_percent: Arc<AtomicU32>,
     accounts: Arc<[Account; Chore::ALL.len()]>,
 }
 
@@ -56,7 +54,7 @@ struct Running {
 
 impl Default for Slack {
     fn default() -> Slack {
-        Slack { origin: Instant::now(), thread_percent: Arc::new(100.into()), accounts: Arc::default() }
+        Slack { origin: Instant::now(), accounts: Arc::default() }
     }
 }
 
@@ -92,17 +90,12 @@ impl Slack {
         while let Some(wait) = self.wait(chore) {
             tokio::time::sleep(wait).await;
         }
-        self.charge(chore, Duration::from_secs_f64(size_bytes as f64 / MOVED_BYTES_PER_SECOND), 100);
+        self.charge(chore, Duration::from_secs_f64(size_bytes as f64 / MOVED_BYTES_PER_SECOND));
     }
 
     /// From now on, `chore` may take so many cores.
     pub fn set_share(&self, chore: Chore, cores: f64) {
         self.account(chore).allowance.lock().set_share(self.origin.elapsed(), cores);
-    }
-
-    /// From now on, only this part of the time that is spent [off the event loop](Slack::run) counts against a share.
-    pub fn set_thread_percent(&self, percent: u32) {
-        self.thread_percent.store(percent, Relaxed);
     }
 
     /// All the time that has gone to `chore`.
@@ -114,8 +107,8 @@ impl Slack {
         &self.accounts[chore as usize]
     }
 
-    fn charge(&self, chore: Chore, cost: Duration, percent: u32) {
-        self.account(chore).allowance.lock().charge(self.origin.elapsed(), cost * percent / 100);
+    fn charge(&self, chore: Chore, cost: Duration) {
+        self.account(chore).allowance.lock().charge(self.origin.elapsed(), cost);
         *self.account(chore).spent.lock() += cost;
     }
 
@@ -147,18 +140,14 @@ fn switch_to(next: Option<Running>) -> Option<Running> {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.slack.charge(self.chore, thread_time().saturating_sub(self.began), 100);
+        self.slack.charge(self.chore, thread_time().saturating_sub(self.began));
     }
 }
 
 impl Running {
     fn charge(&mut self) {
         let before = std::mem::replace(&mut self.charged_until, thread_time());
-        self.slack.charge(
-            self.chore,
-            self.charged_until.saturating_sub(before),
-            self.slack.thread_percent.load(Relaxed),
-        );
+        self.slack.charge(self.chore, self.charged_until.saturating_sub(before));
     }
 }
 

@@ -1,7 +1,7 @@
 //! The share of a worker's time that each [`Chore`] gets.
 //!
 //! Nobody can say beforehand how much time is spare: workers share cores, and a busy one batches better. So the *slack* is
-//! found by feedback. It falls as inputs queue, here or elsewhere, until the queues stop growing. Beneath it each chore has
+//! found by feedback. It falls as inputs queue anywhere in the job, until the queues stop growing. Beneath it each chore has
 //! a *floor*, which rises for as long as the chore is overdue, so that a job that is always behind still gets it done.
 
 use super::{Allowance, Chore};
@@ -13,8 +13,6 @@ use std::time::Duration;
 /// steeper fall would make the slack swing.
 const SLACK_CORES_MAX: f64 = 4.0;
 const HALVING_WAIT: Duration = Duration::from_millis(20);
-/// A queue at another worker counts for this fraction of its length, since that worker may share nothing with this one.
-const ELSEWHERE_DIVISOR: u32 = 4;
 const FLOOR_CORES_MIN: f64 = 0.1;
 const FLOOR_CORES_MAX: f64 = 0.5;
 const FLOOR_DOUBLING_TIME: Duration = Duration::from_secs(4);
@@ -72,10 +70,10 @@ impl Policy {
         self.is_checkpoint_wanted = progress.is_checkpoint_wanted;
     }
 
-    /// Takes a new tick, and the longest waits for a step at this worker and in the whole job.
-    pub fn on_tick(&mut self, now: Time, tick: Tick, own: Lag, job: Lag) {
+    /// Takes a new tick, and the longest wait for a step that came with it.
+    pub fn on_tick(&mut self, now: Time, tick: Tick, job: Lag) {
         self.note_checkpoint(now, tick.cut().filter(|cut| cut.is_checkpoint()).unwrap_or_default());
-        self.queued = own.queued().max(job.queued() / ELSEWHERE_DIVISOR);
+        self.queued = job.queued();
         self.review(now, job);
         self.late_since = (self.slack() < FLOOR_CORES_MAX).then(|| self.late_since.unwrap_or(now));
     }
@@ -154,7 +152,7 @@ mod tests {
     fn standbys_are_hurried_if_holding_them_back_does_not_shrink_the_queues() {
         let shares = [[300, 400, 500, 600], [600, 500, 400, 300]].map(|queues_ms| {
             let mut policy = Policy { rebuilding_since: Some(Time::ZERO), ..Policy::default() };
-            (1..).zip(queues_ms).for_each(|(at, ms)| policy.on_tick(SECOND * at, Tick::ZERO, queued(ms), queued(ms)));
+            (1..).zip(queues_ms).for_each(|(at, ms)| policy.on_tick(SECOND * at, Tick::ZERO, queued(ms)));
             share(&policy, 4, Chore::Rebuild)
         });
         assert_eq!(shares, [0.5, 0.2]);
@@ -164,7 +162,7 @@ mod tests {
     fn the_slack_falls_as_inputs_queue_but_only_to_a_floor_that_rises() {
         let mut policy = Policy { rebuilding_since: Some(Time::ZERO), ..Policy::default() };
         let shares = [0, 60, 5000].map(|queued_ms| {
-            policy.on_tick(Time::ZERO, Tick::ZERO, queued(queued_ms), queued(queued_ms));
+            policy.on_tick(Time::ZERO, Tick::ZERO, queued(queued_ms));
             share(&policy, 0, Chore::Rebuild)
         });
         assert_eq!(shares, [4.0, 0.5, 0.1]);
@@ -177,11 +175,11 @@ mod tests {
     #[test]
     fn a_checkpoint_gains_pace_and_hands_that_on_if_it_is_given_up() {
         let (mut policy, checkpoint) = (Policy::default(), |epoch| Tick::start_of(Epoch(epoch)).next_span(true));
-        policy.on_tick(100 * SECOND, checkpoint(1), queued(0), queued(0));
+        policy.on_tick(100 * SECOND, checkpoint(1), queued(0));
         assert_eq!([100, 106].map(|seconds| share(&policy, seconds, Chore::Checkpoint)), [0.1, 0.2]);
-        policy.on_tick(112 * SECOND, checkpoint(2), queued(0), queued(0));
+        policy.on_tick(112 * SECOND, checkpoint(2), queued(0));
         assert_eq!(share(&policy, 112, Chore::Checkpoint), 0.4);
-        policy.on_tick(112 * SECOND, checkpoint(2), queued(0), queued(5000));
+        policy.on_tick(112 * SECOND, checkpoint(2), queued(5000));
         assert_eq!(share(&policy, 112, Chore::Checkpoint), 0.1);
     }
 }

@@ -441,7 +441,7 @@ impl Worker {
         clock.follow(now, beat.leader, beat.sent);
         if beat.tick > *heard {
             (*heard, *watermarks, *as_of, *lag) = (beat.tick, beat.watermarks, beat.as_of, beat.lag);
-            self.background.on_tick(now, beat.tick, self.lag, beat.lag);
+            self.background.on_tick(now, beat.tick, beat.lag);
         }
         *frontier = beat.frontier.max(*frontier);
         let record = Record { version: beat.version, assignment: record.assignment.clone(), progress: beat.progress };

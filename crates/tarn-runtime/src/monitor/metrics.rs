@@ -237,9 +237,12 @@ impl Page {
         for (counters, kind, suffix) in [(&totals[..], "counter", "_total"), (GAUGES, "gauge", "")] {
             for (counter, meaning) in counters {
                 let meaning = if meaning.is_empty() { &counter.replace('_', " ") } else { meaning.trim() };
-                self.begin(&format!("worker_{counter}{suffix}"), kind, meaning);
+                // The status has only whole numbers, and Prometheus wants times in seconds.
+                let in_seconds = counter.strip_suffix("_ms").map(|stem| (format!("{stem}_seconds"), 1e3));
+                let (family, divisor) = in_seconds.unwrap_or((counter.to_string(), 1.0));
+                self.begin(&format!("worker_{family}{suffix}"), kind, meaning);
                 let values = workers.iter().filter_map(|(name, values)| Some((name, values.get(*counter)?)));
-                values.for_each(|(name, value)| self.sample(&[("worker", name)], value));
+                values.for_each(|(name, value)| self.sample(&[("worker", name)], *value as f64 / divisor));
             }
         }
     }

@@ -205,7 +205,7 @@ impl EventLoop {
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
         driver.pacing.begin_steps(started);
-        driver.scheduler.begin_round(heard_until, worker, self.meter.crowding());
+        driver.scheduler.begin_round(heard_until, worker);
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         let round = driver.pacing.end_steps(started, has_more);
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));

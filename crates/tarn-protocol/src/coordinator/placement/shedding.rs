@@ -8,8 +8,8 @@ use super::load::Load;
 use crate::coordinator::Coordinator;
 use crate::{Assignment, Move, Placement, TaskId, Tick, WorkerId};
 
-/// A trade stops its task for about this long, so a shorter queue is better worked off.
-const QUEUED_MS_MIN: u32 = 150;
+/// A trade holds up output for about this long, so a shorter queue is better worked off.
+const QUEUED_MS_MIN: u32 = 300;
 /// In a job that is behind everywhere, a worker with less than this many times the average has nothing to gain.
 const WORK_RATIO_MIN: f32 = 1.15;
 

@@ -77,11 +77,11 @@ counters! {
     /// States that were restored from this worker's local copy of a checkpoint.
     restored_locally,
     /// Time that went to making standbys.
-    rebuild_milliseconds,
+    rebuild_ms,
     /// Time that went to writing and uploading checkpoints.
-    checkpoint_milliseconds,
+    checkpoint_ms,
     /// Time that went to compaction and the like.
-    compaction_milliseconds,
+    compaction_ms,
     /// Rows that were looked for on disk.
     state_reads,
     /// Writes to links' sockets.

@@ -26,9 +26,9 @@ pub(crate) fn take(
     process.health.lock().note(process, worker.record());
     process.counters.state_reads.set(process.pool.store_reads());
     let spent_ms = |chore| process.pool.slack().spent(chore).as_millis() as u64;
-    process.counters.rebuild_milliseconds.set(spent_ms(Chore::Rebuild));
-    process.counters.checkpoint_milliseconds.set(spent_ms(Chore::Checkpoint));
-    process.counters.compaction_milliseconds.set(spent_ms(Chore::Compaction));
+    process.counters.rebuild_ms.set(spent_ms(Chore::Rebuild));
+    process.counters.checkpoint_ms.set(spent_ms(Chore::Checkpoint));
+    process.counters.compaction_ms.set(spent_ms(Chore::Compaction));
     process.counters.certificate_expiry_timestamp_seconds.set(first_expiry_unix_seconds().unwrap_or(0));
     meter.excuse_reads(process.pool.take_awaited_reads());
     let primaries = || driver.replicas.values().filter_map(|replica| replica.startup.running());

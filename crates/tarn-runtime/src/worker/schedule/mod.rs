@@ -19,9 +19,6 @@ const RECOVERY_TIME: Duration = Duration::from_millis(8);
 const DECODING_TIME_MAX: Duration = Duration::from_millis(50);
 /// Shares follow the lag, which comes with each tick.
 const SHARING_INTERVAL: Duration = Duration::from_millis(5);
-/// Another thread takes time from records only if cores are short.
-/// With cores to spare a thread's time counts for this little, which stands for its use of the disk, the network and memory.
-const THREAD_PERCENT_MIN: u32 = 20;
 
 /// Work that is done on the event loop, a slice at a time.
 #[derive(Clone, Copy)]
@@ -80,11 +77,9 @@ impl Scheduler {
         Instant::now() + self.slice(work)
     }
 
-    /// `crowding` says how much the event loop has lately had to wait for a core, from 0 to 1.
-    pub fn begin_round(&mut self, now: Time, worker: &Worker, crowding: f32) {
+    pub fn begin_round(&mut self, now: Time, worker: &Worker) {
         if now >= self.shared_at + SHARING_INTERVAL {
             self.shared_at = now;
-            self.slack.set_thread_percent(((100.0 * crowding) as u32).clamp(THREAD_PERCENT_MIN, 100));
             Chore::ALL.into_iter().for_each(|chore| self.slack.set_share(chore, worker.share_for(now, chore)));
         }
     }
