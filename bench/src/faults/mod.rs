@@ -3,11 +3,13 @@
 
 mod checkpoints;
 mod cluster;
+mod finality;
 mod garbage;
 mod hidden_clock;
 mod local;
 mod operations;
 mod outages;
+mod savepoints;
 mod tls;
 mod workers;
 
@@ -54,11 +56,13 @@ const CASES: &[Case] = &[
     short("lose-both-copies", workers::lose_both_copies, "the job rolls back, and what readers saw still stands"),
     short("upgrade", operations::upgrade, "new versions take over in turn, whatever dies before, during and after"),
     short("rescale", operations::rescale, "a stopped job goes on at another parallelism, whatever dies meanwhile"),
+    short("savepoints", savepoints::relay, "the chains go on from savepoints that were taken under faults"),
     short("rolling-restart", operations::rolling_restart, "SIGTERM to each process in turn never leaves a task unprotected"),
     short("drain-and-scale", operations::drain_and_scale, "added workers take load, and a drain outlasts any failure"),
     short("kill-everything", outages::kill_everything, "the job resumes from its folder, with every acknowledged input"),
     short("kill-leader", outages::kill_leader, "a spare coordinator leads, and can arrange a takeover"),
     short("pause-leader", outages::pause_leader, "a leader that wakes after it was replaced does no harm"),
+    short("local-finality", finality::run, "output that did not wait for the frontier outlasts takeovers and a rollback"),
     short("tolerate-0", workers::tolerate_0, "without standbys, a rollback gives the right answers"),
     short("tolerate-2", workers::tolerate_2, "two workers die together, with no rollback"),
     short("tolerate-3", workers::tolerate_3, "three workers die together, with no rollback"),

@@ -7,12 +7,14 @@
 mod given;
 mod machine;
 mod security;
+mod start;
 mod values;
 
 pub use given::Given;
 pub use machine::machine_memory_bytes;
 pub use security::{Secret, Security};
-pub use values::{Advertised, KafkaOption, parse_duration, path_parser};
+pub use start::{Start, StartAt};
+pub use values::{Advertised, KafkaOption, parse_duration, path_parser, size as parse_size};
 
 use anyhow::{Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
@@ -52,6 +54,13 @@ pub struct Settings {
     /// How much of a task's decision log its frames may carry
     #[arg(long, value_name = "MODE", default_value = "bounded")]
     pub carry: Carry,
+
+    // With `local`, a silent worker delays only the records that pass through its tasks. It is off by default because every
+    // shuffle then waits for a write to the ledger, and because it has not yet run on separate machines. Turn it on where
+    // there are so many machines that one is often stalled (see `journal/local-finality.md`).
+    /// What must be durable before output is committed; only a stopped job can change it
+    #[arg(long, value_name = "RULE", default_value = "global")]
+    pub finality: Finality,
 
     /// Whether frames go by way of relays, so that a worker has about 2√N links instead of N; auto is from 40 workers
     #[arg(long, value_name = "WHEN", default_value = "auto")]
@@ -178,6 +187,10 @@ pub struct Settings {
     #[arg(long, value_name = "ADDR", value_parser = values::address)]
     pub local: Option<SocketAddr>,
 
+    /// What the job starts from
+    #[command(flatten)]
+    pub start: Start,
+
     /// Who may connect
     #[command(flatten)]
     pub security: Security,
@@ -217,6 +230,15 @@ pub enum Carry {
     Pessimistic,
     /// The whole log, to every consumer
     Classic,
+}
+
+/// What must be durable before output is committed (rule 4).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Finality {
+    /// The decisions of every task up to the same tick
+    Global,
+    /// Only the decisions that led to that output
+    Local,
 }
 
 /// How long the leader waits for a worker's heartbeats.
@@ -289,6 +311,10 @@ impl Settings {
             self.retention().is_none() || self.kafka.is_none(),
             "retention is for the launcher's own log; with --kafka, set retention.ms on the topics instead"
         );
+        ensure!(
+            self.start.start_at.is_empty() || self.start.has_state(),
+            "start-at is set, but neither from nor import is; a new source starts where the job's code says"
+        );
         self.check_security()?;
         // A checkpoint is a cut too.
         self.cut_interval = self.cut_interval.min(self.checkpoint_interval);
@@ -306,6 +332,7 @@ impl Settings {
         let settings = [
             ("etcd", Some(self.etcd.join(",")), "docs/etcd.md says how to log in"),
             ("kafka", self.kafka.clone(), "give it as --kafka-option sasl.password=.."),
+            ("from", self.start.from.clone(), s3_remedy),
             ("checkpoints", self.checkpoints.clone(), s3_remedy),
         ];
         for (setting, address, remedy) in settings.into_iter().chain(s3_endpoints) {
