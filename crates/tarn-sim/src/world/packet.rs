@@ -164,6 +164,7 @@ pub(crate) enum Reply {
     LedgerRead(Role, Option<Bytes>, Vec<Vec<Bytes>>),
     /// `None` if the primary does not keep it.
     Fetched(Role, Tick, Option<Files>),
+    Followed(Role, Tick, Files),
     Stored(Option<Record>),
     /// One sink has been, and then all.
     SinkFenced,

@@ -90,7 +90,12 @@ impl Coordinator {
             let Some(placement) = next.tasks.get(task.index()).filter(is_still) else { continue };
             let Some(latest) = placement.standbys.iter().max_by_key(|seat| seat.since).copied() else { continue };
             let load = load.get_or_insert_with(|| Load::of(next, &self.topology, &self.placer.loads));
-            if load.is_free_for(task, placement, load.index(worker)) {
+            // It may have files of far more tasks than its share.
+            let roles = |worker| load.primaries[load.index(worker)] + load.standbys[load.index(worker)];
+            let is_home = |home: &Home| next.member(worker).is_some_and(|it| it.name == home.name);
+            let is_due =
+                roles(worker) <= roles(latest.worker) || self.placer.displaced.0.get(&task).is_some_and(is_home);
+            if is_due && load.is_free_for(task, placement, load.index(worker)) {
                 move_standby(next, load, task, latest.worker, worker);
             }
         }

@@ -49,9 +49,13 @@ pub(crate) fn reuse_copies(
     let report = |worker| contacts.get(worker).and_then(|contact| contact.report.as_ref());
     let spare_copies = |worker| report(worker).map_or(&[][..], |report| &report.spare_copies);
     let staying = next.members.iter().filter(|member| !next.leaving.contains(&member.id) && !is_doubtful(member));
-    let offers = staying.flat_map(|member| spare_copies(member.id).iter().map(|task| (member.id, *task)));
+    let offers = staying
+        .flat_map(|member| spare_copies(member.id).iter().enumerate().map(|(turn, task)| (turn, member.id, *task)));
     let mut seated = false;
-    for (worker, task) in Vec::from_iter(offers) {
+    // Workers take turns, since several may have files of the same tasks.
+    let mut offers = Vec::from_iter(offers);
+    offers.sort_unstable();
+    for (_, worker, task) in offers {
         let Some(mut placement) = next.tasks.get(task.index()).filter(|it| it.moving.is_none()).cloned() else {
             continue;
         };

@@ -93,11 +93,16 @@ impl SimDriver<'_> {
     /// Takes the next part of some slow work. Gives the event that ends it, or why it never can end.
     pub fn carry_on(&mut self, from: Node, cargo: Cargo) -> Result<Option<Event>, (Role, String)> {
         match cargo {
-            Cargo::Fetch(standby, cut) | Cargo::Follow(standby, cut) => {
+            Cargo::Fetch(standby, cut) => {
                 let mut of_task = self.replicas.iter().filter(|(role, _)| role.task == standby.task);
-                let kept = of_task.find_map(|(_, replica)| replica.snapshots.get(&cut));
-                let files = kept.or(self.local.get(&(cut, standby.task)).map(|(files, _)| files)).cloned();
+                let files = of_task.find_map(|(_, replica)| replica.snapshots.get(&cut)).cloned();
                 self.world.reply(self.me, from, Reply::Fetched(standby, cut, files));
+                Ok(None)
+            }
+            Cargo::Follow(standby, checkpoint) => {
+                if let Some((files, _)) = self.local.get(&(checkpoint, standby.task)) {
+                    self.world.reply(self.me, from, Reply::Followed(standby, checkpoint, files.clone()));
+                }
                 Ok(None)
             }
             Cargo::Upload(task, checkpoint) => {
@@ -176,9 +181,9 @@ impl SimDriver<'_> {
                 self.replicas.get_mut(&primary)?.ledger_pages = pages;
                 Some(event)
             }
-            Reply::Fetched(standby, cut, files) if self.replicas.get(&standby)?.rows.is_some() => {
-                let (_, rows) = self.replica(standby).following.take_if(|(checkpoint, _)| *checkpoint == cut)?;
-                let files = files?;
+            Reply::Followed(standby, cut, files) => {
+                let (_, rows) =
+                    self.replicas.get_mut(&standby)?.following.take_if(|(checkpoint, _)| *checkpoint == cut)?;
                 assert!(files.rows() == rows, "a checkpoint's files take the place of just the changes that they hold");
                 self.take_files(standby, cut, files, false);
                 self.world.note(Moment::FollowedFiles, Some(standby.task));
