@@ -17,7 +17,7 @@
 **What "protected" means meanwhile.** A second failure is a takeover and not a rollback, but that takeover is slow, and it needs the object store. Before, the same two failures meant a rollback, which needs the store too.
 In an earlier trial MinIO served 750 to 960 small reads a second, so a busy task falls behind until its files have come.
 
-**Measured.** LAZY
+**Measured.** The fault case `lazy-copies` has about 250 MB of state and a rebuild rate of 1 MiB a second. It loses a primary twice running, and then every disk. Every verdict was right, and the worst wait was 3.7 s (one run, on a crowded machine, with a folder for the store).
 
 **A wrong guess.** A test hung at its 129th read. The reader blocked on a Tokio task from inside another, whose cooperative budget had run out and could never be renewed. That wait is now outside the budget.
 

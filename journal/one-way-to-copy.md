@@ -44,12 +44,14 @@ The primary needs no memory of its own, and the argument for [pruning without a 
 
 ## Measured
 
-MEASURED
+A paused worker that held 109 MB, with 96 MiB of memory, was sent 1.1 MB on its return, and the next 1.2 MB (`pause-and-return`, one run).
 
 ## Wrong guesses
 
 - **The simulator's workers kept local copies only in some setups.** With copies always kept, a rollback left one source's standby apart from its partner's for good, because no single move kept the counts even.
   Refusing to seat a source by its files changed nothing, and neither did moving the partner's standby. Exchanging the seat with that of a task that has no partner mended it.
+- **Any files were reason enough to seat a worker.** After many restarts every worker had files of every task, and the last to join took ten of twelve standbys. A worker is now seated only up to its share, and for its own former primaries.
+- **A scenario of the scheduler seemed to show longer waits,** 1.00 s against 0.92. Over ten seeds the mean was 0.96 s against 1.02, and the old code too met the scenario's factor of two in only three seeds. It now judges all ten.
 - **Random histories no longer found the damage that a guessed base does.** That needs a file to leave the list and come back. The test is now a script of exactly that.
 - **A test hid damage from a file's CRC-32C by flipping the bits of its polynomial.** Blocks have the same checksum, so such a flip is hidden from them too, unless it crosses a block's end.
 

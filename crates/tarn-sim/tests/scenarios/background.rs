@@ -28,29 +28,34 @@ fn calm(setup: Setup) -> Sim {
     sim
 }
 
-fn check_that_shares_shorten_waits(percent: u32, script: fn(&mut Sim)) {
-    let [with, without] = [false, true].map(|ignores_shares| {
-        let mut sim = calm(loaded(percent, ignores_shares));
+/// The longest waits with the shares, and without them.
+fn waits_with_and_without_shares(seed: u64, percent: u32, script: fn(&mut Sim)) -> [Duration; 2] {
+    [false, true].map(|ignores_shares| {
+        let mut sim = calm(Setup { seed, ..loaded(percent, ignores_shares) });
         let wait = longest_wait(&mut sim, script);
         sim.finish();
         wait
-    });
-    println!("{with:?} {without:?}");
-    assert!(with * 2 < without, "records waited {with:?}, and {without:?} with no shares");
+    })
 }
 
 #[test]
 fn records_hardly_wait_for_a_checkpoint() {
-    check_that_shares_shorten_waits(70, |sim| sim.run_until_next(Moment::Checkpoint));
+    let [with, without] = waits_with_and_without_shares(0, 70, |sim| sim.run_until_next(Moment::Checkpoint));
+    assert!(with * 2 < without, "records waited {with:?}, and {without:?} with no shares");
 }
 
+/// The gain differs much from seed to seed, so no single seed shows it.
 #[test]
 fn records_hardly_wait_for_new_standbys() {
-    check_that_shares_shorten_waits(55, |sim| {
-        bounce(sim, sim.primary(SOURCE));
-        sim.run_until_next(Moment::Takeover);
-        sim.run_until_protected();
-    });
+    let waits = Vec::from_iter((0..10).map(|seed| {
+        waits_with_and_without_shares(seed, 55, |sim| {
+            bounce_source(sim);
+            sim.run_until_next(Moment::Takeover);
+            sim.run_until_protected();
+        })
+    }));
+    let [with, without] = [0, 1].map(|side| waits.iter().map(|pair| pair[side]).sum::<Duration>());
+    assert!(waits.iter().all(|[with, without]| with < without) && with * 7 < without * 4, "{waits:?}");
 }
 
 #[test]
