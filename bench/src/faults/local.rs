@@ -6,8 +6,8 @@ use crate::run::{FaultReport, Options, Report, Run};
 use anyhow::{Result, ensure};
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::path::Path;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 /// What a worker logs for each task that it downloads.
 const DOWNLOADS: &str = "is not all on this disk";
@@ -45,13 +45,14 @@ pub fn recovery(name: &str, options: Options) -> Result<Report> {
         restart_in_place(run)?;
 
         let before = await_copies(run)?;
+        let files = FilesHeld::by(run, &before)?;
         let parallelism = before.primaries().map(|(_, task)| task.index + 1).max().unwrap_or(1);
         run.strike("tarn stop, and a new start", |run| {
             run.engine.command("stop")?;
             run.engine.relaunch(parallelism)?;
             run.engine.await_status("the job to run again", Status::is_running)
         })?;
-        expect_nothing_moved(run, &before)?;
+        expect_nothing_moved(run, &before, &files)?;
 
         let before = await_copies(run)?;
         let victims = before.holders_of("score")?;
@@ -83,22 +84,56 @@ pub fn recovery(name: &str, options: Options) -> Result<Report> {
 /// Kills every process, which on a cluster also loses whatever was not synced.
 pub fn restart_in_place(run: &mut Run) -> Result<()> {
     let before = await_copies(run)?;
+    let files = FilesHeld::by(run, &before)?;
     run.kill_everything()?;
-    expect_nothing_moved(run, &before)
+    expect_nothing_moved(run, &before, &files)
 }
 
-/// After a start of new processes: no primary has downloaded anything, and standbys have been sent only what has changed since.
-fn expect_nothing_moved(run: &Run, before: &Status) -> Result<()> {
+/// The files of the workers' states, each with when it was written.
+pub struct FilesHeld(Vec<(PathBuf, SystemTime)>);
+
+impl FilesHeld {
+    pub fn by(run: &Run, status: &Status) -> Result<FilesHeld> {
+        let mut files = Vec::new();
+        for worker in &status.workers {
+            let paths = fs::read_dir(run.engine.folder(worker)?.join(FILES))?.flatten().map(|entry| entry.path());
+            let whole = paths.filter(|path| path.extension().is_some_and(|it| it == "seg"));
+            files.extend(whole.filter_map(|path| written_at(&path).map(|at| (path, at))));
+        }
+        ensure!(!files.is_empty(), "no worker has any files");
+        Ok(FilesHeld(files))
+    }
+
+    /// No count of bytes could show this, since a primary may merge any of its files into new ones meanwhile.
+    pub fn expect_none_fetched_again(&self) -> Result<()> {
+        let again = Vec::from_iter(self.0.iter().filter(|(path, at)| written_at(path).is_some_and(|now| now != *at)));
+        ensure!(again.is_empty(), "workers fetched files that they had: {again:?}");
+        Ok(())
+    }
+}
+
+/// `None` for a file that has gone, or is not yet part of a local copy, which makes it read-only.
+fn written_at(path: &Path) -> Option<SystemTime> {
+    path.metadata().ok().filter(|metadata| metadata.permissions().readonly())?.modified().ok()
+}
+
+/// How many tasks have rows, and so files.
+pub fn tasks_with_rows(status: &Status) -> u64 {
+    status.primaries().filter(|(_, task)| task.size_bytes > 0).count() as u64
+}
+
+/// After a start of new processes: no primary has downloaded anything, and every standby has gone on from its files.
+fn expect_nothing_moved(run: &Run, before: &Status, files: &FilesHeld) -> Result<()> {
     let status = run.engine.await_checkpoint()?;
     let sum = |name| status.workers.iter().map(|worker| worker.counter(name)).sum::<u64>();
-    let [restores, downloaded, copied] = ["restored_locally", "downloaded_bytes", "copied_bytes"].map(sum);
-    let (primaries, held) =
-        (before.primaries().count(), before.primaries().map(|(_, task)| task.size_bytes).sum::<u64>());
+    let [restores, downloaded, returns] = ["restored_locally", "downloaded_bytes", "returned_standbys"].map(sum);
+    let (primaries, standbys) = (before.primaries().count() as u64, tasks_with_rows(before));
     ensure!(
-        (restores, downloaded) == (primaries as u64, 0) && copied < held / 10,
-        "{restores} of {primaries} primaries came from local disks; of {held} bytes, {downloaded} were downloaded and {copied} copied"
+        (restores, downloaded) == (primaries, 0) && returns >= standbys,
+        "{restores} of {primaries} primaries and {returns} of {standbys} standbys came from local disks, and {downloaded} \
+         bytes were downloaded"
     );
-    Ok(())
+    files.expect_none_fetched_again()
 }
 
 #[derive(Clone, Copy, Debug)]
