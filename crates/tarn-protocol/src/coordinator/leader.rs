@@ -21,7 +21,7 @@ impl Coordinator {
         {
             self.propose(now, change);
         }
-        if self.ticker.beat(now, &self.config, &self.record.progress, !self.store.is_busy) {
+        if self.ticker.beat(now, &self.config, &self.record, !self.store.is_busy) {
             let beat = self.last_beat(now);
             match self.ticker.audience(now, &self.config) {
                 Some(heads) => self.actions.extend(heads.iter().map(|head| Action::Send(*head, beat.clone()))),
@@ -154,10 +154,12 @@ impl Coordinator {
             let is_steady = quiet >= silence * STEADY_SILENCES;
             changed = balance::plan(&mut next, &self.topology, &self.placer.loads, &self.placer.displaced, is_steady);
         }
+        let is_relieving = self.relieve_heirs(&mut next, cut);
         // A worker that is being restarted is the best home for the standbys that are missing, so it gets a moment.
         if changed || next.members.len() >= workers || quiet >= silence {
             changed |= standbys::fill(&mut next, &self.topology, &self.placer.loads, tolerate);
         }
+        changed |= is_relieving;
         let is_moving = !next.leaving.is_empty() || next.tasks.iter().any(|task| task.moving.is_some());
         let is_put_off = !self.placer.loads.on_probation.is_empty();
         self.placer.settled_in = (may_balance && !changed && !is_moving && !is_put_off).then_some(epoch);
