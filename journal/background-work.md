@@ -1,5 +1,7 @@
 # Checkpoints and rebuilding give way to records
 
+[One scheduler](slack.md) has since replaced these rates, these slices and the idle class.
+
 ## The problem
 
 With ten kills at 500,000 payments a second on eight cores (a quiet EPYC VM, commit `96f1356`), seven worst waits were

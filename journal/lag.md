@@ -1,0 +1,44 @@
+# How late the job is
+
+## The problem
+
+A Python job whose one slow stage lay behind a shuffle was sent 200,000 records at once. Twenty seconds later, 195,224 were still in Tarn's own queues (an earlier trial). The source had
+read them all, so its lag was 0, and the commit delay was under half a second. No alert could fire. [Background work](slack.md) needed the same missing figure.
+
+## Two numbers
+
+| number | what it counts | for |
+| --- | --- | --- |
+| lag | The age of the oldest input that is unread, in a frame, in a lookup or at a sink | People |
+| queueing | The longest that any input has now waited for one task's step | The scheduler |
+
+The first plan had only the lag, with a limit of 150 ms. But on eight quiet cores at 384,000 payments a second, a calm Kestrel's lag was 130 to 200 ms while its queueing was under 10 ms. The rest is the slowest
+lookup, which no processor would shorten. A job with a slower service, or a fleet with slow commits, would have been late for ever.
+
+## Whose clock
+
+| option | why not, or what it costs |
+| --- | --- |
+| Producers' timestamps, as an earlier trial had | They may be event times of years ago, or from a wrong clock |
+| The job's time of day | Workers agree on it only to within a second |
+| Ages in place of times, so that no clock is shared | The time in write buffers, relays and a paused worker's socket is lost, and in a large job that is much of the wait |
+| A frame's tick, as turns used | It starts again at each shuffle. In an earlier trial no task seemed more than 2.7 s behind while a payment waited 7.5 s |
+| **The leader's clock, sent with each tick (kept)** | It is wrong by the quickest tick's journey. A frame's short form grows by a byte or two |
+
+Each frame carries its *origin*, the arrival of the oldest input behind it. Nothing of this is logged or stored, so it cannot make a replay differ. What a takeover loses is
+replaced by the job's oldest origin at that moment, which every worker has from the last tick. So a backlog keeps its age when its source moves.
+
+Nobody sees a message arrive in Kafka. It came after its partition was last read to the end and before it was fetched, and its timestamp is believed only within those bounds.
+
+A report is sent whenever it changes, and a lag changes all the time. So a worker measures it only when it has a new tick to report anyway, or once in a sweep.
+
+## Oldest first
+
+A worker's tasks wait for one whose input is much older. They now compare origins, so an heir's backlog is shared with the frames that pass through it, and waits do not add up along the way.
+An earlier trial also held back every source in the job until the latest had caught up. That was left out, since one stuck source would slow the rest. Neither was timed by itself here.
+
+## What is approximate
+
+- A latency sample is the oldest input behind a sink's step, so the histogram's median is above the typical record's.
+- Frames are not decoded while they wait, so the count of queued records is their bytes over the mean record's.
+- Records in a window, a sort or a `reorder` do not count. They wait on purpose, perhaps for days, and watermarks show that.
