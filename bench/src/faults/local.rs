@@ -97,8 +97,9 @@ impl FilesHeld {
         let mut files = Vec::new();
         for worker in &status.workers {
             let paths = fs::read_dir(run.engine.folder(worker)?.join(FILES))?.flatten().map(|entry| entry.path());
-            let whole = paths.filter(|path| path.extension().is_some_and(|it| it == "seg"));
-            files.extend(whole.filter_map(|path| written_at(&path).map(|at| (path, at))));
+            // A file is read-only once a local copy has it.
+            let kept = paths.filter(|path| path.metadata().is_ok_and(|it| it.permissions().readonly()));
+            files.extend(kept.filter_map(|path| written_at(&path).map(|at| (path, at))));
         }
         ensure!(!files.is_empty(), "no worker has any files");
         Ok(FilesHeld(files))
@@ -112,9 +113,8 @@ impl FilesHeld {
     }
 }
 
-/// `None` for a file that has gone, or is not yet part of a local copy, which makes it read-only.
 fn written_at(path: &Path) -> Option<SystemTime> {
-    path.metadata().ok().filter(|metadata| metadata.permissions().readonly())?.modified().ok()
+    path.metadata().ok()?.modified().ok()
 }
 
 /// How many tasks have rows, and so files.
