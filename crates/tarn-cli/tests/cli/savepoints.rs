@@ -49,7 +49,11 @@ fn saved_tally(dir: &TempDir) -> (Launcher, String) {
 #[test]
 fn values_that_await_their_migration_go_through_a_savepoint() {
     let dirs = [(); 3].map(|()| TempDir::new().unwrap());
-    let (_, first) = saved_tally(&dirs[0]);
+    let original = having_tallied(&dirs[0], 500);
+    // A timer that fired under the new code would migrate its key's value.
+    original.assert_tallied(500);
+    let first = save(&original, &dirs[0], "savepoint");
+    drop(original);
     let from_first = format!("--from {first} --parallelism 3");
     assert_refused(&mut tally(&dirs[1], &from_first, "--release 2 --careless"), "was u32, and is u64");
     let launcher = start(&dirs[1], &from_first, "--release 2");
