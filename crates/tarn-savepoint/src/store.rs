@@ -59,7 +59,7 @@ impl Store {
     pub fn download(&self, task: TaskId, workspace: &Workspace) -> Result<State> {
         let folder = Folder::new(workspace.dir().join(format!("saved-{task}")));
         let (snapshot, _) = self.runtime.block_on(self.checkpoints.of(task).download(task, self.tick, &folder))?;
-        Ok(State::open(&workspace.pool, &snapshot)?)
+        Ok(State::open_cold(&workspace.pool, &snapshot)?)
     }
 
     pub fn upload(&self, task: TaskId, mut state: State, part: Bytes) -> Result<()> {
