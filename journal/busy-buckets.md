@@ -64,4 +64,4 @@ A test counts as many requests for a checkpoint of twenty unchanged files as for
 ## Google's and Azure's stores
 
 Both are the library's clients, with the same two patiences. Against Azurite, a job took checkpoints, stopped with `--verify`, lost every worker's disk, and went on with the right counts.
-`fake-gcs-server` refused the library's uploads, so `gs://` is tested only against the S3 stand-in, whose XML is close to Google's. Neither has met the real service, nor a file large enough to be sent in pieces.
+`fake-gcs-server` refused the library's uploads, so `gs://` is tested only against the S3 stand-in, whose XML is close to Google's. That cannot serve Google's batches of deletions, so pruning there is untested. Neither has met the real service, nor a file large enough to be sent in pieces.

@@ -345,7 +345,7 @@ async fn a_store_that_is_away_is_told_apart_from_a_missing_checkpoint() {
     assert!(matches!(away.download(TASK, tick(1, 1), &worker.folder).await, Err(Error::Unavailable(_))));
 }
 
-/// Google's XML interface is close enough to S3's for the same server to stand in.
+/// Google's XML interface is close enough to S3's for the same server to stand in, but for deletions.
 #[tokio::test]
 async fn a_google_bucket_holds_checkpoints() {
     let key = serde_json::json!({
@@ -364,8 +364,6 @@ async fn a_google_bucket_holds_checkpoints() {
     for version in 1..=2 {
         let (now, snapshot) = (tick(1, version.into()), snapshot_of(&mut worker.create(), 400, version));
         place.upload(now, &snapshot).await;
-        place.prune(now).await;
-        assert!(place.size_bytes().await < snapshot.size_bytes() + (32 << 10));
         place.verify(now, 400, version).await;
     }
 }

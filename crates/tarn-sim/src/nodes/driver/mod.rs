@@ -189,6 +189,7 @@ impl SimDriver<'_> {
                 self.world.note(Moment::FollowedFiles, Some(standby.task));
                 None
             }
+            Reply::Fetched(standby, ..) if !self.replicas.contains_key(&standby) => None,
             Reply::Fetched(standby, cut, None) => {
                 self.later(from, Cargo::Fetch(standby, cut));
                 None
