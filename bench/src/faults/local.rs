@@ -58,7 +58,10 @@ pub fn recovery(name: &str, options: Options) -> Result<Report> {
         let is_victim = |worker: &&Worker| victims.iter().any(|victim| victim.name == worker.name);
         let survivors = || before.workers.iter().filter(|worker| !is_victim(worker)).flat_map(|worker| &worker.tasks);
         // A task with no rows has no file to download.
-        let lost = before.primaries().filter(|(_, task)| task.size_bytes > 0 && !survivors().any(|copy| copy.is(task))).count();
+        let lost = before
+            .primaries()
+            .filter(|(_, task)| task.size_bytes > 0 && !survivors().any(|copy| copy.is(task)))
+            .count();
         ensure!(run.destroy(&victims)?.rollbacks() > 0, "a task lost every copy, yet the job did not roll back");
         run.engine.await_checkpoint()?;
         let (downloads, size_bytes) =

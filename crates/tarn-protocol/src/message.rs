@@ -363,6 +363,8 @@ pub struct LoadReport {
     pub tasks: Vec<(TaskId, u16)>,
     /// The bytes in each primary's rows.
     pub sizes: Vec<(TaskId, u64)>,
+    /// The bytes that a copy of each primary takes on a disk, with its stale rows.
+    pub footprints: Vec<(TaskId, u64)>,
     /// Its disk, if that has a limit. A disk that is late with a write is left out, unless it is full or stuck.
     pub disk: Option<Disk>,
 }

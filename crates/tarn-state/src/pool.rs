@@ -136,8 +136,9 @@ impl Pool {
 
     /// Says how much of the kernel's page cache its states can count on. Stores that are larger together use direct I/O.
     /// Until this is called, it is as much again as the budget.
-    pub fn set_page_cache_bytes(&self, size_bytes: usize) {
+    pub fn with_page_cache(self, size_bytes: usize) -> Pool {
         self.0.page_cache_bytes.store(size_bytes, Relaxed);
+        self
     }
 
     /// How many rows its states have ever looked for on disk.

@@ -17,8 +17,8 @@
 //! Claims and the checkpoint store's markers are read before the migration, so every release must read their earlier forms.
 
 mod format19;
-mod tables;
 mod format20;
+mod tables;
 
 use crate::history;
 use crate::job::Job;

@@ -249,6 +249,8 @@ impl WorkerNode {
         let lost_percent = if self.process.is_starved || self.has_lost_time { 90 } else { 0 };
         LoadReport {
             sizes: primaries.clone().filter_map(size).collect(),
+            // As for a job that overwrites its rows whole.
+            footprints: primaries.clone().filter_map(size).map(|(task, bytes)| (task, bytes / 100 * 157)).collect(),
             disk: disk.filter(|disk| !stopped_for(1) || disk.is_full || disk.is_stuck),
             lost_percent: if is_held && is_member { LoadReport::HELD_BY_DISK } else { lost_percent },
             is_behind: world.is_overloaded,

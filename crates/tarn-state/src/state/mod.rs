@@ -85,6 +85,8 @@ pub struct Stats {
     pub size_bytes: u64,
     /// The length of the store's files.
     pub stored_bytes: u64,
+    /// What a copy of the state should be given on a disk, with the files that only the last checkpoint holds.
+    pub footprint_bytes: u64,
     /// Rows that have been looked for in the store.
     pub store_reads: u64,
     /// Those of them that a caller had to wait for, since they had not been read ahead.
@@ -200,11 +202,18 @@ impl State {
 
     /// Its sizes and counts.
     pub fn stats(&self) -> Stats {
+        let stats = self.store.written().stats;
+        let size_bytes = stats.row_bytes.max(self.cache.arena.live_bytes() as u64);
+        // The more stale rows a store has, the faster it replaces its files, and so the more of them a checkpoint pins.
+        // A state in memory is rewritten now and then, so its share swings, and its average counts.
+        let stale_bytes = stats.stored_bytes.saturating_sub(size_bytes);
+        let excess_bytes = if self.sweeps.is_spilled { stale_bytes + stale_bytes / 4 } else { size_bytes / 5 * 3 };
         Stats {
             cached_rows: self.cache.rows() as u64,
             cached_bytes: self.cached_bytes() as u64,
-            size_bytes: self.store.written().stats.row_bytes.max(self.cache.arena.live_bytes() as u64),
-            stored_bytes: self.store.written().stats.stored_bytes,
+            size_bytes,
+            stored_bytes: stats.stored_bytes,
+            footprint_bytes: size_bytes + excess_bytes,
             ..self.counts
         }
     }

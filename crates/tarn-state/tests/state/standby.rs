@@ -32,6 +32,8 @@ impl Pair {
 
     fn checkpoint(&mut self) -> Snapshot {
         self.cut();
+        // Rows that it evicted after the mark would rightly make a run of its own.
+        self.standby.settle().unwrap();
         let (mark, snapshot) = (self.standby.mark(), snapshot(&mut self.primary));
         self.standby.follow(mark, self.workers[1].receive(&snapshot).unwrap());
         self.standby.settle().unwrap();

@@ -74,6 +74,6 @@ impl Coordinator {
     fn have_room(&self, workers: &[Member]) -> bool {
         let loads = &self.placer.loads;
         let room_bytes = |worker: &Member| loads.disks.get(&worker.id).map_or(u64::MAX, |disk| disk.room_bytes());
-        workers.iter().map(room_bytes).fold(0, u64::saturating_add) >= loads.sizes_bytes.iter().sum()
+        workers.iter().map(room_bytes).fold(0, u64::saturating_add) >= loads.footprints_bytes.iter().sum()
     }
 }

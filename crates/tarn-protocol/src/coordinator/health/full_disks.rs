@@ -27,7 +27,7 @@ impl Disks {
         let unusable_since = (!disk.is_usable()).then(|| last.and_then(|it| it.unusable_since).unwrap_or(now));
         let unstuck_at =
             last.map_or(Time::ZERO, |it| if it.disk.is_stuck && !disk.is_stuck { now } else { it.unstuck_at });
-        let primary_bytes = effort.sizes.iter().map(|(_, size_bytes)| *size_bytes).fold(0, u64::saturating_add);
+        let primary_bytes = effort.footprints.iter().map(|(_, size_bytes)| *size_bytes).fold(0, u64::saturating_add);
         let mut account =
             Account { disk, primary_bytes, unusable_since, unstuck_at, given_at: now, was_dispensable: false };
         self.0.remove(&worker);

@@ -7,10 +7,10 @@ use crate::message::Disk;
 use crate::{Assignment, TaskId};
 use std::cmp::Reverse;
 
-/// A copy takes about half as much again as its rows, for stale rows and the last checkpoint, and a merge needs more.
-const NEEDED_PERCENT: u64 = 160;
+/// Of a copy's footprint. A merge writes a thirty-second of a state before it frees anything.
+const NEEDED_PERCENT: u64 = 103;
 /// A new one is given more, so that it is not soon moved again.
-const WANTED_PERCENT: u64 = 175;
+const WANTED_PERCENT: u64 = 110;
 
 impl Disk {
     /// Whether it could be given copies up to this size in all.
@@ -41,8 +41,8 @@ pub(crate) fn plan(next: &mut Assignment, load: &mut Load) -> bool {
         }
         let worker = load.worker(from);
         let own = next.placements().filter(|(_, it)| it.moving.is_none() && it.workers().any(|it| it == worker));
-        let mut own = Vec::from_iter(own.filter(|(task, _)| load.size_bytes(*task) > 0));
-        own.sort_by_key(|(task, _)| Reverse(load.size_bytes(*task)));
+        let mut own = Vec::from_iter(own.filter(|(task, _)| load.footprint_bytes(*task) > 0));
+        own.sort_by_key(|(task, _)| Reverse(load.footprint_bytes(*task)));
         let mut options = own.into_iter().filter_map(|(task, placement)| {
             Some((task, load.best_for_standby(task, placement, placement.standbys.len())?))
         });

@@ -107,8 +107,8 @@ impl Load<'_> {
         self.loads.weight(task)
     }
 
-    pub fn size_bytes(&self, task: TaskId) -> u64 {
-        self.loads.sizes_bytes.get(task.index()).copied().unwrap_or(0)
+    pub fn footprint_bytes(&self, task: TaskId) -> u64 {
+        self.loads.footprints_bytes.get(task.index()).copied().unwrap_or(0)
     }
 
     pub fn disk(&self, index: usize) -> Option<Disk> {
@@ -117,7 +117,7 @@ impl Load<'_> {
 
     /// Whether the member at `index` could hold a copy of `task` as well.
     pub fn has_disk_for(&self, task: TaskId, index: usize) -> bool {
-        self.disk(index).is_none_or(|disk| disk.has_room_for(self.held_bytes[index] + self.size_bytes(task)))
+        self.disk(index).is_none_or(|disk| disk.has_room_for(self.held_bytes[index] + self.footprint_bytes(task)))
     }
 
     /// Whether a large task would do better elsewhere, since the member at `index` holds more than its share already.
@@ -126,7 +126,7 @@ impl Load<'_> {
     }
 
     pub fn is_large(&self, task: TaskId) -> bool {
-        self.size_bytes(task) >= LARGE_BYTES
+        self.loads.sizes_bytes.get(task.index()) >= Some(&LARGE_BYTES)
     }
 
     /// Whether moving a copy of `task` would leave its vertex no less evenly spread.
@@ -211,7 +211,7 @@ impl Load<'_> {
         self.primaries[from] -= 1;
         self.work[from] -= self.weight(task);
         if !self.seats[task.index()].contains(&to) {
-            self.held_bytes[to] += self.size_bytes(task);
+            self.held_bytes[to] += self.footprint_bytes(task);
         }
         self.add_primary(task, to);
     }
@@ -236,7 +236,7 @@ impl Load<'_> {
     }
 
     fn add_copy(&mut self, task: TaskId, index: usize) {
-        self.held_bytes[index] += self.size_bytes(task);
+        self.held_bytes[index] += self.footprint_bytes(task);
         self.copies.entry(self.topology.locate(task).0).or_insert_with(|| vec![0; self.workers.len()])[index] += 1;
     }
 

@@ -15,6 +15,8 @@ pub(crate) struct TaskLoads {
     weights: Vec<f32>,
     /// The size of each task's rows.
     pub sizes_bytes: Vec<u64>,
+    /// What a copy of each task takes on a disk.
+    pub footprints_bytes: Vec<u64>,
     /// Those of newcomers too, since they are given copies as they join.
     pub disks: BTreeMap<WorkerId, Disk>,
     /// The members whose hosts keep failing. They hold standbys, but no primary is moved to them for balance.
@@ -24,11 +26,15 @@ pub(crate) struct TaskLoads {
 impl TaskLoads {
     pub fn on_effort(&mut self, assignment: &Assignment, worker: WorkerId, effort: LoadReport) {
         self.weights.resize(assignment.tasks.len(), 0.0);
-        self.sizes_bytes.resize(assignment.tasks.len(), 0);
         self.disks.extend(effort.disk.map(|disk| (worker, disk)));
         let is_own = |task: TaskId| assignment.tasks.get(task.index()).is_some_and(|it| it.primary == worker);
-        for (task, size_bytes) in effort.sizes.into_iter().filter(|(task, _)| is_own(*task)) {
-            self.sizes_bytes[task.index()] = size_bytes.min(SIZE_BYTES_MAX);
+        for (known, reported) in
+            [(&mut self.sizes_bytes, effort.sizes), (&mut self.footprints_bytes, effort.footprints)]
+        {
+            known.resize(assignment.tasks.len(), 0);
+            for (task, size_bytes) in reported.into_iter().filter(|(task, _)| is_own(*task)) {
+                known[task.index()] = size_bytes.min(SIZE_BYTES_MAX);
+            }
         }
         for (task, permille) in effort.tasks {
             if is_own(task) {

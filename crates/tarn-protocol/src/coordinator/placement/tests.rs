@@ -91,6 +91,7 @@ fn a_large_standby_does_not_follow_its_partners_to_a_worker_that_has_a_sibling()
         let (mut assignment, _, mut loads) =
             measured(&[(0, Some(2), 1), (4, Some(6), 1), (0, Some(4), 1), (4, Some(6), 1)]);
         loads.sizes_bytes = vec![size_bytes; 4];
+        loads.footprints_bytes = loads.sizes_bytes.clone();
         let topology = chain(2, 2);
         let mut load = Load::of(&assignment, &topology, &loads);
         assert_eq!(pairs::plan_standbys(&mut assignment, &topology, &mut load), follows);
@@ -112,6 +113,7 @@ fn a_large_task_keeps_its_standby_away_from_a_worker_that_holds_much() {
     for (size_bytes, expected) in [(1 << 10, 2), (1 << 30, 3)] {
         let (mut assignment, topology, mut loads) = measured(&[(0, None, 1), (2, Some(7), 1)]);
         loads.sizes_bytes = vec![size_bytes; 2];
+        loads.footprints_bytes = loads.sizes_bytes.clone();
         // As many of the vertex's copies elsewhere, so that only their sizes differ.
         for worker in 3..7 {
             assignment.tasks.push(Placement { primary: WorkerId(worker), ..Placement::default() });
@@ -128,6 +130,7 @@ fn large_standbys_are_spread_though_the_counts_are_near_enough() {
         let tasks = Vec::from_iter((0..).zip([2, 3, 0, 1, 0, 1, 2, 3]).map(|(primary, seat)| (primary, Some(seat), 1)));
         let (mut assignment, topology, mut loads) = measured(&tasks);
         loads.sizes_bytes = vec![size_bytes; 8];
+        loads.footprints_bytes = loads.sizes_bytes.clone();
         while balance::plan(&mut assignment, &topology, &loads, &Displaced::default(), true) {
             for task in &mut assignment.tasks {
                 if let Some(Move::StandbyFrom(worker)) = task.moving.take() {

@@ -21,8 +21,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// Adding up the files is left alone for this many times as long as it took.
 const REST_FACTOR: u32 = 200;
 /// A merge rewrites about this fraction of a state before it frees anything.
-const MERGED_DIVISOR: u64 = 8;
-/// For spools, sent logs and RocksDB's own files.
+const MERGED_DIVISOR: u64 = 32;
+/// For spools and sent logs.
 const RESERVE_BYTES_MIN: u64 = 4 * FREE_BYTES_MIN;
 
 /// The last measurements, which a thread of their own takes, since a disk may stand still.

@@ -43,12 +43,14 @@ pub(crate) fn take(
         (task, std::mem::take(&mut running.stepping))
     };
     let stepping = running.map(account).collect();
-    let size = |(role, it): (&Role, &Replica)| Some((role.task, it.primary_bytes()?));
-    let sizes = Vec::from_iter(driver.replicas.iter().filter_map(size));
+    let size = |(role, it): (&Role, &Replica)| {
+        it.primary_stats().map(|stats| ((role.task, stats.size_bytes), (role.task, stats.footprint_bytes)))
+    };
+    let (sizes, footprints): (Vec<_>, _) = driver.replicas.iter().filter_map(size).unzip();
     process.disk_probe.review();
     let disk = process.disk_space.account(process.disk_probe.is_stuck());
     process.counters.primary_bytes.set(sizes.iter().map(|(_, size_bytes)| size_bytes).sum());
-    let effort = LoadReport { sizes, ..meter.take(stepping, waits, is_behind) };
+    let effort = LoadReport { sizes, footprints, ..meter.take(stepping, waits, is_behind) };
     let is_log_behind = driver.archive.is_behind();
     let held = driver.replicas.values_mut().map(|it| it.review_wait(&process.disk_space, is_log_behind)).max();
     let is_member = worker.record().assignment.member(process.me.id).is_some();

@@ -142,9 +142,9 @@ impl Replica {
         }
     }
 
-    /// The size of its rows, if it is a primary that has started.
-    pub fn primary_bytes(&self) -> Option<u64> {
-        self.startup.running().and(self.state.as_ref()).map(|state| state.stats().size_bytes)
+    /// The sizes of its state, if it is a primary that has started.
+    pub fn primary_stats(&self) -> Option<tarn_state::Stats> {
+        self.startup.running().and(self.state.as_ref()).map(State::stats)
     }
 
     pub fn is_behind(&self, disk: &DiskSpace) -> bool {
