@@ -119,7 +119,9 @@ pub(crate) fn run(
 
 impl EventLoop {
     fn take(&mut self, note: Note) -> Result<()> {
-        if let Note::Order(Order::Assign(record)) | Note::Done(Event::OwnerRead(_, record)) = &note {
+        if let Note::Order(Order::Assign(record))
+        | Note::Done(Event::OwnerRead(_, record) | Event::ReadAfterSeal(_, record)) = &note
+        {
             self.prepare_for(record)?;
         }
         let EventLoop { worker, driver, .. } = self;
@@ -211,7 +213,7 @@ impl EventLoop {
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
         driver.checkpoint = worker.record().progress.checkpoint;
         driver.pacing.begin_steps(started);
-        driver.scheduler.begin_round(heard_until, worker, self.meter.crowding());
+        driver.scheduler.begin_round(heard_until, worker);
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         let round = driver.pacing.end_steps(started, has_more);
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));

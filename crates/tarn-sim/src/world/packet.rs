@@ -78,6 +78,7 @@ pub(crate) enum Cargo {
 pub(crate) enum Call {
     Read,
     ReadOwner(Role),
+    ReadAfterSeal(Role),
     Swap(Record),
     Append(u64, Vec<(TaskId, Bytes)>),
     ReadLedger(Role, Option<Bytes>),
@@ -163,6 +164,7 @@ pub(crate) enum Reply {
     LedgerRead(Role, Option<Bytes>, Vec<Vec<Bytes>>),
     /// `None` if the primary does not keep it.
     Fetched(Role, Tick, Option<Files>),
+    Followed(Role, Tick, Files),
     Stored(Option<Record>),
     /// One sink has been, and then all.
     SinkFenced,
@@ -240,6 +242,11 @@ impl Packet {
         matches!(self.cargo, Cargo::Call(Call::Append(..)))
     }
 
+    /// The task whose ledger it reads, if it reads one.
+    pub fn ledger_reader(&self) -> Option<TaskId> {
+        if let Cargo::Call(Call::ReadLedger(primary, _)) = self.cargo { Some(primary.task) } else { None }
+    }
+
     /// The size of the entries that it writes to the ledger.
     pub fn ledger_bytes(&self) -> usize {
         let Cargo::Call(Call::Append(_, entries)) = &self.cargo else { return 0 };
@@ -272,7 +279,7 @@ impl Packet {
 impl Call {
     pub fn store(&self) -> Store {
         match self {
-            Call::Read | Call::ReadOwner(_) | Call::Swap(_) => Store::Control,
+            Call::Read | Call::ReadOwner(_) | Call::ReadAfterSeal(_) | Call::Swap(_) => Store::Control,
             Call::Append(..) | Call::ReadLedger(..) | Call::MarkLedger | Call::TrimLedger(_) => Store::Ledger,
             Call::Open(_)
             | Call::Fence { .. }

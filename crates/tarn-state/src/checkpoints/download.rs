@@ -81,7 +81,10 @@ impl StoredPart {
         }));
         stream::iter(downloads).buffer_unordered(TRANSFERS_MAX).try_collect::<()>().await?;
         let folder = folder.clone();
-        blocking(move || crate::migrate(&folder, dir.path())).await
+        blocking(move || crate::migrate(&folder, dir.path())).await.map_err(|error| match error.unsoundness() {
+            Some(reason) => self.malformed(&format!("matches its checksums, but cannot be opened: {reason}")),
+            None => error,
+        })
     }
 
     /// Whether it has an object for this file.

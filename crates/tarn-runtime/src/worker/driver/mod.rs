@@ -86,13 +86,13 @@ impl WorkerDriver {
     }
 
     /// Ends all that a role does, and gives what is left: its state, with the complete changes that are yet to be applied,
-    /// and the rows that it had decoded.
+    /// the rows that it had decoded, and the download of any files that it lacks.
     fn end(&mut self, role: Role) -> Option<Replica> {
         let mut replica = self.replicas.remove(&role)?;
         replica.end_loan();
         self.process.snapshots.release_all(role.task);
         self.archive.request(Request::Retire(role));
-        let Replica { mut state, mut pending_changes, startup, mirror, .. } = replica;
+        let Replica { mut state, mut pending_changes, startup, mirror, _loading_state, .. } = replica;
         if let Some(state) = state.as_mut().filter(|_| startup.is_running()) {
             // The frames that it has read ahead for are now its successor's, and nobody wants its changes.
             state.pass(usize::MAX);
@@ -100,7 +100,7 @@ impl WorkerDriver {
         }
         pending_changes.forget_incomplete();
         let mirror = mirror.or_else(|| startup.into_runner()?.into_mirror());
-        Some(Replica { state, mirror, ..Replica::with(pending_changes) })
+        Some(Replica { state, mirror, _loading_state, ..Replica::with(pending_changes) })
     }
 
     /// Whether the disks are keeping up with this task.
