@@ -52,7 +52,7 @@ impl Changes {
     #[inline]
     pub fn add(&mut self, address: Address, mut row: RowMut<'_>) -> Row {
         // Now, while the row is in the processor's cache, so that a cut writes to no row.
-        row.marks().uncut.fill(0);
+        crate::marks::clear(row.marks().uncut);
         row.header.change = self.first.wrapping_add(self.entries.len() as u32);
         let existed = row.header.body_bytes() > 0;
         self.entries.push_back(Change { address, is_written: false, existed, is_retired: false });

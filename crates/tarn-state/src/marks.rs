@@ -14,6 +14,8 @@ pub(crate) const LINE_BYTES: usize = 8 * WORD_BYTES;
 const STRIDE_BYTES: usize = 32;
 /// About what a patch spends on saying where one stretch is.
 const STRETCH_OVERHEAD_BYTES: usize = 3;
+/// A body that is no longer goes whole. A patch would save a few bytes at best, and is slower to write and to apply.
+const WHOLE_BYTES_MAX: usize = 32;
 
 /// `a == b`, without a call where the first words settle it. They mostly do: keys are short, and values start with counts.
 #[inline]
@@ -21,6 +23,16 @@ pub fn same_bytes(a: &[u8], b: &[u8]) -> bool {
     match (a.split_first_chunk::<WORD_BYTES>(), b.split_first_chunk::<WORD_BYTES>()) {
         (Some((a, a_rest)), Some((b, b_rest))) => a == b && (a_rest.len() + b_rest.len() == 0 || a_rest == b_rest),
         _ => a == b,
+    }
+}
+
+/// Clears a bitmap. Most are a byte or two, for which a call of `memset` would cost more than finding the row.
+#[inline(always)]
+pub(crate) fn clear(bitmap: &mut [u8]) {
+    match bitmap {
+        [only] => *only = 0,
+        [first, second] => (*first, *second) = (0, 0),
+        longer => longer.fill(0),
     }
 }
 
@@ -43,8 +55,10 @@ impl Marks<'_> {
             return self.mark_line(first, from_first & up_to_last);
         }
         self.mark_line(first, from_first);
-        self.uncut[first + 1..last].fill(u8::MAX);
-        self.unswept[first + 1..last].fill(u8::MAX);
+        if last > first + 1 {
+            self.uncut[first + 1..last].fill(u8::MAX);
+            self.unswept[first + 1..last].fill(u8::MAX);
+        }
         self.mark_line(last, up_to_last);
     }
 
@@ -62,7 +76,7 @@ impl Marks<'_> {
     }
 
     /// Writes `new` into `body` at `start`, and marks the words in which it differs from what was there.
-    #[inline]
+    #[inline(always)]
     pub fn overwrite(&mut self, body: &mut [u8], start: usize, new: &[u8]) {
         let (old_strides, old_rest) = body[start..][..new.len()].as_chunks_mut::<STRIDE_BYTES>();
         let (new_strides, new_rest) = new.as_chunks::<STRIDE_BYTES>();
@@ -87,8 +101,10 @@ impl Marks<'_> {
         for (place, (old, new)) in old_words.iter_mut().zip(new_words).enumerate() {
             words |= words_of(u64::from_le_bytes(std::mem::replace(old, *new)) ^ u64::from_le_bytes(*new)) << place;
         }
-        let differences = old_rest.iter_mut().zip(new_rest).map(|(old, new)| std::mem::replace(old, *new) ^ new);
-        words |= words_of(little_endian(differences)) << new_words.len();
+        if !new_rest.is_empty() {
+            let differences = old_rest.iter_mut().zip(new_rest).map(|(old, new)| std::mem::replace(old, *new) ^ new);
+            words |= words_of(little_endian(differences)) << new_words.len();
+        }
         let [in_line, in_next_line] = (words << (at / WORD_BYTES % 8)).to_le_bytes();
         self.mark_line(at / LINE_BYTES, in_line);
         if in_next_line != 0 {
@@ -137,12 +153,14 @@ impl Bitmap<'_> {
     /// patch and of the whole row.
     #[inline]
     pub fn write_record(self, out: &mut Vec<u8>, key: &[u8], body: &[u8], pays: impl Fn(usize, usize) -> bool) {
-        match self.stretches(body.len()).map(|stretch| stretch.len() + STRETCH_OVERHEAD_BYTES).sum() {
-            0 if !body.is_empty() => {}
-            patch_bytes @ 1.. if pays(key.len() + patch_bytes, key.len() + body.len()) => {
-                record::write_patch(out, key, body, self.stretches(body.len()));
-            }
-            0_usize.. => record::write_whole(out, key, body),
+        if !body.is_empty() && self.groups().all(|bits| bits == 0) {
+            return;
+        }
+        let patch_bytes = || self.stretches(body.len()).map(|it| it.len() + STRETCH_OVERHEAD_BYTES).sum::<usize>();
+        if body.len() > WHOLE_BYTES_MAX && pays(key.len() + patch_bytes(), key.len() + body.len()) {
+            record::write_patch(out, key, body, self.stretches(body.len()));
+        } else {
+            record::write_whole(out, key, body);
         }
     }
 }

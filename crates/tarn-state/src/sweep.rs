@@ -223,7 +223,7 @@ impl Sweep {
         row.header.set(Flag::InStore, !is_deleted || (is_spilled && row.header.is(Flag::InStore)));
         row.header.set(Flag::Dirty, false);
         row.header.generation = self.generation() + 1;
-        row.marks().unswept.fill(0);
+        crate::marks::clear(row.marks().unswept);
         Some(copied_bytes)
     }
 

@@ -14,6 +14,9 @@ use crate::sweep::Kind;
 use std::collections::VecDeque;
 use tarn_segments::Record;
 
+/// Loading a few lines too many costs less than reading a patch to see which are needed.
+const PREFETCHED_WHOLE_BYTES_MAX: usize = 128;
+
 /// A moment in one standby's history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark {
@@ -105,7 +108,7 @@ impl State {
     fn prefetch_target(&self, hash: Hash, record: &Record<'_>) {
         let Some(address) = self.cache.guess(hash) else { return };
         let body_offset = Header::new(record.key, room_for(record.body_bytes), 0).body_offset();
-        if !record.is_patch {
+        if !record.is_patch || record.body_bytes <= PREFETCHED_WHOLE_BYTES_MAX {
             return self.cache.arena.prefetch(address, 0..body_offset + record.body_bytes);
         }
         self.cache.arena.prefetch(address, 0..body_offset);
