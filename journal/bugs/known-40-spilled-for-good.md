@@ -1,4 +1,4 @@
-# known-40: a state that has spilled stays slow for good (partly fixed)
+# known-40: a state that has spilled stays slow for good
 
 **Showed.** In [`neighbours`](../recovery.md#why-neighbours-missed), failures left fewer workers with all the copies, and their states spilled. The job then did 51,000 a second
 under a load of 70,000, and never caught up.
@@ -13,15 +13,15 @@ is dropped at zero: a step then adds keys without claiming them, and an old "abs
 A row came back only when it was used, though, so one cold row kept the reads going, and a state that was opened without all its rows had no count. So a state whose rows seem to fit again now reads its store in the background,
 a page at a time, and takes in the rows that the cache lacks (`refill.rs`). While nothing is evicted, the store cannot change under a key that the cache lacks, so after the last page the count is zero. An eviction, or too little room, ends the attempt.
 
-**Not fixed.** The second switch needs a store that can go from RocksDB back to dumps while snapshots, chains and reads still use its files. A mistake there loses rows, and it was not built.
-Nor would it help while the rows do not fit: for that, standbys would have to be placed by the memory that is left. `neighbours` was not run again.
+The second switch went with RocksDB. A state now has [files of one kind](../patches.md) whether or not it fits, and spilling only loads their indexes. Once every row is back,
+the state frees the indexes and stops merging. A standby gets its rows back too. While the rows do not fit, reading them is still the price of going on.
 
 **Test.** `a_state_that_has_spilled_leaves_the_disk_alone_once_every_row_is_back`, `so_is_one_that_is_made_while_every_row_is_back_in_memory`, and new events in the model's random histories.
 `a_state_that_has_spilled_leaves_the_disk_alone_once_it_fits_again` fails without the refill, and the test in `refill.rs` if an eviction does not end it.
-`a_state_that_has_spilled_is_written_as_dumps_once_it_fits_again` is expected to fail.
+`a_state_that_has_spilled_costs_what_any_other_does_once_it_fits_again` covers the second switch.
 
 **Cost.** The count was not timed by itself. It is an addition for each eviction and a subtraction for each row that is read back, beside a write or a read of RocksDB. A state that has never spilled compares a number where it tested a flag.
-A refill reads up to 32 MiB a second, takes in 256 KiB in a round, and fills memory that was free with rows that may be cold. It begins only after one read for each 16 KiB that are stored, with no eviction meanwhile.
+A refill asks the scheduler for its turns, takes in 256 KiB in a round, and fills memory that was free with rows that may be cold. It begins only after one read for each 16 KiB that are stored, with no eviction meanwhile.
 A state that does not fit took no more CPU than noise hides ([the runs](audit-57-freed-memory-is-kept.md)). No format or message has changed.
 
 **Checked.** For the count, a second reader followed every way into and out of the cache and the store, and found none that makes the count too low. Rows reach the store only through the cache, or with

@@ -26,7 +26,9 @@ impl Shared {
     }
 
     fn next_merge(&self, changing: &mut Changing) -> Option<Merge> {
-        let merge = self.may_merge().then(|| self.segments.next_merge()).flatten();
+        // Files that are still on their way would have to be read from the object store, which may be away.
+        let is_time = || self.is_awaited() || self.segments.view().missing().is_empty();
+        let merge = (self.may_merge() && is_time()).then(|| self.segments.next_merge()).flatten();
         changing.is_merging = merge.is_some();
         merge.inspect(|_| changing.merged_pieces = self.written().pieces)
     }
@@ -59,7 +61,9 @@ impl Shared {
                 crate::pace();
             }
         }
-        let _changing = self.changing.lock();
+        let mut changing = self.changing.lock();
+        // A commit drops empty runs, so the pieces that came during the merge can no longer be counted off either.
+        changing.merged_pieces = self.written().pieces;
         merge.commit()?;
         self.publish(|_| ())
     }

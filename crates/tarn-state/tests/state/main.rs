@@ -1,4 +1,4 @@
-//! Tests of the crate from outside, in one binary so that RocksDB is linked once.
+//! Tests of the crate from outside, in one binary so that it is linked once.
 
 mod ahead;
 mod bucket;
