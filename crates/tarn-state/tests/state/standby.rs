@@ -140,3 +140,24 @@ fn a_patch_to_a_row_that_is_not_on_a_standbys_disk_either_is_refused_when_it_is_
     pair.cut();
     assert!(matches!(verify(&mut pair.standby, ROWS..ROWS + 1, 1), Err(Error::Transfer(_))));
 }
+
+#[test]
+fn files_that_come_late_undo_nothing_that_a_standby_has_applied_written_or_merged_since_their_cut() {
+    for (memory_bytes, rounds) in [(ROOMY, 1), (SPILLING, 1), (SPILLING, 8)] {
+        let mut pair = Pair::new(memory_bytes);
+        write(&mut pair.primary, ROWS..ROWS + 10, 1).unwrap();
+        pair.cut();
+        let (mark, late) = (pair.standby.mark(), snapshot(&mut pair.primary));
+        in_steps(&mut pair.primary, ROWS..ROWS + 10, |state, _, row| state.clear(row, 0)).unwrap();
+        for round in 0..rounds {
+            write(&mut pair.primary, round * 2000..round * 2000 + 4000, 2 + round as u8).unwrap();
+            pair.cut();
+        }
+        pair.standby.follow(mark, pair.workers[1].receive(&late).unwrap());
+        pair.standby.settle().unwrap();
+        // Only its files count, so that the cache hides nothing.
+        pair.standby = pair.workers[1].open_cold(&snapshot(&mut pair.standby));
+        in_steps(&mut pair.standby, ROWS..ROWS + 10, |state, _, row| assert!(state.get(row, 0).is_none())).unwrap();
+        pair.assert_standby_agrees();
+    }
+}
