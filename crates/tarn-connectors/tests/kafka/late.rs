@@ -201,7 +201,7 @@ fn create_output_again(job: &Job) {
 }
 
 /// Waits until every partition has so many frames.
-async fn await_written(writer: &mut Box<dyn Writer>, count: u64) -> Result<()> {
+pub async fn await_written(writer: &mut Box<dyn Writer>, count: u64) -> Result<()> {
     while writer.partial().unwrap().start < count {
         writer.flush(count, false).await?;
     }

@@ -99,11 +99,62 @@ async fn figures_of_the_default_sink() {
     tokio::join!(others, take_over);
 }
 
-/// Commits ten messages to the task's own partition, and waits until Kafka has them.
+/// What the sinks' backlogs after a stall of a second do to the ledger's writes. Each sink writes a megabyte a second.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement"]
+async fn figures_of_a_backlog() {
+    const SINKS: u32 = 48;
+    const CYCLE: Duration = Duration::from_secs(3);
+    const STALL: Duration = Duration::from_secs(1);
+    const CYCLES: usize = 5;
+    let job =
+        Job { options: Vec::new(), ..Job::on(&std::env::var("TARN_KAFKA").expect("TARN_KAFKA names the brokers")) };
+    job.outsider.create_topic(job.output(0), 64, &[("file.delete.delay.ms", "0")]);
+    let kafka = job.claim().await;
+    let writers = join_all((0..SINKS).map(|task| kafka.open(role(task, 1)))).await;
+    let began = Instant::now();
+    let cycle_now = move || began.elapsed().div_duration_f64(CYCLE) as usize;
+    let sinks = Vec::from_iter(writers.into_iter().zip(0..).map(|(opened, task)| {
+        tokio::spawn(async move {
+            let (mut writer, mut drains) = (opened.unwrap().0, Vec::new());
+            for cycle in 0..CYCLES as u32 {
+                let resumed_at = began + CYCLE * cycle;
+                tokio::time::sleep_until((resumed_at + BEAT).into()).await;
+                while resumed_at.elapsed() < CYCLE - STALL {
+                    let due = began.elapsed().div_duration_f64(BEAT) as u64 - writer.partial().unwrap().end;
+                    append_frames(&mut writer, task, due.max(1), 50).await;
+                    drains.resize(cycle as usize + 1, resumed_at.elapsed());
+                    tokio::time::sleep(BEAT).await;
+                }
+            }
+            drains
+        })
+    }));
+    let mut longest = [Duration::ZERO; CYCLES];
+    while let Some(longest) = longest.get_mut(cycle_now()) {
+        let asked_at = Instant::now();
+        kafka.append(&[(ledger_key(0), Bytes::from_static(&[7; 300]))]).await.unwrap();
+        *longest = asked_at.elapsed().max(*longest);
+        tokio::time::sleep(BEAT).await;
+    }
+    let drains = Vec::from_iter(join_all(sinks).await.into_iter().map(Result::unwrap));
+    let drains = Vec::from_iter((1..CYCLES).filter_map(|cycle| drains.iter().map(|sink| sink[cycle]).max()));
+    println!(
+        "after each stall, the slowest ledger write took {:.0?}, and the last backlog {drains:.0?}",
+        &longest[1..]
+    );
+    job.outsider.delete_topic(job.output(0));
+}
+
 async fn append(writer: &mut Box<dyn Writer>, task: u32) {
+    append_frames(writer, task, 1, 10).await
+}
+
+/// Commits frames of so many messages to the task's own partition, and waits until Kafka has them.
+async fn append_frames(writer: &mut Box<dyn Writer>, task: u32, frames: u64, messages: usize) {
     let key = (0u32..).map(u32::to_be_bytes).find(|key| tarn_connectors::partition_of(key, 64) == task).unwrap();
-    let count = writer.partial().unwrap().end + 1;
-    writer.commit(&[frame(0, &key, [[7; 200]; 10])], position(count)).await.unwrap();
+    let count = writer.partial().unwrap().end + frames;
+    writer.commit(&vec![frame(0, &key, vec![[7; 200]; messages]); frames as usize], position(count)).await.unwrap();
     while writer.partial().unwrap().start < count {
         writer.flush(count, false).await.unwrap();
     }

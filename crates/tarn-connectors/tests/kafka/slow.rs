@@ -1,6 +1,7 @@
 //! The default sink on a broker that is slow, but answers.
 
 use crate::conformance::streams::{frame, position, role};
+use crate::late::await_written;
 use crate::servers::settled;
 use crate::{Job, SHARED};
 use bytes::Bytes;
@@ -295,6 +296,24 @@ async fn a_sink_whose_answers_all_take_seconds_writes_all_the_same_without_being
     let both = [frame(0, b"key", ["after"]), frame(1, b"key", ["first"])].concat();
     timeout(PATIENCE, commit(&mut writer, both.into(), 2)).await.unwrap().unwrap();
     assert_eq!(written(), ["before after", "first"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backlog_that_would_fit_one_batch_is_written_in_slices_and_a_successor_finds_where_they_end() {
+    const FRAMES: u64 = 900;
+    let (_, job) = Proxy::start(1).await;
+    let kafka = job.claim().await;
+    let values = Vec::from_iter((0..FRAMES).map(|number| format!("{number:01000}")));
+    let frames = Vec::from_iter(values.iter().map(|value| frame(0, b"key", [value])));
+    for (incarnation, count) in [(1, FRAMES / 2), (2, FRAMES)] {
+        let (mut writer, _) = settled(async || kafka.open(role(0, incarnation)).await).await.unwrap();
+        let from = writer.partial().unwrap().start as usize;
+        writer.commit(&frames[from..count as usize], position(count)).await.unwrap();
+        await_written(&mut writer, count).await.unwrap();
+    }
+    assert!(job.outsider.consume(job.output(0), "%s") == values);
+    let batches = job.outsider.consume(job.output(0), "[%h]").iter().filter(|headers| *headers != "[]").count();
+    assert!(batches >= 4, "the two backlogs took {batches} batches");
 }
 
 /// Commits a value that is never acknowledged to many partitions, until the sink has found it there or gives up.

@@ -23,6 +23,7 @@ mod header;
 mod lane;
 mod lease;
 mod open;
+mod pace;
 mod pump;
 mod search;
 mod wires;

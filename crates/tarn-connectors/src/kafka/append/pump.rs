@@ -12,9 +12,9 @@ use crate::kafka::receipts::{PATROL_BATCHES_MAX, PATROL_INTERVAL, Receipt, Recei
 use crate::kafka::records::{BatchBuilder, Stamp};
 use crate::{Error, Message, Result, Written, partition_of};
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -136,7 +136,7 @@ impl Pump {
         loop {
             let outcome = tokio::select! {
                 Some(order) = orders.recv() => self.take(order).await,
-                Some(done) = self.requests.next() => done.and_then(|done| self.on_done(done)),
+                Some(done) = self.requests.next() => self.take_answers(done),
                 () = sleep_until(self.next_chores_at), if self.orders > 0 => self.do_chores(),
                 else => return,
             };
@@ -210,6 +210,15 @@ impl Pump {
         self.lanes.get_mut(&id).expect("a lane is never removed")
     }
 
+    /// Takes all the answers that have come, since what follows each time looks at every lane.
+    fn take_answers(&mut self, first: Result<Done>) -> Result<()> {
+        self.on_done(first?)?;
+        while let Some(Some(done)) = self.requests.next().now_or_never() {
+            self.on_done(done?)?;
+        }
+        self.write_bookmark_if_awaited()
+    }
+
     fn on_done(&mut self, done: Done) -> Result<()> {
         match done {
             Done::Written(id, placed, trusted_until) => {
@@ -250,7 +259,7 @@ impl Pump {
                 self.send_all()?;
             }
         }
-        self.write_bookmark_if_awaited()
+        Ok(())
     }
 
     fn lanes_with(&self, is_wanted: impl Fn(&Lane) -> bool) -> Vec<LaneId> {

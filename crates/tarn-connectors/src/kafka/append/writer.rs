@@ -2,6 +2,7 @@
 
 use super::bookmark::Bookmark;
 use super::lease::{Expiries, Lease};
+use super::pace::Pace;
 use super::pump::Pump;
 use super::search::await_marker;
 use super::wires::{Wire, Wires};
@@ -11,13 +12,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tarn_protocol::{Epoch, TaskId, Tick};
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
-/// A commit waits this long at most. A partition that is not written by then is slow, and later commits do not wait for it.
+/// Each slice of a commit waits this long at most. A partition that is not written by then is slow, and later slices do not
+/// wait for it.
 const SLOW_AFTER: Duration = Duration::from_millis(100);
 
 /// Where one sink writes, and by what right.
@@ -69,6 +71,7 @@ pub(super) struct AppendWriter {
     last: Report,
     begun: u64,
     recorded: watch::Receiver<u64>,
+    pace: Pace,
     pump: AbortHandle,
 }
 
@@ -82,7 +85,8 @@ impl AppendWriter {
         let ((orders, ordered), (reporter, reports)) = (mpsc::channel(1), watch::channel(Ok(last)));
         let pump = Pump::new(to, found);
         let (recorded, pump) = (pump.recorded(), tokio::spawn(pump.run(ordered, reporter)).abort_handle());
-        AppendWriter { client, producer, bookmarks, lease, outputs, orders, reports, last, begun, recorded, pump }
+        let pace = Pace::new(Instant::now());
+        AppendWriter { client, producer, bookmarks, lease, outputs, orders, reports, last, begun, recorded, pace, pump }
     }
 
     async fn give(&mut self, order: Order) -> Result<()> {
@@ -105,8 +109,22 @@ impl AppendWriter {
 
 #[async_trait]
 impl Writer for AppendWriter {
-    async fn commit(&mut self, frames: &[Bytes], Position { count, frontier }: Position) -> Result<()> {
-        self.give(Order { frames: frames.to_vec(), count, frontier, closes: false, lease: self.lease }).await
+    async fn commit(&mut self, mut frames: &[Bytes], Position { count, frontier }: Position) -> Result<()> {
+        loop {
+            let (slice_bytes, given_at) = (self.pace.slice_bytes(self.last.spread.0 as usize), Instant::now());
+            let (mut slice, mut size_bytes) = (Vec::new(), 0);
+            while size_bytes < slice_bytes
+                && let Some(frame) = frames.split_off_first()
+            {
+                size_bytes += slice.push_mut(frame.clone()).len();
+            }
+            let count = count - frames.len() as u64;
+            self.give(Order { frames: slice, count, frontier, closes: false, lease: self.lease }).await?;
+            self.pace.record(size_bytes, given_at, Instant::now());
+            if frames.is_empty() {
+                return Ok(());
+            }
+        }
     }
 
     async fn flush(&mut self, count: u64, closes: bool) -> Result<()> {
