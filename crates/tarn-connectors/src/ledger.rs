@@ -35,6 +35,9 @@ pub trait Ledger: Send + Sync {
         Ok(entries)
     }
 
+    /// From now on, keeps this runtime ready to append without delay.
+    fn keep_warm(&self) {}
+
     /// Notes where the ledger ends now.
     async fn mark(&self) -> Result<LedgerMark>;
 

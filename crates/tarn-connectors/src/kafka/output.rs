@@ -24,6 +24,8 @@ pub const OPENS_AT_ONCE_MAX: usize = 32;
 const ELECTION_MIN: Duration = Duration::from_secs(1);
 /// A sink that has had nothing to commit for this long records that its last commit was confirmed.
 const QUIET_AFTER: Duration = Duration::from_secs(1);
+/// About what the readers and writers of one takeover need at once.
+const WARM_PER_BROKER: usize = 3;
 
 #[async_trait]
 impl Output for Kafka {
@@ -86,7 +88,7 @@ impl Output for Kafka {
     }
 
     async fn warm_up(&self) -> Result<()> {
-        self.client.keep_warm();
+        self.client.keep_warm(WARM_PER_BROKER);
         let outputs = self.output_pins().await?;
         self.client.expect(&self.pins.get(&self.progress_name()).await?.topic()).await?;
         if !self.is_transactional {

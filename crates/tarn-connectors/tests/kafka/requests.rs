@@ -51,6 +51,16 @@ async fn readers_that_share_fetches_each_get_their_own_messages_and_their_own_er
     assert_fatal(failure.await.unwrap(), "has been deleted");
 }
 
+#[tokio::test]
+async fn the_ledger_is_written_while_the_thread_that_opened_the_other_connections_is_busy() {
+    let job = Job { options: vec![("request.timeout.ms", "240000")], ..Job::new().await };
+    let (kafka, entry) = (job.claim().await, [(ledger_key(0), "step".into())]);
+    kafka.append(&entry).await.unwrap();
+    let append = async || tokio::time::timeout(Duration::from_secs(120), kafka.append(&entry)).await;
+    let write = || tokio::runtime::Runtime::new().unwrap().block_on(append());
+    assert_eq!(std::thread::scope(|scope| scope.spawn(write).join().unwrap()), Ok(Ok(())));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_quota_is_honoured_and_named_in_a_warning() {
     let job = Job::new().await;

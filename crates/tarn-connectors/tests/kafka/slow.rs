@@ -1,6 +1,6 @@
 //! The default sink on a broker that is slow, but answers.
 
-use crate::conformance::streams::{frame, position, role};
+use crate::conformance::streams::{frame, ledger_key, position, role};
 use crate::late::await_written;
 use crate::servers::settled;
 use crate::{Job, SHARED};
@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
-use tarn_connectors::{Output, Result, Writer, partition_of};
+use tarn_connectors::{Ledger, Output, Result, Writer, partition_of};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -50,6 +50,8 @@ struct Proxy {
     busy_until: Mutex<Instant>,
     /// How many connections are waiting for an answer that will not come.
     held: watch::Sender<usize>,
+    /// How many connections are open.
+    open: watch::Sender<usize>,
     /// When each fetch came, and what it asked for.
     fetches: watch::Sender<Vec<(Instant, Vec<u8>)>>,
     /// Whether the broker itself has been slow to answer. Kafka may then drop it for a while, and what was under way goes
@@ -68,12 +70,17 @@ impl Proxy {
         let listener = TcpListener::bind((broker.ip(), 0)).await.unwrap();
         let address = listener.local_addr().unwrap();
         let (pace, busy_until) = (Pace::Prompt.into(), Instant::now().into());
-        let (held, fetches, has_stalled, timed_out) = Default::default();
-        let proxy = Arc::new(Proxy { broker, address, pace, busy_until, held, fetches, has_stalled, timed_out });
+        let (held, open, fetches, has_stalled, timed_out) = Default::default();
+        let proxy = Arc::new(Proxy { broker, address, pace, busy_until, held, open, fetches, has_stalled, timed_out });
         let serving = proxy.clone();
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
-                tokio::spawn(serving.clone().serve(client));
+                let serving = serving.clone();
+                tokio::spawn(async move {
+                    serving.open.send_modify(|count| *count += 1);
+                    let _ = serving.clone().serve(client).await;
+                    serving.open.send_modify(|count| *count -= 1);
+                });
             }
         });
         (proxy, Job { brokers: address.to_string(), options: Vec::new(), ..job })
@@ -314,6 +321,17 @@ async fn a_backlog_that_would_fit_one_batch_is_written_in_slices_and_a_successor
     assert!(job.outsider.consume(job.output(0), "%s") == values);
     let batches = job.outsider.consume(job.output(0), "[%h]").iter().filter(|headers| *headers != "[]").count();
     assert!(batches >= 4, "the two backlogs took {batches} batches");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_connections_that_a_burst_has_opened_are_closed_again() {
+    const WARM: usize = 3;
+    let (proxy, job) = Proxy::start(1).await;
+    let (kafka, entry) = (job.claim().await, [(ledger_key(0), "step".into())]);
+    try_join_all((0..8).map(|_| kafka.append(&entry))).await.unwrap();
+    assert!(*proxy.open.borrow() > WARM);
+    kafka.warm_up().await.unwrap();
+    timeout(PATIENCE, proxy.open.subscribe().wait_for(|count| *count == WARM)).await.unwrap().unwrap();
 }
 
 /// Commits a value that is never acknowledged to many partitions, until the sink has found it there or gives up.

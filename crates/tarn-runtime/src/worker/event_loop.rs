@@ -173,11 +173,12 @@ impl EventLoop {
             self.driver.links.close_all();
         }
         if self.driver.instance.as_ref().is_none_or(|old| old.id == id && (is_evicted || old.generation < generation)) {
-            let Stores { output, kafka, .. } =
+            let Stores { output, ledger, kafka, .. } =
                 self.driver.instance.insert(job.instance_of(&record.assignment)?).stores.clone();
             self.process.output_limits.follow(&self.process, output.clone());
             // If it fails, the first sink here only starts more slowly.
             stores.spawn(async move { output.warm_up().await });
+            self.process.ledger.spawn(async move { ledger.keep_warm() });
             if let Some(kafka) = kafka {
                 self.driver.coordinators.watch_brokers(&self.process, kafka);
             }

@@ -54,11 +54,12 @@ use parking_lot::{Mutex, RwLock};
 use pool::{Pool, Terms};
 use produce::BrokerClock;
 use shared_fetch::SharedFetches;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
+use tokio::runtime::{self, Handle};
 use tokio::time::{Instant, sleep};
 use turns::Turns;
 
@@ -70,6 +71,8 @@ const DEPARTURE_POLL: Duration = Duration::from_millis(200);
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// Well within the ten minutes after which a broker closes an idle connection, and the five of many load balancers.
 const KEEP_WARM_INTERVAL: Duration = Duration::from_secs(30);
+/// A takeover's requests spread over the brokers, so the more of those there are, the fewer connections each needs.
+const WARM_IN_ALL: usize = 12;
 
 /// One process's connections to a Kafka cluster, and what it knows of where partitions are.
 pub struct Client {
@@ -93,7 +96,8 @@ pub struct Client {
     fetch_turns: Turns,
     trips: tripwire::Trips,
     group_coordinator: Mutex<Option<Broker>>,
-    warming: Mutex<Option<tokio::task::JoinHandle<()>>>,
+    /// The runtimes whose connections are kept warm.
+    warming: Mutex<HashSet<runtime::Id>>,
 }
 
 impl Client {
@@ -129,20 +133,26 @@ impl Client {
         self.latency.lock().record(sample);
     }
 
-    /// From now on, keeps a few connections to every broker open, so that a takeover waits for no handshake.
-    pub fn keep_warm(self: &Arc<Client>) {
+    /// From now on, keeps up to `per_broker` of this runtime's connections open, so that a takeover waits for no handshake.
+    /// Any other is closed once it has gone unused for a whole interval.
+    pub fn keep_warm(self: &Arc<Client>, per_broker: usize) {
+        if !self.warming.lock().insert(Handle::current().id()) {
+            return;
+        }
         let weak = Arc::downgrade(self);
         let warm = async move {
             while let Some(client) = weak.upgrade() {
                 if client.refresh_if_older(KEEP_WARM_INTERVAL).await.is_ok() {
                     let brokers = client.brokers();
-                    join_all(brokers.iter().map(|broker| client.pool.warm(&broker.address))).await;
+                    let count = per_broker.min(WARM_IN_ALL.div_ceil(brokers.len().max(1)));
+                    join_all(brokers.iter().map(|broker| client.pool.warm(&broker.address, count))).await;
                 }
+                client.pool.close_idle(KEEP_WARM_INTERVAL);
                 drop(client);
                 sleep(KEEP_WARM_INTERVAL).await;
             }
         };
-        self.warming.lock().get_or_insert_with(|| tokio::spawn(warm));
+        tokio::spawn(warm);
     }
 
     /// Sends a request to one broker. A broker that is merely slow is waited for, but one that is paused or cut off

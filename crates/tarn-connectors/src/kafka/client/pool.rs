@@ -2,6 +2,9 @@
 //!
 //! A broker takes one request at a time from a connection, so on a shared one a long poll or a wait for replicas would
 //! hold up everything behind it. Each request has a connection to itself, and the callers bound how many there are.
+//!
+//! A connection's answers are noticed by the runtime that opened it, so it is lent to no other. The ledger has a runtime of
+//! its own, and so never waits for a thread that is busy with input or output.
 
 use super::connection::{Api, Connection, lost};
 use super::failure::{Attempt, Failure};
@@ -14,11 +17,10 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
+use tokio::runtime::{self, Handle};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const IDLE_PER_BROKER_MAX: usize = 256;
-/// About what the readers and writers of one takeover need at once.
-const WARM_PER_BROKER: usize = 4;
 const DOUBT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What a write of the default sink demands of its connection.
@@ -31,10 +33,16 @@ pub struct Terms<'a> {
     pub was_sent: AtomicBool,
 }
 
+struct Idle {
+    connection: Connection,
+    runtime: runtime::Id,
+    since: Instant,
+}
+
 pub struct Pool {
     options: Arc<Options>,
     /// The most recently used come last, and are used first.
-    idle: Mutex<HashMap<Arc<str>, Vec<Connection>>>,
+    idle: Mutex<HashMap<Arc<str>, Vec<Idle>>>,
     /// Each request that is under way holds a clone of its broker's token.
     asked: Mutex<HashMap<Arc<str>, Arc<()>>>,
     answered: Mutex<HashSet<Arc<str>>>,
@@ -146,13 +154,22 @@ impl Pool {
         self.returned_at.lock().insert(address.clone(), Instant::now());
     }
 
-    /// Makes sure, as far as it can, that a few connections are open and in working order.
-    pub async fn warm(&self, address: &Arc<str>) {
+    /// Makes sure, as far as it can, that so many connections are open and in working order.
+    pub async fn warm(&self, address: &Arc<str>, count: usize) {
         let patience = self.options.request_timeout.min(Duration::from_secs(2));
-        let outcomes = join_all((0..WARM_PER_BROKER).map(|_| timeout(patience, self.exercise(address)))).await;
+        let outcomes = join_all((0..count).map(|_| timeout(patience, self.exercise(address)))).await;
         for connection in outcomes.into_iter().flatten().flatten() {
             self.give_back(address, connection);
         }
+    }
+
+    /// Closes this runtime's connections that have not been used for this long.
+    pub fn close_idle(&self, time: Duration) {
+        let runtime = Handle::current().id();
+        self.idle
+            .lock()
+            .values_mut()
+            .for_each(|idle| idle.retain(|it| it.runtime != runtime || it.since.elapsed() < time));
     }
 
     /// Asks a broker the simplest of questions, for the sake of [`Pool::take_answered`]. It sets no time limit.
@@ -192,8 +209,9 @@ impl Pool {
 
     fn take_idle(&self, address: &str) -> Option<Connection> {
         let mut idle = self.idle.lock();
-        let idle = idle.get_mut(address)?;
-        Some(idle.remove(idle.iter().rposition(|connection| connection.muted_until().is_none())?))
+        let (idle, runtime) = (idle.get_mut(address)?, Handle::current().id());
+        let place = idle.iter().rposition(|it| it.runtime == runtime && it.connection.muted_until().is_none())?;
+        Some(idle.remove(place).connection)
     }
 
     fn give_back(&self, address: &Arc<str>, connection: Connection) {
@@ -204,6 +222,6 @@ impl Pool {
         if idle.len() == IDLE_PER_BROKER_MAX {
             idle.remove(0);
         }
-        idle.push(connection);
+        idle.push(Idle { connection, runtime: Handle::current().id(), since: Instant::now() });
     }
 }

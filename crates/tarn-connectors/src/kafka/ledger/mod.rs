@@ -63,6 +63,10 @@ impl Ledger for Kafka {
         Ok(())
     }
 
+    fn keep_warm(&self) {
+        self.client.keep_warm(1);
+    }
+
     async fn mark(&self) -> Result<LedgerMark> {
         let pin = self.ledger_pin().await?;
         let partitions = Vec::from_iter((0..pin.partitions).map(|index| pin.topic().partition(index)));

@@ -35,7 +35,7 @@ pub(crate) async fn restore(
     let transfer = process.pending_metrics.lock().begin(primary.task, Work::Restore);
     let (scanner, store) = (process.clone(), instance.stores.ledger.clone());
     // Every commit will wait for the connection that this opens.
-    let ledger = run_on(&process.stores, async move {
+    let ledger = run_on(&process.ledger, async move {
         let scan = || scan_ledger(&scanner, &*store, primary, key);
         if replays { persist("read the ledger", scan).await.map(Some) } else { Ok(None) }
     });

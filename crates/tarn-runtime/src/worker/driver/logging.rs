@@ -17,7 +17,7 @@ impl Logging for WorkerDriver {
         let entries = entries.into_iter().map(|(task, entry)| (self.assignment.ledger_key(task), entry)).collect();
         let work = store_io::write_ledger(self.process.clone(), self.instance(), write, entries, writers);
         self.ledger_writes.retain(|background| !background.is_finished());
-        self.ledger_writes.push(BackgroundTask::start(&self.process.stores, work));
+        self.ledger_writes.push(BackgroundTask::start(&self.process.ledger, work));
     }
 
     fn read_ledger(&mut self, primary: Role, page: usize) {
