@@ -53,4 +53,6 @@ pub struct Renewal {
     pub replaces_missing: bool,
     /// Whether to start with no record of what the sinks have committed.
     pub forgets_positions: bool,
+    /// Whether all earlier output is committed, so that keys may move to partitions that outputs have gained.
+    pub widens_outputs: bool,
 }

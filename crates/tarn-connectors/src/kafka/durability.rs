@@ -1,4 +1,5 @@
-//! Finding the job's topics in which one broker's failure could lose what Kafka has acknowledged.
+//! Finding the job's topics in which one broker's failure could lose what Kafka has acknowledged, and the outputs that have
+//! partitions to spare.
 
 use super::Kafka;
 use super::client::{IN_SYNC_MIN, Topic, UNCLEAN_ELECTIONS, in_sync_wanted};
@@ -15,6 +16,7 @@ enum Flaw {
     MadeWithoutBrokers(usize),
     OneInSync,
     UncleanElections,
+    UnusedPartitions,
 }
 
 impl Kafka {
@@ -28,6 +30,11 @@ impl Kafka {
         for (name, is_own) in streams.chain(own) {
             for flaw in self.flaws_of(&Topic::named(&name), is_own).await? {
                 flawed.entry(flaw).or_default().insert(format!("{name:?}"));
+            }
+        }
+        for pin in self.output_pins().await? {
+            if self.gained_partitions(&pin).await? > 0 {
+                flawed.entry(Flaw::UnusedPartitions).or_default().insert(format!("{:?}", pin.name));
             }
         }
         Ok(flawed.into_iter().map(|(flaw, topics)| flaw.describe(topics)).collect())
@@ -72,6 +79,10 @@ impl Flaw {
             Flaw::UncleanElections => format!(
                 "found that {noun} {names} {has} {UNCLEAN_ELECTIONS}=true, so a replica that lacks confirmed messages \
                  may become the leader; set it to false"
+            ),
+            Flaw::UnusedPartitions => format!(
+                "found that output {noun} {names} {has} gained partitions, which stay empty until the job's next upgrade \
+                 or rescale; run `tarn upgrade` to use them, which moves keys to other partitions"
             ),
         }
     }

@@ -95,13 +95,7 @@ impl Output for Kafka {
             self.lease_length().await?;
         }
         for pin in outputs {
-            let now = self.client.expect(&Topic::named(&pin.name)).await?.partitions();
-            if now > pin.partitions {
-                let (name, used) = (pin.name, pin.partitions);
-                tracing::warn!(
-                    "topic {name:?} has grown to {now} partitions; to keep keys in order only {used} are used"
-                );
-            }
+            self.client.expect(&Topic::named(&pin.name)).await?;
         }
         Ok(())
     }

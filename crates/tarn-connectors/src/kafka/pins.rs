@@ -1,7 +1,7 @@
 //! What an instance of a job found when it first used each topic, kept so that all its processes agree for good.
 //!
 //! A topic's id tells it from a later one of the same name. Its number of partitions decides where keys and tasks go,
-//! however many are added later. Pins are only ever appended, and the first for an instance, a generation and a topic counts.
+//! however many are added in that generation. Pins are only ever appended, and the first for an instance, a generation and a topic counts.
 //! `renewal.rs` says when a job starts another generation.
 
 use super::client::{Client, Partition, ScanEnd, Scanned, Topic, TopicSettings};

@@ -33,11 +33,12 @@ impl Kafka {
             }
             let is_dropped = match own_topics.contains(&pin.name) {
                 true => renewal.replaces_missing && !self.exists(pin).await?,
-                // A topic that is an output too keeps its pin, and so its number of partitions, while it exists.
+                // A topic that is an output too keeps its pin while it exists.
                 false => renewal.forgotten_inputs.contains(&pin.name) && !self.exists(pin).await?,
             };
             if !is_dropped {
-                self.pins.add(&Pin { generation, ..pin.clone() }).await?;
+                let gained = if renewal.widens_outputs { self.gained_partitions(pin).await? } else { 0 };
+                self.pins.add(&Pin { generation, partitions: pin.partitions + gained, ..pin.clone() }).await?;
             }
         }
         if renewal.replaces_missing {
@@ -53,6 +54,15 @@ impl Kafka {
             }
         }
         Ok(())
+    }
+
+    /// How many partitions have been added to an output since it was pinned. Other topics gain none.
+    pub(super) async fn gained_partitions(&self, pin: &Pin) -> Result<u32> {
+        if !self.job.outputs.contains(&pin.name) {
+            return Ok(0);
+        }
+        let layout = self.client.describe(&Topic::named(&pin.name)).await?.filter(|it| it.id.as_u128() == pin.id);
+        Ok(layout.map_or(0, |layout| layout.partitions().saturating_sub(pin.partitions)))
     }
 
     /// Fails if the pins of the job's own topics are gone. Without them not even its claim can be renewed.

@@ -40,6 +40,34 @@ async fn keys_go_where_a_java_producer_puts_them_and_stay_there_when_partitions_
 }
 
 #[tokio::test]
+async fn partitions_that_an_output_has_gained_are_warned_of_until_the_job_is_reshaped_and_uses_them() {
+    let job = Job { options: Vec::new(), ..Job::new().await };
+    job.claim().await;
+    job.outsider.grow_topic(job.output(0), 7);
+    let is_warned = async |kafka: &Kafka| {
+        settled(async || kafka.unsafe_topics(&[]).await)
+            .await
+            .unwrap()
+            .iter()
+            .any(|it| it.contains("gained partitions"))
+    };
+    eventually("the job warns", async || is_warned(&job.process()).await.then_some(())).await;
+    for (generation, widens_outputs) in [(5, false), (6, true)] {
+        let kafka = job.process().in_generation(tarn_protocol::Epoch(generation));
+        let open = async || {
+            kafka.renew(&tarn_connectors::Renewal { widens_outputs, ..Default::default() }).await?;
+            kafka.open(role(0, generation)).await
+        };
+        let (mut writer, _) = settled(open).await.unwrap();
+        writer.commit(&[keyed_frame(0..100)], position(1)).await.unwrap();
+        crate::late::await_written(&mut writer, 1).await.unwrap();
+        writer.flush(1, true).await.unwrap();
+        assert_eq!(job.outsider.consume(job.output(0), "%p").contains(&"6".to_owned()), widens_outputs);
+        assert_eq!(is_warned(&kafka).await, !widens_outputs);
+    }
+}
+
+#[tokio::test]
 async fn messages_without_a_key_go_to_their_tasks_partition() {
     let job = Job::new().await;
     let (mut writer, _) = job.claim().await.open(role(5, 1)).await.unwrap();

@@ -69,6 +69,7 @@ pub(crate) async fn renew_topics(process: &Process, instance: &Instance, record:
             forgotten_inputs: waiver.repairs.replaced_inputs.clone(),
             replaces_missing: true,
             forgets_positions: waiver.repairs.has_lost_positions,
+            ..Renewal::default()
         },
         None if is_reshaping => {
             persist("find the job's topics", || kafka.check_pins()).await?;
@@ -77,6 +78,7 @@ pub(crate) async fn renew_topics(process: &Process, instance: &Instance, record:
         None => return Ok(()),
     };
     if is_reshaping {
+        renewal.widens_outputs = true;
         renewal.forgotten_inputs.extend(inputs_read_afresh(&process.job, record.job_of_checkpoint())?);
     }
     // Rule 13: a copy that the output has moved past must change nothing.
