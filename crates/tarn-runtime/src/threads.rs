@@ -1,9 +1,11 @@
 //! Background threads, and ending them and the process.
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use rustix::process::{Signal, getpid, kill_process};
 use std::fmt::Display;
 use std::io;
+use std::panic::AssertUnwindSafe;
 use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
 use tarn_state::IDLE_THREAD_TIME_MAX;
@@ -48,16 +50,17 @@ pub(crate) async fn run_on<T: Send + 'static>(runtime: &Handle, work: impl Futur
     outcome.await.expect("a background task that fails ends the process")
 }
 
+/// Whoever waits for work that has panicked would otherwise wait for ever, in a process that looks healthy.
+pub(crate) fn dying_on_panic(work: impl Future<Output = ()>) -> impl Future<Output = ()> {
+    AssertUnwindSafe(work).catch_unwind().map(|outcome| outcome.unwrap_or_else(|_| die("a background task panicked")))
+}
+
 /// Background work that ends when its owner is dropped.
 pub(crate) struct BackgroundTask(AbortHandle);
 
 impl BackgroundTask {
     pub fn start(runtime: &Handle, work: impl Future<Output = ()> + Send + 'static) -> BackgroundTask {
-        let work = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(work));
-        // Whoever waits for this work would otherwise wait for ever, in a process that looks healthy.
-        BackgroundTask(
-            runtime.spawn(async { work.await.unwrap_or_else(|_| die("a background task panicked")) }).abort_handle(),
-        )
+        BackgroundTask(runtime.spawn(dying_on_panic(work)).abort_handle())
     }
 
     pub fn is_finished(&self) -> bool {

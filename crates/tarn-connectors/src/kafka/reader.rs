@@ -76,7 +76,7 @@ impl KafkaReader {
             let (has_news, was_away) =
                 (!fetched.batches.is_empty(), fetched_at.is_none_or(|at| at.elapsed() > RESTART_MIN));
             if (was_away || has_news && !is_proven)
-                && is_overwritten(&client, &partition, place.offset, witness).await?
+                && Box::pin(is_overwritten(&client, &partition, place.offset, witness)).await?
             {
                 let lost_from = witness.map_or(place.offset, |witness| witness.offset);
                 return Err(Error::Fatal(partition.truncated(place.offset, lost_from)));

@@ -2,7 +2,7 @@
 
 use crate::Job;
 use crate::conformance::streams::{commit, frame, ledger_key, position, role};
-use crate::servers::{assert_fatal, eventually};
+use crate::servers::{assert_fatal, eventually, settled};
 use bytes::Bytes;
 use tarn_connectors::kafka::Kafka;
 use tarn_connectors::{ClaimStore, StoredClaim};

@@ -64,7 +64,6 @@ pub(crate) fn run(
         intake: Intake::new(notes),
         pacing: Pacing::new(&process.job.settings, Instant::now()),
         scheduler: Scheduler::new(&process.job.settings, Instant::now()),
-        ledger_writes: Vec::new(),
         failed_starts: Vec::new(),
         needs_cut: false,
         lacks_room: false,

@@ -59,6 +59,7 @@ impl History {
 }
 
 impl Delivery {
+    /// What is rare is boxed, since this future is made and moved for every batch.
     pub async fn send(&self, wires: &Wires, wire: Wire, lease: Lease) -> Result<Delivered> {
         // However long this takes, it uses up none of the time for which the batch is tried.
         self.check_receipt().await?;
@@ -80,9 +81,9 @@ impl Delivery {
             tracing::debug!("looking for a batch: {why}");
             if is_unanswered {
                 sleep(wire.pause_before_trip()).await;
-                patiently(|| wires.trip(wire, std::slice::from_ref(&self.partition))).await?;
+                Box::pin(patiently(|| wires.trip(wire, std::slice::from_ref(&self.partition)))).await?;
             }
-            match patiently(|| self.find()).await.map_err(doubt)? {
+            match Box::pin(patiently(|| self.find())).await.map_err(doubt)? {
                 Some(offset) => return Ok(Delivered::Appended(Some(offset), trusted_until)),
                 None if is_unanswered => return Ok(Delivered::NeedsWire),
                 None => sleep((first_sent_at.elapsed() / 4).min(PAUSE_MAX)).await,
@@ -120,7 +121,7 @@ impl Delivery {
     async fn check_receipt(&self) -> Result<()> {
         let is_due = self.history.lock().receipt_trusted_until.has_passed();
         if let Some(receipt) = self.receipt.filter(|_| is_due) {
-            patiently(|| receipt.find(&self.client, &self.partition)).await.map_err(doubt)?;
+            Box::pin(patiently(|| receipt.find(&self.client, &self.partition))).await.map_err(doubt)?;
             self.history.lock().receipt_trusted_until = trust_from_now();
         }
         Ok(())

@@ -3,6 +3,7 @@
 use super::{Client, random_below};
 use crate::kafka::usage::Total;
 use crate::{Error, Result};
+use futures::future::BoxFuture;
 use kafka_protocol::ResponseError;
 use std::fmt::Display;
 use std::time::Duration;
@@ -80,8 +81,13 @@ impl Attempts {
         Attempts { started_at: Instant::now(), attempted_at: Instant::now(), suspected_at: None }
     }
 
-    /// Returns when it is time for another attempt, or with the call's error.
-    pub async fn after(&mut self, failure: Failure, client: &Client) -> Result<()> {
+    /// Returns when it is time for another attempt, or with the call's error. It is boxed because it is rare, and would make
+    /// every call's future several times larger.
+    pub fn after<'a>(&'a mut self, failure: Failure, client: &'a Client) -> BoxFuture<'a, Result<()>> {
+        Box::pin(self.wait_after(failure, client))
+    }
+
+    async fn wait_after(&mut self, failure: Failure, client: &Client) -> Result<()> {
         let elapsed = self.started_at.elapsed();
         let suspected_at = self.suspected_at.take().unwrap_or_else(Instant::now);
         let is_busy = matches!(failure, Failure::Busy);

@@ -18,8 +18,8 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
-/// A worker's sinks all commit when the frontier moves, within a round of each other. The first is sent at once, and
-/// those that follow within this time go together.
+/// A worker's sinks all commit when the frontier moves, within a round of each other. Those that are ready go at once,
+/// and those that follow within this time go together.
 const REQUEST_SPACING: Duration = Duration::from_millis(2);
 /// A broker answers once every partition of a request is replicated, or at the request's timeout. So one that is shared
 /// has a short timeout.
@@ -124,8 +124,10 @@ impl Client {
     }
 
     async fn send_next(self: Arc<Client>, broker: Broker, at: Option<Instant>) {
-        if let Some(at) = at {
-            sleep_until(at).await;
+        match at {
+            Some(at) => sleep_until(at).await,
+            // Every other sink that has been given a commit gets this far meanwhile.
+            None => tokio::task::yield_now().await,
         }
         let empty = NextRequest { last_at: Some(Instant::now()), waiting: Vec::new() };
         let mut waiting = self.shared_requests.0.lock().insert(broker.id, empty).unwrap_or_default().waiting;

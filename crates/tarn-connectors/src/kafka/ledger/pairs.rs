@@ -7,7 +7,7 @@
 use super::{APPENDS_AT_ONCE_MAX, Entry, append_to};
 use crate::kafka::client::{Client, Topic};
 use crate::kafka::pins::Pin;
-use crate::{Error, Result};
+use crate::{Error, Result, spawn_eagerly};
 use bytes::Bytes;
 use futures::future::{select, try_join_all};
 use std::collections::BTreeMap;
@@ -15,7 +15,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_protocol::LedgerKey;
-use tokio::sync::Semaphore;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
 pub struct Pairs {
@@ -78,11 +79,13 @@ impl Pairs {
     async fn write(&self, slots: &Arc<Semaphore>, entries: Vec<Entry>) -> Result<Duration> {
         let slot = slots.clone().acquire_owned().await;
         let (client, topic, started_at) = (self.client.clone(), self.topic.clone(), Instant::now());
-        let write = tokio::spawn(async move {
+        let (reply, written) = oneshot::channel();
+        let write = async move {
             let _slot = slot;
-            append_to(&client, topic, entries).await
-        });
-        write.await.map_err(|error| Error::Unavailable(format!("a write to the ledger was cut short: {error}")))??;
+            let _ = reply.send(append_to(&client, topic, entries).await);
+        };
+        spawn_eagerly(&Handle::current(), Box::pin(write));
+        written.await.map_err(|_| Error::Unavailable("a write to the ledger was cut short".into()))??;
         Ok(started_at.elapsed())
     }
 }

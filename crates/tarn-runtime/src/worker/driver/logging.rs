@@ -1,12 +1,16 @@
 //! The two logs that leave memory: decisions in the ledger, and sent frames in the archive.
 
 use super::WorkerDriver;
-use crate::threads::BackgroundTask;
+use crate::threads::dying_on_panic;
 use crate::worker::checkpoint::store_io;
 use crate::worker::net::sent_log_files::Request;
 use bytes::Bytes;
+use tarn_connectors::spawn_eagerly;
 use tarn_protocol::worker::Logging;
 use tarn_protocol::{Role, TaskId};
+
+/// The event loop sends a write of this size itself, which saves waking the ledger's thread. A larger one would hold up steps.
+const EAGER_BYTES_MAX: usize = 32 << 10;
 
 impl Logging for WorkerDriver {
     fn write_ledger(&mut self, write: u64, entries: Vec<(TaskId, Bytes)>) {
@@ -16,8 +20,10 @@ impl Logging for WorkerDriver {
         let writers = entries.iter().filter_map(|(task, _)| self.primary_of(*task)).collect();
         let entries = entries.into_iter().map(|(task, entry)| (self.assignment.ledger_key(task), entry)).collect();
         let work = store_io::write_ledger(self.process.clone(), self.instance(), write, entries, writers);
-        self.ledger_writes.retain(|background| !background.is_finished());
-        self.ledger_writes.push(BackgroundTask::start(&self.process.ledger, work));
+        match Box::pin(dying_on_panic(work)) {
+            work if size_bytes <= EAGER_BYTES_MAX => spawn_eagerly(&self.process.ledger, work),
+            work => drop(self.process.ledger.spawn(work)),
+        }
     }
 
     fn read_ledger(&mut self, primary: Role, page: usize) {

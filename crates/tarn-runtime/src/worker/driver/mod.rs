@@ -51,7 +51,6 @@ pub(crate) struct WorkerDriver {
     pub archive: Archive,
     pub gauges: Gauges,
     pub uploads: Uploads,
-    pub ledger_writes: Vec<BackgroundTask>,
     /// Primaries that could not start in this round, and why. The inbox may be full, and this thread cannot wait for it.
     pub failed_starts: Vec<(Role, String)>,
     /// Whether so many changes wait for a cut, as when the control store is away, that no more may be made.
