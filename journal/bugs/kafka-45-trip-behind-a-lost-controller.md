@@ -38,7 +38,7 @@ metadata and the broker's clock. The first is what was forgotten, the clock only
 ## The fix
 
 A request that its broker has not answered in half a second also goes to up to three other brokers, and to each controller that the brokers' settings list (`client/controllers.rs`). Controllers take such requests from clients, under the same ACLs.
-A controller is first asked for its cluster's id, since an address such as `localhost:9093` may lead elsewhere from a worker.
+A controller is first asked for its cluster's id, since an address such as `localhost:9093` may lead elsewhere from a worker. A login comes even earlier, so a client that has credentials and no TLS asks no controller.
 
 **Safety is untouched,** because the answer to that request never counted. A trip counts only once each partition's leader shows the new partitions, as before. The request names a total, so carrying it out twice trips no further wire.
 

@@ -68,6 +68,10 @@ impl Client {
 
     /// Gives `None` if the cluster keeps its controllers from this client.
     async fn ask_quorum<F: Future<Output = Attempt<Verdict>>>(&self, ask: &impl Fn(Broker) -> F) -> Option<Verdict> {
+        // A login comes before any question, so only a certificate can show who would get the credentials.
+        if self.options.login.is_some() && self.options.tls.is_none() {
+            return None;
+        }
         let settings = self.broker_settings(&QUORUM_SETTINGS).await.ok()??;
         let asked = FuturesUnordered::new();
         for address in BTreeSet::from_iter(settings.values().flat_map(|list| addresses_in(list))) {
