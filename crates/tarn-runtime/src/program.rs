@@ -31,6 +31,9 @@ pub trait Program: Send + Sync {
     /// The stages whose state it would take on from a job that has stopped, or why it cannot go on from that job.
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String>;
 
+    /// What the `tarn` command must know, beside the plan, in order to export or import the stages' state.
+    fn describe_state(&self) -> serde_json::Value;
+
     /// Gets the id of each sink's schema from its registry, or says why it cannot. No sink could take a step without.
     fn vet_schemas(&self, setting: TaskSetting) -> BoxFuture<'static, Result<(), String>>;
 
@@ -102,6 +105,9 @@ pub struct Plan {
     /// cannot take over from the other.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_transactional: bool,
+    /// It comes from the settings too, and is here because a rollback must read the ledger by the rule that it was written by.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_local_finality: bool,
 }
 
 /// A change to a stage's state that a job's code declares.
@@ -181,6 +187,7 @@ impl Plan {
             "an output is gone, or a new one comes before an old one (dead letters count as the last)",
         )?;
         require(self.is_transactional == former.is_transactional, "its kafka-option sink differs")?;
+        require(self.has_local_finality == former.has_local_finality, "its --finality differs")?;
         require(self.version >= former.version, "its version is lower")?;
         let is_new = |change: &&Declared| !former.has_made(change);
         if let Some(Declared { stage, .. }) = self.changes.iter().find(is_new) {
@@ -289,6 +296,19 @@ pub trait Stages {
     /// Adds to `state` its share of what one task of a stopped job left. The runtime calls it off the worker's loop, on
     /// stages that have adopted a state or been restored from nothing, and keeps of those only what their next cut gives.
     fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure>;
+
+    /// Shows `put` each row of one task of a stopped job that other tasks of this vertex would inherit, until it answers
+    /// false. A row comes with the index of its heir, or with none if all need it.
+    fn deal(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure>;
+
+    /// As [`inherit`](Stages::inherit), from rows that another task has [dealt](Stages::deal). Each of `sections` is some
+    /// rows, after whether they are for all. Those are put in the legacy's state, which starts empty.
+    fn inherit_dealt(
+        &mut self,
+        legacy: Legacy<'_>,
+        sections: &mut dyn Iterator<Item = (bool, bytes::Bytes)>,
+        state: &mut State,
+    ) -> Result<(), Failure>;
 
     /// Whether any record waits for the answer to a lookup.
     fn awaits_answers(&self) -> bool;

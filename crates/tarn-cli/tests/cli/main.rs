@@ -33,10 +33,12 @@ mod people;
 mod record_recovery;
 mod refusals;
 mod releases;
+mod rescaling;
 mod restores;
 mod resuming;
 mod rows;
 mod saved;
+mod savepoints;
 mod security;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;

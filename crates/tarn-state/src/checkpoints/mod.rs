@@ -37,6 +37,7 @@ mod chain;
 mod claim;
 mod copies;
 mod download;
+mod exchange;
 mod inventory;
 mod layout;
 mod marker;
@@ -171,6 +172,12 @@ impl Checkpoints {
             unfinished,
             ..Checkpoints::on(store, &format!("{origin}{bucket}/"), root, None)
         })
+    }
+
+    /// The store that a URL of [`new`](Checkpoints::new) names and the path in it, for files that are no checkpoints.
+    pub fn place(url: &str) -> Result<(Arc<dyn ObjectStore>, ObjectPath)> {
+        let Checkpoints { patient_store, root, .. } = Checkpoints::new(url, "job", 0)?;
+        Ok((patient_store, root.parent().and_then(|job| job.parent()).unwrap_or_default()))
     }
 
     fn on(store: impl ObjectStore, origin: &str, root: ObjectPath, folder: Option<PathBuf>) -> Checkpoints {

@@ -85,14 +85,14 @@ struct Member {
 
 /// What a cut holds beside state. Everything in it goes by a stage's name.
 #[derive(Default, Serialize, Deserialize)]
-struct Memo {
-    slots: Slots,
-    parts: BTreeMap<String, bytes::Bytes>,
+pub(crate) struct Memo {
+    pub slots: Slots,
+    pub parts: BTreeMap<String, bytes::Bytes>,
     /// Whether its timers have lineages, which depends on the stages after it.
-    keeps_lineage: bool,
+    pub keeps_lineage: bool,
     /// For each stage that has had any. They are kept here so that a replay counts none twice.
     late_records: BTreeMap<String, u64>,
-    portion: Portion,
+    pub portion: Portion,
     awaited_turn: u8,
     /// See [`Succession::defaults`].
     defaults: BTreeMap<String, Vec<u8>>,
@@ -244,6 +244,19 @@ impl Stages for Task {
 
     fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
         self.in_interpreter(Occasion::Upgrade, |task| task.take_share(legacy, state))
+    }
+
+    fn deal(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure> {
+        self.deal_rows(legacy, put)
+    }
+
+    fn inherit_dealt(
+        &mut self,
+        legacy: Legacy<'_>,
+        sections: &mut dyn Iterator<Item = (bool, bytes::Bytes)>,
+        state: &mut State,
+    ) -> Result<(), Failure> {
+        self.take_dealt(legacy, sections, state)
     }
 
     fn awaits_answers(&self) -> bool {
