@@ -1,7 +1,7 @@
 # kafka-37: very many batches at once swamp a slow broker, and their sinks are opened again
 
 **Its cause is gone**, since batches that have failed together are now [looked for together](../tripwires.md#a-writers-own-repeat), and none goes again alone. `batches_that_a_broker_is_slow_to_answer_do_not_each_take_a_connection` and
-`batches_whose_shared_request_timed_out_do_not_each_take_a_connection` pass. The job below has not been run again, and the pump still looks at all of a sink's lanes for each answer.
+`batches_whose_shared_request_timed_out_do_not_each_take_a_connection` pass. The job below has not been run again. The pump now [looks at a sink's lanes once](../pacing-commits.md) for all the answers that have come.
 
 **Showed.** [wide-4](wide-4-slow-fencing.md)'s job has 512 sinks that each write 2,048 partitions of one broker, which the status warns against. With [kafka-36](kafka-36-clearances-swamp-a-slow-broker.md) fixed,
 at a load of 260 on 32 cores, it made 204,000 retries in 204 s, and had up to 14,600 connections open. Its sinks failed 484 times: 368 with *was held up for too long*, and 115 with *no answer in 10s*.

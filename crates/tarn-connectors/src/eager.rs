@@ -1,7 +1,7 @@
 //! Starting a call to a store on the caller's own thread.
 //!
 //! On a light worker, waking a thread costs more than sending a request. A call that is begun this way has sent its request
-//! by the time that its caller goes on, and the runtime's thread is woken once, by the answer.
+//! by the time that its caller goes on, and becomes a task only when it has more to do.
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;

@@ -10,7 +10,7 @@ use tarn_connectors::spawn_eagerly;
 use tarn_protocol::worker::Logging;
 use tarn_protocol::{Role, TaskId};
 
-/// The event loop sends a write of this size itself, which saves waking the ledger's thread. A larger one would hold up steps.
+/// The event loop sends a write of this size itself, without waiting for the ledger's thread. A larger one would hold up steps.
 const EAGER_BYTES_MAX: usize = 32 << 10;
 
 impl Logging for WorkerDriver {
