@@ -117,17 +117,13 @@ fn written_at(path: &Path) -> Option<SystemTime> {
     path.metadata().ok()?.modified().ok()
 }
 
-/// How many tasks have rows, and so files.
-pub fn tasks_with_rows(status: &Status) -> u64 {
-    status.primaries().filter(|(_, task)| task.size_bytes > 0).count() as u64
-}
-
 /// After a start of new processes: no primary has downloaded anything, and every standby has gone on from its files.
 fn expect_nothing_moved(run: &Run, before: &Status, files: &FilesHeld) -> Result<()> {
     let status = run.engine.await_checkpoint()?;
     let sum = |name| status.workers.iter().map(|worker| worker.counter(name)).sum::<u64>();
     let [restores, downloaded, returns] = ["restored_locally", "downloaded_bytes", "returned_standbys"].map(sum);
-    let (primaries, standbys) = (before.primaries().count() as u64, tasks_with_rows(before));
+    let primaries = before.primaries().count() as u64;
+    let standbys = before.workers.iter().map(|worker| worker.tasks.len() as u64).sum::<u64>() - primaries;
     ensure!(
         (restores, downloaded) == (primaries, 0) && returns >= standbys,
         "{restores} of {primaries} primaries and {returns} of {standbys} standbys came from local disks, and {downloaded} \

@@ -1,7 +1,7 @@
 //! Cases in which workers die, pause or lose their disks.
 
 use super::RUN_UP;
-use super::local::{FilesHeld, await_copies, tasks_with_rows};
+use super::local::{FilesHeld, await_copies};
 use crate::rig::{Status, Worker};
 use crate::run::{Aftermath, Options, Report, Run};
 use anyhow::{Context, Result, ensure};
@@ -49,7 +49,8 @@ pub fn pause_and_return(name: &str, mut options: Options) -> Result<Report> {
             let files = FilesHeld::by(run, &status)?;
             let copied_before = run.engine.watch().counter("copied_bytes");
             expect_takeover_alone(&run.pause(victim)?, victim)?;
-            let has_returned = |it: &Worker| it.counter("returned_standbys") >= before + tasks_with_rows(&status);
+            let has_returned =
+                |it: &Worker| it.counter("returned_standbys") >= before + status.primaries().count() as u64;
             run.engine
                 .await_status("its copies to have returned", |status| status.worker(&name).is_ok_and(has_returned))?;
             run.engine.await_settled()?;

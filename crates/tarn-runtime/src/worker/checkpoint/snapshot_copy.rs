@@ -157,14 +157,13 @@ pub(crate) async fn copy(
     is_replaced: impl Future,
 ) {
     let (mut backoff, started) = (Backoff::new("copy a task's state from its primary"), Arc::new(Mutex::new(None)));
-    let lazily_started = started.clone();
+    let (lazily_started, has_copy) = (started.clone(), process.local.latest(standby.task).is_some());
     let receive = move |process: &Process, mut fetch: Fetch<HandedOver>| {
         let transfer = process.pending_metrics.lock().begin(standby.task, Work::Copy);
-        let has_files = fetch.snapshot().view().segments().iter().any(|file| file.is_here());
         let lazy = checkpoint.and_then(|checkpoint| begin_lazily(process, standby.task, checkpoint, fetch.snapshot()));
         fetch.take(|file| lazy.as_ref().is_none_or(|it| it.awaits(file)), &transfer)?;
         let state = open(process, fetch.snapshot())?;
-        process.counters.returned_standbys.add(has_files.into());
+        process.counters.returned_standbys.add(has_copy.into());
         process.counters.lazy_starts.add(lazy.is_some().into());
         *lazily_started.lock() = lazy;
         process.inbox.post(Note::Loaded(standby, Box::new(state)));

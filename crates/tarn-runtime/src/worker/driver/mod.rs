@@ -21,7 +21,6 @@ use super::sink::Sink;
 use super::task::TaskRunner;
 use crate::job::Instance;
 use crate::net::{FromWorker, Phase};
-use crate::threads::BackgroundTask;
 use crate::worker::schedule::{Scheduler, Work};
 use bytes::Bytes;
 use std::collections::BTreeMap;

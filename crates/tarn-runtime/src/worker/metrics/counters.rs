@@ -68,7 +68,7 @@ counters! {
     followed_bytes,
     /// Sent to the object store.
     uploaded_bytes,
-    /// New standbys that found some of their files on this worker's disk, and fetched only the rest.
+    /// New standbys that found a local copy of their task on this worker, and fetched only the files that it lacked.
     returned_standbys,
     /// Checkpoints' files that came from the object store, because this worker had no local copy.
     downloaded_bytes,
