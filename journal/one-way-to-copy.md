@@ -54,6 +54,7 @@ A first snapshot made of the checkpoint's list and the unmerged runs since would
   Refusing to seat a source by its files changed nothing, and neither did moving the partner's standby. Exchanging the seat with that of a task that has no partner mended it.
 - **Any files were reason enough to seat a worker.** After many restarts every worker had files of every task, and the last to join took ten of twelve standbys. A worker is now seated only up to its share, and for its own former primaries.
 - **A scenario of the scheduler seemed to show longer waits,** 1.00 s against 0.92. Over ten seeds the mean was 0.96 s against 1.02, and the old code too met the scenario's factor of two in only three seeds. It now judges all ten.
+- **A saved job that did not open within a minute looked like a hang.** Under load, such a reshaping took 29 s and went on all the while. It ran at the low priority of checkpoints, and now rewrites old files too. It has ordinary priority now.
 - **Random histories no longer found the damage that a guessed base does.** That needs a file to leave the list and come back. The test is now a script of exactly that.
 - **A test hid damage from a file's CRC-32C by flipping the bits of its polynomial.** Blocks have the same checksum, so such a flip is hidden from them too, unless it crosses a block's end.
 

@@ -24,7 +24,8 @@ impl Checkpointing for WorkerDriver {
     fn inherit(&mut self, primary: Role, former_job: &str, checkpoint: Tick, waiver: Option<&Waiver>) {
         let id = self.snapshot_id(primary, checkpoint);
         let work = rescale::inherit(self.process.clone(), self.instance(), primary, former_job.into(), id);
-        let background = BackgroundTask::start(&self.process.bulk, work);
+        // The whole job waits for this, so it must not have the low priority of checkpoints.
+        let background = BackgroundTask::start(&self.process.stores, work);
         let repairs = waiver.map(|waiver| waiver.repairs.clone()).unwrap_or_default();
         self.replicas.insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, background, false) });
     }
