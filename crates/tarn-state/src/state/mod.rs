@@ -207,7 +207,8 @@ impl State {
         // The more stale rows a store has, the faster it replaces its files, and so the more of them a checkpoint pins.
         // A state in memory is rewritten now and then, so its share swings, and its average counts.
         let stale_bytes = stats.stored_bytes.saturating_sub(size_bytes);
-        let excess_bytes = if self.sweeps.is_spilled { stale_bytes + stale_bytes / 4 } else { size_bytes / 5 * 3 };
+        let pinned_bytes = stale_bytes.saturating_sub(size_bytes / 10) / 2 * 3;
+        let excess_bytes = if self.sweeps.is_spilled { stale_bytes + pinned_bytes } else { size_bytes / 5 * 3 };
         Stats {
             cached_rows: self.cache.rows() as u64,
             cached_bytes: self.cached_bytes() as u64,
