@@ -38,5 +38,8 @@ Merging took 30% of the engine's core, spilling 17% and reading rows 12%, and th
 No run had a takeover, a stall or a wrong answer, and no worker had more than 160 MiB. In the third, as the state grew, merging went from 19 to 28 microseconds for each payment, and reading rows from 5 to 13. Merges wrote 9.1 kB for each, much as before.
 So the job loses a third of its speed to its own state, and a few percent from outside decide the case. Merging less would take more disk and make reads dearer, and has not been tried.
 
-**Test.** `rows_that_are_overwritten_take_no_more_merging_than_spilling` is expected to fail: in it, merges write twice what is spilled. It counts bytes and not time, so it shows the largest cause, and to make it pass might not close this bug.
+**With [patches and shared files](../patches.md),** standbys neither spill nor merge. The case passed in its one run, with the idempotent sink, on a crowded machine: its peak was 33,123 a second,
+its backlog 4.2 million and its worst wait 193 s. One run does not show that it can no longer fail.
+
+**Test.** The test that was expected to fail counted RocksDB's merges, and went with that store.
 To see the wait: `make faults SINKS=idempotent ARGS=overload`, which is unchanged, and not part of `make test`. Run it on a machine that is otherwise idle.
