@@ -9,6 +9,8 @@ use crate::store::Budget;
 use crate::versions::Versions;
 use crate::view::{Run, View};
 
+const LOOKAHEAD: usize = 64;
+
 /// Where a record is in its batch.
 #[derive(Clone, Copy, Default)]
 struct Entry {
@@ -36,11 +38,19 @@ pub(crate) fn write_run(view: &View, batch: &[u8], budget: &Budget) -> Result<Ru
     let files = policy::files_for_batch(view, batch.len() as u64, budget);
     let mut writer = RunWriter::new(&view.folder, &view.runs, Hashes::ALL, files);
     let (mut versions, mut joined) = (Versions::default(), Vec::new());
-    for same_hash in sort(entries_of(batch)?).chunk_by_mut(|one, next| one.hash == next.hash) {
+    let entries = sort(entries_of(batch)?);
+    let (mut written, mut touched) = (0, 0);
+    for same_hash in entries.chunk_by(|one, next| one.hash == next.hash) {
+        if written >= touched {
+            touched = entries.len().min(written + LOOKAHEAD);
+            touch(&entries[written..touched], batch);
+        }
+        written += same_hash.len();
         if let [only] = same_hash {
             writer.push(only.hash, only.length_and_kind % 2 == 1, only.bytes(batch))?;
             continue;
         }
+        let mut same_hash = same_hash.to_vec();
         same_hash.sort_unstable_by_key(|entry| (entry.record(batch).key, entry.start));
         for same_key in same_hash.chunk_by(|one, next| one.record(batch).key == next.record(batch).key) {
             same_key.iter().try_for_each(|entry| versions.add(&entry.record(batch)))?;
@@ -50,6 +60,12 @@ pub(crate) fn write_run(view: &View, batch: &[u8], budget: &Budget) -> Result<Ru
     }
     writer.finish()?;
     Ok(Run { slices: writer.finished, marker: None })
+}
+
+/// Brings both ends of some records into the processor's cache, with all the misses under way at once.
+fn touch(entries: &[Entry], batch: &[u8]) {
+    let ends = entries.iter().map(|entry| entry.bytes(batch)).map(|bytes| bytes[0] ^ bytes[bytes.len() - 1]);
+    std::hint::black_box(ends.fold(0, u8::wrapping_add));
 }
 
 fn entries_of(batch: &[u8]) -> Result<Vec<Entry>> {

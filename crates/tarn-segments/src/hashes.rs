@@ -1,11 +1,12 @@
 //! The hash that orders keys, and ranges of it.
 //!
-//! Hashing scatters keys, but the entries of one collection are read one after another. So keys of this form are a
-//! *family*, whose hashes share their upper half, and whose rows lie together:
+//! Hashing scatters keys, but the entries of one collection are read one after another, and runs of timers are replaced
+//! one after another. So such keys form a *family*, whose hashes share their upper half, and whose rows lie together:
 //!
 //! ```text
-//! FAMILY_MARKER  any:u8  length:varint bytes  length:varint bytes      member
-//! └────────────────────── the family's name ────────────────────┘
+//! the family's name                                                     the member
+//! FAMILY_MARKER  any:u8  length:varint bytes  length:varint bytes       any bytes
+//! SERIES_PREFIX  any bytes                                              number:u32, big-endian
 //! ```
 //!
 //! A family may be of any size, so nothing may assume that rows are spread evenly over the hashes.
@@ -18,9 +19,15 @@ use xxhash_rust::xxh3::xxh3_64;
 /// as a [varint]. Keys that are the same that far are stored together.
 pub const FAMILY_MARKER: u8 = 0xfe;
 
+/// Keys that start with this, and differ only in their last four bytes, are stored together and in order.
+pub const SERIES_PREFIX: &[u8] = b"\xfftimers";
+
 /// The name of a key's family, if it is in one.
 #[inline]
 pub(crate) fn family_of(key: &[u8]) -> Option<&[u8]> {
+    if key.starts_with(SERIES_PREFIX) {
+        return Some(&key[..key.len() - size_of::<u32>()]);
+    }
     let ([FAMILY_MARKER, _], mut member) = key.split_first_chunk()? else { return None };
     for _ in 0..2 {
         let field_bytes = varint::take(&mut member)?;
@@ -32,9 +39,9 @@ pub(crate) fn family_of(key: &[u8]) -> Option<&[u8]> {
 /// Stored files depend on this function, so it can never change.
 #[inline]
 pub(crate) fn hash_of(key: &[u8]) -> u64 {
-    let Some((family, (last, rest))) = family_of(key).zip(key.split_last()) else { return xxh3_64(key) };
-    // Members that differ only in their last byte are neighbours, so even a very long list is read a block at a time.
-    let member = (xxh3_64(rest) as u32).wrapping_add(u32::from(*last));
+    let Some((family, (rest, last))) = family_of(key).zip(key.split_last_chunk()) else { return xxh3_64(key) };
+    // Members that differ only in their last four bytes stay in order, so a long list is read a block at a time.
+    let member = (xxh3_64(rest) as u32).wrapping_add(u32::from_be_bytes(*last));
     xxh3_64(family) << 32 | u64::from(member)
 }
 

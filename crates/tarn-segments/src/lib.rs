@@ -55,7 +55,7 @@ mod view;
 
 pub use error::{Error, Result};
 pub use folder::{Folder, Remote, Sieve};
-pub use hashes::FAMILY_MARKER;
+pub use hashes::{FAMILY_MARKER, SERIES_PREFIX};
 pub use list::{FileInfo, List, Name, Share};
 pub use merge::Merge;
 pub use read::Bodies;

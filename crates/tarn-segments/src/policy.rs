@@ -13,8 +13,10 @@ use crate::view::{Run, View, sizes_in};
 use std::ops::Range;
 use std::sync::Arc;
 
-/// Each run costs every read a look at a filter, but fewer runs take more merging.
-const RUNS_WANTED: usize = 24;
+/// Each run over a key costs a read of that key a look at a filter, but fewer runs take more merging.
+const DEPTH_WANTED: usize = 20;
+/// Once folds go round, the average run covers half of the hashes.
+const RUNS_WANTED: usize = 2 * DEPTH_WANTED;
 /// Obsolete rows may take this share of the disk, over the live ones. A byte that is overwritten then costs two more.
 const HIDDEN_PERCENT_WANTED: u64 = 25;
 /// Patches may take this share of the rows' size. A byte of a patch then costs twelve more.
@@ -81,9 +83,14 @@ fn excess(all: Sizes, budget: &Budget, factor: u64) -> (bool, bool) {
     (is_over(all.hidden_bytes(), hidden_bytes_max), is_over(all.patch_bytes, patch_bytes_max))
 }
 
+fn are_too_many(runs: &[Arc<Run>], factor: usize) -> bool {
+    let depth: f64 = runs.iter().flat_map(|run| &run.slices).map(|slice| Hashes::ALL.fraction_in(slice.hashes)).sum();
+    depth.round() as usize > factor * DEPTH_WANTED || runs.len() > factor * RUNS_WANTED
+}
+
 /// If this is true, [`next`] has a plan.
 pub(crate) fn is_behind(view: &View, budget: &Budget) -> bool {
-    view.runs.len() > BEHIND_FACTOR as usize * RUNS_WANTED
+    are_too_many(&view.runs[1..], BEHIND_FACTOR as usize)
         || excess(sizes_in(&view.runs, Hashes::ALL), budget, BEHIND_FACTOR) != (false, false)
 }
 
@@ -99,7 +106,7 @@ pub(crate) fn next(view: &View, budget: &Budget) -> Option<Plan> {
     // Runs of new keys hide nothing, but their filters are larger than those of images, and cannot be left out.
     let run_bytes_max = (images.row_bytes / if is_short_of_memory { 4 } else { 1 }).max(budget.file_bytes_min);
 
-    if mergeable.len() > RUNS_WANTED {
+    if are_too_many(&view.runs[mergeable.clone()], 1) {
         Some(merge(view, most_alike(&view.runs, mergeable), budget))
     } else if hides_too_much {
         let fold = fold(view, budget);
@@ -123,8 +130,8 @@ fn most_alike(runs: &[Arc<Run>], among: Range<usize>) -> Range<usize> {
     let mut best = (0.0, among.clone());
     for start in among.clone() {
         let (mut total, mut weighted) = (0.0, 0.0);
-        // A merge has a buffer for each run, so it takes no more than a store ever should have.
-        for (end, size) in (start + 1..).zip(&sizes[start..among.end]).take(BEHIND_FACTOR as usize * RUNS_WANTED) {
+        // A merge has a buffer for each run, so it takes no more than a store should have.
+        for (end, size) in (start + 1..).zip(&sizes[start..among.end]).take(RUNS_WANTED) {
             (total, weighted) = (total + size, weighted + size * size.ln());
             let entropy = total.ln() - weighted / total;
             if end - start > 1 && entropy > best.0 {

@@ -52,7 +52,10 @@ impl Slice {
         let scale = |size_bytes: u64, fraction: f64| (size_bytes as f64 * fraction.min(1.0)) as u64;
         let [rows, patches] = match self.loaded() {
             _ if part == self.hashes => return self.sizes,
-            Some(tail) => [&tail.row_index, &tail.patch_index].map(|index| index.bytes_in(part)),
+            Some(tail) => [&tail.row_index, &tail.patch_index].map(|index| {
+                let through = |hash| index.bytes_through(hash, self.hashes.last);
+                through(part.last) - part.first.checked_sub(1).map_or(0, through)
+            }),
             None => [row_bytes, patch_bytes].map(|size_bytes| scale(size_bytes, self.hashes.fraction_in(part))),
         };
         let [hidden_run_bytes, hidden_image_bytes] =

@@ -47,6 +47,7 @@ mod mask;
 mod pace;
 mod pool;
 mod priority;
+pub mod probe;
 mod record;
 mod sealed;
 mod slots;

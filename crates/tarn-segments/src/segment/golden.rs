@@ -1,7 +1,7 @@
 //! Pins the bytes of lists and segments.
 
 use super::block_checksum;
-use crate::{FAMILY_MARKER, Folder, List, Store, record};
+use crate::{FAMILY_MARKER, Folder, List, SERIES_PREFIX, Store, record};
 
 tarn_fuzz::golden!(Stored, golden_list: List);
 
@@ -11,6 +11,7 @@ fn a_batch_makes_the_bytes_that_it_always_has() {
     let (dir, mut batch) = (tempfile::tempdir().unwrap(), Vec::new());
     for number in 0..200 {
         record::write_whole(&mut batch, &[number; 9], &vec![number; number.into()]);
+        record::write_whole(&mut batch, &[SERIES_PREFIX, &[number; 5]].concat(), &[number; 50]);
         record::write_patch(
             &mut batch,
             &[FAMILY_MARKER, 0, 1, number / 9, 0, number],
@@ -24,7 +25,7 @@ fn a_batch_makes_the_bytes_that_it_always_has() {
     let block = block_checksum("0123456789abcdef0123456789abcdef".parse().unwrap(), 77, b"records");
     assert_eq!(
         (file.size_bytes, file.tail_checksum, block),
-        (45904, 2454849596, [18, 217, 46, 173]),
+        (59184, 800344411, [18, 217, 46, 173]),
         "see \"Stored bytes\" in CONTRIBUTING.md"
     );
 }

@@ -100,10 +100,13 @@ impl Index {
         self.blocks_through(hashes.first).saturating_sub(1)..self.blocks_through(hashes.last)
     }
 
-    /// The length of the blocks that start in a range.
-    pub fn bytes_in(&self, hashes: Hashes) -> u64 {
-        let before = hashes.first.checked_sub(1).map_or(0, |hash| self.blocks_through(hash));
-        self.bytes_of(before..self.blocks_through(hashes.last)).len() as u64
+    /// About how many bytes of records have hashes up to `hash`, given that none that counts is above `last`.
+    pub fn bytes_through(&self, hash: u64, last: u64) -> u64 {
+        let Some(block) = self.blocks_through(hash).checked_sub(1) else { return 0 };
+        let last = self.first_hashes.get(block + 1).map_or(last, |next| next - 1);
+        let fraction = Hashes { first: self.first_hashes[block], last }.fraction_in(Hashes { first: 0, last: hash });
+        let bytes = self.bytes_of(block..block + 1);
+        bytes.start as u64 + (bytes.len() as f64 * fraction) as u64
     }
 
     #[inline]

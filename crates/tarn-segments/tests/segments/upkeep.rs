@@ -65,7 +65,7 @@ fn rewritten_rows_take_bounded_disk_and_writes() {
         subject.put(numbers, 500);
         written_bytes += subject.settle();
         let stats = subject.store.view().stats();
-        assert!(stats.stored_bytes < first_bytes / 10 * 15 && stats.runs <= 24, "{stats:?}");
+        assert!(stats.stored_bytes < first_bytes / 10 * 15 && stats.runs <= 40, "{stats:?}");
         assert!(stats.row_bytes.abs_diff(first_bytes) < first_bytes / 10, "{stats:?}");
     }
     assert!(written_bytes < 4 * 300 * 40 * 500, "{written_bytes}");
