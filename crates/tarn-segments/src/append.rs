@@ -2,10 +2,9 @@
 
 use crate::error::{Error, Result};
 use crate::hashes::{Hashes, hash_of};
-use crate::policy;
+use crate::policy::Files;
 use crate::record::Record;
 use crate::run_writer::RunWriter;
-use crate::store::Budget;
 use crate::versions::Versions;
 use crate::view::{Run, View};
 
@@ -34,8 +33,7 @@ impl Entry {
 }
 
 /// Writes a run that is to lie on `view`.
-pub(crate) fn write_run(view: &View, batch: &[u8], budget: &Budget) -> Result<Run> {
-    let files = policy::files_for_batch(view, batch.len() as u64, budget);
+pub(crate) fn write_run(view: &View, batch: &[u8], files: Files) -> Result<Run> {
     let mut writer = RunWriter::new(&view.folder, &view.runs, Hashes::ALL, files);
     let (mut versions, mut joined) = (Versions::default(), Vec::new());
     let entries = sort(entries_of(batch)?);

@@ -1,6 +1,6 @@
 //! The segments on one local disk, and where to find those that are not there yet.
 
-use crate::disk::{LocalFile, Output, TEMPORARY_EXTENSION};
+use crate::disk::{Output, TEMPORARY_EXTENSION};
 use crate::error::{At, Error, Result};
 use crate::list::{FileInfo, List, ListedRun, Marker, Name, Share};
 use crate::segment::Segment;
@@ -38,7 +38,7 @@ struct Shared {
     /// Starts the names of temporary files, to tell them from those that an earlier process left.
     own_prefix: String,
     held: Mutex<HashMap<Name, Weak<Segment>>>,
-    released: Mutex<Vec<(Name, Option<Arc<LocalFile>>)>>,
+    released: Mutex<Vec<Name>>,
     remote: Mutex<Option<Arc<dyn Remote>>>,
     sieves: Mutex<Option<Sieves>>,
     may_use_ring: AtomicBool,
@@ -100,8 +100,7 @@ impl Folder {
     /// Removes the files that views of this process held, and that none holds any more. Blocks.
     pub fn remove_released(&self) -> Result<()> {
         let released = std::mem::take(&mut *self.0.released.lock());
-        // Each file is still open, so the slow work of freeing its blocks comes afterwards, outside the lock.
-        released.iter().try_for_each(|(name, _)| self.remove_unless_held(*name))
+        released.into_iter().try_for_each(|name| self.remove_unless_held(name))
     }
 
     /// Removes every segment that no view holds, and what earlier processes left half written. Blocks.
@@ -123,6 +122,8 @@ impl Folder {
     }
 
     fn remove_unless_held(&self, name: Name) -> Result<()> {
+        // The slow work of freeing its blocks comes when the file is closed, which is then outside the lock.
+        let _open = fs::File::open(self.path_of(name));
         let mut held = self.0.held.lock();
         if held.get(&name).is_some_and(|segment| segment.strong_count() > 0) {
             return Ok(());
@@ -148,8 +149,8 @@ impl Folder {
         Ok(segment)
     }
 
-    pub(crate) fn release(&self, name: Name, file: Option<Arc<LocalFile>>) {
-        self.0.released.lock().push((name, file));
+    pub(crate) fn release(&self, name: Name) {
+        self.0.released.lock().push(name);
     }
 
     pub(crate) fn create(&self, is_direct: bool, expected_bytes: u64) -> Result<Output> {

@@ -67,9 +67,9 @@ impl Plan {
     }
 }
 
-pub(crate) fn files_for_batch(view: &View, size_bytes: u64, budget: &Budget) -> Files {
-    // Most runs are soon merged, and each file costs a checkpoint a request, so these are larger than others.
-    let count = (size_bytes / (2 * budget.file_bytes_min)).clamp(1, RUN_FILES_WANTED);
+pub(crate) fn files_for_batch(view: &View, size_bytes: u64, is_loaded: bool, budget: &Budget) -> Files {
+    // Nothing folds a store that is not loaded, and each file costs a checkpoint a request.
+    let count = if is_loaded { (2 * size_bytes / budget.file_bytes_min).clamp(1, RUN_FILES_WANTED) } else { 1 };
     Files::new(view, size_bytes, count.max(size_bytes.div_ceil(FILE_BYTES_MAX)), budget)
 }
 

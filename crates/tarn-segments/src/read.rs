@@ -8,7 +8,7 @@ use crate::error::{Error, Result};
 use crate::folder::Sieve;
 use crate::hashes::{family_of, hash_of};
 use crate::record::Record;
-use crate::segment::{self, Segment};
+use crate::segment::{self, ROW_BLOCK_BYTES, Records, Segment};
 use crate::view::View;
 use std::cell::Cell;
 use std::ops::Range;
@@ -152,7 +152,7 @@ impl<'a> Reading<'a> {
     fn fetch(&mut self, candidates: Vec<Candidate<'a>>, buffer: &mut Buffer) -> Result<Vec<Lookup>> {
         let (mut here, mut local_ranges, mut away, mut remote_ranges) = (vec![], vec![], vec![], vec![]);
         for candidate @ Candidate { lookup, segment, block } in &candidates {
-            if let Some(file) = segment.local() {
+            if let Some(file) = segment.open_for_rows()? {
                 here.push(candidate);
                 // The rest of a family is likely to be read next, and lies in the same pages.
                 let wants_page_cache = self.view.fits_page_cache || family_of(self.keys[lookup.place]).is_some();
@@ -169,15 +169,19 @@ impl<'a> Reading<'a> {
         let blocks = places.into_iter().map(|place| &buffer.bytes()[place]).chain(fetched.iter().map(|it| &it[..]));
 
         self.bodies.blocks_read += candidates.len();
-        let (mut found, mut misled) = (Vec::with_capacity(candidates.len()), Vec::new());
+        let sizes = candidates.iter().map(|candidate| (candidate.block.end - candidate.block.start) as usize);
+        self.bodies.bytes.reserve(sizes.filter(|size_bytes| *size_bytes > ROW_BLOCK_BYTES).sum());
+        let (mut expanded, mut misled) = (Vec::new(), Vec::new());
         for (Candidate { lookup, segment, block }, bytes) in here.into_iter().chain(away).zip(blocks) {
-            match self.find(lookup, segment, segment.records_of(block.start, bytes)?)? {
-                Some(row) => found.push((lookup, row)),
+            let records = match segment.decode(block.start, bytes, &mut expanded)? {
+                Records::InPlace(size_bytes) => &bytes[..size_bytes],
+                Records::Expanded => &expanded,
+            };
+            match self.find(lookup, segment, records)? {
+                Some(row) => self.finish(lookup, &row)?,
                 None => misled.push(*lookup),
             }
         }
-        self.bodies.bytes.reserve(found.iter().map(|(_, row)| row.data.len()).sum());
-        found.iter().try_for_each(|(lookup, row)| self.finish(lookup, row))?;
         Ok(misled)
     }
 

@@ -18,7 +18,7 @@ pub struct Budget {
     /// While the store is no larger than this, its files go through the page cache, which can then serve most reads.
     /// Beyond this they use direct I/O, which costs less for a read that has to go to the disk.
     pub page_cache_bytes: u64,
-    /// Runs and images are not cut into files that are smaller than this.
+    /// Runs and images are not cut into files of less than about half this size.
     pub file_bytes_min: u64,
 }
 
@@ -110,7 +110,8 @@ impl Store {
         let budget = if is_loaded { budget } else { Budget { page_cache_bytes: u64::MAX, ..budget } };
         let view = self.view();
         view.folder.remove_released()?;
-        let run = Arc::new(append::write_run(&view, batch, &budget)?);
+        let files = policy::files_for_batch(&view, batch.len() as u64, is_loaded, &budget);
+        let run = Arc::new(append::write_run(&view, batch, files)?);
         self.prepare(&view.with_runs([run.clone()]))?;
         let mut shared = self.0.lock();
         shared.view = shared.view.with_runs([run]);

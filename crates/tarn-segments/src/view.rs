@@ -1,4 +1,4 @@
-//! A store's contents at one moment, with its files held open.
+//! A store's contents at one moment, with a hold on its files.
 
 use crate::error::Result;
 use crate::folder::{Folder, Sieve};

@@ -1,10 +1,12 @@
 //! Local files, read and written with or without the page cache.
 
 mod batch;
+mod kept;
 mod output;
 mod ring;
 
 pub(crate) use batch::{Wanted, read_batch};
+pub(crate) use kept::Kept;
 pub(crate) use output::{Output, TEMPORARY_EXTENSION};
 
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};

@@ -76,8 +76,8 @@ impl Output {
     }
 
     /// Gives a file that has [ended](Output::end) its name.
-    pub fn rename(self, to: &Path) -> Result<LocalFile> {
+    pub fn rename(self, to: &Path) -> Result<()> {
         assert_eq!(self.buffered_bytes, 0);
-        fs::rename(&self.path.0, to).at(to).map(|()| self.local)
+        fs::rename(&self.path.0, to).at(to)
     }
 }

@@ -4,7 +4,7 @@ use crate::disk::Buffer;
 use crate::error::Result;
 use crate::hashes::hash_of;
 use crate::record::Record;
-use crate::segment::Tail;
+use crate::segment::{Records, Tail};
 use crate::view::Slice;
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,12 +20,15 @@ pub(super) struct Cursor {
     open: Option<(Slice, Arc<Tail>)>,
     piece_bytes: usize,
     buffer: Buffer,
+    /// The records of the present block, if they are not in the buffer as they are.
+    expanded: Vec<u8>,
+    is_expanded: bool,
     /// The blocks of the open slice that have not been read.
     unread: Range<usize>,
     /// The blocks in the buffer that have not been entered, and where the first of them is.
     buffered: Range<usize>,
     next_block_at: usize,
-    /// Where the present record is, in the buffer or among the patches, and where the records around it end.
+    /// Where the present record is in its source, and where the records around it end.
     record: Range<usize>,
     records_end: usize,
 }
@@ -42,6 +45,8 @@ impl Cursor {
             open: None,
             piece_bytes,
             buffer: Buffer::default(),
+            expanded: Vec::new(),
+            is_expanded: false,
             unread: 0..0,
             buffered: 0..0,
             next_block_at: 0,
@@ -54,6 +59,7 @@ impl Cursor {
     fn source(&self) -> &[u8] {
         match &self.open {
             Some((_, tail)) if self.has_patches => &tail.patches,
+            _ if self.is_expanded => &self.expanded,
             _ => self.buffer.bytes(),
         }
     }
@@ -101,9 +107,12 @@ impl Cursor {
             Some((slice, tail)) if !self.buffered.is_empty() => {
                 let (block, at) = (self.buffered.start, self.next_block_at);
                 let bytes = tail.row_index.bytes_of(block..block + 1);
-                let records =
-                    slice.segment.records_of(bytes.start as u64, &self.buffer.bytes()[at..][..bytes.len()])?;
-                (self.record, self.records_end) = (at..at, at + records.len());
+                let stored = &self.buffer.bytes()[at..][..bytes.len()];
+                (self.is_expanded, self.record, self.records_end) =
+                    match slice.segment.decode(bytes.start as u64, stored, &mut self.expanded)? {
+                        Records::InPlace(size_bytes) => (false, at..at, at + size_bytes),
+                        Records::Expanded => (true, 0..0, self.expanded.len()),
+                    };
                 (self.buffered.start, self.next_block_at) = (block + 1, at + bytes.len());
             }
             Some((slice, tail)) if !self.unread.is_empty() => {

@@ -1,11 +1,12 @@
 //! Any bytes as a batch, a patch, a list or a segment.
 
-use super::{CHECKSUM_BYTES, Tail, block_checksum};
+use super::Tail;
+use super::block::{self, CHECKSUM_BYTES};
 use crate::{Budget, Folder, List, Name, Record, Store, View, record};
 use tarn_fuzz::Fuzz;
 use tempfile::TempDir;
 
-const KEYS: [[u8; 1]; 4] = [[0], [1], [2], [3]];
+const KEYS: [[u8; 5]; 4] = [*b"key 0", *b"key 1", *b"key 2", *b"key 3"];
 
 fn changes() -> Vec<u8> {
     let mut batch = Vec::new();
@@ -89,7 +90,7 @@ fn segments() {
         if let Some(Tail { row_index, .. }) = Tail::decode(tail, file, 0) {
             for block in row_index.blocks_in(crate::hashes::Hashes::ALL).map(|it| row_index.bytes_of(it..it + 1)) {
                 if let Some((records, checksum)) = bytes[block.clone()].split_last_chunk_mut::<CHECKSUM_BYTES>() {
-                    *checksum = block_checksum(file.name, block.start as u64, records);
+                    *checksum = block::checksum(file.name, block.start as u64, records);
                 }
             }
         }

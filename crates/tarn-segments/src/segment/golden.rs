@@ -1,6 +1,6 @@
 //! Pins the bytes of lists and segments.
 
-use super::block_checksum;
+use super::block;
 use crate::{FAMILY_MARKER, Folder, List, SERIES_PREFIX, Store, record};
 
 tarn_fuzz::golden!(Stored, golden_list: List);
@@ -22,10 +22,10 @@ fn a_batch_makes_the_bytes_that_it_always_has() {
     let store = Store::new(&Folder::new(dir.path().into()));
     store.append(&batch).unwrap();
     let file = store.view().segments()[0].info().clone();
-    let block = block_checksum("0123456789abcdef0123456789abcdef".parse().unwrap(), 77, b"records");
+    let block = block::checksum("0123456789abcdef0123456789abcdef".parse().unwrap(), 77, b"records");
     assert_eq!(
         (file.size_bytes, file.tail_checksum, block),
-        (59184, 800344411, [18, 217, 46, 173]),
+        (59045, 3392983091, [18, 217, 46, 173]),
         "see \"Stored bytes\" in CONTRIBUTING.md"
     );
 }

@@ -1,12 +1,10 @@
 //! One immutable file, wherever its bytes are.
 //!
-//! ```text
-//! segment:  block*  tail
-//! block:    whole records and deletions, in order of hash and then of key  checksum:u32
-//! ```
+//! A segment is [blocks](block) of whole rows and deletions, in order of hash and then of key, and then a [tail].
 //!
-//! No byte is used before it has been checked. A block has its own checksum, and the list has that of the [tail](tail).
+//! No byte is used before it has been checked. A block has its own checksum, and the list has that of the tail.
 
+mod block;
 mod filter;
 #[cfg(test)]
 mod fuzz;
@@ -15,13 +13,14 @@ mod golden;
 mod tail;
 mod writer;
 
-pub(crate) use tail::{Tail, find};
+pub(crate) use block::Records;
+pub(crate) use tail::{ROW_BLOCK_BYTES, Tail, find};
 pub(crate) use writer::Writer;
 
-use crate::disk::{Buffer, LocalFile, Output, PIECE_BYTES};
+use crate::disk::{Buffer, Kept, LocalFile, Output, PIECE_BYTES};
 use crate::error::{At, Error, Result};
 use crate::folder::Folder;
-use crate::list::{FileInfo, Name};
+use crate::list::FileInfo;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
@@ -31,24 +30,24 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-const CHECKSUM_BYTES: usize = size_of::<u32>();
-
-/// It depends on the file and the offset too, so that a sound block in the wrong place is refused.
-#[inline]
-fn block_checksum(name: Name, offset: u64, records: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    (crc_fast::crc32_iscsi(records) ^ name.salt() ^ offset as u32).to_le_bytes()
-}
-
 /// One file of a store. While anyone holds it, its [`Folder`] does not remove the file.
 pub struct Segment {
     info: FileInfo,
     /// Views that are loaded hold it, and share it through this.
     tail: Mutex<Weak<Tail>>,
-    local: Mutex<Option<Arc<LocalFile>>>,
+    /// `None` while the file is not here.
+    local: Mutex<Option<Local>>,
     /// Held while the file is put at its path, judged there or removed from there.
     placing: Mutex<()>,
     path: PathBuf,
     folder: Folder,
+}
+
+#[derive(Default)]
+struct Local {
+    /// Those who use the file at the same time share its descriptors.
+    open: Weak<LocalFile>,
+    kept: Option<Kept>,
 }
 
 impl Segment {
@@ -79,8 +78,25 @@ impl Segment {
         self.local.lock().is_some()
     }
 
-    pub(crate) fn local(&self) -> Option<Arc<LocalFile>> {
-        self.local.lock().clone()
+    /// The local file, if it is here.
+    fn open(&self, keeps: bool) -> Result<Option<Arc<LocalFile>>> {
+        let Some(local) = &mut *self.local.lock() else { return Ok(None) };
+        let file = local.open.upgrade().map_or_else(|| self.open_anew().map(Arc::new), Ok);
+        let file = file.map_err(|error| self.blame(error))?;
+        local.open = Arc::downgrade(&file);
+        if keeps && local.kept.is_none() {
+            local.kept = Kept::new(&file);
+        }
+        Ok(Some(file))
+    }
+
+    /// The same, and the file stays open for the next read.
+    pub(crate) fn open_for_rows(&self) -> Result<Option<Arc<LocalFile>>> {
+        self.open(true)
+    }
+
+    fn open_anew(&self) -> io::Result<LocalFile> {
+        LocalFile::open(&self.path, File::options().read(true), self.info.is_direct)
     }
 
     pub(crate) fn damaged(&self, reason: &str) -> Error {
@@ -94,6 +110,7 @@ impl Segment {
     pub(crate) fn blame(&self, error: io::Error) -> Error {
         match error.kind() {
             ErrorKind::UnexpectedEof => self.damaged("it is cut short"),
+            ErrorKind::NotFound => self.damaged("it is missing"),
             _ => Error::Disk { path: self.path.clone(), reason: error.to_string() },
         }
     }
@@ -105,14 +122,14 @@ impl Segment {
         if self.is_here() {
             return Ok(());
         }
-        let local = match LocalFile::open(&self.path, File::options().read(true), self.info.is_direct) {
+        let local = match self.open_anew() {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
             opened => opened.at(&self.path)?,
         };
         let FileInfo { size_bytes, checksum, .. } = self.info;
         let found = local.metadata().at(&self.path)?;
         if found.len() == size_bytes && (found.permissions().readonly() || self.checksum_of(&local)? == checksum) {
-            *self.local.lock() = Some(Arc::new(local));
+            *self.local.lock() = Some(Local::default());
             return Ok(());
         }
         crate::folder::remove(&self.path)
@@ -130,7 +147,7 @@ impl Segment {
 
     /// Reads every byte of the local file, and compares their checksum with the list's. Blocks.
     pub fn check(&self) -> Result<()> {
-        let local = self.local().ok_or_else(|| self.damaged("it is missing"))?;
+        let local = self.open(false)?.ok_or_else(|| self.damaged("it is missing"))?;
         let is_whole = self.checksum_of(&local)? == self.info.checksum;
         if is_whole { Ok(()) } else { Err(self.damaged("it does not match its checksum")) }
     }
@@ -146,7 +163,7 @@ impl Segment {
 
     /// Reads a range, and returns where in `buffer` it is.
     pub(crate) fn read_into(&self, range: Range<u64>, buffer: &mut Buffer) -> Result<Range<usize>> {
-        if let Some(local) = self.local() {
+        if let Some(local) = self.open(false)? {
             return local.read(&range, buffer).map_err(|error| self.blame(error));
         }
         let bytes = self.folder.read_remote(&[(self, range)])?.remove(0);
@@ -154,11 +171,13 @@ impl Segment {
         Ok(0..bytes.len())
     }
 
-    /// The records of the block that was read at `offset`, once its checksum has been checked.
+    /// Checks the block that was read at `offset`, and says whether its records are in place or in `expanded`.
     #[inline]
-    pub(crate) fn records_of<'a>(&self, offset: u64, block: &'a [u8]) -> Result<&'a [u8]> {
+    pub(crate) fn decode(&self, offset: u64, block: &[u8], expanded: &mut Vec<u8>) -> Result<Records> {
         match block.split_last_chunk() {
-            Some((records, checksum)) if block_checksum(self.info.name, offset, records) == *checksum => Ok(records),
+            Some((contents, checksum)) if block::checksum(self.info.name, offset, contents) == *checksum => {
+                block::decode(contents, expanded).ok_or_else(|| self.malformed())
+            }
             _ => Err(self.damaged(&format!("the block at byte {offset} does not match its checksum"))),
         }
     }
@@ -182,13 +201,13 @@ impl Segment {
     /// Makes the local file durable, if there is one. Nothing else syncs a segment. A later process takes up a synced
     /// file at once, but has to read all of any other. A second call costs next to nothing. Blocks.
     pub fn sync(&self) -> Result<()> {
-        self.local().map_or(Ok(()), |local| local.sync().at(&self.path))
+        self.open(false)?.map_or(Ok(()), |local| local.sync().at(&self.path))
     }
 
     /// Removes the local file, as when it is damaged, so that the segment is missing until it is fetched again. Blocks.
     pub fn discard(&self) -> Result<()> {
         let _placing = self.placing.lock();
-        let _file = self.local.lock().take();
+        *self.local.lock() = None;
         crate::folder::remove(&self.path)
     }
 
@@ -209,8 +228,8 @@ impl Segment {
     fn attach(&self, output: Output) -> Result<()> {
         let _placing = self.placing.lock();
         if !self.is_here() {
-            let local = Arc::new(output.rename(&self.path)?);
-            *self.local.lock() = Some(local);
+            output.rename(&self.path)?;
+            *self.local.lock() = Some(Local::default());
         }
         Ok(())
     }
@@ -218,7 +237,7 @@ impl Segment {
 
 impl Drop for Segment {
     fn drop(&mut self) {
-        self.folder.release(self.info.name, self.local.get_mut().take());
+        self.folder.release(self.info.name);
     }
 }
 

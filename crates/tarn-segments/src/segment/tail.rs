@@ -12,7 +12,7 @@ use crate::record::Record;
 use std::ops::Range;
 
 /// Small rows share a block of up to this size. A larger row has a block to itself.
-pub(super) const ROW_BLOCK_BYTES: usize = 2048;
+pub(crate) const ROW_BLOCK_BYTES: usize = 2048;
 /// Patches are in memory, where looking through a block is all that a read costs.
 pub(super) const PATCH_BLOCK_BYTES: usize = 256;
 

@@ -1,7 +1,7 @@
 //! Writing a segment from records that come in order of hash.
 
+use super::block::{self, TRAILER_BYTES};
 use super::tail::{IndexBuilder, PATCH_BLOCK_BYTES, ROW_BLOCK_BYTES};
-use super::{CHECKSUM_BYTES, block_checksum};
 use crate::disk::{Output, PAGE_BYTES};
 use crate::error::{Error, Result};
 use crate::folder::Folder;
@@ -24,6 +24,7 @@ pub(crate) struct Writer {
     is_direct: bool,
     output: Output,
     block: Vec<u8>,
+    spare: Vec<u8>,
     deletion_bytes: usize,
     row_index: IndexBuilder,
     patches: Vec<u8>,
@@ -38,6 +39,7 @@ impl Writer {
             is_direct,
             output: folder.create(is_direct, expected_bytes)?,
             block: Vec::new(),
+            spare: Vec::new(),
             deletion_bytes: 0,
             row_index: IndexBuilder::default(),
             patches: Vec::new(),
@@ -56,7 +58,7 @@ impl Writer {
             self.patch_index.add(hash);
             self.patches.extend_from_slice(record);
         } else {
-            if self.row_index.needs_block(hash, self.block.len() + record.len() + CHECKSUM_BYTES > ROW_BLOCK_BYTES) {
+            if self.row_index.needs_block(hash, self.block.len() + record.len() + TRAILER_BYTES > ROW_BLOCK_BYTES) {
                 self.end_block()?;
                 self.row_index.start_block(hash, self.output.size_bytes());
             }
@@ -77,7 +79,7 @@ impl Writer {
 
     fn end_block(&mut self) -> Result<()> {
         if !self.block.is_empty() {
-            self.block.extend(block_checksum(self.name, self.output.size_bytes(), &self.block));
+            block::seal(self.name, self.output.size_bytes(), &mut self.block, &mut self.spare);
             self.output.write(&self.block)?;
             self.block.clear();
         }

@@ -153,8 +153,11 @@ fn an_append_that_fails_changes_nothing() {
     let (subject, mut batch) = (Subject::mixed(SMALL), Vec::new());
     record::write_whole(&mut batch, b"key", b"body");
     assert!(matches!(subject.store.append(&batch[..batch.len() - 1]), Err(Error::Invalid(_))));
-    fs::remove_dir_all(subject.folder.path()).unwrap();
+    let aside = subject.dir.path().join("aside");
+    fs::rename(subject.folder.path(), &aside).unwrap();
     fs::write(subject.folder.path(), "not a folder").unwrap();
     assert!(matches!(subject.store.append(&batch), Err(Error::Disk { .. })));
+    fs::remove_file(subject.folder.path()).unwrap();
+    fs::rename(aside, subject.folder.path()).unwrap();
     subject.check(KEYS);
 }
