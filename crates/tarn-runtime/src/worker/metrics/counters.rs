@@ -68,7 +68,7 @@ counters! {
     followed_bytes,
     /// Sent to the object store.
     uploaded_bytes,
-    /// New standbys that found some of their files on this worker's disk, and fetched only the rest.
+    /// New standbys that found a local copy of their task on this worker, and fetched only the files that it lacked.
     returned_standbys,
     /// Checkpoints' files that came from the object store, because this worker had no local copy.
     downloaded_bytes,
@@ -77,11 +77,11 @@ counters! {
     /// Replicas that started before all their files had come, and could read those from the object store meanwhile.
     lazy_starts,
     /// Time that went to making standbys.
-    rebuild_milliseconds,
+    rebuild_ms,
     /// Time that went to writing and uploading checkpoints.
-    checkpoint_milliseconds,
+    checkpoint_ms,
     /// Time that went to compaction and the like.
-    compaction_milliseconds,
+    compaction_ms,
     /// Rows that were looked for on disk.
     state_reads,
     /// Writes to links' sockets.
