@@ -49,6 +49,8 @@ With everything in the page cache, segments took 3.9, 7.6, 1.8, 5.4, 8.6 and 69 
 - **Timers write 1.9 times what the release's store did,** and read more than either RocksDB. The release's store paid with nearly three times the rows on disk.
 - **Small rows and collections read more bytes than RocksDB with patches.** At this size its block cache held a third to a half of the rows.
 - **Without io_uring, a paced payment takes 49 to 54 µs,** which is no better than RocksDB with patches. Saturated, it takes 15 to 32. This was not profiled.
+- **The 290 bytes need memory of about 8% of the rows.** Each time that patches fill their budget, folds rewrite all the images. With 3%, the whole engine uploaded
+  1.9 KB a payment, in one run. Freeing the folded part of each file's patches would gain a factor of two at most (computed), and is not built.
 - **A file costs more than a dump did,** since it is sorted. On a quiet machine, in six runs, writing a small row took 70 to 88 ns against 10 or 11, and reading it back
   64 to 77 against 9 to 11. For a 2 KB row, writing took 1,150 to 1,360 ns against 570 to 690. With the whole of `tarn-state` around it, background work for each
   update of a small row was 42 to 55 ns against 10 to 54, and for a 2 KB row 111 to 134 against 182 to 543 (three runs each).
