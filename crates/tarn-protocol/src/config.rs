@@ -103,15 +103,17 @@ pub enum Safeguard {
     OwnerCheck,
     /// Rule 4: it checks again each time that it has opened anew.
     OwnerRecheck,
-    /// Rule 4: a writer skips what each partition already has. This and the next six are a connector's to keep, so
-    /// the simulator takes them from its model of one.
+    /// Rule 4: a writer skips what each partition already has.
     SkipWritten,
     /// Rule 4: a partition is listed in the sink's bookmark before it is written.
     ListFirst,
-    /// Rule 4: an open puts a marker in every partition that the bookmark lists, and reads up to that.
-    FenceListed,
     /// Rule 4: a bookmark names a tripwire before any batch bears it.
     NameWireFirst,
+    /// Rule 4: a partition's floor is not raised while a batch is in flight.
+    FloorBehindBatch,
+    /// Rule 4: an open puts a marker in every partition that the bookmark lists, and reads up to that. This and the next
+    /// three are a connector's to keep, so the simulator takes them from its model of one.
+    FenceListed,
     /// Rule 4: an open trips the wire that the bookmark names.
     TripAtOpen,
     /// Rule 4: a writer trips the wire of an unanswered batch before it sends that batch again.

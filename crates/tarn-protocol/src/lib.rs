@@ -9,7 +9,7 @@
 //! | 1. Ticks follow causality | `worker/gate.rs`, and `replica/primary/stepping.rs` for a step's tick |
 //! | 2. Carry or wait | `replica/primary/carry.rs`, and `replica/primary/debts.rs` within a worker |
 //! | 3. Report a tick | `replica/primary/report.rs` |
-//! | 4. Commit only final output | `replica/primary/sink.rs` |
+//! | 4. Commit only final output | `replica/primary/sink.rs`, and `append/` for a store without transactions |
 //! | 5. Cuts need no barriers | `replica/primary/cuts.rs` |
 //! | 6. A cut is complete | `coordinator/finality/ticker.rs`, and `coordinator/finality/checkpoints.rs` for a checkpoint |
 //! | 7. Takeover, and 8. Check, don't count | `replica/primary/takeover.rs` |
@@ -21,6 +21,7 @@
 //! | A primary trades places only from a standstill | `replica/primary/trade.rs` |
 //! | Watermarks never overtake records | `replica/primary/watermarks.rs` |
 
+pub mod append;
 mod assignment;
 pub mod background;
 mod checksum;

@@ -1,6 +1,6 @@
 //! What travels between processes and stores.
 
-use super::partitions::{Bookmark, Opening, Write};
+use super::partitions::{Answer, Found, Opening, Write};
 use crate::job::Rows;
 use crate::nodes::key_log::KeyLog;
 use bytes::Bytes;
@@ -127,29 +127,11 @@ pub(crate) enum Reply {
         writer: u64,
         count: u64,
     },
-    OpenedPartitions {
+    OpenedPartitions(Role, Found),
+    Answered {
         sink: Role,
         writer: u64,
-        generation: Epoch,
-        found: Bookmark,
-    },
-    /// A batch has landed in a partition that now ends at `end`, or else a bookmark has.
-    Written {
-        sink: Role,
-        writer: u64,
-        partition: Option<u32>,
-        end: usize,
-    },
-    /// The wire of a partition's batch has been tripped, and `lowest` has not.
-    Tripped {
-        sink: Role,
-        writer: u64,
-        partition: u32,
-        lowest: u64,
-    },
-    WriteFailed {
-        sink: Role,
-        writer: u64,
+        answer: Answer,
     },
     /// From a writer to itself: it has waited long enough for a commit or a flush.
     Waited {

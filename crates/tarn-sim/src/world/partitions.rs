@@ -8,6 +8,7 @@ use super::{Call, Node, Reply, World};
 use crate::Moment;
 use crate::job::{self, Trail};
 use std::collections::BTreeMap;
+use tarn_protocol::append::{self, Cursor};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Epoch, Role, Safeguard, TaskId, Tick};
 
@@ -16,43 +17,39 @@ const FORGET_PERMILLE: u32 = 500;
 /// How often an open that wrote no marker would miss the last batch.
 const UNREPLICATED_PERMILLE: u32 = 100;
 
-/// Just before one message of one frame.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Cursor {
-    pub frame: u64,
-    pub message: usize,
-}
+pub(crate) type Batch = append::Batch<Vec<Trail>>;
+type Bookmark = append::Bookmark<u32, u64>;
 
-/// What a sink stores now and then about its progress.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Bookmark {
+/// What an open gives its writer.
+#[derive(Debug)]
+pub(crate) struct Found {
+    pub writer: u64,
     pub generation: Epoch,
-    /// How many frames every partition has.
-    pub count: u64,
-    pub frontier: Tick,
-    /// The only partitions that may have anything later.
-    pub listed: BTreeMap<u32, Listing>,
-    /// No batch bears a higher tripwire. An open gives the lowest that is not tripped in its place.
-    pub wire: Option<u64>,
+    /// Brought up to date, with the generation in which it was stored.
+    pub bookmark: (Epoch, Bookmark),
+    /// The lowest that is not tripped.
+    pub wire: u64,
 }
 
-/// A partition has all its messages before `end`, and no later ones in its first `floor` batches.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct Listing {
-    pub end: Cursor,
-    pub floor: usize,
+/// The end of a [`Write`].
+#[derive(Debug)]
+pub(crate) enum Answer {
+    /// The batch has landed, and the partition now ends at `end`.
+    Written {
+        partition: u32,
+        end: u64,
+    },
+    Tripped {
+        partition: u32,
+    },
+    LowestWire(u64),
+    Located(Vec<(u32, u64)>),
+    Refloored(Vec<(u32, u64)>),
+    Bookmarked,
+    Failed,
 }
 
-#[derive(Clone, Debug)]
-pub(crate) struct Batch {
-    pub messages: Vec<Trail>,
-    pub first_frame: u64,
-    /// These two are its header.
-    pub end: Cursor,
-    pub frontier: Tick,
-}
-
-/// One idempotent append.
+/// One idempotent append, or a question that a writer asks for the sake of one.
 #[derive(Clone, Debug)]
 pub(crate) struct Write {
     pub sink: Role,
@@ -73,7 +70,10 @@ pub(crate) enum Content {
         partition: u32,
         wire: u64,
     },
-    Bookmark(Bookmark),
+    Bookmark(Epoch, Bookmark),
+    Locate(Vec<u32>),
+    Refloor(Vec<u32>),
+    FindWire,
 }
 
 /// An open that is under way.
@@ -83,7 +83,7 @@ pub(crate) struct Opening {
     writer: u64,
     generation: Epoch,
     /// Read once it has been fenced.
-    bookmark: Option<Bookmark>,
+    bookmark: Option<(Epoch, Bookmark)>,
     has_tripped: bool,
     pub unfenced: Vec<u32>,
     /// If it is a rollback's, the call that fences the other sinks.
@@ -95,6 +95,8 @@ pub(crate) struct Opening {
 pub(super) struct Shelf {
     writers: u64,
     bookmark: (Fence, Bookmark),
+    /// That of the bookmark.
+    generation: Epoch,
     /// With each batch's header.
     partitions: BTreeMap<u32, (Fence, Vec<(Cursor, Tick)>)>,
 }
@@ -116,23 +118,11 @@ impl Fence {
     }
 }
 
-impl Cursor {
-    pub fn frames_begun(self) -> u64 {
-        self.frame + u64::from(self.message > 0)
-    }
-}
-
-impl Bookmark {
-    pub fn frames_begun(&self) -> u64 {
-        self.listed.values().map(|listing| listing.end.frames_begun()).fold(self.count, u64::max)
-    }
-}
-
 impl Content {
     pub fn partition(&self) -> Option<u32> {
         match self {
             Content::Batch { partition, .. } | Content::Trip { partition, .. } => Some(*partition),
-            Content::Bookmark(_) => None,
+            _ => None,
         }
     }
 
@@ -146,14 +136,14 @@ impl Content {
 
 impl World {
     /// How many batches a partition has.
-    pub fn partition_end(&mut self, sink: Role, partition: u32) -> usize {
-        self.shelf(sink).partitions.entry(partition).or_default().1.len()
+    fn partition_end(&mut self, sink: Role, partition: u32) -> u64 {
+        self.shelf(sink).partitions.entry(partition).or_default().1.len() as u64
     }
 
     /// Has a sink's partitions lose whatever they have confirmed since its last bookmark, and says how many batches that
     /// is. Its writer has no way to go on.
     pub fn lose_batches_since_bookmark(&mut self, sink: TaskId) -> usize {
-        let wire = self.output.shelves.entry(sink).or_default().bookmark.1.wire;
+        let wire = self.output.shelves.entry(sink).or_default().bookmark.1.wires.last().copied();
         self.trip(wire);
         let shelf = self.output.shelves.entry(sink).or_default();
         let mut lost = Vec::new();
@@ -162,7 +152,7 @@ impl World {
         for (partition, listing) in &shelf.bookmark.1.listed {
             let (fence, headers) = shelf.partitions.entry(*partition).or_default();
             fence.admits(shelf.writers);
-            lost.extend(headers.drain(listing.floor..).map(|_| *partition));
+            lost.extend(headers.drain(listing.floor as usize..).map(|_| *partition));
         }
         let mut kept = std::mem::take(&mut self.output.transactions);
         for partition in &lost {
@@ -189,8 +179,8 @@ impl World {
         if caller.is_store() && self.rng.bool() {
             return None;
         }
-        if let Some(bookmark) = opening.bookmark.as_ref().filter(|_| !opening.has_tripped) {
-            self.trip(bookmark.wire.filter(|_| self.keeps(Safeguard::TripAtOpen)));
+        if let Some((_, bookmark)) = opening.bookmark.as_ref().filter(|_| !opening.has_tripped) {
+            self.trip(bookmark.wires.last().copied().filter(|_| self.keeps(Safeguard::TripAtOpen)));
             opening.has_tripped = true;
         } else if !self.fence_next(&mut opening) {
             self.note(Moment::OpenOvertaken, Some(opening.sink.task));
@@ -205,16 +195,16 @@ impl World {
             return None;
         }
         let Opening { sink, writer, generation, bookmark, then, .. } = opening;
-        let mut found = bookmark.expect("the bookmark is fenced first");
-        found.wire = Some(self.output.lowest_wire);
-        if found.generation != generation {
+        let (stored_in, mut found) = bookmark.expect("the bookmark is fenced first");
+        if stored_in != generation {
             found.listed.clear();
         }
         if found.listed.values().any(|listing| listing.end.frames_begun() < found.frames_begun()) {
             self.note(Moment::OpenFoundUnevenPartitions, Some(sink.task));
         }
         let Some(Call::Fence { rollback, sinks, highest }) = then.map(|call| *call) else {
-            return Some(Reply::OpenedPartitions { sink, writer, generation, found });
+            let found = Found { writer, generation, bookmark: (stored_in, found), wire: self.lowest_wire() };
+            return Some(Reply::OpenedPartitions(sink, found));
         };
         let frontier = if self.keeps(Safeguard::PartialTarget) { found.frontier } else { self.whole_frontier(sink) };
         self.fence_others(caller, rollback, sinks, highest.max(frontier));
@@ -227,19 +217,20 @@ impl World {
         let is_marked = self.keeps(Safeguard::FenceListed);
         let unreplicated = usize::from(!is_marked && self.chance(UNREPLICATED_PERMILLE));
         let shelf = self.shelf(opening.sink);
-        let Some((bookmark, partition)) = opening.bookmark.as_mut().zip(opening.unfenced.pop()) else {
+        let Some(((stored_in, bookmark), partition)) = opening.bookmark.as_mut().zip(opening.unfenced.pop()) else {
             let (fence, bookmark) = &mut shelf.bookmark;
-            (opening.unfenced, opening.bookmark) = (bookmark.listed.keys().copied().collect(), Some(bookmark.clone()));
+            opening.unfenced = bookmark.listed.keys().copied().collect();
+            opening.bookmark = Some((shelf.generation, bookmark.clone()));
             return fence.admits(opening.writer);
         };
         let (fence, headers) = shelf.partitions.entry(partition).or_default();
         let listing = bookmark.listed.get_mut(&partition).expect("only listed partitions are fenced");
         if let Some((end, frontier)) =
-            headers[listing.floor..].iter().nth_back(unreplicated).filter(|_| bookmark.generation == opening.generation)
+            headers[listing.floor as usize..].iter().nth_back(unreplicated).filter(|_| *stored_in == opening.generation)
         {
             (listing.end, bookmark.frontier) = (listing.end.max(*end), bookmark.frontier.max(*frontier));
         }
-        listing.floor = headers.len();
+        listing.floor = headers.len() as u64;
         !is_marked || fence.admits(opening.writer)
     }
 
@@ -247,6 +238,10 @@ impl World {
     fn whole_frontier(&mut self, sink: Role) -> Tick {
         let lasts = self.shelf(sink).partitions.values().filter_map(|(_, headers)| headers.last());
         lasts.map(|(_, frontier)| *frontier).min().unwrap_or_default()
+    }
+
+    pub fn lowest_wire(&self) -> u64 {
+        self.output.lowest_wire
     }
 
     /// Tripping a wire trips the lower ones too.
@@ -259,7 +254,7 @@ impl World {
     pub fn forget_fence(&mut self, sink: TaskId, partition: u32) -> bool {
         let shelf = self.output.shelves.entry(sink).or_default();
         let (fence, headers) = shelf.partitions.entry(partition).or_default();
-        let may_be_emptied = shelf.bookmark.1.listed.get(&partition).is_none_or(|it| it.floor >= headers.len());
+        let may_be_emptied = shelf.bookmark.1.listed.get(&partition).is_none_or(|it| it.floor >= headers.len() as u64);
         if may_be_emptied {
             *fence = Fence::default();
             self.note(Moment::FenceForgotten, Some(sink));
@@ -267,15 +262,19 @@ impl World {
         may_be_emptied
     }
 
-    pub(super) fn write(&mut self, Write { sink, writer, sequence, content }: Write) -> Reply {
+    pub(super) fn write(&mut self, Write { sink, writer, sequence, content }: Write) -> Answer {
+        let mut ends = |partitions: &[u32]| partitions.iter().map(|it| (*it, self.partition_end(sink, *it))).collect();
         match content {
+            Content::Locate(partitions) => return Answer::Located(ends(&partitions)),
+            Content::Refloor(partitions) => return Answer::Refloored(ends(&partitions)),
+            Content::FindWire => return Answer::LowestWire(self.lowest_wire()),
             Content::Trip { partition, wire } => {
                 self.trip(Some(wire));
-                return Reply::Tripped { sink, writer, partition, lowest: self.output.lowest_wire };
+                return Answer::Tripped { partition };
             }
-            Content::Batch { partition, wire, .. } if wire < self.output.lowest_wire => {
+            Content::Batch { partition, wire, .. } if wire < self.lowest_wire() => {
                 self.note(Moment::BatchTripped, Some(sink.task));
-                return Reply::Tripped { sink, writer, partition, lowest: self.output.lowest_wire };
+                return Answer::Tripped { partition };
             }
             Content::Batch { partition, .. } if self.chance(FORGET_PERMILLE) => {
                 self.forget_fence(sink.task, partition);
@@ -289,23 +288,25 @@ impl World {
         };
         if !fence.admits(writer) {
             self.note(Moment::CommitFenced, Some(sink.task));
-            return Reply::WriteFailed { sink, writer };
+            return Answer::Failed;
         }
         let is_repeated = sequence < fence.next_sequence;
         fence.next_sequence = fence.next_sequence.max(sequence + 1);
         match content {
             _ if is_repeated => self.note(Moment::BatchRepeated, Some(sink.task)),
-            Content::Bookmark(bookmark) => shelf.bookmark.1 = bookmark,
-            Content::Trip { .. } => unreachable!("a trip has been answered"),
+            Content::Bookmark(generation, bookmark) => (shelf.generation, shelf.bookmark.1) = (generation, bookmark),
             Content::Batch { partition, batch: Batch { messages, end, frontier, .. }, .. } => {
                 shelf.partitions.entry(partition).or_default().1.push((end, frontier));
                 let (sink, frames) = (sink.task, vec![job::encode(&messages)]);
                 self.trace(2, format_args!("task {sink} writes partition {partition} up to {end:?} at {frontier}"));
                 self.publish(Transaction { sink, frames, count: end.frames_begun(), frontier });
             }
+            _ => unreachable!("whatever writes nothing has been answered"),
         }
-        let end = partition.map_or(0, |partition| self.partition_end(sink, partition));
-        Reply::Written { sink, writer, partition, end }
+        partition.map_or(Answer::Bookmarked, |partition| Answer::Written {
+            partition,
+            end: self.partition_end(sink, partition),
+        })
     }
 
     fn shelf(&mut self, sink: Role) -> &mut Shelf {

@@ -1,5 +1,6 @@
 //! The control store, the ledger and the checkpoints, and how calls to any store succeed and fail.
 
+use super::partitions::Answer;
 use super::{Call, Cargo, Due, Node, Packet, Reply, Store, World};
 use crate::job::Rows;
 use crate::{Fencing, Moment};
@@ -47,9 +48,11 @@ impl World {
             Call::Read | Call::Swap(_) => self.reply(store, caller, Reply::Stored(None)),
             Call::Commit { sink, .. } => self.reply(store, caller, Reply::Event(Event::CommitFailed(sink))),
             // A client repeats a batch a few times before it gives up.
-            Call::Write(write) if self.chance(300) => {
-                self.reply(store, caller, Reply::WriteFailed { sink: write.sink, writer: write.writer })
-            }
+            Call::Write(write) if self.chance(300) => self.reply(
+                store,
+                caller,
+                Reply::Answered { sink: write.sink, writer: write.writer, answer: Answer::Failed },
+            ),
             Call::MarkLedger | Call::TrimLedger(_) | Call::Prune(_) => {}
             mut call => {
                 if let Call::Write(write) = &mut call
@@ -120,7 +123,9 @@ impl World {
             }
             Call::Open(sink) if has_partitions => self.begin_opening(caller, sink, None),
             Call::Opening(opening) => self.go_on_opening(caller, opening),
-            Call::Write(write) => Some(self.write(write)),
+            Call::Write(write) => {
+                Some(Reply::Answered { sink: write.sink, writer: write.writer, answer: self.write(write) })
+            }
             Call::Open(sink) => {
                 self.open_output(sink).map(|(writer, count, frontier)| Reply::Opened { sink, writer, count, frontier })
             }

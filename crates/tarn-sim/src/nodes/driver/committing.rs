@@ -35,7 +35,7 @@ impl Committing for SimDriver<'_> {
     }
 
     fn recorded_frames(&mut self, sink: Role) -> Option<u64> {
-        Some(self.replicas.get(&sink)?.appender.as_ref()?.recorded)
+        Some(self.replicas.get(&sink)?.appender.as_ref()?.machine.recorded())
     }
 
     fn flush_sink(&mut self, sink: Role, count: u64, closes: bool) -> bool {

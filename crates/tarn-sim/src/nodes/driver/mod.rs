@@ -161,19 +161,15 @@ impl SimDriver<'_> {
                 self.replicas.get_mut(&sink)?.writer = Some(writer);
                 Some(Event::SinkOpened(sink, count..count, frontier))
             }
-            Reply::OpenedPartitions { sink, writer, generation, found } => {
-                let event = Event::SinkOpened(sink, found.count..found.frames_begun(), found.frontier);
-                self.replicas.get_mut(&sink)?.appender = Some(Appender::new(self.me, sink, writer, generation, found));
+            Reply::OpenedPartitions(sink, found) => {
+                let (_, bookmark) = &found.bookmark;
+                let event = Event::SinkOpened(sink, bookmark.count..bookmark.frames_begun(), bookmark.frontier);
+                self.replicas.get_mut(&sink)?.appender = Some(Appender::new(self.world, self.me, sink, found));
                 Some(event)
             }
-            Reply::Written { sink, writer, partition, end } => {
-                appender(self.replicas, sink, writer)?.on_written(self.world, partition, end)
+            Reply::Answered { sink, writer, answer } => {
+                appender(self.replicas, sink, writer)?.on_answer(self.world, answer)
             }
-            Reply::Tripped { sink, writer, partition, lowest } => {
-                appender(self.replicas, sink, writer)?.on_tripped(self.world, partition, lowest);
-                None
-            }
-            Reply::WriteFailed { sink, writer } => appender(self.replicas, sink, writer)?.on_failed(self.world),
             Reply::Waited { sink, writer, order } => {
                 appender(self.replicas, sink, writer)?.on_waited(self.world, order)
             }
