@@ -185,6 +185,7 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
     /// Takes a wire that is not known to be tripped.
     pub fn on_rewired(&mut self, wire: W) {
         (self.wire, self.is_rewiring) = (self.wire.max(wire), false);
+        self.send_all();
     }
 
     /// Takes the end of a partition that is to be listed.
@@ -217,7 +218,7 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
         (self.recorded, self.recorded_wire) = (self.bookmark.count, self.bookmark.wires.last().copied());
         let listing = self.lanes.values_mut().filter(|lane| lane.status == Status::Listing);
         listing.for_each(|lane| lane.status = Status::Listed);
-        self.lanes_with(Lane::is_busy).into_iter().for_each(|id| self.send(id));
+        self.send_all();
     }
 
     /// Asks for a bookmark if anything waits for one. Call it after each order, and after each run of answers.
@@ -243,6 +244,10 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
             self.requests.push_back(Request::Refloor(stale));
         }
         self.write_bookmark(now);
+    }
+
+    fn send_all(&mut self) {
+        self.lanes_with(Lane::is_busy).into_iter().for_each(|id| self.send(id));
     }
 
     /// Sends the lane's next batch, or the one in flight again if that has been waiting for a wire.
