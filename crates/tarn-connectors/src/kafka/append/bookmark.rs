@@ -3,21 +3,8 @@
 use super::wires::Wire;
 use crate::kafka::receipts::Receipts;
 use serde::{Deserialize, Serialize};
+use tarn_protocol::append::Cursor;
 use tarn_protocol::{Epoch, Tick};
-
-/// A place in a sink's output: just before one message of one frame.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Cursor {
-    pub frame: u64,
-    pub message: u64,
-}
-
-impl Cursor {
-    /// How many frames have a message before it.
-    pub fn frames_begun(self) -> u64 {
-        self.frame + u64::from(self.message > 0)
-    }
-}
 
 /// A sink's entry in a compacted topic. Only its latest counts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 //! Its value is five decimal numbers with dots between, since many consumers decode every header as text.
 
 use super::POSITION_HEADER;
-use super::bookmark::Cursor;
+use tarn_protocol::append::Cursor;
 use tarn_protocol::{Epoch, Tick};
 
 /// Two numbers of 64 bits, three of 32, and the dots.

@@ -20,9 +20,9 @@
 mod bookmark;
 mod delivery;
 mod header;
-mod lane;
 mod lease;
 mod open;
+mod output_partition;
 mod pace;
 mod pump;
 mod search;

@@ -35,6 +35,12 @@ struct LastRecord {
     header_count: i64,
 }
 
+impl Default for BatchBuilder {
+    fn default() -> BatchBuilder {
+        BatchBuilder::new()
+    }
+}
+
 impl BatchBuilder {
     pub fn new() -> BatchBuilder {
         BatchBuilder {
