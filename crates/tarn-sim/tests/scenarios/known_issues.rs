@@ -137,3 +137,26 @@ fn a_worker_that_is_far_too_slow_during_a_backlog_is_evicted_within_two_seconds(
     assert!(is_evicted(false), "slowness is never noticed");
     assert!(is_evicted(true), "it is still a member");
 }
+
+/// protocol-11. A consumer's successor that has missed the last ticks acknowledges less than its predecessor had, and a new leader knows
+/// no frontier to tell it. The producer's replay cannot wait for one, since the frontier waits for that replay.
+#[test]
+#[should_panic(expected = "the replay holds")]
+fn a_replay_keeps_to_its_limit_though_the_frontier_was_lost_with_the_leader() {
+    const LIMIT_BYTES: usize = 1500;
+    let mut setup = chain(1);
+    (setup.config.cut_interval, setup.config.checkpoint_interval) = (Duration::from_secs(20), Duration::from_secs(20));
+    (setup.config.limits.unconsumed_bytes, setup.config.limits.kept_bytes) = (LIMIT_BYTES, 0);
+    let mut sim = Sim::protected(setup);
+    let successor = sim.standbys(MIDDLE)[0];
+    let leader = sim.leader();
+    sim.lose(move |packet| (packet.from, packet.to) == (leader, successor));
+    sim.run_for_millis(300);
+    [leader, sim.primary(SOURCE), sim.primary(MIDDLE)].into_iter().for_each(|node| sim.crash(node));
+    sim.run_until_task(SOURCE, Moment::Takeover);
+    sim.run_until(|sim| {
+        let output_bytes: usize = sim.backlogs(sim.primary(SOURCE)).map(|backlog| backlog.output_bytes).sum();
+        assert!(output_bytes < LIMIT_BYTES + 200, "the replay holds {output_bytes} bytes");
+        sim.is_protected()
+    });
+}
