@@ -107,7 +107,8 @@ impl State {
     #[inline]
     fn prefetch_target(&self, hash: Hash, record: &Record<'_>) {
         let Some(address) = self.cache.guess(hash) else { return };
-        let body_offset = Header::new(record.key, room_for(record.body_bytes), 0).body_offset();
+        // A patch may claim any length until it has been checked against its row, and this is only a hint.
+        let body_offset = Header::new(record.key, room_for(record.body_bytes.min(1 << 30)), 0).body_offset();
         if !record.is_patch || record.body_bytes <= PREFETCHED_WHOLE_BYTES_MAX {
             return self.cache.arena.prefetch(address, 0..body_offset + record.body_bytes);
         }
