@@ -116,6 +116,8 @@ The usual faults caught only five of these in 2,500 seeds. So local runs have a 
 
 One clause has no failing run: that a sink waits for its debts. A worker's writes are confirmed in order, so the producer's step is nearly always safe first.
 
+About 430,000 seeds have run under local finality, over several commits, and 49,000 of them before that plot was written. One failed, by [a limit on memory](bugs/protocol-11-replay-after-a-lost-frontier.md) that global finality can pass too.
+
 ## Figures
 
 In the simulator, one silent worker of 32 delays every record of a chain of four vertices under global finality. Under local finality it delays 22%, or 15% if decisions are carried.
@@ -138,4 +140,4 @@ The broker's CPU was not counted, and a write to it is far quicker than a replic
 
 ## Why it is off
 
-It has not run on separate machines, where each shuffle pays for a replicated write. Nor has it run with relays, which put more workers on a record's way, except in the simulator.
+It has passed fewer than a million seeds. It has not run on separate machines, where each shuffle pays for a replicated write. Nor has it run with relays, which put more workers on a record's way, except in the simulator.
