@@ -87,6 +87,18 @@ def test_duckdb_makes_values_timers_and_collections() -> None:
         ]
 
 
+def test_a_reorder_starts_at_the_imported_number_but_keeps_what_a_savepoint_has() -> None:
+    sql("SELECT 1 AS key, 5 AS next").to_parquet("turns.parquet")
+    with ledger("--dir first --import turn=turns.parquet --parallelism 1 --partitions 1") as launcher:
+        launcher.await_protection()
+        launcher.send("numbered", *({"card": 1, "cents": number} for number in [3, 2, 6, 5]))
+        assert [it["cents"] for it in launcher.values("ordered", 4)] == [3, 2, 5, 6]
+        launcher.tarn("savepoint", "monday")
+    with ledger("--from monday --import turn=turns.parquet") as launcher:
+        assert launcher.process.wait(timeout=60) == 1
+        assert "records may wait at that stage in the savepoint" in launcher.log.read_text()
+
+
 @pytest.mark.parametrize(
     ("columns", "refusal"),
     [

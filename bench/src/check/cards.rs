@@ -144,6 +144,8 @@ impl Card {
         if let Some(last) = self.last_number.replace(number) {
             let id = || case.workload.id_of(last);
             require!(case, CardOrder, last < number, "{subject}: it follows payment {:#x}, which was sent later", id());
+        } else {
+            self.card_n = case.workload.earlier_payments(subject.verdict.card);
         }
         let is_next = subject.verdict.card_n == self.card_n.wrapping_add(1);
         require!(case, CardOrder, is_next, "{subject}: the card's verdict before it has card_n {}", self.card_n);

@@ -1,4 +1,4 @@
-//! The case in which Kestrel's chains pass through savepoints.
+//! The cases in which Kestrel's state passes through Parquet.
 
 use super::RUN_UP;
 use crate::contract::{Stream, Verdict};
@@ -38,6 +38,19 @@ pub fn relay(name: &str, mut options: Options) -> Result<Report> {
             OUTPUTS.into_iter().try_for_each(|stream| splice(&kafka, stream))?;
             run.set_rate(run.options.rate());
             start(run, None, &last, 5)
+        })?;
+        run.hold(RUN_UP)
+    })
+}
+
+/// Every card starts with a count, so the checker sees a lost one. The files have gone by the time of the restart.
+pub fn import(name: &str, mut options: Options) -> Result<Report> {
+    (options.parameters.profile_bytes, options.shape.cards, options.import_cards) = (2048, 20_000, true);
+    Run::conduct(name, &options, |run| {
+        run.strike("every process is killed", |run| {
+            run.engine.kill_everything()?;
+            run.engine.launch()?;
+            run.engine.await_protected()
         })?;
         run.hold(RUN_UP)
     })

@@ -26,6 +26,9 @@ pub struct Options {
     /// First send one payment for every card, at this many a second
     #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u64).range(1..=100_000_000))]
     pub preload: Option<u64>,
+    /// Have the engine start with every card's profile, from Parquet files. This takes the place of any preload
+    #[arg(long, conflicts_with = "flink")]
+    pub import_cards: bool,
     /// Go through Kafka: these brokers, or else one that is started for the run
     #[arg(long, value_name = "BROKERS")]
     pub kafka: Option<Option<String>>,

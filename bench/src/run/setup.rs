@@ -64,7 +64,7 @@ impl Run {
 
     pub(super) fn start(name: &str, options: &Options, folder: &Path) -> Result<Run> {
         let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
-        let workload = Workload::new(seed, &options.shape)?;
+        let mut workload = Workload::new(seed, &options.shape)?;
         let narrator = Narrator::new(name, options.progress);
         let mut engine_options = options.engine.clone();
         let (workers, parallelism) = (engine_options.workers(), engine_options.parallelism());
@@ -79,8 +79,15 @@ impl Run {
         let topics = topics.transpose()?;
         engine_options.extra_flags.extend(topics.iter().flat_map(|topics| options.kafka_flags(&topics.brokers)));
         let job = options.kestrel(&risk.address, topics.as_ref().map(|topics| topics.prefix.as_str()));
+        let cards = options.import_cards.then(|| folder.join("cards"));
+        if let Some(cards) = &cards {
+            let flags = workload.write_cards(cards, options.parameters.profile_bytes);
+            engine_options.extra_flags.extend(flags.context("cannot write the cards")?);
+            narrator.say(format_args!("{} cards are written, for it to import", options.shape.cards));
+        }
         let (began, engine) = (Instant::now(), Engine::start(&engine_options, &job, folder)?);
         let start_time = began.elapsed();
+        cards.map(std::fs::remove_dir_all).transpose()?;
         narrator.say(format_args!("it is running, at {}", engine.url));
 
         let transport: Arc<dyn Transport> = match &topics {
@@ -110,7 +117,7 @@ impl Run {
 
     pub(super) fn warm_up(&mut self) -> Result<()> {
         self.narrator.follow(self.verdicts.clone());
-        if let Some(rate) = self.options.preload {
+        if let Some(rate) = self.options.preload.filter(|_| !self.options.import_cards) {
             let cards = self.options.shape.cards;
             self.say(format_args!("loading {cards} cards, at {rate} a second"));
             self.disturb(|run| {

@@ -3,6 +3,7 @@
 //! Inputs are numbered from 0, and each is a pure function of the seed, the schedule and its number. So nothing that
 //! was sent is ever stored: a verdict's `id` unscrambles to the number, from which the checker makes the input again.
 
+mod cards_file;
 mod invalid;
 mod schedule;
 
@@ -74,6 +75,7 @@ pub struct Workload {
     merchants: Keys,
     terminals: Keys,
     schedule: Schedule,
+    has_earlier_payments: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,6 +108,7 @@ impl Workload {
             seed,
             shape: shape.clone(),
             schedule: Schedule::default(),
+            has_earlier_payments: false,
         })
     }
 

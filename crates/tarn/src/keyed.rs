@@ -208,7 +208,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     /// # Ok::<(), tarn::Error>(())
     /// ```
     pub fn reorder(self, name: &str, first: u64, number_of: impl Fn(&T) -> u64 + Send + Sync + 'static) -> Self {
-        self.graph.borrow_mut().note_state(name, "records that wait their turn");
+        self.graph.borrow_mut().note_state(name, crate::succession::WAITING_THEIR_TURN);
         self.graph.borrow_mut().note_key::<K>(name);
         self.graph.borrow_mut().note_type::<T>(name, WAITING);
         self.show_state(name, move |it| reorder::show::<T>(it, first));

@@ -43,4 +43,5 @@ def remind(state: Account, cx: tarn.Context) -> Iterator[str]:
 
 job = tarn.Job("ledger")
 job.source("payments", Payment).key_by("card").process(account, on_timer=remind).sink("out")
+job.source("numbered", Payment).key_by("card").reorder("cents", first=1, name="turn").sink("ordered")
 job.main()

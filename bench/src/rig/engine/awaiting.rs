@@ -1,7 +1,7 @@
 //! Waiting until the job's status says something.
 
 use super::Engine;
-use crate::patience::wait_for;
+use crate::patience::{wait_at_most, wait_for};
 use crate::rig::{Coordinator, Status, Worker};
 use anyhow::{Context, Result};
 use std::time::{Duration, Instant};
@@ -11,6 +11,7 @@ const REBALANCING: Duration = Duration::from_secs(1);
 /// An assignment is settled once it has stood this long, and the leader says that it has nothing to move. Otherwise a
 /// fault could meet a handover, and be blamed for the tasks that it moves.
 const SETTLING: Duration = REBALANCING.saturating_add(Duration::from_millis(500));
+const IMPORT_PATIENCE: Duration = Duration::from_secs(3600);
 
 impl Engine {
     /// The status, once it can be had.
@@ -30,6 +31,13 @@ impl Engine {
         .with_context(|| {
             let Status { state, protected, epoch, workers, .. } = self.watch().status;
             format!("the job is {state:?} at epoch {epoch}, with {} workers and protected {protected}", workers.len())
+        })
+    }
+
+    /// Waits until the job is protected, for as long as a large state may take to load.
+    pub(super) fn await_import(&self) -> Result<Status> {
+        wait_at_most(IMPORT_PATIENCE, "the job to import its state", || {
+            self.ensure_healthy().map(|()| self.watcher.ask().ok().filter(|status| self.is_protected(status)))
         })
     }
 

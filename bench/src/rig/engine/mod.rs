@@ -47,6 +47,9 @@ impl Engine {
         let watcher = watcher.confining_to(options.worker_limit_bytes.map(Quarters::new).transpose()?).start();
         let mut engine = Engine { url, options: options.clone(), processes, cluster, watcher };
         engine.launch()?;
+        if options.extra_flags.iter().any(|flag| flag.starts_with("--import=")) {
+            engine.await_import()?;
+        }
         engine.await_well()?;
         Ok(engine)
     }

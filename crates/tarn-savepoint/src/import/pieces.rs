@@ -52,6 +52,14 @@ pub(super) fn list(
         let refuse = |why| anyhow!("--import {name}={files} cannot be used: {why}");
         let table = Table::importable(name, &order.plan, description).map_err(refuse)?;
         ensure!(order.heirs.contains(&table.stage), refuse("the job's code discards what that stage kept".into()));
+        let mut saved = savepoint.iter().flat_map(|(manifest, _)| &manifest.tables);
+        ensure!(
+            table.contents != Contents::Turns || !saved.any(|saved| saved.table.stage == table.stage),
+            refuse(
+                "records may wait at that stage in the savepoint; give the stage a new name, and discard the old"
+                    .into()
+            )
+        );
         let layout = Arc::new(layout_of(&table, order, savepoint.map(|(manifest, _)| manifest))?.ok_or_else(|| {
             refuse(
                 "neither the savepoint nor the job's plan has its type; check its name, or name it in `queryable`"

@@ -73,6 +73,12 @@ impl<T> Default for Line<T> {
     }
 }
 
+/// The stored value of a key for which nothing waits.
+pub(crate) fn empty_line(next: u64) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    encode(&Line::<()> { next, ..Line::default() }, &mut bytes).map(|()| bytes)
+}
+
 impl<T, F> Reorder<T, F> {
     /// `id` is what notices call it.
     pub fn new(input: Reader<T>, output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, graph: &Graph, id: usize) -> Self {

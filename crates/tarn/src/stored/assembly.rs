@@ -8,7 +8,7 @@ use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
 use crate::operators::deadlines::Deadlines;
 use crate::operators::timers::{Purpose, Timers};
-use crate::operators::{ENGINE_SLOT, Portion, stateful};
+use crate::operators::{ENGINE_SLOT, Portion, reorder, stateful};
 use crate::rows::{Rows, Watch};
 use crate::task::Memo;
 use std::collections::{BTreeMap, BTreeSet};
@@ -111,6 +111,13 @@ impl Assembly {
                     }
                     None => rows.put(row, slot, Some(value)),
                 }
+            }
+            (Contents::Turns, [key, next]) => {
+                let row = rows.resolve(key)?;
+                if rows.get(row, last_slot).is_some() {
+                    return conflict("key", DUPLICATE);
+                }
+                rows.put(row, last_slot, Some(&reorder::empty_line(decode(next)?)?));
             }
             (Contents::Windows, [key, end_us, value]) => {
                 put(&mut rows, &[key, &decode::<u64>(end_us)?.to_be_bytes()[..]].concat(), last_slot, value)?

@@ -13,7 +13,7 @@ use crate::collections::catalog::Layout;
 use crate::collections::{List, Map, Value};
 use crate::encoding::{Samples, shape_of};
 use crate::fault::blame;
-use crate::succession::{ANSWERS, KEY, KEYED_VALUES, STATE, WAITING_FOR_ANSWERS, values_before};
+use crate::succession::{ANSWERS, KEY, KEYED_VALUES, STATE, WAITING_FOR_ANSWERS, WAITING_THEIR_TURN, values_before};
 use crate::task::Memo;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -60,6 +60,8 @@ pub enum Contents {
     Map(String),
     Windows,
     Sessions,
+    /// The number that a `reorder` expects of each key. Only users give this; a savepoint has it [encoded](Self::Encoded).
+    Turns,
     /// One copy of broadcast state, only for reading. [`Contents::Tasks`] has each task's own.
     Entries,
     /// A key's other rows, in the engine's own encoding: records that wait, and their bookkeeping.
@@ -107,6 +109,7 @@ impl Table {
                 let session = within(value(STATE.0)?, Kind::Struct, &["start_us", "end_us", "timer_us", "value"]);
                 vec![key()?, Cell { name: "sessions", ..within(session, Kind::List, &[]) }]
             }
+            Contents::Turns => vec![key()?, engine("next", shape_of::<u64>())],
             Contents::Entries => {
                 let mut pair = value(STATE.0)?;
                 (pair.shape.0[0].kind, pair.shape.0[0].names) = (Kind::Struct, vec!["key".into(), "value".into()]);
@@ -123,6 +126,9 @@ impl Table {
 
     /// The table that `name` stands for, if users may give its rows to this job. Otherwise it says why not.
     pub fn importable(name: &str, plan: &Plan, description: &Description) -> Result<Table, String> {
+        if plan.state.get(name).is_some_and(|kept| kept == WAITING_THEIR_TURN) {
+            return Ok(Table { stage: name.to_owned(), contents: Contents::Turns });
+        }
         let stages = || plan.state.iter().filter(|(_, kept)| *kept == KEYED_VALUES).map(|(stage, _)| stage);
         let split = |stage: &String| match name.strip_prefix(stage.as_str())? {
             "" => Some((stage.clone(), "values")),
@@ -180,6 +186,7 @@ impl fmt::Display for Contents {
             Contents::Map(name) => write!(f, "map-{name}"),
             Contents::Windows => write!(f, "windows"),
             Contents::Sessions => write!(f, "sessions"),
+            Contents::Turns => write!(f, "turns"),
             Contents::Entries => write!(f, "entries"),
             Contents::Encoded => write!(f, "encoded"),
             Contents::Tasks => write!(f, "_tasks"),
