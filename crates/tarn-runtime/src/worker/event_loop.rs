@@ -63,8 +63,7 @@ pub(crate) fn run(
         uploads: Default::default(),
         intake: Intake::new(notes),
         pacing: Pacing::new(&process.job.settings, Instant::now()),
-        scheduler: Scheduler::new(&process.job.settings, Instant::now()),
-        ledger_writes: Vec::new(),
+        scheduler: Scheduler::new(process.pool.slack().clone(), Instant::now()),
         failed_starts: Vec::new(),
         needs_cut: false,
         lacks_room: false,
@@ -175,11 +174,12 @@ impl EventLoop {
             self.driver.links.close_all();
         }
         if self.driver.instance.as_ref().is_none_or(|old| old.id == id && (is_evicted || old.generation < generation)) {
-            let Stores { output, kafka, .. } =
+            let Stores { output, ledger, kafka, .. } =
                 self.driver.instance.insert(job.instance_of(&record.assignment)?).stores.clone();
             self.process.output_limits.follow(&self.process, output.clone());
             // If it fails, the first sink here only starts more slowly.
             stores.spawn(async move { output.warm_up().await });
+            self.process.ledger.spawn(async move { ledger.keep_warm() });
             if let Some(kafka) = kafka {
                 self.driver.coordinators.watch_brokers(&self.process, kafka);
             }
@@ -207,7 +207,7 @@ impl EventLoop {
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
         driver.pacing.begin_steps(started);
-        driver.scheduler.begin_round(worker.record().progress.phase.awaits_checkpoint());
+        driver.scheduler.begin_round(heard_until, worker);
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         let round = driver.pacing.end_steps(started, has_more);
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
@@ -227,6 +227,8 @@ impl EventLoop {
         }
         let timers = self.driver.replicas.values().filter_map(|replica| replica.startup.running()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
-        self.driver.pacing.idle_wait(round, until_timer.map(Duration::from_micros), self.driver.links.has_unwritten())
+        let until_due =
+            until_timer.map(Duration::from_micros).into_iter().chain(self.driver.scheduler.take_next_try()).min();
+        self.driver.pacing.idle_wait(round, until_due, self.driver.links.has_unwritten())
     }
 }
