@@ -50,8 +50,8 @@ pub(crate) enum Purpose {
     Control { to: CoordinatorId, from: Member, identity: Identity },
     /// Two workers exchange messages.
     Link { to: WorkerId, from: WorkerId },
-    /// A new standby copies its primary's state, or if it `has_leftover`, only what differs from that.
-    Snapshot { to: WorkerId, task: TaskId, cut: Tick, has_leftover: bool },
+    /// A standby fetches the files that it lacks of a snapshot: its first if it `is_new`, and otherwise a checkpoint.
+    Snapshot { to: WorkerId, id: tarn_state::SnapshotId, is_new: bool },
     /// A new process asks whether the worker or coordinator with this id is still up. The welcome is the answer.
     Ping { to: u64 },
     /// A process that does not find the job in a store asks whether a coordinator does.

@@ -3,7 +3,7 @@
 //! A *marker* is written once, and so shows whose checkpoints a store has. A copy of the store has it too. A *probe* is
 //! written for one question, so only the very same store has it.
 
-use super::layout::{PARTS, fresh_file_name};
+use super::layout::{PARTS, part_name};
 use super::{Checkpoints, unavailable};
 use crate::error::Result;
 use object_store::path::Path as ObjectPath;
@@ -12,7 +12,7 @@ use tarn_protocol::{TaskId, Tick};
 
 /// It passes for an old part, so that pruning removes a probe that its writer has left.
 pub(super) fn fresh_probe_name() -> String {
-    fresh_file_name(TaskId(0), Tick::ZERO)
+    format!("{}_{:016x}", part_name(TaskId(0), Tick::ZERO), crate::folder::random_word())
 }
 
 impl Checkpoints {

@@ -1,126 +1,89 @@
 //! Sending one file to the store, in the time that is spare.
 
 use super::layout::FILES;
-use super::scrub::Scrub;
-use super::{Checkpoints, PIECE_BYTES, blocking, pieces, unavailable};
-use crate::disk::{BulkWriter, Disk};
-use crate::error::{At, Error, Result};
+use super::{Checkpoints, PIECE_BYTES, Scrub, blocking, unavailable};
+use crate::error::{Error, Result};
 use crate::folder::random_word;
-use crate::snapshot::listing::Listed;
-use crate::snapshot::{Snapshot, SnapshotFile};
-use crate::{Chore, Slack};
+use crate::transfer::FileReader;
+use crate::{Chore, Segment};
+use bytes::Bytes;
 use object_store::path::Path as ObjectPath;
 use object_store::{MultipartUpload, ObjectStoreExt};
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::ops::Range;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use tokio::sync::Semaphore;
+use std::sync::atomic::Ordering::Relaxed;
 
-/// What a file shares with others of its kind. Those that a checkpoint waits for never queue behind the rest.
-#[derive(Clone, Copy)]
-pub(super) struct Lane<'a> {
-    pub slack: &'a Slack,
-    pub chore: Chore,
-    pub turns: &'a Semaphore,
-    pub sent_bytes: &'a AtomicU64,
-}
+/// Pages that wait to be written cannot be reclaimed, so a worker that is short of memory would stall on them.
+const UNSYNCED_BYTES_MAX: usize = 4 << 20;
 
 impl Checkpoints {
-    /// Makes `object` hold the file, unless it does. The store copies an older object if it still has one.
-    pub(super) async fn send(
-        &self,
-        snapshot: &Snapshot,
-        file: &SnapshotFile,
-        object: &ObjectPath,
-        lane: Lane<'_>,
-        scrub: &Scrub,
-    ) -> Result<()> {
-        let (listed, path) = (&file.listed, snapshot.path_of(file));
-        if file.copies.stored().as_ref() == Some(object) {
-            return Ok(());
-        }
-        lane.slack.admit_bytes(lane.chore, listed.size_bytes.min(PIECE_BYTES)).await;
-        let _turns = (lane.turns.acquire().await, file.copies.await_turn_to_send().await);
-        let is_copy = match &file.copies.stored() {
-            Some(source) if source == object => return Ok(()),
-            Some(source) => self.store.copy(source, object).await.is_ok(),
-            None => false,
-        };
-        match &self.folder {
-            _ if is_copy => {}
+    /// Makes the object of this `name` hold the file.
+    pub(super) async fn send(&self, file: Arc<Segment>, name: &str, scrub: &Scrub) -> Result<()> {
+        let (object, size_bytes, file) = (self.file_path(name), file.info().size_bytes, FileReader::new(file));
+        let tag = match &self.folder {
             Some(folder) => {
-                let to = folder.join(FILES).join(object.filename().expect("a file's object has a name"));
-                lane.slack.admit_bytes(lane.chore, listed.size_bytes.saturating_sub(PIECE_BYTES)).await;
-                let (disk, owned) = (snapshot.disk.clone(), listed.clone());
-                blocking(move || copy_file(&disk, &owned, &path, &to)).await?;
-                lane.sent_bytes.fetch_add(listed.size_bytes, Relaxed);
+                let (to, slack) = (folder.join(FILES).join(name), self.slack.clone());
+                let _turn = self.uploads.acquire().await;
+                blocking(move || slack.run(Chore::Checkpoint, || copy_file(file, &to))).await?;
+                self.uploaded_bytes.fetch_add(size_bytes, Relaxed);
+                self.store.head(&object).await.map_err(unavailable)?.e_tag
             }
-            None => self.put_file(&snapshot.disk, listed, path, object, lane).await?,
-        }
-        self.note_written(scrub, object).await?;
-        file.copies.note_stored(object.clone());
+            None => self.put_file(file, &object).await?,
+        };
+        scrub.note_written(name, tag);
         Ok(())
     }
 
-    async fn put_file(
-        &self,
-        disk: &Arc<Disk>,
-        listed: &Listed,
-        path: PathBuf,
-        object: &ObjectPath,
-        lane: Lane<'_>,
-    ) -> Result<()> {
-        let mut checksum = 0;
-        // Memory is held for a piece at a time, so that a slow file keeps no other waiting.
-        let mut read = async |range: Range<u64>| {
-            let room = self.upload_memory.acquire_many((range.end - range.start) as u32).await;
-            lane.sent_bytes.fetch_add(range.end - range.start, Relaxed);
-            let (disk, from, is_last) = (disk.clone(), path.clone(), range.end == listed.size_bytes);
-            let piece;
-            (piece, checksum) = blocking(move || read_piece(&disk, &from, range, checksum).at(&from)).await?;
-            if is_last && checksum != listed.checksum { Err(Error::corrupt(&path)) } else { Ok((piece, room)) }
-        };
-        if listed.size_bytes <= PIECE_BYTES {
-            let (bytes, _room) = read(0..listed.size_bytes).await?;
-            return self.store.put(object, bytes.into()).await.map(drop).map_err(unavailable);
+    /// Gives the object's tag.
+    async fn put_file(&self, mut file: FileReader, object: &ObjectPath) -> Result<Option<String>> {
+        let _turn = self.uploads.acquire().await;
+        if file.left_bytes() <= PIECE_BYTES {
+            let (bytes, _room) = self.read_piece(&mut file).await?;
+            return Ok(self.store.put(object, bytes.into()).await.map_err(unavailable)?.e_tag);
         }
         let mut upload = Unfinished(Some(self.store.put_multipart(object).await.map_err(unavailable)?));
-        for range in pieces(listed.size_bytes) {
-            if range.start > 0 {
-                lane.slack.admit_bytes(lane.chore, range.end - range.start).await;
-            }
-            let (piece, _room) = read(range).await?;
+        while file.left_bytes() > 0 {
+            let (piece, _room) = self.read_piece(&mut file).await?;
             upload.get().put_part(piece.into()).await.map_err(unavailable)?;
         }
-        upload.get().complete().await.map_err(unavailable)?;
+        let written = upload.get().complete().await.map_err(unavailable)?;
         upload.0 = None;
-        Ok(())
+        Ok(written.e_tag)
     }
-}
 
-/// Also carries the file's checksum on past it.
-fn read_piece(disk: &Disk, path: &Path, range: Range<u64>, checksum: u32) -> io::Result<(Vec<u8>, u32)> {
-    let (mut from, mut piece) = (disk.open(path)?, vec![0; (range.end - range.start) as usize]);
-    from.file.seek(SeekFrom::Start(range.start))?;
-    from.read_exact(&mut piece)?;
-    let checksum = crc32c::crc32c_append(checksum, &piece);
-    Ok((piece, checksum))
+    /// Memory is held for a piece at a time, so that a slow file keeps no other waiting.
+    async fn read_piece(&self, file: &mut FileReader) -> Result<(Bytes, impl Sized + use<'_>)> {
+        let (size_bytes, mut reader) = (file.left_bytes().min(PIECE_BYTES), file.clone());
+        self.slack.admit_bytes(Chore::Checkpoint, size_bytes).await;
+        let room = self.upload_memory.acquire_many(size_bytes as u32).await;
+        self.uploaded_bytes.fetch_add(size_bytes, Relaxed);
+        let piece;
+        (piece, *file) = blocking(move || Ok((reader.read(size_bytes)?, reader))).await?;
+        Ok((piece, room))
+    }
 }
 
 /// For a store that is a folder, which would itself sync a file only once all of it was in the page cache. The copy is
 /// staged as the store's own are, since an earlier try may still be running.
-fn copy_file(disk: &Disk, listed: &Listed, from: &Path, to: &Path) -> Result<()> {
+fn copy_file(file: FileReader, to: &Path) -> Result<()> {
     let failed = |error: io::Error| Error::Unavailable(format!("cannot write {}: {error}", to.display()));
     let folder = to.parent().expect("files have a folder of their own");
     let staged = PathBuf::from(format!("{}#{}", to.display(), random_word()));
-    let mut copy = fs::create_dir_all(folder).and_then(|()| BulkWriter::create(&staged)).map_err(failed)?;
-    let copied = listed.forward(disk, from, |piece| copy.write_all(piece).map_err(failed));
-    // The folder above is synced as the part is written.
-    let publish =
-        || copy.file.sync_all().and_then(|()| fs::rename(&staged, to)).and_then(|()| File::open(folder)?.sync_all());
+    let (mut copy, mut unsynced_bytes) =
+        (fs::create_dir_all(folder).and_then(|()| File::create(&staged)).map_err(failed)?, 0);
+    let copied = file.forward(|piece| {
+        unsynced_bytes += piece.len();
+        if unsynced_bytes > UNSYNCED_BYTES_MAX {
+            unsynced_bytes = 0;
+            copy.sync_data().map_err(failed)?;
+        }
+        copy.write_all(piece).map_err(failed)
+    });
+    // The job's own folder is synced as the part is written.
+    let sync_folders = || folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all());
+    let publish = || copy.sync_all().and_then(|()| fs::rename(&staged, to)).and_then(|()| sync_folders());
     copied.and_then(|()| publish().map_err(failed)).inspect_err(|_| drop(fs::remove_file(&staged)))
 }
 

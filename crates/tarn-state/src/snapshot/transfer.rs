@@ -1,97 +1,95 @@
-//! A snapshot as a stream: the sealed list of its files, their bytes in that order, and then its sealed log of keys.
+//! A standby fetches from its primary the files that it lacks.
+//!
+//! The primary sends its sealed list. The standby then asks for files by name, as often as it likes, and is sent their
+//! bytes in that order. It ends by asking for none.
 
 use super::Snapshot;
-use super::listing::{self, Listed, Listing, pump};
-use crate::disk::BulkWriter;
-use crate::error::{At, Error, Result};
-use crate::key_log::LoggedKeys;
-use crate::store::is_dump;
-use crate::{Transfer, folder, sealed};
+use crate::error::{Error, Result};
+use crate::transfer::{FileReader, PIECE_BYTES};
+use crate::{Folder, List, Segment, Transfer, pace, sealed};
+use std::collections::HashMap;
 use std::io::{Read, Write};
-use std::path::Path;
+use std::sync::Arc;
+use tarn_segments::Name;
 
 impl Snapshot {
-    /// Writes the snapshot to a stream, to seed a new standby. Blocks.
-    pub fn send(&self, to: &mut impl Write) -> Result<()> {
-        sealed::send(to, &self.listing())?;
-        for file in self.files() {
-            file.listed
-                .forward(&self.disk, &self.path_of(file), |piece| to.write_all(piece).map_err(Error::transfer))?;
-        }
-        sealed::send(to, &self.logged_keys())
-    }
-
-    /// Reads exactly what [`send`](Snapshot::send) wrote into `dir`, replacing whatever was there, ready for
-    /// [`State::open`](crate::State::open). Blocks.
-    ///
-    /// A standby uses [`State::receive`](crate::State::receive). This is how a test gets the folder that a download
-    /// would leave, with no object store.
-    #[doc(hidden)]
-    pub fn receive(from: &mut impl Read, dir: &Path) -> Result<()> {
-        Arrival::begin(from, &Transfer::default())?.into_folder(dir).map(drop)
-    }
-}
-
-/// A snapshot that is coming from a stream.
-pub(crate) struct Arrival<'a, R> {
-    from: &'a mut R,
-    files: Listing,
-    transfer: &'a Transfer,
-}
-
-impl<'a, R: Read> Arrival<'a, R> {
-    pub fn begin(from: &'a mut R, transfer: &'a Transfer) -> Result<Arrival<'a, R>> {
-        let files = receive_list(from)?;
-        transfer.begin(files.iter().map(|(listed, _)| listed.size_bytes).fold(0, u64::saturating_add));
-        Ok(Arrival { from, files, transfer })
-    }
-
-    pub fn has_only_dumps(&self) -> bool {
-        let names = || self.files.iter().map(|(listed, _)| &listed.name);
-        names().all(|name| is_dump(name)) && names().is_sorted()
-    }
-
-    /// Gives each file to `take`, whole and checked.
-    pub fn for_each(mut self, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<LoggedKeys> {
-        let mut bytes = Vec::new();
-        for (listed, _) in std::mem::take(&mut self.files) {
-            bytes.clear();
-            self.pass(&listed, |piece| bytes.write_all(piece).map_err(Error::transfer))?;
-            take(&bytes)?;
-        }
-        LoggedKeys::receive(self.from)
-    }
-
-    pub fn into_folder(mut self, dir: &Path) -> Result<LoggedKeys> {
-        folder::create_empty(dir)?;
-        let files = std::mem::take(&mut self.files);
-        for (listed, _) in &files {
-            let path = dir.join(&listed.name);
-            let mut to = BulkWriter::create(&path).at(&path)?;
-            self.pass(listed, |piece| to.write_all(piece).at(&path))?;
-            if !is_dump(&listed.name) {
-                to.flush().at(&path)?;
+    /// The primary's side, which lasts until the standby has what it wants. Blocks.
+    pub fn serve(&self, stream: &mut (impl Read + Write)) -> Result<()> {
+        sealed::send(stream, &self.list())?;
+        let files: HashMap<Name, _> = self.view().segments().into_iter().map(|file| (file.info().name, file)).collect();
+        loop {
+            let wanted: Vec<Name> = sealed::receive(stream, "the request for files")?;
+            if wanted.is_empty() {
+                return Ok(());
             }
-        }
-        let keys = LoggedKeys::receive(self.from)?;
-        listing::write(dir, &files).map(|()| keys)
-    }
-
-    fn pass(&mut self, listed: &Listed, mut sink: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        let watched = |piece: &[u8]| sink(piece).inspect(|()| self.transfer.advance(piece.len()));
-        match pump(self.from, listed.size_bytes, Error::transfer, watched)? == listed.checksum {
-            true => Ok(()),
-            false => Err(Error::transfer(format!("file {} does not match its checksum", listed.name))),
+            for name in wanted {
+                let file =
+                    files.get(&name).ok_or_else(|| Error::transfer(format!("the snapshot has no file {name}")))?;
+                FileReader::new(file.clone()).forward(|piece| stream.write_all(piece).map_err(Error::transfer))?;
+            }
+            stream.flush().map_err(Error::transfer)?;
         }
     }
 }
 
-fn receive_list(from: &mut impl Read) -> Result<Listing> {
-    let files: Listing = sealed::receive(from, "the list of files")?;
-    match files.iter().find(|(listed, _)| !listed.has_plain_name()) {
-        Some((listed, _)) => Err(Error::transfer(format!("{:?} is not a plain file name", listed.name))),
-        None => Ok(files),
+/// The standby's side. All its methods block.
+pub struct Fetch<Stream> {
+    stream: Stream,
+    snapshot: Snapshot,
+}
+
+impl<Stream: Read + Write> Fetch<Stream> {
+    /// Reads the list, and takes up the files that `folder` has already.
+    pub fn begin(mut stream: Stream, folder: &Folder) -> Result<Fetch<Stream>> {
+        let snapshot = Snapshot::open(folder, &receive_list(&mut stream)?)?;
+        Ok(Fetch { stream, snapshot })
     }
+
+    /// The snapshot, with the files that have come so far.
+    pub fn snapshot(&self) -> &Snapshot {
+        &self.snapshot
+    }
+
+    /// Fetches those of the missing files that are wanted, and keeps `transfer` up to date.
+    pub fn take(&mut self, is_wanted: impl Fn(&Segment) -> bool, transfer: &Transfer) -> Result<()> {
+        let wanted = Vec::from_iter(self.snapshot.view().missing().into_iter().filter(|file| is_wanted(file)));
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        transfer.begin(wanted.iter().map(|file| file.info().size_bytes).sum());
+        sealed::send(&mut self.stream, &Vec::from_iter(wanted.iter().map(|file| file.info().name)))?;
+        let mut buffer = vec![0; PIECE_BYTES as usize];
+        wanted.iter().try_for_each(|file| self.receive(file, &mut buffer, transfer))
+    }
+
+    /// Lets the primary go. If it has gone already, that is no matter.
+    pub fn end(mut self) -> Snapshot {
+        let _ = sealed::send(&mut self.stream, &Vec::<Name>::new());
+        self.snapshot
+    }
+
+    fn receive(&mut self, file: &Arc<Segment>, buffer: &mut [u8], transfer: &Transfer) -> Result<()> {
+        let (mut incoming, mut left_bytes) = (file.receive()?, file.info().size_bytes);
+        while left_bytes > 0 {
+            pace();
+            let piece = &mut buffer[..left_bytes.min(PIECE_BYTES) as usize];
+            self.stream.read_exact(piece).map_err(Error::transfer)?;
+            incoming.write(piece)?;
+            transfer.advance(piece.len());
+            left_bytes -= piece.len() as u64;
+        }
+        incoming.finish().map_err(|error| match error {
+            tarn_segments::Error::Damaged { .. } => {
+                Error::transfer(format!("file {} does not match its checksum", file.info().name))
+            }
+            error => error.into(),
+        })
+    }
+}
+
+fn receive_list(from: &mut impl Read) -> Result<List> {
+    let list: List = sealed::receive(from, "the list of files")?;
+    list.check().map_err(Error::transfer).map(|()| list)
 }
 
 #[cfg(test)]
@@ -100,19 +98,11 @@ mod fuzz {
     use tarn_fuzz::Fuzz;
 
     #[test]
-    fn streams_and_listings() {
-        let list =
-            vec![(Listed::of_bytes("1.dump", b"rows"), Some("object")), (Listed::of_bytes("CURRENT", b""), None)];
-        Fuzz::new("snapshot streams and listings").value(&list).run(|input| {
-            let _ = (receive_list(&mut &input[..]), sealed::unseal::<listing::Listing>(&sealed::forge(input)));
-            let _ = LoggedKeys::receive(&mut &sealed::forge_sent(input)[..])
-                .map(|keys| keys.since(tarn_protocol::Tick::MAX).map(|keys| keys.sorted().len()));
-            let Ok(files) = receive_list(&mut &sealed::forge_sent(input)[..]) else { return false };
-            for (listed, _) in files.iter().take(2) {
-                assert_eq!(Path::new("dir").join(&listed.name).parent(), Some(Path::new("dir")));
-                let _ = pump(&mut &input[..], listed.size_bytes, Error::transfer, |_| Ok(()));
-            }
-            true
+    fn lists_and_requests() {
+        let request: Vec<Name> = vec!["0123456789abcdef0123456789abcdef".parse().unwrap()];
+        Fuzz::new("lists of files and requests for them").value(&List::default()).value(&request).run(|input| {
+            let (_, sent) = (receive_list(&mut &input[..]), sealed::forge_sent(input));
+            receive_list(&mut &sent[..]).is_ok() | sealed::receive::<Vec<Name>>(&mut &sent[..], "it").is_ok()
         });
     }
 }

@@ -10,18 +10,16 @@ use crate::status::Work;
 use crate::threads::die;
 use crate::worker::Process;
 use crate::worker::inbox::Note;
-use crate::worker::replica::state_dir;
 use crate::worker::source::starting_offsets::Began;
 use crate::worker::task::{TaskMeta, setting_of, stop_job};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::from_fn;
-use std::path::PathBuf;
 use std::sync::Arc;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Role, TaskId, Tick, memo_at_rest};
-use tarn_state::{CheckpointId, State};
+use tarn_state::{SnapshotId, State};
 use tokio::sync::mpsc;
 
 /// What a task needs in order to take its share.
@@ -42,26 +40,18 @@ type Left = (Forebear, State, Bytes, Option<mpsc::Receiver<(bool, Bytes)>>);
 struct Inheritance {
     state: State,
     memo: Bytes,
-    /// Whether its rows are those that the task of the same number had.
-    is_unchanged: bool,
 }
 
-pub(crate) async fn inherit(
-    process: Arc<Process>,
-    instance: Instance,
-    role: Role,
-    former_job: String,
-    at: CheckpointId,
-) {
+pub(crate) async fn inherit(process: Arc<Process>, instance: Instance, role: Role, former_job: String, at: SnapshotId) {
     let work = async {
         let former: Plan = serde_json::from_str(&former_job).map_err(|error| error.to_string())?;
         let stages = process.job.program.heirs(&former)?;
         Heir { process: process.clone(), instance, role, former, stages, stopping_point: at.tick }.gather(at).await
     };
     match work.await {
-        Ok(Inheritance { state, memo, is_unchanged }) => {
+        Ok(Inheritance { state, memo }) => {
             process.inbox.post(Note::Loaded(role, Box::new(state)));
-            process.inbox.done(Event::Inherited { primary: role, memo, is_unchanged });
+            process.inbox.done(Event::Inherited { primary: role, memo });
         }
         Err(reason) => process.inbox.post(Note::Halt(role, reason)),
     }
@@ -69,7 +59,7 @@ pub(crate) async fn inherit(
 
 impl Heir {
     /// Fetches what each forebear has left while the one before is sifted, on a thread of its own because stages cannot move.
-    async fn gather(self, checkpoint: CheckpointId) -> Result<Inheritance, String> {
+    async fn gather(self, checkpoint: SnapshotId) -> Result<Inheritance, String> {
         let (vertex, index) = self.process.job.topology.locate(self.role.task);
         let forebears = self.process.job.plan.forebears(vertex, index, &self.former, &self.stages);
         // Each task deals before it waits for any other, and takes a thread for sifting only when it need wait no more.
@@ -78,7 +68,7 @@ impl Heir {
             dealt.insert(forebear.task, self.deal(forebear.task, self.load(forebear, checkpoint).await?).await?);
         }
         let look = |task| {
-            let (heir, id) = (&self, CheckpointId { task, ..checkpoint });
+            let (heir, id) = (&self, SnapshotId { task, ..checkpoint });
             async move {
                 let memo = memo_at_rest(&read_part(&heir.process, &heir.instance, id).await?)?;
                 Ok::<_, String>((task, (heir.exchange(task).await_sections(index).await?, memo)))
@@ -95,7 +85,7 @@ impl Heir {
             tracing::info!("task {} goes on from former task {}", self.role.task, forebear.task);
             if let Some((sections, memo)) = awaited.remove(&forebear.task) {
                 let (rows, arriving) = mpsc::channel(1);
-                let empty = State::create(&self.process.pool, self.dir_of(forebear));
+                let empty = State::new(&self.process.pool, &self.process.local.folder);
                 place.send((*forebear, empty, memo, Some(arriving)));
                 self.exchange(forebear.task).read_sections(sections, rows).await?;
             } else {
@@ -111,16 +101,11 @@ impl Heir {
     }
 
     /// A forebear's rows and its memo.
-    async fn load(&self, forebear: &Forebear, checkpoint: CheckpointId) -> Result<(State, Bytes), String> {
+    async fn load(&self, forebear: &Forebear, checkpoint: SnapshotId) -> Result<(State, Bytes), String> {
         let transfer = self.process.pending_metrics.lock().begin(self.role.task, Work::Restore);
-        let id = CheckpointId { task: forebear.task, ..checkpoint };
-        let (state, part) = load(&self.process, &self.instance, id, self.dir_of(forebear), &transfer).await?;
+        let id = SnapshotId { task: forebear.task, ..checkpoint };
+        let (state, part) = load(&self.process, &self.instance, id, &transfer).await?;
         Ok((state, memo_at_rest(&part)?))
-    }
-
-    fn dir_of(&self, forebear: &Forebear) -> PathBuf {
-        let own = state_dir(&self.process, self.role);
-        if forebear.is_replaced { own } else { own.with_extension(format!("former-{}", forebear.task)) }
     }
 
     fn exchange(&self, former: TaskId) -> Exchange {
@@ -152,21 +137,20 @@ impl Heir {
         let (mut stages, mut memo) = (process.job.program.instantiate(setting), TaskMeta::default());
         memo.began = Began::In(instance.generation);
         let afresh = |stages: &mut dyn Stages| {
-            let mut state = State::create(&process.pool, state_dir(&process, role));
+            let mut state = State::new(&process.pool, &process.local.folder);
             stages.restore(&[], &mut state).map(|()| state).map_err(stop_job)
         };
-        let (mut own, mut writes_at_start) = (None, None);
+        let mut own = None;
         while let Some((forebear, mut left, its_memo, dealt)) = forebears.blocking_recv() {
             let TaskMeta { positions, began, clock_us, stages: its_memo, .. } = open_memo(&its_memo)?;
             let is_own = |(partition, _): &(u32, _)| forebear.has_positions && partition % parallelism == index;
             memo.positions.extend(positions.into_iter().filter(is_own));
             memo.began = if forebear.has_positions { began } else { memo.began };
             memo.clock_us = memo.clock_us.max(clock_us);
-            let writes = left.writes();
             let legacy = Legacy { version: former.version, heirs: &heirs, memo: &its_memo, state: &mut left };
             if forebear.is_replaced && stages.can_adopt(&former, &its_memo) {
                 stages.adopt(legacy, forebear.is_rescaled).map_err(stop_job)?;
-                (own, writes_at_start) = (Some(left), (forebear.task == role.task).then_some(writes));
+                own = Some(left);
             } else {
                 let state = own.take().map_or_else(|| afresh(&mut *stages), Ok)?;
                 let inherited = match dealt {
@@ -182,7 +166,7 @@ impl Heir {
         memo.stages = stages.cut(&mut state).map_err(stop_job)?.into();
         state.absorb().unwrap_or_else(|error| die(error));
         let memo = postcard::to_stdvec(&memo).expect("a memo can always be encoded").into();
-        Ok(Inheritance { is_unchanged: writes_at_start == Some(state.writes()), state, memo })
+        Ok(Inheritance { state, memo })
     }
 }
 
