@@ -59,3 +59,27 @@ Each run completed two checkpoints or three. The host stole 1 to 2% of the time 
 
 An heir's trades were not shown to shorten any wait. A trade holds output up for 300 ms or so itself, and the longest waits of some faults came as tasks went home. So an heir now trades
 only once its queue is 300 ms long, where these runs had 150.
+
+## A noisier host did not confirm it
+
+The same runs were made again on a VM whose host stole 4 to 7% of the time. `9043e4ce` saturated there at 770,316 and 510,061, with 1 to 2% stolen, so `crash` ran at 500,000 a second and `neighbours` at 331,500.
+
+| | `crash`: worst waits, ms | protected again, median | `neighbours`: worst waits, ms | protected again, median |
+| --- | --- | --- | --- | --- |
+| `9043e4ce` | 571, 566, 1,052, 790 | 4.1 s | 1,165, 499, 860, 353 | 9.2 s |
+| The scheduler, as kept | 571, 539, 454, 1,029 | 4.9 s | 763, 694, 962, 1,017 | 8.5 s |
+| The same with state in segments (`4fbf0c17`) | 729, 532, 404, 552 | 4.4 s | 697, 684, 843, 344 | 5.9 s |
+
+The scheduler alone showed no clear gain. Before its worst faults most workers were already about 90% busy, with a checkpoint under way, so there was no slack to share, and the floors and the queues rose together. Its median waits
+were higher too: 148 and 241 ms, against 108 and 106. One run cannot tell how much of that is the host. Each of its runs completed three checkpoints, where the old code completed two and one.
+
+Old and new also ran side by side there, once each:
+
+| | `9043e4ce` | the scheduler |
+| --- | --- | --- |
+| Worst wait in 45 s with checkpoints and no fault, at 500,000 a second | 469 ms | 392 ms |
+| `long-log --victim reorder` at 270,000 a second: the replay | 79 million records on disk, 10.1 s | 77 million, 11.4 s |
+| The rate kept by `decode`, `velocity` and `merge` | 99% | 99% |
+| The same by `decode-flags`, `terminal` and `reorder` | 93, 88 and 77% | 92, 84 and 73% |
+
+Not measured: runs of ten faults, eight workers on four cores, spilled state, and the loss of the idle class by itself. A worst wait of 0.6 s after a crash has been seen only on the quieter host.
