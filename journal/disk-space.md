@@ -1,5 +1,7 @@
 # Bounding a worker's disk
 
+The figures here are RocksDB's. Copies are now [placed by their footprints](patches.md#placing-by-disk).
+
 **Problem.** A worker needed six times its primaries' size on disk, and nine under saturation. The goal is four, standbys
 included, and the aim three. Every copy now also keeps the last checkpoint's files, and whatever compaction rewrites must be uploaded.
 

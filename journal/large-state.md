@@ -1,5 +1,7 @@
 # State that does not fit in memory
 
+The store here was RocksDB. [Segments](segments.md) and [patches](patches.md) have since replaced it.
+
 The goal is a worst wait of 2 s over ten kills, and an aim of 1 s, at 4,200 payments a second for each worker, with three
 times more state than memory, page cache included. **With a machine for each worker the 2 s are met, and the 1 s is missed
 once, by 24 ms. On one machine, with 1.1 GB a worker, both are met. With 0.7 GB and fewer cores, the job collapses.** No disk that we had

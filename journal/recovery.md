@@ -1,5 +1,7 @@
 # Where the wait goes when a worker dies
 
+These runs are from before [the scheduler of background work](slack.md), whose page has later ones.
+
 ## The latest runs
 
 Through one Kafka broker, at `a04dc4b`, on a 32-core Xeon VM. Eight workers had four cores to themselves, and the broker and the clients four more. Files were in memory.

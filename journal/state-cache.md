@@ -1,5 +1,7 @@
 # The state cache, and when it needs RocksDB
 
+RocksDB and the dumps below the cache have since given way to [segments](segments.md) and [patches](patches.md).
+
 **Problem.** A Kestrel payment touches four or five rows among millions, a standby repeats every change, and the whole
 payment may cost 4 µs of CPU. Our survey of RocksDB had measured about 4 µs for one write and 10 µs for one read. And
 all of it runs on the event loop, where a snapshot or a growing table must not stall the other tasks.

@@ -1,4 +1,4 @@
-# wide-31: `overload` works off its backlog too slowly, once its state has outgrown memory (open)
+# wide-31: `overload` works off its backlog too slowly, once its state has outgrown memory (not confirmed as fixed)
 
 **Showed.** With the idempotent sink, `overload` failed twice of two: "waited 120 s in vain for the engine to catch up with the load". With the transactional sink it passed once.
 Every answer was right, and no worker had more than 198 MiB.

@@ -16,6 +16,7 @@ With no fault at all, a full-length `calm` on two cores had [waits of up to 13.4
 
 **Tried.** `--rebuild-rate 20MiB/s`, a tenth of the default, in one run. Protection took up to 31 s, and four of five faults still cost over 2 s, up to 5.0. So the rate of snapshots is not the whole of it.
 
-**Fix.** [Background work gets only the slack](../slack.md), by how long inputs queue. A state in memory is copied whole if many of its rows have changed, and a late job puts a checkpoint off while it makes standbys.
+**Fix.** [Background work gets only the slack](../slack.md), by how long inputs queue. The event loops [no longer resend rows](../one-way-to-copy.md), and a late job puts a checkpoint off while it makes standbys.
+Eight workers on four cores have not been run again, so the fix is not confirmed.
 
 **Test.** The simulator's scenarios in `background.rs`, such as `a_checkpoint_is_put_off_while_standbys_are_copied_and_input_piles_up` and `records_hardly_wait_for_a_checkpoint`. To see the waits: `tarn-bench neighbours --cpus 0-3 --peak-traffic`.
