@@ -21,8 +21,8 @@ pub trait Brokers: Send + Sync {
     /// Tells which brokers answer, until it is dropped. Those that were lost at the `last` hearing must answer first.
     async fn watch_brokers(&self, silence: Duration, last: StoreReach, tell: Box<dyn FnMut(StoreReach) + Send>);
 
-    /// Sets the least time between small fetches.
-    fn set_fetch_interval(&self, interval: Duration);
+    /// Sets the times for small fetches.
+    fn set_fetch_times(&self, times: crate::FetchTimes);
 
     /// Says that the job has given up whatever output was lost before this epoch. Call it before any sink is opened.
     fn set_last_waiver(&self, epoch: Epoch);

@@ -122,10 +122,10 @@ impl Kafka {
         self.client.watch(silence, self.job.workers, last, tell).await
     }
 
-    /// Keeps the fetches of readers that have caught up this far apart, or further while the brokers are slow. Readers
+    /// Has readers that have caught up fetch at these times, or at fewer of them while the brokers are slow. Readers
     /// should then not pause by themselves, since only those that come back together can share a request.
-    pub fn set_fetch_interval(&self, least: Duration) {
-        self.client.set_fetch_interval(least);
+    pub fn set_fetch_times(&self, times: crate::FetchTimes) {
+        self.client.set_fetch_times(times);
     }
 
     /// The name of a topic or a transactional id that belongs to one instance of the job.
@@ -168,8 +168,8 @@ impl crate::Brokers for Kafka {
         Kafka::watch_brokers(self, silence, last, tell).await
     }
 
-    fn set_fetch_interval(&self, interval: Duration) {
-        Kafka::set_fetch_interval(self, interval);
+    fn set_fetch_times(&self, times: crate::FetchTimes) {
+        Kafka::set_fetch_times(self, times);
     }
 
     fn set_last_waiver(&self, epoch: Epoch) {

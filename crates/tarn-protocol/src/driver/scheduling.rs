@@ -8,6 +8,9 @@ pub trait Scheduling {
     /// Whether this round is one in which live steps may be taken at all.
     fn is_step_time(&self) -> bool;
 
+    /// In such a round, whether a live primary should step if it can. If not, a later round must come for it.
+    fn is_due(&mut self, primary: Role, has_frames: bool) -> bool;
+
     /// Whether this round has time for another task's steps. It must have, until some task has taken one.
     fn has_time(&mut self) -> bool;
 

@@ -44,6 +44,9 @@ impl Turns {
         if !cx.driver.is_step_time() {
             return primary.poll(cx, true);
         }
+        if primary.is_live() && !cx.driver.is_due(primary.role, primary.has_frames()) {
+            return primary.poll(cx, false);
+        }
         // All output waits for a replay, so a replay waits for nobody.
         let oldest = (!self.behind.is_empty() && primary.is_live()).then(|| input_age(primary, cx));
         if oldest.is_some_and(|age| self.must_wait(cx.now, cx.config(), task, age)) {

@@ -1,21 +1,22 @@
 //! The worker's main loop. A round takes in what has arrived, lets each task step, and writes each link once.
 //!
-//! Packets cost far more than bytes. So a round that did any work is not followed by another until the flush interval
-//! has passed, unless there is a backlog: at any rate, a link gets at most one write in that time. A large worker
-//! also keeps a pacer (`pacing/pacer.rs`).
+//! [`pacing`](super::pacing) decides when rounds start, and which tasks and links have their turn.
 
 mod background;
+mod pause;
 
 use super::Process;
 use super::driver::WorkerDriver;
 use super::health::load_meter::Meter;
-use super::inbox::{Note, WAKER};
+use super::inbox::Note;
 use super::intake::Intake;
 use super::metrics::gauges::Gauges;
 use super::net::coordinator_client::CoordinatorClient;
 use super::net::links::Links;
 use super::net::sent_log_files::Archive;
-use super::pacing::Pacing;
+use super::pacing::cadence::{Cadence, JobSize};
+use super::pacing::waves::Need;
+use super::pacing::{Pacing, Pause};
 use super::replica::queries::Queries;
 use super::schedule::Scheduler;
 use super::schedule::maintenance::Maintenance;
@@ -25,12 +26,13 @@ use crate::stores::Stores;
 use crate::threads::{die, exit};
 use anyhow::{Result, ensure};
 use std::io::ErrorKind;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::Order;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Record, Time, Worker};
+use tarn_protocol::{Assignment, Record, Time, Worker};
 
 struct EventLoop {
     process: Arc<Process>,
@@ -40,16 +42,18 @@ struct EventLoop {
     maintenance: Maintenance,
     headroom: Headroom,
     queries: Queries,
+    fetches_timed_at: Instant,
     is_exiting: bool,
     is_dismissed: bool,
 }
 
 pub(crate) fn run(
     process: Arc<Process>,
-    mut poll: mio::Poll,
     notes: Receiver<Note>,
     coordinators: CoordinatorClient,
 ) -> Result<()> {
+    let mut poll = mio::Poll::new()?;
+    let moment = process.job.cadence().moment(Instant::now(), process.clock.unix_us());
     let driver = WorkerDriver {
         links: Links::new(process.clone(), poll.registry().try_clone()?),
         archive: Archive::start(process.clone())?,
@@ -62,7 +66,7 @@ pub(crate) fn run(
         coordinators,
         uploads: Default::default(),
         intake: Intake::new(notes),
-        pacing: Pacing::new(&process.job.settings, Instant::now()),
+        pacing: Pacing::new(moment, process.job.topology.clone(), process.job.settings.silence),
         scheduler: Scheduler::new(&process.job.settings, Instant::now()),
         ledger_writes: Vec::new(),
         failed_starts: Vec::new(),
@@ -82,13 +86,14 @@ pub(crate) fn run(
         maintenance,
         headroom,
         queries,
+        fetches_timed_at: moment.now,
         is_exiting: false,
         is_dismissed: false,
     };
     event_loop.review_leftovers();
-    let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
+    let (mut events, mut messages) = (mio::Events::with_capacity(4096), Vec::new());
     loop {
-        match event_loop.meter.wait(wait, || poll.poll(&mut events, Some(wait))) {
+        match poll.poll(&mut events, Some(Duration::ZERO)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => die(error),
             _ => {}
         }
@@ -101,19 +106,20 @@ pub(crate) fn run(
         for (peer, message) in event_loop.driver.intake.take_kept_messages() {
             event_loop.worker.on_message(now, &mut event_loop.driver, peer, message);
         }
-        for event in events.iter().filter(|event| event.token() != WAKER) {
+        for event in &events {
             event_loop.driver.links.on_ready(event, &mut messages);
             messages
                 .drain(..)
                 .for_each(|(peer, message)| event_loop.worker.on_message(now, &mut event_loop.driver, peer, message));
         }
-        wait = event_loop.finish(started, now);
+        let pause = event_loop.finish(started, now);
         if event_loop.is_exiting && event_loop.worker.may_exit(now) && !event_loop.driver.uploads.is_keeping() {
             exit("it was asked to");
         }
         if event_loop.is_dismissed && !event_loop.driver.uploads.is_keeping() {
             upgrade::make_way(&event_loop.process.job);
         }
+        event_loop.sit_out(pause, poll.registry().as_fd());
     }
 }
 
@@ -189,42 +195,61 @@ impl EventLoop {
             self.driver.assignment = record.assignment.clone();
         }
         self.driver.links.follow(&record.assignment);
-        let (links, primaries) = self.driver.links.size();
-        let mut fetch_interval = self.driver.pacing.resize(links, primaries);
-        if let Some(kafka) = self.driver.instance.as_ref().and_then(|instance| instance.stores.kafka.as_ref()) {
-            // It paces a broker's partitions together.
-            kafka.set_fetch_interval(std::mem::take(&mut fetch_interval));
-        }
-        *self.process.fetch_interval.lock() = fetch_interval;
+        let Assignment { members, tasks, grid, .. } = &*self.driver.assignment;
+        let size = JobSize { workers: members.len(), tasks: tasks.len(), has_relays: grid.relays };
+        self.driver.pacing.cadence = Cadence::new(&job.settings, size);
+        self.time_fetches();
         Ok(())
     }
 
-    /// Does the round's work. Returns how long the next may wait for something to happen.
-    fn finish(&mut self, started: Instant, heard_until: Time) -> Duration {
+    /// Has input arrive just before each period begins.
+    fn time_fetches(&mut self) {
+        self.fetches_timed_at = Instant::now();
+        let moment = self.driver.pacing.cadence.moment(self.fetches_timed_at, self.process.clock.unix_us());
+        let mut fetch_times = moment.fetch_times();
+        if let Some(kafka) = self.driver.instance.as_ref().and_then(|instance| instance.stores.kafka.as_ref()) {
+            // It paces a broker's partitions together.
+            kafka.set_fetch_times(std::mem::take(&mut fetch_times));
+        }
+        *self.process.fetch_times.lock() = fetch_times;
+    }
+
+    /// Does the round's work. Returns the pause that should follow.
+    fn finish(&mut self, started: Instant, heard_until: Time) -> Pause {
         self.tell_of_local_copies();
+        // The job's clock may have been corrected.
+        if started >= self.fetches_timed_at + self.process.job.settings.silence {
+            self.time_fetches();
+        }
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
-        driver.pacing.begin_steps(started);
+        driver.pacing.begin_round(Instant::now(), process.clock.unix_us());
         driver.scheduler.begin_round(worker.record().progress.phase.awaits_checkpoint());
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
-        let round = driver.pacing.end_steps(started, has_more);
+        driver.pacing.note_backlog(has_more);
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
-        let writes = driver.links.flush(driver.pacing.take_turn_to_write(round, worker.awaits_standbys()));
+        let writes = driver.links.flush(driver.pacing.end_steps(|| worker.awaits_standbys()));
         // However long this round has taken, nobody's silence is known of beyond its start.
         driver.coordinators.report(worker, heard_until);
         process.counters.rounds.add(1);
-        let (next_round, is_paced) = driver.pacing.next_round(round, writes, self.meter.crowding());
-        let has_chores = self.do_background_work(started, next_round);
-        // Spare time is not all for maintenance: the worker's other threads, and other workers, may share the core.
-        if is_paced && !self.has_pressing_background_work() {
-            let pause = next_round.saturating_duration_since(Instant::now());
-            self.meter.wait(pause, || std::thread::sleep(pause));
+        let (pause, next_round) = (driver.pacing.pause(writes, driver.links.has_unwritten()), driver.pacing.next_round());
+        let has_chores = self.do_background_work(started, next_round.min(pause.until));
+        if has_chores && self.has_pressing_background_work() {
+            return Pause::none(started);
         }
-        if round.is_busy || has_chores {
-            return Duration::ZERO;
-        }
-        let timers = self.driver.replicas.values().filter_map(|replica| replica.startup.running()?.next_timer_us());
-        let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
-        self.driver.pacing.idle_wait(round, until_timer.map(Duration::from_micros), self.driver.links.has_unwritten())
+        // Spare time is not all for maintenance: the worker's other threads, and other workers, may share the core. And a
+        // timer that is overdue belongs to a task that is pushed back, and must not make the loop spin.
+        let due = self.next_timer_at().into_iter().chain(has_chores.then_some(next_round));
+        Pause { until: due.map(|at| at.max(next_round)).fold(pause.until, Instant::min), ..pause }
+    }
+
+    /// When a timer will next be due in a task that may step for it.
+    fn next_timer_at(&self) -> Option<Instant> {
+        let (now, unix_us) = (Instant::now(), self.process.clock.unix_us());
+        let timers = self.driver.replicas.iter().filter_map(|(role, replica)| {
+            let wait = Duration::from_micros(replica.startup.running()?.next_timer_us()?.saturating_sub(unix_us));
+            Some(now.checked_add(wait)?.max(self.driver.pacing.turn_of(role.task, Need::Other)))
+        });
+        timers.min()
     }
 }

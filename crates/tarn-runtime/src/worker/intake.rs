@@ -5,7 +5,7 @@
 //! answers pings, and keeps all else for its next round. A stage that never returns does not come here.
 
 use super::inbox::Note;
-use super::net::links::Links;
+use super::net::links::{Links, Urgency};
 use std::sync::mpsc::Receiver;
 use tarn_protocol::WorkerId;
 use tarn_protocol::message::{Message, Path};
@@ -52,6 +52,6 @@ impl Intake {
                 message => self.kept_messages.push((peer, message)),
             }
         }
-        links.flush(true);
+        links.flush(Urgency::Receipt);
     }
 }

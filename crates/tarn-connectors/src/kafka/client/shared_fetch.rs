@@ -8,6 +8,7 @@ use super::Client;
 use super::failure::{Attempt, Failure, check, only};
 use super::fetch::{LONG_POLL_MS, QUIET_METADATA_AGE};
 use super::metadata::{Broker, Route};
+use crate::FetchTimes;
 use crate::kafka::usage::Traffic;
 use bytes::Bytes;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic, ForgottenTopic};
@@ -34,7 +35,7 @@ type Answer = Attempt<PartitionData>;
 #[derive(Default)]
 pub struct SharedFetches {
     brokers: Mutex<HashMap<Arc<str>, Gathering>>,
-    interval_min: Mutex<Duration>,
+    times: Mutex<FetchTimes>,
 }
 
 #[derive(Default)]
@@ -46,9 +47,9 @@ struct Gathering {
 }
 
 impl Client {
-    /// Keeps one broker's shared fetches this far apart, however quick the brokers are.
-    pub fn set_fetch_interval(&self, least: Duration) {
-        *self.shared_fetches.interval_min.lock() = least;
+    /// Keeps shared fetches to these times, however quick the brokers are.
+    pub fn set_fetch_times(&self, times: FetchTimes) {
+        *self.shared_fetches.times.lock() = times;
     }
 
     /// Joins the leader's next shared fetch, unless another reader of the same partition has.
@@ -64,9 +65,10 @@ impl Client {
             return None;
         }
         if gathering.waiting.is_empty() {
-            let interval = self.latency().mean.min(INTERVAL_MAX).max(*self.shared_fetches.interval_min.lock());
+            let interval = self.latency().mean.min(INTERVAL_MAX);
             let gathered_at = Instant::now() + GATHERING_TIME;
             let due = gathering.sent_at.map_or(gathered_at, |sent_at| gathered_at.max(sent_at + interval));
+            let due = self.shared_fetches.times.lock().first_from(due.into()).into();
             tokio::spawn(self.clone().fetch_for_all(route.broker.clone(), due));
         }
         let (sender, answer) = oneshot::channel();

@@ -116,6 +116,11 @@ impl Primary {
         matches!(self.phase, Phase::Live)
     }
 
+    /// Whether a live step would find frames.
+    pub fn has_frames(&self) -> bool {
+        self.inputs.arrivals.are_waiting()
+    }
+
     /// How many steps it has run.
     pub fn offset(&self) -> u64 {
         self.offset

@@ -84,6 +84,9 @@ impl Stepping for WorkerDriver {
         let made = running.run(state, choices, frames, &|| answer_pings.borrow_mut()())?;
         let (is_live, was_full) = (running.is_live, running.was_full);
         self.pacing.note_backlog(was_full);
+        if is_live {
+            self.pacing.note_live_step(primary.task, made.frames.len());
+        }
         if is_live && !was_full && std::mem::take(&mut self.replica(primary).is_catching_up) {
             self.coordinators.mention(FromWorker::Reached(primary.since, Phase::CaughtUp));
         }

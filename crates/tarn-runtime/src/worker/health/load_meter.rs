@@ -1,16 +1,12 @@
 //! Where the rounds' time goes: to each task, to waiting for work, or to something outside Tarn's control.
 
 use rustix::time::{ClockId, clock_gettime};
-use std::ops::Range;
 use std::time::{Duration, Instant};
 use tarn_protocol::TaskId;
 use tarn_protocol::message::LoadReport;
 
 /// Waiting this long for a row is what any sound disk costs, and a standby would do no better.
 const READ_TIME: Duration = Duration::from_micros(500);
-
-/// Between these shares of lost time, a worker goes from having a core of its own to being crowded.
-const CROWDED_LOSS: Range<f32> = 0.15..0.3;
 
 /// A period has only a few samples, so stages may have slept this many times as long as those suggest.
 const SAMPLING_ERROR: u32 = 4;
@@ -29,8 +25,6 @@ pub(crate) struct Meter {
     queued_then: Duration,
     /// Time spent waiting by choice. Oversleeping is not.
     idle: Duration,
-    /// The share of recent periods that was lost.
-    usual_loss: f32,
 }
 
 impl Meter {
@@ -40,7 +34,6 @@ impl Meter {
             cpu_then: thread_cpu(),
             queued_then: time_queued(),
             idle: Duration::ZERO,
-            usual_loss: 0.0,
         }
     }
 
@@ -51,11 +44,6 @@ impl Meter {
     /// The share of the period so far that was not spent waiting by choice.
     pub fn busy(&self) -> f64 {
         (1.0 - self.idle.div_duration_f64(self.elapsed())).max(0.0)
-    }
-
-    /// From 0 to 1: how much it has lately had to wait for a core.
-    pub fn crowding(&self) -> f32 {
-        ((self.usual_loss - CROWDED_LOSS.start) / (CROWDED_LOSS.end - CROWDED_LOSS.start)).clamp(0.0, 1.0)
     }
 
     /// Runs something that waits for `at_most`.
@@ -83,7 +71,6 @@ impl Meter {
         let permille =
             |time: Duration| (1000.0 * used.div_duration_f32(period) * time.div_duration_f32(all_steps)) as u16;
         let loss = period.saturating_sub(used + ended.idle).div_duration_f32(period);
-        self.usual_loss = (ended.usual_loss * 3.0 + loss) / 4.0;
         LoadReport {
             lost_percent: ((100.0 * loss) as u8).min(LoadReport::HELD_BY_DISK - 1),
             is_behind,

@@ -11,6 +11,8 @@ pub(crate) const PACKET_BYTES_MAX: usize = 1 << 30;
 
 pub(crate) struct Connection {
     pub stream: HandedOver,
+    /// Whether it has brought an [awaited](super::links::Urgency::Awaited) message in this epoch.
+    pub is_awaited: bool,
     /// The start of a packet whose end has not arrived.
     partial: Vec<u8>,
 }
@@ -28,7 +30,7 @@ pub(crate) enum Ended {
 
 impl Connection {
     pub fn new(stream: HandedOver) -> Connection {
-        Connection { stream, partial: Vec::new() }
+        Connection { stream, is_awaited: false, partial: Vec::new() }
     }
 
     /// Delivers every whole message that has arrived. Unless the peer is `closing`, a short read of a plain socket

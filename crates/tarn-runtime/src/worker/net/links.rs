@@ -14,14 +14,14 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use std::collections::{BTreeSet, HashMap};
 use std::io::{ErrorKind, Write};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::link_codec::LinkCodec;
 use tarn_protocol::message::{Body, FromStandby, Message, TaskMessage, ToStandby};
 use tarn_protocol::wire::OpenPacket;
-use tarn_protocol::{Assignment, WorkerId};
+use tarn_protocol::{Assignment, TaskId, WorkerId};
 
 const PACKET_BYTES: usize = 64 << 10;
 const SCRATCH_BYTES: usize = 256 << 10;
@@ -38,10 +38,10 @@ pub(crate) struct Links {
     assignment: Arc<Assignment>,
     /// The members to which a link is kept ready. Others, such as standbys, are dialed when they are first needed.
     neighbours: BTreeSet<WorkerId>,
-    primaries: usize,
     links: HashMap<WorkerId, Link>,
     connections: HashMap<Token, (WorkerId, Connection)>,
     next_token: usize,
+    prompt: bool,
     /// The links that have something to write.
     dirty: Vec<WorkerId>,
     scratch: Box<[u8]>,
@@ -59,8 +59,22 @@ struct Link {
     written: usize,
     packet: Option<(OpenPacket, LinkCodec)>,
     dirty: bool,
-    /// Whether something in `outgoing` should not wait for the next write to all links.
-    is_urgent: bool,
+    /// That of the most urgent message in `outgoing`.
+    urgency: Urgency,
+}
+
+/// How soon a message should be written, from the least urgent to the most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    /// A consumer's word to a producer.
+    #[default]
+    Receipt,
+    /// Any other message that the peer itself will read.
+    LastHop,
+    /// The peer has yet to relay it.
+    FirstHop,
+    /// One of the few that many others wait for: ticks, reports, and the steps and answers between a task's copies.
+    Awaited,
 }
 
 impl Links {
@@ -70,10 +84,10 @@ impl Links {
             registry,
             assignment: Arc::default(),
             neighbours: BTreeSet::new(),
-            primaries: 0,
             links: HashMap::new(),
             connections: HashMap::new(),
             next_token: 0,
+ prompt: crate::worker::pacing::cadence::x("X_P", 1) == 1,
             dirty: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
             shrunk_at: Instant::now(),
@@ -95,7 +109,7 @@ impl Links {
             tokens.flatten().for_each(|token| drop(self.connections.remove(&token)));
         }
         self.neighbours = assignment.neighbours(me);
-        self.primaries = assignment.tasks.iter().filter(|task| task.primary == me).count();
+        self.connections.values_mut().for_each(|(_, connection)| connection.is_awaited = false);
         if assignment.member(me).is_some() {
             let higher: Vec<WorkerId> = self.neighbours.iter().copied().filter(|peer| *peer > me).collect();
             higher.into_iter().for_each(|peer| self.dial(peer));
@@ -107,10 +121,10 @@ impl Links {
         self.connections.clear();
     }
 
-    /// About how many links are written to all the time, and for how many primaries.
-    pub fn size(&self) -> (usize, usize) {
-        let for_standbys = 2 * self.primaries * self.process.job.settings.tolerate as usize;
-        ((self.neighbours.len() + for_standbys).min(self.assignment.members.len()), self.primaries)
+    /// The sockets on which [awaited](Urgency::Awaited) messages come.
+    pub fn awaited_sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        let connections = self.connections.values().map(|(_, connection)| connection);
+        connections.filter(|connection| connection.is_awaited && self.prompt).map(|connection| connection.stream.tcp().as_fd())
     }
 
     pub fn has_unwritten(&self) -> bool {
@@ -131,7 +145,8 @@ impl Links {
             return 0;
         }
         let before = link.outgoing.len();
-        link.is_urgent |= is_urgent(message) || before >= PACKET_BYTES;
+        let urgency = if before >= PACKET_BYTES { Urgency::Awaited } else { urgency(message, peer, &self.assignment) };
+        link.urgency = link.urgency.max(urgency);
         let (packet, codec) =
             link.packet.get_or_insert_with(|| (OpenPacket::new(&mut link.outgoing), LinkCodec::default()));
         codec.write(message, |sign| packet.push(&mut link.outgoing, sign));
@@ -143,12 +158,12 @@ impl Links {
         size
     }
 
-    /// Writes what the sockets will take, on `all` links or the urgent ones, and returns how many it wrote to.
-    pub fn flush(&mut self, all: bool) -> u32 {
+    /// Writes what the sockets will take, on the links that are at `least` so urgent. Returns how many it wrote to.
+    pub fn flush(&mut self, least: Urgency) -> u32 {
         let (mut writes, mut later) = (0, Vec::new());
         while let Some(peer) = self.dirty.pop() {
             let Some(link) = self.links.get_mut(&peer) else { continue };
-            if !all && !link.is_urgent {
+            if link.urgency < least {
                 later.push(peer);
                 continue;
             }
@@ -204,12 +219,14 @@ impl Links {
     pub fn on_ready(&mut self, event: &mio::event::Event, messages: &mut Vec<(WorkerId, Message)>) {
         let Some((peer, connection)) = self.connections.get_mut(&event.token()) else { return };
         let (peer, closing) = (*peer, event.is_read_closed() || event.is_error());
+        let known = messages.len();
         // TLS may have read ahead during the greeting, and then a new connection's first event is the only sign.
         if (event.is_readable() || closing || connection.stream.has_buffers())
             && let Err(why) = connection.read(&mut self.scratch, closing, &mut |message| messages.push((peer, message)))
         {
             return self.close(event.token(), why);
         }
+        connection.is_awaited = connection.is_awaited || messages[known..].iter().any(|(_, it)| is_awaited(it));
         if event.is_writable() {
             if let Err(why) = connection.write_held_back() {
                 return self.close(event.token(), why);
@@ -292,7 +309,7 @@ impl Link {
         }
         if self.written == self.outgoing.len() {
             self.outgoing.clear();
-            (self.written, self.is_urgent) = (0, false);
+            (self.written, self.urgency) = (0, Urgency::default());
         } else if self.written > self.outgoing.len() / 2 {
             self.outgoing.drain(..std::mem::take(&mut self.written));
         }
@@ -300,8 +317,17 @@ impl Link {
     }
 }
 
-/// Whether a message is one of the few that many others wait for.
-fn is_urgent(message: &Message) -> bool {
+fn urgency(message: &Message, peer: WorkerId, assignment: &Assignment) -> Urgency {
+    let is_relayed = |to: &TaskId| assignment.tasks.get(to.index()).is_some_and(|task| task.primary != peer);
+    match message {
+        Message::Task(TaskMessage { to, body: Body::Frames(_) | Body::Ack(_), .. }) if is_relayed(to) => Urgency::FirstHop,
+        Message::Task(TaskMessage { body: Body::Ack(_), .. }) => Urgency::Receipt,
+        _ if is_awaited(message) => Urgency::Awaited,
+        _ => Urgency::LastHop,
+    }
+}
+
+fn is_awaited(message: &Message) -> bool {
     let Message::Task(task_message) = message else {
         return !matches!(message, Message::Ping(_) | Message::Pong(_));
     };

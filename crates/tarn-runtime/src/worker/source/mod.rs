@@ -9,7 +9,7 @@ pub(crate) mod read_ahead;
 pub(crate) mod starting_offsets;
 
 use super::Process;
-use super::inbox::Note;
+use super::inbox::{Call, Note};
 use crate::program::{Fetched, Pace, Share};
 use crate::retry::{Backoff, persist};
 use crate::status::{PartitionPosition, QUIET_AFTER};
@@ -608,7 +608,7 @@ impl Origin {
             let asked_at = Instant::now();
             let mut note_answer =
                 |has_more| end_watch.on_answer(asked_at.into_std(), Instant::now().into_std(), has_more);
-            let next_at = asked_at + *self.process.fetch_interval.lock();
+            let next_at = self.process.fetch_times.lock().first_from(asked_at.into_std()).into();
             reader.limit_batches(account.fetch_bytes());
             // Only a partition that has just had messages ever waits for room, so none seems idle for want of being asked.
             match (quiet.poll(&mut *reader).await, next_loan.take()) {
@@ -632,9 +632,10 @@ impl Origin {
                         drop(batch);
                         reader = self.input.read_on(&self.stream, partition, at);
                     }
-                    self.process.inbox.wake();
                     backoff.reset();
-                    if size_bytes < SMALL_BATCH_BYTES.min(account.fetch_bytes()) && Instant::now() < next_at {
+                    let is_small = size_bytes < SMALL_BATCH_BYTES.min(account.fetch_bytes());
+                    self.process.inbox.call(if reader.is_behind() { Call::Work } else { Call::Input });
+                    if is_small && Instant::now() < next_at {
                         sleep_until(next_at).await;
                     }
                     next_loan = account.await_room(expected_bytes).await;

@@ -9,6 +9,10 @@ impl Scheduling for SimDriver<'_> {
         true
     }
 
+    fn is_due(&mut self, _: Role, _: bool) -> bool {
+        true
+    }
+
     fn has_time(&mut self) -> bool {
         !self.has_stepped || !self.world.chance(self.world.setup.balk_permille / 4)
     }
