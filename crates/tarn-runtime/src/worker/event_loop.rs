@@ -11,7 +11,7 @@ use super::health::load_meter::Meter;
 use super::inbox::Note;
 use super::intake::Intake;
 use super::metrics::gauges::Gauges;
-use super::net::coordinator_client::CoordinatorClient;
+use super::net::coordinator_client::{CoordinatorClient, ORDERS};
 use super::net::links::Links;
 use super::net::sent_log_files::Archive;
 use super::pacing::cadence::{Cadence, JobSize};
@@ -49,10 +49,10 @@ struct EventLoop {
 
 pub(crate) fn run(
     process: Arc<Process>,
+    mut poll: mio::Poll,
     notes: Receiver<Note>,
     coordinators: CoordinatorClient,
 ) -> Result<()> {
-    let mut poll = mio::Poll::new()?;
     let moment = process.job.cadence().moment(Instant::now(), process.clock.unix_us());
     let driver = WorkerDriver {
         links: Links::new(process.clone(), poll.registry().try_clone()?),
@@ -98,6 +98,9 @@ pub(crate) fn run(
             _ => {}
         }
         let (started, now) = (Instant::now(), event_loop.process.clock.now());
+        if events.iter().any(|event| event.token() == ORDERS) {
+            event_loop.driver.coordinators.read_orders();
+        }
         event_loop.process.inbox.start_round();
         event_loop.process.activity.note_progress();
         for note in event_loop.driver.intake.take_notes() {
@@ -106,7 +109,7 @@ pub(crate) fn run(
         for (peer, message) in event_loop.driver.intake.take_kept_messages() {
             event_loop.worker.on_message(now, &mut event_loop.driver, peer, message);
         }
-        for event in &events {
+        for event in events.iter().filter(|event| event.token() != ORDERS) {
             event_loop.driver.links.on_ready(event, &mut messages);
             messages
                 .drain(..)
@@ -232,7 +235,8 @@ impl EventLoop {
         // However long this round has taken, nobody's silence is known of beyond its start.
         driver.coordinators.report(worker, heard_until);
         process.counters.rounds.add(1);
-        let (pause, next_round) = (driver.pacing.pause(writes, driver.links.has_unwritten()), driver.pacing.next_round());
+        let (pause, next_round) =
+            (driver.pacing.pause(writes, driver.links.has_unwritten()), driver.pacing.next_round());
         let has_chores = self.do_background_work(started, next_round.min(pause.until));
         if has_chores && self.has_pressing_background_work() {
             return Pause::none(started);

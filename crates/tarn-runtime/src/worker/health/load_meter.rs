@@ -29,12 +29,7 @@ pub(crate) struct Meter {
 
 impl Meter {
     pub fn start() -> Meter {
-        Meter {
-            since: Instant::now(),
-            cpu_then: thread_cpu(),
-            queued_then: time_queued(),
-            idle: Duration::ZERO,
-        }
+        Meter { since: Instant::now(), cpu_then: thread_cpu(), queued_then: time_queued(), idle: Duration::ZERO }
     }
 
     pub fn elapsed(&self) -> Duration {

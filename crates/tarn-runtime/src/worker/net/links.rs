@@ -87,7 +87,7 @@ impl Links {
             links: HashMap::new(),
             connections: HashMap::new(),
             next_token: 0,
- prompt: crate::worker::pacing::cadence::x("X_P", 1) == 1,
+            prompt: crate::worker::pacing::cadence::x("X_P", 1) == 1,
             dirty: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
             shrunk_at: Instant::now(),
@@ -124,7 +124,9 @@ impl Links {
     /// The sockets on which [awaited](Urgency::Awaited) messages come.
     pub fn awaited_sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
         let connections = self.connections.values().map(|(_, connection)| connection);
-        connections.filter(|connection| connection.is_awaited && self.prompt).map(|connection| connection.stream.tcp().as_fd())
+        connections
+            .filter(|connection| connection.is_awaited && self.prompt)
+            .map(|connection| connection.stream.tcp().as_fd())
     }
 
     pub fn has_unwritten(&self) -> bool {
@@ -320,7 +322,9 @@ impl Link {
 fn urgency(message: &Message, peer: WorkerId, assignment: &Assignment) -> Urgency {
     let is_relayed = |to: &TaskId| assignment.tasks.get(to.index()).is_some_and(|task| task.primary != peer);
     match message {
-        Message::Task(TaskMessage { to, body: Body::Frames(_) | Body::Ack(_), .. }) if is_relayed(to) => Urgency::FirstHop,
+        Message::Task(TaskMessage { to, body: Body::Frames(_) | Body::Ack(_), .. }) if is_relayed(to) => {
+            Urgency::FirstHop
+        }
         Message::Task(TaskMessage { body: Body::Ack(_), .. }) => Urgency::Receipt,
         _ if is_awaited(message) => Urgency::Awaited,
         _ => Urgency::LastHop,

@@ -60,7 +60,8 @@ impl Cadence {
             let fetch_time = Duration::from_micros(x("X_F", 2000).into());
             return Cadence { period, slots, is_large: false, has_relays, rounds: slots, fetch_time };
         }
-        let round = (flush_interval * (primaries / PRIMARIES_PER_ROUND_INTERVAL) as u32).clamp(flush_interval, slot / 4);
+        let round =
+            (flush_interval * (primaries / PRIMARIES_PER_ROUND_INTERVAL) as u32).clamp(flush_interval, slot / 4);
         let fetch_time = (flush_interval * FETCH_FLUSH_INTERVALS_MAX).min(slot / 2);
         Cadence { period: slot, slots: 1, is_large: true, has_relays, rounds: count(slot, round), fetch_time }
     }

@@ -102,7 +102,8 @@ impl Waves {
 
 /// How far into a period the last tasks of a wave step, at the latest.
 pub(crate) fn last_phase(topology: &Topology, cadence: Cadence) -> Duration {
-    cadence.slot() * (super::cadence::x("X_D", depths(topology, |_| true).into_iter().max().unwrap_or(0)) % cadence.slots)
+    cadence.slot()
+        * (super::cadence::x("X_D", depths(topology, |_| true).into_iter().max().unwrap_or(0)) % cadence.slots)
 }
 
 /// How many shuffles lie before each vertex. A source that `shuffles` does not only feed its partner.

@@ -27,7 +27,8 @@ impl Writes {
         if moment.now >= self.all_at {
             let period = moment.cadence.period;
             // What comes later in the last quarter may still be in time for the next step.
-            let again = Some(moment.next_round()).filter(|at| (moment.at(period * 3 / 4)..moment.at(period)).contains(at));
+            let again =
+                Some(moment.next_round()).filter(|at| (moment.at(period * 3 / 4)..moment.at(period)).contains(at));
             self.all_at = again.unwrap_or_else(|| moment.next(period * 3 / 4, Duration::ZERO));
             return Urgency::Receipt;
         }
