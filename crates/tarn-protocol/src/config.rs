@@ -18,8 +18,6 @@ pub struct Config {
     pub tree_from: usize,
     /// The least time between ticks. The leader issues fewer while they are slow to become final.
     pub tick_interval: Duration,
-    /// If the workers step at set times: how long after each multiple of that interval on the job's clock a tick should end.
-    pub tick_phase: Option<Duration>,
     /// The time between cuts, which bounds a takeover's replay.
     pub cut_interval: Duration,
     /// The time between checkpoints, which bounds a rollback's replay.
@@ -224,7 +222,6 @@ impl Default for Config {
             relays_from: 40,
             tree_from: 40,
             tick_interval: Duration::from_millis(10),
-            tick_phase: None,
             cut_interval: Duration::from_millis(200),
             checkpoint_interval: Duration::from_secs(30),
             silence: Duration::from_millis(500),

@@ -6,7 +6,7 @@
 //! The interval aims for the whole time to finality. At a store that is saturated, that is about how long it takes to
 //! serve one tick's requests, so any shorter interval would leave it saturated. `journal/pace.md` has the figures.
 
-use crate::{Config, Stamp, Tick, Time};
+use crate::{Config, Tick, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -31,17 +31,6 @@ pub(crate) struct Pace {
 impl Pace {
     pub fn interval(&self, config: &Config) -> Duration {
         config.tick_interval + self.stretch
-    }
-
-    /// When to issue the tick after one that was `due`, and is issued `now`, as the job's clock shows `reading`.
-    pub fn next_beat_at(&self, now: Time, due: Time, reading: Stamp, config: &Config) -> Time {
-        let interval = self.interval(config);
-        let earliest = now + interval / 2;
-        let Some(phase) = config.tick_phase.filter(|_| self.stretch.is_zero()) else {
-            return (due + interval).max(earliest);
-        };
-        let past_ns = (Duration::from_millis(reading.0) + interval / 2).saturating_sub(phase).as_nanos();
-        earliest + Duration::from_nanos((past_ns.next_multiple_of(interval.as_nanos()) - past_ns) as u64)
     }
 
     /// How long a tick has lately taken to become final, from when the next was issued.
@@ -93,13 +82,6 @@ mod tests {
             pace.interval(&config)
         };
         timings.into_iter().map(interval_after).collect()
-    }
-
-    #[test]
-    fn ticks_end_at_their_phase_of_the_jobs_clock_however_late_the_last_was() {
-        let config = Config { tick_phase: Some(8 * MS), ..Config::default() };
-        let next = |ms: u32| Pace::default().next_beat_at(MS * ms, MS * 5, Stamp(1003 + u64::from(ms)), &config);
-        assert_eq!([5, 7, 12].map(next), [15 * MS, 15 * MS, 25 * MS]);
     }
 
     #[test]

@@ -157,7 +157,8 @@ impl Ticker {
         if now < self.next_beat_at {
             return false;
         }
-        self.next_beat_at = self.pace.next_beat_at(now, self.next_beat_at, self.clock.read(now), config);
+        let interval = self.pace.interval(config);
+        self.next_beat_at = (self.next_beat_at + interval).max(now + interval / 2);
         let is_awaited =
             progress.phase.awaits_checkpoint() || self.checkpoint_wanted_after >= Some(progress.checkpoint);
         let checkpoint_due = progress.uploading == Tick::ZERO
