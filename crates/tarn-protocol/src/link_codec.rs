@@ -156,5 +156,5 @@ fn short_form(from: i32, last_origin: &mut Stamp, task_message: &TaskMessage) ->
 #[cfg(test)]
 tarn_fuzz::golden!(Sent, golden_link:
     crate::JobPhase, crate::cut::Piece, crate::message::Seed, crate::message::ToStandby,
-    crate::message::FromStandby, crate::message::Body, Message, Form, Sign
+    crate::message::FromStandby, crate::message::Body, crate::message::Signal, Message, Form, Sign
 );

@@ -27,6 +27,25 @@ pub enum Message {
     ProgressReport(Epoch, ProgressReport),
     /// The sender has been asked to leave, and no leader has recorded that.
     Leaving,
+    /// For the receiver's driver.
+    Signal(Signal),
+}
+
+/// What the workers' drivers tell each other in order to step together. No rule depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Signal {
+    /// The sender's view on whether the job should step in waves.
+    Vote {
+        /// Whether its load is light enough.
+        is_for: bool,
+    },
+    /// The frames that some of the sender's tasks made in a wave have all left.
+    Passed {
+        /// The wave's number.
+        wave: u64,
+        /// How many shuffles lie before those tasks.
+        depth: u32,
+    },
 }
 
 /// The way from one worker to another.

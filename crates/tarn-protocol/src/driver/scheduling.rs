@@ -9,13 +9,32 @@ pub trait Scheduling {
     fn is_step_time(&self) -> bool;
 
     /// In such a round, whether a live primary should step if it can. If not, a later round must come for it.
-    fn is_due(&mut self, primary: Role, has_frames: bool) -> bool;
+    fn take_turn(&mut self, primary: Role) -> bool;
+
+    /// Tells how a primary stands after each poll, whether or not it had a turn.
+    fn note_polled(&mut self, primary: Role, polled: Polled);
 
     /// Whether this round has time for another task's steps. It must have, until some task has taken one.
     fn has_time(&mut self) -> bool;
 
     /// How long a live primary's input has waited, where only the driver can see it.
     fn waits(&mut self, primary: Role) -> Waits;
+}
+
+/// How a primary stands after a poll.
+#[derive(Clone, Copy, Debug)]
+pub enum Polled {
+    /// It takes no live steps yet.
+    Recovering,
+    /// It does.
+    Live {
+        /// Whether it has just taken one.
+        has_stepped: bool,
+        /// Whether frames wait for its next.
+        has_frames: bool,
+        /// Whether frames that it has made wait for their decisions to be safe.
+        holds_frames: bool,
+    },
 }
 
 /// The ages of the oldest things that one primary has yet to deal with.

@@ -16,8 +16,8 @@ mod troubles;
 mod turns;
 
 pub use crate::driver::{
-    Changed, Checkpointing, Committing, Driver, Event, Logging, Offer, Replication, Scheduling, StepResult, Stepping,
-    Waits,
+    Changed, Checkpointing, Committing, Driver, Event, Logging, Offer, Polled, Replication, Scheduling, StepResult,
+    Stepping, Waits,
 };
 pub use crate::replica::{Activity, Backlog, Backpressure};
 pub use store_watch::StoreWatch;
@@ -234,6 +234,7 @@ impl Worker {
             Message::Pong(path) => self.post.links.heard_from(now, path.from, path.relayed, true),
             Message::Beat(beat) => self.on_beat(now, driver, *beat),
             Message::ProgressReport(epoch, standing) => self.tree.on_standing(sender, epoch, standing),
+            Message::Signal(_) => {}
             Message::Leaving => self.on_leaving(sender),
         }
     }

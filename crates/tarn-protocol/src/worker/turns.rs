@@ -5,6 +5,7 @@
 //! Input is as old as its [origin](crate::Lag), so a backlog drains oldest first, and waits do not add up along the way.
 //! And a round that has run out of time leaves its other tasks to the next, which starts with them.
 
+use super::Polled;
 use crate::replica::Cx;
 use crate::replica::primary::Primary;
 use crate::{Config, TaskId, Time};
@@ -36,6 +37,14 @@ impl Turns {
 
     /// Polls a primary, which steps only if it is its turn. Returns whether another round would find work at once.
     pub fn poll(&mut self, primary: &mut Primary, cx: &mut Cx) -> Result<bool, String> {
+        let (before, has_more) = (primary.offset(), self.poll_in_turn(primary, cx)?);
+        let (has_stepped, has_frames) = (primary.offset() > before, primary.has_frames());
+        let live = Polled::Live { has_stepped, has_frames, holds_frames: primary.awaits_standbys() };
+        cx.driver.note_polled(primary.role, if primary.is_live() { live } else { Polled::Recovering });
+        Ok(has_more)
+    }
+
+    fn poll_in_turn(&mut self, primary: &mut Primary, cx: &mut Cx) -> Result<bool, String> {
         let task = primary.role.task;
         if !cx.driver.has_time() {
             self.next_first.get_or_insert(task);
@@ -44,7 +53,7 @@ impl Turns {
         if !cx.driver.is_step_time() {
             return primary.poll(cx, true);
         }
-        if primary.is_live() && !cx.driver.is_due(primary.role, primary.has_frames()) {
+        if primary.is_live() && !cx.driver.take_turn(primary.role) {
             return primary.poll(cx, false);
         }
         // All output waits for a replay, so a replay waits for nobody.

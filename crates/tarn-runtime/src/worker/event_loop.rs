@@ -14,8 +14,6 @@ use super::metrics::gauges::Gauges;
 use super::net::coordinator_client::{CoordinatorClient, ORDERS};
 use super::net::links::Links;
 use super::net::sent_log_files::Archive;
-use super::pacing::cadence::{Cadence, JobSize};
-use super::pacing::waves::Need;
 use super::pacing::{Pacing, Pause};
 use super::replica::queries::Queries;
 use super::schedule::Scheduler;
@@ -30,9 +28,9 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
-use tarn_protocol::message::Order;
+use tarn_protocol::message::{Message, Order};
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Assignment, Record, Time, Worker};
+use tarn_protocol::{Record, Time, Worker, WorkerId};
 
 struct EventLoop {
     process: Arc<Process>,
@@ -42,7 +40,6 @@ struct EventLoop {
     maintenance: Maintenance,
     headroom: Headroom,
     queries: Queries,
-    fetches_timed_at: Instant,
     is_exiting: bool,
     is_dismissed: bool,
 }
@@ -53,7 +50,6 @@ pub(crate) fn run(
     notes: Receiver<Note>,
     coordinators: CoordinatorClient,
 ) -> Result<()> {
-    let moment = process.job.cadence().moment(Instant::now(), process.clock.unix_us());
     let driver = WorkerDriver {
         links: Links::new(process.clone(), poll.registry().try_clone()?),
         archive: Archive::start(process.clone())?,
@@ -66,7 +62,7 @@ pub(crate) fn run(
         coordinators,
         uploads: Default::default(),
         intake: Intake::new(notes),
-        pacing: Pacing::new(moment, process.job.topology.clone(), process.job.settings.silence),
+        pacing: Pacing::new(&process.job.settings, process.job.topology.clone(), Instant::now()),
         scheduler: Scheduler::new(&process.job.settings, Instant::now()),
         ledger_writes: Vec::new(),
         failed_starts: Vec::new(),
@@ -86,7 +82,6 @@ pub(crate) fn run(
         maintenance,
         headroom,
         queries,
-        fetches_timed_at: moment.now,
         is_exiting: false,
         is_dismissed: false,
     };
@@ -107,13 +102,11 @@ pub(crate) fn run(
             event_loop.take(note).unwrap_or_else(|error| die(error));
         }
         for (peer, message) in event_loop.driver.intake.take_kept_messages() {
-            event_loop.worker.on_message(now, &mut event_loop.driver, peer, message);
+            event_loop.receive(now, peer, message);
         }
         for event in events.iter().filter(|event| event.token() != ORDERS) {
             event_loop.driver.links.on_ready(event, &mut messages);
-            messages
-                .drain(..)
-                .for_each(|(peer, message)| event_loop.worker.on_message(now, &mut event_loop.driver, peer, message));
+            messages.drain(..).for_each(|(peer, message)| event_loop.receive(now, peer, message));
         }
         let pause = event_loop.finish(started, now);
         if event_loop.is_exiting && event_loop.worker.may_exit(now) && !event_loop.driver.uploads.is_keeping() {
@@ -127,6 +120,13 @@ pub(crate) fn run(
 }
 
 impl EventLoop {
+    fn receive(&mut self, now: Time, peer: WorkerId, message: Message) {
+        if let Message::Signal(signal) = message {
+            self.driver.pacing.on_signal(peer, signal);
+        }
+        self.worker.on_message(now, &mut self.driver, peer, message);
+    }
+
     fn take(&mut self, note: Note) -> Result<()> {
         if let Note::Order(Order::Assign(record)) | Note::Done(Event::OwnerRead(_, record)) = &note {
             self.prepare_for(record)?;
@@ -134,6 +134,10 @@ impl EventLoop {
         let EventLoop { worker, driver, .. } = self;
         let now = driver.process.clock.now();
         match note {
+            Note::Order(Order::Beat(beat)) => {
+                driver.pacing.on_beat(beat).into_iter().for_each(|it| worker.on_order(now, driver, Order::Beat(it)));
+                self.time_fetches();
+            }
             Note::Order(order) => worker.on_order(now, driver, order),
             Note::CoordinatorReset(coordinator) => worker.on_coordinator_reset(coordinator),
             Note::Connected { peer, stream, dialed } => driver.links.on_connected(peer, stream, dialed),
@@ -196,20 +200,14 @@ impl EventLoop {
         ensure!(is_same, "the control store now holds another run of this job");
         if record.assignment.epoch > self.driver.assignment.epoch {
             self.driver.assignment = record.assignment.clone();
+            self.driver.pacing.follow(&job.settings, &record.assignment, self.process.me.id);
         }
         self.driver.links.follow(&record.assignment);
-        let Assignment { members, tasks, grid, .. } = &*self.driver.assignment;
-        let size = JobSize { workers: members.len(), tasks: tasks.len(), has_relays: grid.relays };
-        self.driver.pacing.cadence = Cadence::new(&job.settings, size);
-        self.time_fetches();
         Ok(())
     }
 
-    /// Has input arrive just before each period begins.
-    fn time_fetches(&mut self) {
-        self.fetches_timed_at = Instant::now();
-        let moment = self.driver.pacing.cadence.moment(self.fetches_timed_at, self.process.clock.unix_us());
-        let mut fetch_times = moment.fetch_times();
+    fn time_fetches(&self) {
+        let mut fetch_times = self.driver.pacing.fetch_times();
         if let Some(kafka) = self.driver.instance.as_ref().and_then(|instance| instance.stores.kafka.as_ref()) {
             // It paces a broker's partitions together.
             kafka.set_fetch_times(std::mem::take(&mut fetch_times));
@@ -220,40 +218,48 @@ impl EventLoop {
     /// Does the round's work. Returns the pause that should follow.
     fn finish(&mut self, started: Instant, heard_until: Time) -> Pause {
         self.tell_of_local_copies();
-        // The job's clock may have been corrected.
-        if started >= self.fetches_timed_at + self.process.job.settings.silence {
-            self.time_fetches();
-        }
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
-        driver.pacing.begin_round(Instant::now(), process.clock.unix_us());
+        let is_recovering = worker.frontier().epoch < worker.record().assignment.epoch;
+        driver.pacing.begin_steps(Instant::now(), process.clock.unix_us(), is_recovering);
         driver.scheduler.begin_round(worker.record().progress.phase.awaits_checkpoint());
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         driver.pacing.note_backlog(has_more);
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
-        let writes = driver.links.flush(driver.pacing.end_steps(|| worker.awaits_standbys()));
+        let (signals, least) = driver.pacing.end_steps(|| worker.awaits_standbys());
+        for signal in signals {
+            process.counters.overhead_bytes.add(driver.links.send_to_all(&Message::Signal(signal)));
+        }
+        for beat in driver.pacing.take_beats() {
+            worker.on_order(process.clock.now(), driver, Order::Beat(beat));
+            let has_more = worker.poll(process.clock.now(), driver);
+            driver.pacing.note_backlog(has_more);
+        }
+        let writes = driver.links.flush(least);
         // However long this round has taken, nobody's silence is known of beyond its start.
         driver.coordinators.report(worker, heard_until);
         process.counters.rounds.add(1);
         let (pause, next_round) =
             (driver.pacing.pause(writes, driver.links.has_unwritten()), driver.pacing.next_round());
+        // Every other worker waits for this one until the wave has passed.
+        if self.driver.pacing.is_in_wave() {
+            return pause;
+        }
         let has_chores = self.do_background_work(started, next_round.min(pause.until));
         if has_chores && self.has_pressing_background_work() {
             return Pause::none(started);
         }
         // Spare time is not all for maintenance: the worker's other threads, and other workers, may share the core. And a
         // timer that is overdue belongs to a task that is pushed back, and must not make the loop spin.
-        let due = self.next_timer_at().into_iter().chain(has_chores.then_some(next_round));
+        let timer_at = if self.driver.pacing.has_waves() { None } else { self.next_timer_at() };
+        let due = timer_at.into_iter().chain(has_chores.then_some(next_round));
         Pause { until: due.map(|at| at.max(next_round)).fold(pause.until, Instant::min), ..pause }
     }
 
-    /// When a timer will next be due in a task that may step for it.
+    /// When a timer is next due, and may be fired.
     fn next_timer_at(&self) -> Option<Instant> {
-        let (now, unix_us) = (Instant::now(), self.process.clock.unix_us());
-        let timers = self.driver.replicas.iter().filter_map(|(role, replica)| {
-            let wait = Duration::from_micros(replica.startup.running()?.next_timer_us()?.saturating_sub(unix_us));
-            Some(now.checked_add(wait)?.max(self.driver.pacing.turn_of(role.task, Need::Other)))
-        });
-        timers.min()
+        let timers = self.driver.replicas.values().filter_map(|replica| replica.startup.running()?.next_timer_us());
+        let wait = Duration::from_micros(timers.min()?.saturating_sub(self.process.clock.unix_us()));
+        Some(Instant::now().checked_add(wait)?.max(self.driver.pacing.next_steps_at()))
     }
 }

@@ -211,6 +211,9 @@ impl Driver for WorkerDriver {
     fn send(&mut self, to: WorkerId, message: Message) {
         let size_bytes = self.links.send(to, &message);
         self.count(&message, size_bytes);
+        if let Message::Task(TaskMessage { from, body: Body::Frames(_), .. }) = message {
+            self.pacing.note_shuffle(from);
+        }
     }
 
     fn mark(&mut self, task: TaskId, mark: TraceEvent) {

@@ -1,20 +1,22 @@
 //! Whether a round has time for steps, and whose turn is most urgent.
 
 use super::WorkerDriver;
-use crate::worker::pacing::waves::Need;
 use tarn_protocol::Role;
-use tarn_protocol::worker::{Scheduling, Waits};
+use tarn_protocol::worker::{Polled, Scheduling, Waits};
 
 impl Scheduling for WorkerDriver {
     fn is_step_time(&self) -> bool {
         self.pacing.is_step_time()
     }
 
-    fn is_due(&mut self, primary: Role, has_frames: bool) -> bool {
+    fn take_turn(&mut self, primary: Role) -> bool {
         // Only answers make room for more records, and only a step makes room for more input.
-        let is_pressed = self.at_work(primary).is_some_and(|(running, _)| !running.has_room() || running.is_behind());
-        let need = if has_frames { Need::Frames } else { Need::Other };
-        self.pacing.is_due(primary.task, if is_pressed { Need::Pressing } else { need })
+        let running = || self.replicas.get(&primary)?.startup.running();
+        self.pacing.take_turn(primary.task, || running().is_some_and(|it| !it.has_room() || it.is_behind()))
+    }
+
+    fn note_polled(&mut self, primary: Role, polled: Polled) {
+        self.pacing.note_polled(primary.task, polled);
     }
 
     fn has_time(&mut self) -> bool {

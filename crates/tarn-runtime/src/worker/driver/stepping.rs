@@ -8,6 +8,7 @@ use crate::worker::schedule::Work;
 use crate::worker::task::TaskRunner;
 use bytes::Bytes;
 use std::cell::RefCell;
+use std::time::Instant;
 use tarn_protocol::worker::{Offer, StepResult, Stepping};
 use tarn_protocol::{Reliance, Role, TaskId, Watermark};
 
@@ -77,16 +78,14 @@ impl Stepping for WorkerDriver {
     }
 
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String> {
-        self.pacing.note_step();
         let (running, state) = self.replicas.get_mut(&primary).and_then(Replica::at_work).ok_or(NOT_STARTED)?;
         let (intake, links) = (&mut self.intake, &mut self.links);
         let answer_pings = RefCell::new(|| intake.answer_pings(links, self.process.me.id));
+        let (began, records) = (Instant::now(), running.records);
         let made = running.run(state, choices, frames, &|| answer_pings.borrow_mut()())?;
         let (is_live, was_full) = (running.is_live, running.was_full);
         self.pacing.note_backlog(was_full);
-        if is_live {
-            self.pacing.note_live_step(primary.task, made.frames.len());
-        }
+        self.pacing.note_step(began, running.records - records);
         if is_live && !was_full && std::mem::take(&mut self.replica(primary).is_catching_up) {
             self.coordinators.mention(FromWorker::Reached(primary.since, Phase::CaughtUp));
         }

@@ -2,7 +2,7 @@
 
 use super::EventLoop;
 use crate::threads::die;
-use crate::worker::pacing::Pause;
+use crate::worker::pacing::{Attends, Pause};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -12,21 +12,53 @@ impl EventLoop {
     /// Returns when the next round should start. `sockets` is readable if any link has news.
     pub(super) fn sit_out(&mut self, pause: Pause, sockets: BorrowedFd) {
         let EventLoop { process, driver, meter, .. } = self;
-        meter.wait(pause.until.saturating_duration_since(Instant::now()), || {
-            if Instant::now() < pause.quiet_until
-                && await_any(&mut Vec::from_iter(driver.links.awaited_sockets().map(readable)), pause.quiet_until)
-            {
-                return;
+        let (Pause { until, heeds, attends }, now) = (pause, Instant::now());
+        if now >= until {
+            return;
+        }
+        meter.wait(until - now, || match attends {
+            Attends::AllFrom(from) => {
+                let is_over = now < from
+                    && (await_any(&mut Vec::from_iter(driver.links.awaited_sockets().map(readable)), from.min(until))
+                        || from >= until);
+                if !is_over {
+                    process.inbox.listen(heeds, |bell| await_bell(&mut [bell.as_fd(), sockets].map(readable), until));
+                }
             }
-            if Instant::now() < pause.until {
-                process.inbox.listen(pause.heeds, |bell| {
-                    let mut sources = [bell.as_fd(), sockets].map(readable);
-                    await_any(&mut sources, pause.until);
-                    !sources[0].revents().is_empty()
-                });
-            }
+            Attends::Peers(peers) => process.inbox.listen(heeds, |bell| {
+                let any =
+                    [readable(bell.as_fd())].into_iter().chain(driver.links.awaited_sockets().map(readable)).collect();
+                await_bell_or_all(any, driver.links.sockets_from(&peers).map(readable).collect(), until)
+            }),
         });
     }
+}
+
+/// Waits for `any` source, of which the bell is the first, or else for `all` the others. Returns whether the bell rang.
+fn await_bell_or_all<'a>(mut any: Vec<PollFd<'a>>, mut all: Vec<PollFd<'a>>, deadline: Instant) -> bool {
+    // Watching one of them at a time, it sleeps through most of their packets.
+    while let Some(next) = all.pop() {
+        any.push(next);
+        let is_in_time = await_any(&mut any, deadline);
+        any.pop();
+        if !all.is_empty() {
+            await_any(&mut all, Instant::now());
+            all.retain(|source| !is_ready(source));
+        }
+        if !is_in_time || all.is_empty() || any.iter().any(is_ready) {
+            return is_ready(&any[0]);
+        }
+    }
+    await_bell(&mut any, deadline)
+}
+
+/// Waits for any source, of which the bell is the first. Returns whether it rang.
+fn await_bell(sources: &mut [PollFd], deadline: Instant) -> bool {
+    await_any(sources, deadline) && is_ready(&sources[0])
+}
+
+fn is_ready(source: &PollFd) -> bool {
+    !source.revents().is_empty()
 }
 
 fn readable(source: BorrowedFd) -> PollFd {

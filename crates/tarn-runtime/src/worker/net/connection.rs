@@ -13,6 +13,8 @@ pub(crate) struct Connection {
     pub stream: HandedOver,
     /// Whether it has brought an [awaited](super::links::Urgency::Awaited) message in this epoch.
     pub is_awaited: bool,
+    /// Whether the peer has written to it. A link's other connection stays silent.
+    pub is_used: bool,
     /// The start of a packet whose end has not arrived.
     partial: Vec<u8>,
 }
@@ -30,7 +32,7 @@ pub(crate) enum Ended {
 
 impl Connection {
     pub fn new(stream: HandedOver) -> Connection {
-        Connection { stream, is_awaited: false, partial: Vec::new() }
+        Connection { stream, is_awaited: false, is_used: false, partial: Vec::new() }
     }
 
     /// Delivers every whole message that has arrived. Unless the peer is `closing`, a short read of a plain socket
@@ -44,6 +46,7 @@ impl Connection {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 Err(error) => return Err(error.into()),
             };
+            self.is_used = true;
             self.take_in(&scratch[..count], deliver)?;
             if count < scratch.len() && !closing && !self.stream.has_buffers() {
                 return Ok(());

@@ -129,6 +129,18 @@ impl Links {
             .map(|connection| connection.stream.tcp().as_fd())
     }
 
+    /// The sockets that these peers write to.
+    pub fn sockets_from(&self, peers: &[WorkerId]) -> impl Iterator<Item = BorrowedFd<'_>> {
+        let theirs = self.connections.values().filter(|(peer, connection)| connection.is_used && peers.contains(peer));
+        theirs.map(|(_, connection)| connection.stream.tcp().as_fd())
+    }
+
+    /// Queues a message for every other member, and returns its size in all.
+    pub fn send_to_all(&mut self, message: &Message) -> usize {
+        let (assignment, me) = (self.assignment.clone(), self.process.me.id);
+        assignment.members.iter().filter(|member| member.id != me).map(|member| self.send(member.id, message)).sum()
+    }
+
     pub fn has_unwritten(&self) -> bool {
         !self.dirty.is_empty()
     }
@@ -333,7 +345,7 @@ fn urgency(message: &Message, peer: WorkerId, assignment: &Assignment) -> Urgenc
 
 fn is_awaited(message: &Message) -> bool {
     let Message::Task(task_message) = message else {
-        return !matches!(message, Message::Ping(_) | Message::Pong(_));
+        return !matches!(message, Message::Ping(_) | Message::Pong(_) | Message::Signal(_));
     };
     match &task_message.body {
         Body::Frames(_) | Body::Ack(_) => false,

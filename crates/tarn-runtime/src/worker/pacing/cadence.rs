@@ -1,21 +1,21 @@
-//! The timetable that all of a job's workers keep.
+//! The timetable that a job's workers keep while they do not step in waves.
 //!
-//! Time is divided into *periods*, and each period into *slots*. A frame that is made in one slot should be at its
-//! consumer by the next. Periods begin at whole multiples of their length on the job's clock, so all workers are in
-//! phase. A worker whose clock is off costs some time and nothing else.
+//! A worker steps once in each *period*. Periods begin at whole multiples of their length on the job's clock, so all
+//! workers are in phase, and a frame that is made in one is taken in the next. A clock that is off costs only time.
 
 use crate::settings::Settings;
 use std::time::{Duration, Instant};
 use tarn_connectors::FetchTimes;
 
-/// A large worker's slot has one flush interval for each so many links, or so many primaries, whichever gives more.
+/// A large worker's period has one flush interval for each so many links, or so many primaries, whichever gives more.
 const LINKS_PER_FLUSH_INTERVAL: usize = 5;
 const PRIMARIES_PER_FLUSH_INTERVAL: usize = 12;
-/// A worker is large if that comes to so many flush intervals. Any other has slots of one.
+/// A worker is large if that comes to so many flush intervals.
 const LARGE_FLUSH_INTERVALS: u32 = 4;
+/// Any other's period is one flush interval, or longer if it has more links than this.
+const WRITES_PER_FLUSH_INTERVAL: u32 = 10;
 /// Every round looks at every role, so rounds are a flush interval apart for each so many primaries.
 const PRIMARIES_PER_ROUND_INTERVAL: usize = 48;
-const SLOTS_MAX: u32 = 5;
 /// A large job's brokers are on other machines, so a fetch gets up to this many flush intervals to be answered.
 const FETCH_FLUSH_INTERVALS_MAX: u32 = 3;
 
@@ -24,18 +24,17 @@ pub fn x(name: &str, default: u32) -> u32 {
 }
 
 /// What decides a job's cadence. Every worker must find the same.
-#[derive(Clone, Copy)]
-pub(crate) struct JobSize {
+#[derive(Clone, Copy, Default)]
+pub(super) struct JobSize {
     pub workers: usize,
     pub tasks: usize,
     pub has_relays: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Cadence {
+#[derive(Clone, Copy)]
+pub(super) struct Cadence {
     pub period: Duration,
-    pub slots: u32,
-    /// A large worker has one long slot in a period. It steps once in that, and writes once to each link.
+    /// A large worker writes to each link only once in a period.
     pub is_large: bool,
     pub has_relays: bool,
     /// How many times in a period a worker with steady traffic reads all its links.
@@ -46,28 +45,22 @@ pub(crate) struct Cadence {
 
 impl Cadence {
     pub fn new(settings: &Settings, size: JobSize) -> Cadence {
-        let &Settings { flush_interval, tick_interval, silence, tolerate, .. } = settings;
+        let &Settings { flush_interval, silence, tolerate, .. } = settings;
         let JobSize { workers, tasks, has_relays } = size;
         let primaries = tasks.div_ceil(workers.max(1));
         let neighbours = if has_relays { 2 * workers.isqrt() } else { workers };
-        let links = (neighbours + 2 * primaries * tolerate as usize).min(workers);
+        let links = (neighbours + 2 * primaries * tolerate as usize).min(workers).saturating_sub(1);
         let intervals = (links / LINKS_PER_FLUSH_INTERVAL).max(primaries / PRIMARIES_PER_FLUSH_INTERVAL);
-        let slot = (flush_interval * intervals as u32).min(silence / 16);
-        let count = |whole: Duration, part: Duration| (whole.as_nanos() / part.as_nanos()) as u32;
-        if slot < flush_interval * LARGE_FLUSH_INTERVALS {
-            let period = tick_interval.clamp(flush_interval, flush_interval * x("X_K", SLOTS_MAX));
-            let slots = count(period, flush_interval);
-            let fetch_time = Duration::from_micros(x("X_F", 2000).into());
-            return Cadence { period, slots, is_large: false, has_relays, rounds: slots, fetch_time };
-        }
-        let round =
-            (flush_interval * (primaries / PRIMARIES_PER_ROUND_INTERVAL) as u32).clamp(flush_interval, slot / 4);
-        let fetch_time = (flush_interval * FETCH_FLUSH_INTERVALS_MAX).min(slot / 2);
-        Cadence { period: slot, slots: 1, is_large: true, has_relays, rounds: count(slot, round), fetch_time }
-    }
-
-    pub fn slot(&self) -> Duration {
-        self.period / self.slots
+        let long = (flush_interval * intervals as u32).min(silence / 16);
+        let short = (flush_interval * links as u32 / WRITES_PER_FLUSH_INTERVAL).max(flush_interval).min(silence / 16);
+        let is_large = long >= flush_interval * LARGE_FLUSH_INTERVALS;
+        let round = flush_interval * (primaries / PRIMARIES_PER_ROUND_INTERVAL).max(1) as u32;
+        let (period, rounds) = match is_large {
+            true => (long, ((long.as_nanos() / round.as_nanos()) as u32).max(LARGE_FLUSH_INTERVALS)),
+            false => (short.max(Duration::from_micros(1)), 1),
+        };
+        let fetch_time = (flush_interval * FETCH_FLUSH_INTERVALS_MAX).min(period / 2);
+        Cadence { period, is_large, has_relays, rounds, fetch_time }
     }
 
     /// Places `now`, when the job's clock reads `unix_us`.
@@ -79,41 +72,25 @@ impl Cadence {
 
 /// An instant, and where it falls in the cadence.
 #[derive(Clone, Copy)]
-pub(crate) struct Moment {
+pub(super) struct Moment {
     pub now: Instant,
     pub cadence: Cadence,
-    period_began: Instant,
+    pub period_began: Instant,
 }
 
 impl Moment {
-    /// The instant so long after this period began.
-    pub fn at(&self, phase: Duration) -> Instant {
-        self.period_began + phase
-    }
-
-    /// The first instant with that phase which is more than `gap` from now.
-    pub fn next(&self, phase: Duration, gap: Duration) -> Instant {
-        let mut instants = (0..).map(|periods| self.at(phase) + self.cadence.period * periods);
-        instants.find(|at| *at > self.now + gap).expect("periods go on for ever")
-    }
-
-    pub fn next_slot(&self) -> Instant {
-        self.next_part(self.cadence.slots)
+    pub fn next_period(&self) -> Instant {
+        self.period_began + self.cadence.period
     }
 
     pub fn next_round(&self) -> Instant {
-        self.next_part(self.cadence.rounds)
-    }
-
-    fn next_part(&self, parts: u32) -> Instant {
-        let period = self.cadence.period;
-        let part = (self.now - self.period_began).as_nanos() * u128::from(parts) / period.as_nanos();
-        self.at(period * (part as u32 + 1) / parts)
+        let Cadence { period, rounds, .. } = self.cadence;
+        let round = (self.now - self.period_began).as_nanos() * u128::from(rounds) / period.as_nanos();
+        self.period_began + period * (round as u32 + 1) / rounds
     }
 
     pub fn fetch_times(&self) -> FetchTimes {
-        let Cadence { period, fetch_time, .. } = self.cadence;
-        FetchTimes::every(period, self.period_began - fetch_time)
+        FetchTimes::every(self.cadence.period, self.period_began - self.cadence.fetch_time)
     }
 }
 
@@ -129,15 +106,15 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn slots_grow_with_links_and_with_primaries() {
-        let slots = [(3, 18), (16, 96), (4, 768), (60, 360), (600, 3072)].map(|(w, t)| cadence(w, t).slot());
-        assert_eq!(slots, [2, 2, 31, 10, 24].map(|ms| if ms == 31 { MS * 500 / 16 } else { MS * ms }));
+    fn periods_grow_with_links_and_with_primaries() {
+        let sizes = [(3, 18), (16, 96), (4, 768), (60, 360), (600, 3072)];
+        assert_eq!(sizes.map(|(workers, tasks)| cadence(workers, tasks).period.as_millis()), [2, 3, 31, 10, 22]);
     }
 
     #[test]
-    fn workers_that_look_at_different_times_find_the_same_slots() {
+    fn workers_that_look_at_different_times_find_the_same_periods() {
         let start = Instant::now();
-        let next_slot = |ms: u32| cadence(8, 48).moment(start + MS * ms, 1_000_500 + u64::from(ms) * 1000).next_slot();
-        assert_eq!([0, 1, 2, 9].map(|ms| (next_slot(ms) - start).as_micros()), [1500, 1500, 3500, 9500]);
+        let next = |ms: u32| cadence(8, 48).moment(start + MS * ms, 1_000_500 + u64::from(ms) * 1000).next_period();
+        assert_eq!([0, 1, 2, 9].map(|ms| (next(ms) - start).as_micros()), [1500, 1500, 3500, 9500]);
     }
 }

@@ -1,127 +1,171 @@
 //! When a worker's rounds start, which tasks step in them, and which links they write to.
 //!
-//! Below saturation a worker's costs are for each step, packet and wake-up, and hardly for each record. So all workers
-//! keep one [`cadence`]. Small ones pass records on in [`waves`], and large ones ration their [`writes`]. A backlog
-//! waits for none of this.
+//! Below saturation a worker pays for each packet, wake-up and step, and hardly for each record. So a small job under a
+//! light load steps in [`waves`]. Any other keeps a [`cadence`], in which large workers also ration their [`writes`].
+//! A backlog waits for neither.
 
+mod ballot;
 pub(crate) mod cadence;
 pub(crate) mod step_budget;
-pub(crate) mod waves;
+mod wave;
+mod waves;
 mod writes;
 
 use super::inbox::Call;
 use super::net::links::Urgency;
-use cadence::{Cadence, Moment};
+use crate::settings::Settings;
+use cadence::{Cadence, JobSize, Moment};
 use std::time::{Duration, Instant};
 use step_budget::ROUND_TIME;
-use tarn_protocol::{TaskId, Topology};
-use waves::{Need, Waves};
+use tarn_connectors::FetchTimes;
+use tarn_protocol::message::{Beat, Signal};
+use tarn_protocol::worker::Polled;
+use tarn_protocol::{Assignment, TaskId, Topology, WorkerId};
+use waves::Waves;
 use writes::Writes;
 
 /// After a round that wrote to no more links than this, as when it only acknowledged, no burst of frames is expected.
 const FEW_WRITES: u32 = 2;
-/// A backlog that seems to have ended may only be waiting for a fetch or for credit, so waves begin this much later.
-const BACKLOG_PERIODS: u32 = 2;
 
-/// What comes between two rounds.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// What comes between two rounds. A message that is [awaited](Urgency::Awaited) ends any pause.
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Pause {
-    /// Until then, only a message that is [awaited](Urgency::Awaited) starts a round.
-    pub quiet_until: Instant,
     /// Then a round starts even if nothing has happened.
     pub until: Instant,
-    /// The faintest call of another thread that starts a round in between.
+    /// The faintest call of another thread that starts one sooner.
     pub heeds: Call,
+    pub attends: Attends,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Attends {
+    /// To every socket and to calls, but only from this time.
+    AllFrom(Instant),
+    /// To calls, and to these peers once all of them have written.
+    Peers(Vec<WorkerId>),
 }
 
 impl Pause {
     pub fn none(now: Instant) -> Pause {
-        Pause { quiet_until: now, until: now, heeds: Call::Input }
+        Pause { until: now, heeds: Call::Input, attends: Attends::AllFrom(now) }
     }
 }
 
 pub(crate) struct Pacing {
-    pub cadence: Cadence,
     /// When this round began.
     moment: Moment,
     waves: Waves,
+    /// Whether every worker has a link to every other, and hears the leader itself.
+    may_have_waves: bool,
     writes: Writes,
     pause_max: Duration,
-    /// When a large worker may step again.
+    /// When the cadence allows steps again.
     steps_from: Instant,
-    /// When a small worker's tasks wait for waves again, and when it next writes links that have only receipts.
-    waves_from: Instant,
-    receipts_from: Instant,
     first_step_at: Option<Instant>,
-    /// The earliest turn of the tasks that have had to leave frames waiting in this round.
-    next_turn: Option<Instant>,
     /// Whether this round, and the last, left more to do at once.
     has_backlog: bool,
     had_backlog: bool,
     quiet_until: Instant,
+    /// When all links were last written to in a wave.
+    flushed_at: Instant,
+    /// What all peers have yet to be told.
+    signals: Vec<Signal>,
 }
 
 impl Pacing {
-    pub fn new(moment: Moment, topology: Topology, silence: Duration) -> Pacing {
+    pub fn new(settings: &Settings, topology: Topology, now: Instant) -> Pacing {
         Pacing {
-            cadence: moment.cadence,
-            moment,
-            waves: Waves::new(topology),
-            writes: Writes::new(moment.now),
-            pause_max: silence / 8,
-            steps_from: moment.now,
-            waves_from: moment.now,
-            receipts_from: moment.now,
+            moment: Cadence::new(settings, JobSize::default()).moment(now, 0),
+            waves: Waves::new(topology, settings.tick_interval, now),
+            may_have_waves: false,
+            writes: Writes::new(now),
+            pause_max: settings.silence / 8,
+            steps_from: now,
             first_step_at: None,
-            next_turn: None,
             has_backlog: false,
             had_backlog: false,
-            quiet_until: moment.now,
+            quiet_until: now,
+            flushed_at: now,
+            signals: Vec::new(),
         }
     }
 
-    /// Begins a round `now`, when the job's clock reads `unix_us`.
-    pub fn begin_round(&mut self, now: Instant, unix_us: u64) {
-        self.moment = self.cadence.moment(now, unix_us);
-        self.had_backlog = std::mem::take(&mut self.has_backlog);
-        if self.had_backlog {
-            self.suspend_waves();
+    /// Takes the assignment of a new epoch.
+    pub fn follow(&mut self, settings: &Settings, assignment: &Assignment, me: WorkerId) {
+        let Assignment { members, tasks, grid, .. } = assignment;
+        let size = JobSize { workers: members.len(), tasks: tasks.len(), has_relays: grid.relays };
+        self.moment.cadence = Cadence::new(settings, size);
+        self.may_have_waves =
+            !(self.moment.cadence.is_large || grid.relays || grid.tree) && assignment.member(me).is_some();
+        self.waves.wave.follow((0..).map(TaskId).zip(tasks).filter(|(_, it)| it.primary == me).map(|(task, _)| task));
+    }
+
+    /// Gives the beat back, unless it must wait for a wave to pass.
+    pub fn on_beat(&mut self, beat: Beat) -> Option<Beat> {
+        self.waves.on_beat(beat, Instant::now())
+    }
+
+    /// The beats whose wave has passed.
+    pub fn take_beats(&mut self) -> Vec<Beat> {
+        self.waves.take_beats()
+    }
+
+    pub fn on_signal(&mut self, peer: WorkerId, signal: Signal) {
+        match signal {
+            Signal::Vote { is_for } => self.waves.ballot.on_vote(peer, is_for, Instant::now()),
+            Signal::Passed { wave, depth } => self.waves.wave.on_announced(peer, wave, depth),
         }
-        (self.first_step_at, self.next_turn) = (None, None);
-        self.waves.begin_round(now);
+    }
+
+    /// Begins a round's steps `now`, when the job's clock reads `unix_us`.
+    pub fn begin_steps(&mut self, now: Instant, unix_us: u64, is_recovering: bool) {
+        self.moment = self.moment.cadence.moment(now, unix_us);
+        (self.had_backlog, self.first_step_at) = (std::mem::take(&mut self.has_backlog), None);
+        self.signals.extend(self.waves.begin_round(now, self.may_have_waves && !is_recovering));
+    }
+
+    pub fn has_waves(&self) -> bool {
+        self.waves.are_on()
+    }
+
+    pub fn is_in_wave(&self) -> bool {
+        self.waves.wave.is_under_way()
     }
 
     /// Whether this round may take live steps.
     pub fn is_step_time(&self) -> bool {
-        self.moment.now >= self.steps_from
+        self.moment.now >= self.next_steps_at()
     }
 
-    /// Whether it is the turn of a live task, in a round that may take steps.
-    pub fn is_due(&mut self, task: TaskId, need: Need) -> bool {
-        if let Need::Pressing = need {
-            self.suspend_waves();
+    /// The time from which live steps may be taken.
+    pub fn next_steps_at(&self) -> Instant {
+        match self.has_waves() {
+            true if self.is_in_wave() || self.had_backlog => self.moment.now,
+            true => self.waves.next_at(),
+            false => self.steps_from,
         }
-        let turn = self.turn_of(task, need);
-        if turn > self.moment.now && !matches!(self.raised(need), Need::Other) {
-            self.next_turn = Some(self.next_turn.map_or(turn, |other| other.min(turn)));
+    }
+
+    /// Whether a live task has its turn, in a round that may take steps. It `is_pressed` if it needs frequent steps.
+    pub fn take_turn(&mut self, task: TaskId, is_pressed: impl FnOnce() -> bool) -> bool {
+        let has_turn = !self.has_waves() || self.waves.wave.take_turn(task, self.moment.now) || self.had_backlog;
+        if has_turn && self.may_have_waves && is_pressed() {
+            self.waves.ballot.note_pressure();
         }
-        turn <= self.moment.now
+        has_turn
     }
 
-    /// The time from which a live task may step.
-    pub fn turn_of(&self, task: TaskId, need: Need) -> Instant {
-        if self.cadence.is_large || self.had_backlog {
-            return self.steps_from;
+    pub fn note_polled(&mut self, task: TaskId, polled: Polled) {
+        if self.is_in_wave() {
+            self.waves.wave.note_polled(task, polled);
         }
-        self.waves.turn_of(task, self.raised(need), &self.moment)
     }
 
-    fn suspend_waves(&mut self) {
-        self.waves_from = self.moment.now + self.cadence.period * BACKLOG_PERIODS;
-    }
-
-    fn raised(&self, need: Need) -> Need {
-        if self.moment.now < self.waves_from { Need::Pressing } else { need }
+    /// Notes that `task` has sent frames to another worker.
+    pub fn note_shuffle(&mut self, task: TaskId) {
+        if self.has_waves() {
+            self.waves.wave.note_shuffle(task);
+        }
     }
 
     /// Whether this round may start another task's steps.
@@ -129,15 +173,10 @@ impl Pacing {
         self.first_step_at.is_none_or(|at| at.elapsed() < ROUND_TIME)
     }
 
-    pub fn note_step(&mut self) {
-        self.first_step_at.get_or_insert_with(Instant::now);
-    }
-
-    /// Notes a live step that has ended.
-    pub fn note_live_step(&mut self, task: TaskId, frames_made: usize) {
-        if !self.cadence.is_large {
-            self.waves.note_step(task, frames_made, &self.moment);
-        }
+    /// Notes a step that has taken so many records.
+    pub fn note_step(&mut self, began: Instant, records: u64) {
+        self.first_step_at.get_or_insert(began);
+        self.waves.ballot.note_step(records, began.elapsed());
     }
 
     /// Notes whether some work was left for the next round.
@@ -145,27 +184,35 @@ impl Pacing {
         self.has_backlog |= is_left;
     }
 
-    /// Ends the round's steps. Gives the least urgent links that it should write to.
-    pub fn end_steps(&mut self, awaits_standbys: impl FnOnce() -> bool) -> Urgency {
-        let (now, has_stepped) = (self.moment.now, self.first_step_at.is_some());
-        if self.cadence.is_large {
-            // A replay steps at any time, and must not keep putting off the live tasks' turn.
-            let has_stepped = has_stepped && self.is_step_time();
-            if has_stepped && !self.has_backlog {
-                self.steps_from = self.moment.next_slot();
-            }
-            return self.writes.take_turn(&self.moment, has_stepped, awaits_standbys());
-        }
-        // While waves come, receipts go along with the frames of the next.
-        if self.is_gathering() && now < self.receipts_from {
-            return Urgency::LastHop;
-        }
-        self.receipts_from = self.moment.next(Duration::ZERO, Duration::ZERO);
-        Urgency::Receipt
+    /// Ends the round's steps. Gives what all peers should be told, and the least urgent links that should be written to.
+    pub fn end_steps(&mut self, awaits_standbys: impl FnOnce() -> bool) -> (Vec<Signal>, Urgency) {
+        let least =
+            if self.has_waves() { self.end_steps_in_waves() } else { self.end_steps_in_cadence(awaits_standbys) };
+        (std::mem::take(&mut self.signals), least)
     }
 
-    fn is_gathering(&self) -> bool {
-        self.waves.is_gathering() && self.moment.now >= self.waves_from
+    fn end_steps_in_waves(&mut self) -> Urgency {
+        let now = self.moment.now;
+        self.signals.append(&mut self.waves.wave.advance(now));
+        // Receipts go along with a wave's frames, if it has any.
+        if !self.signals.is_empty() || self.had_backlog || now >= self.flushed_at + self.pause_max / 2 {
+            self.flushed_at = now;
+            return Urgency::Receipt;
+        }
+        if self.is_in_wave() { Urgency::Awaited } else { Urgency::LastHop }
+    }
+
+    fn end_steps_in_cadence(&mut self, awaits_standbys: impl FnOnce() -> bool) -> Urgency {
+        // A replay steps at any time, and must not keep putting off the live tasks' turn.
+        let has_stepped = self.first_step_at.is_some() && self.is_step_time();
+        if has_stepped && !self.has_backlog {
+            self.steps_from = self.moment.next_period();
+        }
+        match self.moment.cadence.is_large {
+            true => self.writes.take_turn(&self.moment, has_stepped, awaits_standbys()),
+            false if has_stepped || self.is_step_time() => Urgency::Receipt,
+            false => Urgency::LastHop,
+        }
     }
 
     /// The pause after a round that wrote to so many links.
@@ -174,20 +221,32 @@ impl Pacing {
         if self.has_backlog {
             return Pause::none(now);
         }
+        if self.is_in_wave() {
+            let (until, peers) = self.waves.wave.awaited(now);
+            let heeds = if self.waves.wave.awaits_input() { Call::Input } else { Call::Work };
+            return Pause { until, heeds, attends: Attends::Peers(peers) };
+        }
+        if self.has_waves() {
+            return Pause { until: self.waves.next_at(), heeds: Call::Work, attends: Attends::AllFrom(now) };
+        }
+        let (steps_at, is_large) = (Some(self.steps_from).filter(|from| *from > now), self.moment.cadence.is_large);
         // The other workers are writing just as this one did, and each of their packets would be a wake-up.
-        if writes > FEW_WRITES || self.cadence.is_large {
+        if writes > FEW_WRITES || steps_at.is_some() || is_large {
             self.quiet_until = self.moment.next_round();
         }
-        let write_at = if self.cadence.is_large { self.writes.all_at } else { self.receipts_from };
-        let step_at = Some(self.steps_from).filter(|from| *from > now);
-        let due = [self.next_turn, self.waves.next_wave(), step_at, has_unwritten.then_some(write_at)];
-        let until = due.into_iter().flatten().fold(now + self.pause_max, Instant::min);
-        let heeds = if self.is_gathering() || step_at.is_some() { Call::Work } else { Call::Input };
-        Pause { quiet_until: self.quiet_until.min(until), until, heeds }
+        let writes_at = (is_large && has_unwritten).then_some(self.writes.all_at);
+        let until = steps_at.into_iter().chain(writes_at).fold(now + self.pause_max, Instant::min);
+        let heeds = if steps_at.is_some() { Call::Work } else { Call::Input };
+        Pause { until, heeds, attends: Attends::AllFrom(self.quiet_until) }
     }
 
     /// When work that is left over, and that no record waits for, should go on.
     pub fn next_round(&self) -> Instant {
         self.moment.next_round()
+    }
+
+    /// The times that have input arrive just before it is wanted.
+    pub fn fetch_times(&self) -> FetchTimes {
+        if self.has_waves() { self.waves.fetch_times() } else { self.moment.fetch_times() }
     }
 }

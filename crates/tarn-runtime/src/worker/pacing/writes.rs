@@ -3,9 +3,9 @@
 //! All workers step as a period begins. A frame may leave only when the standbys have answered for its step, so the
 //! first write waits for those answers. Relays write what they have gathered in the period's last quarter.
 
-use super::cadence::Moment;
+use super::cadence::{Cadence, Moment};
 use crate::worker::net::links::Urgency;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 pub(super) struct Writes {
     /// Whether it has stepped since its frames last left.
@@ -25,11 +25,11 @@ impl Writes {
         let are_frames_ready = self.has_stepped && !awaits_standbys;
         self.has_stepped &= awaits_standbys;
         if moment.now >= self.all_at {
-            let period = moment.cadence.period;
+            let Moment { period_began, cadence: Cadence { period, .. }, .. } = *moment;
             // What comes later in the last quarter may still be in time for the next step.
             let again =
-                Some(moment.next_round()).filter(|at| (moment.at(period * 3 / 4)..moment.at(period)).contains(at));
-            self.all_at = again.unwrap_or_else(|| moment.next(period * 3 / 4, Duration::ZERO));
+                Some(moment.next_round().max(period_began + period * 3 / 4)).filter(|at| *at < moment.next_period());
+            self.all_at = again.unwrap_or(moment.next_period() + period * 3 / 4);
             return Urgency::Receipt;
         }
         match are_frames_ready {

@@ -2,16 +2,18 @@
 
 use super::SimDriver;
 use tarn_protocol::Role;
-use tarn_protocol::worker::{Scheduling, Waits};
+use tarn_protocol::worker::{Polled, Scheduling, Waits};
 
 impl Scheduling for SimDriver<'_> {
     fn is_step_time(&self) -> bool {
         true
     }
 
-    fn is_due(&mut self, _: Role, _: bool) -> bool {
+    fn take_turn(&mut self, _: Role) -> bool {
         true
     }
+
+    fn note_polled(&mut self, _: Role, _: Polled) {}
 
     fn has_time(&mut self) -> bool {
         !self.has_stepped || !self.world.chance(self.world.setup.balk_permille / 4)
