@@ -16,7 +16,7 @@ pub use committing::Committing;
 pub use event::Event;
 pub use logging::Logging;
 pub use replication::{Changed, Replication};
-pub use scheduling::{Polled, Scheduling, Waits};
+pub use scheduling::{Polled, Scheduling, Turn, Waits};
 pub use stepping::{Offer, StepResult, Stepping};
 
 use crate::message::Message;

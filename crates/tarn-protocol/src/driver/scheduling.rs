@@ -8,8 +8,8 @@ pub trait Scheduling {
     /// Whether this round is one in which live steps may be taken at all.
     fn is_step_time(&self) -> bool;
 
-    /// In such a round, whether a live primary should step if it can. If not, a later round must come for it.
-    fn take_turn(&mut self, primary: Role) -> bool;
+    /// In such a round, what a live primary should do. A later round must come for whatever it may not.
+    fn take_turn(&mut self, primary: Role) -> Turn;
 
     /// Tells how a primary stands after each poll, whether or not it had a turn.
     fn note_polled(&mut self, primary: Role, polled: Polled);
@@ -19,6 +19,17 @@ pub trait Scheduling {
 
     /// How long a live primary's input has waited, where only the driver can see it.
     fn waits(&mut self, primary: Role) -> Waits;
+}
+
+/// What a live primary does in one round.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Turn {
+    /// Nothing.
+    Skip,
+    /// It follows the ticks, and sends and commits what is ready.
+    PassOn,
+    /// It also takes a step, if it can.
+    Step,
 }
 
 /// How a primary stands after a poll.

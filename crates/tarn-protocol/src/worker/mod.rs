@@ -17,7 +17,7 @@ mod turns;
 
 pub use crate::driver::{
     Changed, Checkpointing, Committing, Driver, Event, Logging, Offer, Polled, Replication, Scheduling, StepResult,
-    Stepping, Waits,
+    Stepping, Turn, Waits,
 };
 pub use crate::replica::{Activity, Backlog, Backpressure};
 pub use store_watch::StoreWatch;

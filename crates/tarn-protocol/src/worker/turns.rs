@@ -5,7 +5,7 @@
 //! Input is as old as its [origin](crate::Lag), so a backlog drains oldest first, and waits do not add up along the way.
 //! And a round that has run out of time leaves its other tasks to the next, which starts with them.
 
-use super::Polled;
+use super::{Polled, Turn};
 use crate::replica::Cx;
 use crate::replica::primary::Primary;
 use crate::{Config, TaskId, Time};
@@ -53,8 +53,10 @@ impl Turns {
         if !cx.driver.is_step_time() {
             return primary.poll(cx, true);
         }
-        if primary.is_live() && !cx.driver.take_turn(primary.role) {
-            return primary.poll(cx, false);
+        match if primary.is_live() { cx.driver.take_turn(primary.role) } else { Turn::Step } {
+            Turn::Skip => return Ok(false),
+            Turn::PassOn => return primary.poll(cx, false),
+            Turn::Step => {}
         }
         // All output waits for a replay, so a replay waits for nobody.
         let oldest = (!self.behind.is_empty() && primary.is_live()).then(|| input_age(primary, cx));

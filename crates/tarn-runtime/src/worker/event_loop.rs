@@ -14,7 +14,7 @@ use super::metrics::gauges::Gauges;
 use super::net::coordinator_client::{CoordinatorClient, ORDERS};
 use super::net::links::Links;
 use super::net::sent_log_files::Archive;
-use super::pacing::{Pacing, Pause};
+use super::pacing::{Pacing, Pause, Scope};
 use super::replica::queries::Queries;
 use super::schedule::Scheduler;
 use super::schedule::maintenance::Maintenance;
@@ -40,6 +40,8 @@ struct EventLoop {
     maintenance: Maintenance,
     headroom: Headroom,
     queries: Queries,
+    /// Whether background work was left over.
+    has_chores: bool,
     is_exiting: bool,
     is_dismissed: bool,
 }
@@ -82,6 +84,7 @@ pub(crate) fn run(
         maintenance,
         headroom,
         queries,
+        has_chores: false,
         is_exiting: false,
         is_dismissed: false,
     };
@@ -96,7 +99,7 @@ pub(crate) fn run(
         if events.iter().any(|event| event.token() == ORDERS) {
             event_loop.driver.coordinators.read_orders();
         }
-        event_loop.process.inbox.start_round();
+        event_loop.driver.pacing.begin_round(event_loop.process.inbox.start_round() || events.is_empty());
         event_loop.process.activity.note_progress();
         for note in event_loop.driver.intake.take_notes() {
             event_loop.take(note).unwrap_or_else(|error| die(error));
@@ -121,9 +124,7 @@ pub(crate) fn run(
 
 impl EventLoop {
     fn receive(&mut self, now: Time, peer: WorkerId, message: Message) {
-        if let Message::Signal(signal) = message {
-            self.driver.pacing.on_signal(peer, signal);
-        }
+        self.driver.pacing.note_message(peer, &message);
         self.worker.on_message(now, &mut self.driver, peer, message);
     }
 
@@ -221,38 +222,44 @@ impl EventLoop {
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
         let is_recovering = worker.frontier().epoch < worker.record().assignment.epoch;
-        driver.pacing.begin_steps(Instant::now(), process.clock.unix_us(), is_recovering);
+        let scope = driver.pacing.begin_steps(Instant::now(), process.clock.unix_us(), is_recovering);
         driver.scheduler.begin_round(worker.record().progress.phase.awaits_checkpoint());
-        let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
+        let has_more = scope > Scope::Links && worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         driver.pacing.note_backlog(has_more);
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
+        let was_in_wave = driver.pacing.is_in_wave();
         let (signals, least) = driver.pacing.end_steps(|| worker.awaits_standbys());
         for signal in signals {
             process.counters.overhead_bytes.add(driver.links.send_to_all(&Message::Signal(signal)));
         }
-        for beat in driver.pacing.take_beats() {
-            worker.on_order(process.clock.now(), driver, Order::Beat(beat));
+        let beats = driver.pacing.take_beats();
+        let has_ended_wave = was_in_wave && !driver.pacing.is_in_wave() || !beats.is_empty();
+        if has_ended_wave {
+            beats.into_iter().for_each(|beat| worker.on_order(process.clock.now(), driver, Order::Beat(beat)));
             let has_more = worker.poll(process.clock.now(), driver);
             driver.pacing.note_backlog(has_more);
         }
         let writes = driver.links.flush(least);
         // However long this round has taken, nobody's silence is known of beyond its start.
-        driver.coordinators.report(worker, heard_until);
+        if scope == Scope::All || has_ended_wave {
+            driver.coordinators.report(worker, heard_until);
+        }
         process.counters.rounds.add(1);
         let (pause, next_round) =
             (driver.pacing.pause(writes, driver.links.has_unwritten()), driver.pacing.next_round());
-        // Every other worker waits for this one until the wave has passed.
-        if self.driver.pacing.is_in_wave() {
+        // Every other worker waits for this one until a wave has passed.
+        let is_due = has_ended_wave || self.has_chores || !self.queries.waiting.is_empty();
+        if driver.pacing.is_in_wave() || driver.pacing.has_waves() && !is_due {
             return pause;
         }
-        let has_chores = self.do_background_work(started, next_round.min(pause.until));
-        if has_chores && self.has_pressing_background_work() {
+        self.has_chores = self.do_background_work(started, next_round.min(pause.until));
+        if self.has_chores && self.has_pressing_background_work() {
             return Pause::none(started);
         }
         // Spare time is not all for maintenance: the worker's other threads, and other workers, may share the core. And a
         // timer that is overdue belongs to a task that is pushed back, and must not make the loop spin.
         let timer_at = if self.driver.pacing.has_waves() { None } else { self.next_timer_at() };
-        let due = timer_at.into_iter().chain(has_chores.then_some(next_round));
+        let due = timer_at.into_iter().chain(self.has_chores.then_some(next_round));
         Pause { until: due.map(|at| at.max(next_round)).fold(pause.until, Instant::min), ..pause }
     }
 

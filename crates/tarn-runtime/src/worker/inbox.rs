@@ -107,9 +107,9 @@ impl Inbox {
         self.heeds.store(HEEDS_NONE, SeqCst);
     }
 
-    /// Call it before looking at anything that a call could be about.
-    pub fn start_round(&self) {
-        self.called.swap(0, SeqCst);
+    /// Call it before looking at anything that a call could be about. Returns whether there is any work.
+    pub fn start_round(&self) -> bool {
+        self.called.swap(0, SeqCst) == Call::Work as u8
     }
 }
 

@@ -2,14 +2,14 @@
 
 use super::WorkerDriver;
 use tarn_protocol::Role;
-use tarn_protocol::worker::{Polled, Scheduling, Waits};
+use tarn_protocol::worker::{Polled, Scheduling, Turn, Waits};
 
 impl Scheduling for WorkerDriver {
     fn is_step_time(&self) -> bool {
         self.pacing.is_step_time()
     }
 
-    fn take_turn(&mut self, primary: Role) -> bool {
+    fn take_turn(&mut self, primary: Role) -> Turn {
         // Only answers make room for more records, and only a step makes room for more input.
         let running = || self.replicas.get(&primary)?.startup.running();
         self.pacing.take_turn(primary.task, || running().is_some_and(|it| !it.has_room() || it.is_behind()))

@@ -25,10 +25,9 @@ impl EventLoop {
                     process.inbox.listen(heeds, |bell| await_bell(&mut [bell.as_fd(), sockets].map(readable), until));
                 }
             }
-            Attends::Peers(peers) => process.inbox.listen(heeds, |bell| {
-                let any =
-                    [readable(bell.as_fd())].into_iter().chain(driver.links.awaited_sockets().map(readable)).collect();
-                await_bell_or_all(any, driver.links.sockets_from(&peers).map(readable).collect(), until)
+            Attends::Peers { any, all } => process.inbox.listen(heeds, |bell| {
+                let any = [bell.as_fd()].into_iter().chain(driver.links.sockets_from(&any)).map(readable).collect();
+                await_bell_or_all(any, driver.links.sockets_from(&all).map(readable).collect(), until)
             }),
         });
     }

@@ -18,8 +18,8 @@ use cadence::{Cadence, JobSize, Moment};
 use std::time::{Duration, Instant};
 use step_budget::ROUND_TIME;
 use tarn_connectors::FetchTimes;
-use tarn_protocol::message::{Beat, Signal};
-use tarn_protocol::worker::Polled;
+use tarn_protocol::message::{Beat, Body, FromStandby, Message, Signal, TaskMessage, ToStandby};
+use tarn_protocol::worker::{Polled, Turn};
 use tarn_protocol::{Assignment, TaskId, Topology, WorkerId};
 use waves::Waves;
 use writes::Writes;
@@ -27,7 +27,7 @@ use writes::Writes;
 /// After a round that wrote to no more links than this, as when it only acknowledged, no burst of frames is expected.
 const FEW_WRITES: u32 = 2;
 
-/// What comes between two rounds. A message that is [awaited](Urgency::Awaited) ends any pause.
+/// What comes between two rounds.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Pause {
     /// Then a round starts even if nothing has happened.
@@ -39,10 +39,10 @@ pub(crate) struct Pause {
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Attends {
-    /// To every socket and to calls, but only from this time.
+    /// To every socket and to calls from this time, and until then only to messages that are [awaited](Urgency::Awaited).
     AllFrom(Instant),
-    /// To calls, and to these peers once all of them have written.
-    Peers(Vec<WorkerId>),
+    /// To calls, to `any` of some peers, and to others once `all` of those have written.
+    Peers { any: Vec<WorkerId>, all: Vec<WorkerId> },
 }
 
 impl Pause {
@@ -51,7 +51,17 @@ impl Pause {
     }
 }
 
+/// How much a round has to look at. Most rounds of a wave only answer a primary, or let one task go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Scope {
+    Links,
+    /// The tasks that the wave has reached.
+    Wave,
+    All,
+}
+
 pub(crate) struct Pacing {
+    scope: Scope,
     /// When this round began.
     moment: Moment,
     waves: Waves,
@@ -75,6 +85,7 @@ pub(crate) struct Pacing {
 impl Pacing {
     pub fn new(settings: &Settings, topology: Topology, now: Instant) -> Pacing {
         Pacing {
+            scope: Scope::All,
             moment: Cadence::new(settings, JobSize::default()).moment(now, 0),
             waves: Waves::new(topology, settings.tick_interval, now),
             may_have_waves: false,
@@ -97,7 +108,7 @@ impl Pacing {
         self.moment.cadence = Cadence::new(settings, size);
         self.may_have_waves =
             !(self.moment.cadence.is_large || grid.relays || grid.tree) && assignment.member(me).is_some();
-        self.waves.wave.follow((0..).map(TaskId).zip(tasks).filter(|(_, it)| it.primary == me).map(|(task, _)| task));
+        self.waves.wave.follow(assignment, me);
     }
 
     /// Gives the beat back, unless it must wait for a wave to pass.
@@ -110,18 +121,39 @@ impl Pacing {
         self.waves.take_beats()
     }
 
-    pub fn on_signal(&mut self, peer: WorkerId, signal: Signal) {
-        match signal {
-            Signal::Vote { is_for } => self.waves.ballot.on_vote(peer, is_for, Instant::now()),
-            Signal::Passed { wave, depth } => self.waves.wave.on_announced(peer, wave, depth),
+    /// Begins a round, which `has_news` if anything but a link has begun it.
+    pub fn begin_round(&mut self, has_news: bool) {
+        self.scope = if has_news { Scope::All } else { Scope::Links };
+    }
+
+    pub fn note_message(&mut self, peer: WorkerId, message: &Message) {
+        match *message {
+            Message::Signal(Signal::Vote { is_for }) => self.waves.ballot.on_vote(peer, is_for, Instant::now()),
+            Message::Signal(Signal::Passed { wave, depth }) => self.waves.wave.on_announced(peer, wave, depth),
+            _ if !self.has_waves() => self.scope = Scope::All,
+            Message::Task(TaskMessage { to, ref body, .. }) => match body {
+                Body::ToStandby(ToStandby::Steps { .. }) => self.waves.wave.note_answer(to),
+                Body::Frames(_) | Body::Ack(_) if self.is_in_wave() => {}
+                Body::FromStandby(FromStandby::Steps(_)) if self.is_in_wave() => {
+                    self.scope = self.scope.max(Scope::Wave)
+                }
+                _ => self.scope = Scope::All,
+            },
+            _ => self.scope = Scope::All,
         }
     }
 
     /// Begins a round's steps `now`, when the job's clock reads `unix_us`.
-    pub fn begin_steps(&mut self, now: Instant, unix_us: u64, is_recovering: bool) {
+    pub fn begin_steps(&mut self, now: Instant, unix_us: u64, is_recovering: bool) -> Scope {
         self.moment = self.moment.cadence.moment(now, unix_us);
         (self.had_backlog, self.first_step_at) = (std::mem::take(&mut self.has_backlog), None);
         self.signals.extend(self.waves.begin_round(now, self.may_have_waves && !is_recovering));
+        if self.had_backlog || !self.has_waves() {
+            self.scope = Scope::All;
+        } else if self.waves.wave.has_turns(now) {
+            self.scope = self.scope.max(Scope::Wave);
+        }
+        self.scope
     }
 
     pub fn has_waves(&self) -> bool {
@@ -146,13 +178,15 @@ impl Pacing {
         }
     }
 
-    /// Whether a live task has its turn, in a round that may take steps. It `is_pressed` if it needs frequent steps.
-    pub fn take_turn(&mut self, task: TaskId, is_pressed: impl FnOnce() -> bool) -> bool {
-        let has_turn = !self.has_waves() || self.waves.wave.take_turn(task, self.moment.now) || self.had_backlog;
-        if has_turn && self.may_have_waves && is_pressed() {
+    /// What a live task should do in a round that may take steps. It `is_pressed` if it needs frequent steps.
+    pub fn take_turn(&mut self, task: TaskId, is_pressed: impl FnOnce() -> bool) -> Turn {
+        if self.has_waves() && !self.waves.wave.take_turn(task, self.moment.now) && !self.had_backlog {
+            return if self.scope == Scope::All || self.waves.wave.has_begun(task) { Turn::PassOn } else { Turn::Skip };
+        }
+        if self.may_have_waves && is_pressed() {
             self.waves.ballot.note_pressure();
         }
-        has_turn
+        Turn::Step
     }
 
     pub fn note_polled(&mut self, task: TaskId, polled: Polled) {
@@ -222,9 +256,9 @@ impl Pacing {
             return Pause::none(now);
         }
         if self.is_in_wave() {
-            let (until, peers) = self.waves.wave.awaited(now);
+            let (until, attends) = self.waves.wave.awaited(now);
             let heeds = if self.waves.wave.awaits_input() { Call::Input } else { Call::Work };
-            return Pause { until, heeds, attends: Attends::Peers(peers) };
+            return Pause { until, heeds, attends };
         }
         if self.has_waves() {
             return Pause { until: self.waves.next_at(), heeds: Call::Work, attends: Attends::AllFrom(now) };

@@ -6,11 +6,12 @@
 //!
 //! Nothing but speed depends on it. Each depth has a deadline, and a frame that misses its wave goes with the next.
 
+use super::Attends;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::Signal;
 use tarn_protocol::worker::Polled;
-use tarn_protocol::{TaskId, Topology, WorkerId};
+use tarn_protocol::{Assignment, TaskId, Topology, WorkerId};
 
 /// A source is waited for if it has had input in all of the last eight waves.
 const STEADY_INPUT: u8 = u8::MAX;
@@ -25,6 +26,7 @@ pub(super) struct Wave {
     depths: Vec<usize>,
     levels: Vec<Level>,
     tasks: BTreeMap<TaskId, Task>,
+    standbys: BTreeMap<TaskId, Standby>,
     /// The number of this worker's latest wave, and the highest that a peer has announced.
     number: u64,
     newest: u64,
@@ -32,8 +34,6 @@ pub(super) struct Wave {
     times: Option<(Instant, Duration)>,
     /// How many depths this worker has been through.
     passed: usize,
-    /// Whether a task has been done since the last pause.
-    has_progressed: bool,
 }
 
 /// All that concerns one depth.
@@ -53,6 +53,15 @@ struct Task {
     /// A bit for each earlier wave in which it stepped, and whether it has in this one.
     steps: u8,
     has_stepped: bool,
+    standbys: Vec<WorkerId>,
+}
+
+/// One of this worker's standbys. Its primary waits for an answer in each wave in which it steps.
+struct Standby {
+    depth: usize,
+    primary: WorkerId,
+    /// Whether it has answered in this wave.
+    has_answered: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -75,18 +84,27 @@ impl Wave {
             depths,
             levels,
             tasks: BTreeMap::new(),
+            standbys: BTreeMap::new(),
             number: 0,
             newest: 0,
             times: None,
             passed: 0,
-            has_progressed: false,
         }
     }
 
-    /// Takes the worker's primaries in a new epoch, which ends any wave.
-    pub fn follow(&mut self, primaries: impl Iterator<Item = TaskId>) {
-        let new = |task| Task { depth: self.depth_of(task), progress: Progress::Done, steps: 0, has_stepped: false };
-        self.tasks = primaries.map(|task| (task, new(task))).collect();
+    /// Takes the assignment of a new epoch, which ends any wave.
+    pub fn follow(&mut self, assignment: &Assignment, me: WorkerId) {
+        (self.tasks, self.standbys) = Default::default();
+        for (task, placement) in (0..).map(TaskId).zip(&assignment.tasks) {
+            let (depth, primary) = (self.depth_of(task), placement.primary);
+            if primary == me {
+                let standbys = placement.standbys.iter().map(|seat| seat.worker).collect();
+                self.tasks
+                    .insert(task, Task { depth, progress: Progress::Done, steps: 0, has_stepped: false, standbys });
+            } else if placement.seat(me).is_some() {
+                self.standbys.insert(task, Standby { depth, primary, has_answered: false });
+            }
+        }
         self.levels.iter_mut().for_each(|level| level.announced.clear());
         self.end();
     }
@@ -100,6 +118,7 @@ impl Wave {
         self.number = self.newest.max(self.number.saturating_add(1));
         (self.times, self.passed) = (Some((now, time / self.levels.len() as u32)), 0);
         self.levels.iter_mut().for_each(|level| (level.unfinished, level.shuffles) = (0, level.shuffles << 1));
+        self.standbys.values_mut().for_each(|standby| standby.has_answered = false);
         for task in self.tasks.values_mut() {
             task.steps = task.steps << 1 | u8::from(std::mem::take(&mut task.has_stepped));
             task.progress = Progress::AwaitsTurn;
@@ -127,14 +146,29 @@ impl Wave {
         }
     }
 
+    /// Notes that a standby here has been sent steps.
+    pub fn note_answer(&mut self, task: TaskId) {
+        self.standbys.entry(task).and_modify(|standby| standby.has_answered = true);
+    }
+
+    /// Whether any task may step now.
+    pub fn has_turns(&self, now: Instant) -> bool {
+        self.tasks.values().any(|task| self.has_turn(task, now))
+    }
+
+    fn has_turn(&self, task: &Task, now: Instant) -> bool {
+        let is_open = || (0..task.depth).all(|depth| self.is_complete(depth, now));
+        self.is_under_way() && task.progress != Progress::Done && !task.has_stepped && is_open()
+    }
+
+    /// Whether `task` has had its turn in the wave under way, and is not yet done.
+    pub fn has_begun(&self, task: TaskId) -> bool {
+        self.tasks.get(&task).is_some_and(|own| own.progress == Progress::Begun)
+    }
+
     /// Whether `task` may step now.
     pub fn take_turn(&mut self, task: TaskId, now: Instant) -> bool {
-        let is_open = |own: &Task| (0..own.depth).all(|depth| self.is_complete(depth, now));
-        let has_turn = self.is_under_way()
-            && self
-                .tasks
-                .get(&task)
-                .is_some_and(|own| own.progress != Progress::Done && !own.has_stepped && is_open(own));
+        let has_turn = self.tasks.get(&task).is_some_and(|own| self.has_turn(own, now));
         if has_turn {
             self.tasks.entry(task).and_modify(|own| own.progress = Progress::Begun);
         }
@@ -152,7 +186,6 @@ impl Wave {
         }
         own.progress = Progress::Done;
         self.levels[own.depth].unfinished -= 1;
-        self.has_progressed = true;
     }
 
     /// Notes that `task` has sent frames to another worker.
@@ -174,15 +207,22 @@ impl Wave {
         signals
     }
 
-    /// In a wave: until when it waits at most, and for which peers if it waits for nothing else.
-    pub fn awaited(&mut self, now: Instant) -> (Instant, Vec<WorkerId>) {
-        let has_progressed = std::mem::take(&mut self.has_progressed);
-        let depth = (0..self.levels.len()).find(|depth| !self.is_complete(*depth, now));
-        let has_turn = |depth| self.tasks.values().any(|it| it.depth <= depth && it.progress == Progress::AwaitsTurn);
+    /// In a wave: until when this worker waits at most, and for whom.
+    pub fn awaited(&self, now: Instant) -> (Instant, Attends) {
         // A task may come before one of a lower depth in a round, and then needs another.
-        let Some(depth) = depth.filter(|depth| !(has_progressed && has_turn(*depth))) else { return (now, Vec::new()) };
-        let peers = self.late_peers(depth).filter(|_| self.levels[depth].unfinished == 0);
-        (self.deadline(depth).unwrap_or(now), peers.collect())
+        let has_missed_turn =
+            self.tasks.values().any(|it| it.progress == Progress::AwaitsTurn && self.has_turn(it, now));
+        let depth = (0..self.levels.len()).find(|depth| !self.is_complete(*depth, now));
+        let Some(depth) = depth.filter(|_| !has_missed_turn) else { return (now, Attends::AllFrom(now)) };
+        let begun = self.tasks.values().filter(|task| task.progress == Progress::Begun);
+        let may_ask = |it: &&Standby| {
+            let has_passed = |level: &Level| level.announced.get(&it.primary) >= Some(&self.number);
+            it.depth <= depth && !it.has_answered && !self.levels[it.depth..].iter().any(has_passed)
+        };
+        let askers = self.standbys.values().filter(may_ask).map(|standby| standby.primary);
+        let any = begun.flat_map(|task| task.standbys.iter().copied()).chain(askers).collect();
+        let all = self.late_peers(depth).filter(|_| self.levels[depth].unfinished == 0).collect();
+        (self.deadline(depth).unwrap_or(now), Attends::Peers { any, all })
     }
 
     /// Whether a source has had its turn, and waits for the input that it usually has.

@@ -2,15 +2,15 @@
 
 use super::SimDriver;
 use tarn_protocol::Role;
-use tarn_protocol::worker::{Polled, Scheduling, Waits};
+use tarn_protocol::worker::{Polled, Scheduling, Turn, Waits};
 
 impl Scheduling for SimDriver<'_> {
     fn is_step_time(&self) -> bool {
         true
     }
 
-    fn take_turn(&mut self, _: Role) -> bool {
-        true
+    fn take_turn(&mut self, _: Role) -> Turn {
+        Turn::Step
     }
 
     fn note_polled(&mut self, _: Role, _: Polled) {}
