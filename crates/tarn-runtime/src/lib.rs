@@ -21,11 +21,14 @@ mod migration;
 pub mod monitor;
 mod net;
 pub mod program;
+#[doc(hidden)]
+pub mod python_values;
 pub mod query;
 mod record_recovery;
 mod refusal;
 mod release;
 mod retry;
+pub mod savepoint;
 pub mod settings;
 pub mod shape;
 pub mod status;

@@ -7,6 +7,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 use tarn_protocol::Record;
 use tarn_protocol::message::Order;
 use tarn_protocol::worker::Tally;
@@ -48,6 +49,7 @@ impl Orders {
                 return Ok(self.pass_on(Order::Assign(record)));
             }
             ToWorker::Ban(ban) => *process.ban.lock() = ban,
+            ToWorker::HoldInput(hold) => *process.input_hold.lock() = Some((hold, Instant::now())),
             ToWorker::Clock(reading) => return Ok(process.clock.glance(reading).then_some(Errand::CompareClocks)),
             ToWorker::Leave => _ = process.inbox.offer(Note::Leave { then_exit: false }),
         }
