@@ -176,6 +176,11 @@ impl Config {
         self.tick_interval.max(self.silence / 8)
     }
 
+    /// The least time between ticks while the workers step once for each. Output then waits for no other tick.
+    pub fn wave_interval(&self) -> Duration {
+        self.tick_interval.max((self.tick_interval * 3 / 2).min(self.silence / 16))
+    }
+
     /// How often a worker sends every coordinator its report, whether or not that has changed.
     pub fn heartbeat_interval(&self) -> Duration {
         self.silence / 10

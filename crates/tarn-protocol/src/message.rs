@@ -222,6 +222,8 @@ pub struct Report {
     pub needs_cut: bool,
     /// One of its sinks has output that only a higher frontier can release.
     pub awaits_frontier: bool,
+    /// Its driver steps once for each tick, and asks for them to be a [wave's interval](crate::Config::wave_interval) apart.
+    pub has_waves: bool,
     /// Its joining standbys that have nearly caught up.
     pub caught_up: Vec<Role>,
     /// Those that never will, since their primaries send only changes to a copy that has proved damaged.
@@ -467,7 +469,7 @@ pub enum Order {
 }
 
 /// A tick, and the news that travels with it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Beat {
     /// Who issued it.
     pub leader: CoordinatorId,

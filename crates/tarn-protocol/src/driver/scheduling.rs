@@ -8,7 +8,7 @@ pub trait Scheduling {
     /// Whether this round is one in which live steps may be taken at all.
     fn is_step_time(&self) -> bool;
 
-    /// In such a round, what a live primary should do. A later round must come for whatever it may not.
+    /// What a live primary should do in this round. A later round must come for whatever it may not.
     fn take_turn(&mut self, primary: Role) -> Turn;
 
     /// Tells how a primary stands after each poll, whether or not it had a turn.

@@ -50,12 +50,11 @@ impl Turns {
             self.next_first.get_or_insert(task);
             return primary.poll(cx, false).map(|_| true);
         }
-        if !cx.driver.is_step_time() {
-            return primary.poll(cx, true);
-        }
         match if primary.is_live() { cx.driver.take_turn(primary.role) } else { Turn::Step } {
-            Turn::Skip => return Ok(false),
-            Turn::PassOn => return primary.poll(cx, false),
+            // Its frames may be waiting for an answer to another task.
+            Turn::Skip if !primary.awaits_standbys() => return Ok(false),
+            Turn::Skip | Turn::PassOn => return primary.poll(cx, false),
+            Turn::Step if !cx.driver.is_step_time() => return primary.poll(cx, true),
             Turn::Step => {}
         }
         // All output waits for a replay, so a replay waits for nobody.

@@ -14,7 +14,8 @@ use super::metrics::gauges::Gauges;
 use super::net::coordinator_client::{CoordinatorClient, ORDERS};
 use super::net::links::Links;
 use super::net::sent_log_files::Archive;
-use super::pacing::{Pacing, Pause, Scope};
+use super::pacing::attention::Scope;
+use super::pacing::{Pacing, Pause};
 use super::replica::queries::Queries;
 use super::schedule::Scheduler;
 use super::schedule::maintenance::Maintenance;
@@ -64,7 +65,7 @@ pub(crate) fn run(
         coordinators,
         uploads: Default::default(),
         intake: Intake::new(notes),
-        pacing: Pacing::new(&process.job.settings, process.job.topology.clone(), Instant::now()),
+        pacing: Pacing::new(&process.job, Instant::now()),
         scheduler: Scheduler::new(&process.job.settings, Instant::now()),
         ledger_writes: Vec::new(),
         failed_starts: Vec::new(),
@@ -99,9 +100,10 @@ pub(crate) fn run(
         if events.iter().any(|event| event.token() == ORDERS) {
             event_loop.driver.coordinators.read_orders();
         }
-        event_loop.driver.pacing.begin_round(event_loop.process.inbox.start_round() || events.is_empty());
+        let (is_called, notes) = (event_loop.process.inbox.start_round(), event_loop.driver.intake.take_notes());
+        event_loop.driver.pacing.attention.begin_round(&notes, notes.is_empty() && (is_called || events.is_empty()));
         event_loop.process.activity.note_progress();
-        for note in event_loop.driver.intake.take_notes() {
+        for note in notes {
             event_loop.take(note).unwrap_or_else(|error| die(error));
         }
         for (peer, message) in event_loop.driver.intake.take_kept_messages() {
@@ -241,15 +243,18 @@ impl EventLoop {
         }
         let writes = driver.links.flush(least);
         // However long this round has taken, nobody's silence is known of beyond its start.
-        if scope == Scope::All || has_ended_wave {
-            driver.coordinators.report(worker, heard_until);
+        if scope >= Scope::Report || has_ended_wave {
+            driver.coordinators.report(worker, heard_until, driver.pacing.has_waves());
         }
         process.counters.rounds.add(1);
         let (pause, next_round) =
             (driver.pacing.pause(writes, driver.links.has_unwritten()), driver.pacing.next_round());
         // Every other worker waits for this one until a wave has passed.
-        let is_due = has_ended_wave || self.has_chores || !self.queries.waiting.is_empty();
-        if driver.pacing.is_in_wave() || driver.pacing.has_waves() && !is_due {
+        let is_due = driver.pacing.is_time_for_chores(has_ended_wave)
+            || is_recovering
+            || self.has_chores
+            || !self.queries.waiting.is_empty();
+        if driver.pacing.is_in_wave() || !is_due {
             return pause;
         }
         self.has_chores = self.do_background_work(started, next_round.min(pause.until));

@@ -26,11 +26,13 @@ pub(crate) struct Pace {
     timings: VecDeque<Duration>,
     /// What is added to the least interval.
     stretch: Duration,
+    /// Whether any worker steps in waves.
+    pub has_waves: bool,
 }
 
 impl Pace {
     pub fn interval(&self, config: &Config) -> Duration {
-        config.tick_interval + self.stretch
+        (config.tick_interval + self.stretch).max(if self.has_waves { config.wave_interval() } else { Duration::ZERO })
     }
 
     /// How long a tick has lately taken to become final, from when the next was issued.
@@ -62,7 +64,7 @@ impl Pace {
         // The aim may lie beyond the bounds, so that the interval reaches them instead of creeping towards them.
         let is_slow = |finality: &Duration| *finality > config.tick_interval * COPING_INTERVALS;
         let aim = Some(self.finality()).filter(is_slow).unwrap_or_default().min(config.silence);
-        let eased = self.interval(config).mul_f64(1.0 - EASING) + aim.mul_f64(EASING);
+        let eased = (config.tick_interval + self.stretch).mul_f64(1.0 - EASING) + aim.mul_f64(EASING);
         self.stretch = eased.min(config.tick_interval_max()).saturating_sub(config.tick_interval);
     }
 }

@@ -111,6 +111,7 @@ impl Ticker {
             own.higher(head.and_then(|head| report(head)?.row.clone()).unwrap_or_default())
         };
         self.has_changes = self.runners.keys().any(|worker| report(*worker).is_some_and(|it| it.has_changes));
+        self.pace.has_waves = self.runners.keys().any(|worker| report(*worker).is_some_and(|it| it.has_waves));
         self.needs_cut = self.runners.keys().any(|worker| report(*worker).is_some_and(|it| it.needs_cut));
         self.standing = self.runners.iter().map(standing).reduce(ProgressReport::lower).unwrap_or_default();
         // A task that has not reported may still have the oldest input.

@@ -8,6 +8,9 @@ use rustix::io::Errno;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Instant;
 
+/// With more than this, a wake-up for each would cost more than all the worker's rounds.
+const AWAITED_SOCKETS_MAX: usize = 14;
+
 impl EventLoop {
     /// Returns when the next round should start. `sockets` is readable if any link has news.
     pub(super) fn sit_out(&mut self, pause: Pause, sockets: BorrowedFd) {
@@ -16,14 +19,17 @@ impl EventLoop {
         if now >= until {
             return;
         }
+        let attend_to_all_from = |from: Instant, mut meanwhile: Vec<PollFd>| {
+            let is_over = now < from && (await_any(&mut meanwhile, from.min(until)) || from >= until);
+            if !is_over {
+                process.inbox.listen(heeds, |bell| await_bell(&mut [bell.as_fd(), sockets].map(readable), until));
+            }
+        };
         meter.wait(until - now, || match attends {
-            Attends::AllFrom(from) => {
-                let is_over = now < from
-                    && (await_any(&mut Vec::from_iter(driver.links.awaited_sockets().map(readable)), from.min(until))
-                        || from >= until);
-                if !is_over {
-                    process.inbox.listen(heeds, |bell| await_bell(&mut [bell.as_fd(), sockets].map(readable), until));
-                }
+            Attends::AllFrom(from) => attend_to_all_from(from, Vec::new()),
+            Attends::AwaitedUntil(from) => {
+                let awaited = Vec::from_iter(driver.links.awaited_sockets().map(readable));
+                attend_to_all_from(from, if awaited.len() <= AWAITED_SOCKETS_MAX { awaited } else { Vec::new() })
             }
             Attends::Peers { any, all } => process.inbox.listen(heeds, |bell| {
                 let any = [bell.as_fd()].into_iter().chain(driver.links.sockets_from(&any)).map(readable).collect();

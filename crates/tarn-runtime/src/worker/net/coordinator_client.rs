@@ -113,8 +113,8 @@ impl CoordinatorClient {
     }
 
     /// The leader hears of every change. A spare gets only heartbeats and last words, until the leader goes quiet.
-    pub fn report(&mut self, worker: &Worker, now: Time) {
-        let mut report = worker.report(now);
+    pub fn report(&mut self, worker: &Worker, now: Time, has_waves: bool) {
+        let mut report = Report { has_waves, ..worker.report(now) };
         // A sink waits in every tick, and to say when it begins and ends would be two more reports each time.
         if report.awaits_frontier {
             self.awaits_frontier_until = now + self.heartbeat_interval;

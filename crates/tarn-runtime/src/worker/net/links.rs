@@ -41,7 +41,6 @@ pub(crate) struct Links {
     links: HashMap<WorkerId, Link>,
     connections: HashMap<Token, (WorkerId, Connection)>,
     next_token: usize,
-    prompt: bool,
     /// The links that have something to write.
     dirty: Vec<WorkerId>,
     scratch: Box<[u8]>,
@@ -87,7 +86,6 @@ impl Links {
             links: HashMap::new(),
             connections: HashMap::new(),
             next_token: 0,
-            prompt: crate::worker::pacing::cadence::x("X_P", 1) == 1,
             dirty: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
             shrunk_at: Instant::now(),
@@ -124,9 +122,7 @@ impl Links {
     /// The sockets on which [awaited](Urgency::Awaited) messages come.
     pub fn awaited_sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
         let connections = self.connections.values().map(|(_, connection)| connection);
-        connections
-            .filter(|connection| connection.is_awaited && self.prompt)
-            .map(|connection| connection.stream.tcp().as_fd())
+        connections.filter(|connection| connection.is_awaited).map(|connection| connection.stream.tcp().as_fd())
     }
 
     /// The sockets that these peers write to.

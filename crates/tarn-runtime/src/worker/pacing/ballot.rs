@@ -24,20 +24,11 @@ pub(super) struct Ballot {
     records: u64,
     stepping: Duration,
     is_pressed: bool,
-    share_max: f64,
 }
 
 impl Ballot {
     pub fn new(now: Instant) -> Ballot {
-        let share_max = f64::from(super::cadence::x("X_S", (STEPPING_SHARE_MAX * 100.0) as u32)) / 100.0;
-        Ballot {
-            votes: BTreeMap::new(),
-            window_began: now,
-            records: 0,
-            stepping: Duration::ZERO,
-            is_pressed: false,
-            share_max,
-        }
+        Ballot { votes: BTreeMap::new(), window_began: now, records: 0, stepping: Duration::ZERO, is_pressed: false }
     }
 
     pub fn note_step(&mut self, records: u64, took: Duration) {
@@ -57,7 +48,7 @@ impl Ballot {
     pub fn review(&mut self, now: Instant) -> Option<Signal> {
         let window = Some(now - self.window_began).filter(|window| *window >= WINDOW)?;
         self.votes.retain(|_, (_, at)| now < *at + VOTE_TIME);
-        let is_against = self.is_pressed || self.stepping.div_duration_f64(window) > self.share_max;
+        let is_against = self.is_pressed || self.stepping.div_duration_f64(window) > STEPPING_SHARE_MAX;
         let has_load = self.records as f64 >= RECORDS_PER_SECOND_MIN * window.as_secs_f64();
         (self.window_began, self.records, self.stepping, self.is_pressed) = (now, 0, Duration::ZERO, false);
         let is_for = (is_against || has_load).then_some(!is_against)?;
@@ -71,5 +62,37 @@ impl Ballot {
 
     pub fn is_for_waves(&self) -> bool {
         !self.votes.is_empty() && self.votes.values().all(|(is_for, _)| *is_for)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The vote of a worker whose steps take so many records, and so many per cent of a window.
+    fn vote(records: u64, percent: u32, is_pressed: bool) -> Option<Signal> {
+        let now = Instant::now();
+        let mut ballot = Ballot { is_pressed, ..Ballot::new(now) };
+        ballot.note_step(records, WINDOW * percent / 100);
+        ballot.review(now + WINDOW)
+    }
+
+    #[test]
+    fn only_a_light_and_steady_load_asks_for_waves() {
+        let [is_for, is_against] = [true, false].map(|is_for| Some(Signal::Vote { is_for }));
+        let votes = [vote(5, 1, false), vote(2000, 10, false), vote(2000, 60, false), vote(5, 1, true)];
+        assert_eq!(votes, [None, is_for, is_against, is_against]);
+    }
+
+    #[test]
+    fn one_vote_against_ends_waves_until_it_lapses() {
+        let now = Instant::now();
+        let mut ballot = Ballot::new(now);
+        assert!(!ballot.is_for_waves());
+        ballot.on_vote(WorkerId(1), false, now);
+        ballot.on_vote(WorkerId(2), true, now + WINDOW);
+        assert!(!ballot.is_for_waves());
+        ballot.review(now + VOTE_TIME);
+        assert!(ballot.is_for_waves());
     }
 }

@@ -19,10 +19,6 @@ const PRIMARIES_PER_ROUND_INTERVAL: usize = 48;
 /// A large job's brokers are on other machines, so a fetch gets up to this many flush intervals to be answered.
 const FETCH_FLUSH_INTERVALS_MAX: u32 = 3;
 
-pub fn x(name: &str, default: u32) -> u32 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-
 /// What decides a job's cadence. Every worker must find the same.
 #[derive(Clone, Copy, Default)]
 pub(super) struct JobSize {

@@ -4,8 +4,9 @@
 //! light load steps in [`waves`]. Any other keeps a [`cadence`], in which large workers also ration their [`writes`].
 //! A backlog waits for neither.
 
+pub(crate) mod attention;
 mod ballot;
-pub(crate) mod cadence;
+mod cadence;
 pub(crate) mod step_budget;
 mod wave;
 mod waves;
@@ -13,14 +14,16 @@ mod writes;
 
 use super::inbox::Call;
 use super::net::links::Urgency;
+use crate::job::Job;
 use crate::settings::Settings;
+use attention::{Attention, Scope};
 use cadence::{Cadence, JobSize, Moment};
 use std::time::{Duration, Instant};
 use step_budget::ROUND_TIME;
 use tarn_connectors::FetchTimes;
-use tarn_protocol::message::{Beat, Body, FromStandby, Message, Signal, TaskMessage, ToStandby};
+use tarn_protocol::message::{Beat, Body, Message, Signal, TaskMessage, ToStandby};
 use tarn_protocol::worker::{Polled, Turn};
-use tarn_protocol::{Assignment, TaskId, Topology, WorkerId};
+use tarn_protocol::{Assignment, TaskId, WorkerId};
 use waves::Waves;
 use writes::Writes;
 
@@ -39,8 +42,10 @@ pub(crate) struct Pause {
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Attends {
-    /// To every socket and to calls from this time, and until then only to messages that are [awaited](Urgency::Awaited).
+    /// To every socket and to calls, but only from this time.
     AllFrom(Instant),
+    /// The same, and until then to messages that are [awaited](Urgency::Awaited).
+    AwaitedUntil(Instant),
     /// To calls, to `any` of some peers, and to others once `all` of those have written.
     Peers { any: Vec<WorkerId>, all: Vec<WorkerId> },
 }
@@ -51,17 +56,8 @@ impl Pause {
     }
 }
 
-/// How much a round has to look at. Most rounds of a wave only answer a primary, or let one task go on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Scope {
-    Links,
-    /// The tasks that the wave has reached.
-    Wave,
-    All,
-}
-
 pub(crate) struct Pacing {
-    scope: Scope,
+    pub attention: Attention,
     /// When this round began.
     moment: Moment,
     waves: Waves,
@@ -83,11 +79,12 @@ pub(crate) struct Pacing {
 }
 
 impl Pacing {
-    pub fn new(settings: &Settings, topology: Topology, now: Instant) -> Pacing {
+    pub fn new(job: &Job, now: Instant) -> Pacing {
+        let Job { settings, topology, .. } = job;
         Pacing {
-            scope: Scope::All,
+            attention: Attention::new(topology.task_count()),
             moment: Cadence::new(settings, JobSize::default()).moment(now, 0),
-            waves: Waves::new(topology, settings.tick_interval, now),
+            waves: Waves::new(topology.clone(), job.config().wave_interval(), now),
             may_have_waves: false,
             writes: Writes::new(now),
             pause_max: settings.silence / 8,
@@ -121,25 +118,17 @@ impl Pacing {
         self.waves.take_beats()
     }
 
-    /// Begins a round, which `has_news` if anything but a link has begun it.
-    pub fn begin_round(&mut self, has_news: bool) {
-        self.scope = if has_news { Scope::All } else { Scope::Links };
-    }
-
     pub fn note_message(&mut self, peer: WorkerId, message: &Message) {
+        self.attention.note_message(message);
         match *message {
             Message::Signal(Signal::Vote { is_for }) => self.waves.ballot.on_vote(peer, is_for, Instant::now()),
             Message::Signal(Signal::Passed { wave, depth }) => self.waves.wave.on_announced(peer, wave, depth),
-            _ if !self.has_waves() => self.scope = Scope::All,
-            Message::Task(TaskMessage { to, ref body, .. }) => match body {
-                Body::ToStandby(ToStandby::Steps { .. }) => self.waves.wave.note_answer(to),
-                Body::Frames(_) | Body::Ack(_) if self.is_in_wave() => {}
-                Body::FromStandby(FromStandby::Steps(_)) if self.is_in_wave() => {
-                    self.scope = self.scope.max(Scope::Wave)
-                }
-                _ => self.scope = Scope::All,
-            },
-            _ => self.scope = Scope::All,
+            Message::Task(TaskMessage { to, body: Body::ToStandby(ToStandby::Steps { .. }), .. })
+                if self.has_waves() =>
+            {
+                self.waves.wave.note_answer(to)
+            }
+            _ => {}
         }
     }
 
@@ -148,12 +137,14 @@ impl Pacing {
         self.moment = self.moment.cadence.moment(now, unix_us);
         (self.had_backlog, self.first_step_at) = (std::mem::take(&mut self.has_backlog), None);
         self.signals.extend(self.waves.begin_round(now, self.may_have_waves && !is_recovering));
-        if self.had_backlog || !self.has_waves() {
-            self.scope = Scope::All;
-        } else if self.waves.wave.has_turns(now) {
-            self.scope = self.scope.max(Scope::Wave);
+        if self.had_backlog || !self.has_waves() && self.is_step_time() {
+            self.attention.widen(Scope::All);
+        } else if is_recovering {
+            self.attention.widen(Scope::Report);
+        } else if self.is_in_wave() && self.waves.wave.has_turns(now) {
+            self.attention.widen(Scope::Tasks);
         }
-        self.scope
+        self.attention.scope
     }
 
     pub fn has_waves(&self) -> bool {
@@ -178,10 +169,15 @@ impl Pacing {
         }
     }
 
-    /// What a live task should do in a round that may take steps. It `is_pressed` if it needs frequent steps.
+    /// What a live task should do in this round. It `is_pressed` if it needs frequent steps.
     pub fn take_turn(&mut self, task: TaskId, is_pressed: impl FnOnce() -> bool) -> Turn {
-        if self.has_waves() && !self.waves.wave.take_turn(task, self.moment.now) && !self.had_backlog {
-            return if self.scope == Scope::All || self.waves.wave.has_begun(task) { Turn::PassOn } else { Turn::Skip };
+        let has_turn = match self.has_waves() {
+            true => self.waves.wave.take_turn(task, self.moment.now) || self.had_backlog,
+            false => self.is_step_time(),
+        };
+        if !has_turn {
+            let has_news = self.attention.covers(task) || self.is_in_wave() && self.waves.wave.has_begun(task);
+            return if has_news { Turn::PassOn } else { Turn::Skip };
         }
         if self.may_have_waves && is_pressed() {
             self.waves.ballot.note_pressure();
@@ -227,7 +223,11 @@ impl Pacing {
 
     fn end_steps_in_waves(&mut self) -> Urgency {
         let now = self.moment.now;
+        let was_in_wave = self.is_in_wave();
         self.signals.append(&mut self.waves.wave.advance(now));
+        if was_in_wave && !self.is_in_wave() {
+            self.attention.widen(Scope::All);
+        }
         // Receipts go along with a wave's frames, if it has any.
         if !self.signals.is_empty() || self.had_backlog || now >= self.flushed_at + self.pause_max / 2 {
             self.flushed_at = now;
@@ -271,7 +271,18 @@ impl Pacing {
         let writes_at = (is_large && has_unwritten).then_some(self.writes.all_at);
         let until = steps_at.into_iter().chain(writes_at).fold(now + self.pause_max, Instant::min);
         let heeds = if steps_at.is_some() { Call::Work } else { Call::Input };
-        Pause { until, heeds, attends: Attends::AllFrom(self.quiet_until) }
+        // A large worker's frames make their period only if the standbys' answers wait for no round.
+        let attends = if is_large { Attends::AwaitedUntil } else { Attends::AllFrom };
+        Pause { until, heeds, attends: attends(self.quiet_until) }
+    }
+
+    /// Whether this round should look for new background work. If not, one that should is sure to come soon.
+    pub fn is_time_for_chores(&self, has_ended_wave: bool) -> bool {
+        if self.has_waves() {
+            has_ended_wave
+        } else {
+            self.is_step_time() || self.first_step_at.is_some() || self.had_backlog
+        }
     }
 
     /// When work that is left over, and that no record waits for, should go on.

@@ -26,14 +26,12 @@ pub(super) struct Waves {
     /// The latest tick, and when it would have come without any delay.
     tick: (Tick, Instant),
     held: Vec<Beat>,
-    fetch_time: Duration,
 }
 
 impl Waves {
     pub fn new(topology: Topology, period: Duration, now: Instant) -> Waves {
         let (wave, ballot) = (Wave::new(topology), Ballot::new(now));
-        let fetch_time = Duration::from_micros(super::cadence::x("X_F", FETCH_TIME.as_micros() as u32).into());
-        Waves { wave, ballot, period, are_on: false, began: now, tick: (Tick::ZERO, now), held: Vec::new(), fetch_time }
+        Waves { wave, ballot, period, are_on: false, began: now, tick: (Tick::ZERO, now), held: Vec::new() }
     }
 
     pub fn are_on(&self) -> bool {
@@ -85,6 +83,9 @@ impl Waves {
     }
 
     pub fn fetch_times(&self) -> FetchTimes {
-        FetchTimes::every(self.period, self.tick.1 - self.fetch_time)
+        FetchTimes::every(self.period, self.tick.1 - FETCH_TIME)
     }
 }
+
+#[cfg(test)]
+mod tests;
