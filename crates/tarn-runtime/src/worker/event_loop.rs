@@ -66,8 +66,7 @@ pub(crate) fn run(
         uploads: Default::default(),
         intake: Intake::new(notes),
         pacing: Pacing::new(&process.job, Instant::now()),
-        scheduler: Scheduler::new(&process.job.settings, Instant::now()),
-        ledger_writes: Vec::new(),
+        scheduler: Scheduler::new(process.pool.slack().clone(), Instant::now()),
         failed_starts: Vec::new(),
         needs_cut: false,
         lacks_room: false,
@@ -191,11 +190,12 @@ impl EventLoop {
             self.driver.links.close_all();
         }
         if self.driver.instance.as_ref().is_none_or(|old| old.id == id && (is_evicted || old.generation < generation)) {
-            let Stores { output, kafka, .. } =
+            let Stores { output, ledger, kafka, .. } =
                 self.driver.instance.insert(job.instance_of(&record.assignment)?).stores.clone();
             self.process.output_limits.follow(&self.process, output.clone());
             // If it fails, the first sink here only starts more slowly.
             stores.spawn(async move { output.warm_up().await });
+            self.process.ledger.spawn(async move { ledger.keep_warm() });
             if let Some(kafka) = kafka {
                 self.driver.coordinators.watch_brokers(&self.process, kafka);
             }
@@ -227,7 +227,7 @@ impl EventLoop {
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
         let is_recovering = worker.frontier().epoch < worker.record().assignment.epoch;
         let scope = driver.pacing.begin_steps(Instant::now(), process.clock.unix_us(), is_recovering);
-        driver.scheduler.begin_round(worker.record().progress.phase.awaits_checkpoint());
+        driver.scheduler.begin_round(heard_until, worker);
         let has_more = scope > Scope::Links && worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         driver.pacing.note_backlog(has_more);
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
@@ -265,15 +265,21 @@ impl EventLoop {
         }
         // Spare time is not all for maintenance: the worker's other threads, and other workers, may share the core. And a
         // timer that is overdue belongs to a task that is pushed back, and must not make the loop spin.
-        let timer_at = if self.driver.pacing.has_waves() { None } else { self.next_timer_at() };
-        let due = timer_at.into_iter().chain(self.has_chores.then_some(next_round));
+        let timer_at = if self.driver.pacing.has_waves() || !self.driver.pacing.is_step_time() {
+            None
+        } else {
+            self.next_timer_at()
+        };
+        let next_try = self.driver.scheduler.take_next_try().map(|wait| Instant::now() + wait);
+        let chores_at = self.has_chores.then_some(next_round).or(next_try);
+        self.has_chores = chores_at.is_some();
+        let due = timer_at.into_iter().chain(chores_at);
         Pause { until: due.map(|at| at.max(next_round)).fold(pause.until, Instant::min), ..pause }
     }
 
-    /// When a timer is next due, and may be fired.
     fn next_timer_at(&self) -> Option<Instant> {
         let timers = self.driver.replicas.values().filter_map(|replica| replica.startup.running()?.next_timer_us());
         let wait = Duration::from_micros(timers.min()?.saturating_sub(self.process.clock.unix_us()));
-        Some(Instant::now().checked_add(wait)?.max(self.driver.pacing.next_steps_at()))
+        Instant::now().checked_add(wait)
     }
 }

@@ -33,6 +33,8 @@ pub(super) struct Cadence {
     /// A large worker writes to each link only once in a period.
     pub is_large: bool,
     pub has_relays: bool,
+    /// Whether it wakes at once for its tasks' other copies. With many tasks, that would be many more rounds.
+    pub is_prompt: bool,
     /// How many times in a period a worker with steady traffic reads all its links.
     rounds: u32,
     /// How long before a period its input is fetched.
@@ -56,7 +58,8 @@ impl Cadence {
             false => (short.max(Duration::from_micros(1)), 1),
         };
         let fetch_time = (flush_interval * FETCH_FLUSH_INTERVALS_MAX).min(period / 2);
-        Cadence { period, is_large, has_relays, rounds, fetch_time }
+        let is_prompt = is_large && primaries < PRIMARIES_PER_FLUSH_INTERVAL;
+        Cadence { period, is_large, has_relays, is_prompt, rounds, fetch_time }
     }
 
     /// Places `now`, when the job's clock reads `unix_us`.

@@ -272,7 +272,7 @@ impl Pacing {
         let until = steps_at.into_iter().chain(writes_at).fold(now + self.pause_max, Instant::min);
         let heeds = if steps_at.is_some() { Call::Work } else { Call::Input };
         // A large worker's frames make their period only if the standbys' answers wait for no round.
-        let attends = if is_large { Attends::AwaitedUntil } else { Attends::AllFrom };
+        let attends = if self.moment.cadence.is_prompt { Attends::AwaitedUntil } else { Attends::AllFrom };
         Pause { until, heeds, attends: attends(self.quiet_until) }
     }
 
