@@ -38,7 +38,7 @@ impl Story {
 
     fn tick(&mut self) {
         (self.now, self.ticks) = (self.now + PERIOD, self.ticks + 1);
-        let beat = Beat { tick: Tick { beat: self.ticks.into(), ..Tick::ZERO }, ..Beat::default() };
+        let beat = Beat { tick: Tick { beat: self.ticks, ..Tick::ZERO }, ..Beat::default() };
         assert_eq!(self.waves.on_beat(beat, self.now), None);
     }
 
