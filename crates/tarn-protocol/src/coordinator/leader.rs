@@ -130,9 +130,8 @@ impl Coordinator {
         next.members.extend(newcomers);
         next.members.sort_by_key(|member| member.id);
         changed |= cut_completes && balance::finish(&mut next, tolerate, cut);
-        changed |= standbys::drop_stuck(&mut next, &self.contacts, epoch);
         changed |= standbys::list(&mut next, &self.contacts, epoch, quiet >= silence);
-        changed |= standbys::reuse_leftovers(
+        changed |= standbys::reuse_copies(
             &mut next,
             &self.topology,
             &self.placer.loads,
@@ -144,7 +143,10 @@ impl Coordinator {
         self.reseat_newcomers(&mut next);
         changed |= drain::note(&mut next, &self.contacts, epoch);
         changed |= drain::advance(&mut next, &self.topology, &self.placer.loads, tolerate, cut);
-        let is_protected = next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
+        // A standby that lacks files would be a slow primary, so only a failure promotes it.
+        let have_files = !self.reports().any(|(_, report)| report.lacks_files);
+        let is_protected =
+            have_files && next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
         if !changed && is_protected && self.record.is_protected(tolerate) {
             changed = overwork::plan(&mut next, &self.health.overworked());
         }
@@ -154,7 +156,7 @@ impl Coordinator {
             let is_steady = quiet >= silence * STEADY_SILENCES;
             changed = balance::plan(&mut next, &self.topology, &self.placer.loads, &self.placer.displaced, is_steady);
         }
-        let is_relieving = self.relieve_heirs(&mut next, cut);
+        let is_relieving = have_files && self.relieve_heirs(&mut next, cut);
         // A worker that is being restarted is the best home for the standbys that are missing, so it gets a moment.
         if changed || next.members.len() >= workers || quiet >= silence {
             changed |= standbys::fill(&mut next, &self.topology, &self.placer.loads, tolerate);
