@@ -1,7 +1,7 @@
 //! Rule 2: a frame for a task with the same worker and the same standbys leaves at once.
 
 use super::*;
-use tarn_protocol::TraceEvent;
+use tarn_protocol::{Finality, Placement, TraceEvent};
 
 /// The first source's partner.
 const PARTNER: TaskId = TaskId(1);
@@ -75,4 +75,91 @@ fn a_fellow_that_dies_between_its_answers_for_the_two_causes_no_rollback() {
         sim.finish();
         assert_eq!(sim.count(Moment::Rollback), 0);
     }
+}
+
+/// Plays `story` up to each of its next assignments and cuts in turn. There one task's steps stop reaching one of its standbys, or
+/// any, and its worker dies soon after. Returns in how many of those runs frames left early meanwhile.
+fn kill_with_debts_at_each_stage(setup: &Setup, story: fn(&mut Sim)) -> usize {
+    let stage_of = |sim: &Sim| (sim.record().assignment.epoch, sim.record().progress.cut.epoch);
+    let (mut rng, mut indebted) = (fastrand::Rng::with_seed(setup.seed), 0);
+    for stages in 1.. {
+        let mut sim = Sim::protected(setup.clone());
+        let before = stage_of(&sim);
+        story(&mut sim);
+        for _ in 0..stages {
+            let stage = stage_of(&sim);
+            sim.run_until(|sim| stage_of(sim) != stage || stage != before && sim.is_settled());
+        }
+        if sim.is_settled() {
+            break;
+        }
+        let task = TaskId(rng.u32(..setup.topology.task_count() as u32));
+        let (victim, spared) = (sim.primary(task), rng.choice(sim.standbys(task)).filter(|_| rng.bool()));
+        sim.lose(move |packet| has_steps_of(packet, task) && Some(packet.to) != spared);
+        let early = count_within(&mut sim, TraceEvent::LeftEarly.into(), rng.u64(..80));
+        let record = sim.record();
+        let has_other_copy = |(task, placement): (TaskId, &Placement)| {
+            let mut seats = placement.standbys.iter().zip(sim.standbys(task));
+            sim.primary(task) != victim || seats.any(|(seat, _)| seat.is_promotable(record.progress.cut))
+        };
+        if record.assignment.placements().all(has_other_copy) {
+            sim.crash(victim);
+            sim.finish();
+            assert_eq!(sim.count(Moment::Rollback), 0, "task {task} after {stages} stages of {setup:?}");
+            indebted += usize::from(early > 0);
+        }
+    }
+    indebted
+}
+
+#[test]
+fn a_worker_that_dies_with_debts_while_roles_move_causes_no_rollback() {
+    let stories: [fn(&mut Sim); 4] = [
+        |sim| _ = bounce(sim, sim.standbys(SOURCE)[0]),
+        |sim| _ = bounce(sim, sim.primary(SOURCE)),
+        |sim| sim.terminate(sim.standbys(SOURCE)[0]),
+        |sim| sim.terminate(sim.primary(SOURCE)),
+    ];
+    for (tolerate, workers) in [(1, 2), (1, 3), (2, 3), (2, 4)] {
+        // A worker can leave only if there is one to spare.
+        for (seed, story) in (0..).zip(stories).take(if workers > tolerate + 1 { 4 } else { 2 }) {
+            let setup = Setup { seed, ..packed(&[1; 8], tolerate, workers) };
+            assert!(kill_with_debts_at_each_stage(&setup, story) > 0, "no frame left early in {setup:?}");
+        }
+    }
+}
+
+#[test]
+fn debts_pass_along_a_chain_of_three() {
+    for (tolerate, starved) in [(1, SOURCE), (1, PARTNER), (2, SOURCE), (2, PARTNER)] {
+        // The others join a job that runs on one worker, and are its standbys before any task moves.
+        let mut sim = Sim::new(packed(&[1; 3], tolerate, tolerate + 1));
+        let late = workers(&sim).split_off(1);
+        late.iter().for_each(|worker| sim.crash(*worker));
+        sim.run_until(|sim| sim.committed() > 0);
+        late.iter().for_each(|worker| sim.restart(*worker));
+        sim.run_until_protected();
+        sim.lose(move |packet| has_steps_of(packet, starved));
+        assert!(count_within(&mut sim, TraceEvent::LeftEarly.into(), 100) > 0);
+        assert_eq!([PARTNER, SINK].map(|task| sim.primary(task)), [sim.primary(SOURCE); 2]);
+        sim.crash(sim.primary(SOURCE));
+        sim.finish();
+        assert_eq!(sim.count(Moment::Rollback), 0, "at tolerate {tolerate}");
+    }
+}
+
+/// With no standbys, only local finality makes debts. They wait for the ledger.
+#[test]
+fn a_worker_with_debts_and_no_standbys_hands_its_tasks_over() {
+    let mut setup = packed(&[1; 8], 0, 4);
+    setup.config.finality = Finality::Local;
+    let mut sim = Sim::protected(setup);
+    let leaver = sim.primary(SOURCE);
+    let outage = sim.hold(Packet::appends_to_ledger);
+    sim.terminate(leaver);
+    assert!(count_within(&mut sim, TraceEvent::LeftEarly.into(), 100) > 0);
+    sim.lift(outage);
+    sim.run_until(|sim| sim.primary(SOURCE) != leaver && sim.primary(PARTNER) != leaver);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
 }

@@ -17,12 +17,17 @@ fn chain_and_bystander(without: Option<Safeguard>) -> Sim {
 
 #[track_caller]
 fn needs(safeguard: Safeguard, otherwise: FailureKind, story: impl Fn(&mut Sim)) {
+    needs_in(chain_and_bystander, safeguard, otherwise, story);
+}
+
+#[track_caller]
+fn needs_in(job: fn(Option<Safeguard>) -> Sim, safeguard: Safeguard, otherwise: FailureKind, story: impl Fn(&mut Sim)) {
     let tell = |sim: &mut Sim| {
         story(sim);
         sim.finish();
     };
-    tell(&mut chain_and_bystander(None));
-    let mut sim = chain_and_bystander(Some(safeguard));
+    tell(&mut job(None));
+    let mut sim = job(Some(safeguard));
     assert!(catch_unwind(AssertUnwindSafe(|| tell(&mut sim))).is_err(), "the story does not need {safeguard:?}");
     assert_eq!(sim.failure().map(|failure| failure.kind), Some(otherwise));
 }
@@ -31,13 +36,17 @@ fn hold_appends_of(sim: &mut Sim, worker: Node) -> BarrierId {
     sim.hold(move |packet| packet.from == worker && packet.appends_to_ledger())
 }
 
+fn cut_from_coordinators(sim: &mut Sim, zombies: Vec<Node>) -> BarrierId {
+    sim.lose(move |&Packet { from, to, .. }| {
+        from.is_coordinator() && zombies.contains(&to) || to.is_coordinator() && zombies.contains(&from)
+    })
+}
+
 /// Cuts every copy of the source and the middle off from the coordinators. The rollback then reads the source's ledger,
 /// and after `between` the middle's.
 fn roll_back_around_zombies(sim: &mut Sim, between: impl FnOnce(&mut Sim)) {
     let zombies = [SOURCE, MIDDLE].map(|task| [sim.standbys(task), vec![sim.primary(task)]].concat()).concat();
-    sim.lose(move |&Packet { from, to, .. }| {
-        from.is_coordinator() && zombies.contains(&to) || to.is_coordinator() && zombies.contains(&from)
-    });
+    cut_from_coordinators(sim, zombies);
     let late_read = sim.hold(|packet| packet.ledger_reader() == Some(MIDDLE));
     sim.run_until_task(SOURCE, TraceEvent::ReplaysLedger);
     between(sim);
@@ -102,6 +111,29 @@ fn rule_2_a_frame_waits_for_the_ledger() {
         sim.run_for_millis(100);
         sim.crash_every_copy(MIDDLE);
         sim.run_until_task(SINK, TraceEvent::FirstCommit);
+    });
+}
+
+/// A full write takes as much from each log. Each of two sinks has fewer steps than their source, so after an outage its
+/// steps reach the ledger before those that made its frames.
+#[test]
+fn rule_4_a_sink_waits_for_its_debts() {
+    let on_one_worker = |without| {
+        let mut setup = packed(&[1, 2], 0, 1);
+        (setup.config.finality, setup.config.without, setup.config.limits.message_bytes) =
+            (Finality::Local, without, 1);
+        Sim::protected(setup)
+    };
+    needs_in(on_one_worker, Safeguard::DebtsFirst, FailureKind::Halted, |sim| {
+        let worker = sim.primary(SOURCE);
+        let outage = hold_appends_of(sim, worker);
+        feed_one_by_one(sim, 200);
+        let committed = sim.committed();
+        sim.lift(outage);
+        sim.run_until(|sim| sim.committed() > committed + 20);
+        sim.lose(move |packet| packet.from == worker && packet.appends_to_ledger());
+        sim.run_for_millis(30);
+        bounce(sim, worker);
     });
 }
 
@@ -191,5 +223,65 @@ fn rule_12_a_ledger_that_has_lost_a_sinks_seal_stops_the_job() {
         sim.run_for_millis(10);
         sim.lose_ledger_from(BYSTANDER, first_lost);
         assert!(sim.finish_halted().contains("task 3's log has nothing of incarnation"));
+    }
+}
+
+/// Tells a story of this file's faults in a random order.
+fn improvise(sim: &mut Sim, seed: u64) {
+    let (mut rng, mut barriers) = (fastrand::Rng::with_seed(seed), Vec::new());
+    let tasks = sim.record().assignment.tasks.len() as u32;
+    for _ in 0..rng.u8(1..=3) {
+        // Consumers go first, so that their standbys need less than their producers' have.
+        let victims = Vec::from_iter((0..tasks).rev().map(TaskId).filter(|_| rng.u8(..3) > 0));
+        for &task in &victims {
+            match rng.u8(..4) {
+                0 => barriers.push(mute(sim, task)),
+                1 | 2 if !sim.standbys(task).is_empty() => barriers.push(starve_standby(sim, task)),
+                _ => {}
+            }
+            sim.run_for_millis(rng.u64(..60));
+        }
+        for &task in &victims {
+            match (rng.u8(..3), rng.choice(sim.standbys(task))) {
+                (0, Some(successor)) => barriers.push(hold_appends_of(sim, successor)),
+                (1, _) => barriers.push(sim.hold(move |packet| has_frames_for(packet, task))),
+                _ => {}
+            }
+        }
+        let bounce_living = |sim: &mut Sim, victims: Vec<Node>| {
+            workers(sim).into_iter().filter(|it| victims.contains(it)).for_each(|it| _ = bounce(sim, it));
+        };
+        bounce_living(sim, victims.iter().map(|task| sim.primary(*task)).collect());
+        sim.run_for_millis(rng.u64(..250));
+        let lost = (0..tasks).map(TaskId).filter(|_| rng.bool());
+        let lost = Vec::from_iter(lost.flat_map(|task| [sim.standbys(task), vec![sim.primary(task)]].concat()));
+        let (late_reader, targets) = (TaskId(rng.u32(..tasks)), sim.count(Moment::TargetStored));
+        barriers.push(sim.hold(move |packet| packet.ledger_reader() == Some(late_reader)));
+        match rng.bool() {
+            true => bounce_living(sim, lost),
+            false => barriers.push(cut_from_coordinators(sim, lost)),
+        }
+        for _ in 0..400 {
+            if sim.count(Moment::TargetStored) == targets {
+                sim.run_for_millis(10);
+            }
+        }
+        rng.shuffle(&mut barriers);
+        for barrier in barriers.split_off(rng.usize(..2)) {
+            sim.run_for_millis(rng.u64(..80));
+            sim.lift(barrier);
+        }
+        sim.run_for_millis(rng.u64(..1500));
+    }
+}
+
+/// These reach rule 10's corners far more often than the nemesis does, so run many more after any change to seals.
+#[test]
+fn output_is_right_however_failed_takeovers_late_seals_and_zombies_combine() {
+    for seed in 0..20 {
+        println!("seed {seed}");
+        let mut sim = chain_and_bystander(None);
+        improvise(&mut sim, seed);
+        sim.finish();
     }
 }
