@@ -114,7 +114,7 @@ Each clause was taken away in turn. Nearly every failure is a job that stops for
 
 The usual faults caught only five of these in 2,500 seeds. So local runs have a plot of their own, `nemesis/ledger_races.rs`. Even so the seeds seldom reach four of the corners, and a clean run says little about their like.
 
-One clause has no failing run: that a sink waits for its debts. A worker's writes are confirmed in order, so the producer's step is nearly always safe first.
+No seed needs a sink to wait for its debts, since a worker's writes are confirmed in order. [A later review](attacks-on-the-rules.md) wrote a scenario that does, and stories that reach three of those corners more often.
 
 About 430,000 seeds have run under local finality, over several commits, and 49,000 of them before that plot was written. One failed, by [a limit on memory](bugs/protocol-11-replay-after-a-lost-frontier.md) that global finality can pass too.
 
