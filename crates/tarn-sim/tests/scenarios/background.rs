@@ -122,22 +122,3 @@ fn a_checkpoint_is_put_off_while_standbys_are_copied_and_input_piles_up() {
     sim.finish();
     assert!(checkpoints == 0, "a checkpoint began all the same");
 }
-
-#[test]
-fn a_job_that_is_always_behind_ends_its_trades_and_still_checkpoints_and_stops() {
-    let costs_permille = Vec::from_iter([600, 10, 100, 300, 100].into_iter().cycle().take(18));
-    let setup = Setup { costs_permille, input_interval: MS * 200, upload_time: MS * 500, ..packed(&[6, 12], 1, 5) };
-    let mut sim = settled(setup);
-    sim.overload();
-    let victim = sim.primary(SOURCE);
-    sim.crash(victim);
-    sim.run_for_millis(1500);
-    sim.restart(victim);
-    let handovers = [(); 4].map(|()| {
-        assert!(count_within(&mut sim, Moment::Checkpoint, 25_000) > 0);
-        sim.record().assignment.handovers
-    });
-    assert!(handovers[0] > 0 && handovers[2] == handovers[3] && sim.is_protected(), "{handovers:?}");
-    operations::stop(&mut sim);
-    sim.finish();
-}

@@ -117,3 +117,23 @@ fn a_leader_says_that_the_job_is_settled_only_once_it_has_nothing_more_to_move()
         sim.finish();
     }
 }
+
+#[test]
+fn a_job_that_is_always_behind_ends_its_trades_and_still_checkpoints_and_stops() {
+    let costs_permille = Vec::from_iter([600, 10, 100, 300, 100].into_iter().cycle().take(18));
+    let [input_interval, upload_time] = [200, 500].map(Duration::from_millis);
+    let setup = Setup { costs_permille, input_interval, upload_time, ..packed(&[6, 12], 1, 5) };
+    let mut sim = settled(setup);
+    sim.overload();
+    let victim = sim.primary(SOURCE);
+    sim.crash(victim);
+    sim.run_for_millis(1500);
+    sim.restart(victim);
+    let handovers = [(); 4].map(|()| {
+        assert!(count_within(&mut sim, Moment::Checkpoint, 25_000) > 0);
+        sim.record().assignment.handovers
+    });
+    assert!(handovers[0] > 0 && handovers[2] == handovers[3] && sim.is_protected(), "{handovers:?}");
+    operations::stop(&mut sim);
+    sim.finish();
+}
