@@ -18,6 +18,7 @@
 
 mod format19;
 mod format20;
+mod tables;
 
 use crate::history;
 use crate::job::Job;
@@ -120,6 +121,7 @@ async fn prepare_stores(job: &Job, record: &Record) -> Result<bool> {
         history::read_rightful_record(job, store).await?;
     }
     crate::custody::check(job, &instance.checkpoints).await?;
+    tables::require_readable(&instance.checkpoints, record).await?;
     let now = job.preview_record().await?;
     if now.assignment.epoch != record.assignment.epoch {
         return Ok(false);

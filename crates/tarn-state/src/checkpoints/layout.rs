@@ -1,19 +1,21 @@
 //! What objects are called, and what a part holds.
 
 use super::Checkpoints;
+use crate::Segment;
 use crate::error::Result;
-use crate::folder::random_word;
 use crate::sealed::unseal;
-use crate::snapshot::listing::Listed;
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path as ObjectPath;
 use serde::{Deserialize, Serialize};
 use std::time::SystemTime;
 use tarn_protocol::{Epoch, TaskId, Tick};
+use tarn_segments::Name;
 
 pub(super) const PARTS: &str = "parts";
 pub(super) const FILES: &str = "files";
+/// The file in a part that holds its snapshot's [`List`](crate::List).
+pub(super) const LIST_FILE: &str = "LIST";
 
 /// One task's share of a checkpoint. It is written last, in one piece, so it exists only once it is whole.
 #[derive(Serialize, Deserialize)]
@@ -21,9 +23,9 @@ pub(super) struct Part {
     pub task: TaskId,
     pub tick: Tick,
     pub meta: Bytes,
-    /// A snapshot's files, and in a chain the [deltas](crate::snapshot::delta) to apply on top of them.
+    /// A snapshot's files, and its list.
     pub files: Vec<(Listed, Contents)>,
-    /// Objects that pruning must leave, for a later part to use. A restore needs none, and they need not exist yet.
+    /// Objects that pruning must leave, though a restore needs none.
     pub reserved: Vec<String>,
 }
 
@@ -42,6 +44,31 @@ impl Part {
     }
 }
 
+/// What a file must be like.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Listed {
+    pub name: String,
+    pub size_bytes: u64,
+    pub checksum: u32,
+}
+
+impl Listed {
+    pub fn of(file: &Segment) -> Listed {
+        let info = file.info();
+        Listed { name: info.name.to_string(), size_bytes: info.size_bytes, checksum: info.checksum }
+    }
+
+    pub fn of_bytes(name: &str, bytes: &[u8]) -> Listed {
+        Listed { name: name.to_owned(), size_bytes: bytes.len() as u64, checksum: crc32c::crc32c(bytes) }
+    }
+
+    /// Whether a name that came from elsewhere stays inside the folder that it is joined to.
+    fn has_plain_name(&self) -> bool {
+        self.name.starts_with(|first: char| first.is_ascii_alphanumeric())
+            && self.name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-.".contains(letter))
+    }
+}
+
 /// Where a file's bytes are.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Contents {
@@ -51,17 +78,36 @@ pub(super) enum Contents {
     Object(String),
 }
 
-fn part_name(task: TaskId, tick: Tick) -> String {
+pub(super) fn part_name(task: TaskId, tick: Tick) -> String {
     format!("{:06}.{:08}.{}_{task}", tick.epoch.0, tick.span, tick.beat)
 }
 
-pub(super) fn fresh_file_name(task: TaskId, tick: Tick) -> String {
-    format!("{}_{:016x}", part_name(task, tick), random_word())
+/// Each task's files have a prefix of their own, so that one request lists them. A store such as S3 limits the requests for
+/// each range of names, and with the task's bits reversed, the prefixes of any job are evenly spread from the first letter on.
+pub(super) fn task_folder(task: TaskId) -> String {
+    format!("{:08x}", task.0.reverse_bits())
+}
+
+pub(super) fn object_name(task: TaskId, tick: Tick, file: Name) -> String {
+    format!("{}/{}_{file}", task_folder(task), part_name(task, tick))
+}
+
+/// The [folder](task_folder) of an object. Those of stored format 20 and earlier have none.
+pub(super) fn folder_of(object: &str) -> Option<&str> {
+    let (folder, _) = object.split_once('/')?;
+    (folder.len() == 8 && folder.bytes().all(|digit| digit.is_ascii_hexdigit())).then_some(folder)
+}
+
+/// The file that an object holds.
+pub(super) fn file_of(object: &str) -> Option<Name> {
+    object.rsplit_once('_')?.1.parse().ok()
 }
 
 /// The checkpoint and the task for which a part or a file was written. `None` if the name is not one of ours.
 pub(super) fn parse_name(name: &str) -> Option<(Tick, TaskId)> {
-    let mut numbers = name.split(['.', '_', '#']).map(|number| number.parse().ok());
+    let name = folder_of(name).map_or(name, |folder| &name[folder.len() + 1..]);
+    let mut numbers =
+        Some(name).filter(|name| !name.contains('/'))?.split(['.', '_', '#']).map(|number| number.parse().ok());
     let mut next = || numbers.next().flatten();
     Some((Tick { epoch: Epoch(next()?), span: next()?, beat: next()? }, TaskId(next()?)))
 }
@@ -72,7 +118,7 @@ impl Checkpoints {
     }
 
     pub(super) fn file_path(&self, name: &str) -> ObjectPath {
-        self.root.clone().join(FILES).join(name)
+        name.split('/').fold(self.root.clone().join(FILES), ObjectPath::join)
     }
 
     pub(super) async fn read_part(&self, task: TaskId, tick: Tick) -> Result<Part> {
@@ -111,8 +157,11 @@ mod fuzz {
         let part =
             Part { task: TaskId(1), tick: Tick::ZERO, meta: "meta".into(), files, reserved: vec!["later".into()] };
         let fuzz = Fuzz::new("checkpoint parts and names").value(&part);
-        fuzz.examples([fresh_file_name(part.task, part.tick)]).run(|input| {
-            parse_name(&String::from_utf8_lossy(input)).is_some() | unseal::<Part>(&crate::sealed::forge(input)).is_ok()
+        fuzz.examples([object_name(part.task, part.tick, "0".repeat(32).parse().unwrap())]).run(|input| {
+            let name = String::from_utf8_lossy(input);
+            parse_name(&name).is_some()
+                | file_of(&name).is_some()
+                | unseal::<Part>(&crate::sealed::forge(input)).is_ok()
         });
     }
 }

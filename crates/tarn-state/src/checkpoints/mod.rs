@@ -1,8 +1,8 @@
 //! Snapshots in an object store.
 //!
 //! ```text
-//! JOB/INSTANCE/parts/TICK_TASK          a task's part of one checkpoint: its meta, small files and list of objects
-//! JOB/INSTANCE/files/TICK_TASK_RANDOM   one large file, named after the checkpoint that first needed it
+//! JOB/INSTANCE/parts/TICK_TASK          a task's part of one checkpoint: its meta, its list, and each file or its object
+//! JOB/INSTANCE/files/PREFIX/TICK_TASK_NAME   one large file, with the checkpoint that first needed it
 //! JOB/INSTANCE/marker-N-of-M            empty; every process of the job must find it
 //! JOB/INSTANCE/parts/0_0_RANDOM         empty; a probe, for the moment in which a process joins
 //! JOB/INSTANCE/claims/VERSION           which history the checkpoints belong to, if no other store says so
@@ -10,12 +10,8 @@
 //! JOB/INSTANCE/control/NAME             a backup of something in the control store
 //! ```
 //!
-//! # Chains
-//!
-//! A checkpoint's *base* is the last one that completes before it. A part usually lists its snapshot's files, most of
-//! which the base has too. A state whose files the store lacks, such as a promoted standby's, makes a *chain* instead:
-//! its part lists the base's files, and *deltas* with the rows that have changed since. It also *reserves* an object for
-//! each of its own files. A [`Materializer`] fills those in the background, and a later part lists them.
+//! A checkpoint's *base* is the last one that completes before it. A file has the same name on every worker, so any
+//! primary finds in the base's part the objects of the files that it shares with the base. Only the others are sent.
 //!
 //! # Why pruning needs no lock
 //!
@@ -31,18 +27,22 @@
 //! This needs the true base, which a primary cannot know when it records the cut: the checkpoint before may have
 //! completed or been given up, and the news be on its way. So the protocol names the base later, from the record in
 //! which this checkpoint is the only one that can complete next.
+//!
+//! Standbys fetch their files from their primaries. Only a new one may count on objects, until its own files have come, and for
+//! so long its primary's parts *reserve* those objects.
 
 mod backups;
-mod chain;
+mod base;
+#[cfg(feature = "s3")]
+mod buckets;
 mod claim;
-mod copies;
 mod download;
 mod exchange;
 mod inventory;
 mod layout;
 mod marker;
-mod materialize;
 mod prune;
+mod remote;
 mod scrub;
 mod send;
 mod spread;
@@ -50,44 +50,37 @@ mod spread;
 mod unfinished;
 mod upload;
 
-pub(crate) use copies::Copies;
+pub use download::StoredPart;
 pub use inventory::Flaw;
-pub use materialize::Materializer;
+pub use remote::StoredFiles;
+pub use scrub::Scrub;
 pub use spread::SpreadCheckpoints;
-pub use upload::{ReadyPart, Uploaded};
+pub use upload::ReadyPart;
 
-use crate::Slack;
 use crate::error::{Error, Result};
-use object_store::ObjectStore;
-#[cfg(feature = "s3")]
-use object_store::aws::AmazonS3Builder;
+use crate::{Name, Slack};
+use bytes::Bytes;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
+use object_store::{ObjectStore, ObjectStoreExt};
+#[cfg(feature = "s3")]
+use object_store::{aws::AmazonS3Builder, azure::MicrosoftAzureBuilder, gcp::GoogleCloudStorageBuilder};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
+use tarn_protocol::{TaskId, Tick};
 use tokio::sync::Semaphore;
 
 /// Files move in pieces of this size. S3 takes none under 5 MiB.
 const PIECE_BYTES: u64 = 8 << 20;
 /// How many files move at once in each direction, over all tasks. Each has one piece in memory.
 const TRANSFERS_MAX: usize = 8;
-/// How many more are sent in the background.
-const BACKGROUND_TRANSFERS_MAX: usize = 2;
 /// How many parts are read at once, or objects looked for.
 const LOOKS_MAX: usize = 32;
-/// Each pause is drawn at random, up to `base` times the last. With the library's base of 2 they would hardly grow.
-#[cfg(feature = "s3")]
-const PATIENT_RETRIES: object_store::RetryConfig = object_store::RetryConfig {
-    backoff: object_store::BackoffConfig {
-        init_backoff: Duration::from_millis(100),
-        max_backoff: Duration::from_secs(4),
-        base: 4.0,
-    },
-    max_retries: 100,
-    retry_timeout: Duration::from_secs(60),
-};
-
 /// One job's checkpoints. Clones share their connections and their limits.
 #[derive(Clone, Debug)]
 pub struct Checkpoints {
@@ -107,18 +100,23 @@ pub struct Checkpoints {
     /// One permit for each byte of the pieces that uploads hold.
     upload_memory: Arc<Semaphore>,
     slack: Slack,
-    /// How much one task can move for each checkpoint without anyone noticing.
-    slight_bytes: u64,
+    /// The files whose objects an upload keeps from being pruned, though its snapshot may not have them.
+    reserved: Arc<[Name]>,
+    /// How much an upload reads back of the objects that show no sign of damage.
+    scrub_bytes: u64,
     /// An upload uses no object again that has not been read back since.
     distrusts_before: Option<Instant>,
-    background_uploads: Arc<Semaphore>,
-    uploaded: Arc<Uploaded>,
+    uploaded_bytes: Arc<AtomicU64>,
+    /// The parts of the latest checkpoint that it has restored from.
+    parts_read: Arc<Mutex<BTreeSet<(Tick, TaskId)>>>,
 }
 
 impl Checkpoints {
     /// `url` is a folder, `file:///folder` or `s3://bucket/prefix`, for which the `AWS_*` variables give the endpoint
-    /// and the keys. `http://server/bucket/prefix`, or `https://`, names an S3 endpoint too. `instance` tells apart
-    /// jobs that had the same name. Nothing is read or written yet.
+    /// and the keys. `http://server/bucket/prefix`, or `https://`, names an S3 endpoint too. `gs://bucket/prefix` takes the
+    /// `GOOGLE_*` variables, and `az://container/prefix` the `AZURE_*` ones.
+    ///
+    /// `instance` tells apart jobs that had the same name. Nothing is read or written yet.
     pub fn new(url: &str, job: &str, instance: u64) -> Result<Checkpoints> {
         match url.split_once("://").unwrap_or(("file", url)) {
             (_, "") => Err(refusal(url, "it names no place")),
@@ -133,45 +131,17 @@ impl Checkpoints {
             ("s3" | "http" | "https", _) => {
                 Checkpoints::with_s3_settings(url, job, instance, AmazonS3Builder::from_env())
             }
+            #[cfg(feature = "s3")]
+            ("gs", _) => Checkpoints::with_google_settings(url, job, instance, GoogleCloudStorageBuilder::from_env()),
+            #[cfg(feature = "s3")]
+            ("az", _) => Checkpoints::with_azure_settings(url, job, instance, MicrosoftAzureBuilder::from_env()),
             #[cfg(not(feature = "s3"))]
-            ("s3" | "http" | "https", _) => Err(refusal(
+            ("s3" | "http" | "https" | "gs" | "az", _) => Err(refusal(
                 url,
                 "the job was built without s3; run `cargo add tarn --features s3`, and build it again",
             )),
             (scheme, _) => Err(refusal(url, format!("{scheme}:// is not supported"))),
         }
-    }
-
-    /// As [`new`](Checkpoints::new), with S3's settings given instead of read from variables.
-    #[cfg(feature = "s3")]
-    pub fn with_s3_settings(url: &str, job: &str, instance: u64, s3: AmazonS3Builder) -> Result<Checkpoints> {
-        let (s3, origin, place) = match url.split_once("://") {
-            Some(("s3", place)) => (s3, "s3://".to_owned(), place),
-            Some((scheme @ ("http" | "https"), rest)) => {
-                let (server, place) = rest.split_once('/').unwrap_or((rest, ""));
-                let endpoint = format!("{scheme}://{server}");
-                (s3.with_endpoint(&endpoint), format!("{endpoint}/"), place)
-            }
-            _ => return Checkpoints::new(url, job, instance),
-        };
-        let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-        if bucket.is_empty() {
-            return Err(refusal(url, "it names no bucket"));
-        }
-        // The caller retries for as long as it makes sense, so give up early and let it say what is wrong.
-        let retry =
-            object_store::RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
-        let s3 = s3.with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
-        let store = s3.clone().build().map_err(|error| refusal(url, error))?;
-        let s3 = s3.with_credentials(store.credentials().clone()).with_retry(PATIENT_RETRIES);
-        let patient_store = Arc::new(s3.clone().build().map_err(|error| refusal(url, error))?);
-        let unfinished = Some(Arc::new(unfinished::UnfinishedUploads::new(s3).map_err(|error| refusal(url, error))?));
-        let root = root_under(ObjectPath::parse(prefix).map_err(|error| refusal(url, error))?, job, instance);
-        Ok(Checkpoints {
-            patient_store,
-            unfinished,
-            ..Checkpoints::on(store, &format!("{origin}{bucket}/"), root, None)
-        })
     }
 
     /// The store that a URL of [`new`](Checkpoints::new) names and the path in it, for files that are no checkpoints.
@@ -194,10 +164,11 @@ impl Checkpoints {
             uploads: limit(),
             downloads: limit(),
             slack: Slack::default(),
-            slight_bytes: 0,
+            scrub_bytes: 0,
+            reserved: Arc::default(),
             distrusts_before: None,
-            background_uploads: Arc::new(Semaphore::new(BACKGROUND_TRANSFERS_MAX)),
-            uploaded: Arc::default(),
+            uploaded_bytes: Arc::default(),
+            parts_read: Arc::default(),
             upload_memory: upload_memory(PIECE_BYTES * TRANSFERS_MAX as u64),
         }
     }
@@ -210,6 +181,10 @@ impl Checkpoints {
 
     fn damaged(&self, object: &ObjectPath, reason: impl Into<String>) -> Error {
         Error::Checkpoint { file: format!("{}{object}", self.origin), reason: reason.into() }
+    }
+
+    async fn read_range(&self, object: &ObjectPath, range: Range<u64>) -> Result<Bytes> {
+        self.store.get_range(object, range).await.map_err(|error| self.unreadable(object, error))
     }
 
     /// For a failure to read an object that should be there.
@@ -249,7 +224,7 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + '
 }
 
 /// The stretches in which a file of this size is moved.
-fn pieces(size_bytes: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
+fn pieces(size_bytes: u64) -> impl Iterator<Item = Range<u64>> {
     (0..size_bytes).step_by(PIECE_BYTES as usize).map(move |start| start..size_bytes.min(start + PIECE_BYTES))
 }
 

@@ -1,34 +1,35 @@
 //! Making sure that the objects which a part uses again still have the bytes that were written.
 //!
-//! To read them all for every part would be to download every checkpoint. So a primary asks the store for each one's
-//! *stamp*, which changes with any write, and reads back those whose stamps have changed. Damage that no stamp shows is
-//! found by reading back the others in turn, a little for each part, and all of them for a part that must last.
+//! To read them all for every part would be to download every checkpoint. So a primary lists its objects, which gives each
+//! one's *tag*. A tag changes with any write, and the objects whose tags have changed are read back. Damage that no tag shows
+//! is found by reading back the others in turn, a little for each part, or all at once if an operator asks.
 
-use super::copies::Base;
-use super::layout::Part;
-use super::{Checkpoints, LOOKS_MAX, PIECE_BYTES, TRANSFERS_MAX, unavailable};
+use super::base::Base;
+use super::layout::Listed;
+use super::{Checkpoints, PIECE_BYTES, TRANSFERS_MAX};
+use crate::Chore;
 use crate::error::{Error, Result};
-use crate::snapshot::Snapshot;
-use crate::snapshot::listing::Listed;
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectMeta;
 use object_store::path::Path as ObjectPath;
-use object_store::{ObjectMeta, ObjectStoreExt};
 use parking_lot::Mutex;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
-/// An object whose stamp stays the same is read back no more often than this.
+/// An object whose tag stays the same is read back no more often than this.
 const REREAD_INTERVAL: Duration = Duration::from_secs(3600);
+/// How much of its objects a task reads back, on average.
+const BYTES_PER_SECOND: f64 = 1e6;
 
 /// What one primary knows of the objects that its parts use.
 #[derive(Default)]
-pub(super) struct Scrub(Mutex<HashMap<ObjectPath, Seen>>);
+pub struct Scrub(Mutex<HashMap<String, Seen>>);
 
 #[derive(Clone, Default)]
 struct Seen {
-    /// The stamp that it had with the right bytes. Without one, it is not used until it has been read back.
-    stamp: Option<Stamp>,
+    /// The tag that it had with the right bytes. Without one, it is not used until it has been read back.
+    tag: Option<String>,
     /// When this primary wrote it, if it did.
     written_at: Option<Instant>,
     /// When it was last read back to its end.
@@ -39,8 +40,8 @@ struct Seen {
 }
 
 impl Seen {
-    fn sound(stamp: Stamp) -> Seen {
-        Seen { stamp: Some(stamp), sound_at: Some(Instant::now()), ..Seen::default() }
+    fn sound(tag: String) -> Seen {
+        Seen { tag: Some(tag), sound_at: Some(Instant::now()), ..Seen::default() }
     }
 
     /// A new object joins the end of the queue. Otherwise a task that writes more than it reads back would never come
@@ -50,101 +51,76 @@ impl Seen {
     }
 }
 
-#[derive(Clone, PartialEq)]
-struct Stamp {
-    tag: Option<String>,
-    modified_at: SystemTime,
+/// Azure quotes a tag in a header, and not in a listing.
+fn plain_tag(tag: Option<String>) -> String {
+    tag.unwrap_or_default().replace('"', "")
 }
 
-impl From<ObjectMeta> for Stamp {
-    fn from(meta: ObjectMeta) -> Stamp {
-        Stamp { tag: meta.e_tag, modified_at: meta.last_modified.into() }
-    }
+/// Whether an object has not been written to since `time`. A header gives whole seconds, and a listing may give more.
+fn is_unchanged_since(object: &ObjectMeta, time: SystemTime) -> bool {
+    let is_rounded = time.duration_since(SystemTime::UNIX_EPOCH).is_ok_and(|since| since.subsec_nanos() == 0);
+    SystemTime::from(object.last_modified) <= time + Duration::from_millis(if is_rounded { 999 } else { 0 })
 }
 
 /// An object that is there, and has the right length.
 struct Found<'a> {
-    object: ObjectPath,
+    object: &'a str,
     listed: &'a Listed,
-    stamp: Stamp,
+    tag: String,
     seen: Seen,
 }
 
 impl Scrub {
-    pub fn forget_all_but(&self, names: HashSet<&str>) {
-        self.0.lock().retain(|object, _| object.filename().is_some_and(|name| names.contains(name)));
+    pub(super) fn note_written(&self, object: &str, tag: Option<String>) {
+        let seen = Seen { tag: Some(plain_tag(tag)), written_at: Some(Instant::now()), ..Seen::default() };
+        self.0.lock().insert(object.to_owned(), seen);
     }
 }
 
 impl Checkpoints {
+    /// Has an upload read back what nobody would notice in the `interval` between checkpoints.
+    pub fn with_scrub_over(self, interval: Duration) -> Checkpoints {
+        Checkpoints { scrub_bytes: (BYTES_PER_SECOND * interval.as_secs_f64()) as u64, ..self }
+    }
+
     /// Has uploads read back every object that they use again, as for a checkpoint that no other will follow.
     pub fn with_full_scrub(self) -> Checkpoints {
         Checkpoints { distrusts_before: Some(Instant::now()), ..self }
     }
 
-    pub(super) async fn note_written(&self, scrub: &Scrub, object: &ObjectPath) -> Result<()> {
-        let stamp = Some(self.store.head(object).await.map_err(unavailable)?.into());
-        scrub.0.lock().insert(object.clone(), Seen { stamp, written_at: Some(Instant::now()), ..Seen::default() });
-        Ok(())
-    }
-
-    /// Has each of the snapshot's files sent again whose object is lost or damaged.
-    pub(super) async fn scrub_snapshot(&self, scrub: &Scrub, snapshot: &Snapshot, base: &Base) -> Result<()> {
-        let stored = || snapshot.files().iter().filter_map(|file| Some((file.copies.stored()?, file)));
-        let objects = stored().map(|(object, file)| (object, &file.listed)).collect();
-        let bad = self.bad_objects(scrub, objects, base).await?;
-        stored().filter(|(object, _)| bad.contains(object)).for_each(|(object, file)| file.copies.note_lost(object));
-        Ok(())
-    }
-
-    /// Whether a chain may build on the base's `part`.
-    pub(super) async fn is_sound(&self, scrub: &Scrub, part: &Part, base: &Base) -> Result<bool> {
-        let objects = part.stored_files().map(|(listed, name)| (self.file_path(name), listed)).collect();
-        Ok(self.bad_objects(scrub, objects, base).await?.is_empty())
-    }
-
-    async fn bad_objects(
+    /// Those of a part's `objects` that are there and need not be sent again.
+    pub(super) async fn sound_objects<'a>(
         &self,
         scrub: &Scrub,
-        objects: Vec<(ObjectPath, &Listed)>,
+        objects: &'a [(Listed, String)],
         base: &Base,
-    ) -> Result<HashSet<ObjectPath>> {
-        let mut bad = HashSet::from_iter(objects.iter().map(|(object, _)| object.clone()));
-        let looks = Vec::from_iter(objects.into_iter().map(|(object, listed)| self.look(scrub, object, listed, base)));
-        let found: Vec<_> = stream::iter(looks).buffer_unordered(LOOKS_MAX).try_collect().await?;
-        let turns = self.share_out(found.into_iter().flatten().collect());
+    ) -> Result<HashSet<&'a str>> {
+        let used = HashSet::<_>::from_iter(objects.iter().map(|(_, object)| object));
+        scrub.0.lock().retain(|object, _| used.contains(object));
+        let found = objects.iter().filter_map(|(listed, object)| self.look(scrub, object, listed, base));
+        let turns = self.share_out(found.collect());
         let reads = Vec::from_iter(turns.into_iter().map(|(found, end)| self.read_back(scrub, found, end)));
         let sound: Vec<_> = stream::iter(reads).buffer_unordered(TRANSFERS_MAX).try_collect().await?;
-        sound.iter().flatten().for_each(|object| _ = bad.remove(object));
-        Ok(bad)
+        Ok(sound.into_iter().flatten().collect())
     }
 
-    async fn look<'a>(
-        &self,
-        scrub: &Scrub,
-        object: ObjectPath,
-        listed: &'a Listed,
-        base: &Base,
-    ) -> Result<Option<Found<'a>>> {
-        let stamp: Stamp = match self.find(&object, listed.size_bytes).await {
-            Err(Error::Checkpoint { .. }) => return Ok(None),
-            meta => meta?.into(),
-        };
-        let known = scrub.0.lock().get(&object).cloned();
+    fn look<'a>(&self, scrub: &Scrub, object: &'a str, listed: &'a Listed, base: &Base) -> Option<Found<'a>> {
+        let stored = base.listing.get(object).filter(|stored| stored.size == listed.size_bytes)?;
+        let (tag, known) = (plain_tag(stored.e_tag.clone()), scrub.0.lock().get(object).cloned());
         // An earlier primary looked at it as it made the base's part.
-        let is_vouched_for = base.written_at.is_some_and(|at| stamp.modified_at <= at);
-        let seen = known.unwrap_or_else(|| Seen { stamp: is_vouched_for.then(|| stamp.clone()), ..Seen::default() });
-        let is_trusted = seen.stamp.as_ref() == Some(&stamp) && seen.sound_at >= self.distrusts_before;
-        Ok(Some(Found { object, listed, stamp, seen: if is_trusted { seen } else { Seen::default() } }))
+        let is_vouched_for = base.written_at.is_some_and(|at| is_unchanged_since(stored, at));
+        let seen = known.unwrap_or_else(|| Seen { tag: is_vouched_for.then(|| tag.clone()), ..Seen::default() });
+        let is_trusted = seen.tag.as_ref() == Some(&tag) && seen.sound_at >= self.distrusts_before;
+        Some(Found { object, listed, tag, seen: if is_trusted { seen } else { Seen::default() } })
     }
 
     /// Says how far each is read back now. Those that have waited longest share what nobody would notice.
     fn share_out<'a>(&self, mut found: Vec<Found<'a>>) -> Vec<(Found<'a>, u64)> {
         found.sort_by(|a, b| (a.seen.waiting_since(), &a.object).cmp(&(b.seen.waiting_since(), &b.object)));
-        let mut spare_bytes = self.slight_bytes;
+        let mut spare_bytes = self.scrub_bytes;
         let turn = |found: Found<'a>| {
             let (seen, size_bytes) = (&found.seen, found.listed.size_bytes);
-            let end = if seen.stamp.is_none() {
+            let end = if seen.tag.is_none() {
                 size_bytes
             } else if seen.sound_at.is_some_and(|at| at.elapsed() < REREAD_INTERVAL) {
                 seen.read_bytes
@@ -159,11 +135,12 @@ impl Checkpoints {
     }
 
     /// Reads on up to `end`. Gives the object back, unless it is found to be bad.
-    async fn read_back(&self, scrub: &Scrub, found: Found<'_>, end: u64) -> Result<Option<ObjectPath>> {
-        let Found { object, listed, stamp, seen } = found;
+    async fn read_back<'a>(&self, scrub: &Scrub, found: Found<'a>, end: u64) -> Result<Option<&'a str>> {
+        let Found { object: name, listed, tag, seen } = found;
+        let object = self.file_path(name);
         let (seen, is_sound) = match self.checksum_on(&object, seen.read_bytes..end, seen.checksum).await {
             Ok(checksum) if end < listed.size_bytes => (Seen { read_bytes: end, checksum, ..seen }, true),
-            Ok(checksum) if checksum == listed.checksum => (Seen::sound(stamp), true),
+            Ok(checksum) if checksum == listed.checksum => (Seen::sound(tag), true),
             Ok(_) | Err(Error::Checkpoint { .. }) => (Seen::default(), false),
             // A refusal says nothing of the bytes, and to send them again would add to a busy store's load. But a store
             // that checks its objects may refuse a damaged one for good.
@@ -176,17 +153,17 @@ impl Checkpoints {
         if !is_sound {
             tracing::warn!("{}{object} cannot be read back as it was written, and is replaced", self.origin);
         }
-        scrub.0.lock().insert(object.clone(), seen);
-        Ok(is_sound.then_some(object))
+        scrub.0.lock().insert(name.to_owned(), seen);
+        Ok(is_sound.then_some(name))
     }
 
     /// Carries `checksum` on past a stretch of an object.
     async fn checksum_on(&self, object: &ObjectPath, stretch: Range<u64>, mut checksum: u32) -> Result<u32> {
         for start in stretch.clone().step_by(PIECE_BYTES as usize) {
             let end = stretch.end.min(start + PIECE_BYTES);
+            self.slack.admit_bytes(Chore::Checkpoint, end - start).await;
             let _room = self.upload_memory.acquire_many((end - start) as u32).await;
-            let piece =
-                self.store.get_range(object, start..end).await.map_err(|error| self.unreadable(object, error))?;
+            let piece = self.read_range(object, start..end).await?;
             checksum = crc32c::crc32c_append(checksum, &piece);
         }
         Ok(checksum)
@@ -197,22 +174,17 @@ impl Checkpoints {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn new_objects_do_not_keep_an_old_one_from_its_next_reading() {
-        let (folder, scrub, time) = (tempfile::tempdir().unwrap(), Scrub::default(), Duration::from_secs(1));
-        let store =
-            Checkpoints::new(folder.path().to_str().unwrap(), "job", 1).unwrap().with_slack(Default::default(), time);
-        let [new, old] = ["new", "old"].map(|name| store.file_path(name));
-        for object in [&old, &new] {
-            store.write_empty(object.clone()).await.unwrap();
-            store.note_written(&scrub, object).await.unwrap();
-        }
-        scrub.0.lock().get_mut(&old).unwrap().sound_at = Some(Instant::now() - 2 * REREAD_INTERVAL);
+    #[test]
+    fn new_objects_do_not_keep_an_old_one_from_its_next_reading() {
+        let store = Checkpoints::new("/unused", "job", 1).unwrap().with_scrub_over(Duration::from_secs(1));
+        let scrub = Scrub::default();
+        ["old", "new"].into_iter().for_each(|object| scrub.note_written(object, None));
+        scrub.0.lock().get_mut("old").unwrap().sound_at = Some(Instant::now() - 2 * REREAD_INTERVAL);
 
-        let listed = &Listed { name: String::new(), size_bytes: store.slight_bytes, checksum: 0 };
-        let found = |(object, seen): (_, Seen)| Found { object, listed, stamp: seen.stamp.clone().unwrap(), seen };
-        let turns = store.share_out(scrub.0.into_inner().into_iter().map(found).collect());
+        let listed = &Listed { name: String::new(), size_bytes: store.scrub_bytes, checksum: 0 };
+        let found = |object| Found { object, listed, tag: String::new(), seen: scrub.0.lock()[object].clone() };
+        let turns = store.share_out(["new", "old"].map(found).into());
         let read = turns.into_iter().filter(|(_, end)| *end > 0).map(|(found, _)| found.object);
-        assert_eq!(Vec::from_iter(read), [old]);
+        assert_eq!(Vec::from_iter(read), ["old"]);
     }
 }

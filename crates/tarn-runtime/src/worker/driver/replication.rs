@@ -2,46 +2,32 @@
 
 use super::{NOT_STARTED, WorkerDriver};
 use crate::threads::{BackgroundTask, die};
-use crate::worker::checkpoint::{local_copies, snapshot_copy, store_io};
+use crate::worker::checkpoint::snapshot_copy::{self, Source};
 use crate::worker::replica::Replica;
-use crate::worker::schedule::Work;
 use bytes::Bytes;
 use tarn_protocol::worker::{Changed, Replication};
 use tarn_protocol::{Role, Tick, WorkerId};
-use tarn_state::{Chore, State};
+
+impl WorkerDriver {
+    fn source(&self, standby: Role, worker: WorkerId, cut: Tick) -> Source {
+        let address = self.links.address(worker).expect("a primary is a member").to_owned();
+        Source { worker, address, id: self.snapshot_id(standby, cut) }
+    }
+}
 
 impl Replication for WorkerDriver {
     fn retire(&mut self, role: Role) {
         let Some(Replica { state, mirror, .. }) = self.end(role) else { return };
         self.mirrors.discard(mirror);
         if let Some(state) = state {
-            self.uploads.let_go(&self.process.leftovers, role.task, state);
+            self.uploads.let_go(role.task, state);
         }
-    }
-
-    fn set_aside(&mut self, role: Role) -> Option<Bytes> {
-        let mut replica = self.end(role)?;
-        self.mirrors.discard(replica.mirror.take());
-        let keys = replica.state.as_mut().and_then(State::take_changed_keys);
-        self.replicas.insert(role, replica);
-        keys
-    }
-
-    fn reuse(&mut self, former: Role, standby: Role) {
-        let replica = self.replicas.remove(&former).expect("it has been set aside");
-        self.begin_standby(standby, Replica { is_joining: true, ..replica });
-    }
-
-    fn reuse_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
-        let id = local_copies::id_in(&self.assignment, checkpoint, standby.task);
-        let work = store_io::reuse(self.process.clone(), standby, self.process.local.get(id));
-        let background = BackgroundTask::start(&self.process.bulk, work);
-        self.begin_standby(standby, Replica::new(&self.process, standby, background, true));
     }
 
     fn promote(&mut self, standby: Role, primary: Role) {
         let mut replica = self.replicas.remove(&standby).expect("a promotable standby has its state");
         replica.end_loan();
+        replica.stop_following();
         self.replicas.insert(primary, replica);
     }
 
@@ -56,37 +42,34 @@ impl Replication for WorkerDriver {
         running.cut(state, wanted)
     }
 
-    fn early_changes(&mut self, primary: Role, room_bytes: usize) -> Vec<Bytes> {
-        if self.is_resending_rows(primary)
-            && let Some(_turn) = self.scheduler.try_turn(Chore::Rebuild)
-        {
-            let deadline = self.scheduler.deadline(Work::Turn);
-            let is_left = self.replica(primary).resend_until(deadline, room_bytes);
-            self.pacing.note_backlog(is_left);
-        }
+    fn early_changes(&mut self, primary: Role) -> Vec<Bytes> {
         self.at_work(primary).map_or(Vec::new(), |(_, state)| state.take_early_chunks())
     }
 
-    fn keys_since(&mut self, primary: Role, checkpoint: Tick, limit_bytes: usize) -> Option<Bytes> {
-        self.replica(primary).state.as_ref()?.keys_since(primary.task, checkpoint, limit_bytes)
-    }
-
-    fn resend_rows(&mut self, primary: Role, keys: Vec<Bytes>) -> bool {
-        let replica = self.replica(primary);
-        replica.is_worth_resending(&keys).then(|| replica.to_resend.add(keys)).is_some()
-    }
-
-    fn is_resending_rows(&mut self, primary: Role) -> bool {
-        !self.replica(primary).to_resend.is_done()
-    }
-
     fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick) {
-        let address = self.links.address(from).expect("a primary is a member").to_owned();
-        let background = BackgroundTask::start(
-            &self.process.bulk,
-            snapshot_copy::copy(self.process.clone(), standby, from, address, cut),
+        // A task that is only being moved is protected meanwhile, and its next primary should have every file.
+        let is_urgent = self.assignment.tasks[standby.task.index()].moving.is_none() && self.checkpoint != Tick::ZERO;
+        let checkpoint = is_urgent.then(|| (self.instance().checkpoints.of(standby.task).clone(), self.checkpoint));
+        let (source, (first_primary, is_replaced)) = (self.source(standby, from, cut), tokio::sync::oneshot::channel());
+        let copy = snapshot_copy::copy(self.process.clone(), standby, source, checkpoint, is_replaced);
+        let (job, background) = (&self.process.job, BackgroundTask::start(&self.process.bulk, copy));
+        let mirror = job.program.mirror(job.topology.locate(standby.task).0);
+        self.replicas.insert(
+            standby,
+            Replica {
+                mirror,
+                first_primary: Some(first_primary),
+                ..Replica::new(&self.process, standby, background, true)
+            },
         );
-        self.begin_standby(standby, Replica::new(&self.process, standby, background, true));
+    }
+
+    fn follow_files(&mut self, standby: Role, from: WorkerId, checkpoint: Tick) {
+        let (process, source) = (self.process.clone(), self.source(standby, from, checkpoint));
+        let follow = move |mark| {
+            BackgroundTask::start(&process.bulk, snapshot_copy::follow(process.clone(), standby, source, mark))
+        };
+        self.replica(standby).follow_when_applied(Box::new(follow));
     }
 
     fn hold(&mut self, standby: Role, chunk: Bytes) {
@@ -100,20 +83,17 @@ impl Replication for WorkerDriver {
         self.replica(standby).pending_changes.complete(size_bytes as u64);
     }
 
-    fn apply_to_stale(&mut self, standby: Role, chunk: Bytes) {
-        let size_bytes = chunk.len();
-        self.hold(standby, chunk);
-        self.apply(standby, size_bytes);
-        let replica = self.replica(standby);
-        replica.stale_bytes = replica.pending_changes.complete_bytes();
-    }
-
     fn forget(&mut self, standby: Role) {
         self.replica(standby).pending_changes.forget_incomplete();
+        self.replica(standby).stop_following();
     }
 
     fn is_behind(&mut self, standby: Role) -> bool {
         self.replicas[&standby].is_behind(&self.process.disk_space)
+    }
+
+    fn lacks_files(&self) -> bool {
+        self.process.stored_files.are_in_use()
     }
 
     fn lacks_room(&self) -> bool {

@@ -62,20 +62,20 @@ counters! {
     relayed_bytes,
     /// Cuts sent to standbys.
     state_bytes,
-    /// Snapshots sent to new standbys, and the digests that those with leftovers sent back.
+    /// Files sent to new standbys.
     copied_bytes,
-    /// Sent to the object store while a checkpoint waited.
+    /// Files sent to standbys that follow a checkpoint.
+    followed_bytes,
+    /// Sent to the object store.
     uploaded_bytes,
-    /// Sent to the object store afterwards, to replace chains.
-    materialized_bytes,
-    /// Parts of checkpoints that were the one before and the rows that had changed, instead of the task's own files.
-    chained_parts,
-    /// Standbys that began with the copy that this worker had kept, and were sent only the rows that had changed.
+    /// New standbys that found a local copy of their task on this worker, and fetched only the files that it lacked.
     returned_standbys,
     /// Checkpoints' files that came from the object store, because this worker had no local copy.
     downloaded_bytes,
     /// States that were restored from this worker's local copy of a checkpoint.
     restored_locally,
+    /// Replicas that started before all their files had come, and could read those from the object store meanwhile.
+    lazy_starts,
     /// Time that went to making standbys.
     rebuild_ms,
     /// Time that went to writing and uploading checkpoints.

@@ -43,12 +43,14 @@ pub(crate) fn take(
         (task, std::mem::take(&mut running.stepping))
     };
     let stepping = running.map(account).collect();
-    let size = |(role, it): (&Role, &Replica)| Some((role.task, it.primary_bytes()?));
-    let sizes = Vec::from_iter(driver.replicas.iter().filter_map(size));
+    let size = |(role, it): (&Role, &Replica)| {
+        it.primary_stats().map(|stats| ((role.task, stats.size_bytes), (role.task, stats.footprint_bytes)))
+    };
+    let (sizes, footprints): (Vec<_>, _) = driver.replicas.iter().filter_map(size).unzip();
     process.disk_probe.review();
     let disk = process.disk_space.account(process.disk_probe.is_stuck());
     process.counters.primary_bytes.set(sizes.iter().map(|(_, size_bytes)| size_bytes).sum());
-    let effort = LoadReport { sizes, ..meter.take(stepping, waits, is_behind) };
+    let effort = LoadReport { sizes, footprints, ..meter.take(stepping, waits, is_behind) };
     let is_log_behind = driver.archive.is_behind();
     let held = driver.replicas.values_mut().map(|it| it.review_wait(&process.disk_space, is_log_behind)).max();
     let is_member = worker.record().assignment.member(process.me.id).is_some();
@@ -68,9 +70,8 @@ pub(crate) fn take(
         .standby_lag_bytes
         .set(driver.replicas.values().map(|it| it.pending_changes.complete_bytes()).sum());
     process.counters.copied_bytes.set(process.snapshots.copied_bytes.load(Relaxed));
-    process.counters.uploaded_bytes.set(process.uploaded.awaited_bytes.load(Relaxed));
-    process.counters.materialized_bytes.set(process.uploaded.background_bytes.load(Relaxed));
-    process.counters.chained_parts.set(process.uploaded.chained_parts.load(Relaxed));
+    process.counters.uploaded_bytes.set(process.uploaded_bytes.load(Relaxed));
+    process.counters.followed_bytes.set(process.snapshots.followed_bytes.load(Relaxed));
     process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
     process.counters.sent_log_disk_bytes.set(driver.archive.sizes.disk_bytes.load(Relaxed));
     process.counters.sent_log_disk_frames.set(driver.archive.sizes.disk_frames.load(Relaxed));

@@ -14,15 +14,14 @@ use super::sink::Sink;
 use super::task::TaskRunner;
 use crate::program::BroadcastCache;
 use crate::threads::{BackgroundTask, die};
-use bytes::Bytes;
 use pending_changes::PendingChanges;
 use queries::Loan;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::worker::Backpressure;
-use tarn_protocol::{Repairs, Role, TaskId, Tick};
-use tarn_state::{Chore, Materializer, PendingSnapshot, Resend, State};
+use tarn_protocol::{Repairs, Role};
+use tarn_state::{Mark, Scrub, Snapshot, State};
 
 /// Changes that wait to be applied go to disk beyond this, as they do while a large state is being copied.
 const UNAPPLIED_MEMORY_BYTES_MAX: u64 = 16 << 20;
@@ -36,8 +35,6 @@ const JOINING_OVERDUE_BYTES_MAX: u64 = 4 << 30;
 const OVERDRAFT_BYTES_MAX: u64 = 2 << 20;
 /// A mirror may never catch up with rows that keep changing. Until its standby has joined, a failure means a rollback.
 const DECODING_WAIT_MAX: Duration = Duration::from_secs(20);
-/// Rows are sent again only if their keys take less than this, or less than a byte for each row, which is about a tenth of them.
-const FEW_KEYS_BYTES: u64 = 256 << 10;
 
 pub(crate) struct Replica {
     /// `None` while it is being restored or copied, or is on loan to a query.
@@ -47,15 +44,14 @@ pub(crate) struct Replica {
     pub mirror: Option<Box<dyn BroadcastCache>>,
     pub is_mirror_current: bool,
     pub pending_changes: PendingChanges,
-    /// How many of its first bytes are for a state that was stale, and may not fit its rows.
-    pub stale_bytes: u64,
     /// The changes that a standby has been sent since its disk was full.
     pub overdraft_bytes: u64,
     /// The checkpoint whose cut lies among those changes.
     pub coming_checkpoint: Option<ComingCheckpoint>,
-    /// A standby's snapshot as of the last checkpoint that it has reached, until the round takes it.
-    pub reached_checkpoint: Option<(Tick, PendingSnapshot)>,
-    pub to_resend: Resend,
+    /// What fetches the files of the last checkpoint that a standby has reached.
+    pub following: Option<BackgroundTask>,
+    /// Dropped when the primary that a standby began with is replaced.
+    pub first_primary: Option<tokio::sync::oneshot::Sender<()>>,
     /// What it replays after a rollback.
     pub ledger_pages: Option<Arc<LedgerPages>>,
     /// Where its source must start other than the memo says.
@@ -66,8 +62,8 @@ pub(crate) struct Replica {
     pub joined_at: Option<Instant>,
     pub startup: Startup,
     pub sink: Option<Sink>,
-    /// What sends a primary's files in the background, from its first checkpoint on.
-    pub materializing: Option<(Materializer, BackgroundTask)>,
+    /// What a primary knows of its objects in the checkpoint store.
+    pub scrub: Arc<Scrub>,
     /// Whether this primary has yet to clear what queued up while it recovered.
     pub is_catching_up: bool,
     /// How many reviews in a row have found it waiting for the disk, with nothing done in between.
@@ -77,11 +73,13 @@ pub(crate) struct Replica {
 }
 
 pub(crate) struct ComingCheckpoint {
-    task: TaskId,
-    cut: Tick,
     /// How much is left to apply before it.
     after_bytes: u64,
+    follow: Follow,
 }
+
+/// Starts to fetch a checkpoint's files, given where its cut lies among the state's changes.
+pub(crate) type Follow = Box<dyn FnOnce(Mark) -> BackgroundTask>;
 
 pub(crate) fn state_dir(process: &Process, role: Role) -> PathBuf {
     process.dir.join(format!("task-{}-epoch-{}", role.task, role.since))
@@ -103,18 +101,17 @@ impl Replica {
             mirror: None,
             is_mirror_current: false,
             pending_changes,
-            stale_bytes: 0,
             overdraft_bytes: 0,
             coming_checkpoint: None,
-            reached_checkpoint: None,
-            to_resend: Resend::default(),
+            following: None,
+            first_primary: None,
             ledger_pages: None,
             repairs: Repairs::default(),
             is_joining: false,
             joined_at: None,
             startup: Startup::Passive,
             sink: None,
-            materializing: None,
+            scrub: Arc::default(),
             is_catching_up: false,
             held_reviews: 0,
             _loading_state: None,
@@ -145,9 +142,9 @@ impl Replica {
         }
     }
 
-    /// The size of its rows, if it is a primary that has started.
-    pub fn primary_bytes(&self) -> Option<u64> {
-        self.startup.running().and(self.state.as_ref()).map(|state| state.stats().size_bytes)
+    /// The sizes of its state, if it is a primary that has started.
+    pub fn primary_stats(&self) -> Option<tarn_state::Stats> {
+        self.startup.running().and(self.state.as_ref()).map(State::stats)
     }
 
     pub fn is_behind(&self, disk: &DiskSpace) -> bool {
@@ -181,8 +178,7 @@ impl Replica {
 
     /// Whether there are changes that could be applied now.
     pub fn can_apply(&self) -> bool {
-        let is_ready = |state: &State| !state.is_congested() && state.ready_bytes(1) > 0;
-        self.pending_changes.complete_bytes() > 0 && self.state.as_ref().is_some_and(is_ready)
+        self.pending_changes.complete_bytes() > 0 && self.state.as_ref().is_some_and(|state| !state.is_congested())
     }
 
     /// Whether steps, or a takeover that may come, are waiting for its upkeep.
@@ -208,43 +204,37 @@ impl Replica {
     }
 
     pub fn apply_until(&mut self, deadline: Instant) {
-        self.snapshot_if_at_checkpoint();
-        self.read_ahead();
+        self.follow_if_at_checkpoint();
         while self.can_apply() && Instant::now() < deadline {
             self.apply_one();
-            self.snapshot_if_at_checkpoint();
-            self.read_ahead();
+            self.follow_if_at_checkpoint();
         }
     }
 
-    /// The complete changes that it has now end at `cut`. An earlier checkpoint that it has yet to reach is skipped.
-    pub fn snapshot_when_applied(&mut self, task: TaskId, cut: Tick) {
-        self.coming_checkpoint =
-            Some(ComingCheckpoint { task, cut, after_bytes: self.pending_changes.complete_bytes() });
+    /// The complete changes that it has now end at a checkpoint's cut. An earlier checkpoint that it has yet to reach is skipped.
+    pub fn follow_when_applied(&mut self, follow: Follow) {
+        self.coming_checkpoint = Some(ComingCheckpoint { after_bytes: self.pending_changes.complete_bytes(), follow });
     }
 
-    /// Applies changes only if a checkpoint's cut is among them.
-    pub fn apply_to_checkpoint(&mut self, deadline: Instant) {
-        if self.coming_checkpoint.is_some() {
-            self.apply_until(deadline);
-        }
-    }
-
-    fn snapshot_if_at_checkpoint(&mut self) {
+    /// A fetch that is still under way is left to end. If each made way for the next, none might ever end.
+    fn follow_if_at_checkpoint(&mut self) {
         if let Some(state) = &mut self.state
             && let Some(coming) = self.coming_checkpoint.take_if(|coming| coming.after_bytes == 0)
+            && self.following.as_ref().is_none_or(BackgroundTask::is_finished)
         {
-            self.reached_checkpoint =
-                Some((coming.cut, state.snapshot_of_cut(coming.task, coming.cut, Chore::Checkpoint)));
+            self.following = Some((coming.follow)(state.mark()));
         }
     }
 
-    fn read_ahead(&mut self) {
-        while let Some(state) = self.state.as_mut().filter(|state| state.can_read_ahead())
-            && let Some(chunk) = self.pending_changes.preview().unwrap_or_else(|error| die(error))
-        {
-            state.read_ahead_for(chunk);
-        }
+    /// Its primary has been replaced.
+    pub fn stop_following(&mut self) {
+        (self.coming_checkpoint, self.following, self.first_primary) = (None, None, None);
+    }
+
+    /// Puts its primary's files in the place of its own changes up to `mark`.
+    pub fn follow(&mut self, mark: Mark, snapshot: Snapshot) {
+        self.end_loan();
+        self.state.as_mut().expect("it has been marked").follow(mark, snapshot);
     }
 
     /// What keeps a primary from taking records, of the things that the protocol does not know.
@@ -256,28 +246,6 @@ impl Replica {
         (!running.has_room()).then_some(Backpressure::Lookups).or_else(|| running.backpressure())
     }
 
-    /// Whether a standby is better sent the rows of these keys than a whole copy. Rows are sent by the event loop, and to
-    /// every standby, where a copy of a state that is in memory costs mostly the time of other threads.
-    pub fn is_worth_resending(&self, keys: &[Bytes]) -> bool {
-        let (keys_bytes, stats) =
-            (keys.iter().map(|list| list.len() as u64).sum::<u64>(), self.state.as_ref().map(State::stats));
-        stats.is_none_or(|it| it.size_bytes > it.cached_bytes || keys_bytes <= it.cached_rows.max(FEW_KEYS_BYTES))
-    }
-
-    /// Puts about `room_bytes` more of rows among the changes, for a standby that is returning. Returns whether time ran
-    /// out first.
-    pub fn resend_until(&mut self, deadline: Instant, room_bytes: usize) -> bool {
-        while !self.to_resend.is_done()
-            && let Some(state) = self.state.as_mut().filter(|it| !it.is_congested() && it.uncut_bytes() < room_bytes)
-        {
-            if Instant::now() >= deadline {
-                return true;
-            }
-            state.resend_some(&mut self.to_resend).unwrap_or_else(|error| die(error));
-        }
-        false
-    }
-
     /// A slice of the state's upkeep. Returns whether there is more to do at once.
     pub fn maintain(&mut self) -> bool {
         self.state.as_mut().is_some_and(|state| state.maintain().unwrap_or_else(|error| die(error)))
@@ -287,10 +255,8 @@ impl Replica {
         self.held_reviews = 0;
         let state = self.state.as_mut().expect("changes are applied only once the state is here");
         let Some(chunk) = self.pending_changes.pop().unwrap_or_else(|error| die(error)) else { return };
-        let applied = if self.stale_bytes > 0 { state.apply_to_stale(&chunk) } else { state.apply(&chunk) };
-        self.stale_bytes = self.stale_bytes.saturating_sub(chunk.len() as u64);
+        state.apply(&chunk).unwrap_or_else(|error| die(error));
         self.coming_checkpoint.iter_mut().for_each(|coming| coming.after_bytes -= chunk.len() as u64);
-        applied.unwrap_or_else(|error| die(error));
         self.mirror.iter_mut().for_each(|mirror| mirror.note_changes(&chunk));
         self.is_mirror_current = false;
     }
@@ -300,35 +266,7 @@ impl Replica {
 mod tests {
     use super::*;
     use std::path::Path;
-    use std::time::Duration;
     use tarn_state::Pool;
-
-    #[test]
-    fn a_returning_standby_is_sent_each_row_once_and_only_as_there_is_room() {
-        const ROWS: usize = 20_000;
-        const ROW_BYTES: usize = 1000;
-        const ROOM_BYTES: usize = 1 << 20;
-        let (dir, pool) = (tempfile::tempdir().unwrap(), Pool::new(1 << 30).unwrap());
-        let (mut state, mut rows) = (State::create(&pool, dir.path().join("task")), Vec::new());
-        for key in 0..ROWS {
-            state.resolve(&[&key.to_le_bytes()], &mut rows).unwrap();
-            state.set(rows[key], 0, &[1; ROW_BYTES]);
-            state.end_step();
-        }
-        state.cut(false);
-        let keys = state.take_changed_keys().unwrap();
-        let mut replica = Replica { state: Some(state), ..Replica::with(PendingChanges::new(dir.path().into(), 0)) };
-        replica.to_resend.add(vec![keys; 3]);
-
-        let mut sent_bytes = 0;
-        while !replica.to_resend.is_done() {
-            replica.resend_until(Instant::now() + Duration::from_secs(3600), ROOM_BYTES);
-            let cut_bytes: usize = replica.state.as_mut().unwrap().cut(true).iter().map(Bytes::len).sum();
-            assert!(cut_bytes < 2 * ROOM_BYTES, "one cut has {cut_bytes} bytes");
-            sent_bytes += cut_bytes;
-        }
-        assert_eq!(sent_bytes / (ROWS * ROW_BYTES), 1);
-    }
 
     /// One whose state is congested, or not, as the function says. Its rows fit unless the pool leaves room for others.
     fn with_congestion(dir: &Path) -> (Replica, impl Fn(bool) + use<>) {
