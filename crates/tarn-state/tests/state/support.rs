@@ -72,7 +72,8 @@ pub fn relieve(state: &mut State) -> Result<()> {
 }
 
 pub fn finish(state: &mut State, pending: PendingSnapshot) -> Result<Snapshot> {
-    let mut ready = Box::pin(pending.ready());
+    // An async test may have used up its task's budget, and nothing here yields to renew that.
+    let mut ready = Box::pin(tokio::task::unconstrained(pending.ready()));
     eventually(|| state.maintain().err().map(Err).or_else(|| ready.as_mut().now_or_never()))
 }
 
@@ -160,3 +161,10 @@ pub fn remove(path: &Path) {
 
 /// The ways in which a disk damages a file.
 pub const DAMAGES: [fn(&Path); 3] = [flip_middle, truncate, remove];
+
+#[tokio::test]
+async fn an_async_test_that_has_used_up_its_budget_still_gets_its_snapshot() {
+    while tokio::task::coop::consume_budget().now_or_never().is_some() {}
+    let worker = Worker::new(ROOMY);
+    assert_eq!(snapshot(&mut worker.create()).size_bytes(), 0);
+}
