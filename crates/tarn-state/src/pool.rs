@@ -58,6 +58,8 @@ struct Shared {
     waker: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Jobs that all its states' stores have yet to finish.
     jobs_queued: AtomicUsize,
+    /// Steps that are waiting for rows.
+    waiting_steps: AtomicUsize,
     usages: Mutex<Usages>,
     spares: Spares,
     writers: Threads,
@@ -112,6 +114,7 @@ impl Pool {
             slack: Slack::default(),
             waker: OnceLock::new(),
             jobs_queued: AtomicUsize::new(0),
+            waiting_steps: AtomicUsize::new(0),
             usages: Mutex::default(),
             spares: Spares::default(),
             writers: Threads::crowd("state-write", WRITERS_MAX)?,
@@ -149,6 +152,18 @@ impl Pool {
     /// How many rows its states have waited for since this was last asked, because they had not been read ahead.
     pub fn take_awaited_reads(&self) -> u64 {
         self.0.awaited_reads.swap(0, Relaxed)
+    }
+
+    /// Whether a step is waiting for rows at this moment, from the disk or the object store.
+    pub fn is_awaiting_rows(&self) -> bool {
+        self.0.waiting_steps.load(Relaxed) > 0
+    }
+
+    pub(crate) fn await_rows<T>(&self, wait: impl FnOnce() -> T) -> T {
+        self.0.waiting_steps.fetch_add(1, Relaxed);
+        let outcome = wait();
+        self.0.waiting_steps.fetch_sub(1, Relaxed);
+        outcome
     }
 
     /// Has `waker` called, on some other thread, whenever rows that were read ahead have come. Only the first counts.

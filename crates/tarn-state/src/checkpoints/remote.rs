@@ -58,7 +58,10 @@ impl Remote for StoredFiles {
         let reading = self.runtime.spawn(reads.buffered(READS_MAX).try_collect());
         // The caller may be inside a task of Tokio's, which cannot yield to renew its budget.
         match futures::executor::block_on(tokio::task::unconstrained(reading)) {
-            Ok(answers) => answers.map_err(|error| Error::Unavailable(error.to_string())),
+            Ok(answers) => answers.map_err(|error| match error {
+                crate::Error::Unavailable(reason) => Error::Unavailable(reason),
+                error => Error::Unavailable(error.to_string()),
+            }),
             Err(stopped) => Err(Error::Unavailable(stopped.to_string())),
         }
     }

@@ -72,7 +72,9 @@ impl State {
         for (row, claim) in rows.into_iter().zip(&claims) {
             let own_place = || (&own, places.next().expect("there are more numbers than keys"));
             let (reading, place) = claim.as_ref().map_or_else(own_place, |(reading, place)| (reading, *place));
-            self.fill(row, reading.body(place)?);
+            let read = || reading.body(place);
+            let body = if reading.is_done() { read() } else { self.account.pool.await_rows(read) };
+            self.fill(row, body?);
         }
         if awaited > 0 {
             self.counts.awaited_time += started.elapsed();

@@ -3,8 +3,8 @@
 use crate::support::*;
 use bytes::Bytes;
 use std::ops::Range;
-use std::sync::mpsc;
-use tarn_state::State;
+use std::sync::{Arc, mpsc};
+use tarn_state::{FileInfo, Pool, Remote, Snapshot, State};
 
 /// Rows that have long left the cache of a [`spilled`] state.
 const COLD: Range<u32> = 0..10;
@@ -92,4 +92,31 @@ fn so_is_one_that_is_made_while_every_row_is_back_in_memory() {
     assert!(!state.can_read_ahead());
     write(&mut state, 0..4000, 2).unwrap();
     verify(&mut state, 0..4000, 2).unwrap();
+}
+
+/// Serves another worker's files, and says for each read whether the pool tells of a step that waits.
+struct Witness(Snapshot, Pool, mpsc::Sender<bool>);
+
+impl Remote for Witness {
+    fn read(&self, ranges: &[(&FileInfo, Range<u64>)]) -> tarn_segments::Result<Vec<Bytes>> {
+        let Witness(snapshot, pool, seen) = self;
+        seen.send(pool.is_awaiting_rows()).unwrap();
+        let files = snapshot.view().segments();
+        let find = |info| files.iter().find(|file| file.info() == info).unwrap();
+        ranges.iter().map(|(info, range)| find(*info).read(range.clone())).collect()
+    }
+}
+
+#[test]
+fn a_step_that_waits_for_the_object_store_can_be_told_from_one_that_hangs() {
+    let (primary, lazy, (sender, seen)) = (Worker::new(CRAMPED), Worker::new(CRAMPED), mpsc::channel());
+    let whole = snapshot(&mut spilled(&primary));
+    let without_files = Snapshot::open(&lazy.folder, &whole.list()).unwrap();
+    lazy.folder.set_remote(Arc::new(Witness(whole, lazy.pool.clone(), sender)));
+    let mut state = State::open(&lazy.pool, &without_files).unwrap();
+    assert!(!seen.try_iter().any(|is_awaited| is_awaited), "no step waits while it opens");
+
+    verify(&mut state, COLD, 1).unwrap();
+    assert_eq!(seen.try_recv(), Ok(true));
+    assert!(!lazy.pool.is_awaiting_rows());
 }

@@ -27,7 +27,7 @@ const WARNING_SILENCES: u32 = 4;
 
 const SAMPLES_PER_SILENCE: u32 = 32;
 /// How the names begin of the runtime's threads, the state's and RocksDB's. No stage hands its own code to those.
-const OWN_THREADS: [&str; 3] = [threads::NAME_PREFIX, "state-", "rocksdb:"];
+const OWN_THREADS: [&str; 4] = [threads::NAME_PREFIX, "state-", "segment-", "rocksdb:"];
 /// Together they leave most of [`SENDING_TIME`] for the sending.
 const WAITER_LOOKS: u32 = 4;
 const WAITER_LOOK_INTERVAL: Duration = Duration::from_millis(10);
@@ -129,10 +129,16 @@ fn watch_rounds(process: &Process, event_loop: Pid, news: &Sender<FromWorker>) {
         }
         (0..SAMPLES_PER_SILENCE).for_each(|_| sample(&process.activity, event_loop, silence / SAMPLES_PER_SILENCE));
         let is_stuck = process.activity.progress.load(Relaxed) == before;
-        if rounds.note(is_stuck, StageMarker::running, "returns: it is very slow, or in a loop") {
-            // A stage whose state is on a disk that has stopped is not to blame.
-            let Some(stage) = StageMarker::running().filter(|_| !is_in_state(event_loop, WAITING_FOR_DISK)) else {
-                die("a step or the disk has held this worker up for too long")
+        // A stage is not to blame if its state is on a disk that has stopped, or in a store that is away.
+        let lacks_rows = process.pool.is_awaiting_rows();
+        let until = match lacks_rows {
+            true => "has its state: the disk or the checkpoint store is very slow, or away",
+            false => "returns: it is very slow, or in a loop",
+        };
+        if rounds.note(is_stuck, StageMarker::running, until) {
+            let is_blameless = lacks_rows || is_in_state(event_loop, WAITING_FOR_DISK);
+            let Some(stage) = StageMarker::running().filter(|_| !is_blameless) else {
+                die("a step, the disk or the checkpoint store has held this worker up for too long")
             };
             break (stage, Offence::Hung(silence * STUCK_SILENCES));
         }
