@@ -5,7 +5,7 @@
 **Wrong guesses.** A merge that was awaited for ever, or threads starved by their low priority. Either would have left a thread in one of the pools, and the process had none.
 
 **Cause.** Tokio lets a task finish 128 operations without yielding, and then has its channels say "not ready" until it yields. On crowded cores, background work often ends before the test awaits it, so the test never yields.
-The tests' `finish` then polled the snapshot's channel in a loop that does not yield either. This was found by reading and by elimination: the hung process had ended before its budget could be looked at.
+The tests' `finish` then polled the snapshot's channel in a loop that does not yield either. On a single core it hung again at the first try, and a debugger showed the poll being refused for lack of budget.
 
 Workers await their snapshots, and an import polls each time in a new `block_on`, so only tests were affected.
 
