@@ -74,7 +74,7 @@ class Process:
 class Cluster:
     """`layout` lists (node, role, index). `program` gives the command for a version of the job."""
 
-    binaries = BINARIES
+    binaries, consent_id = BINARIES, None
 
     def __init__(self, folder, layout, program, settings, parallelism, fixed_ports, tell, renames=False, clocks=False):
         self.folder, self.layout, self.program, self.settings, self.parallelism = folder, layout, program, settings, parallelism
@@ -102,7 +102,9 @@ class Cluster:
             self.answers[url] = (time.time(), status if code == 200 else {})
             if any(map(self.is_right_about_clocks, status.get("warnings", []))):
                 self.set_the_clocks()
-            if status.get("state") == "failed" or "error" in status and code not in (200, 503):
+            if question := re.search(r"To consent, start the job with --go-back (\w+)", status.get("error") or ""):
+                self.consent_id = question[1]
+            elif status.get("state") == "failed" or "error" in status and code not in (200, 503):
                 self.failure = self.failure or status["error"]
             if code == 200 and (best := self.status()):
                 summary = {name: best.get(name) for name in ("state", "protected", "rollbacks", "takeovers", "epoch")}

@@ -9,7 +9,7 @@ from pathlib import Path
 # A breach begins with the name of the check that found it.
 CHECKS = {
     "P1 P56-P58 P60 P61 P64 exactly once": ("inputs", "rejects", "missing", "wrong", "input"),
-    "P2 P4 P5 P7 P9 P10 P65 P68 one history, in order": ("links", "branches", "cloth", "diamond", "state", "order"),
+    "P2 P4 P5 P7 P9 P10 P65 P68 P71 P74 one history, in order": ("links", "branches", "cloth", "diamond", "state", "order"),
     "P2 P47 what readers saw stands": ("readers",),
     "P3 P18-P21 P26-P28 output resumes before healing": ("stall", "rivalry"),
     "P8 tarn state stands": ("tarn state",),
@@ -19,6 +19,7 @@ CHECKS = {
     "P34 clocks and timers": ("clock", "timers"),
     "P35 no late records": ("late",),
     "P49 tables": ("tables",),
+    "P73 savepoints": ("savepoint",),
     "the checker and the rig themselves": ("checker", "the rig"),
 }
 
