@@ -44,7 +44,7 @@ def draw_settings(draw, options):
     flags["memory"] = draw.choice(["16MiB", "32MiB"]) if it["ballast"] else flags["memory"]
     if flags["relays"] == "always" or flags["report-tree"] == "always":
         it["doubled"] = draw.randint(0, it["hosts"] - 1)
-    it |= dict(large=draw.choice([0.002, 0.002, 0.03]), switches=draw.random() < 0.4, renames=draw.random() < 0.3, clocks=draw.random() < 0.25, stretch=1, python=False)
+    it |= dict(large=draw.choice([0.002, 0.002, 0.03]), switches=draw.random() < 0.4, renames=draw.random() < 0.3, clocks=draw.random() < 0.25, stretch=1, python=False, stripes=1)
     flags |= {"cut-interval": "5s"} if draw.random() < 0.12 else {}
     fix_settings(it, flags, options)
     return it, flags
@@ -77,6 +77,7 @@ class Round:
         self.is_upgrading = self.expects_exits = self.refusals_are_due = self.is_over = False
         self.shown, self.healed_at, self.oracle.calls = [], None, []
         arguments = ["--oracle", f"{HUB}:7000", "--ballast-words", str(it["ballast"])] + ["--tables"] * it["tables"]
+        arguments += ["--stripes", str(it["stripes"])] * (it["stripes"] > 1)
         program = lambda level: [BINARIES / it["job"], "--prefix", self.prefix, *(arguments if it["job"] == "loom" else ["--level", str(level)])]
         if it["python"]:
             program = lambda _: [*PYTHON_LOOM, "--prefix", self.prefix, "--oracle", f"{HUB}:7000"]

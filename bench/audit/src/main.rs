@@ -33,6 +33,9 @@ struct Arguments {
     /// How many words of ballast each of the 4,999 plain lanes keeps
     #[arg(long, default_value_t = 0)]
     ballast_words: usize,
+    /// A record changes one of this many parts of its ballast. With several, changes are stored and sent as patches
+    #[arg(long, default_value_t = 1)]
+    stripes: u64,
 }
 
 /// A service that never gives the same answer twice.
@@ -90,7 +93,7 @@ fn weave(branches: [Branch; 2], chain: &mut Chain, cx: &mut Context<String>) -> 
     Cloth { knot: chain.tie(branches[0].knot.sum.wrapping_sub(branches[1].knot.sum), cx), branches }
 }
 
-fn loom(Arguments { oracle, prefix, tables, ballast_words }: Arguments) -> Job {
+fn loom(Arguments { oracle, prefix, tables, ballast_words, stripes }: Arguments) -> Job {
     let named = |name: &str| format!("{prefix}{name}");
     let job = Job::new(named("loom"));
     let source = |side: &str| {
@@ -125,7 +128,7 @@ fn loom(Arguments { oracle, prefix, tables, ballast_words }: Arguments) -> Job {
         "plain",
         move |link, (chain, pad, ballast): &mut (Chain, String, Ballast), cx| {
             let branch = plain(link, chain, pad, cx);
-            ballast.renew(&branch.knot, ballast_words);
+            ballast.renew(&branch.knot, ballast_words, stripes);
             branch
         },
     );

@@ -45,10 +45,15 @@ pub struct Ballast(Vec<u64>);
 
 impl Ballast {
     /// Replaces the words with those of `knot`. Panics unless they were those of the knot before.
-    pub fn renew(&mut self, knot: &Knot, count: usize) {
+    ///
+    /// Each knot changes only one of the `stripes` equal parts.
+    pub fn renew(&mut self, knot: &Knot, count: usize, stripes: u64) {
         let hash_of_lane = knot.lane.bytes().fold(0, |hash: u64, byte| hash.wrapping_mul(31) ^ u64::from(byte));
         let next = |word: &u64| Some((word ^ word >> 29).wrapping_mul(0x9E37_79B9_7F4A_7C15));
-        let words_at = |n: u64| std::iter::successors(next(&(hash_of_lane ^ n << 48)), next).take(count);
+        let words_at = |n: u64| {
+            let seeds = (0..stripes).map(move |stripe| hash_of_lane ^ stripe ^ ((n + stripe) / stripes) << 48);
+            seeds.flat_map(|seed| std::iter::successors(next(&seed), next).take(count / stripes as usize))
+        };
         assert!(knot.n == 1 || words_at(knot.n - 1).eq(self.0.iter().copied()), "{} has the wrong ballast", knot.lane);
         self.0 = words_at(knot.n).collect();
     }
