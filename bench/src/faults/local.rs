@@ -28,14 +28,19 @@ pub fn spilling(mut options: Options) -> Options {
 
 /// Waits until every copy of every task has been in its place for the whole of the last checkpoint.
 pub fn await_copies(run: &Run) -> Result<Status> {
+    await_counted_copies(run).map(|(status, _)| status)
+}
+
+/// The same. It also gives the work that had been done at a time before that checkpoint.
+fn await_counted_copies(run: &Run) -> Result<(Status, Work)> {
     loop {
-        let epoch = run.engine.await_settled()?.epoch;
+        let (epoch, work) = (run.engine.await_settled()?.epoch, Work::so_far(run));
         run.engine.await_checkpoint()?;
         run.engine.await_checkpoint()?;
         run.hold(RUN_UP)?;
         let status = run.engine.status()?;
         if status.epoch == epoch {
-            return Ok(status);
+            return Ok((status, work));
         }
     }
 }
@@ -44,8 +49,7 @@ pub fn recovery(name: &str, options: Options) -> Result<Report> {
     let mut report = Run::conduct(name, &spilling(options), |run| {
         restart_in_place(run)?;
 
-        let before = await_copies(run)?;
-        let files = FilesHeld::by(run, &before)?;
+        let (before, files) = FilesHeld::await_copies(run)?;
         let parallelism = before.primaries().map(|(_, task)| task.index + 1).max().unwrap_or(1);
         run.strike("tarn stop, and a new start", |run| {
             run.engine.command("stop")?;
@@ -83,18 +87,40 @@ pub fn recovery(name: &str, options: Options) -> Result<Report> {
 
 /// Kills every process, which on a cluster also loses whatever was not synced.
 pub fn restart_in_place(run: &mut Run) -> Result<()> {
-    let before = await_copies(run)?;
-    let files = FilesHeld::by(run, &before)?;
+    let (before, files) = FilesHeld::await_copies(run)?;
     run.kill_everything()?;
     expect_nothing_moved(run, &before, &files)
 }
 
-/// The files of the workers' states, each with when it was written.
-pub struct FilesHeld(Vec<(PathBuf, SystemTime)>);
+/// What a record may add to its task's files. A card's row is forty times as large.
+const CHANGED_BYTES_PER_RECORD: u64 = 50;
+
+/// The counts that explain why a primary has files that its standby's worker lacks.
+struct Work {
+    records: u64,
+    compacted_bytes: u64,
+}
+
+impl Work {
+    fn so_far(run: &Run) -> Work {
+        let watch = run.engine.watch();
+        Work { records: watch.counter("records"), compacted_bytes: watch.counter("compacted_bytes") }
+    }
+}
+
+/// What the workers had on their disks before a fault.
+pub struct FilesHeld {
+    /// Each with when it was written.
+    files: Vec<(PathBuf, SystemTime)>,
+    /// The files include all of this.
+    work: Work,
+    copied_bytes: u64,
+}
 
 impl FilesHeld {
-    pub fn by(run: &Run, status: &Status) -> Result<FilesHeld> {
-        let mut files = Vec::new();
+    /// As [`await_copies`], and notes the files.
+    pub fn await_copies(run: &Run) -> Result<(Status, FilesHeld)> {
+        let ((status, work), mut files) = (await_counted_copies(run)?, Vec::new());
         for worker in &status.workers {
             let paths = fs::read_dir(run.engine.folder(worker)?.join(FILES))?.flatten().map(|entry| entry.path());
             // A file is read-only once a local copy has it.
@@ -102,13 +128,20 @@ impl FilesHeld {
             files.extend(kept.filter_map(|path| written_at(&path).map(|at| (path, at))));
         }
         ensure!(!files.is_empty(), "no worker has any files");
-        Ok(FilesHeld(files))
+        Ok((status, FilesHeld { files, work, copied_bytes: run.engine.watch().counter("copied_bytes") }))
     }
 
-    /// No count of bytes could show this, since a primary may merge any of its files into new ones meanwhile.
-    pub fn expect_none_fetched_again(&self) -> Result<()> {
-        let again = Vec::from_iter(self.0.iter().filter(|(path, at)| written_at(path).is_some_and(|now| now != *at)));
+    /// Once so many `copies` of each task have returned: they were sent only what records have changed or compaction has
+    /// written since, and no file that they had. That compaction counts is the known issue state-47.
+    pub fn expect_only_news_sent(&self, run: &mut Run, copies: u64) -> Result<()> {
+        let again =
+            Vec::from_iter(self.files.iter().filter(|(path, at)| written_at(path).is_some_and(|now| now != *at)));
         ensure!(again.is_empty(), "workers fetched files that they had: {again:?}");
+        let (sent, now) = (run.engine.watch().counter("copied_bytes") - self.copied_bytes, Work::so_far(run));
+        let (records, compacted) = (now.records - self.work.records, now.compacted_bytes - self.work.compacted_bytes);
+        let account = format!("{sent} bytes were sent, after {records} records and {compacted} bytes of compaction");
+        ensure!(sent <= copies * (records * CHANGED_BYTES_PER_RECORD + compacted), "{account}");
+        run.note(account);
         Ok(())
     }
 }
@@ -118,7 +151,7 @@ fn written_at(path: &Path) -> Option<SystemTime> {
 }
 
 /// After a start of new processes: no primary has downloaded anything, and every standby has gone on from its files.
-fn expect_nothing_moved(run: &Run, before: &Status, files: &FilesHeld) -> Result<()> {
+fn expect_nothing_moved(run: &mut Run, before: &Status, files: &FilesHeld) -> Result<()> {
     let status = run.engine.await_checkpoint()?;
     let sum = |name| status.workers.iter().map(|worker| worker.counter(name)).sum::<u64>();
     let [restores, downloaded, returns] = ["restored_locally", "downloaded_bytes", "returned_standbys"].map(sum);
@@ -129,7 +162,7 @@ fn expect_nothing_moved(run: &Run, before: &Status, files: &FilesHeld) -> Result
         "{restores} of {primaries} primaries and {returns} of {standbys} standbys came from local disks, and {downloaded} \
          bytes were downloaded"
     );
-    files.expect_none_fetched_again()
+    files.expect_only_news_sent(run, standbys.div_ceil(primaries))
 }
 
 #[derive(Clone, Copy, Debug)]

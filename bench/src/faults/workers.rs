@@ -1,7 +1,7 @@
 //! Cases in which workers die, pause or lose their disks.
 
 use super::RUN_UP;
-use super::local::{FilesHeld, await_copies};
+use super::local::FilesHeld;
 use crate::rig::{Status, Worker};
 use crate::run::{Aftermath, Options, Report, Run};
 use anyhow::{Context, Result, ensure};
@@ -35,7 +35,7 @@ pub fn pause_each(name: &str, options: Options) -> Result<Report> {
     })
 }
 
-/// The state has spilled, and each worker in turn must return with the files of every task, and be sent none of them again.
+/// The state has spilled, and each worker in turn must return with the files of every task, and be sent only what is new.
 /// Each then gets its primaries back, and the checker sees what it holds.
 pub fn pause_and_return(name: &str, mut options: Options) -> Result<Report> {
     // No other worker can take a standby meanwhile, so all that is copied is for the one that returns.
@@ -44,20 +44,15 @@ pub fn pause_and_return(name: &str, mut options: Options) -> Result<Report> {
     options.engine.extra_flags.push("--memory=96MiB".to_owned());
     Run::conduct(name, &options, |run| {
         for Worker { name, .. } in run.engine.status()?.workers {
-            let status = await_copies(run)?;
+            let (status, files) = FilesHeld::await_copies(run)?;
             let (victim, before) = (status.worker(&name)?, status.worker(&name)?.counter("returned_standbys"));
-            let files = FilesHeld::by(run, &status)?;
-            let copied_before = run.engine.watch().counter("copied_bytes");
             expect_takeover_alone(&run.pause(victim)?, victim)?;
             let has_returned =
                 |it: &Worker| it.counter("returned_standbys") >= before + status.primaries().count() as u64;
             run.engine
                 .await_status("its copies to have returned", |status| status.worker(&name).is_ok_and(has_returned))?;
             run.engine.await_settled()?;
-            let copied = run.engine.watch().counter("copied_bytes") - copied_before;
-            let held: u64 = status.primaries().map(|(_, task)| task.size_bytes).sum();
-            files.expect_none_fetched_again()?;
-            run.note(format!("{name} held {held} bytes, and was sent {copied}"));
+            files.expect_only_news_sent(run, 1)?;
         }
         run.engine.await_settled()?;
         run.engine.await_checkpoint()?;

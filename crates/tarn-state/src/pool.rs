@@ -54,6 +54,7 @@ struct Shared {
     room_left_bytes: AtomicUsize,
     store_reads: AtomicU64,
     awaited_reads: AtomicU64,
+    compacted_bytes: AtomicU64,
     slack: Slack,
     waker: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Jobs that all its states' stores have yet to finish.
@@ -109,6 +110,7 @@ impl Pool {
             room_left_bytes: AtomicUsize::new(0),
             store_reads: AtomicU64::new(0),
             awaited_reads: AtomicU64::new(0),
+            compacted_bytes: AtomicU64::new(0),
             slack: Slack::default(),
             waker: OnceLock::new(),
             jobs_queued: AtomicUsize::new(0),
@@ -146,6 +148,11 @@ impl Pool {
         self.0.store_reads.load(Relaxed)
     }
 
+    /// About how much its states have ever written again, by merging files or by starting them afresh.
+    pub fn compacted_bytes(&self) -> u64 {
+        self.0.compacted_bytes.load(Relaxed)
+    }
+
     /// How many rows its states have waited for since this was last asked, because they had not been read ahead.
     pub fn take_awaited_reads(&self) -> u64 {
         self.0.awaited_reads.swap(0, Relaxed)
@@ -180,6 +187,10 @@ impl Pool {
 
     pub(crate) fn jobs_queued(&self) -> &AtomicUsize {
         &self.0.jobs_queued
+    }
+
+    pub(crate) fn count_compacted(&self, size_bytes: u64) {
+        self.0.compacted_bytes.fetch_add(size_bytes, Relaxed);
     }
 
     pub(crate) fn count_reads(&self, rows: usize) {

@@ -153,3 +153,21 @@ fn a_store_that_is_not_loaded_takes_no_memory_and_merges_nothing() {
     subject.settle();
     subject.check(KEYS);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// wide-31. Merging is the largest part of what slows a job down once its state has outgrown memory.
+    #[test]
+    #[should_panic(expected = "bytes were merged")]
+    fn rows_that_are_overwritten_take_no_more_merging_than_spilling() {
+        let ((mut subject, _), mut spilled_bytes, mut merged_bytes) = (loaded(500, SMALL), 0, 0);
+        for batch in 0..100 {
+            let before_bytes = subject.store.view().stats().stored_bytes;
+            subject.put((batch % 20..KEYS).step_by(20), 500);
+            spilled_bytes += subject.store.view().stats().stored_bytes - before_bytes;
+            merged_bytes += subject.settle();
+        }
+        assert!(merged_bytes <= spilled_bytes, "{merged_bytes} bytes were merged for {spilled_bytes} spilled");
+    }
+}

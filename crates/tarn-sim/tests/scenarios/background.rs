@@ -44,16 +44,18 @@ fn records_hardly_wait_for_a_checkpoint() {
     assert!(with * 2 < without, "records waited {with:?}, and {without:?} with no shares");
 }
 
-/// The gain differs much from seed to seed, so no single seed shows it.
+pub(super) fn waits_for_new_standbys(seed: u64) -> [Duration; 2] {
+    waits_with_and_without_shares(seed, 55, |sim| {
+        bounce_source(sim);
+        sim.run_until_next(Moment::Takeover);
+        sim.run_until_protected();
+    })
+}
+
+/// This guards the gain that there is. The wait should be halved, which is the known issue wide-46.
 #[test]
-fn records_hardly_wait_for_new_standbys() {
-    let waits = Vec::from_iter((0..10).map(|seed| {
-        waits_with_and_without_shares(seed, 55, |sim| {
-            bounce_source(sim);
-            sim.run_until_next(Moment::Takeover);
-            sim.run_until_protected();
-        })
-    }));
+fn shares_shorten_the_wait_for_new_standbys() {
+    let waits = Vec::from_iter((0..10).map(waits_for_new_standbys));
     let [with, without] = [0, 1].map(|side| waits.iter().map(|pair| pair[side]).sum::<Duration>());
     assert!(waits.iter().all(|[with, without]| with < without) && with * 7 < without * 4, "{waits:?}");
 }

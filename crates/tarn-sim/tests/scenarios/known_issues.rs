@@ -143,3 +143,11 @@ fn a_replay_keeps_to_its_limit_though_the_frontier_was_lost_with_the_leader() {
         sim.is_protected()
     });
 }
+
+/// wide-46. Holding copies back shortens the longest wait after a crash, but by less than half.
+#[test]
+#[should_panic(expected = "with no shares")]
+fn records_hardly_wait_for_new_standbys() {
+    let [with, without] = background::waits_for_new_standbys(0);
+    assert!(with * 2 < without, "records waited {with:?}, and {without:?} with no shares");
+}

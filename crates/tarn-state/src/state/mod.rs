@@ -163,7 +163,11 @@ impl State {
         self.end_step();
         self.leads = true;
         let (promise, pending) = PendingSnapshot::new();
-        self.start_sweep(if self.are_files_stale() { Kind::Rewrite } else { Kind::Changed }, Some(chore));
+        let is_stale = self.are_files_stale();
+        if is_stale {
+            self.account.pool.count_compacted(self.cache.arena.live_bytes() as u64);
+        }
+        self.start_sweep(if is_stale { Kind::Rewrite } else { Kind::Changed }, Some(chore));
         self.sweeps.submit(&self.store, Job::Snapshot(promise));
         pending
     }

@@ -64,6 +64,7 @@ impl Shared {
         let mut changing = self.changing.lock();
         // A commit drops empty runs, so the pieces that came during the merge can no longer be counted off either.
         changing.merged_pieces = self.written().pieces;
+        self.pool.count_compacted(merge.outputs().iter().map(|file| file.info().size_bytes).sum());
         merge.commit()?;
         self.publish(|_| ())
     }

@@ -201,6 +201,11 @@ fn rows_give_way_to_what_is_kept_beside_them_but_never_altogether() {
         Some(state.stats().cached_bytes as usize).filter(|cached_bytes| *cached_bytes <= BUDGET_BYTES / 100 * 38)
     });
     assert!(cached_bytes > BUDGET_BYTES / 4 && !state.is_congested());
+    // The files' indexes must not take the room that the rows have left.
+    let files = snapshot(&mut state);
+    files.view().load(u64::MAX).unwrap();
+    let index_bytes = files.view().stats().memory_bytes as usize;
+    assert!(index_bytes > 0 && cached_bytes + index_bytes < BUDGET_BYTES / 100 * 46, "{cached_bytes} + {index_bytes}");
     verify(&mut state, 0..15_000, 1).unwrap();
 }
 

@@ -96,6 +96,17 @@ impl Task {
         task
     }
 
+    /// The same, but its files were written while it had room. So they do not depend on how threads ran, and no merge is near.
+    async fn with_tidy_files(memory_bytes: usize) -> Task {
+        let mut task = Task::new(ROOMY).await;
+        [task.primary, task.standby] = [memory_bytes; 2].map(Worker::new).map(|worker| {
+            let copy = fetch(&task.primary.copy, &worker).0;
+            Replica { state: State::open(&worker.pool, &copy).unwrap(), copy, worker }
+        });
+        assert_eq!(task.primary.state.stats().cached_rows == u64::from(KEYS), memory_bytes == ROOMY);
+        task
+    }
+
     /// Version 0 deletes.
     fn change(&mut self, keys: Range<u32>, version: u8) {
         match version {
@@ -164,38 +175,76 @@ fn check(state: &mut State, rows: &Rows) {
         .unwrap();
 }
 
+const WAYS: Range<u8> = 0..4;
+
+/// Changes a few rows, gives the task a new primary in one of the [`WAYS`], and gives the bytes of its first checkpoint.
+async fn first_checkpoint_bytes(task: &mut Task, way: u8) -> u64 {
+    task.change(0..20, 2);
+    task.change(20..30, 0);
+    match way {
+        0 => {}
+        1 => _ = task.rejoin(),
+        2 => {
+            write(&mut task.primary.state, 100..110, 9).unwrap();
+            task.trade();
+            task.change(105..120, 3);
+            task.rejoin();
+        }
+        _ => task.roll_back().await.unwrap(),
+    }
+    task.change(KEYS..KEYS + 10, 2);
+    task.trade();
+    task.change(30..40, 2);
+    let uploaded_bytes = task.checkpoint(true).await;
+    task.place.prune(task.last()).await;
+    task.restore(&Worker::new(ROOMY)).await.unwrap();
+    uploaded_bytes
+}
+
 #[tokio::test]
 async fn however_a_primary_came_by_its_state_its_first_checkpoint_costs_what_has_changed() {
-    for (memory_bytes, way) in [ROOMY, SPILLING].into_iter().flat_map(|memory| (0..3).map(move |way| (memory, way))) {
-        let mut task = Task::new(memory_bytes).await;
+    for (memory_bytes, way) in [ROOMY, SPILLING].into_iter().flat_map(|memory| WAYS.map(move |way| (memory, way))) {
+        let mut task = Task::with_tidy_files(memory_bytes).await;
+        let slight_bytes = task.primary.copy.size_bytes() / 50;
+        let uploaded_bytes = first_checkpoint_bytes(&mut task, way).await;
+        assert!(uploaded_bytes < slight_bytes, "{uploaded_bytes} bytes, in way {way}");
+        // Nor has a rewrite only been put off.
+        task.primary.state.settle().unwrap();
+        assert!(task.checkpoint(true).await < slight_bytes, "in way {way}");
+    }
+}
+
+#[tokio::test]
+async fn a_new_primary_that_is_still_merging_uploads_only_new_files() {
+    for way in WAYS {
+        let mut task = Task::new(SPILLING).await;
         let stored = task.primary.copy.clone();
-        task.change(0..20, 2);
-        match way {
-            0 => {}
-            1 => _ = task.rejoin(),
-            _ => task.roll_back().await.unwrap(),
-        }
-        task.trade();
-        task.change(20..40, 2);
-        let (uploaded_bytes, slight_bytes) = (task.checkpoint(true).await, stored.size_bytes() / 50);
-        // A state that has spilled may have merged files meanwhile, as it would have under one primary.
-        let merged_bytes =
-            if memory_bytes == ROOMY { 0 } else { new_bytes(&task.primary.copy, &stored) + slight_bytes };
-        assert!(uploaded_bytes < merged_bytes + slight_bytes, "{uploaded_bytes} bytes, in way {way}");
-        task.place.prune(task.last()).await;
-        task.restore(&Worker::new(ROOMY)).await.unwrap();
+        let uploaded_bytes = first_checkpoint_bytes(&mut task, way).await;
+        let allowed_bytes = new_bytes(&task.primary.copy, &stored) + stored.size_bytes() / 25;
+        assert!(uploaded_bytes < allowed_bytes, "{uploaded_bytes} bytes, in way {way}");
     }
 }
 
 #[tokio::test]
 async fn a_deposed_primary_is_sent_little_and_keeps_nothing_of_what_it_did_alone() {
-    let mut task = Task::new(ROOMY).await;
-    write(&mut task.primary.state, KEYS - 20..KEYS + 20, 9).unwrap();
-    task.cut();
-    task.trade();
-    task.change(0..20, 2);
-    assert!(task.rejoin() < task.primary.copy.size_bytes() / 50);
-    check(&mut task.standby.state, &task.rows);
+    for memory_bytes in [ROOMY, SPILLING] {
+        let mut task = Task::with_tidy_files(memory_bytes).await;
+        write(&mut task.primary.state, KEYS - 20..KEYS + 20, 9).unwrap();
+        task.cut();
+        task.trade();
+        task.change(0..20, 2);
+        assert!(task.rejoin() < task.primary.copy.size_bytes() / 50);
+        check(&mut task.standby.state, &task.rows);
+    }
+}
+
+#[tokio::test]
+async fn a_standby_is_sent_nothing_after_a_restart_in_place() {
+    for memory_bytes in [ROOMY, SPILLING] {
+        let mut task = Task::with_tidy_files(memory_bytes).await;
+        task.primary.state = task.restore(&task.primary.worker).await.unwrap();
+        assert_eq!(task.rejoin(), 0);
+    }
 }
 
 #[tokio::test]
@@ -334,4 +383,44 @@ async fn a_state_reads_from_the_store_the_files_that_it_lacks_for_as_long_as_tho
         task.place.prune(tick(1, span)).await;
     }
     assert!(matches!(part.fetch(in_store, &Transfer::default()).await, Err(Error::Checkpoint { .. })));
+}
+
+/// state-47. Sooner or later a small change makes compaction due, and whoever lacks the new files is then sent them whole.
+mod known_issues {
+    use super::*;
+
+    /// Changes twenty rows under each new primary, until that makes compaction due. `cost` gives the bytes that each sends.
+    async fn expect_small_cost(memory_bytes: usize, cost: impl AsyncFn(&mut Task) -> u64) {
+        let mut task = Task::with_tidy_files(memory_bytes).await;
+        let held_bytes = task.primary.copy.size_bytes();
+        for first in (0..KEYS).step_by(20) {
+            task.trade();
+            task.change(first..first + 20, 2);
+            task.cut();
+            task.primary.state.settle().unwrap();
+            let sent_bytes = cost(&mut task).await;
+            if task.primary.worker.pool.compacted_bytes() > 0 {
+                assert!(sent_bytes < held_bytes / 50, "twenty rows cost {sent_bytes} of {held_bytes} bytes");
+                return;
+            }
+        }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "twenty rows cost")]
+    async fn a_worker_that_returns_is_always_sent_only_what_has_changed() {
+        expect_small_cost(SPILLING, async |task| task.rejoin()).await;
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "twenty rows cost")]
+    async fn so_is_one_whose_state_fits_in_memory() {
+        expect_small_cost(ROOMY, async |task| task.rejoin()).await;
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "twenty rows cost")]
+    async fn a_new_primarys_first_checkpoint_always_costs_only_what_has_changed() {
+        expect_small_cost(SPILLING, async |task| task.checkpoint(true).await).await;
+    }
 }

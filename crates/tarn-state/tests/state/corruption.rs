@@ -4,7 +4,7 @@ use crate::support::*;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use tarn_protocol::{TaskId, Tick};
-use tarn_state::{Checkpoints, Error, State};
+use tarn_state::{Checkpoints, Error, Folder, Snapshot, State};
 
 fn filled(worker: &Worker) -> State {
     let mut state = worker.create();
@@ -54,9 +54,11 @@ fn damage_to_any_file_of_a_received_snapshot_never_gives_a_wrong_row() {
                 match State::open(&other.pool, &received).and_then(|mut state| verify(&mut state, 0..400, 1)) {
                     Err(error) => assert!(matches!(error, Error::Disk { .. }), "{error}"),
                     // A flipped bit may lie where no read goes, such as in a range that a merge has replaced.
-                    // A file that is removed stays readable for as long as it is open.
-                    Ok(()) => assert!(from == CRAMPED || !other.folder.path_of(file.name).exists()),
+                    Ok(()) => assert!(from == CRAMPED, "damage to {} went unnoticed", file.name),
                 }
+                // The next process refuses the file, wherever the damage lies.
+                let found = Snapshot::open(&Folder::new(other.folder.path().to_owned()), &snapshot.list()).unwrap();
+                assert_eq!(Vec::from_iter(found.view().missing().iter().map(|it| it.info().name)), [file.name]);
             }
         }
     }

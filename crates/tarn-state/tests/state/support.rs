@@ -72,7 +72,8 @@ pub fn relieve(state: &mut State) -> Result<()> {
 }
 
 pub fn finish(state: &mut State, pending: PendingSnapshot) -> Result<Snapshot> {
-    let mut ready = Box::pin(pending.ready());
+    // An async test does not yield here, so Tokio would stop answering it after 128 snapshots.
+    let mut ready = Box::pin(tokio::task::unconstrained(pending.ready()));
     eventually(|| state.maintain().err().map(Err).or_else(|| ready.as_mut().now_or_never()))
 }
 

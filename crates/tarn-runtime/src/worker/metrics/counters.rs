@@ -66,6 +66,8 @@ counters! {
     copied_bytes,
     /// Files sent to standbys that follow a checkpoint.
     followed_bytes,
+    /// State that was written again, by merging files or by starting them afresh.
+    compacted_bytes,
     /// Sent to the object store.
     uploaded_bytes,
     /// New standbys that found a local copy of their task on this worker, and fetched only the files that it lacked.

@@ -71,6 +71,7 @@ pub(crate) fn take(
         .set(driver.replicas.values().map(|it| it.pending_changes.complete_bytes()).sum());
     process.counters.copied_bytes.set(process.snapshots.copied_bytes.load(Relaxed));
     process.counters.uploaded_bytes.set(process.uploaded_bytes.load(Relaxed));
+    process.counters.compacted_bytes.set(process.pool.compacted_bytes());
     process.counters.followed_bytes.set(process.snapshots.followed_bytes.load(Relaxed));
     process.counters.state_memory_bytes.set(process.pool.used_bytes() as u64);
     process.counters.sent_log_disk_bytes.set(driver.archive.sizes.disk_bytes.load(Relaxed));
