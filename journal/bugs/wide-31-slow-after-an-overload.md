@@ -1,4 +1,4 @@
-# wide-31: `overload` works off its backlog too slowly, once its state has outgrown memory (not confirmed as fixed)
+# wide-31: `overload` works off its backlog too slowly, once its state has outgrown memory (open)
 
 **Showed.** With the idempotent sink, `overload` failed twice of two: "waited 120 s in vain for the engine to catch up with the load". With the transactional sink it passed once.
 Every answer was right, and no worker had more than 198 MiB.
@@ -41,5 +41,6 @@ So the job loses a third of its speed to its own state, and a few percent from o
 **With [patches and shared files](../patches.md),** standbys neither spill nor merge. The case passed in its one run, with the idempotent sink, on a crowded machine: its peak was 33,123 a second,
 its backlog 4.2 million and its worst wait 193 s. One run does not show that it can no longer fail.
 
-**Test.** The test that was expected to fail counted RocksDB's merges, and went with that store.
+**Test.** `rows_that_are_overwritten_take_no_more_merging_than_spilling` now runs on `tarn-segments`, with real files, the same batches of a twentieth of the rows, and the same limit.
+It is still expected to fail: merges write 19.2 MB for 10.5 MB spilled. So the cause remains for a job that overwrites whole rows. The policy pays that to keep obsolete rows to a quarter of the live ones.
 To see the wait: `make faults SINKS=idempotent ARGS=overload`, which is unchanged, and not part of `make test`. Run it on a machine that is otherwise idle.
