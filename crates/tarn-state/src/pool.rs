@@ -54,6 +54,7 @@ struct Shared {
     room_left_bytes: AtomicUsize,
     store_reads: AtomicU64,
     awaited_reads: AtomicU64,
+    compacted_bytes: AtomicU64,
     slack: Slack,
     waker: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Jobs that all its states' stores have yet to finish.
@@ -111,6 +112,7 @@ impl Pool {
             room_left_bytes: AtomicUsize::new(0),
             store_reads: AtomicU64::new(0),
             awaited_reads: AtomicU64::new(0),
+            compacted_bytes: AtomicU64::new(0),
             slack: Slack::default(),
             waker: OnceLock::new(),
             jobs_queued: AtomicUsize::new(0),
@@ -147,6 +149,11 @@ impl Pool {
     /// How many rows its states have ever looked for on disk.
     pub fn store_reads(&self) -> u64 {
         self.0.store_reads.load(Relaxed)
+    }
+
+    /// About how much its states have ever written again, by merging files or by starting them afresh.
+    pub fn compacted_bytes(&self) -> u64 {
+        self.0.compacted_bytes.load(Relaxed)
     }
 
     /// How many rows its states have waited for since this was last asked, because they had not been read ahead.
@@ -195,6 +202,10 @@ impl Pool {
 
     pub(crate) fn jobs_queued(&self) -> &AtomicUsize {
         &self.0.jobs_queued
+    }
+
+    pub(crate) fn count_compacted(&self, size_bytes: u64) {
+        self.0.compacted_bytes.fetch_add(size_bytes, Relaxed);
     }
 
     pub(crate) fn count_reads(&self, rows: usize) {
