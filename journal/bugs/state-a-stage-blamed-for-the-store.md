@@ -12,7 +12,7 @@ At the default, the watchdog's limit and the store client's are both about 60 s.
 
 A shorter timeout on the store's reads was the other option. It would have won the race only for some values of `silence`, and would have ended workers in shorter outages.
 
-**Test.** `a_step_that_waits_for_the_object_store_can_be_told_from_one_that_hangs` checks what the pool says. No test has real workers wait out the watchdog.
+**Test.** `a_step_that_waits_for_the_object_store_can_be_told_from_one_that_hangs` checks what the pool says. No test has real workers wait out the watchdog. By hand, the same outage then ended with all 27,000 outputs right, 17 s after the store returned.
 
 **What is left.** The wait holds up the worker's whole event loop, and so its other tasks too. The status shows no progress of the downloads meanwhile.
 
@@ -23,3 +23,5 @@ A shorter timeout on the store's reads was the other option. It would have won t
 | 72ae7e51 stopped it with its state in RocksDB. It went on at parallelism 3, 5 and 2, with four kills just after each start | 140,000, and 30,000 timers |
 | One worker's folder was copied over another's, and then workers were killed, some with their files | 210,000, and 16,000 timers |
 | The same, and the workers were scaled between two and six | 210,000, and 16,000 timers |
+| Seven workers in a row lost their disks while standbys still lacked files, with a checkpoint every second. Each was a takeover | 191,000 |
+| A worker's disk was filled up, and later freed | 57,000 |
