@@ -83,3 +83,5 @@ Old and new also ran side by side there, once each:
 | The same by `decode-flags`, `terminal` and `reorder` | 93, 88 and 77% | 92, 84 and 73% |
 
 Not measured: runs of ten faults, eight workers on four cores, spilled state, and the loss of the idle class by itself. A worst wait of 0.6 s after a crash has been seen only on the quieter host.
+
+[Later runs](against-72ae7e51.md), three of each, compare all the changes together with `72ae7e51`.
