@@ -50,7 +50,7 @@ A test that fails is changed only if it is itself wrong, and then somebody who d
 | `features.rs`, again | The backlog grows for each new primary of the source ([audit-50](bugs/audit-50-flaky-alignment-again.md)) | By reading: the old test was wrong to count on no handover. With none, the new one asks the same. After one it still needs the pushback, but its bound on the count says little, as the old one's did. That this caused the failure is not proven |
 | `rows.rs`, a worker that alone loses the database | It moved into a function, which the test of [audit-36](bugs/audit-36-worker-that-lost-the-log.md) shares | By reading: the same flags, victim, cut and assertions |
 | `limits.rs`, the slow stage, again | It waits for three members, and lists them before the stage starts ([known-34](bugs/known-34-flaky-warning.md)) | By reading: stricter, since all three are now paused, evicted or not. Every wait and assertion is kept |
-| The campaign's `p32_growth` | After two failures it compares the last three of 24 faults with the 10th to 12th, and not with the first three | By reading: **weaker, and no fair check of P32.** A warm-up is reasonable, but the margin of a half lets a steady leak pass unless each fault adds over an eighth of the starting size. It has not run in this form ([the record](../bench/results/promises.md#what-went-wrong)). **That form is gone.** The check now in the tree is that of "The campaign's check of P32", above, and was read again: a thread or a file that is leaked at every sixth fault fails it, and so does over half a MiB at each. It failed before the fix of [audit-57](bugs/audit-57-freed-memory-is-kept.md), and held after. It measures neither disks, checkpoints nor the ledger |
+| The campaign's `p32_growth` | After two failures it compares the last three of 24 faults with the 10th to 12th, and not with the first three | By reading: **weaker, and no fair check of P32.** A warm-up is reasonable, but the margin of a half lets a steady leak pass unless each fault adds over an eighth of the starting size. It has not run in this form ([the record](../bench/results/earlier-promises.md#what-went-wrong)). **That form is gone.** The check now in the tree is that of "The campaign's check of P32", above, and was read again: a thread or a file that is leaked at every sixth fault fails it, and so does over half a MiB at each. It failed before the fix of [audit-57](bugs/audit-57-freed-memory-is-kept.md), and held after. It measures neither disks, checkpoints nor the ledger |
 | `joining.rs`, the edited wrapper | The expected-to-fail test wanted an edited wrapper's worker to rejoin by itself. Two passing tests want it named, and back after an upgrade or once the wrapper is put back ([known-14](bugs/known-14-rebuilt-binary.md)) | **Weaker for a wrapper:** the old assertion would still fail, since the worker is still refused. That is now a refusal with a remedy, which loses nothing. The new tests are strict about that: the warning's words, its end, and exact output. The old demand is made of Python jobs, in `test_processes.py` |
 | `cache.rs`, known-40 | The expected-to-fail test no longer reads its rows back ([known-40](bugs/known-40-spilled-for-good.md)) | As strict: the old case, with the same steps and assertion, must now pass. The new form shows the rows that stay on disk. No test shows the slower snapshots, and none did |
 | `test_processes.py`, `refusal()` | The guest worker has the test's `PYTHONPATH`, not the launcher's | As strict: with the launcher's it would run the kept copy, and not the edit that it is to be refused for. Every expected difference is kept, and the exact matches also show that a copy has its original's identity |
@@ -265,7 +265,7 @@ A second reading, of the code alone:
 
 ### Shared files and the scheduler: tests that were loosened
 
-A second reader, who had written none of this, found the first three **not as strict** as before. A third then restored what could be restored, and made the rest expected failures. No behaviour was mended.
+A second reader, who had written none of this, found the first three **not as strict** as before. A third then restored what could be restored, and made the rest expected failures. No behaviour was mended. The second reader [accepted the result](audit-of-patches.md#the-tests-that-changed).
 
 | test | how it was loosened | how it stands |
 | --- | --- | --- |
@@ -286,9 +286,9 @@ These are looser by their authors' own account:
 
 - **Copies.** `chains.rs`, `leftovers.rs` and `downloads.rs` became `copies.rs`, with the same random life and the same bound of 1/50 on a first checkpoint in memory. The two stream tests of `corruption.rs` moved there.
   The test that another history's local copy is not taken is gone, since no state is opened from a local list any more.
-- **The command.** `a_file_whose_bytes_have_changed_...` stops with `--verify`, with the same damage and assertions, and a new test covers the plain stop. `a_bad_block_...` damages segments in place of tables.
+- **The command.** `a_file_whose_bytes_have_changed_...` stops with `--verify`, with the same damage and assertions, which is weaker, as the promise is. A new test covers the plain stop. `a_bad_block_...` damages segments in place of tables.
 - **The fault suite.** `chained-checkpoints` is `shared-files`, with the same bound, now also after the rollback. `damaged-local-copies` damages segments and lists. `pause-and-return` has two workers.
-  The cluster cases' `force_rollback` destroys every worker, since live files can no longer be told from a local copy's. `lose-both-copies` and `local-recovery` cover a rollback with survivors.
+  The cluster cases' `force_rollback` destroys every worker, since live files can no longer be told from a local copy's. `lose-both-copies` and `local-recovery` cover a rollback with survivors. `force_rollback` no longer covers a live worker whose local copy has vanished.
 - **The simulator.** Workers always keep local copies, and each follow asserts that the files equal the standby's rows. Two scenarios of resent rows on a full disk went with their mechanism, as did the safeguards `OwnKeys`, `SharedCut`, `InheritedKeys`, `ResendFirst` and `UnchangedHeir`.
   The 200 s of `a_worker_that_restarts_much_later_...` are now a case that must keep its files. An awaited upload is no longer four times as quick. Tasks report footprints of 157%, so the disk scenarios run unchanged, with limits of 1.62 and 1.73 where they had 1.60 and 1.75.
 - **Former known issues.** wide-36's test moved unchanged to `background.rs`, but `Sim::overload` now also has workers report a queue of 1 s. audit-53's moved to `returning.rs`.
@@ -309,5 +309,5 @@ The second reader found `time_units.rs`, `test_formats.py`, `seeds.rs`, `returni
 - `taking_away_any_safeguard_makes_some_seed_fail` leaves out four new safeguards, which fewer than one seed in 1,000 needs. Each has a scenario that fails without it, which a second reader confirmed.
 - An old date in milliseconds must now be a dead letter, in Rust and in Python, where it got a warning.
 - The ledger's tests pass a group that differs from the task's number, and one is renamed. Their assertions are the same.
-- `values_that_await_their_migration_go_through_a_savepoint` failed on crowded cores, where timers fired first and migrated every value. It now awaits the timers before its first savepoint, with the same checks. That has had no second reader.
+- `values_that_await_their_migration_go_through_a_savepoint` failed on crowded cores, where timers fired first and migrated every value. It now awaits the timers before its first savepoint, with the same checks. A second reader found it as strict.
 - The fuzzer `bodies` moved unchanged to `tarn-cli/tests/fuzz.rs`, since the command's allocator cannot share a binary with the fuzzer's.

@@ -1,6 +1,6 @@
 # Where the wait goes when a worker dies
 
-These runs are from before [the scheduler of background work](slack.md), whose page has later ones.
+These runs are from before [the scheduler of background work](slack.md), and [later ones](against-72ae7e51.md) have a page of their own.
 
 ## The latest runs
 

@@ -2,7 +2,7 @@
 
 **Open.** It misses P3, by up to 0.3 s in these runs. Nothing is lost, no output is wrong, and the job does not roll back.
 
-**Showed.** In [the check of the promises](../../bench/results/promises.md), in seed 41010. Three hosts each had a worker, and two of them a coordinator. The leader's host ceased to receive from the other two,
+**Showed.** In [the check of the promises](../../bench/results/earlier-promises.md), in seed 41010. Three hosts each had a worker, and two of them a coordinator. The leader's host ceased to receive from the other two,
 though it could still send to them and reach the stores. The spare took the lead after 1.8 s, and an input waited 2.1 s. No process was short of a core just then.
 That one fault was then repeated, with Loom in Rust at 60 inputs a second:
 

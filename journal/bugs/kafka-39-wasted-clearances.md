@@ -2,7 +2,7 @@
 
 **Ended.** [Tripwires](../tripwires.md) replaced the clearances, and the fetches that one sink makes at once [share a request](../tripwires.md#fewer-fetches). The rest of this page is how things stood before.
 
-**Showed.** In [the check of the promises](../../bench/results/promises.md), with real processes: three workers, four outputs of 48 partitions, 40 inputs a second, and a broker that served a fetch in 40 ms, one at a time.
+**Showed.** In [the check of the promises](../../bench/results/earlier-promises.md), with real processes: three workers, four outputs of 48 partitions, 40 inputs a second, and a broker that served a fetch in 40 ms, one at a time.
 After a takeover almost nothing came out until the broker was prompt again, 55 to 125 s later, three times of three. Nothing was lost or doubled.
 
 **Cause.** Both parts came with [kafka-4](kafka-4-forgotten-fence.md)'s clearance, and [kafka-38](kafka-38-clearances-late-by-their-own-queue.md) mended too little of the first.
