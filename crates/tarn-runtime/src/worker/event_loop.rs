@@ -68,6 +68,7 @@ pub(crate) fn run(
         needs_cut: false,
         lacks_room: false,
         is_verifying_stop: false,
+        checkpoint: Default::default(),
     };
     let worker = Worker::new(process.me.id, process.job.config(), process.job.topology.clone());
     let meter = Meter::start();
@@ -84,7 +85,6 @@ pub(crate) fn run(
         is_exiting: false,
         is_dismissed: false,
     };
-    event_loop.review_leftovers();
     let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
     loop {
         match event_loop.meter.wait(wait, || poll.poll(&mut events, Some(wait))) {
@@ -107,10 +107,10 @@ pub(crate) fn run(
                 .for_each(|(peer, message)| event_loop.worker.on_message(now, &mut event_loop.driver, peer, message));
         }
         wait = event_loop.finish(started, now);
-        if event_loop.is_exiting && event_loop.worker.may_exit(now) && !event_loop.driver.uploads.is_keeping() {
+        if event_loop.is_exiting && event_loop.worker.may_exit(now) {
             exit("it was asked to");
         }
-        if event_loop.is_dismissed && !event_loop.driver.uploads.is_keeping() {
+        if event_loop.is_dismissed {
             upgrade::make_way(&event_loop.process.job);
         }
     }
@@ -132,6 +132,11 @@ impl EventLoop {
             Note::Loaded(role, state) => {
                 if let Some(replica) = driver.replicas.get_mut(&role) {
                     replica.state = Some(*state);
+                }
+            }
+            Note::Followed(standby, mark, snapshot) => {
+                if let Some(replica) = driver.replicas.get_mut(&standby) {
+                    replica.follow(mark, snapshot);
                 }
             }
             Note::LedgerScanned(role, pages) => {
@@ -206,6 +211,7 @@ impl EventLoop {
         self.tell_of_local_copies();
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
+        driver.checkpoint = worker.record().progress.checkpoint;
         driver.pacing.begin_steps(started);
         driver.scheduler.begin_round(heard_until, worker);
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();

@@ -1,26 +1,27 @@
-//! Fetching a task's part into a folder: several files at once, and several ranges of each.
-//!
-//! A file is written in order, so whatever a download that was broken off has left of it is its beginning. The next
-//! goes on from there, and the file's checksum shows whether that was sound.
+//! Fetching the files of a task's part that a worker lacks: several at once, and several ranges of each.
 
-use super::layout::Contents;
-use super::{Checkpoints, PIECE_BYTES, TRANSFERS_MAX, blocking};
-use crate::Transfer;
+use super::layout::{Contents, LIST_FILE, Listed, Part};
+use super::{Checkpoints, TRANSFERS_MAX, blocking, pieces};
 use crate::error::{At, Error, Result};
-use crate::snapshot::listing::{self, Listed};
+use crate::{Folder, List, Segment, Snapshot, Transfer};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
-use object_store::path::Path as ObjectPath;
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io;
+use std::io::Write;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use tarn_protocol::{TaskId, Tick};
+use tarn_segments::Name;
+
+/// A task's part of a checkpoint, which has been read. Its files are still in the store.
+pub struct StoredPart {
+    store: Checkpoints,
+    part: Part,
+    /// Each file's place in the part.
+    places: HashMap<String, usize>,
+}
 
 impl Checkpoints {
     /// Only the meta of the task's part of checkpoint `tick`.
@@ -28,119 +29,131 @@ impl Checkpoints {
         Ok(self.read_part(task, tick).await?.meta)
     }
 
-    /// Fetches and checks the task's part of checkpoint `tick`, and returns its meta. The snapshot replaces whatever
-    /// was in `dir`, ready for [`State::open`](crate::State::open). What is there of it already is not fetched again.
-    pub async fn download(&self, task: TaskId, tick: Tick, dir: &Path) -> Result<Bytes> {
-        self.download_watched(task, tick, dir, &Transfer::default()).await
-    }
-
-    /// As [`download`](Checkpoints::download), and keeps `transfer` up to date.
-    pub async fn download_watched(&self, task: TaskId, tick: Tick, dir: &Path, transfer: &Transfer) -> Result<Bytes> {
+    /// Reads the task's part of checkpoint `tick`.
+    pub async fn part(&self, task: TaskId, tick: Tick) -> Result<StoredPart> {
         let part = self.read_part(task, tick).await?;
-        transfer.begin(part.files.iter().map(|(listed, _)| listed.size_bytes).fold(0, u64::saturating_add));
-        let (owned_dir, names) = (dir.to_owned(), part.files.iter().map(|(listed, _)| listed.name.clone()).collect());
-        blocking(move || remove_all_but(&owned_dir, names).at(&owned_dir)).await?;
-        let (files, store) = (part.files.into_iter(), self.patiently());
-        let downloads: Vec<_> =
-            files.map(|(listed, contents)| store.download_file(listed, contents, dir, transfer)).collect();
-        let listing = stream::iter(downloads).buffer_unordered(TRANSFERS_MAX).try_collect().await?;
-        let owned_dir = dir.to_owned();
-        blocking(move || listing::write(&owned_dir, &listing)).await?;
-        Ok(part.meta)
+        self.note_read(task, tick);
+        let places = part.files.iter().zip(0..).map(|((listed, _), place)| (listed.name.clone(), place)).collect();
+        Ok(StoredPart { store: self.patiently(), part, places })
     }
 
-    async fn download_file(
-        &self,
-        listed: Listed,
-        contents: Contents,
-        dir: &Path,
-        transfer: &Transfer,
-    ) -> Result<(Listed, Option<String>)> {
-        let path = dir.join(&listed.name);
-        match contents {
-            Contents::Inline(bytes) => {
-                transfer.advance(bytes.len());
-                transfer.downloaded_bytes.fetch_add(bytes.len() as u64, Relaxed);
-                let write = move |file: File| file.write_all_at(&bytes, 0).and_then(|()| file.sync_data());
-                blocking(move || File::create(&path).and_then(write).at(&path)).await?;
-                Ok((listed, None))
-            }
-            Contents::Object(name) => {
-                let object = self.file_path(&name);
-                self.fetch(&object, &listed, &path, transfer).await?;
-                Ok((listed, Some(object.into())))
-            }
-        }
+    /// Gives the task's snapshot and meta as of checkpoint `tick`, and fetches the files that `folder` lacks.
+    pub async fn download(&self, task: TaskId, tick: Tick, folder: &Folder) -> Result<(Snapshot, Bytes)> {
+        let (part, transfer) = (self.part(task, tick).await?, Transfer::default());
+        let snapshot = part.snapshot(folder, &transfer).await?;
+        part.fetch(snapshot.view().missing(), &transfer).await?;
+        Ok((snapshot, part.meta()))
+    }
+}
+
+impl StoredPart {
+    /// What was uploaded beside the snapshot.
+    pub fn meta(&self) -> Bytes {
+        self.part.meta.clone()
     }
 
-    async fn fetch(&self, object: &ObjectPath, listed: &Listed, path: &Path, transfer: &Transfer) -> Result<()> {
-        let (owned_path, size_bytes) = (path.to_owned(), listed.size_bytes);
-        let (file, kept_bytes, kept_checksum) = blocking(move || open_to_go_on(&owned_path, size_bytes)).await?;
-        transfer.advance(kept_bytes as usize);
-        if kept_bytes < size_bytes || kept_checksum != listed.checksum {
-            // Asking past the end of a truncated object would look like a passing failure of the store.
-            self.find(object, size_bytes).await?;
-        }
-        let mut checksum = self.append(object, &file, path, kept_bytes..size_bytes, kept_checksum, transfer).await?;
-        if checksum != listed.checksum && kept_bytes > 0 {
-            transfer.done_bytes.fetch_sub(size_bytes, Relaxed);
-            checksum = self.append(object, &file, path, 0..size_bytes, 0, transfer).await?;
-        }
-        if checksum != listed.checksum {
-            return Err(self.damaged(object, "does not match its checksum"));
-        }
-        let path = path.to_owned();
-        blocking(move || file.sync_data().at(&path)).await
+    /// Whether it is of stored format 20 or earlier, and has its rows in RocksDB's tables.
+    pub fn needs_rocksdb(&self) -> bool {
+        self.file(crate::migrate::ROCKSDB_FILE).is_some()
     }
 
-    /// Copies a stretch of an object to the same place in `file`, and carries `checksum` on past it.
-    async fn append(
-        &self,
-        object: &ObjectPath,
-        file: &Arc<File>,
-        path: &Path,
-        stretch: Range<u64>,
-        mut checksum: u32,
-        transfer: &Transfer,
-    ) -> Result<u32> {
-        let end = stretch.end;
-        // Turns are given in the order in which they were asked for, so no piece waits for one that a later piece holds.
-        let get = |start: u64| async move {
-            let turn = self.downloads.acquire().await;
-            let piece = self.store.get_range(object, start..end.min(start + PIECE_BYTES)).await;
-            Ok::<_, Error>((start, piece.map_err(|error| self.unreadable(object, error))?, turn))
+    /// Its snapshot, with whichever files `folder` has already.
+    pub async fn snapshot(&self, folder: &Folder, transfer: &Transfer) -> Result<Snapshot> {
+        let Some((_, Contents::Inline(list))) = self.file(LIST_FILE) else {
+            return self.migrate(folder, transfer).await;
         };
-        let mut pieces = stream::iter(stretch.step_by(PIECE_BYTES as usize)).map(get).buffered(TRANSFERS_MAX);
-        while let Some((start, piece, _turn)) = pieces.try_next().await? {
+        let list = postcard::from_bytes(list).ok().filter(|list: &List| list.check().is_ok());
+        let (list, folder) = (list.ok_or_else(|| self.malformed("has a malformed list of files"))?, folder.clone());
+        blocking(move || Snapshot::open(&folder, &list)).await
+    }
+
+    /// A part that has no list is of stored format 20 or earlier, and its rows are written anew.
+    async fn migrate(&self, folder: &Folder, transfer: &Transfer) -> Result<Snapshot> {
+        let parent = folder.path();
+        let dir = fs::create_dir_all(parent).and_then(|()| tempfile::tempdir_in(parent)).at(parent)?;
+        transfer.begin(self.part.files.iter().map(|(listed, _)| listed.size_bytes).fold(0, u64::saturating_add));
+        let downloads = Vec::from_iter(self.part.files.iter().map(|file| {
+            let path = dir.path().join(&file.0.name);
+            async move {
+                let output = (File::create(&path).at(&path)?, path);
+                self.pour(file, output, |(file, path), piece| file.write_all(piece).at(path), transfer).await.map(drop)
+            }
+        }));
+        stream::iter(downloads).buffer_unordered(TRANSFERS_MAX).try_collect::<()>().await?;
+        let folder = folder.clone();
+        blocking(move || crate::migrate(&folder, dir.path())).await.map_err(|error| match error.unsoundness() {
+            Some(reason) => self.malformed(&format!("matches its checksums, but cannot be opened: {reason}")),
+            None => error,
+        })
+    }
+
+    /// Whether it has an object for this file.
+    pub fn stores(&self, file: &Segment) -> bool {
+        self.object_of(file.info().name).is_some()
+    }
+
+    /// Copies some of its files to the local disk, and keeps `transfer` up to date.
+    pub async fn fetch(&self, files: Vec<Arc<Segment>>, transfer: &Transfer) -> Result<()> {
+        transfer.begin(files.iter().map(|file| file.info().size_bytes).sum());
+        let downloads = Vec::from_iter(files.into_iter().map(|file| self.fetch_file(file, transfer)));
+        stream::iter(downloads).buffer_unordered(TRANSFERS_MAX).try_collect().await
+    }
+
+    async fn fetch_file(&self, segment: Arc<Segment>, transfer: &Transfer) -> Result<()> {
+        let wanted = Listed::of(&segment);
+        let file = self.file(&wanted.name).filter(|(listed, _)| *listed == wanted);
+        let file = file.ok_or_else(|| self.malformed(&format!("does not say where its file {} is", wanted.name)))?;
+        let incoming = blocking(move || Ok(segment.receive()?)).await?;
+        let incoming = self.pour(file, incoming, |incoming, piece| Ok(incoming.write(piece)?), transfer).await?;
+        blocking(move || Ok(incoming.finish()?)).await
+    }
+
+    /// Writes a file to `output` in order, and fails unless it was as listed.
+    async fn pour<Output: Send + 'static>(
+        &self,
+        (listed, contents): &(Listed, Contents),
+        mut output: Output,
+        write: fn(&mut Output, &[u8]) -> Result<()>,
+        transfer: &Transfer,
+    ) -> Result<Output> {
+        let add = |mut output: Output, piece: Bytes, checksum| {
             transfer.advance(piece.len());
             transfer.downloaded_bytes.fetch_add(piece.len() as u64, Relaxed);
-            let (file, path) = (file.clone(), path.to_owned());
-            let write = move || file.write_all_at(&piece, start).map(|()| crc32c::crc32c_append(checksum, &piece));
-            checksum = blocking(move || write().at(&path)).await?;
+            blocking(move || write(&mut output, &piece).map(|()| (output, crc32c::crc32c_append(checksum, &piece))))
+        };
+        let (store, object) = match contents {
+            Contents::Inline(bytes) => return Ok(add(output, bytes.clone(), 0).await?.0),
+            Contents::Object(name) => (&self.store, &self.store.file_path(name)),
+        };
+        // Asking past the end of a truncated object would look like a passing failure of the store.
+        store.find(object, listed.size_bytes).await?;
+        // Turns are given in the order in which they were asked for, so no piece waits for one that a later piece holds.
+        let get = |range| async move {
+            let turn = store.downloads.acquire().await;
+            store.read_range(object, range).await.map(|piece| (piece, turn))
+        };
+        let (mut pieces, mut checksum) = (stream::iter(pieces(listed.size_bytes)).map(get).buffered(TRANSFERS_MAX), 0);
+        while let Some((piece, _turn)) = pieces.try_next().await? {
+            (output, checksum) = add(output, piece, checksum).await?;
         }
-        Ok(checksum)
+        if checksum == listed.checksum { Ok(output) } else { Err(store.damaged(object, "does not match its checksum")) }
     }
-}
 
-/// Makes `dir` a folder that has no other files than those of `names`.
-fn remove_all_but(dir: &Path, names: HashSet<String>) -> io::Result<()> {
-    fs::create_dir_all(dir)?;
-    for entry in fs::read_dir(dir)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            fs::remove_dir_all(entry.path())?;
-        } else if !names.contains(&*entry.file_name().to_string_lossy()) {
-            fs::remove_file(entry.path())?;
-        }
+    /// Reads some bytes of a file, unchecked, if it has an object for that file.
+    pub(super) fn read(&self, name: Name, range: Range<u64>) -> Option<impl Future<Output = Result<Bytes>> + use<>> {
+        let (object, store) = (self.store.file_path(self.object_of(name)?), self.store.clone());
+        Some(async move { store.read_range(&object, range).await })
     }
-    Ok(())
-}
 
-/// Opens or makes a file that is to have `size_bytes`. Gives the length and the checksum of what it has already.
-fn open_to_go_on(path: &Path, size_bytes: u64) -> Result<(Arc<File>, u64, u32)> {
-    let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path).at(path)?;
-    let kept_bytes = file.metadata().at(path)?.len().min(size_bytes);
-    file.set_len(kept_bytes).at(path)?;
-    let checksum = listing::pump(&mut file, kept_bytes, |error| Error::disk(path, error), |_| Ok(()))?;
-    Ok((Arc::new(file), kept_bytes, checksum))
+    fn object_of(&self, name: Name) -> Option<&str> {
+        if let (_, Contents::Object(object)) = self.file(&name.to_string())? { Some(object) } else { None }
+    }
+
+    fn file(&self, name: &str) -> Option<&(Listed, Contents)> {
+        self.places.get(name).map(|place| &self.part.files[*place])
+    }
+
+    fn malformed(&self, reason: &str) -> Error {
+        self.store.damaged(&self.store.part_path(self.part.task, self.part.tick), reason)
+    }
 }

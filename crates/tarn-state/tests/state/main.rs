@@ -1,14 +1,12 @@
-//! Tests of the crate from outside, in one binary so that RocksDB is linked once.
+//! Tests of the crate from outside, in one binary so that it is linked once.
 
 mod ahead;
 mod bucket;
 mod cache;
-mod chains;
 mod checkpoints;
 mod claims;
+mod copies;
 mod corruption;
-mod downloads;
-mod leftovers;
 mod local;
 mod model;
 mod scan;
@@ -16,4 +14,5 @@ mod scrubs;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;
 mod spool;
+mod standby;
 mod support;

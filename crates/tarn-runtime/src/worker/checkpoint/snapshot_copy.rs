@@ -1,7 +1,9 @@
-//! Rule 11: copying a primary's state to a new standby, in the background, on a connection of its own, and no faster
-//! than the rebuild rate. A standby that has a [leftover](super::leftovers) is sent only what differs from it.
+//! Rule 11: a standby fetches from its primary the files that it lacks, in the background and on a connection of its own.
+//!
+//! A new standby does so for its first cut, no faster than the rebuild rate. After that it follows each checkpoint. So no
+//! standby needs the object store, though a [lazy copy](super::lazy_copy) starts sooner with it.
 
-use super::leftovers::Leftover;
+use super::lazy_copy::{self, LazyCopy};
 use crate::net::{self, Purpose};
 use crate::retry::Backoff;
 use crate::status::Work;
@@ -13,145 +15,226 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::{Role, TaskId, Tick, WorkerId};
-use tarn_state::{Error, PendingSnapshot, Snapshot, State};
+use tarn_state::{
+    Checkpoints, Chore, Error, Fetch, Mark, Name, PendingSnapshot, Snapshot, SnapshotId, State, Transfer,
+};
 
-const BUFFER_BYTES: usize = 256 << 10;
-/// Rows that are only compared cost no writes and no network, so they are read at this many times the rebuild rate.
-const READS_PER_COPY: usize = 2;
 /// A copy that stands still for this long starts again.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// If the object store takes longer to answer, a new standby does without it.
+const STORE_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) type Kept = Shared<BoxFuture<'static, tarn_state::Result<Snapshot>>>;
 
-/// The snapshots that this worker's primaries keep, and the pace that all copies of them share.
+/// The snapshots that this worker's primaries keep, and the pace that all copies for new standbys share.
 pub(crate) struct Snapshots {
     kept: Mutex<HashMap<(TaskId, Tick), Kept>>,
+    /// That of each primary's latest checkpoint, for its standbys to follow.
+    checkpoints: Mutex<HashMap<TaskId, (Tick, Kept)>>,
+    /// Those that new standbys are fetching.
+    serving: Mutex<Vec<(TaskId, Weak<Snapshot>)>>,
     bytes_per_second: f64,
     /// When the bytes so far will have been paid for.
     paid_at: Mutex<Instant>,
     pub copied_bytes: AtomicU64,
+    pub followed_bytes: AtomicU64,
 }
 
 impl Snapshots {
     pub fn new(bytes_per_second: u64) -> Snapshots {
-        Snapshots {
-            kept: Mutex::default(),
-            bytes_per_second: bytes_per_second as f64,
-            paid_at: Instant::now().into(),
-            copied_bytes: 0.into(),
-        }
+        let (kept, checkpoints, serving, copied_bytes, followed_bytes) = Default::default();
+        let (bytes_per_second, paid_at) = (bytes_per_second as f64, Instant::now().into());
+        Snapshots { kept, checkpoints, serving, bytes_per_second, paid_at, copied_bytes, followed_bytes }
     }
 
     pub fn keep(&self, task: TaskId, cut: Tick, snapshot: PendingSnapshot) {
-        self.kept.lock().insert((task, cut), snapshot.ready().boxed().shared());
+        let kept = snapshot.ready().boxed().shared();
+        if cut.is_checkpoint() {
+            self.checkpoints.lock().insert(task, (cut, kept.clone()));
+        }
+        self.kept.lock().insert((task, cut), kept);
     }
 
     pub fn get(&self, task: TaskId, cut: Tick) -> Option<Kept> {
-        self.kept.lock().get(&(task, cut)).cloned()
+        let checkpoint = self.checkpoints.lock().get(&task).filter(|(at, _)| *at == cut).map(|(_, kept)| kept.clone());
+        checkpoint.or_else(|| self.kept.lock().get(&(task, cut)).cloned())
     }
 
-    /// Releases one of a task's snapshots, or all.
-    pub fn release(&self, task: TaskId, cut: Option<Tick>) {
-        self.kept.lock().retain(|kept, _| *kept != (task, cut.unwrap_or(kept.1)));
+    pub fn release(&self, task: TaskId, cut: Tick) {
+        self.kept.lock().remove(&(task, cut));
     }
 
-    fn pay_for_copy(&self, bytes: usize) {
+    pub fn release_all(&self, task: TaskId) {
+        self.kept.lock().retain(|(own, _), _| *own != task);
+        self.checkpoints.lock().remove(&task);
+    }
+
+    /// The files that a task's new standbys are fetching, and may count on the object store for meanwhile.
+    pub fn files_in_transit(&self, task: TaskId) -> Vec<Name> {
+        let mut serving = self.serving.lock();
+        serving.retain(|(_, snapshot)| snapshot.strong_count() > 0);
+        let own = serving.iter().filter(|(own, _)| *own == task).filter_map(|(_, snapshot)| snapshot.upgrade());
+        own.flat_map(|snapshot| snapshot.view().segments()).map(|file| file.info().name).collect()
+    }
+
+    fn pay(&self, chore: Chore, bytes: usize) {
+        if chore != Chore::Rebuild {
+            self.followed_bytes.fetch_add(bytes as u64, Relaxed);
+            return;
+        }
         self.copied_bytes.fetch_add(bytes as u64, Relaxed);
-        self.pay(bytes);
-    }
-
-    fn pay(&self, bytes: usize) {
         let mut paid_at = self.paid_at.lock();
         let start = Instant::now().max(*paid_at);
         *paid_at = start + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
         drop(paid_at);
         std::thread::sleep(start.saturating_duration_since(Instant::now()));
-        tarn_state::pace();
     }
 }
 
-struct Paced<'a>(&'a Snapshots, HandedOver);
+struct Paced<'a>(&'a Snapshots, Chore, HandedOver);
 
 impl Read for Paced<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.1.read(buffer).inspect(|count| self.0.pay_for_copy(*count))
+        self.2.read(buffer)
     }
 }
 
 impl Write for Paced<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let count = self.1.write(&bytes[..bytes.len().min(BUFFER_BYTES)])?;
-        self.0.pay_for_copy(count);
-        Ok(count)
+        self.2.write(bytes).inspect(|count| self.0.pay(self.1, *count))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.1.flush()
+        self.2.flush()
     }
 }
 
-/// The primary's side.
-pub(crate) async fn serve(
-    process: Arc<Process>,
-    stream: Socket,
-    task: TaskId,
-    cut: Tick,
-    has_leftover: bool,
-) -> Result<()> {
+fn chore_of(is_new: bool) -> Chore {
+    if is_new { Chore::Rebuild } else { Chore::Checkpoint }
+}
+
+/// The primary's side, for a standby that `is_new` or not.
+pub(crate) async fn serve(process: Arc<Process>, stream: Socket, id: SnapshotId, is_new: bool) -> Result<()> {
+    let (SnapshotId { task, tick: cut, .. }, chore) = (id, chore_of(is_new));
     let kept = process.snapshots.get(task, cut).with_context(|| format!("task {task} keeps no snapshot of {cut}"))?;
-    let (snapshot, stream) = (unless_disk(kept.await)?, blocking(stream)?);
-    let pool = process.pool.clone();
+    let (snapshot, stream, pool) = (Arc::new(unless_disk(kept.await)?), blocking(stream)?, process.pool.clone());
+    process.snapshots.serving.lock().extend(is_new.then(|| (task, Arc::downgrade(&snapshot))));
     let send = move || {
-        let mut stream = Paced(&process.snapshots, stream);
-        unless_disk(match has_leftover {
-            true => snapshot
-                .send_difference(&process.pool, &mut stream, |read| process.snapshots.pay(read / READS_PER_COPY)),
-            false => snapshot.send(&mut BufWriter::with_capacity(BUFFER_BYTES, stream)),
-        })
+        let mut stream = Paced(&process.snapshots, chore, stream);
+        unless_disk(process.pool.slack().run(chore, || snapshot.serve(&mut stream)))?;
+        // The standby would go on from these files, so they are what this worker would return with.
+        if !cut.is_checkpoint() {
+            process.local.keep(id, true, &snapshot);
+        }
+        Ok(())
     };
     Ok(pool.run_copy(send).await?)
 }
 
-/// The standby's side. It tries until it succeeds or is dropped.
-pub(crate) async fn copy(process: Arc<Process>, standby: Role, from: WorkerId, address: String, cut: Tick) {
-    let mut backoff = Backoff::new("copy a task's state from its primary");
-    loop {
-        let leftover = process.leftovers.take(standby.task);
-        let purpose = Purpose::Snapshot { to: from, task: standby.task, cut, has_leftover: leftover.is_some() };
-        match copy_once(&process, standby, purpose, &address, leftover).await {
-            Ok(state) => return process.inbox.post(Note::Loaded(standby, Box::new(state))),
-            Err(error) => backoff.wait(error).await,
+/// A snapshot that a standby's primary keeps.
+pub(crate) struct Source {
+    pub worker: WorkerId,
+    pub address: String,
+    pub id: SnapshotId,
+}
+
+/// Gives a new standby its state. It tries until it succeeds or is dropped.
+///
+/// Given a complete `checkpoint`, the standby may start without that one's files. Those then come from the store if the
+/// primary fails, or `is_replaced`.
+pub(crate) async fn copy(
+    process: Arc<Process>,
+    standby: Role,
+    source: Source,
+    checkpoint: Option<(Checkpoints, Tick)>,
+    is_replaced: impl Future,
+) {
+    let (mut backoff, started) = (Backoff::new("copy a task's state from its primary"), Arc::new(Mutex::new(None)));
+    let (lazily_started, has_copy) = (started.clone(), process.local.latest(standby.task).is_some());
+    let receive = move |process: &Process, mut fetch: Fetch<HandedOver>| {
+        let transfer = process.pending_metrics.lock().begin(standby.task, Work::Copy);
+        let lazy = checkpoint.and_then(|checkpoint| begin_lazily(process, standby.task, checkpoint, fetch.snapshot()));
+        fetch.take(|file| lazy.as_ref().is_none_or(|it| it.awaits(file)), &transfer)?;
+        let state = open(process, fetch.snapshot())?;
+        process.counters.returned_standbys.add(has_copy.into());
+        process.counters.lazy_starts.add(lazy.is_some().into());
+        *lazily_started.lock() = lazy;
+        process.inbox.post(Note::Loaded(standby, Box::new(state)));
+        fetch.take(|_| true, &transfer)?;
+        Ok(fetch.end())
+    };
+    let from_primary = async {
+        while let Err(error) = fetch_by(&process, &source, true, receive.clone()).await {
+            if started.lock().is_some() {
+                return;
+            }
+            backoff.wait(error).await;
         }
+    };
+    tokio::select! { () = from_primary => {}, _ = is_replaced => {} }
+    let Some(lazy) = started.lock().take() else { return };
+    // The task may have other copies that are whole, so this is no reason to stop the job.
+    lazy.fill(&process, source.id, Work::Copy).await.unwrap_or_else(|reason| die(reason));
+}
+
+/// Blocks, but only briefly if the store is away.
+fn begin_lazily(
+    process: &Process,
+    task: TaskId,
+    (store, tick): (Checkpoints, Tick),
+    snapshot: &Snapshot,
+) -> Option<LazyCopy> {
+    let read = async { tokio::time::timeout(STORE_PATIENCE, store.part(task, tick)).await.ok()?.ok() };
+    let part = lazy_copy::is_worthwhile(process, snapshot, |_| true).then(|| process.bulk.block_on(read))??;
+    LazyCopy::begin(process, &part.into(), snapshot)
+}
+
+fn open(process: &Process, snapshot: &Snapshot) -> tarn_state::Result<State> {
+    let blame = |error: Error| match error.unsoundness() {
+        Some(reason) => Error::Transfer(format!("it matches its checksums, but cannot be opened: {reason}")),
+        None => error,
+    };
+    let opened = process.local.open(snapshot, || State::open(&process.pool, snapshot)).map_err(blame)?;
+    opened.ok_or_else(|| Error::Transfer("files that this worker had kept were damaged".to_owned()))
+}
+
+/// Moves a standby on to a checkpoint's files. If that fails, it goes on with its own changes until the next checkpoint.
+pub(crate) async fn follow(process: Arc<Process>, standby: Role, source: Source, mark: Mark) {
+    let receive = move |process: &Process, mut fetch: Fetch<HandedOver>| {
+        // A lazy copy is fetching the others already.
+        fetch.take(|file| !process.stored_files.has(file), &Transfer::default())?;
+        process.inbox.post(Note::Followed(standby, mark, fetch.snapshot().clone()));
+        Ok(fetch.end())
+    };
+    if let Err(error) = fetch_by(&process, &source, false, receive).await {
+        tracing::info!("task {}'s standby does without the files of {}: {error:#}", standby.task, source.id.tick);
     }
 }
 
-async fn copy_once(
-    process: &Process,
-    standby: Role,
-    purpose: Purpose,
-    address: &str,
-    leftover: Option<Leftover>,
-) -> Result<State> {
-    let mut stream = blocking(net::dial(&process.job, address, purpose).await?)?;
+/// Connects to the primary, has `receive` take the files, and keeps them as a local copy.
+async fn fetch_by(
+    process: &Arc<Process>,
+    &Source { worker, ref address, id }: &Source,
+    is_new: bool,
+    receive: impl FnOnce(&Process, Fetch<HandedOver>) -> tarn_state::Result<Snapshot> + Send + 'static,
+) -> Result<()> {
+    let stream = blocking(net::dial(&process.job, address, Purpose::Snapshot { to: worker, id, is_new }).await?)?;
     // Blocking work cannot be aborted, but it ends soon once its socket is shut.
     let _shut_on_drop = ShutOnDrop(stream.tcp().try_clone()?);
-    let (pool, dir) = (process.pool.clone(), crate::worker::replica::state_dir(process, standby));
-    let transfer = process.pending_metrics.lock().begin(standby.task, Work::Copy);
-    if let Some(leftover) = leftover {
-        // Damage to it says little about the disk as it is now, and the next try does without it.
-        let mend = move || State::mend(&pool, leftover.await_path(), &mut stream, &transfer);
-        return Ok(process.pool.run_copy(mend).await?);
-    }
-    let receive =
-        move || unless_disk(State::receive(&pool, dir, &mut BufReader::with_capacity(BUFFER_BYTES, stream), &transfer));
-    Ok(process.pool.run_copy(receive).await?)
+    let (owned, slack) = (process.clone(), process.pool.slack().clone());
+    let work = move || {
+        let fetch = Fetch::begin(stream, &owned.local.folder)?;
+        owned.local.keep(id, false, fetch.snapshot());
+        receive(&owned, fetch).map(|snapshot| owned.local.keep_durably(id, false, &snapshot))
+    };
+    Ok(process.pool.run_copy(move || unless_disk(slack.run(chore_of(is_new), work))).await?)
 }
 
 struct ShutOnDrop(TcpStream);
