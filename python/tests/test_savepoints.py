@@ -59,6 +59,29 @@ def test_every_kind_of_value_and_state_goes_through_a_savepoint(tmp_path: Path, 
     test_saved.assert_goes_on(tmp_path, 3, "--from", "monday", "--yes")
 
 
+def test_a_source_that_had_not_begun_must_be_told_where_to_start() -> None:
+    def loader(flags: str) -> Launcher:
+        return Launcher(Path.cwd(), JOBS / "loader.py", flags=["--disk-reserve", "1MiB", *flags.split()])
+
+    with loader("") as launcher:
+        launcher.await_protection()
+        launcher.send("history", 1)
+        Path("answer").touch()
+        launcher.tarn("savepoint", "--stop", "sunday")
+        launcher.process.wait()
+    Path("answer").unlink()
+    with loader("--from sunday --yes --start-at history=earliest --start-at live=latest") as launcher:
+        launcher.await_protection()
+        launcher.send("live", 5)
+        launcher.tarn("savepoint", "monday")
+        Path("answer").touch()
+        launcher.tarn("stop")
+        launcher.process.wait()
+    with loader("--from monday --yes --start-at history=earliest") as launcher:
+        assert launcher.process.wait(timeout=60) == 1
+        assert 'before the job began to read stream "live"' in launcher.log.read_text()
+
+
 def test_pandas_mends_a_savepoint() -> None:
     with ledger("--dir first") as launcher:
         pay(launcher, [1, 2, 3], 3)

@@ -68,7 +68,12 @@ pub(super) async fn make_up(
             None if is_log_new => {
                 news.push(format!("stream {stream:?} is new in this folder, and is read from its start"))
             }
-            _ if saved.partitions.is_empty() => {}
+            // Only the original's control store knows where it was to begin. The code may say `latest`, which has moved.
+            _ if saved.partitions.is_empty() => bail!(
+                "the savepoint was taken before the job began to read stream {stream:?}, so it has no offsets for that. \
+                 Nothing has been changed. Say where to start reading, with --start-at {stream}=earliest, latest, a time \
+                 or group:NAME"
+            ),
             _ => continue,
         }
         plan.state.remove(*stage);

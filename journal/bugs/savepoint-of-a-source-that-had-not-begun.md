@@ -1,0 +1,16 @@
+# A savepoint of a source that had not begun lost input
+
+**How it was known.** A source logs where each partition starts at its first step, unless it waits for a table or for
+`load_first`. Until then its starting offsets are only in the control store, which a savepoint does not read. The import took a
+source with no offsets for a new one, and looked its start up again. In a trial, a source at `latest` waited for history, message 5
+was sent, and a savepoint was taken. The job that started from it never read 5, and said nothing.
+
+**Options.** The leader could put the recorded starting offsets in the savepoint. That needs nothing of the user, but a read of the
+control store in the admin call, and it was not built. Refusing only `latest` and groups is not enough: the original may have had a
+`--start-at` that its code does not show, and history would then count twice.
+
+**The choice.** The import refuses any such source until `--start-at` says where it begins. The test is
+`test_a_source_that_had_not_begun_must_be_told_where_to_start`.
+
+**What remains, by reading only.** If a savepoint falls between the first steps of two tasks of one source, it has offsets for only
+some partitions. The others are taken for younger ones, and are read from their start. The first option would end that too.
