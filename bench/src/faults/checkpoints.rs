@@ -51,10 +51,14 @@ pub fn lazy_copies(name: &str, mut options: Options) -> Result<Report> {
     options.rate = Some(500);
     options.engine.extra_flags.extend(["--memory=96MiB", "--rebuild-rate=1MiB/s"].map(str::to_owned));
     Run::conduct(name, &options, |run| {
-        await_checkpoint_after(run, now_us())?;
         let count = |run: &Run, counter| run.engine.watch().counter(counter);
+        // Only a checkpoint's files can be left for later, and the preload's merges replace most of those.
+        let mut compacted_bytes = None;
+        while compacted_bytes.replace(count(run, "compacted_bytes")) != compacted_bytes {
+            await_checkpoint_after(run, now_us())?;
+        }
         for _ in 0..2 {
-            let status = run.engine.status()?;
+            let status = run.engine.await_protected()?;
             expect_takeover(&run.destroy(&status.holders_of("score")?[..1])?)?;
         }
         ensure!(count(run, "lazy_starts") > 0, "every standby waited for its files");
