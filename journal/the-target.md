@@ -1,6 +1,6 @@
 # The target, and other runs of builds that were dropped
 
-After `83b3822` a line of work aimed at the brief's scale: batches that grow after a fault, sending in step with ticks, detours round silent links, a cheaper
+After `83b3822` a line of work aimed at the required scale: batches that grow after a fault, sending in step with ticks, detours round silent links, a cheaper
 change of leader, and a cheaper cache. It was not finished, and **it is not in this code**. Three fixes were kept from it (protocol-5, protocol-9 and kafka-20
 in [`bugs/`](bugs)). Its runs are recorded here because their misses are not known to be mended. Of the commits below, only `35d65e0`, `eb81f91` and `8a36e6d` are in this history.
 
