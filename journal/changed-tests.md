@@ -311,3 +311,6 @@ The second reader found `time_units.rs`, `test_formats.py`, `seeds.rs`, `returni
 - The ledger's tests pass a group that differs from the task's number, and one is renamed. Their assertions are the same.
 - `values_that_await_their_migration_go_through_a_savepoint` failed on crowded cores, where timers fired first and migrated every value. It now awaits the timers before its first savepoint, with the same checks. A second reader found it as strict.
 - The fuzzer `bodies` moved unchanged to `tarn-cli/tests/fuzz.rs`, since the command's allocator cannot share a binary with the fuzzer's.
+- The new fault case `lazy-copies` rolled back once at a load of 300, where it expects a takeover. Its logs were lost. It struck without looking whether the job was protected, which is the likely cause.
+  In two of eight more runs it took over 75 s, with new standbys copying at its 1 MiB a second, probably files that merges had written since the checkpoint. It now waits for protection, and for the preload's merges to end.
+  Its assertions and its load are the same, and twelve runs side by side then took 47 to 57 s.
