@@ -24,6 +24,19 @@ fn run_until_saved(site: &Site) -> String {
     save(launcher, &site.dir)
 }
 
+/// The same, once the watermark has released all that it can. Only then do two runs leave the same output behind them.
+fn run_until_saved_at_rest(site: &Site) -> String {
+    let launcher = begin(site, &Build::this());
+    send_the_last(site, &launcher);
+    let released = [("asked", 200), ("timer", 200), ("rolling", 202), ("sorted", 202), ("session", 20), ("window", 80)];
+    eventually("the watermark has caught up", || {
+        let output = site.output(&launcher);
+        let count_of = |kind: &str| output.iter().filter(|(value, _)| value[0] == kind).count();
+        released.iter().all(|(kind, count)| count_of(kind) >= *count).then_some(())
+    });
+    save(launcher, &site.dir)
+}
+
 #[test]
 fn state_that_has_spilled_does() {
     let site = Site::new(Layout::Disk);
@@ -63,7 +76,7 @@ fn savepoints_that_releases_have_taken_go_on() {
     for archive in archives {
         // This run only fills the streams as they were when the savepoint was taken.
         let site = Site::new(Layout::Memory);
-        let flags = run_until_saved(&site);
+        let flags = run_until_saved_at_rest(&site);
         std::fs::remove_dir_all(site.dir.path().join("savepoint")).unwrap();
         unpack(FIXTURES.as_ref(), archive.to_str().unwrap().trim_end_matches(".tar.xz"), site.dir.path());
         assert_goes_on(&site, &format!("{flags} --start-at saved"));
@@ -74,7 +87,7 @@ fn savepoints_that_releases_have_taken_go_on() {
 #[ignore = "run it once for each new format of savepoints, or stored format"]
 fn save_a_savepoint() {
     let site = Site::new(Layout::Memory);
-    run_until_saved(&site);
+    run_until_saved_at_rest(&site);
     let manifest: Value =
         serde_json::from_slice(&std::fs::read(site.dir.path().join("savepoint/manifest.json")).unwrap()).unwrap();
     let name = format!("{}-{}.tar.xz", manifest["savepoint_format"], manifest["job"]["stored_format"]);
