@@ -315,4 +315,4 @@ The second reader found `time_units.rs`, `test_formats.py`, `seeds.rs`, `returni
   In two of eight more runs it took over 75 s, with new standbys copying at its 1 MiB a second, probably files that merges had written since the checkpoint. It now waits for protection, and for the preload's merges to end.
   Its assertions and its load are the same, and twelve runs side by side then took 47 to 57 s.
 - `savepoints_that_releases_have_taken_go_on` failed once, and lacked just the answers that a watermark releases. It joins a new run's output to the state in a fixture, and that run had stopped before its watermark moved.
-  It now waits until it has the output that the fixture's run had. Its checks are the same. This change has had no second reader.
+  It now waits until it has the output that the fixture's run had. Its checks are the same. A second reader found it as strict.
