@@ -16,6 +16,7 @@ pub mod rig;
 pub mod risk;
 pub mod run;
 pub mod scenarios;
+pub mod serving;
 pub mod transport;
 pub mod waits;
 pub mod workload;

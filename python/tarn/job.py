@@ -19,7 +19,7 @@ from tarn import _ambient, _classes, _columns, _hints, _json, _native, _process,
 from tarn._initial import Initial, Migration
 from tarn._time import Duration, Time, to_micros, to_timedelta
 from tarn.context import CONTEXT
-from tarn.formats import Format, format_of
+from tarn.formats import Format, Json, format_of
 from tarn.lookups import AsyncService, event_loop
 from tarn.models import Model
 from tarn.records import Rejected
@@ -119,6 +119,33 @@ class Job:
         name, format = self._note_source(name, stream, format, start)
         records, rejects = self._add_pair(lambda job, _: job.source_with_rejects(name, stream, format._reader()))
         return Stream(self, records, format.record_type), Stream(self, rejects, Rejected)
+
+    def serve(
+        self,
+        name: str,
+        request: type[T],
+        *,
+        deadline: Duration | None = None,
+        fallback: object = None,
+        remember: Duration | None = None,
+        id_field: str = "id",
+    ) -> Stream[T]:
+        """Serves `POST /serve/NAME`, and gives the requests. End their stream with `reply(name)`.
+
+        A request is a JSON object whose `id_field` is a string or a number. One that does not fit the type `request` is
+        refused, and never gets here. Each id comes through the stream once, and for the time `remember` (10 minutes)
+        every retry gets the same answer.
+
+        A caller who has no committed answer by the `deadline` (1 s) gets the fields of `fallback`, with the id and
+        `"fallback": true`. No caller may stop the job, so unless it has `dead_letters`, they go to `JOB-failed`.
+        """
+        format = self._formats["read", f"{name}-requests"] = Json(request)
+        self._names.update(f"{name}-{stage}" for stage in ("read", "admit", "dispatch", "answer"))
+        self._key_types |= {f"{name}-admit": str, f"{name}-answer": str}
+        self._function(f"{name}-read", format.decode)
+        waits, keeps = (None if it is None else to_timedelta(it) for it in (deadline, remember))
+        endpoint = name, id_field, _json.encode({} if fallback is None else fallback), waits, keeps
+        return Stream(self, self._add(lambda job, _: job.serve(endpoint, format._reader(), format._writer())), request)
 
     def model(self, path: str | os.PathLike[str], load: Callable[[Path], T]) -> Model[T]:
         """Has each worker call `load(path)` as it starts. Processes whose files differ refuse each other."""

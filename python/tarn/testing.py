@@ -4,6 +4,7 @@ With pytest, use the fixture `tarn_run`, which makes a `TestRun` and replays it 
 """
 
 import importlib
+import json
 import os
 import pickle
 import subprocess
@@ -13,16 +14,16 @@ from collections.abc import Callable
 from datetime import datetime
 from pathlib import Path
 from types import TracebackType
-from typing import Any, Self, TypeVar, overload
+from typing import Any, NamedTuple, Self, TypeVar, overload
 
-from tarn import _native, _sources
+from tarn import _json, _native, _sources
 from tarn._native import JobFailed
 from tarn._time import Duration, from_micros, to_timedelta
 from tarn.formats import Changelog, Format, WithMetadata, format_of
 from tarn.job import Job
 from tarn.records import Envelope, Headers
 
-__all__ = ["JobFailed", "TestRun"]
+__all__ = ["JobFailed", "Response", "TestRun"]
 
 T = TypeVar("T")
 
@@ -32,6 +33,14 @@ PATIENCE_S = 60
 def _engine(method: Callable[..., T], *arguments: Any) -> T:
     """Every call that may run a stage goes through here, so that `_ambient` can tell where the stage's frames end."""
     return method(*arguments)
+
+
+class Response(NamedTuple):
+    """What the caller of an endpoint gets: 200 with an answer or the fallback, or 400 or 409 with `{"error": ...}`."""
+
+    status: int
+    body: dict[str, Any]
+    is_fallback: bool
 
 
 class TestRun:
@@ -87,6 +96,16 @@ class TestRun:
         """Adds a message as it is. A value of `None` makes a tombstone."""
         self._format("read", stream)
         self._run.send(stream, (key.encode() if isinstance(key, str) else key, value, list(headers), timestamp_ms))
+
+    def request(self, endpoint: str, body: object) -> Response:
+        """Does what a gateway does for `POST /serve/ENDPOINT`, and takes the steps that this needs. Bytes go as they are.
+
+        It gives the fallback if the job has no answer by then. A job with lookups gets until the endpoint's deadline, by
+        the real clock. If the answer waits for a timer, `advance` the test's clock and send a retry.
+        """
+        sent = body if isinstance(body, bytes) else _json.encode(body)
+        status, text, is_fallback = _engine(self._run.request, endpoint, sent)
+        return Response(status, json.loads(text), is_fallback)
 
     def step(self) -> None:
         """Takes whatever has been sent all the way through the job, unless it waits for something."""

@@ -58,6 +58,7 @@ const CASES: &[Case] = &[
     short("upgrade", operations::upgrade, "new versions take over in turn, whatever dies before, during and after"),
     short("rescale", operations::rescale, "a stopped job goes on at another parallelism, whatever dies meanwhile"),
     short("savepoints", savepoints::relay, "the chains go on from savepoints that were taken under faults"),
+    short("serve", crate::serving::under_every_fault, "each request is scored once, and its retries get the same answer"),
     short("import", savepoints::import, "every card goes on from its row in a file, which is read only once"),
     short("rolling-restart", operations::rolling_restart, "SIGTERM to each process in turn never leaves a task unprotected"),
     short("drain-and-scale", operations::drain_and_scale, "added workers take load, and a drain outlasts any failure"),

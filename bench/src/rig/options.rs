@@ -27,8 +27,8 @@ pub struct EngineOptions {
     /// Where `tarn` and the job's binary are [default: beside this program]
     #[arg(long)]
     pub bin_dir: Option<PathBuf>,
-    /// A program to run in place of `kestrel`, such as examples/python/kestrel.py
-    #[arg(long, value_name = "FILE")]
+    /// A program to run in place of `kestrel` or `authorise`, such as examples/python/kestrel.py
+    #[arg(long, visible_alias = "job", value_name = "FILE")]
     pub kestrel: Option<PathBuf>,
     /// Run Flink in place of Tarn, through Kafka, with its state kept this way
     #[arg(long, value_name = "STATE")]
@@ -96,7 +96,7 @@ impl EngineOptions {
     }
 
     /// The words that run a binary on the engine's CPUs.
-    pub(super) fn invocation(&self, name: &str) -> Result<Vec<OsString>> {
+    pub(crate) fn invocation(&self, name: &str) -> Result<Vec<OsString>> {
         Ok(self.pinning().into_iter().chain([self.binary(name)?.into()]).collect())
     }
 
@@ -107,7 +107,7 @@ impl EngineOptions {
 
     /// Where one of the engine's or the job's programs is.
     pub fn binary(&self, name: &str) -> Result<PathBuf> {
-        if let Some(other) = self.kestrel.as_ref().filter(|_| name == "kestrel") {
+        if let Some(other) = self.kestrel.as_ref().filter(|_| ["kestrel", "authorise"].contains(&name)) {
             return other.canonicalize().with_context(|| format!("there is no {}", other.display()));
         }
         let beside_this = std::env::current_exe()?.with_file_name(name);

@@ -72,6 +72,15 @@ pub enum Scenario {
     Wide(wide::Flags),
     /// 600 workers at parallelism 512: their start, a calm minute and some kills
     Crowd(Setup),
+    /// Requests to the example `authorise` over HTTP, with retries and any faults
+    Serve {
+        /// The faults.
+        #[command(flatten)]
+        script: crate::serving::Script,
+        /// The load and the engine.
+        #[command(flatten)]
+        setup: Setup,
+    },
     /// Watch a worker get killed under load, and the output carry on
     Demo(Setup),
 }
@@ -103,6 +112,7 @@ impl Scenario {
             Scenario::Cores(flags) => scaling::cores(flags),
             Scenario::Wide(flags) => wide::run(flags),
             Scenario::Crowd(setup) => wide::crowd(setup),
+            Scenario::Serve { script, setup } => setup.perform(|it| crate::serving::run("serve", &it.options, &script)),
             Scenario::Demo(setup) => setup.perform(|setup| demo::run(setup.options.clone())),
         }
     }

@@ -1,7 +1,7 @@
 //! Describing a job, and running it as one of its processes.
 
 use crate::classes::Class;
-use crate::formats::{Format, Reading, invalid, record_of_reject};
+use crate::formats::{Format, Reading, Writing, invalid, record_of_reject};
 use crate::function::{Function, OrFail, python};
 use crate::record::{Encoded, Initial};
 use crate::stream::Stream;
@@ -15,7 +15,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 use tarn::interpreter::{Interpreter, Occasion, fail_job};
-use tarn::{KeyEncoding, OAuthToken, Watermarks};
+use tarn::{Endpoint, KeyEncoding, OAuthToken, Watermarks};
 use tarn_runtime::{Arguments, Command, REFUSED_EXIT_CODE};
 
 pyo3::create_exception!(tarn, PlanError, PyException, "What is wrong with the description of a job.");
@@ -127,6 +127,21 @@ impl Job {
         let watermarks = idle_after.into_iter().fold(Watermarks::lagging(lag), Watermarks::idle_after);
         let watermarks = ahead_max.into_iter().fold(watermarks, Watermarks::ahead_at_most);
         self.0.timed_source(name, stream, Reading(format.clone(), Some(Arc::new(time_of))), watermarks).into()
+    }
+
+    /// `endpoint` has the name, the id's field, the fallback's JSON, the deadline and the time to remember.
+    fn serve(
+        &self,
+        endpoint: (String, String, Vec<u8>, Option<Duration>, Option<Duration>),
+        reader: &Format,
+        writer: &Format,
+    ) -> PyResult<Stream> {
+        let (name, id_field, fallback, deadline, remember) = endpoint;
+        let fallback: serde_json::Value = serde_json::from_slice(&fallback).map_err(invalid)?;
+        let endpoint = Endpoint::new(&name).id_field(&id_field).fallback(fallback);
+        let endpoint = deadline.into_iter().fold(endpoint, Endpoint::deadline);
+        let endpoint = remember.into_iter().fold(endpoint, Endpoint::remember);
+        Ok(self.0.serve_with(endpoint, Reading(reader.clone(), None), Writing(writer.clone())).into())
     }
 
     fn key_encoding(&self, name: &str) -> PyResult<()> {

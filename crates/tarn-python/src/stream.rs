@@ -132,6 +132,10 @@ impl Stream {
         any_key!(self, it => if is_timed { it.timed_sink(stream, format) } else { it.sink(stream, format) })
     }
 
+    fn reply(&self, endpoint: &str, format: &Format) {
+        any_key!(self, it => it.reply_with(endpoint, Writing(format.clone())))
+    }
+
     fn sink_to_table(&self, name: &str, is_upsert: bool, writers: Option<u32>) {
         let table = if is_upsert { Table::upsert(name) } else { Table::insert(name) };
         any_key!(self, it => it.convert(row_of).sink_to_table(writers.into_iter().fold(table, Table::writers)))

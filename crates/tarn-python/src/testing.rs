@@ -95,6 +95,14 @@ impl TestRun {
         self.run()?.step().map_err(failed)
     }
 
+    /// Gives the status, the body's JSON, and whether that is the fallback.
+    fn request(&mut self, py: Python<'_>, endpoint: &str, body: &[u8]) -> PyResult<(u16, String, bool)> {
+        let run = OnThisThread(self.run()?);
+        // It waits for lookups, whose thread needs the GIL.
+        let response = py.detach(move || { run }.0.request(endpoint, body)).map_err(failed)?;
+        Ok((response.status, response.body.to_string(), response.is_fallback))
+    }
+
     fn cut(&mut self) -> PyResult<usize> {
         self.run()?.cut().map_err(failed)
     }

@@ -2,11 +2,11 @@
 
 use crate::admission::{import, upgrade};
 use crate::job::Job;
-use crate::program::Program;
+use crate::program::{Plan, Program};
 use crate::record_recovery::Recovery;
 use crate::refusal::{Refusal, exit_code};
 use crate::settings::{Given, Settings, Start};
-use crate::{Arguments, coordinator, logs, record_recovery, threads, worker};
+use crate::{Arguments, coordinator, gateway, logs, record_recovery, threads, worker};
 use anyhow::{Context, Result};
 use rustix::fs::Mode;
 use std::io::{self, IsTerminal, Write};
@@ -24,6 +24,8 @@ pub enum Command {
     Worker(Given),
     /// Run one coordinator
     Coordinator(Given),
+    /// Run one gateway, which serves the job's endpoints at --http
+    Gateway(Given),
     /// Print the job's plan as JSON
     Describe(Given),
     /// Say whether the job could go on from what its control store holds, and change nothing
@@ -33,11 +35,23 @@ pub enum Command {
     ImportState(Given),
 }
 
+/// What [`Command::Describe`] prints.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Description {
+    /// The job's plan.
+    #[serde(flatten)]
+    pub plan: Plan,
+    /// What its gateways serve.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub endpoints: Vec<gateway::Served>,
+}
+
 impl Command {
     /// What the job starts from, unless its settings are wrong, which [`run`] reports.
     pub fn start(&self) -> Option<Start> {
         let (Self::Worker(given)
         | Self::Coordinator(given)
+        | Self::Gateway(given)
         | Self::Describe(given)
         | Self::Check(given)
         | Self::ImportState(given)) = self;
@@ -48,10 +62,12 @@ impl Command {
 /// Carries out `command` for `program`, which was made from `arguments`. A failure is explained on standard error.
 pub fn run(command: Command, program: Arc<dyn Program>, arguments: Arguments) -> ExitCode {
     let with_arguments = |settings| Settings { arguments: arguments.clone(), ..settings };
-    let prepare = |given: &Given| prepare(given).map(with_arguments);
+    let is_gateway = matches!(command, Command::Gateway(_));
+    let prepare = |given: &Given| prepare(given, is_gateway).map(with_arguments);
     let outcome = match command {
         Command::Worker(given) => prepare(&given).and_then(|settings| worker::run(settings, program)),
         Command::Coordinator(given) => prepare(&given).and_then(|settings| coordinator::run(settings, program)),
+        Command::Gateway(given) => prepare(&given).and_then(|settings| gateway::run(settings, program)),
         Command::Describe(given) => describe(&given, program.as_ref()),
         Command::Check(given) => given.resolve().map(with_arguments).and_then(|settings| check(settings, program)),
         Command::ImportState(given) => prepare(&given).and_then(|settings| import_state(settings, program)),
@@ -80,7 +96,8 @@ fn describe(given: &Given, program: &dyn Program) -> Result<()> {
         SpreadCheckpoints::new(url, &plan.name, 0)?;
     }
     crate::stores::check(&settings, program, &plan)?;
-    Ok(writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&plan)?)?)
+    let description = Description { plan, endpoints: program.endpoints() };
+    Ok(writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&description)?)?)
 }
 
 fn check(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
@@ -119,8 +136,11 @@ fn import_state(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     })
 }
 
-fn prepare(given: &Given) -> Result<Settings> {
+fn prepare(given: &Given, is_gateway: bool) -> Result<Settings> {
     let settings = given.resolve()?;
+    if !is_gateway {
+        settings.security.refuse_gateway_tls()?;
+    }
     set_up_process(&settings);
     if settings.exit_with_stdin {
         threads::spawn("stdin", exit_with_stdin).context("cannot start a thread")?;

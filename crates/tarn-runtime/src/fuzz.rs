@@ -60,7 +60,15 @@ fn saved_plans() {
 
 #[test]
 fn http_headers() {
-    let open = Security { tls: None, admin_token: None, read_token: None, encrypted_network: false, insecure: false };
+    let open = Security {
+        tls: None,
+        admin_token: None,
+        read_token: None,
+        serve_token: None,
+        gateway_tls: None,
+        encrypted_network: false,
+        insecure: false,
+    };
     let locked = Security { admin_token: "token".parse().ok(), ..open.clone() };
     let examples = ["localhost:1\nBearer token\nhttp://localhost:1", "[::1]:1\nBasic YTp0b2tlbg==", "10.0.0.1"];
     Fuzz::new("HTTP headers").examples(examples).run(|input| {
@@ -68,6 +76,7 @@ fn http_headers() {
         let headers: HeaderMap =
             [header::HOST, header::AUTHORIZATION, header::ORIGIN].into_iter().zip(values).collect();
         let has_host = headers.contains_key(header::HOST);
-        admit(&locked, &Method::POST, &headers).is_ok() | (admit(&open, &Method::POST, &headers).is_ok() && has_host)
+        admit(&locked, &Method::POST, "/", &headers).is_ok()
+            | (admit(&open, &Method::POST, "/", &headers).is_ok() && has_host)
     });
 }

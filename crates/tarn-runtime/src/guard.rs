@@ -1,7 +1,9 @@
 //! What every HTTP request must pass before it reaches a route, as `docs/security.md` describes it.
 //!
-//! It goes by the method and not the path, so a new route is protected without anyone remembering to.
+//! It goes by the method and not the path, so a new route is protected without anyone remembering to. Only the
+//! serve token goes by the path, which it is confined to.
 
+use crate::gateway::PATH_PREFIX;
 use crate::settings::{Secret, Security};
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
@@ -26,7 +28,7 @@ pub(crate) fn guarded(routes: Router, security: &Security) -> Router {
 
 async fn guard(State(security): State<Arc<Security>>, request: Request, next: Next) -> Response {
     let is_probe = request.method().is_safe() && PROBES.contains(&request.uri().path());
-    let mut response = match admit(&security, request.method(), request.headers()) {
+    let mut response = match admit(&security, request.method(), request.uri().path(), request.headers()) {
         Err(refusal) if !is_probe => refusal.into_response(),
         // Its connection is still a stranger's, which must not be kept for a request that the deadline would cut short.
         Err(_) => ([(header::CONNECTION, "close")], next.run(request).await).into_response(),
@@ -51,6 +53,8 @@ pub(crate) enum Refusal {
     Token,
     #[error("the read token can neither change anything nor see state; use the admin token")]
     ReadOnly,
+    #[error("the serve token allows only POST /serve/NAME; use the read token or the admin token")]
+    ServeOnly,
 }
 
 impl IntoResponse for Refusal {
@@ -66,7 +70,7 @@ impl IntoResponse for Refusal {
     }
 }
 
-pub(crate) fn admit(security: &Security, method: &Method, headers: &HeaderMap) -> Result<(), Refusal> {
+pub(crate) fn admit(security: &Security, method: &Method, path: &str, headers: &HeaderMap) -> Result<(), Refusal> {
     let text = |name| headers.get(name).map(|value: &HeaderValue| value.to_str().unwrap_or_default());
     let host = text(header::HOST);
     // A browser names the page behind every request that could change something.
@@ -85,6 +89,7 @@ pub(crate) fn admit(security: &Security, method: &Method, headers: &HeaderMap) -
         (true, _) => Ok(()),
         (_, true) if method.is_safe() => Ok(()),
         (_, true) => Err(Refusal::ReadOnly),
+        _ if is(&security.serve_token) => path.starts_with(PATH_PREFIX).then_some(()).ok_or(Refusal::ServeOnly),
         _ => Err(Refusal::Token),
     }
 }

@@ -10,6 +10,7 @@ use hyper_util::service::TowerToHyperService;
 use std::convert::Infallible;
 use std::time::Duration;
 use tarn_connectors::transport::listener::{self, Callers};
+use tarn_connectors::transport::{Https, Socket};
 use tokio::net::TcpListener;
 
 /// What a connection reads at a time, and so the most that a request's headers may take.
@@ -20,9 +21,23 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Serves `routes` to those whom `security` lets in, until the future is dropped.
 pub fn serve(listener: TcpListener, routes: Router, security: &Security) -> impl Future<Output = Infallible> + use<> {
+    serve_callers(listener, routes, security, None, || false)
+}
+
+/// The same, over TLS if there is `https`, and with room for many more connections once it `has_endpoints`.
+pub fn serve_callers<F: Fn() -> bool>(
+    listener: TcpListener,
+    routes: Router,
+    security: &Security,
+    https: Option<Https>,
+    has_endpoints: F,
+) -> impl Future<Output = Infallible> + use<F> {
     let routes = TowerToHyperService::new(guarded(routes, security));
     listener::serve(listener, Callers::Clients, move |tcp, ticket| {
-        let routes = routes.clone();
+        if has_endpoints() {
+            ticket.expect_crowd();
+        }
+        let (routes, https) = (routes.clone(), https.clone());
         let service = service_fn(move |mut request: hyper::Request<_>| {
             request.extensions_mut().insert(ticket.clone());
             routes.call(request)
@@ -33,7 +48,10 @@ pub fn serve(listener: TcpListener, routes: Router, security: &Security) -> impl
             let mut server = http1::Builder::new();
             server.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_BYTES_MAX);
             // Clients hang up all the time, and one that sent nonsense has been told so.
-            let _ = server.serve_connection(TokioIo::new(tcp), service).await;
+            let _ = match https {
+                Some(https) => server.serve_connection(TokioIo::new(https.accept(tcp).await?), service).await,
+                None => server.serve_connection(TokioIo::new(Socket::Plain(tcp)), service).await,
+            };
             Ok(())
         }
     })

@@ -10,6 +10,7 @@ mod custody;
 mod forebears;
 #[cfg(test)]
 mod fuzz;
+pub mod gateway;
 #[cfg(test)]
 mod golden;
 mod guard;
@@ -38,7 +39,7 @@ mod threads;
 mod worker;
 
 pub use admission::Arguments;
-pub use command::{Command, run, set_up_process};
+pub use command::{Command, Description, run, set_up_process};
 pub use net::{listen, listen_on_reserved};
 pub use refusal::{DISMISSED_EXIT_CODE, REFUSED_EXIT_CODE, exit_code};
 pub use release::Release;

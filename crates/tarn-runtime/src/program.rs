@@ -49,6 +49,9 @@ pub trait Program: Send + Sync {
     /// Whether records that fail are set aside.
     fn has_dead_letters(&self) -> bool;
 
+    /// What its gateways serve.
+    fn endpoints(&self) -> Vec<crate::gateway::Served>;
+
     /// What makes tokens for Kafka, if the job's code does.
     fn kafka_token_provider(&self) -> Option<TokenProvider>;
 

@@ -78,6 +78,19 @@ impl Stores {
     }
 }
 
+/// The streams of the job called `job_name`, as its gateways use them. Call it inside the Tokio runtime.
+pub(crate) fn exchange(
+    settings: &Settings,
+    job_name: &str,
+    tokens: Option<tarn_connectors::TokenProvider>,
+) -> Result<Arc<dyn tarn_connectors::Exchange>> {
+    let job = JobIdentity { name: job_name.to_owned(), instance: 0, outputs: Vec::new(), tasks: 0, workers: 0 };
+    match &settings.kafka {
+        Some(brokers) => kafka::exchange(settings, brokers, job, tokens),
+        None => Ok(Arc::new(local_client(settings, job)?)),
+    }
+}
+
 /// Warns while no broker has ever answered, as when their address is wrong. Any other call to Kafka waits out an
 /// election before it fails.
 pub(crate) async fn warn_until_kafka_answers(job: &Job) {

@@ -71,6 +71,7 @@ pub(crate) struct Graph {
     pub processes: BTreeMap<String, Clocks>,
     /// The streams that have other names than the job's code gives them.
     pub renamed: BTreeMap<String, String>,
+    pub endpoints: Vec<crate::serving::Serving>,
     pub links: StageLinks,
     pub paths: Paths,
     pub ports: Ports,
@@ -365,6 +366,10 @@ impl Program for Graph {
 
     fn timed_output(&self) -> Option<&str> {
         self.timed_output.as_deref()
+    }
+
+    fn endpoints(&self) -> Vec<tarn_runtime::gateway::Served> {
+        self.served()
     }
 
     fn kafka_token_provider(&self) -> Option<TokenProvider> {

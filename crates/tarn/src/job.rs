@@ -161,6 +161,7 @@ impl Job {
 
     /// Checks the job, and gives it in the form that the runtime runs. [`main`](crate::main) does this for you.
     pub fn build(self) -> Result<Arc<dyn Program>, PlanError> {
+        self.close_endpoints();
         let mut graph = self.graph.take();
         // Output bears its stream's number. This one comes last, so that adding it to a job changes no replay.
         if let Some(stream) = graph.dead_letters.clone() {

@@ -9,6 +9,7 @@ impl Job {
     /// Applies the settings `job-name`, `stream` and `start-at`. Call it once the job has been described.
     #[doc(hidden)]
     pub fn follow(&self, command: &Command) {
+        self.close_endpoints();
         let Some(start) = command.start() else { return };
         let graph = &mut *self.graph.borrow_mut();
         graph.rename(&start);

@@ -25,6 +25,7 @@ pub fn run(Options { dir }: Options) -> Result<()> {
         (KEY_FILE, key),
         ("admin-token", token()),
         ("read-token", token()),
+        ("serve-token", token()),
     ];
     for (name, contents) in files {
         write_new(&dir, name, &contents)

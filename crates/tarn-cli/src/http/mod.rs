@@ -23,12 +23,17 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use tarn_connectors::Error;
 use tarn_connectors::local::{Store, Stream};
+use tarn_runtime::gateway::Gateway;
 use tarn_runtime::program::Plan;
 use tarn_runtime::settings::Security;
 use tarn_runtime::status::{JobState, Status};
 use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
 
-const ROUTES: &str = "there are the console at /, GET /status, /metrics and /streams, GET and POST /streams/NAME/messages, and POST /state and /admin/...";
+/// The other cores are for the workers and the store.
+const CORES_PER_THREAD: usize = 3;
+const THREADS_MAX: usize = 4;
+const ROUTES: &str = "there are the console at /, GET /status, /metrics and /streams, GET and POST /streams/NAME/messages, and POST /serve/NAME, /state and /admin/...";
 
 /// What the API serves.
 pub struct Api {
@@ -36,6 +41,7 @@ pub struct Api {
     /// How the job has ended, once the launcher is going to exit for that.
     pub end: tokio::sync::watch::Receiver<Option<JobState>>,
     pub store: Store,
+    pub gateway: Arc<Gateway>,
     pub leader: Arc<Leader>,
     pub upgrades: Arc<Upgrades>,
     pub tolerate: u32,
@@ -45,8 +51,37 @@ pub struct Api {
     pub kill_button: bool,
 }
 
-/// Serves until it is dropped.
-pub async fn serve(listener: TcpListener, api: Api, security: Security) -> Infallible {
+/// Serves until it is dropped. It has threads of its own, so that no number of callers holds up the job's calls to the store.
+pub struct Server(Option<Runtime>);
+
+impl Server {
+    pub fn start(listener: TcpListener, api: Api, security: Security) -> std::io::Result<Server> {
+        let threads = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_THREAD).min(THREADS_MAX);
+        let runtime =
+            Builder::new_multi_thread().worker_threads(threads).thread_name("tarn:http").enable_all().build()?;
+        let _inside = runtime.enter();
+        api.gateway.deploy(&api.deployment.borrow().endpoints);
+        tokio::spawn(keep_deployed(api.gateway.clone(), api.deployment.clone()));
+        tokio::spawn(serve(TcpListener::from_std(listener.into_std()?)?, api, security));
+        Ok(Server(Some(runtime)))
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        tokio::task::block_in_place(|| drop(self.0.take()));
+    }
+}
+
+/// Has the gateway serve the endpoints of each new version of the job.
+async fn keep_deployed(gateway: Arc<Gateway>, mut deployment: tokio::sync::watch::Receiver<Deployment>) {
+    while deployment.changed().await.is_ok() {
+        gateway.deploy(&deployment.borrow_and_update().endpoints);
+    }
+}
+
+async fn serve(listener: TcpListener, api: Api, security: Security) -> Infallible {
+    let gateway = api.gateway.clone();
     let router = Router::new()
         .route("/status", get(status))
         .route("/end", get(end))
@@ -54,13 +89,14 @@ pub async fn serve(listener: TcpListener, api: Api, security: Security) -> Infal
         .route("/streams/{name}/messages", get(read::messages).post(append::messages))
         .layer(Extension(Arc::<room::Room>::default()))
         .merge(watch::routes(api.kill_button))
+        .merge(gateway.routes())
         .nest("/admin", admin::routes())
         .fallback(async |uri: Uri| Problem::new(StatusCode::NOT_FOUND, format!("nothing is at {uri}; {ROUTES}")))
         .method_not_allowed_fallback(async |method: Method| {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("{method} is not allowed here; {ROUTES}"))
         })
         .with_state(Arc::new(api));
-    tarn_runtime::http::serve(listener, router, &security).await
+    tarn_runtime::http::serve_callers(listener, router, &security, None, move || gateway.has_endpoints()).await
 }
 
 async fn status(State(api): State<Arc<Api>>) -> Json<Status> {

@@ -35,11 +35,14 @@ async fn state(State(api): State<Arc<Api>>, body: Bytes) -> Result<Json<Box<RawV
 }
 
 async fn job_metrics(State(api): State<Arc<Api>>) -> Response {
-    metrics::of_job(&api.leader.status().await)
+    metrics::of_launcher(&api.leader.status().await, &api.gateway)
 }
 
 async fn readyz(State(api): State<Arc<Api>>) -> Response {
     let state = api.leader.status().await.state;
+    if state == JobState::Running && !api.gateway.is_ready() {
+        return monitor::probe(false, "the gateway has not found the job's streams yet");
+    }
     monitor::probe(matches!(state, JobState::Running | JobState::Recovering), &format!("the job's state is {state}"))
 }
 

@@ -12,9 +12,8 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_runtime::REFUSED_EXIT_CODE;
-use tarn_runtime::program::Plan;
 use tarn_runtime::settings::Given;
+use tarn_runtime::{Description, REFUSED_EXIT_CODE};
 use tokio::process::Command;
 
 const DESCRIBE_PATIENCE: Duration = Duration::from_secs(30);
@@ -101,7 +100,7 @@ impl Job {
     }
 
     /// Asks the binary for its plan, which also shows whether it accepts its arguments.
-    pub async fn describe(&self, given: &Given) -> Result<Plan> {
+    pub async fn describe(&self, given: &Given) -> Result<Description> {
         let binary = self.binary.display();
         let not_a_job = |how: &str| format!("`{binary} describe` {how}; is it the binary of a Tarn job?");
         let mut command = self.command("describe", given);

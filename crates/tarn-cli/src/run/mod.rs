@@ -27,10 +27,11 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use supervisor::{Ending, Supervisor};
 use tarn_connectors::local::{self, Limits, Retention, Store};
-use tarn_runtime::Settings;
+use tarn_runtime::gateway::{Gateway, PATH_PREFIX, Served};
 use tarn_runtime::program::Plan;
 use tarn_runtime::settings::Given;
 use tarn_runtime::status::JobState;
+use tarn_runtime::{Description, Settings};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use upgrade::Running;
@@ -66,14 +67,15 @@ pub struct Options {
 #[derive(Clone)]
 pub struct Deployment {
     pub plan: Arc<Plan>,
+    pub endpoints: Vec<Served>,
     /// How many workers its supervisor is to keep.
     pub workers: watch::Sender<u32>,
     pub ending: Ending,
 }
 
 impl Deployment {
-    fn of(plan: Arc<Plan>, supervisor: &Supervisor) -> Deployment {
-        Deployment { plan, workers: supervisor.wanted_workers(), ending: supervisor.ending() }
+    fn of(plan: Arc<Plan>, endpoints: Vec<Served>, supervisor: &Supervisor) -> Deployment {
+        Deployment { plan, endpoints, workers: supervisor.wanted_workers(), ending: supervisor.ending() }
     }
 }
 
@@ -84,8 +86,9 @@ pub async fn run(options: Options) -> Result<()> {
 
     // Whatever can be refused without touching the folder comes first.
     let (security, transport) = (settings.security.clone(), settings.security.transport()?);
+    security.refuse_gateway_tls()?;
     let mut job = Job::new(options.job)?;
-    let plan = job.describe(&given).await?;
+    let Description { plan, endpoints } = job.describe(&given).await?;
     let folder = Folder::lock(&settings.dir)?;
     ensure!(
         settings.checkpoints.is_some() || !folder.path().to_string_lossy().contains(','),
@@ -101,7 +104,8 @@ pub async fn run(options: Options) -> Result<()> {
     let is_resumed = folder.check(&plan.name, &settings)?;
     let store = Store::open(&folder.store(), limits(&settings))?;
     let store_listener = tarn_runtime::listen(([127, 0, 0, 1], 0).into())?;
-    given.set("local", store_listener.local_addr()?.to_string());
+    let local = store_listener.local_addr()?.to_string();
+    given.set("local", &local);
     given.set_default("checkpoints", folder.checkpoints());
     tokio::spawn(local::serve(store_listener, transport, store.clone()));
     KeptCode::clear_all(folder.path());
@@ -113,14 +117,16 @@ pub async fn run(options: Options) -> Result<()> {
     if job.check(&given, folder.path()).await? || !is_resumed {
         folder.remember(&plan.name, &settings)?;
     }
-    folder.announce(&url)?;
+    folder.announce(&url, &local)?;
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     introduce(&plan.name, &settings, is_resumed, &url);
+    endpoints.iter().for_each(|served| say(format_args!("serving POST {url}{PATH_PREFIX}{}", served.name)));
+    let gateway = Gateway::new(&given.resolve()?, &plan.name, None);
     let client = Client::plain(security.admin_token.as_ref());
     let supervisor = Supervisor::start(job.clone(), &given, client.clone(), folder.path(), settings.workers);
     let leader = Arc::new(Leader::new(supervisor.roster(), client.clone()));
-    let (deploying, deployment) = watch::channel(Deployment::of(plan.into(), &supervisor));
+    let (deploying, deployment) = watch::channel(Deployment::of(plan.into(), endpoints, &supervisor));
     if let Some(retention) = settings.retention() {
         tokio::spawn(keep_expiring(store.clone(), retention, deployment.clone()));
     }
@@ -130,13 +136,14 @@ pub async fn run(options: Options) -> Result<()> {
         deployment,
         end,
         store,
+        gateway,
         leader: leader.clone(),
         upgrades: Arc::clone(&upgrades),
         tolerate,
         kafka,
         kill_button,
     };
-    tokio::spawn(http::serve(http_listener, api, security));
+    let _server = http::Server::start(http_listener, api, security)?;
     let mut running = Running { job, given, client, supervisor, folder: &folder, leader, deployment: deploying };
     let farewell = tokio::select! {
         _ = interrupt.recv() => Ok(RESUMABLE),

@@ -19,6 +19,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tarn_runtime::Description;
 use tarn_runtime::settings::Given;
 use tarn_runtime::status::{Answer, JobState};
 use tokio::sync::{Notify, watch};
@@ -123,7 +124,8 @@ impl Running<'_> {
         order.parallelism.into_iter().for_each(|parallelism| given.set("parallelism", parallelism.to_string()));
         given.set("workers", workers.to_string());
         given.set("upgrade", "true");
-        let (settings, plan) = (given.resolve()?, Arc::new(job.describe(&given).await?));
+        let (settings, Description { plan, endpoints }) = (given.resolve()?, job.describe(&given).await?);
+        let plan = Arc::new(plan);
         self.folder.check(&plan.name, &settings)?;
         ensure!(job.check(&given, self.folder.path()).await?, "the new version could not be checked; the job runs on");
         let mut answer: Answer = self.leader.post("/admin/upgrade", Default::default()).await?;
@@ -138,7 +140,7 @@ impl Running<'_> {
             return Err(error);
         }
         self.leader.follow(next.roster());
-        self.deployment.send_replace(Deployment::of(plan.clone(), &next));
+        self.deployment.send_replace(Deployment::of(plan.clone(), endpoints, &next));
         (self.job, self.given) = (job, given);
         std::mem::replace(&mut self.supervisor, next).stop().await;
         self.folder.remember(&plan.name, &settings)?;

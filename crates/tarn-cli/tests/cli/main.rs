@@ -42,6 +42,7 @@ mod savepoints;
 mod security;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;
+mod serving;
 mod sinks;
 mod stalls;
 mod strikes;

@@ -16,6 +16,7 @@ mod claim;
 mod claim_store;
 mod client;
 mod durability;
+mod exchange;
 mod floors;
 mod inheritance;
 mod input;

@@ -59,6 +59,11 @@ impl KafkaReader {
         }
     }
 
+    /// Has it read whichever topic has the stream's name, and leave the job's pins alone.
+    pub fn unpinned(self) -> KafkaReader {
+        KafkaReader { partition: Some(super::client::Topic::named(&self.stream).partition(self.index)), ..self }
+    }
+
     async fn partition(&mut self) -> Result<Partition> {
         if let Some(partition) = &self.partition {
             return Ok(partition.clone());

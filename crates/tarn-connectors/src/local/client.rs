@@ -149,6 +149,27 @@ impl Input for Client {
     }
 }
 
+#[async_trait]
+impl crate::Exchange for Client {
+    async fn create(&self, stream: &str) -> Result<()> {
+        self.partitions(stream).await.map(drop)
+    }
+
+    async fn send(&self, stream: &str, messages: &[crate::Message<'_>]) -> Result<()> {
+        let mut packed = Vec::new();
+        messages.iter().for_each(|message| packed::append(&mut packed, *message));
+        call!(self.output, Request::Append { stream: stream.into(), packed: packed.into() })
+    }
+
+    async fn latest_offsets(&self, stream: &str) -> Result<Vec<u64>> {
+        self.end_offsets(stream).await
+    }
+
+    fn follow(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader> {
+        Input::read(self, stream, partition, offset)
+    }
+}
+
 struct PartitionReader {
     connection: Arc<Connection>,
     stream: String,

@@ -99,6 +99,13 @@ async fn answer(store: &Store, request: Request) -> Result<Reply> {
         Request::FirstOffset { stream, partition } => store.stream(&stream).await?.start(partition).map(Reply::Offset),
         Request::EndOffsets { stream } => Ok(Reply::Offsets(store.stream(&stream).await?.ends())),
         Request::Extent { stream } => store.extent(store.stream(&stream).await?).await.map(Reply::Extent),
+        Request::Append { stream, packed } => {
+            // The room that a connection has for its calls bounds these.
+            match store.append(store.stream(&stream).await?, &packed, None, Default::default()).await {
+                Ok(_) => Ok(Reply::Done),
+                Err(refusal) => Err(crate::Error::Unavailable(refusal.to_string())),
+            }
+        }
         Request::Resume { stream, generation, offsets } => {
             store.resume(store.stream(&stream).await?, generation, offsets).await.map(done)
         }

@@ -52,6 +52,7 @@ pub enum Request {
     EndOffsets { stream: String },
     Resume { stream: String, generation: Epoch, offsets: Vec<(u32, u64)> },
     Extent { stream: String },
+    Append { stream: String, packed: Bytes },
 }
 
 /// The answer to a call that succeeded.

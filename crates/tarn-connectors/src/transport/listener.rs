@@ -21,6 +21,8 @@ use tokio::task::JoinSet;
 const CONNECTIONS_MAX: usize = 1024;
 /// A process has two ports, with three limits between them, and needs the other half of its files for state and links.
 const OPEN_FILES_DIVISOR: u64 = 6;
+/// Where each request in flight has a connection, there may be this many, or half of the process's files.
+const CROWD_MAX: u64 = 16_384;
 /// For the TLS handshake and the greeting, or for the headers of a first request.
 const STRANGER_TIMEOUT: Duration = Duration::from_secs(10);
 const LOG_LINES_MAX: u32 = 32;
@@ -46,7 +48,8 @@ where
 {
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let limit = (files / OPEN_FILES_DIVISOR).clamp(1, CONNECTIONS_MAX as u64) as usize;
-    let (port, mut connections) = (Arc::new(Mutex::new(Port::new(callers, limit))), JoinSet::new());
+    let port = Port { crowd_limit: (files / 2).clamp(1, CROWD_MAX) as usize, ..Port::new(callers, limit) };
+    let (port, mut connections) = (Arc::new(Mutex::new(port)), JoinSet::new());
     loop {
         let (tcp, from) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -101,6 +104,15 @@ impl Ticket {
         }
     }
 
+    /// Raises the port's limits, since its callers each hold a connection while they wait, and open many at once when the
+    /// job stalls. Gives the limit on trusted connections.
+    pub fn expect_crowd(&self) -> usize {
+        let port = &mut *self.0.port.lock();
+        port.strangers.limit = port.strangers.limit.max(port.crowd_limit / 2);
+        port.trusted.limit = port.trusted.limit.max(port.crowd_limit);
+        port.trusted.limit
+    }
+
     /// Closes the connection, to make room for others.
     pub fn evict(&self) {
         self.0.evicted.notify_one();
@@ -135,6 +147,7 @@ impl Drop for Place {
 struct Port {
     strangers: Group,
     trusted: Group,
+    crowd_limit: usize,
     numbers_given: u64,
     /// When the present interval began, and how many lines it has had. A flood must not fill the disk either.
     logged: (Instant, u32),
@@ -144,7 +157,7 @@ impl Port {
     fn new(callers: Callers, limit: usize) -> Port {
         let group = |limit| Group { limit, count: 0, by_address: BTreeMap::new() };
         let trusted = group(if callers == Callers::Peers { usize::MAX } else { limit });
-        Port { strangers: group(limit), trusted, numbers_given: 0, logged: (Instant::now(), 0) }
+        Port { strangers: group(limit), trusted, crowd_limit: limit, numbers_given: 0, logged: (Instant::now(), 0) }
     }
 
     fn open(&self) -> usize {

@@ -4,10 +4,12 @@
 //! by the job's authority and bears [`CERTIFIED_NAME`]. The greeting then says which process it is.
 
 mod handed_over;
+mod https;
 pub mod listener;
 mod socket;
 
 pub use handed_over::HandedOver;
+pub use https::Https;
 pub use socket::Socket;
 
 use crate::certificates::{self, Renewable};

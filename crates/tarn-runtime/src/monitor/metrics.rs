@@ -1,5 +1,6 @@
 //! `GET /metrics`: the status again, in Prometheus's text format.
 
+use crate::gateway::{Gateway, Tally};
 use crate::status::{Delays, JobState, PartitionName, PartitionStatus, Status, TaskRole, TaskStatus};
 use crate::worker::metrics::counters::{GAUGES, TOTALS};
 use axum::http::header::CONTENT_TYPE;
@@ -11,6 +12,25 @@ use tarn_connectors::kafka;
 
 /// The whole job's metrics, from its leader's status.
 pub fn of_job(status: &Status) -> Response {
+    job_page(status).into_response()
+}
+
+/// The job's metrics, and those of the launcher's own gateway.
+pub fn of_launcher(status: &Status, gateway: &Gateway) -> Response {
+    let mut page = job_page(status);
+    page.endpoints(gateway);
+    page.into_response()
+}
+
+/// The metrics of a process that is only a gateway.
+pub(crate) fn of_gateway(gateway: &Gateway) -> Response {
+    let mut page = Page::default();
+    page.endpoints(gateway);
+    page.certificate_expiry(tarn_connectors::certificates::first_expiry_unix_seconds());
+    page.into_response()
+}
+
+fn job_page(status: &Status) -> Page {
     let mut page = Page::default();
     page.gauge(
         "leader",
@@ -27,7 +47,7 @@ pub fn of_job(status: &Status) -> Response {
     page.input(status);
     page.event_time(status);
     page.workers(status);
-    page.into_response()
+    page
 }
 
 /// What a spare coordinator has to say.
@@ -118,14 +138,33 @@ impl Page {
 
     fn histogram(&mut self, name: &str, help: &str, delays: &Delays) {
         self.begin(name, "histogram", help);
+        self.buckets(&[], delays);
+    }
+
+    fn buckets(&mut self, labels: &[(&str, &str)], delays: &Delays) {
         let bounds = Delays::BOUNDS_MS.map(|bound_ms| (bound_ms as f64 / 1e3).to_string());
         let mut count = 0u64;
         for (bound, more) in bounds.iter().map(String::as_str).chain(["+Inf"]).zip(delays.counts) {
             count = count.saturating_add(more);
-            self.line("_bucket", &[("le", bound)], count);
+            self.line("_bucket", &[labels, &[("le", bound)]].concat(), count);
         }
-        self.line("_sum", &[], delays.sum_us as f64 / 1e6);
-        self.line("_count", &[], count);
+        self.line("_sum", labels, delays.sum_us as f64 / 1e6);
+        self.line("_count", labels, count);
+    }
+
+    fn endpoints(&mut self, gateway: &Gateway) {
+        let tallies = gateway.tallies();
+        if tallies.is_empty() {
+            return;
+        }
+        self.begin("serve_requests_total", "counter", "The requests to this gateway that have ended in each way.");
+        for ((name, tally), outcome) in tallies.iter().flat_map(|it| Tally::OUTCOMES.map(|outcome| (it, outcome))) {
+            self.sample(&[("endpoint", name), ("outcome", outcome)], tally.outcomes.get(outcome).unwrap_or(&0));
+        }
+        self.begin("serve_waiting", "gauge", "The callers who are waiting at this gateway.");
+        tallies.iter().for_each(|(name, tally)| self.sample(&[("endpoint", name)], tally.waiting));
+        self.begin("serve_seconds", "histogram", "The time from a request's headers to its response.");
+        tallies.iter().for_each(|(name, tally)| self.buckets(&[("endpoint", name)], &tally.delays));
     }
 
     fn ticks(&mut self, status: &Status) {

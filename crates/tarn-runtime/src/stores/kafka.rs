@@ -5,7 +5,7 @@ use crate::settings::Settings;
 use anyhow::Result;
 use std::sync::Arc;
 use tarn_connectors::kafka::{Kafka, Options};
-use tarn_connectors::{JobIdentity, TokenProvider};
+use tarn_connectors::{Exchange, JobIdentity, TokenProvider};
 use tarn_protocol::Epoch;
 
 pub(super) fn stores(
@@ -18,6 +18,15 @@ pub(super) fn stores(
     let kafka = Arc::new(Kafka::new(options(settings, brokers, tokens)?, job)?.in_generation(generation));
     let claims = Claims { streams: Some(kafka.clone()), tables: None };
     Ok(Stores { input: kafka.clone(), output: kafka.clone(), ledger: kafka.clone(), claims, kafka: Some(kafka) })
+}
+
+pub(super) fn exchange(
+    settings: &Settings,
+    brokers: &str,
+    job: JobIdentity,
+    tokens: Option<TokenProvider>,
+) -> Result<Arc<dyn Exchange>> {
+    Ok(Arc::new(Kafka::new(options(settings, brokers, tokens)?, job)?))
 }
 
 pub(super) fn is_transactional(settings: &Settings, brokers: &str, tokens: Option<TokenProvider>) -> Result<bool> {

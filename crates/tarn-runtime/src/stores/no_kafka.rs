@@ -3,10 +3,15 @@
 use super::{Stores, missing_feature};
 use crate::settings::Settings;
 use anyhow::Result;
-use tarn_connectors::{JobIdentity, TokenProvider};
+use std::sync::Arc;
+use tarn_connectors::{Exchange, JobIdentity, TokenProvider};
 use tarn_protocol::Epoch;
 
 pub(super) fn stores(_: &Settings, _: &str, _: JobIdentity, _: Epoch, _: Option<TokenProvider>) -> Result<Stores> {
+    Err(missing_feature("kafka"))
+}
+
+pub(super) fn exchange(_: &Settings, _: &str, _: JobIdentity, _: Option<TokenProvider>) -> Result<Arc<dyn Exchange>> {
     Err(missing_feature("kafka"))
 }
 

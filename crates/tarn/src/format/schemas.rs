@@ -130,6 +130,11 @@ impl SchemaId {
 }
 
 impl Schemas {
+    /// The name that the job runs under.
+    pub(crate) fn job_name(&self) -> &str {
+        &self.setting.plan.name
+    }
+
     /// The owner of the slot that holds the answers. No stage has this name, so a job that goes on from a stopped one
     /// inherits no answers, and asks again.
     pub(crate) const SLOT_OWNER: &str = "";

@@ -3,7 +3,10 @@
 mod inputs;
 mod recording;
 mod replica;
+mod requests;
 mod restart;
+
+pub use requests::Response;
 
 use crate::format::{Draft, Encode, Message, Raw, RawMessage};
 use crate::{Error, Job};
@@ -33,6 +36,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// Stages and state are the ones that a worker runs. Lookups call their real services, and time out by the real clock.
 pub struct TestRun {
     plan: Arc<Plan>,
+    endpoints: Vec<tarn_runtime::gateway::Served>,
     topology: Topology,
     tasks: Vec<Replicated>,
     inboxes: Vec<Inbox>,
@@ -89,6 +93,7 @@ impl TestRun {
             clock_us: CLOCK_START_US,
             seeds: Xoshiro256PlusPlus::seed_from_u64(0),
             plan,
+            endpoints: program.endpoints(),
             topology,
             tasks,
             _runtime: runtime,

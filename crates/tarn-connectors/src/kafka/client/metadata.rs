@@ -220,6 +220,11 @@ impl Client {
         Ok(self.retry(|| self.existing_layout(topic)).await?.id)
     }
 
+    /// How many partitions the topic had at the last refresh.
+    pub async fn known_partitions(&self, topic: &Topic) -> Result<u32> {
+        Ok(self.retry(|| self.existing_layout(topic)).await?.partitions())
+    }
+
     /// Succeeds once any broker has answered.
     pub async fn reach(&self) -> Result<()> {
         self.retry(|| self.refresh()).await

@@ -1,0 +1,118 @@
+//! Tells from the replies alone whether the job is getting more requests than it can answer.
+//!
+//! A job that has stalled, as in a takeover, answers nothing and then everything at once, and its callers are best served
+//! by the fallback. An overloaded job answers all the time, but late, and each request that it is given makes all later
+//! ones later. So requests are refused only while late answers keep coming, and the job's queue is past the deadline.
+
+use super::messages::Digest;
+use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, Instant};
+
+/// Late answers are noted for each of the last 32 slots of this length.
+const SLOT: Duration = Duration::from_millis(100);
+/// The job is overloaded if this many of those slots had any. A recovery's late answers fill a few.
+const LATE_SLOTS_MIN: u32 = 12;
+/// A request that is filtered out is never answered, so requests are forgotten at this age or this number.
+const AGE_MAX: Duration = Duration::from_secs(120);
+const REQUESTS_MAX: usize = 1 << 18;
+
+pub struct Backlog {
+    /// The requests that came after the newest that the job's stages have answered, oldest first. The first is unanswered.
+    queue: VecDeque<(Instant, Digest)>,
+    /// When each of those came, unless it has had a reply.
+    unanswered: HashMap<Digest, Instant>,
+    /// A bit for each slot that had a late answer. The lowest is for the slot that began at `slot_start`.
+    late_slots: u32,
+    slot_start: Instant,
+}
+
+impl Backlog {
+    pub fn new(now: Instant) -> Backlog {
+        Backlog { queue: VecDeque::new(), unanswered: HashMap::new(), late_slots: 0, slot_start: now }
+    }
+
+    /// Notes a request, unless it should be refused.
+    pub fn admit(&mut self, digest: Digest, deadline: Duration, now: Instant) -> bool {
+        self.advance(now);
+        self.forget(|came, count| now - came > AGE_MAX || count >= REQUESTS_MAX);
+        let is_behind = self.queue.front().is_some_and(|(came, _)| now - *came > deadline);
+        if is_behind && self.late_slots.count_ones() >= LATE_SLOTS_MIN {
+            return false;
+        }
+        self.unanswered.entry(digest).or_insert_with(|| {
+            self.queue.push_back((now, digest));
+            now
+        });
+        true
+    }
+
+    /// Notes an answer from the job's stages. Earlier requests that are still unanswered may have been filtered out.
+    pub fn note_answer(&mut self, digest: Digest, deadline: Duration, now: Instant) {
+        let Some(answered_came) = self.unanswered.remove(&digest) else { return };
+        self.advance(now);
+        self.late_slots |= u32::from(now - answered_came > deadline);
+        self.forget(|came, _| came < answered_came);
+    }
+
+    /// Notes a reply that has not passed through the job's stages, and so says nothing of their queue.
+    pub fn note_shortcut(&mut self, digest: Digest) {
+        self.unanswered.remove(&digest);
+    }
+
+    /// Drops from the front what has had a reply, and what `is_past`, given when it came and the queue's length.
+    fn forget(&mut self, is_past: impl Fn(Instant, usize) -> bool) {
+        while let Some(&(came, digest)) = self.queue.front() {
+            if self.unanswered.get(&digest) == Some(&came) {
+                if !is_past(came, self.queue.len()) {
+                    break;
+                }
+                self.unanswered.remove(&digest);
+            }
+            self.queue.pop_front();
+        }
+    }
+
+    fn advance(&mut self, now: Instant) {
+        let slots = (now - self.slot_start).div_duration_f64(SLOT) as u32;
+        self.late_slots = self.late_slots.unbounded_shl(slots);
+        self.slot_start += SLOT * slots;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEADLINE: Duration = Duration::from_millis(100);
+
+    /// Sends two requests in each of 20,000 made-up milliseconds, to a job that takes `capacity` of them in that one, and
+    /// answers those that it `keeps`. Gives when each refusal was, and the longest wait in the last half.
+    fn simulate(capacity: impl Fn(u64) -> usize, keeps: impl Fn(u64) -> bool) -> (Vec<u64>, u64) {
+        let start = Instant::now();
+        let (mut backlog, mut queue, mut refusals, mut longest_ms) = (Backlog::new(start), VecDeque::new(), vec![], 0);
+        for ms in 0..20_000 {
+            let now = start + Duration::from_millis(ms);
+            for digest in [Digest(ms, 0), Digest(ms, 1)] {
+                if backlog.admit(digest, DEADLINE, now) { queue.push_back(digest) } else { refusals.push(ms) }
+            }
+            for digest in queue.drain(..capacity(ms).min(queue.len())).filter(|digest| keeps(digest.0)) {
+                backlog.note_answer(digest, DEADLINE, now);
+                longest_ms = if ms < 10_000 { 0 } else { longest_ms.max(ms - digest.0) };
+            }
+        }
+        (refusals, longest_ms)
+    }
+
+    #[test]
+    fn stalls_and_filters_cause_no_refusal() {
+        assert_eq!(simulate(|ms| if ms % 4000 < 2000 { 0 } else { 10 }, |_| true).0, [0; 0]);
+        assert_eq!(simulate(|_| 2, |ms| ms % 500 == 0).0, [0; 0]);
+    }
+
+    #[test]
+    fn an_overloaded_jobs_queue_stays_short_and_refusals_end_with_the_overload() {
+        let (refusals, longest_ms) = simulate(|ms| if ms < 15_000 { 1 } else { 4 }, |_| true);
+        assert!(longest_ms <= 250, "{longest_ms}");
+        assert!((14_000..16_000).contains(&refusals.len()) && refusals.last() < Some(&15_200), "{}", refusals.len());
+    }
+}

@@ -1,0 +1,135 @@
+//! `POST /serve/NAME`.
+
+use super::line::{Line, Request};
+use super::messages::{Identity, Verdict, error_json};
+use super::{Gateway, PATH_PREFIX, Served};
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::request::Parts;
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
+use axum::response::Response;
+use futures::StreamExt;
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_connectors::transport::listener::Ticket;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, timeout};
+
+/// The largest body of a request. It leaves room in the megabyte that Kafka takes by default.
+const REQUEST_BYTES_MAX: usize = 256 << 10;
+/// The longest that an endpoint or a caller may ask to wait.
+pub const DEADLINE_MAX: Duration = Duration::from_secs(60);
+
+/// With this a caller chooses a deadline of its own.
+const DEADLINE_HEADER: HeaderName = HeaderName::from_static("tarn-deadline");
+/// Marks the fallback, and says whether the job is sure to get the request.
+const FALLBACK_HEADER: HeaderName = HeaderName::from_static("tarn-fallback");
+/// Marks an answer that the job had given before.
+const REPEATED_HEADER: HeaderName = HeaderName::from_static("tarn-repeated");
+
+/// A body holds room while it arrives, so it may not dawdle.
+const BODY_PATIENCE: Duration = Duration::from_secs(30);
+/// The room that a request takes beside its body.
+const OVERHEAD_BYTES: usize = 256;
+
+/// A request that is not appended.
+struct Refusal(StatusCode, String);
+
+impl Refusal {
+    fn overloaded(why: &str) -> Refusal {
+        Refusal(StatusCode::TOO_MANY_REQUESTS, why.to_owned())
+    }
+
+    fn invalid(why: String) -> Refusal {
+        Refusal(StatusCode::BAD_REQUEST, why)
+    }
+
+    /// With its outcome, for the metrics.
+    fn into_response(self) -> (&'static str, Response) {
+        let response = json(self.0, error_json(&self.1));
+        match self.0 {
+            StatusCode::TOO_MANY_REQUESTS => ("overloaded", with_header(response, header::RETRY_AFTER, "1")),
+            _ => (Verdict::Invalid.into(), response),
+        }
+    }
+}
+
+pub async fn serve(State(gateway): State<Arc<Gateway>>, request: axum::extract::Request) -> Response {
+    let (began, (head, body)) = (Instant::now(), request.into_parts());
+    let name = head.uri.path().trim_start_matches(PATH_PREFIX);
+    let Some(endpoint) = gateway.endpoints.read().get(name).cloned() else {
+        let names = Vec::from_iter(gateway.endpoints.read().keys().cloned());
+        let error = format!("job {:?} has no endpoint {name:?}; it serves {names:?}", gateway.job);
+        return json(StatusCode::NOT_FOUND, error_json(&error));
+    };
+    let line = match &endpoint.line {
+        Ok(line) => line,
+        Err(why) => return json(StatusCode::FORBIDDEN, error_json(why)),
+    };
+    let (outcome, response) = answer(&endpoint.served, line, &head, body).await.unwrap_or_else(Refusal::into_response);
+    line.count(outcome, began.elapsed());
+    response
+}
+
+async fn answer(served: &Served, line: &Line, head: &Parts, body: Body) -> Result<(&'static str, Response), Refusal> {
+    // Some connections stay free, so that there is room to refuse.
+    let callers_max = head.extensions.get().map_or(usize::MAX, Ticket::expect_crowd) / 4 * 3;
+    let too_slow = |_| Refusal(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_PATIENCE:?}"));
+    let (body, room) = timeout(BODY_PATIENCE, receive(line, body)).await.map_err(too_slow)??;
+    let deadline = head.headers.get(DEADLINE_HEADER).map_or(Ok(served.deadline), parse_deadline)?;
+    let identity = Identity::of(&body, &served.id_field).map_err(Refusal::invalid)?;
+    let (id, request) = (identity.id.clone(), Request { identity, body, _room: room });
+    // One caller's short deadline must not make the job look overloaded to the rest.
+    let mut call = line.call(request, deadline.max(served.deadline), callers_max).map_err(Refusal::overloaded)?;
+    let Ok(Ok((verdict, body))) = timeout(deadline, &mut call.reply).await else {
+        return Ok(("fallback", fallback(served, &id, call.is_stored())));
+    };
+    let response = json(StatusCode::from_u16(verdict.status()).expect("it is a status"), body);
+    let is_repeated = verdict == Verdict::Repeated;
+    Ok((verdict.into(), if is_repeated { with_header(response, REPEATED_HEADER, "true") } else { response }))
+}
+
+/// Reads the whole body even if it is refused, because a client that is still sending may never see an early answer.
+async fn receive(line: &Line, body: Body) -> Result<(Vec<u8>, OwnedSemaphorePermit), Refusal> {
+    let take_room = |bytes: usize| {
+        let room = line.room.clone().try_acquire_many_owned(bytes as u32);
+        room.map_err(|_| Refusal::overloaded("too many requests are waiting to be stored; try again shortly"))
+    };
+    let (mut kept, mut chunks) = (take_room(OVERHEAD_BYTES).map(|room| (Vec::new(), room)), body.into_data_stream());
+    while let Some(chunk) = chunks.next().await {
+        let chunk = chunk.map_err(|error| Refusal::invalid(format!("the body broke off: {error}")))?;
+        kept = kept.and_then(|(mut body, mut room)| {
+            if body.len() + chunk.len() > REQUEST_BYTES_MAX {
+                let error = format!("the body is too large; a request may have {} KiB", REQUEST_BYTES_MAX >> 10);
+                return Err(Refusal(StatusCode::PAYLOAD_TOO_LARGE, error));
+            }
+            room.merge(take_room(chunk.len())?);
+            body.extend_from_slice(&chunk);
+            Ok((body, room))
+        });
+    }
+    kept
+}
+
+fn parse_deadline(given: &HeaderValue) -> Result<Duration, Refusal> {
+    let deadline = given.to_str().ok().and_then(|text| humantime::parse_duration(text).ok());
+    deadline.filter(|deadline| *deadline <= DEADLINE_MAX).ok_or_else(|| {
+        Refusal::invalid(format!("Tarn-Deadline is {given:?}; it must be a time such as 250ms, up to {DEADLINE_MAX:?}"))
+    })
+}
+
+fn fallback(served: &Served, id: &str, is_stored: bool) -> Response {
+    let response = json(StatusCode::OK, served.fallback_for(id).to_string());
+    with_header(response, FALLBACK_HEADER, if is_stored { "stored" } else { "unconfirmed" })
+}
+
+fn json(status: StatusCode, body: impl Into<Body>) -> Response {
+    let mut response = Response::new(body.into());
+    *response.status_mut() = status;
+    with_header(response, header::CONTENT_TYPE, "application/json")
+}
+
+fn with_header(mut response: Response, name: HeaderName, value: &'static str) -> Response {
+    response.headers_mut().insert(name, HeaderValue::from_static(value));
+    response
+}

@@ -1,0 +1,129 @@
+//! Request and reply over HTTP, as `docs/serving.md` describes it.
+//!
+//! A gateway appends each request to a stream of the job, follows the stream of the job's committed replies, and matches
+//! the two by the [digest](messages::Digest) of the request's body. The job alone decides what is a retry and what its
+//! answer is. So a gateway may append a request twice, or die at any moment, and no answer changes.
+
+mod backlog;
+mod handler;
+mod line;
+pub mod messages;
+mod process;
+
+pub use handler::DEADLINE_MAX;
+pub(crate) use line::Tally;
+pub(crate) use process::run;
+
+use crate::settings::Settings;
+use crate::stores;
+use anyhow::Result;
+use axum::Router;
+use axum::routing::post;
+use line::Line;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_connectors::{Exchange, TokenProvider};
+
+/// The path of each endpoint is this and its name.
+pub const PATH_PREFIX: &str = "/serve/";
+
+/// What a gateway must know of one of a job's endpoints. It is no part of the plan, since it may change at any restart.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Served {
+    /// The last part of its path.
+    pub name: String,
+    /// The stream that the job reads requests from.
+    pub requests: String,
+    /// The stream that the job writes replies to.
+    pub replies: String,
+    /// The field of a request, and of its answer, that has the id.
+    pub id_field: String,
+    /// How long a caller waits for the answer.
+    pub deadline: Duration,
+    /// What the caller gets after that.
+    pub fallback: serde_json::Map<String, serde_json::Value>,
+    /// Whether the job was given another stream for its replies, but not for its requests.
+    pub is_shadow: bool,
+}
+
+impl Served {
+    /// The body of the fallback, for the request whose id has this JSON.
+    pub fn fallback_for(&self, id: &str) -> serde_json::Value {
+        let mut fields = self.fallback.clone();
+        fields.insert(self.id_field.clone(), id.parse().expect("an id is JSON"));
+        fields.insert("fallback".to_owned(), true.into());
+        fields.into()
+    }
+}
+
+/// Serves a job's endpoints.
+pub struct Gateway {
+    job: String,
+    /// Why there is none matters only to a job that has endpoints.
+    exchange: Result<Arc<dyn Exchange>, String>,
+    /// Whether other jobs can have the same streams.
+    shares_streams: bool,
+    endpoints: RwLock<BTreeMap<String, Arc<Endpoint>>>,
+}
+
+struct Endpoint {
+    served: Served,
+    /// Or why this gateway may not append the endpoint's requests.
+    line: Result<Arc<Line>, String>,
+}
+
+impl Gateway {
+    /// A gateway of the job called `job`, with no endpoints yet. Call it inside the Tokio runtime.
+    pub fn new(settings: &Settings, job: &str, tokens: Option<TokenProvider>) -> Arc<Gateway> {
+        let exchange = stores::exchange(settings, job, tokens).map_err(|error| format!("{error:#}"));
+        let shares_streams = settings.kafka.is_some();
+        Arc::new(Gateway { job: job.to_owned(), exchange, shares_streams, endpoints: RwLock::default() })
+    }
+
+    /// Serves these endpoints from now on. Callers who are waiting go on waiting. Call it inside the Tokio runtime.
+    pub fn deploy(&self, all: &[Served]) {
+        let mut endpoints = self.endpoints.write();
+        let deploy = |served: &Served| {
+            let streams = |it: &Served| (it.requests.clone(), it.replies.clone());
+            let former = endpoints.get(&served.name).filter(|former| streams(&former.served) == streams(served));
+            let line = former.map_or_else(|| self.open(served), |former| former.line.clone());
+            (served.name.clone(), Arc::new(Endpoint { served: served.clone(), line }))
+        };
+        *endpoints = all.iter().map(deploy).collect();
+    }
+
+    fn open(&self, served: &Served) -> Result<Arc<Line>, String> {
+        if served.is_shadow && self.shares_streams {
+            return Err(format!(
+                "job {0:?} is a shadow that reads another job's requests, and that job would score this one too; send it \
+                 to that job, or give the shadow its own requests with --stream {1}={0}-{1}",
+                self.job, served.requests
+            ));
+        }
+        Ok(Arc::new(Line::open(self.exchange.clone()?, &self.job, served)))
+    }
+
+    /// `POST /serve/NAME`.
+    pub fn routes<S>(self: &Arc<Gateway>) -> Router<S> {
+        Router::new().route(&format!("{PATH_PREFIX}{{name}}"), post(handler::serve)).with_state(self.clone())
+    }
+
+    /// Whether the job serves anything.
+    pub fn has_endpoints(&self) -> bool {
+        !self.endpoints.read().is_empty()
+    }
+
+    /// Whether it has found the streams of all its endpoints.
+    pub fn is_ready(&self) -> bool {
+        self.endpoints.read().values().flat_map(|endpoint| &endpoint.line).all(|line| line.is_ready())
+    }
+
+    /// How each endpoint's requests have ended.
+    pub(crate) fn tallies(&self) -> Vec<(String, Tally)> {
+        let endpoints = self.endpoints.read();
+        endpoints.iter().filter_map(|(name, it)| Some((name.clone(), it.line.as_ref().ok()?.tally()))).collect()
+    }
+}

@@ -1,0 +1,61 @@
+//! `JOB-BINARY gateway`: a process that is only a gateway. It needs the job's streams, and no other store or process.
+
+use super::messages::error_json;
+use super::{Gateway, PATH_PREFIX};
+use crate::monitor::{self, metrics};
+use crate::program::Program;
+use crate::settings::Settings;
+use anyhow::{Context, Result, bail, ensure};
+use axum::http::{StatusCode, header};
+use axum::routing::get;
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_connectors::transport::Https;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+/// After SIGTERM it says that it is not ready, and serves for this long beside the longest deadline.
+const LEAVING: Duration = Duration::from_secs(2);
+
+pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
+    let (job, endpoints) = (program.plan(settings.parallelism).name, program.endpoints());
+    let longest = endpoints.iter().map(|served| served.deadline).max();
+    let longest =
+        longest.with_context(|| format!("job {job:?} has no endpoint for a gateway; add one with `serve`"))?;
+    let address = settings.http.context("a gateway needs an address to serve on; give --http")?;
+    ensure!(
+        settings.kafka.is_some() || settings.local.is_some(),
+        "a gateway needs the job's streams; give --kafka, or beside `tarn run` give --local $(cat tarn-data/local)"
+    );
+    let https = settings.security.gateway_tls.as_deref().map(Https::new).transpose()?;
+    tokio::runtime::Builder::new_multi_thread().enable_all().build()?.block_on(async {
+        let gateway = Gateway::new(&settings, &job, program.kafka_token_provider());
+        gateway.deploy(&endpoints);
+        if let Some(why) = gateway.endpoints.read().values().find_map(|endpoint| endpoint.line.as_ref().err()) {
+            bail!("{why}");
+        }
+        let (listener, mut terminate) = (crate::listen(address)?, signal(SignalKind::terminate())?);
+        tracing::info!("serving job {job:?} at {}", listener.local_addr()?);
+        let (leaving, is_leaving) = watch::channel(false);
+        let (probed, measured) = (gateway.clone(), gateway.clone());
+        let ready = async move || {
+            let is_ready = probed.is_ready() && !*is_leaving.borrow();
+            monitor::probe(is_ready, "the gateway has not found the job's streams yet, or is leaving")
+        };
+        let lost = async || {
+            let error = format!("a gateway has only POST {PATH_PREFIX}NAME, and GET /metrics, /healthz and /readyz");
+            (StatusCode::NOT_FOUND, [(header::CONTENT_TYPE, "application/json")], error_json(&error))
+        };
+        let routes = gateway
+            .routes()
+            .route("/metrics", get(async move || metrics::of_gateway(&measured)))
+            .route("/healthz", get(async || monitor::probe(true, "")))
+            .route("/readyz", get(ready))
+            .fallback(lost);
+        tokio::spawn(crate::http::serve_callers(listener, routes, &settings.security, https, || true));
+        terminate.recv().await;
+        leaving.send_replace(true);
+        tokio::time::sleep(LEAVING + longest).await;
+        Ok(())
+    })
+}

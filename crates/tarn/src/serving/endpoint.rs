@@ -1,0 +1,77 @@
+//! The settings of one endpoint.
+
+use serde::Serialize;
+use serde_json::{Map, Value};
+use std::time::Duration;
+use tarn_runtime::gateway::{DEADLINE_MAX, Served};
+
+/// An HTTP endpoint for [`Job::serve`](crate::Job::serve). All but its name and its id field may change in any upgrade.
+#[derive(Clone, Debug)]
+#[must_use]
+pub struct Endpoint {
+    name: String,
+    id_field: String,
+    deadline: Duration,
+    /// Unless it is no JSON object.
+    fallback: Option<Map<String, Value>>,
+    pub(super) remember: Duration,
+}
+
+impl Endpoint {
+    /// The endpoint at `POST /serve/NAME`. Its streams are `NAME-requests` and `NAME-replies`.
+    pub fn new(name: &str) -> Endpoint {
+        Endpoint {
+            name: name.to_owned(),
+            id_field: "id".to_owned(),
+            deadline: Duration::from_secs(1),
+            fallback: Some(Map::new()),
+            remember: Duration::from_mins(10),
+        }
+    }
+
+    /// How long a caller waits for the answer before it gets the fallback: a second by default, and a minute at most.
+    pub fn deadline(self, deadline: Duration) -> Endpoint {
+        Endpoint { deadline, ..self }
+    }
+
+    /// What a caller gets at the deadline. It must be a JSON object, and Tarn adds the id and `"fallback": true` to it.
+    pub fn fallback(self, fallback: impl Serialize) -> Endpoint {
+        Endpoint { fallback: serde_json::to_value(fallback).and_then(serde_json::from_value).ok(), ..self }
+    }
+
+    /// For how long after a request a retry gets the same answer: ten minutes by default. Answers are state for that long.
+    pub fn remember(self, remember: Duration) -> Endpoint {
+        Endpoint { remember, ..self }
+    }
+
+    /// The field of a request, and of its answer, that has the id. By default it is `id`.
+    pub fn id_field(self, field: &str) -> Endpoint {
+        Endpoint { id_field: field.to_owned(), ..self }
+    }
+
+    pub(super) fn mistakes(&self) -> impl Iterator<Item = String> {
+        let Endpoint { name, deadline, remember, .. } = self;
+        let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+        let rules = [
+            (!name.is_empty() && name.bytes().all(is_plain), "needs a name of letters, digits, dots, _ and -".into()),
+            (
+                !deadline.is_zero() && *deadline <= DEADLINE_MAX,
+                format!("has a deadline of {deadline:?}, so give it one above zero and up to {DEADLINE_MAX:?}"),
+            ),
+            (
+                remember >= deadline,
+                format!(
+                    "would forget a request after {remember:?}, before its deadline, so have it remember for longer"
+                ),
+            ),
+            (self.fallback.is_some(), "has a fallback that is no JSON object, so give it one with named fields".into()),
+        ];
+        rules.into_iter().filter(|(holds, _)| !holds).map(move |(_, mistake)| format!("endpoint {name:?} {mistake}"))
+    }
+
+    pub(super) fn into_served(self) -> Served {
+        let Endpoint { name, id_field, deadline, fallback, .. } = self;
+        let (requests, replies) = (format!("{name}-requests"), format!("{name}-replies"));
+        Served { name, requests, replies, id_field, deadline, fallback: fallback.unwrap_or_default(), is_shadow: false }
+    }
+}

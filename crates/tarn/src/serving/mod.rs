@@ -1,0 +1,178 @@
+//! Request and reply: the stages that [`Job::serve`] and [`Stream::reply`] put around a job's own.
+//!
+//! ```text
+//! NAME-requests ─► read ══ by id ══► admit ─► the job's stages ══ by id ══► answer ─► NAME-replies
+//!                                      ╚═══════ who has asked ═══════════════╝
+//! ```
+//!
+//! They are ordinary stages, so what they remember survives whatever state survives.
+
+mod endpoint;
+mod id;
+mod memory;
+mod wire;
+
+pub use endpoint::Endpoint;
+pub use id::Id;
+
+use crate::encoding::{Data, has_hash_map};
+use crate::flow::Feed;
+use crate::format::{Decode, Encode, Json};
+use crate::graph::Graph;
+use crate::interpreter::fail_record;
+use crate::operators::shuffle::Route;
+use crate::time::micros;
+use crate::{Job, Stream};
+use memory::{Event, Letter};
+use tarn_runtime::gateway::Served;
+use wire::{ExplainedJson, Replies, Requests};
+
+/// An endpoint of a job that is being described.
+pub(crate) struct Serving {
+    served: Served,
+    remember_us: u64,
+    /// What goes to its last stage, until that is added: from its first stage, and from each call of `reply`.
+    feeds: Vec<Feed<Letter>>,
+}
+
+impl Job {
+    /// Serves `POST /serve/NAME`, and gives the requests. End their stream with [`reply`](Stream::reply).
+    ///
+    /// A request is a JSON object with an [id](Id). Each id comes through the stream once, however often it is sent, and
+    /// every caller gets the same answer once that is committed. A request that is no `T` is refused, and never gets here.
+    ///
+    /// No caller may stop the job. So unless it has [dead letters](Self::dead_letters), they go to `JOB-failed`.
+    ///
+    /// ```
+    /// # use serde::{Deserialize, Serialize};
+    /// # use tarn::{Endpoint, Id, Job, testing::TestRun};
+    /// #[derive(Clone, Serialize, Deserialize)]
+    /// struct Visit {
+    ///     id: Id,
+    ///     page: String,
+    /// }
+    ///
+    /// #[derive(Clone, Serialize, Deserialize)]
+    /// struct Count {
+    ///     id: Id,
+    ///     visits: u64,
+    /// }
+    ///
+    /// let job = Job::new("visits");
+    /// job.serve::<Visit>(Endpoint::new("visit").fallback(serde_json::json!({"visits": 0})))
+    ///     .key_by(|visit| visit.page.clone())
+    ///     .map_with_state("count", |visit, visits: &mut u64, _| {
+    ///         *visits += 1;
+    ///         Count { id: visit.id, visits: *visits }
+    ///     })
+    ///     .reply("visit");
+    ///
+    /// let mut run = TestRun::new(job, 2)?;
+    /// for _retry in 0..2 {
+    ///     assert_eq!(run.request("visit", r#"{"id": 7, "page": "home"}"#)?.body["visits"], 1);
+    ///     run.crash()?;
+    /// }
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn serve<T: Data>(&self, endpoint: Endpoint) -> Stream<T> {
+        self.serve_with(endpoint, ExplainedJson, Json)
+    }
+
+    /// [`serve`](Self::serve) for another language, whose records `reading` makes of JSON and `writing` turns back.
+    #[doc(hidden)]
+    pub fn serve_with<T: Data>(
+        &self,
+        endpoint: Endpoint,
+        reading: impl Decode<T>,
+        writing: impl Encode<T>,
+    ) -> Stream<T> {
+        self.graph.borrow_mut().mistakes.extend(endpoint.mistakes());
+        let (remember_us, served) = (micros(endpoint.remember), endpoint.into_served());
+        let (name, id_field) = (&served.name, served.id_field.clone());
+        let (letters, requests) = self
+            .source(&format!("{name}-read"), &served.requests, Requests { id_field, reading, writing })
+            .key_by(|request| request.id.clone())
+            .process_with_timers(
+                &format!("{name}-admit"),
+                move |request, seen, cx| memory::admit(request, seen, remember_us, cx),
+                move |seen, cx| memory::forget_request(seen, remember_us, cx),
+            )
+            .split(&format!("{name}-dispatch"), |either, _| either);
+        let graph = &mut *self.graph.borrow_mut();
+        graph.dead_letters.get_or_insert(format!("{}-failed", graph.name));
+        graph.endpoints.push(Serving { served, remember_us, feeds: letters.flow.feeds() });
+        let unkeyed = requests.flow.feeds().into_iter().map(|feed| Feed { route: Route::Forward, ..feed });
+        Stream::new(&self.graph, unkeyed.collect())
+    }
+
+    /// Adds the last stage of each endpoint that lacks it. That must wait until every `reply` has been described.
+    pub(crate) fn close_endpoints(&self) {
+        let count = self.graph.borrow().endpoints.len();
+        for index in 0..count {
+            let mut graph = self.graph.borrow_mut();
+            let serving = &mut graph.endpoints[index];
+            let (feeds, remember_us) = (std::mem::take(&mut serving.feeds), serving.remember_us);
+            let Served { name, replies, .. } = serving.served.clone();
+            match feeds.len() {
+                0 => continue,
+                1 => graph
+                    .mistakes
+                    .push(format!("nothing answers endpoint {name:?}, so end a stream with reply({name:?})")),
+                _ => {}
+            }
+            drop(graph);
+            Stream::<Letter>::new(&self.graph, feeds)
+                .key_by(|letter| letter.id.clone())
+                .process_with_timers(
+                    &format!("{name}-answer"),
+                    move |letter, kept, cx| memory::answer(letter, kept, remember_us, cx),
+                    move |kept, cx| memory::forget_answer(kept, remember_us, cx),
+                )
+                .sink(&replies, Replies::default());
+        }
+    }
+}
+
+impl<T: Data, K: 'static> Stream<T, K> {
+    /// Answers the requests of an [endpoint](Job::serve). Each record must be a JSON object that has its request's id.
+    ///
+    /// Several streams may answer one endpoint, and the first answer to a request counts. A request that gets none, because
+    /// it is filtered out or becomes a dead letter, gets the fallback.
+    pub fn reply(self, endpoint: &str) {
+        if has_hash_map::<T>() {
+            self.graph.borrow_mut().mistakes.push(format!(
+                "the answers of endpoint {endpoint:?} have a HashMap, whose order a replay cannot repeat, so use a BTreeMap"
+            ));
+        }
+        self.reply_with(endpoint, Json);
+    }
+
+    /// [`reply`](Self::reply) for another language, whose records `writing` turns into JSON.
+    #[doc(hidden)]
+    pub fn reply_with(self, endpoint: &str, writing: impl Encode<T>) {
+        let graph = self.graph.clone();
+        let Some(index) = graph.borrow().endpoints.iter().position(|it| it.served.name == endpoint) else {
+            let mistake = format!("a stream replies to {endpoint:?}, which it does not serve, so check the spelling");
+            return graph.borrow_mut().mistakes.push(mistake);
+        };
+        let (name, id_field) = (endpoint.to_owned(), graph.borrow().endpoints[index].served.id_field.clone());
+        let letters = self.convert(move |record| match wire::with_id(&record, &writing, &id_field) {
+            Ok((id, json)) => Letter { id, event: Event::Answer(json) },
+            Err(why) => fail_record(format!("one of its records cannot be an answer of endpoint {name:?}: {why}")),
+        });
+        graph.borrow_mut().endpoints[index].feeds.extend(letters.flow.feeds());
+    }
+}
+
+impl Graph {
+    /// Its endpoints, with the names that their streams have in this run.
+    pub fn served(&self) -> Vec<Served> {
+        let renamed = |Serving { served, .. }: &Serving| Served {
+            requests: self.real_name(&served.requests).to_owned(),
+            replies: self.real_name(&served.replies).to_owned(),
+            is_shadow: self.renamed.contains_key(&served.replies) && !self.renamed.contains_key(&served.requests),
+            ..served.clone()
+        };
+        self.endpoints.iter().map(renamed).collect()
+    }
+}

@@ -1,0 +1,78 @@
+//! The formats of an endpoint's two streams.
+
+use super::memory::{Reply, Request};
+use crate::Error;
+use crate::format::{Decode, Draft, Encode, Json, Message, Schemas, without_byte_order_mark};
+use serde::de::DeserializeOwned;
+use tarn_runtime::gateway::messages::{Identity, Label, REPLY_HEADER, id_in};
+
+/// A decoder's error may quote a value of any length.
+const REASON_BYTES_MAX: usize = 1024;
+
+/// Like [`Json`], but its errors name the field.
+pub struct ExplainedJson;
+
+impl<T: DeserializeOwned> Decode<T> for ExplainedJson {
+    fn decode(&self, message: Message<'_>) -> Result<T, Error> {
+        // Keeping track of the path costs an allocation for each field, so only a second try does.
+        Json.decode(message).map_err(|error| {
+            let json = &mut serde_json::Deserializer::from_slice(without_byte_order_mark(message.value));
+            match serde_path_to_error::deserialize::<_, T>(json) {
+                Err(traced) if traced.path().iter().len() > 0 => format!("field `{}`: {error}", traced.path()).into(),
+                _ => error,
+            }
+        })
+    }
+}
+
+/// A record's id and JSON.
+pub fn with_id<T>(record: &T, writing: &impl Encode<T>, id_field: &str) -> Result<(String, String), Error> {
+    let mut draft = Draft::default();
+    draft.value().reserve(256);
+    writing.encode(record, &mut draft)?;
+    let json = std::mem::take(draft.value());
+    Ok((id_in(&json, id_field)?, String::from_utf8(json)?))
+}
+
+/// It fails only on a message that no gateway would have appended, and so nobody waits for.
+pub struct Requests<R, W> {
+    pub id_field: String,
+    pub reading: R,
+    pub writing: W,
+}
+
+impl<T, R: Decode<T>, W: Encode<T>> Decode<Request<T>> for Requests<R, W> {
+    fn decode(&self, message: Message<'_>) -> Result<Request<T>, Error> {
+        let Identity { id, digest } = Identity::of(message.payload()?, &self.id_field)?;
+        // The answer will have the id as the job's type writes it, which for a UUID may be in another case.
+        let decoded =
+            self.reading.decode(message).and_then(|record| match with_id(&record, &self.writing, &self.id_field) {
+                Ok((id, _)) => Ok((id, Ok(record))),
+                Err(why) => Err(format!("the job's type for requests cannot hold this one: {why}").into()),
+            });
+        let (id, record) = decoded.unwrap_or_else(|error| {
+            let mut reason = error.to_string();
+            reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
+            (id, Err(reason))
+        });
+        let sent_us = message.timestamp_ms.map_or(u64::MAX, |sent_ms| sent_ms.saturating_mul(1000));
+        Ok(Request { id, digest, sent_us, record })
+    }
+}
+
+#[derive(Default)]
+pub struct Replies {
+    job: String,
+}
+
+impl Encode<Reply> for Replies {
+    fn encode(&self, Reply { digest, verdict, body }: &Reply, draft: &mut Draft) -> Result<(), Error> {
+        draft.value().extend_from_slice(body.as_bytes());
+        let label = Label { digest: *digest, verdict: *verdict, job: &self.job };
+        draft.add_header(REPLY_HEADER, Some(label.to_string().as_bytes()))
+    }
+
+    fn for_task(&self, _: &str, schemas: &mut Schemas) -> Option<Replies> {
+        Some(Replies { job: schemas.job_name().to_owned() })
+    }
+}
