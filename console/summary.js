@@ -104,6 +104,7 @@ function progress(all, { task_progress, vertices }, isOpen) {
     replay: `Replaying ${counted(all.tasks, "task")}`,
     copy: `Copying state to ${counted(all.tasks, "new standby")}`,
     "catch-up": `Bringing ${counted(all.tasks, "new standby")} up to date`,
+    download: `Downloading the remaining files of ${counted(all.tasks, "task")}`,
   }[all.work];
   const areMany = all.tasks > TASKS_SHOWN;
   const tasks = task_progress.filter(({ work }) => work === all.work && (isOpen || !areMany));

@@ -49,7 +49,7 @@ const fn long(name: &'static str, run: fn(&str, Options) -> Result<Report>, prom
 #[rustfmt::skip]
 const CASES: &[Case] = &[
     short("local-recovery", local::recovery, "a rollback or a restart downloads only the tasks that have no copy left"),
-    short("lazy-copies", checkpoints::lazy_copies, "a standby takes over, and a rollback starts, before all files have come"),
+    short("lazy-copies", checkpoints::lazy_copies, "a standby that has yet to get all its files takes over, with no rollback"),
     short("shared-files", checkpoints::shared_files, "a new primary uploads what has changed, and a rollback restores that"),
     short("kill-each-role", workers::kill_each_role, "a standby takes over, and no other task is restarted"),
     short("pause-each-worker", workers::pause_each, "a worker that wakes after its takeover is fenced"),
@@ -72,6 +72,7 @@ const CASES: &[Case] = &[
     short("tls", tls::run, "under TLS, takeovers and copies work, and strangers learn and change nothing"),
     short("hidden-clock", hidden_clock::run, "a stage that reads the clock itself is named, and nothing wrong commits"),
     long("damaged-local-copies", local::damage, "a damaged local copy of a checkpoint gives way to the store's"),
+    long("lazy-copies-no-store", checkpoints::lazy_copies_without_store, "a task that waits for its files holds up no worker"),
     long("kill-during-recovery", workers::kill_during_recovery, "a second death, at any point, gives no wrong answer"),
     long("risk-outage", outages::risk_service, "lookups time out only after the whole timeout, and then resume"),
     long("rescale-through-kafka", operations::rescale_through_kafka, "the same as rescale, with a single broker"),

@@ -51,6 +51,9 @@ pub struct EngineOptions {
     /// Whether those machines' clocks can be set, which slows every reading of them.
     #[arg(skip)]
     pub has_false_clocks: bool,
+    /// Whether to go on without waiting for new standbys to get all their files.
+    #[arg(skip)]
+    pub is_promotable_enough: bool,
 }
 
 impl EngineOptions {

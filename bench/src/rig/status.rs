@@ -29,6 +29,8 @@ pub struct Status {
     pub error: Option<String>,
     pub warnings: Vec<String>,
     pub protected: bool,
+    pub promotable: bool,
+    pub task_progress: Vec<Progress>,
     pub vertices: Vec<Vertex>,
     /// Whether the leader has found nothing to move. Other engines do not say.
     pub settled: Option<bool>,
@@ -45,6 +47,14 @@ pub struct Status {
     pub workers: Vec<Worker>,
     pub coordinators: Vec<Coordinator>,
     pub recoveries: Vec<Recovery>,
+}
+
+/// One task's slow work.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Progress {
+    pub work: String,
+    pub worker: String,
+    pub total: u64,
 }
 
 /// A complete checkpoint.

@@ -209,7 +209,7 @@ pub struct Report {
     pub caught_up: Vec<Role>,
     /// The tasks of which it has files but no replica, which would spare a new standby there some of the copying.
     pub spare_copies: Vec<TaskId>,
-    /// Some of its replicas still read from the object store, so no primary should be moved for the sake of balance.
+    /// Some of its replicas have yet to get all their files, and could take no step until then.
     pub lacks_files: bool,
     /// The snapshots that its disk has, which a rollback need not download.
     pub local: Vec<LocalCopies>,

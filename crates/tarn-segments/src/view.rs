@@ -191,6 +191,11 @@ impl View {
         self.segments().into_iter().filter(|segment| !segment.is_here()).collect()
     }
 
+    /// Whether none is [missing](View::missing).
+    pub fn has_all_files(&self) -> bool {
+        self.runs.iter().flat_map(|run| &run.slices).all(|slice| slice.segment.is_here())
+    }
+
     /// Its sizes. This looks at every file's entry, so keep the answer until the store changes.
     pub fn stats(&self) -> Stats {
         let files = Vec::from_iter(self.first_slices());

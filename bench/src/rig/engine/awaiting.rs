@@ -111,6 +111,7 @@ impl Engine {
     }
 
     fn is_protected(&self, status: &Status) -> bool {
-        status.is_running() && (status.protected || self.options.tolerate == 0)
+        let has_standbys = if self.options.is_promotable_enough { status.promotable } else { status.protected };
+        status.is_running() && (has_standbys || self.options.tolerate == 0)
     }
 }

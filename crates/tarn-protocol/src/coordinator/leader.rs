@@ -142,9 +142,9 @@ impl Coordinator {
         );
         self.reseat_newcomers(&mut next);
         changed |= drain::note(&mut next, &self.contacts, epoch);
-        changed |= drain::advance(&mut next, &self.topology, &self.placer.loads, tolerate, cut);
-        // A standby that lacks files would be a slow primary, so only a failure promotes it.
-        let have_files = !self.reports().any(|(_, report)| report.lacks_files);
+        // A standby that lacks files could take no step as a primary, so only a failure promotes it.
+        let have_files = self.workers_lacking_files().is_empty();
+        changed |= have_files && drain::advance(&mut next, &self.topology, &self.placer.loads, tolerate, cut);
         let is_protected =
             have_files && next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
         if !changed && is_protected && self.record.is_protected(tolerate) {

@@ -45,7 +45,7 @@ pub trait Replication {
     /// Whether its disk has so little room that its standbys' primaries must take no live step. Cuts go on meanwhile.
     fn lacks_room(&self) -> bool;
 
-    /// Whether a replica has started without some of its files, and reads those from the object store until they come.
+    /// Whether a replica has joined without some of its files, and has yet to get them.
     fn lacks_files(&self) -> bool;
 }
 

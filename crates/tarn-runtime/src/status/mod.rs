@@ -45,6 +45,8 @@ pub struct Status {
     pub certificate_expiry_unix_seconds: Option<u64>,
     /// Whether every task has all its standbys, ready to take over.
     pub protected: bool,
+    /// Whether every task has all its standbys, though some may still lack files. A takeover by one of those waits for a download.
+    pub promotable: bool,
     /// How many standbys that is.
     pub tolerate: u32,
     /// Whether it runs, and the leader has looked for tasks to move in this epoch and found none.

@@ -47,6 +47,8 @@ pub enum Work {
     Copy,
     /// Applying the changes that came while it was being copied.
     CatchUp,
+    /// Fetching from the checkpoint store the files that a new standby still lacked when it lost its primary.
+    Download,
 }
 
 impl Progress {
@@ -85,6 +87,7 @@ impl fmt::Display for Progress {
             Work::Replay => write!(f, "replaying {tasks} task{plural}"),
             Work::Copy => write!(f, "copying state to {tasks} new standby{plural}"),
             Work::CatchUp => write!(f, "bringing {tasks} new standby{plural} up to date"),
+            Work::Download => write!(f, "downloading the remaining files of {tasks} task{plural}"),
         }?;
         self.amount().map_or(Ok(()), |amount| write!(f, ": {amount}"))
     }

@@ -306,3 +306,19 @@ fn a_standby_that_lacks_files_protects_its_task_but_is_not_traded_with() {
     sim.run_until(|sim| primaries(sim).contains(&successor));
     sim.finish();
 }
+
+#[test]
+fn a_takeover_promotes_the_standby_that_has_all_its_files() {
+    for lacking in 0..2 {
+        let mut sim = Sim::protected(chain(2));
+        let standbys = sim.standbys(MIDDLE);
+        sim.set_lacking_files(Some(standbys[lacking]));
+        sim.run_for_millis(500);
+        let victim = sim.primary(MIDDLE);
+        sim.crash(victim);
+        sim.run_until(|sim| sim.primary(MIDDLE) != victim);
+        assert_eq!(sim.primary(MIDDLE), standbys[1 - lacking]);
+        sim.set_lacking_files(None);
+        sim.finish();
+    }
+}

@@ -18,8 +18,8 @@ use std::time::{Duration, Instant};
 const ROWS_MAX: usize = 1024;
 /// And they may take this fraction of the pool's memory.
 const BUDGET_DIVISOR: usize = 64;
-/// Input that has waited this long is no longer held back. The loop then waits in its place, which is how a disk that
-/// has all but stopped comes to be noticed.
+/// Input that has waited this long for the local disk is no longer held back. The loop then waits in its place, which is how a
+/// disk that has all but stopped comes to be noticed.
 const PATIENCE: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -89,7 +89,8 @@ impl State {
     pub fn ready_bytes(&self, most_bytes: usize) -> usize {
         let mut ready_bytes = 0;
         for input in &self.ahead.inputs {
-            if ready_bytes >= most_bytes || !input.reading.is_done() && input.since.elapsed() < PATIENCE {
+            let is_overdue = || input.since.elapsed() >= PATIENCE && self.has_all_files();
+            if ready_bytes >= most_bytes || !input.reading.is_done() && !is_overdue() {
                 break;
             }
             ready_bytes += input.size_bytes;

@@ -228,6 +228,12 @@ impl State {
         (self.counts.awaited_reads, self.counts.awaited_time)
     }
 
+    /// Whether its files are all on the local disk. Until they are, any read of a row may wait for the object store, so the
+    /// event loop must not step, cut or scan it. A standby's work reads no row.
+    pub fn has_all_files(&self) -> bool {
+        self.store.view().0.has_all_files()
+    }
+
     /// A number that rises whenever a row is written.
     pub fn writes(&self) -> u64 {
         self.writes

@@ -17,7 +17,7 @@ impl State {
         let mut state = State::adopt(pool, snapshot)?;
         // The store's figure is an estimate, and a state that fits must not be left cold because of that.
         let least_bytes = state.store.written().stats.row_bytes as usize / 4 * 3;
-        if !(snapshot.view().missing().is_empty() && state.account.has_room_for(least_bytes) && state.load_all()?) {
+        if !(state.has_all_files() && state.account.has_room_for(least_bytes) && state.load_all()?) {
             state.leave_rows_on_disk()?;
         }
         Ok(state)

@@ -108,7 +108,7 @@ impl State {
         let counted_bytes = counted_bytes.map_or(u64::MAX, |rows| rows * self.cache.usual_row_bytes() as u64);
         self.refill.misses.is_none_or(|misses| misses > stats.stored_bytes / STORED_BYTES_PER_MISS)
             && self.can_spare(uncached_bytes.min(counted_bytes) as usize)
-            && self.store.view().0.missing().is_empty()
+            && self.has_all_files()
     }
 
     fn can_spare(&self, size_bytes: usize) -> bool {

@@ -27,7 +27,7 @@ impl Shared {
 
     fn next_merge(&self, changing: &mut Changing) -> Option<Merge> {
         // Files that are still on their way would have to be read from the object store, which may be away.
-        let is_time = || self.is_awaited() || self.segments.view().missing().is_empty();
+        let is_time = || self.is_awaited() || self.segments.view().has_all_files();
         let merge = (self.may_merge() && is_time()).then(|| self.segments.next_merge()).flatten();
         changing.is_merging = merge.is_some();
         merge.inspect(|_| changing.merged_pieces = self.written().pieces)

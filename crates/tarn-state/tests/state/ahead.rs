@@ -3,7 +3,7 @@
 use crate::support::*;
 use bytes::Bytes;
 use std::ops::Range;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use tarn_state::{FileInfo, Pool, Remote, Snapshot, State};
 
 /// Rows that have long left the cache of a [`spilled`] state.
@@ -121,36 +121,29 @@ fn a_step_that_waits_for_the_object_store_can_be_told_from_one_that_hangs() {
     assert!(!lazy.pool.is_awaiting_rows());
 }
 
-/// state-48. Input is held back for only a moment, as for a disk. The worker's whole loop then waits for the object store.
-mod known_issues {
-    use super::*;
-    use std::sync::Mutex;
+/// Answers nothing until the sender is dropped.
+struct SlowStore(Witness, Arc<Mutex<Option<mpsc::Receiver<()>>>>);
 
-    /// Answers nothing until the sender is dropped.
-    struct SlowStore(Witness, Arc<Mutex<Option<mpsc::Receiver<()>>>>);
-
-    impl Remote for SlowStore {
-        fn read(&self, ranges: &[(&FileInfo, Range<u64>)]) -> tarn_segments::Result<Vec<Bytes>> {
-            self.1.lock().unwrap().iter().for_each(|gate| _ = gate.recv());
-            self.0.read(ranges)
-        }
+impl Remote for SlowStore {
+    fn read(&self, ranges: &[(&FileInfo, Range<u64>)]) -> tarn_segments::Result<Vec<Bytes>> {
+        self.1.lock().unwrap().iter().for_each(|gate| _ = gate.recv());
+        self.0.read(ranges)
     }
+}
 
-    #[test]
-    #[should_panic(expected = "a step would wait for the object store")]
-    fn input_is_held_back_for_as_long_as_its_rows_are_coming_from_the_object_store() {
-        let (primary, lazy, (sender, _seen)) = (Worker::new(CRAMPED), Worker::new(CRAMPED), mpsc::channel());
-        let (whole, gate, (opener, closed)) = (snapshot(&mut spilled(&primary)), Arc::default(), mpsc::channel());
-        let without_files = Snapshot::open(&lazy.folder, &whole.list()).unwrap();
-        lazy.folder.set_remote(Arc::new(SlowStore(Witness(whole, lazy.pool.clone(), sender), Arc::clone(&gate))));
-        let mut state = State::open(&lazy.pool, &without_files).unwrap();
-        *gate.lock().unwrap() = Some(closed);
+#[test]
+fn input_is_held_back_for_as_long_as_its_rows_are_coming_from_the_object_store() {
+    let (primary, lazy, (sender, _seen)) = (Worker::new(CRAMPED), Worker::new(CRAMPED), mpsc::channel());
+    let (whole, gate, (opener, closed)) = (snapshot(&mut spilled(&primary)), Arc::default(), mpsc::channel());
+    let without_files = Snapshot::open(&lazy.folder, &whole.list()).unwrap();
+    lazy.folder.set_remote(Arc::new(SlowStore(Witness(whole, lazy.pool.clone(), sender), Arc::clone(&gate))));
+    let mut state = State::open(&lazy.pool, &without_files).unwrap();
+    *gate.lock().unwrap() = Some(closed);
 
-        state.read_ahead(&[&COLD.start.to_le_bytes()], 100);
-        std::thread::sleep(std::time::Duration::from_millis(300));
-        let ready_bytes = state.ready_bytes(100);
-        drop(opener);
-        verify(&mut state, COLD, 1).unwrap();
-        assert_eq!(ready_bytes, 0, "a step would wait for the object store");
-    }
+    state.read_ahead(&[&COLD.start.to_le_bytes()], 100);
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    let ready_bytes = state.ready_bytes(100);
+    drop(opener);
+    verify(&mut state, COLD, 1).unwrap();
+    assert_eq!(ready_bytes, 0, "a step would wait for the object store");
 }

@@ -135,7 +135,8 @@ impl Coordinator {
         self.convict(now, findings);
         let failed = Vec::from_iter(findings.iter().flat_map(|finding| finding.workers.iter().copied()));
         let (mut next, cause) = (self.next_assignment(), self.describe(findings));
-        takeover::take_over(&mut next, &self.topology, &self.placer.loads, &failed, self.record.progress.cut);
+        let (lacking_files, cut) = (self.workers_lacking_files(), self.record.progress.cut);
+        takeover::take_over(&mut next, &self.topology, &self.placer.loads, &failed, &lacking_files, cut);
         let mut progress = self.record.progress.clone();
         // Until a leader has moved the frontier, its record may be a restored one that the workers will not follow.
         if !self.is_leader() || self.ticker.frontier == Tick::ZERO {

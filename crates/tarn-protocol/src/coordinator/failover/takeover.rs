@@ -22,8 +22,16 @@ pub(crate) fn relies_on(record: &Record, worker: WorkerId) -> bool {
     record.assignment.tasks.iter().any(|task| task.primary == worker || holds(task))
 }
 
-/// Drops the `failed` workers, which the job [`survives`], and promotes standbys in place of their primaries.
-pub(crate) fn take_over(next: &mut Assignment, topology: &Topology, loads: &TaskLoads, failed: &[WorkerId], cut: Tick) {
+/// Drops the `failed` workers, which the job [`survives`], and promotes standbys in place of their primaries. A standby on a
+/// worker that is `lacking_files` is the last choice.
+pub(crate) fn take_over(
+    next: &mut Assignment,
+    topology: &Topology,
+    loads: &TaskLoads,
+    failed: &[WorkerId],
+    lacking_files: &[WorkerId],
+    cut: Tick,
+) {
     next.members.retain(|member| !failed.contains(&member.id));
     for placement in &mut next.tasks {
         placement.standbys.retain(|seat| !failed.contains(&seat.worker));
@@ -35,8 +43,8 @@ pub(crate) fn take_over(next: &mut Assignment, topology: &Topology, loads: &Task
         (0..).map(TaskId).zip(&mut next.tasks).filter(|(_, placement)| failed.contains(&placement.primary))
     {
         let candidates = placement.promotable(cut).map(|seat| load.index(seat.worker));
-        let chosen =
-            candidates.min_by_key(|index| load.cost_of_primary(task, *index)).expect("the job survives this failure");
+        let cost = |index: &usize| (lacking_files.contains(&load.worker(*index)), load.cost_of_primary(task, *index));
+        let chosen = candidates.min_by_key(cost).expect("the job survives this failure");
         load.add_primary(task, chosen);
         promote(placement, load.worker(chosen), next.epoch, cut);
         promoted = true;

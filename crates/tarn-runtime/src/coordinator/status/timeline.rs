@@ -97,7 +97,8 @@ impl Timeline {
         if self.entries.back().is_none_or(|entry| entry.is_protected) || !coordinator.all_are_live() {
             return;
         }
-        let is_protected = coordinator.record().is_protected(tolerate);
+        let is_promotable = coordinator.record().is_protected(tolerate);
+        let is_protected = is_promotable && coordinator.workers_lacking_files().is_empty();
         for entry in self.entries.iter_mut().filter(|entry| !entry.is_protected) {
             if !std::mem::replace(&mut entry.is_flowing, true) {
                 entry.note(now, "frontier moving");
@@ -106,6 +107,8 @@ impl Timeline {
                 entry.is_protected = true;
                 entry.note(now, "protected again");
                 tracing::info!("protected again, {:.0?} after epoch {} began", now - entry.began_at, entry.epoch);
+            } else if is_promotable && !entry.has("promotable") {
+                entry.note(now, "promotable");
             }
         }
     }

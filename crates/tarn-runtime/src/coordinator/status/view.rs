@@ -33,9 +33,11 @@ impl CoordinatorLoop {
         // A handover costs no task a standby. But a new leader knows of no worker's health until the frontier has moved.
         let is_known_to_run =
             state == JobState::Running || state == JobState::Recovering && self.coordinator.frontier() > Tick::ZERO;
+        let promotable = is_known_to_run && record.is_protected(self.process.job.settings.tolerate as usize);
         let outline = Status {
             state,
-            protected: is_known_to_run && record.is_protected(self.process.job.settings.tolerate as usize),
+            protected: promotable && self.coordinator.workers_lacking_files().is_empty(),
+            promotable,
             settled: state == JobState::Running && self.coordinator.is_settled(),
             error: explain_failure(progress),
             waivers: assignment.waivers.iter().map(WaiverStatus::from).collect(),

@@ -1,7 +1,8 @@
-//! A replica of a large state starts before it has the files that a checkpoint has too.
+//! A new standby of a large state joins before it has the files that a checkpoint has too.
 //!
-//! Until a file has come, its rows are read from the object store. That is slow, and stops if the store is away. But the
-//! task would otherwise have no standby for that time, or in a rollback would not run at all.
+//! It reads only those files' indexes from the object store, and never a row. If it is promoted meanwhile, it downloads the rest
+//! and takes no step until then, since a step cannot say beforehand which rows it will read. That takeover is slow, and needs
+//! the store. But without the standby, the same failure would mean the same download and a rollback.
 
 use super::store_io::{Tally, download, off_the_loop};
 use crate::status::Work;
@@ -43,8 +44,8 @@ impl LazyCopy {
     }
 
     /// Downloads the rest, and keeps it as the local copy `id`. An error means that a file which the state has is lost.
-    pub async fn fill(self, process: &Arc<Process>, id: SnapshotId, work: Work) -> Result<(), String> {
-        let transfer = process.pending_metrics.lock().begin(id.task, work);
+    pub async fn fill(self, process: &Arc<Process>, id: SnapshotId) -> Result<(), String> {
+        let transfer = process.pending_metrics.lock().begin(id.task, Work::Download);
         let (_tally, mut wanted) = (Tally(process, &transfer), self.snapshot.view().missing());
         loop {
             let fetch = || self.part.fetch(wanted.iter().filter(|file| !file.is_here()).cloned().collect(), &transfer);
@@ -57,8 +58,9 @@ impl LazyCopy {
                 return Err(reason);
             }
         }
-        let (local, is_primarys) = (process.local.clone(), matches!(work, Work::Restore));
-        off_the_loop(process, move || local.keep_durably(id, is_primarys, &self.snapshot)).await;
+        process.inbox.wake();
+        let local = process.local.clone();
+        off_the_loop(process, move || local.keep_durably(id, false, &self.snapshot)).await;
         Ok(())
     }
 }

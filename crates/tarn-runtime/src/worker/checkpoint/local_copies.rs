@@ -97,7 +97,7 @@ impl LocalCopies {
     }
 
     fn add(&self, copy: LocalCopy) {
-        let is_whole = copy.snapshot.view().missing().is_empty();
+        let is_whole = copy.snapshot.view().has_all_files();
         let replaced = self.kept.lock().insert(copy.id, (copy, is_whole));
         replaced.into_iter().for_each(|(old, _)| old.discard());
         self.has_news.store(true, Relaxed);

@@ -181,7 +181,7 @@ pub(crate) async fn copy(
     tokio::select! { () = from_primary => {}, _ = is_replaced => {} }
     let Some(lazy) = started.lock().take() else { return };
     // The task may have other copies that are whole, so this is no reason to stop the job.
-    lazy.fill(&process, source.id, Work::Copy).await.unwrap_or_else(|reason| die(reason));
+    lazy.fill(&process, source.id).await.unwrap_or_else(|reason| die(reason));
 }
 
 /// Blocks, but only briefly if the store is away.

@@ -1,6 +1,5 @@
 //! A primary's dealings with the object store and the ledger. Each is tried until it works, or its role ends.
 
-use super::lazy_copy::LazyCopy;
 use super::ledger_pages::LedgerPages;
 use super::salvage;
 use super::snapshot_copy::{Kept, unless_disk};
@@ -40,7 +39,6 @@ pub(crate) async fn restore(
         let scan = || scan_ledger(&scanner, &*store, primary, key);
         if replays { persist("read the ledger", scan).await.map(Some) } else { Ok(None) }
     });
-    let mut lazy = None;
     let loaded = async {
         let empty = || State::new(&process.pool, &process.local.folder);
         if id.tick == Tick::ZERO {
@@ -54,10 +52,7 @@ pub(crate) async fn restore(
                 let part = read_part(&process, &instance, id).await?;
                 Ok((empty(), Some(salvage::part_without_state(id.task, &part)?)))
             }
-            opened => opened.map(|(state, part, rest)| {
-                lazy = rest;
-                (state, Some(part))
-            }),
+            opened => opened.map(|(state, part)| (state, Some(part))),
         }
     };
     match tokio::try_join!(loaded, ledger) {
@@ -67,13 +62,7 @@ pub(crate) async fn restore(
             ledger.into_iter().for_each(|ledger| process.inbox.post(Note::LedgerScanned(primary, Box::new(ledger))));
             process.inbox.done(Event::Restored { primary, part, pages });
         }
-        Err(reason) => return process.inbox.post(Note::Halt(primary, reason)),
-    }
-    drop(transfer);
-    if let Some(lazy) = lazy
-        && let Err(reason) = lazy.fill(&process, id, Work::Restore).await
-    {
-        process.inbox.post(Note::Halt(primary, reason));
+        Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
     }
 }
 
@@ -112,7 +101,7 @@ pub(crate) async fn load(
     transfer: &Transfer,
 ) -> Result<(State, Bytes), String> {
     let (part, snapshot) = locate(process, instance, id, transfer).await?;
-    Ok((fetch_and_open(process, id, &part, &snapshot, None, transfer).await?, part.meta()))
+    Ok((fetch_and_open(process, id, &part, &snapshot, transfer).await?, part.meta()))
 }
 
 pub(crate) async fn read_part(process: &Process, instance: &Instance, id: SnapshotId) -> Result<Bytes, String> {
@@ -144,47 +133,42 @@ async fn locate(
     Ok((part.into(), snapshot))
 }
 
-/// A task's own state as of a checkpoint, its part, and what it has yet to download.
+/// A task's own state as of a checkpoint, and its part.
 async fn open(
     process: &Arc<Process>,
     instance: &Instance,
     id: SnapshotId,
     transfer: &Transfer,
-) -> Result<(State, Bytes, Option<LazyCopy>), String> {
+) -> Result<(State, Bytes), String> {
     let (part, snapshot) = locate(process, instance, id, transfer).await?;
     let keep = || {
         let (local, snapshot) = (process.local.clone(), snapshot.clone());
         off_the_loop(process, move || drop(local.keep(id, true, &snapshot)))
     };
     keep().await;
-    let lazy = LazyCopy::begin(process, &part, &snapshot);
-    let state = fetch_and_open(process, id, &part, &snapshot, lazy.as_ref(), transfer).await?;
+    let state = fetch_and_open(process, id, &part, &snapshot, transfer).await?;
     // Only now may it be whole.
     keep().await;
-    Ok((state, part.meta(), lazy))
+    Ok((state, part.meta()))
 }
 
-/// Downloads the files that this disk lacks, or those that a `lazy` copy waits for, and opens the state.
+/// Downloads the files that this disk lacks, and opens the state.
 async fn fetch_and_open(
     process: &Arc<Process>,
     id: SnapshotId,
     part: &StoredPart,
     snapshot: &Snapshot,
-    lazy: Option<&LazyCopy>,
     transfer: &Transfer,
 ) -> Result<State, String> {
     let (_tally, mut is_local) = (Tally(process, transfer), true);
-    let awaited =
-        || snapshot.view().missing().into_iter().filter(|file| lazy.is_none_or(|it| it.awaits(file))).collect();
     loop {
-        if !snapshot.view().missing().is_empty() {
+        if !snapshot.view().has_all_files() {
             tracing::info!("task {}'s checkpoint is not all on this disk, and the rest is downloaded", id.task);
             is_local = false;
-            download(process, id, "download a checkpoint", || part.fetch(awaited(), transfer)).await?;
+            download(process, id, "download a checkpoint", || part.fetch(snapshot.view().missing(), transfer)).await?;
         }
         if let Some(state) = open_snapshot(process, id, snapshot.clone()).await? {
             process.counters.restored_locally.add(is_local.into());
-            process.counters.lazy_starts.add(lazy.is_some().into());
             return Ok(state);
         }
     }

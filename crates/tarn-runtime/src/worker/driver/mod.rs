@@ -115,7 +115,7 @@ impl WorkerDriver {
         }
         let replica = &self.replicas[&primary];
         self.pacing.note_backlog(
-            matches!(replica.startup, Startup::Loading(_)) || replica.is_mirror_behind() && replica.is_up_to_date(),
+            matches!(replica.startup, Startup::Loading(_)) || replica.is_mirror_behind() && replica.is_readable(),
         );
     }
 
@@ -124,7 +124,7 @@ impl WorkerDriver {
         let replica = self.replicas.get_mut(&primary).expect("a primary starts once its state is here");
         replica.apply_until(deadline);
         let memo = if let Startup::Applying(memo) = &replica.startup { Some(memo.clone()) } else { None };
-        if let Some(memo) = memo.filter(|_| replica.is_up_to_date())
+        if let Some(memo) = memo.filter(|_| replica.is_readable())
             && self.mirrors.follow_until(primary.task, replica, &memo, deadline)
         {
             replica.startup = Startup::Passive;

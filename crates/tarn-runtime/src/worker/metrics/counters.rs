@@ -76,7 +76,7 @@ counters! {
     downloaded_bytes,
     /// States that were restored from this worker's local copy of a checkpoint.
     restored_locally,
-    /// Replicas that started before all their files had come, and could read those from the object store meanwhile.
+    /// New standbys that joined before all their files had come.
     lazy_starts,
     /// Time that went to making standbys.
     rebuild_ms,

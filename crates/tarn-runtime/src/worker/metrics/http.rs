@@ -24,11 +24,13 @@ pub(crate) struct Health {
 }
 
 impl Health {
-    /// A worker is ready once it is a member of a protected job, which is when a rolling restart may go on to the next.
+    /// A worker is ready once it is a member of a protected job and has all its files, which is when a rolling restart may go on to the next.
     /// Another's failure does not take that back.
     pub fn note(&mut self, process: &Process, record: &Record) {
         let is_member = record.assignment.member(process.me.id).is_some();
-        self.is_ready = is_member && (self.is_ready || record.is_protected(process.job.settings.tolerate as usize));
+        let is_protected =
+            || record.is_protected(process.job.settings.tolerate as usize) && !process.stored_files.are_in_use();
+        self.is_ready = is_member && (self.is_ready || is_protected());
         self.at = process.clock.now();
     }
 }

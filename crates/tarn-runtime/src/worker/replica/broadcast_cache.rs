@@ -34,7 +34,7 @@ impl Mirrors {
     ) -> bool {
         let (mut has_more, deadline) =
             (self.free_some(scheduler.deadline(Work::Free)), scheduler.deadline(Work::Decode));
-        for (role, replica) in replicas.iter_mut().filter(|(_, it)| it.is_mirror_behind() && it.is_up_to_date()) {
+        for (role, replica) in replicas.iter_mut().filter(|(_, it)| it.is_mirror_behind() && it.is_readable()) {
             let Some(memo) = memo_of(*role) else { continue };
             has_more |= !self.follow_until(role.task, replica, memo, deadline);
             if replica.mirror.as_ref().is_some_and(|mirror| mirror.rows() > 0) && lacks_memory() {

@@ -190,6 +190,15 @@ impl Replica {
         self.state.is_some() && self.pending_changes.complete_bytes() == 0
     }
 
+    /// Whether the event loop may read its rows: they are up to date, and no read would wait for the object store.
+    pub fn is_readable(&self) -> bool {
+        self.is_up_to_date() && !self.lacks_files()
+    }
+
+    fn lacks_files(&self) -> bool {
+        self.state.as_ref().is_some_and(|state| !state.has_all_files())
+    }
+
     pub fn is_mirror_behind(&self) -> bool {
         self.mirror.is_some() && !self.is_mirror_current
     }
@@ -199,7 +208,7 @@ impl Replica {
         if self.is_up_to_date() && std::mem::take(&mut self.is_joining) {
             self.joined_at = Some(now);
         }
-        let is_decoding = self.is_mirror_behind();
+        let is_decoding = self.is_mirror_behind() && !self.lacks_files();
         self.joined_at.take_if(|at| !is_decoding || now >= *at + DECODING_WAIT_MAX).is_some()
     }
 

@@ -8,7 +8,7 @@ pub(crate) enum Startup {
     /// A standby, a state that was set aside, or a primary that is still being restored.
     #[default]
     Passive,
-    /// A primary that will start from this memo, once every change that it held as a standby has been applied.
+    /// A primary that will start from this memo, once it has all its files and has applied the changes that it held as a standby.
     Applying(Bytes),
     /// Its stages are loading what they keep in memory.
     Loading(TaskRunner),
