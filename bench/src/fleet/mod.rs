@@ -5,6 +5,7 @@
 //! between machines: none can make another run anything.
 
 mod apart;
+mod cards;
 mod client;
 mod desk;
 mod incidents;
@@ -65,6 +66,8 @@ enum Role {
     Coordinator,
     /// This host's workers, each restarted if it exits
     Worker,
+    /// With --import-cards, makes and imports a share of the cards for each of this host's workers
+    Import,
     /// This host's clients, which send and check their share of the load
     Client,
     /// Times the run, merges the clients' findings, prints the report and exits
@@ -131,6 +134,7 @@ fn play(machine: &Machine, role: Role, place: usize) -> Result<Option<bool>> {
         Role::Risk => machine.risk()?,
         Role::Coordinator => machine.coordinator(place)?,
         Role::Worker => machine.worker(place)?,
+        Role::Import => machine.import_cards(place)?,
         Role::Client => {
             machine.meter.watch("clients", std::process::id());
             client::run(&machine.plan, place)?

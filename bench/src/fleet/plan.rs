@@ -54,6 +54,9 @@ pub struct Plan {
     /// The first step sends one payment for every card, and is quiet for the rest of its time. It lasts until all are answered
     #[arg(long)]
     pub preload: bool,
+    /// Each worker's machine makes a share of the cards and imports it, before the job starts. This is the run's seed
+    #[arg(long, value_name = "SEED", conflicts_with = "preload")]
+    pub import_cards: Option<u64>,
     /// Skip the rest of the steps once this much of the load is unanswered
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     pub backlog_limit: Duration,
@@ -200,7 +203,8 @@ impl Plan {
             Role::S3 => &self.s3,
             Role::Risk => &self.risk,
             Role::Coordinator => &self.coordinators,
-            Role::Worker => &self.workers,
+            Role::Import if self.import_cards.is_none() => &[],
+            Role::Worker | Role::Import => &self.workers,
             Role::Client => &self.clients,
             Role::Judge => std::slice::from_ref(&self.judge),
         }

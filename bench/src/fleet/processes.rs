@@ -73,7 +73,7 @@ impl Machine {
         wire::connect(self.plan.judge_address()?)?;
         let name = format!("coordinator-{}", place + 1);
         let http = format!("--http={}:{}", address_of(&self.host)?, self.plan.port(Port::Status));
-        self.supervise(&name, self.kestrel("coordinator", &name, place)?.arg(http))
+        self.supervise(&name, self.kestrel("coordinator", &name, place)?.arg(http).args(self.import_flags()?))
     }
 
     pub fn worker(&self, place: usize) -> Result<()> {
@@ -90,7 +90,7 @@ impl Machine {
         Ok(command)
     }
 
-    fn kestrel(&self, role: &str, name: &str, place: usize) -> Result<Command> {
+    pub fn kestrel(&self, role: &str, name: &str, place: usize) -> Result<Command> {
         let plan = &self.plan;
         let bucket = |host| format!("http://{host}:{}/checkpoints", plan.port(Port::S3));
         let mut command = Command::new(plan.kestrel.clone().unwrap_or(current_exe()?.with_file_name("kestrel")));

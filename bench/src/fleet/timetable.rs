@@ -22,7 +22,7 @@ impl Timetable {
     pub fn new(plan: &Plan, from_us: u64) -> Timetable {
         let until_us = from_us + plan.steps.iter().map(|step| micros(step.duration)).sum::<u64>();
         Timetable {
-            seed: rand::random::<u32>().into(),
+            seed: plan.import_cards.unwrap_or_else(|| rand::random::<u32>().into()),
             load: Span { from_us, until_us },
             overtime_us: 0,
             closing: None,
@@ -49,6 +49,9 @@ impl Timetable {
 
     pub fn workload(&self, plan: &Plan) -> Result<Workload> {
         let mut workload = Workload::new(self.seed, &plan.shape)?;
+        if plan.import_cards.is_some() {
+            workload.assume_earlier_payments();
+        }
         for (rate, span) in self.steps(plan) {
             match plan.preload && span.from_us == self.load.from_us {
                 true => workload.preload(span.from_us, rate),

@@ -81,8 +81,11 @@ impl Run {
         let job = options.kestrel(&risk.address, topics.as_ref().map(|topics| topics.prefix.as_str()));
         let cards = options.import_cards.then(|| folder.join("cards"));
         if let Some(cards) = &cards {
-            let flags = workload.write_cards(cards, options.parameters.profile_bytes);
-            engine_options.extra_flags.extend(flags.context("cannot write the cards")?);
+            workload.assume_earlier_payments();
+            workload
+                .write_cards(cards, options.parameters.profile_bytes, 1, |_| true)
+                .context("cannot write the cards")?;
+            engine_options.extra_flags.extend(Workload::import_flags(cards));
             narrator.say(format_args!("{} cards are written, for it to import", options.shape.cards));
         }
         let (began, engine) = (Instant::now(), Engine::start(&engine_options, &job, folder)?);

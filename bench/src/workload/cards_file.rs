@@ -17,21 +17,35 @@ const STAGES: [&str; 2] = ["velocity", "reorder"];
 const LIST: &str = "profile";
 
 impl Workload {
-    /// Gives the engine's flags. Every card has paid before, so a lost one shows in its count.
-    pub fn write_cards(&mut self, folder: &Path, profile_bytes: u64) -> Result<[String; 2]> {
+    /// From now on every card has paid before, so that a lost one shows in its count.
+    pub fn assume_earlier_payments(&mut self) {
         self.has_earlier_payments = true;
+    }
+
+    /// The engine's flags for the cards in `folder`.
+    pub fn import_flags(folder: &Path) -> [String; 2] {
+        STAGES.map(|stage| format!("--import={stage}={}", folder.join(stage).display()))
+    }
+
+    /// Writes the cards that are wanted, which are about one in `shares`.
+    pub fn write_cards(
+        &self,
+        folder: &Path,
+        profile_bytes: u64,
+        shares: u64,
+        is_wanted: impl Fn(&u64) -> bool + Sync,
+    ) -> Result<()> {
         STAGES.iter().try_for_each(|stage| fs::create_dir_all(folder.join(stage)))?;
-        let (count, in_file) = (self.shape.cards, FILE_BYTES.div_ceil(profile_bytes));
+        let (count, in_file) = (self.shape.cards, shares * FILE_BYTES.div_ceil(profile_bytes));
         (0..count.div_ceil(in_file)).into_par_iter().try_for_each(|number| {
             let ranks = number * in_file + 1..=count.min((number + 1) * in_file);
-            let cards = Vec::from_iter(ranks.map(|rank| self.cards.of_rank(rank)));
+            let cards = Vec::from_iter(ranks.map(|rank| self.cards.of_rank(rank)).filter(&is_wanted));
             let counts = |more| Vec::from_iter(cards.iter().map(|card| self.earlier_payments(*card) + more));
             let profiles = cards.iter().flat_map(|card| (0..profile_bytes / 8).map(|slot| mix(*card, slot)));
             let [velocity, reorder] = STAGES.map(|stage| folder.join(format!("{stage}/{number}.parquet")));
             write_file(&velocity, &[("key", &cards), ("n", &counts(0)), (LIST, &Vec::from_iter(profiles))])?;
             write_file(&reorder, &[("key", &cards), ("next", &counts(1))])
-        })?;
-        Ok(STAGES.map(|stage| format!("--import={stage}={}", folder.join(stage).display())))
+        })
     }
 
     /// The count that `card` starts with.
@@ -50,7 +64,8 @@ fn write_file(path: &Path, columns: &[(&str, &[u64])]) -> Result<()> {
     let (mut group, rows) = (writer.next_row_group()?, columns[0].1.len());
     for (name, words) in columns {
         let mut column = group.next_column()?.expect("the schema has every column");
-        let repetitions = || Vec::from_iter((0..words.len() / rows).map(|slot| i16::from(slot > 0))).repeat(rows);
+        let repetitions =
+            || Vec::from_iter((0..words.len() / rows.max(1)).map(|slot| i16::from(slot > 0))).repeat(rows);
         let (definitions, repetitions) = (*name == LIST).then(|| (vec![1; words.len()], repetitions())).unzip();
         let words = Vec::from_iter(words.iter().map(|word| *word as i64));
         column.typed::<Int64Type>().write_batch(&words, definitions.as_deref(), repetitions.as_deref())?;

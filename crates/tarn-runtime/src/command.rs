@@ -31,6 +31,15 @@ pub enum Command {
     /// Carry out --from and --import, as a coordinator would, but ask on standard input for any consent
     #[command(hide = true)]
     ImportState(Given),
+    /// Import this machine's share of the state, for a job that has --import-shares
+    ImportShare {
+        /// Which share, from 0
+        #[arg(long, value_name = "NUMBER")]
+        share: u32,
+        /// The job's settings.
+        #[command(flatten)]
+        given: Given,
+    },
 }
 
 impl Command {
@@ -40,7 +49,8 @@ impl Command {
         | Self::Coordinator(given)
         | Self::Describe(given)
         | Self::Check(given)
-        | Self::ImportState(given)) = self;
+        | Self::ImportState(given)
+        | Self::ImportShare { given, .. }) = self;
         given.resolve().ok().map(|settings| settings.start)
     }
 }
@@ -55,6 +65,9 @@ pub fn run(command: Command, program: Arc<dyn Program>, arguments: Arguments) ->
         Command::Describe(given) => describe(&given, program.as_ref()),
         Command::Check(given) => given.resolve().map(with_arguments).and_then(|settings| check(settings, program)),
         Command::ImportState(given) => prepare(&given).and_then(|settings| import_state(settings, program)),
+        Command::ImportShare { share, given } => {
+            prepare(&given).and_then(|settings| import_share(settings, program, share))
+        }
     };
     exit_code(outcome)
 }
@@ -116,6 +129,13 @@ fn import_state(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let news = import::carry_out(&Job::new(settings, program)?, &ask).await?;
         Ok(news.iter().try_for_each(|news| writeln!(io::stdout(), "{news}"))?)
+    })
+}
+
+fn import_share(settings: Settings, program: Arc<dyn Program>, number: u32) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let news = import::shares::write(&Job::new(settings, program)?, number).await?;
+        Ok(writeln!(io::stdout(), "{news}")?)
     })
 }
 

@@ -64,7 +64,7 @@ pub struct Input {
 pub enum Request {
     /// To print the [`Origin`] of the savepoint at this URL.
     Describe(String),
-    /// To write a stopping point.
+    /// To write a stopping point, or a share of one, and print how many rows its files have for each share.
     Import(Box<Import>),
 }
 
@@ -88,10 +88,26 @@ pub struct Import {
     /// The stopping point. Its first tasks are those of `plan`, with all that belongs to keys. The savepoint's own tasks
     /// follow, with the rest.
     pub tick: Tick,
+    /// Which of those tasks to write.
+    pub share: ImportShare,
     /// A folder for temporary files.
     pub dir: PathBuf,
     /// How much memory the command may use for state.
     pub memory_bytes: u64,
+}
+
+/// One machine's part of an import.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ImportShare {
+    /// From 0. The share has the tasks of each vertex whose index leaves this remainder.
+    pub number: u32,
+    /// How many shares there are.
+    pub count: u32,
+}
+
+impl ImportShare {
+    /// All of an import.
+    pub const WHOLE: ImportShare = ImportShare { number: 0, count: 1 };
 }
 
 /// One cell of each row of a savepoint's table. It is encoded as state is.

@@ -14,8 +14,9 @@ pub async fn run() -> Result<()> {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL)
     });
-    block_in_place(|| match request {
-        Request::Describe(url) => Ok(io::stdout().write_all(&serde_json::to_vec(&tarn_savepoint::describe(&url)?)?)?),
-        Request::Import(order) => tarn_savepoint::import(&order),
-    })
+    let answer = match request {
+        Request::Describe(url) => serde_json::to_vec(&block_in_place(|| tarn_savepoint::describe(&url))?)?,
+        Request::Import(order) => serde_json::to_vec(&block_in_place(|| tarn_savepoint::import(&order))?)?,
+    };
+    Ok(io::stdout().write_all(&answer)?)
 }

@@ -213,3 +213,38 @@ fn a_shadow_on_a_cluster_starts_from_a_bucket_and_leaves_the_original_alone() {
     let _original = Launcher::start_as(&dir, tally(&dir, &format!("{from} --yes"), "").envs(keys));
     assert_counts_in(&kafka, "out", (0..700).chain(500..700));
 }
+
+#[test]
+fn machines_import_a_share_each_and_the_job_starts_once_all_have() {
+    let (kafka, etcd) = (Broker::with_topic("in", 3), Servers::start("etcd", &[]));
+    kafka.create_topic("shadow", 1);
+    let (dir, on_kafka) = (TempDir::new().unwrap(), format!("--kafka {}", kafka.0.endpoints));
+    let original = start(&dir, &on_kafka, "");
+    send(&kafka, "in", 0..500);
+    original.await_state("running");
+    assert_counts_in(&kafka, "out", 0..500);
+    let (savepoint, shared) = (save(&original, &dir, "savepoint"), TempDir::new().unwrap());
+    let command = |words: &str, name: &str| {
+        let flags = format!(
+            "{words} {on_kafka} --etcd {} --from {savepoint} --import-shares 2 --parallelism 3 --job-name shadow \
+             --stream out=shadow --checkpoints checkpoints --name {name} --host {name} --dir {name} --tarn-command",
+            etcd.endpoints
+        );
+        let mut command = Command::new(example("tally"));
+        command.args(flags.split(' ')).arg(env!("CARGO_BIN_EXE_tarn")).current_dir(&shared);
+        command
+    };
+    let import = |share| outcome(&mut command(&format!("import-share --share {share}"), "importer"), "");
+    assert!(import(2).unwrap_err().contains("give --share 0 to 1"));
+    // A share may be repeated, as after a failure.
+    (0..2).for_each(|_| assert!(import(0).unwrap().contains("share 0 is imported")));
+    let _processes = [("coordinator", "a"), ("worker", "b"), ("worker", "c")].map(|(kind, name)| {
+        let log = fs::File::create(shared.path().join(format!("{name}.log"))).unwrap();
+        ByHand(command(kind, name).stderr(log).spawn().unwrap())
+    });
+    wait_for_text(&shared.path().join("a.log"), "waiting for `import-share --share 1`");
+    assert!(import(1).unwrap().contains("share 1 is imported"));
+    send(&kafka, "in", 500..600);
+    assert_counts_in(&kafka, "shadow", 500..600);
+    assert!(import(0).unwrap().contains("there is nothing to import"));
+}

@@ -1,6 +1,7 @@
 //! The settings with which a job starts from a savepoint or from files, and runs under other names than its code gives.
 
 use clap::builder::NonEmptyStringValueParser;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use tarn_connectors::StartingOffsets;
 
@@ -14,6 +15,10 @@ pub struct Start {
     /// Start with these Parquet files as a stage's values, or as its table STAGE/TABLE; repeat the flag for each
     #[arg(id = "start_import", long = "import", value_name = "STAGE=FILES", value_parser = pair, value_delimiter = '\n')]
     pub imports: Vec<(String, String)>,
+
+    /// Leave --from and --import to this many machines, which each run the job's `import-share`, and wait for them
+    #[arg(id = "start_import_shares", long = "import-shares", value_name = "COUNT")]
+    pub import_shares: Option<NonZeroU32>,
 
     /// With --from, where to read input that is not the savepoint's: earliest, latest, a time, group:NAME or saved
     #[arg(id = "start_inputs_at", long = "start-at", value_name = "[STREAM=]WHERE")]

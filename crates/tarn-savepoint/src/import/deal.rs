@@ -4,6 +4,7 @@ use super::pieces::Piece;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use rustix::fs::{FallocateFlags, fallocate};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -21,6 +22,9 @@ pub(super) struct Dealt {
     dir: PathBuf,
     /// By task, in the order of its file.
     blocks: Vec<Mutex<Vec<Block>>>,
+    /// By task. The rows of the other tasks are only counted.
+    are_wanted: Vec<bool>,
+    rows_found: Mutex<Vec<u64>>,
 }
 
 /// Rows of one piece. Each is its number in the file, and then its cells.
@@ -32,9 +36,10 @@ struct Block {
 }
 
 impl Dealt {
-    /// Reads all the pieces. Of `tasks`, those that `plan` does not have are the savepoint's own.
-    pub fn new(pieces: &[Piece], plan: &Plan, tasks: u32, dir: &Path) -> Result<Dealt> {
-        let dealt = Dealt { dir: dir.to_owned(), blocks: (0..tasks).map(|_| Mutex::default()).collect() };
+    /// Reads all the pieces. Of the tasks, those that `plan` does not have are the savepoint's own.
+    pub fn new(pieces: &[Piece], plan: &Plan, are_wanted: Vec<bool>, dir: &Path) -> Result<Dealt> {
+        let (blocks, rows_found) = (are_wanted.iter().map(|_| Mutex::default()).collect(), vec![0; are_wanted.len()]);
+        let dealt = Dealt { dir: dir.to_owned(), blocks, are_wanted, rows_found: rows_found.into() };
         // The first mistake in the order of the files is the one to show.
         let mistake =
             pieces.par_iter().enumerate().find_map_first(|(number, piece)| dealt.deal(number, piece, plan).err());
@@ -53,7 +58,7 @@ impl Dealt {
             None => Some(topology.task_count() + u32::from_le_bytes(key.try_into().ok()?) as usize),
         };
         let (mut buffers, mut buffered_bytes) = (vec![Vec::new(); self.blocks.len()], 0);
-        let (mut row, mut cell_count) = (piece.first_row, 0);
+        let (mut row, mut cell_count, mut found) = (piece.first_row, 0, vec![0; self.blocks.len()]);
         for batch in batches {
             let batch = batch.with_context(|| format!("{} is damaged at or after row {}", piece.file, row + 1))?;
             let mut reader =
@@ -61,19 +66,27 @@ impl Dealt {
             cell_count = reader.cells.len();
             for index in 0..batch.num_rows() {
                 reader.read(index).map_err(|misfit| misfit.in_file(&piece.file, row))?;
-                let buffer = task_of(&reader.cells[0]).and_then(|task| buffers.get_mut(task));
-                let buffer = buffer.with_context(|| format!("row {} of {} is of no task", row + 1, piece.file))?;
-                let before = buffer.len();
-                put_length(row as usize, buffer);
-                reader.cells.iter().for_each(|cell| put_sized(cell, buffer));
-                (row, buffered_bytes) = (row + 1, buffered_bytes + buffer.len() - before);
+                let task = task_of(&reader.cells[0]).filter(|task| *task < buffers.len());
+                let task = task.with_context(|| format!("row {} of {} is of no task", row + 1, piece.file))?;
+                if self.are_wanted[task] {
+                    let (before, buffer) = (buffers[task].len(), &mut buffers[task]);
+                    put_length(row as usize, buffer);
+                    reader.cells.iter().for_each(|cell| put_sized(cell, buffer));
+                    buffered_bytes += buffer.len() - before;
+                }
+                (row, found[task]) = (row + 1, found[task] + 1);
             }
             if buffered_bytes >= BUFFER_BYTES {
                 self.write(number, cell_count, &mut buffers)?;
                 buffered_bytes = 0;
             }
         }
+        self.rows_found.lock().iter_mut().zip(found).for_each(|(total, found)| *total += found);
         self.write(number, cell_count, &mut buffers)
+    }
+
+    pub fn rows_found(&self, task: TaskId) -> u64 {
+        self.rows_found.lock()[task.index()]
     }
 
     fn write(&self, piece: usize, cell_count: usize, buffers: &mut [Vec<u8>]) -> Result<()> {
@@ -104,11 +117,13 @@ impl Dealt {
             return Ok(());
         }
         blocks.sort_by_key(|block| block.piece);
-        let (file, mut bytes) = (File::open(&path)?, Vec::new());
+        let (file, mut bytes) = (File::options().read(true).write(true).open(&path)?, Vec::new());
         fs::remove_file(path)?;
         for Block { piece, cell_count, start, size_bytes } in blocks {
             bytes.resize(size_bytes, 0);
             file.read_exact_at(&mut bytes, start)?;
+            // The task's own files take this block's room. A file system that refuses frees it once all blocks are read.
+            let _ = fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, start, size_bytes as u64);
             let (mut rest, mut cells) = (&bytes[..], Vec::new());
             while let Some(row) = take_length(&mut rest) {
                 cells.clear();

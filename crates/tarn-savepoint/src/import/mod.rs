@@ -26,8 +26,10 @@ pub fn describe(url: &str) -> Result<Origin> {
     Ok(Manifest::read(&Place::new(url)?)?.job)
 }
 
-/// Carries out `order`. After a failure the stopping point may exist in part, which does no harm while no record names it.
-pub fn import(order: &Import) -> Result<()> {
+/// Carries out `order`, and gives how many rows its files have for each share.
+///
+/// After a failure the stopping point may exist in part, which does no harm while no record names it.
+pub fn import(order: &Import) -> Result<Vec<u64>> {
     // The folder is this process's alone, and an import that was killed has left its files there.
     let _ = std::fs::remove_dir_all(&order.dir);
     let workspace = Workspace::new(&order.dir, order.memory_bytes)?;
@@ -37,12 +39,17 @@ pub fn import(order: &Import) -> Result<()> {
     let pieces = pieces::list(order, &description, savepoint.as_ref(), workspace.dir())?;
 
     let origin = savepoint.as_ref().map(|(manifest, _)| &manifest.job);
-    let own_tasks = order.plan.topology().task_count() as u32;
+    let topology = order.plan.topology();
+    let own_tasks = topology.task_count() as u32;
     let tasks = own_tasks + origin.map_or(0, |origin| origin.plan.topology().task_count() as u32);
-    let dealt = Dealt::new(&pieces, &order.plan, tasks, workspace.dir())?;
+    let share_of = |task| (if task < own_tasks { topology.locate(TaskId(task)).1 } else { task }) % order.share.count;
+    let is_wanted = |task| share_of(task) == order.share.number;
+    let dealt = Dealt::new(&pieces, &order.plan, (0..tasks).map(is_wanted).collect(), workspace.dir())?;
+    let mut rows = vec![0; order.share.count as usize];
+    (0..tasks).for_each(|task| rows[share_of(task) as usize] += dealt.rows_found(TaskId(task)));
 
     let store = Store::new(&order.checkpoints, &order.plan.name, order.instance, order.tick)?;
-    (0..tasks).map(TaskId).par_bridge().try_for_each(|task| {
+    (0..tasks).filter(|task| is_wanted(*task)).map(TaskId).par_bridge().try_for_each(|task| {
         let (mut assembly, saved) = match origin.zip(task.0.checked_sub(own_tasks)) {
             Some((origin, former)) => (Assembly::default(), former_task(origin, TaskId(former))),
             None => {
@@ -65,7 +72,8 @@ pub fn import(order: &Import) -> Result<()> {
         })?;
         let memo = assembly.finish(&mut state)?.into();
         store.upload(task, state, SavedTask { memo, ..saved }.into_part(order.tick))
-    })
+    })?;
+    Ok(rows)
 }
 
 /// What the manifest has of one of the savepoint's tasks.

@@ -5,17 +5,18 @@
 
 mod former;
 mod outputs;
+pub(crate) mod shares;
 
-use crate::job::{Job, plan_of};
+use crate::job::{Instance, Job, plan_of};
 use crate::refusal::Refusal;
 use crate::retry::persist;
-use crate::savepoint::{Import, Origin, Request};
+use crate::savepoint::{Import, ImportShare, Origin, Request};
 use crate::stored_record;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::process::Stdio;
 use std::sync::Arc;
 use tarn_connectors::ControlStore;
-use tarn_protocol::{Assignment, JobPhase, Progress, Record, Tick, wire};
+use tarn_protocol::{Assignment, Epoch, JobPhase, Progress, Record, Tick, wire};
 use tokio::io::AsyncWriteExt;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -31,10 +32,7 @@ pub(crate) async fn carry_out(job: &Job, ask: Ask<'_>) -> Result<Vec<String>, Re
     }
     let work = async {
         let record = read_record(job).await?;
-        let goes_back = job.settings.start.go_back == Some(consent_id(job, &record));
-        // Files that the job's code turned out not to accept may have been mended since.
-        let has_failed = is_unused_import(&record) && record.progress.halt.is_some();
-        if !goes_back && !has_failed && is_done(job, &record).await? {
+        if is_finished(job, &record).await? {
             return Ok(vec![format!(
                 "the job has started from {} before, and resumes; to go back to that again, end it and add --go-back {}",
                 sources(job),
@@ -63,17 +61,55 @@ pub(crate) async fn carry_out(job: &Job, ask: Ask<'_>) -> Result<Vec<String>, Re
     work.await.map_err(|error: anyhow::Error| Refusal(format!("{error:#}")))
 }
 
+/// An import that the job's code accepts. Nothing of it has been written.
+struct Draft {
+    origin: Option<Origin>,
+    instance: Instance,
+    former: former::Former,
+    epoch: Epoch,
+}
+
+impl Draft {
+    async fn new(job: &Job, record: &Record) -> Result<Draft> {
+        let origin: Option<Origin> = match &job.settings.start.from {
+            Some(url) => Some(serde_json::from_slice(&run_command(job, &Request::Describe(url.clone())).await?)?),
+            None => None,
+        };
+        let id = if record.version > 0 { record.assignment.instance } else { choose_instance(job).await? };
+        let instance = job.instance(id, record.assignment.generation())?;
+        let former = former::make_up(job, &instance, record, origin.as_ref()).await?;
+        let saved_in = origin.as_ref().map(|it| it.checkpoint.epoch).unwrap_or_default();
+        Ok(Draft { origin, instance, former, epoch: record.assignment.epoch.max(saved_in).next() })
+    }
+
+    /// Each attempt draws a word, and so writes a checkpoint of its own. The job's first pruning removes those that no record
+    /// came to name.
+    fn tick(&self, word: u64) -> Tick {
+        Tick { epoch: self.epoch, span: (word % 100_000_000) as u32 | 1, beat: 0 }
+    }
+
+    /// Has the `tarn` command write a share of the stopping point. Gives how many rows its files had for each share.
+    async fn write(&self, job: &Job, tick: Tick, share: ImportShare) -> Result<Vec<u64>> {
+        let import = Import {
+            from: job.settings.start.from.clone(),
+            replacements: job.settings.start.imports.clone(),
+            plan: (*job.plan).clone(),
+            state: job.program.describe_state(),
+            heirs: self.former.heirs.clone(),
+            checkpoints: job.settings.checkpoints.clone().expect("a job has a place for checkpoints"),
+            instance: self.instance.id,
+            tick,
+            share,
+            dir: job.settings.dir.join(format!("import-{}", share.number)),
+            memory_bytes: job.settings.memory_bytes,
+        };
+        Ok(serde_json::from_slice(&run_command(job, &Request::Import(import.into())).await?)?)
+    }
+}
+
 async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>> {
-    let start = &job.settings.start;
-    let origin: Option<Origin> = match &start.from {
-        Some(url) => Some(serde_json::from_slice(&run_command(job, &Request::Describe(url.clone())).await?)?),
-        None => None,
-    };
-    let id = if record.version > 0 { record.assignment.instance } else { choose_instance(job).await? };
-    let instance = job.instance(id, record.assignment.generation())?;
-    let former::Former { plan: former, heirs, mut news } =
-        former::make_up(job, &instance, record, origin.as_ref()).await?;
-    let takeover = outputs::vet(job, &instance, record, origin.as_ref()).await?;
+    let (start, draft) = (&job.settings.start, Draft::new(job, record).await?);
+    let takeover = outputs::vet(job, &draft.instance, record, draft.origin.as_ref()).await?;
     if let Some(warning) = takeover.warning(job) {
         let id = consent_id(job, record);
         ensure!(
@@ -82,22 +118,14 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
         );
     }
 
-    let epoch = record.assignment.epoch.max(origin.as_ref().map(|it| it.checkpoint.epoch).unwrap_or_default()).next();
-    // Each attempt writes a checkpoint of its own. The job's first pruning removes those that no record came to name.
-    let tick = Tick { epoch, span: rand::random_range(0..100_000_000) | 1, beat: 0 };
-    let import = Import {
-        from: start.from.clone(),
-        replacements: start.imports.clone(),
-        plan: (*job.plan).clone(),
-        state: job.program.describe_state(),
-        heirs,
-        checkpoints: job.settings.checkpoints.clone().expect("a job has a place for checkpoints"),
-        instance: id,
-        tick,
-        dir: job.settings.dir.join("import"),
-        memory_bytes: job.settings.memory_bytes,
+    let tick = match start.import_shares {
+        Some(count) => shares::await_all(job, record, &draft, count.get()).await?,
+        None => {
+            let tick = draft.tick(rand::random());
+            draft.write(job, tick, ImportShare::WHOLE).await.map(|_| tick)?
+        }
     };
-    run_command(job, &Request::Import(import.into())).await?;
+    let Draft { origin, instance, former: former::Former { plan: former, mut news, .. }, epoch } = draft;
     takeover.carry_out(job, &instance).await?;
 
     let first_format = match record.progress.started {
@@ -106,7 +134,7 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
     };
     let assignment = Assignment {
         epoch,
-        instance: id,
+        instance: instance.id,
         first_format,
         job: serde_json::to_string(&former)?,
         identity: job.identity.to_stored(),
@@ -145,6 +173,14 @@ fn imported_sources(record: &Record) -> Option<String> {
 /// Whether the job has taken no step since an import, so that another may replace that unasked.
 fn is_unused_import(record: &Record) -> bool {
     imported_sources(record).is_some()
+}
+
+/// Whether the settings ask for no import that is still to be made.
+async fn is_finished(job: &Job, record: &Record) -> Result<bool> {
+    let goes_back = job.settings.start.go_back == Some(consent_id(job, record));
+    // Files that the job's code turned out not to accept may have been mended since.
+    let has_failed = is_unused_import(record) && record.progress.halt.is_some();
+    Ok(!goes_back && !has_failed && is_done(job, record).await?)
 }
 
 /// Whether the job in `record` has started from the state that the settings name. Settings are left in deployments, so a
