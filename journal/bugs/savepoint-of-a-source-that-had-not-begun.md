@@ -9,8 +9,11 @@ was sent, and a savepoint was taken. The job that started from it never read 5, 
 control store in the admin call, and it was not built. Refusing only `latest` and groups is not enough: the original may have had a
 `--start-at` that its code does not show, and history would then count twice.
 
-**The choice.** The import refuses any such source until `--start-at` says where it begins. The test is
-`test_a_source_that_had_not_begun_must_be_told_where_to_start`.
+**The first choice.** The import refuses any such source until `--start-at` says where it begins.
 
-**What remains, by reading only.** If a savepoint falls between the first steps of two tasks of one source, it has offsets for only
-some partitions. The others are taken for younger ones, and are read from their start. The first option would end that too.
+**What that missed, by reading only.** If a savepoint falls between the first steps of two tasks of one source, it has offsets for only
+some partitions. The others are taken for younger ones, and are read from their start.
+
+**The fix** is the first option after all. For each task that has read nothing, the leader adds the recorded offsets of its partitions. That is one rule
+for a whole source and for a part of one. The refusal stays only where nothing is recorded. The test,
+`test_a_source_that_had_not_begun_keeps_its_starting_offsets_or_must_be_told_them`, holds back all of a source's tasks. No test holds back just one.

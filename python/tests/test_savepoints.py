@@ -59,25 +59,34 @@ def test_every_kind_of_value_and_state_goes_through_a_savepoint(tmp_path: Path, 
     test_saved.assert_goes_on(tmp_path, 3, "--from", "monday", "--yes")
 
 
-def test_a_source_that_had_not_begun_must_be_told_where_to_start() -> None:
+@pytest.mark.parametrize("start", ["earliest", "latest"])
+def test_a_source_that_had_not_begun_keeps_its_starting_offsets_or_must_be_told_them(start: str) -> None:
     def loader(flags: str) -> Launcher:
         return Launcher(Path.cwd(), JOBS / "loader.py", flags=["--disk-reserve", "1MiB", *flags.split()])
 
     with loader("") as launcher:
         launcher.await_protection()
         launcher.send("history", 1)
+        launcher.send("live", 4)
         Path("answer").touch()
+        launcher.values("out", 1)
         launcher.tarn("savepoint", "--stop", "sunday")
         launcher.process.wait()
     Path("answer").unlink()
-    with loader("--from sunday --yes --start-at history=earliest --start-at live=latest") as launcher:
+    with loader(f"--from sunday --yes --start-at history=earliest --start-at live={start}") as launcher:
         launcher.await_protection()
         launcher.send("live", 5)
         launcher.tarn("savepoint", "monday")
         Path("answer").touch()
+        launcher.values("out", 2)
         launcher.tarn("stop")
         launcher.process.wait()
     with loader("--from monday --yes --start-at history=earliest") as launcher:
+        if start == "latest":
+            launcher.await_protection()
+            # The original answered 5 after the savepoint, so that is repeated. It skipped 4, which its forerunner read.
+            assert sorted(launcher.values("out", 3)) == [4, 5, 5]
+            return
         assert launcher.process.wait(timeout=60) == 1
         assert 'before the job began to read stream "live"' in launcher.log.read_text()
 

@@ -25,7 +25,7 @@ pub struct Pinned {
     pub has_stopped: bool,
     /// See [`Assignment::generation`](tarn_protocol::Assignment::generation).
     pub generation: Epoch,
-    /// The job and the checkpoint. It has no inputs and no time, which only the checkpoint knows.
+    /// The job and the checkpoint. Its inputs are only those that the checkpoint lacks, and it has no time.
     pub origin: Origin,
 }
 

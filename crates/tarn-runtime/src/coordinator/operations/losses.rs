@@ -218,16 +218,13 @@ impl Assessment<'_> {
         let reads = self.reads_since(task, part.as_deref(), target).await;
         let reading =
             |at: InputPosition| Reading { task, at_checkpoint: at, at_target: reads.as_ref().map(|_| at.offset) };
-        let mut readings = BTreeMap::from_iter(memo.positions.into_iter().map(|(number, at)| (number, reading(at))));
+        let (vertex, index) = self.job.topology.locate(task);
+        let source = &self.job.plan.vertices[vertex.0];
+        let positions = Starting::positions(self.job, self.instance, source, index, memo).await?;
+        let mut readings = BTreeMap::from_iter(positions.into_iter().map(|(number, at)| (number, reading(at))));
         for (partition, offsets) in reads.iter().flatten() {
             readings.entry(*partition).or_insert(reading(InputPosition::starting_at(offsets.start))).at_target =
                 Some(offsets.end);
-        }
-        let (vertex, index) = self.job.topology.locate(task);
-        let parallelism = self.job.plan.vertices[vertex.0].shape.parallelism;
-        let starts = Starting::new(self.job, self.instance, vertex, memo.began).fixed_offsets().await?;
-        for (partition, offset) in starts.into_iter().filter(|(partition, _)| partition % parallelism == index) {
-            readings.entry(partition).or_insert(reading(InputPosition::starting_at(offset)));
         }
         Ok(readings)
     }

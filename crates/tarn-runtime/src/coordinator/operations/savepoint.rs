@@ -3,25 +3,33 @@
 //! Safety rests on neither. The command checks the checkpoint for frames, and starts again if a file has gone.
 
 use super::admin::{Outcome, under_way};
+use crate::coordinator::fencing::input_check::sound_part;
 use crate::coordinator::{CoordinatorLoop, Process};
 use crate::job::plan_of;
 use crate::net::InputHold;
-use crate::savepoint::{Origin, Pinned};
+use crate::program::Plan;
+use crate::savepoint::{Input, Origin, Pinned};
 use crate::status::Answer;
-use anyhow::Result;
+use crate::worker::{Starting, TaskMeta};
+use anyhow::{Result, anyhow};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
-use tarn_protocol::{JobPhase, Record, Tick};
+use tarn_protocol::{JobPhase, Record, Tick, memo_of_part};
 
 /// How long no checkpoint is removed after the command was last heard of.
 const PIN_TIME: Duration = Duration::from_secs(10);
+const CALLS_AT_ONCE: usize = 64;
 
 /// What a coordinator keeps for the savepoints that are being taken.
 #[derive(Default)]
 pub(crate) struct Savepoints {
     pinned_at: Mutex<Option<Instant>>,
     state: OnceLock<serde_json::Value>,
+    /// The last answer of [`unread_starts`], with its checkpoint. The command pins several times a second.
+    starts: tokio::sync::Mutex<(Tick, BTreeMap<String, Input>)>,
 }
 
 impl Savepoints {
@@ -31,7 +39,7 @@ impl Savepoints {
 }
 
 /// Keeps the last checkpoint of `record`, and all later ones, for a while.
-pub(crate) fn pin(process: &Process, record: &Record) -> Result<Pinned> {
+pub(crate) async fn pin(process: &Process, record: &Record) -> Result<Pinned> {
     let (job, Record { assignment, progress, .. }) = (&process.job, record);
     *process.savepoints.pinned_at.lock() = Some(Instant::now());
     // The command may have another working directory.
@@ -41,14 +49,15 @@ pub(crate) fn pin(process: &Process, record: &Record) -> Result<Pinned> {
     };
     let urls = job.settings.checkpoints.iter().flat_map(|urls| urls.split(',')).map(absolute);
     let stored_format = job.identity.release.stored_format;
+    let plan = plan_of(record.job_of_checkpoint())?;
     let origin = Origin {
         stored_format,
         first_format: assignment.first_format.unwrap_or(stored_format),
         instance: assignment.instance,
         checkpoint: progress.checkpoint,
         clock_us: 0,
-        inputs: Default::default(),
-        plan: plan_of(record.job_of_checkpoint())?,
+        inputs: unread_starts(process, record, &plan).await?,
+        plan,
         state: process.savepoints.state.get_or_init(|| job.program.describe_state()).clone(),
     };
     Ok(Pinned {
@@ -58,6 +67,34 @@ pub(crate) fn pin(process: &Process, record: &Record) -> Result<Pinned> {
         generation: assignment.generation(),
         origin,
     })
+}
+
+/// Where the tasks of sources that had read nothing by the last checkpoint are to begin. Only the control store knows that.
+async fn unread_starts(process: &Process, record: &Record, plan: &Plan) -> Result<BTreeMap<String, Input>> {
+    let (mut known, checkpoint) = (process.savepoints.starts.lock().await, record.progress.checkpoint);
+    if known.0 != checkpoint {
+        let (instance, topology) = (&process.job.instance_of(&record.assignment)?, plan.topology());
+        let looks = Vec::from_iter(topology.tasks().filter_map(|task| {
+            let (vertex, index) = topology.locate(task);
+            let source = &plan.vertices[vertex.0];
+            source.source.is_some().then_some(async move {
+                // The command reports a part that is damaged.
+                let Some(part) = sound_part(instance, task, checkpoint).await? else { return Ok(None) };
+                let memo: TaskMeta = postcard::from_bytes(&memo_of_part(&part).map_err(|why| anyhow!(why))?)?;
+                anyhow::Ok(match memo.positions.is_empty() {
+                    true => Some((source, Starting::positions(&process.job, instance, source, index, memo).await?)),
+                    false => None,
+                })
+            })
+        }));
+        let found: Vec<_> = stream::iter(looks).buffered(CALLS_AT_ONCE).try_collect().await?;
+        let mut inputs = BTreeMap::<String, Input>::new();
+        for (source, starts) in found.into_iter().flatten() {
+            inputs.entry(source.stages[0].clone()).or_default().partitions.extend(starts);
+        }
+        *known = (checkpoint, inputs);
+    }
+    Ok(known.1.clone())
 }
 
 impl CoordinatorLoop {

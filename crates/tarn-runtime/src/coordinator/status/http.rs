@@ -1,5 +1,6 @@
 //! A coordinator's HTTP, on a thread of its own.
 
+use crate::coordinator::fencing::input_check;
 use crate::coordinator::operations::admin::{Outcome, Request};
 use crate::coordinator::operations::recover::{self, Case};
 use crate::coordinator::operations::{query, savepoint};
@@ -174,9 +175,10 @@ async fn checkpoint(State(process): State<Arc<Process>>, query: RawQuery) -> Res
 async fn pin(State(process): State<Arc<Process>>) -> Result<Response, Spare> {
     ask(&process, Note::Leads).await?;
     let record = process.led.borrow().clone().ok_or(Spare { leader: None, knows_job: true, is_in_doubt: false })?;
-    Ok(match savepoint::pin(&process, &record) {
+    Ok(match savepoint::pin(&process, &record).await.map_err(input_check::sort) {
         Ok(pinned) => Json(pinned).into_response(),
-        Err(error) => problem(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")),
+        Err(tarn_connectors::Error::Unavailable(why)) => problem(StatusCode::SERVICE_UNAVAILABLE, why),
+        Err(error) => problem(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()),
     })
 }
 

@@ -6,10 +6,13 @@
 
 use crate::backup::{Backups, Subrecord, name_of_starts};
 use crate::job::{Instance, Job};
+use crate::program::PlannedVertex;
+use crate::worker::TaskMeta;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
-use tarn_connectors::{ControlStore, Error, Input, Result, StartingOffsets, Stored};
+use tarn_connectors::{ControlStore, Error, Input, InputPosition, Result, StartingOffsets, Stored};
 use tarn_protocol::{Epoch, VertexId};
 
 /// The version of a record that is not known to be backed up. Once it is, it is stored again as it was.
@@ -58,7 +61,27 @@ pub(crate) struct Starting {
 
 impl Starting {
     pub fn new(job: &Job, instance: &Instance, source: VertexId, began: Began) -> Starting {
-        let stage = job.plan.vertices[source.0].stages[0].clone();
+        Starting::of_stage(job, instance, job.plan.vertices[source.0].stages[0].clone(), began)
+    }
+
+    /// Where task `index` of `source` stands by its `memo`. That includes each partition that it has yet to begin, unless
+    /// it is to begin at the oldest offset, or that has not been decided.
+    pub async fn positions(
+        job: &Job,
+        instance: &Instance,
+        source: &PlannedVertex,
+        index: u32,
+        memo: TaskMeta,
+    ) -> Result<BTreeMap<u32, InputPosition>> {
+        let starts = Starting::of_stage(job, instance, source.stages[0].clone(), memo.began).fixed_offsets().await?;
+        let own = starts.into_iter().filter(|(partition, _)| partition % source.shape.parallelism == index);
+        Ok(own
+            .map(|(partition, offset)| (partition, InputPosition::starting_at(offset)))
+            .chain(memo.positions)
+            .collect())
+    }
+
+    fn of_stage(job: &Job, instance: &Instance, stage: String, began: Began) -> Starting {
         let name = match began {
             Began::In(generation) => Some(name_of_starts(instance.id, generation, &stage)),
             Began::Replaced(_) => None,
@@ -84,8 +107,7 @@ impl Starting {
         Ok(offsets)
     }
 
-    /// The partitions that are to begin at some offset other than their oldest, if that has been decided.
-    pub async fn fixed_offsets(&self) -> Result<Vec<(u32, u64)>> {
+    async fn fixed_offsets(&self) -> Result<Vec<(u32, u64)>> {
         let Some(store) = &self.store else { return Ok(Vec::new()) };
         let offsets = self.decode(&store.read().await?)?.map(|record| record.offsets).unwrap_or_default();
         Ok((0..).zip(offsets).filter_map(|(partition, offset)| Some((partition, offset?))).collect())
