@@ -136,12 +136,15 @@ fn cold_backlog(sim: &mut Sim, rng: &mut Rng) -> Outcome {
     sim.expect_alarms(0)
 }
 
+/// Crowded cores delay every worker's heartbeats, and then one worker's by more.
 fn ever_later_heartbeats(sim: &mut Sim, rng: &mut Rng) -> Outcome {
     sim.settle(rng, WARM_MILLIS);
-    for millis in [110..140, 220..270, 380..440] {
+    for (all_millis, one_millis) in [(110..140, 220..270), (220..270, 380..440)] {
+        let delay = sim.hold(move |packet| packet.from.is_worker() && packet.to.is_coordinator());
+        sim.lift_after(rng, all_millis, [delay]);
         let late = sim.any_worker();
         let delay = sim.hold(move |packet| packet.from == late && packet.to.is_coordinator());
-        sim.lift_after(rng, millis, [delay]);
+        sim.lift_after(rng, one_millis, [delay]);
     }
     sim.expect_alarms(0)
 }

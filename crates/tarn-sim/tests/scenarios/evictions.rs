@@ -297,28 +297,20 @@ fn the_second_worker_of_a_slow_host_is_evicted_without_waiting_for_protection() 
 }
 
 #[test]
-fn only_that_worker_is_evicted_as_slow_from_a_job_that_is_not_protected_and_only_if_no_other_has_failed() {
-    for is_other_slow in [true, false] {
-        let mut sim = settled(packed(&[2, 2], 1, 6));
-        let slow = sim.primary(SOURCE);
-        let members = |sim: &Sim| sim.record().assignment.members.len();
+fn a_slow_worker_is_evicted_from_a_job_that_is_not_protected_only_if_its_own_tasks_are() {
+    for (tolerate, task, evictions) in [(1, SOURCE, 1), (1, SINK, 0), (2, SOURCE, 1), (2, SINK, 0)] {
+        let mut sim = settled(chain(tolerate));
+        let rebuilding = sim.hold(|packet| packet.fetches_snapshot());
+        sim.crash(sim.standbys(SINK)[0]);
+        sim.run_for_millis(1000);
+        let slow = sim.primary(task);
         sim.set_starved(slow, true);
-        sim.run_until(|sim| members(sim) == 5);
-        let rebuilding = hold_new_standbys(&mut sim, slow);
+        assert_eq!(count_within(&mut sim, Moment::Alarm, 2000), evictions);
+        sim.run_for_millis(6000);
+        assert_eq!((sim.record().assignment.takeovers, sim.is_protected()), (evictions as u64, false));
         sim.set_starved(slow, false);
-        sim.run_until(|sim| members(sim) == 6);
-        let is_needed = |sim: &Sim, worker| (0..4).any(|task| sim.primary(TaskId(task)) == worker);
-        let other = sim.living().into_iter().find(|it| it.is_worker() && *it != slow && !is_needed(&sim, *it)).unwrap();
-        if !is_other_slow {
-            sim.crash(other);
-            sim.run_until(|sim| members(sim) == 5);
-        }
-        let (starved, before) = (if is_other_slow { other } else { slow }, members(&sim));
-        sim.set_starved(starved, true);
-        sim.run_for_millis(8000);
-        assert_eq!((members(&sim), sim.is_protected()), (before, false));
-        sim.set_starved(starved, false);
         sim.lift(rebuilding);
         sim.finish();
+        assert_eq!(sim.count(Moment::Rollback), 0);
     }
 }

@@ -29,6 +29,7 @@ mod restoring;
 mod resuming;
 mod returning;
 mod rules;
+mod silences;
 mod stores;
 mod trades;
 mod troubles;

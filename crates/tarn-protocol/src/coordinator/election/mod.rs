@@ -151,8 +151,7 @@ impl Coordinator {
         // A deaf host goes on talking until its connections run out of room, so it falls silent late. Here the spare
         // and the workers have each missed a different process of it, so the least silence is enough.
         let is_tie = witnesses * 2 == assignment.members.len();
-        let time =
-            if is_tie && is_quick { self.config.least_silence() } else { self.health.silence_limit(now, &self.record) };
+        let time = if is_tie && is_quick { self.config.least_silence() } else { self.health.silence_limit(now) };
         let gone = heartbeats.gone(now, assignment, time);
         let silent = gone.iter().filter(|worker| !heartbeats.was_reset(**worker)).count();
         let is_all = witnesses + gone.len() == assignment.members.len();

@@ -10,16 +10,17 @@ use crate::{
 
 /// Whether every task would still have a primary or a promotable standby.
 pub(crate) fn survives(record: &Record, failed: &[WorkerId]) -> bool {
-    let stays = |worker: &WorkerId| !failed.contains(worker);
-    let has_copy =
-        |task: &Placement| stays(&task.primary) || task.promotable(record.progress.cut).any(|seat| stays(&seat.worker));
-    record.assignment.tasks.iter().all(has_copy)
+    record.assignment.tasks.iter().all(|task| copies(record, task).any(|worker| !failed.contains(&worker)))
 }
 
-/// Whether a worker holds a primary or a promotable standby.
-pub(crate) fn relies_on(record: &Record, worker: WorkerId) -> bool {
-    let holds = |task: &Placement| task.promotable(record.progress.cut).any(|seat| seat.worker == worker);
-    record.assignment.tasks.iter().any(|task| task.primary == worker || holds(task))
+/// The workers of a task's primary and its promotable standbys.
+pub(crate) fn copies(record: &Record, task: &Placement) -> impl Iterator<Item = WorkerId> {
+    task.promotable(record.progress.cut).map(|seat| seat.worker).chain([task.primary])
+}
+
+/// The tasks that have one of their [`copies`] on these workers.
+pub(crate) fn tasks_relying_on<'a>(record: &'a Record, workers: &[WorkerId]) -> impl Iterator<Item = &'a Placement> {
+    record.assignment.tasks.iter().filter(move |task| copies(record, task).any(|worker| workers.contains(&worker)))
 }
 
 /// Drops the `failed` workers, which the job [`survives`], and promotes standbys in place of their primaries.

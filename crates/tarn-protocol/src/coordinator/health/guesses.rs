@@ -4,7 +4,7 @@
 //! late. It is rationed. And it takes no task's last copy until the job has been held up for a long time.
 
 use super::{Fault, Finding, Health, Verdict};
-use crate::coordinator::failover::takeover::survives;
+use crate::coordinator::failover::takeover::{survives, tasks_relying_on};
 use crate::message::Trouble;
 use crate::{Assignment, Member, Record, Safeguard, Time, WorkerId};
 use std::collections::BTreeSet;
@@ -48,13 +48,15 @@ impl Health {
         suspicions.extend(self.suspect_brokers(now, assignment).chain(self.suspect_deaf(now, assignment)));
         // Slowness is never worth a rollback, nor the standbys that another failure has left.
         let is_spare = |it: &Suspicion| {
-            assignment.members.len() > self.tolerate + 1 && (record.is_protected(self.tolerate) || self.is_relapse(it))
+            assignment.members.len() > self.tolerate + 1
+                && tasks_relying_on(record, &it.workers)
+                    .all(|task| task.promotable(record.progress.cut).count() >= self.tolerate)
         };
         suspicions.extend(self.suspect_starved(assignment).filter(|it| is_spare(it) && survives(record, &it.workers)));
         suspicions.extend(self.suspect_full(assignment).filter(|it| survives(record, &it.workers)));
 
         // More suspects than failures are tolerated point to the load or the network, and evictions add to both.
-        let hosts = BTreeSet::from_iter(suspicions.iter().map(|it| &it.host).chain(&self.hosts.spent));
+        let hosts = BTreeSet::from_iter(suspicions.iter().map(|it| &it.host).chain(self.hosts.spent.keys()));
         let is_rationed = hosts.len() > policy.ration && policy.keeps(Safeguard::Ration);
         let is_excused = is_rationed || suspicions.iter().any(|it| self.is_explained_by_overload(now, it));
         if is_excused && !suspicions.is_empty() {
@@ -106,12 +108,6 @@ impl Health {
         }
     }
 
-    /// Whether the job lacks standbys only because a worker of this very host was evicted as starved. Then still only
-    /// one host has failed, and to wait for protection would be to wait for the slow host's own copies.
-    fn is_relapse(&self, suspicion: &Suspicion) -> bool {
-        self.hosts.spent.iter().eq([&suspicion.host]) && self.last_evicted_as_starved.contains(&suspicion.host)
-    }
-
     /// A worker that is heard and cannot hear holds the frontier back as surely as a dead one.
     fn suspect_deaf(&self, now: Time, assignment: &Assignment) -> impl Iterator<Item = Suspicion> {
         assignment.members.iter().filter_map(move |member| {
@@ -134,7 +130,8 @@ impl Health {
             return self.policy.witness_wait;
         }
         let withdrawn = self.withdrawn.get(&suspicion.fault).filter(|_| self.policy.keeps(Safeguard::FollowSuspicions));
-        withdrawn.map_or(Duration::ZERO, |peak| (peak.get(now) * 2).min(self.policy.witness_wait))
+        withdrawn
+            .map_or(Duration::ZERO, |peak| (peak.get(now, self.policy.aftermath / 2) * 2).min(self.policy.witness_wait))
     }
 
     /// A backlog alone keeps nobody from answering, since rounds stay short. It explains lateness only in a worker that

@@ -1,14 +1,15 @@
 //! Each host's record: how often it has failed of late, and so how long it waits to be trusted again.
 
 use super::Policy;
-use crate::{Assignment, Member, Time, WorkerId};
+use crate::{Assignment, Epoch, Member, Time, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct Hosts {
     hosts: BTreeMap<String, Host>,
-    /// The hosts that have lost a member since the job was last protected.
-    pub spent: BTreeSet<String>,
+    /// The hosts that have lost a member since the last complete cut, each with the epoch in which it did. Their heirs may
+    /// still need decisions that only one other host has.
+    pub spent: BTreeMap<String, Epoch>,
     pub last_failure_at: Time,
     /// Workers that were evicted while they were in touch, so that nothing shows when their fault ends.
     barred_until: BTreeMap<WorkerId, Time>,
@@ -38,7 +39,7 @@ impl Hosts {
             let host = self.hosts.entry(lost.host.clone()).or_default();
             host.troubled_at = now;
             host.failures += u32::from(!std::mem::replace(&mut host.is_away, true));
-            self.spent.insert(lost.host.clone());
+            self.spent.insert(lost.host.clone(), new.epoch);
             self.last_failure_at = now;
         }
         for joined in new.members.iter().filter(|member| old.member(member.id).is_none()) {

@@ -184,7 +184,7 @@ impl Health {
     /// by now the likelier. Its host's record would not show that if those that went in its place all shared a host.
     /// Several workers are only as likely as the least suspected of them.
     fn rank_eviction(&self, record: &Record, workers: &[WorkerId]) -> impl Ord + use<> {
-        let costs_nothing = !workers.iter().any(|worker| takeover::relies_on(record, *worker));
+        let costs_nothing = takeover::tasks_relying_on(record, workers).next().is_none();
         let members = workers.iter().filter_map(|worker| record.assignment.member(*worker));
         (takeover::survives(record, workers), costs_nothing, members.map(|it| self.hosts.past_of_worker(it)).min())
     }

@@ -3,30 +3,26 @@
 use crate::Time;
 use std::time::Duration;
 
-/// Remembers a delay for one to two periods.
+/// Remembers a delay for one to two periods. Every call must give the same `period`.
+#[derive(Default)]
 pub(super) struct Peak {
-    period: Duration,
     /// The longest in each of the last two periods that had any, with the period's number.
     longest: [(u128, Duration); 2],
 }
 
 impl Peak {
-    pub fn new(period: Duration) -> Peak {
-        Peak { period, longest: Default::default() }
-    }
-
-    pub fn note(&mut self, now: Time, delay: Duration) {
-        let number = self.number(now);
+    pub fn note(&mut self, now: Time, period: Duration, delay: Duration) {
+        let number = number_of(now, period);
         let slot = &mut self.longest[(number % 2) as usize];
         *slot = (*slot).max((number, delay));
     }
 
-    pub fn get(&self, now: Time) -> Duration {
-        let recent = self.longest.iter().filter(|(number, _)| number + 1 >= self.number(now));
+    pub fn get(&self, now: Time, period: Duration) -> Duration {
+        let recent = self.longest.iter().filter(|(number, _)| number + 1 >= number_of(now, period));
         recent.map(|(_, delay)| *delay).max().unwrap_or_default()
     }
+}
 
-    fn number(&self, now: Time) -> u128 {
-        now.as_nanos() / self.period.as_nanos().max(1)
-    }
+fn number_of(now: Time, period: Duration) -> u128 {
+    now.as_nanos() / period.as_nanos().max(1)
 }

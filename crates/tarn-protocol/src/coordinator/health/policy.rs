@@ -11,9 +11,10 @@ pub(in crate::coordinator) struct Policy {
     pub silence: Duration,
     /// The shortest that they are waited for. It is four heartbeats, so that one lost packet is no failure.
     pub least_silence: Duration,
-    /// In between, they are waited for this many times the longest recent gap, since the next may be longer. `None`
-    /// if the wait is constant.
-    pub margin: Option<u32>,
+    /// Whether the wait may be shorter than `silence`.
+    pub adapts_silence: bool,
+    /// The time between heartbeats.
+    pub heartbeat: Duration,
     /// How long both ends of a link must complain. Both are running, so this only lets other workers have their say.
     pub mutual_wait: Duration,
     /// How long other workers get to confirm or contradict what one has said.
@@ -42,7 +43,7 @@ pub(in crate::coordinator) struct Policy {
     pub fair_permille: u32,
     /// and about what the average worker uses.
     pub fair_percent_of_average: Range<u32>,
-    /// How many hosts may be evicted on a guess before the job is protected again: as many as it tolerates.
+    /// How many hosts may be evicted on a guess before the next cut is complete: as many as the job tolerates.
     pub ration: usize,
     without: Option<Safeguard>,
 }
@@ -53,7 +54,8 @@ impl Policy {
         Policy {
             silence,
             least_silence: config.least_silence(),
-            margin: config.adapts_silence.then_some(5),
+            adapts_silence: config.adapts_silence,
+            heartbeat: config.heartbeat_interval(),
             mutual_wait: silence / 4,
             witness_wait: silence / 2,
             settling: silence * 2,

@@ -111,14 +111,18 @@ fn check(config: Config, has_standbys: bool, rows: &[Row]) {
 #[rustfmt::skip]
 fn resets_and_silences() {
     let all_but_one = [1, 2, 3, 4, 5].map(|worker| (worker * 25..450, Silent(worker)));
+    let after_gaps = |millis| Vec::from_iter((0..WORKERS).map(|it| (0..millis, Silent(it))).chain([(1000..EVER, Silent(2))]));
     check(Config::default(), true, &[
         ("a reset", &[(0..EVER, Dies(2))], "replace Reset 2 at 0"),
         ("a silence", &[(0..EVER, Silent(2))], "replace Silent 2 at 175"),
         ("a short one", &[(0..150, Silent(2))], "none"),
-        ("after a gap of 75 ms", &[(0..50, Silent(4)), (1000..EVER, Silent(2))], "replace Silent 2 at 1350"),
-        ("after one of 125 ms", &[(0..100, Silent(4)), (1000..EVER, Silent(2))], "replace Silent 2 at 1475"),
+        ("after another's gap of 125 ms", &[(0..100, Silent(4)), (1000..EVER, Silent(2))], "replace Silent 2 at 1175"),
+        ("after everyone's of 50 ms", &after_gaps(25), "replace Silent 2 at 1225"),
+        ("after everyone's of 175 ms", &after_gaps(150), "replace Silent 2 at 1475"),
+        ("as its standby falls silent", &[(0..EVER, Silent(2)), (75..EVER, Silent(3))], "replace Silent 2 at 475"),
+        ("of more hosts than are tolerated", &[(0..450, Silent(2)), (0..450, Silent(4))], "none"),
         ("with no word from the store", &[(0..EVER, Silent(2)), (0..EVER, StoreSilent)], "replace Silent 2 at 475"),
-        ("in overload", &[(0..EVER, Behind), (5000..EVER, Silent(2))], "replace Silent 2 at 5475"),
+        ("in overload", &[(0..EVER, Behind), (5000..EVER, Silent(2))], "replace Silent 2 at 5175"),
         ("both copies of a task", &[(0..EVER, Silent(2)), (0..EVER, Silent(3))], "roll back for Silent 2, Silent 3 at 475"),
         ("the leader is cut off", &all_but_one, "none"),
         ("deafness", &[(0..EVER, Deaf(2))], "replace Deaf 2 at 500"),
