@@ -10,20 +10,29 @@ use crate::{
 
 /// Whether every task would still have a primary or a promotable standby.
 pub(crate) fn survives(record: &Record, failed: &[WorkerId]) -> bool {
-    let stays = |worker: &WorkerId| !failed.contains(worker);
-    let has_copy =
-        |task: &Placement| stays(&task.primary) || task.promotable(record.progress.cut).any(|seat| stays(&seat.worker));
-    record.assignment.tasks.iter().all(has_copy)
+    record.assignment.tasks.iter().all(|task| copies(record, task).any(|worker| !failed.contains(&worker)))
 }
 
-/// Whether a worker holds a primary or a promotable standby.
-pub(crate) fn relies_on(record: &Record, worker: WorkerId) -> bool {
-    let holds = |task: &Placement| task.promotable(record.progress.cut).any(|seat| seat.worker == worker);
-    record.assignment.tasks.iter().any(|task| task.primary == worker || holds(task))
+/// The workers of a task's primary and its promotable standbys.
+pub(crate) fn copies(record: &Record, task: &Placement) -> impl Iterator<Item = WorkerId> {
+    task.promotable(record.progress.cut).map(|seat| seat.worker).chain([task.primary])
 }
 
-/// Drops the `failed` workers, which the job [`survives`], and promotes standbys in place of their primaries.
-pub(crate) fn take_over(next: &mut Assignment, topology: &Topology, loads: &TaskLoads, failed: &[WorkerId], cut: Tick) {
+/// The tasks that have one of their [`copies`] on these workers.
+pub(crate) fn tasks_relying_on<'a>(record: &'a Record, workers: &[WorkerId]) -> impl Iterator<Item = &'a Placement> {
+    record.assignment.tasks.iter().filter(move |task| copies(record, task).any(|worker| workers.contains(&worker)))
+}
+
+/// Drops the `failed` workers, which the job [`survives`], and promotes standbys in place of their primaries. A standby on a
+/// worker that is `lacking_files` is the last choice.
+pub(crate) fn take_over(
+    next: &mut Assignment,
+    topology: &Topology,
+    loads: &TaskLoads,
+    failed: &[WorkerId],
+    lacking_files: &[WorkerId],
+    cut: Tick,
+) {
     next.members.retain(|member| !failed.contains(&member.id));
     for placement in &mut next.tasks {
         placement.standbys.retain(|seat| !failed.contains(&seat.worker));
@@ -35,8 +44,8 @@ pub(crate) fn take_over(next: &mut Assignment, topology: &Topology, loads: &Task
         (0..).map(TaskId).zip(&mut next.tasks).filter(|(_, placement)| failed.contains(&placement.primary))
     {
         let candidates = placement.promotable(cut).map(|seat| load.index(seat.worker));
-        let chosen =
-            candidates.min_by_key(|index| load.cost_of_primary(task, *index)).expect("the job survives this failure");
+        let cost = |index: &usize| (lacking_files.contains(&load.worker(*index)), load.cost_of_primary(task, *index));
+        let chosen = candidates.min_by_key(cost).expect("the job survives this failure");
         load.add_primary(task, chosen);
         promote(placement, load.worker(chosen), next.epoch, cut);
         promoted = true;
