@@ -38,6 +38,7 @@ wheel: build
 
 # Tests the wheel as a user would have it: installed, and away from the sources.
 test-python: wheel
+	$(CARGO) build $(WHOLE) --example velocity
 	scripts/servers install kafka kcat postgres registry
 	scripts/python lint
 	scripts/python test

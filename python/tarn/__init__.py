@@ -12,6 +12,7 @@ from tarn._ambient import unchecked
 from tarn._errors import NotRepeatable
 from tarn._native import PlanError
 from tarn.context import Context, ListState, MapState, Timer, ValueState
+from tarn.features import Count, Distinct, Feature, Featured, Max, Mean, Min, Quantile, Sum
 from tarn.formats import Changelog, Format, Json, KafkaKey, Raw, Text, WithMetadata
 from tarn.job import Job, main
 from tarn.lookups import NOT_ASKED, TIMED_OUT, Http, Refusal, Request, Unanswered
@@ -27,7 +28,11 @@ __all__ = [
     "Broadcast",
     "Changelog",
     "Context",
+    "Count",
+    "Distinct",
     "Envelope",
+    "Feature",
+    "Featured",
     "Format",
     "Http",
     "Job",
@@ -36,10 +41,14 @@ __all__ = [
     "KafkaKey",
     "ListState",
     "MapState",
+    "Max",
+    "Mean",
+    "Min",
     "Model",
     "NotRepeatable",
     "PlanError",
     "Protobuf",
+    "Quantile",
     "Raw",
     "Record",
     "Refusal",
@@ -49,6 +58,7 @@ __all__ = [
     "SchemaRegistry",
     "State",
     "Stream",
+    "Sum",
     "Text",
     "Timer",
     "Totals",

@@ -44,12 +44,12 @@ def reserve_port() -> socket.socket:
 class Launcher:
     """`tarn run`, in `folder`."""
 
-    def __init__(self, folder: Path, *words: object, flags: Iterable[str] = (), programs: Path = PROGRAMS) -> None:
+    def __init__(self, folder: Path, *words: object, flags: Iterable[str] = (), programs: Path = PROGRAMS, program: str = "python") -> None:
         self.reservation = reserve_port()
         address = f"127.0.0.1:{self.reservation.getsockname()[1]}"
         self.folder, self.log = folder, folder / "launcher.log"
         self.variables = os.environ | {"TARN_URL": f"http://{address}", "PATH": str(programs)}
-        command = ["tarn", "run", "--workers", "3", "--http", address, *flags, "--", "python", *map(str, words)]
+        command = ["tarn", "run", "--workers", "3", "--http", address, *flags, "--", program, *map(str, words)]
         with self.log.open("w") as log:
             self.process = subprocess.Popen(command, cwd=folder, env=self.variables, stdout=log, stderr=log)
 

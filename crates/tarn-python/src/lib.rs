@@ -9,6 +9,7 @@ mod classes;
 mod codec;
 mod collections;
 mod context;
+mod features;
 mod formats;
 mod function;
 mod job;

@@ -179,6 +179,10 @@ impl Stream {
         Ok(self.keyed()?.reorder(name, first, number_of).into())
     }
 
+    fn features(&self, py: Python<'_>, name: &str, given: crate::features::Given) -> PyResult<Stream> {
+        crate::features::features(py, self.keyed()?, name, given)
+    }
+
     fn queryable(&self, kind: &str, collection: &crate::collections::Collection) -> PyResult<Stream> {
         Ok(collection.show_in(kind, self.keyed()?).into())
     }

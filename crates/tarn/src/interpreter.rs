@@ -12,7 +12,6 @@ use crate::{Job, KeyEncoding, Stream};
 use serde_json::value::RawValue;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use tarn_runtime::shape::{Kind, Node, Shape};
 
 pub use crate::encoding::fingerprint::{fingerprint_dictionaries, is_fingerprinter};
 
@@ -88,8 +87,7 @@ impl Job {
     /// Notes, in words, the value with which a part of a stage's state starts. A key that has its defaults is not stored,
     /// and cannot be converted, so a later version that gives the same `part` another value is refused.
     pub fn note_default(&self, stage: &str, part: &str, value: &str) {
-        let value = Node { kind: Kind::Scalar(value.to_owned()), names: Vec::new(), parts: Vec::new() };
-        self.graph.borrow_mut().succession.note_shape(stage, &format!("{DEFAULT_OF}{part}"), Shape(vec![value]));
+        self.graph.borrow_mut().succession.note_words(stage, &format!("{DEFAULT_OF}{part}"), value);
     }
 
     /// Keeps `description` with the stage's state, for the next version's [`Interpreter::check_default`].

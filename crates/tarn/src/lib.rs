@@ -51,6 +51,7 @@ mod dead_letter;
 mod defaults;
 mod encoding;
 mod fault;
+pub mod features;
 mod flow;
 pub mod format;
 #[cfg(test)]

@@ -210,6 +210,9 @@ impl Opened<'_> {
 pub(crate) fn check_entry(interpreter: &dyn Interpreter, Entry { label, id, value }: Entry<'_>) -> Result<()> {
     let label = String::from_utf8_lossy(label);
     let (kind, name) = label.split_once(' ').unwrap_or_default();
+    if name == crate::features::SKETCHES_NAME {
+        return Ok(());
+    }
     let unfit = |why| Fault::new(format!("its {kind} \"{name}\" has an element that it cannot read ({why}); {REMEDY}"));
     let mut parts = [value].into_iter().chain((kind == "map").then_some(id));
     parts.try_for_each(|part| interpreter.check_element(name, &decode::<Bytes>(part)?).map_err(unfit))

@@ -21,7 +21,7 @@ pub trait Collection {
 }
 
 impl<C> Declared<C> {
-    fn add_to_plan<T, K>(self, stream: &Stream<T, K>, stage: &str)
+    pub(crate) fn add_to_plan<T, K>(self, stream: &Stream<T, K>, stage: &str)
     where
         C: Layout,
     {

@@ -24,7 +24,7 @@ pub(crate) mod stamps;
 pub(crate) mod stateful;
 pub(crate) mod stateless;
 pub(crate) mod table;
-mod time_unit;
+pub(crate) mod time_unit;
 pub(crate) mod timers;
 mod values;
 mod versions;

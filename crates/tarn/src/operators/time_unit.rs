@@ -61,23 +61,30 @@ impl EarlyTimes {
 
     #[cold]
     fn check_early(&mut self, time: u64, stream: &str, fetched: &Fetched<'_>, clock_us: u64) -> Result<()> {
-        let Some(unit) = UNITS.iter().find(|unit| PLAUSIBLE_US.contains(&(time * unit.micros))) else {
+        if plausible_unit(time).is_none() {
             *self = self.and(EarlyTimes::One(time));
-            return Ok(());
-        };
-        // A test of windows sends their bounds, and the times on either side of those.
-        let is_round = (time + 1) % unit.round_us <= 2;
-        let stamp_us = fetched.message.timestamp_ms.unwrap_or(0).saturating_mul(1000);
-        if is_round || time * unit.micros >= clock_us.max(stamp_us).saturating_add(AHEAD_US) {
-            return Ok(());
         }
+        let stamp_us = fetched.message.timestamp_ms.unwrap_or(0).saturating_mul(1000);
+        let Some((unit, micros)) = mistaken_unit(time, clock_us.max(stamp_us)) else { return Ok(()) };
         Err(Fault::of_record(format!(
             "offset {} of partition {} of stream \"{stream}\" has the event time {time}, which is in 1970. It seems to count \
              {}, and Tarn counts microseconds, so multiply it by {}. If its times are made up, give the source the largest \
              duration as ahead_at_most",
-            fetched.offset, fetched.partition, unit.name, unit.micros
+            fetched.offset, fetched.partition, unit, micros
         )))
     }
+}
+
+fn plausible_unit(time: u64) -> Option<&'static Unit> {
+    UNITS.iter().find(|unit| PLAUSIBLE_US.contains(&time.saturating_mul(unit.micros)))
+}
+
+/// The name and the microseconds of another unit in which `time` is a date between 2002 and the day after `now_us`.
+pub(crate) fn mistaken_unit(time: u64, now_us: u64) -> Option<(&'static str, u64)> {
+    let unit = plausible_unit(time)?;
+    // A test of windows sends their bounds, and the times on either side of those.
+    let is_round = (time + 1) % unit.round_us <= 2;
+    (!is_round && time * unit.micros < now_us.saturating_add(AHEAD_US)).then_some((unit.name, unit.micros))
 }
 
 /// Zero is not, since it often stands for no time at all.

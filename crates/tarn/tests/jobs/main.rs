@@ -4,6 +4,7 @@ mod collections;
 mod dead_letters;
 mod encoding;
 mod event_time;
+mod features;
 mod field_names;
 mod gaps;
 mod graphs;

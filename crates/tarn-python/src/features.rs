@@ -1,0 +1,112 @@
+//! The `features` stage, made from what `tarn/features.py` describes.
+
+use crate::function::{Function, OrFail, python};
+use crate::record::Record;
+use crate::stream::{Keyed, Stream};
+use crate::{helper, keys};
+use bytes::Bytes;
+use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyFloat, PyString};
+use std::sync::OnceLock;
+use std::time::Duration;
+use tarn::features::{Feature, Featured, Features, Number, Range};
+
+#[derive(FromPyObject)]
+pub enum GivenRange {
+    Text(String),
+    Length(Duration),
+}
+
+impl From<GivenRange> for Range {
+    fn from(given: GivenRange) -> Range {
+        match given {
+            GivenRange::Text(text) => text.as_str().into(),
+            GivenRange::Length(length) => length.into(),
+        }
+    }
+}
+
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct GivenFeature {
+    name: String,
+    kind: String,
+    value: Option<Function>,
+    rank: f64,
+    condition: Option<Function>,
+    over: Vec<GivenRange>,
+    meaning: String,
+}
+
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+pub struct Given {
+    features: Vec<GivenFeature>,
+    time: Option<Function>,
+    precision: f64,
+    lag: Option<Duration>,
+}
+
+/// Calls `function` on a record, and has `convert` make a Rust value of the result.
+fn getter<V>(function: Function, convert: fn(&Bound<'_, PyAny>) -> PyResult<V>) -> impl Fn(&Record) -> V {
+    move |record| python(|py| convert(&function.call(py, &[&record.open(py)])).or_fail(py))
+}
+
+fn number(value: &Bound<'_, PyAny>) -> PyResult<Option<Number>> {
+    if value.is_none() {
+        Ok(None)
+    } else if !value.is_instance_of::<PyFloat>()
+        && let Ok(integer) = value.extract::<i64>().map(i128::from).or_else(|_| value.extract())
+    {
+        Ok(Some(Number::Integer(integer)))
+    } else {
+        value.extract().map(|float| Some(Number::Float(float)))
+    }
+}
+
+/// Values are the same if they are the same key. pandas has NaN for a missing value of any type.
+fn identity(value: &Bound<'_, PyAny>) -> PyResult<Option<Bytes>> {
+    let is_missing = value.is_none() || value.cast::<PyFloat>().is_ok_and(|float| float.value().is_nan());
+    (!is_missing).then(|| keys::encode(value).map(Bytes::from)).transpose()
+}
+
+pub fn features(py: Python<'_>, stream: Keyed, stage: &str, given: Given) -> PyResult<Stream> {
+    let mut all = Features::over(None::<Range>).precision(given.precision);
+    for GivenFeature { name, kind, value, rank, condition, over, meaning } in given.features {
+        let feature = match (kind.as_str(), value) {
+            ("count", _) => Feature::count(),
+            ("sum", Some(value)) => Feature::sum(getter(value, number)),
+            ("mean", Some(value)) => Feature::mean(getter(value, number)),
+            ("min", Some(value)) => Feature::min(getter(value, number)),
+            ("max", Some(value)) => Feature::max(getter(value, number)),
+            ("quantile", Some(value)) => Feature::quantile(getter(value, number), rank),
+            ("distinct", Some(value)) => Feature::distinct(getter(value, identity)),
+            _ => return Err(PyValueError::new_err(format!("feature {name:?} has no value; give a field or a function"))),
+        };
+        let conditions = condition.map(|condition| getter(condition, |result| result.is_truthy()));
+        all = all.with(&name, conditions.into_iter().fold(feature, Feature::when).over(over).meaning(&meaning));
+    }
+    let all = match given.time {
+        Some(time) => all.time(getter(time, |time_us| time_us.extract())),
+        None if stream.has_event_time() => all.time(|record| record.time_us),
+        None => all,
+    };
+    let (class, names) = (helper(py, "tarn.features", "Featured")?.unbind(), OnceLock::<Vec<Py<PyString>>>::new());
+    let featured = move |py: Python<'_>, Featured { record, features }: Featured<Record>| {
+        let names = names.get_or_init(|| features.iter().map(|(name, _)| PyString::new(py, name).unbind()).collect());
+        let values = PyDict::new(py);
+        for (name, (_, value)) in names.iter().zip(features.iter()) {
+            let value = match value {
+                Some(Number::Integer(wide)) if let Ok(narrow) = i64::try_from(wide) => narrow.into_bound_py_any(py),
+                Some(Number::Integer(wide)) => wide.into_bound_py_any(py),
+                _ => value.map(Number::to_f64).into_bound_py_any(py),
+            };
+            values.set_item(name, value?)?;
+        }
+        Record::new(record.time_us, class.bind(py).call1((record.open(py), values))?)
+    };
+    let answers = stream.features(stage, given.lag.into_iter().fold(all, Features::lag));
+    Ok(answers.convert(move |answer| python(|py| featured(py, answer).or_fail(py))).into())
+}

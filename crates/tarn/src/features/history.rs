@@ -1,0 +1,274 @@
+//! One key's recent past, as one list of buckets that all its ranges share.
+//!
+//! A record comes as a bucket of its own, mostly at the end of the list, so a cut carries little more than that bucket.
+//! Every few records, neighbours are merged as far as their age allows: the older a bucket is, the more time it may span.
+//! So the number of buckets goes by the logarithm of the longest range over the shortest, and not by the key's traffic.
+
+use super::cell::{Cell, Sample, Total};
+use super::number::Number;
+use super::schema::{Aggregate, Column, Schema};
+use super::sketches::{Sketch, SketchRef, SketchRows, contents_of};
+use super::values::FeatureValues;
+use crate::fault::Result;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+const RECORDS_BETWEEN_COMPACTIONS: u64 = 16;
+/// Ages count from the oldest of this many newest records, so that fewer with mistaken times cannot age the rest.
+const NEWEST_COUNT: usize = 8;
+/// This many buckets are not worth merging. Most keys have no more, and so get exact answers.
+const EXACT_BUCKETS_MAX: usize = 32;
+/// A bucket with more values of one feature keeps them in a sketch.
+const SAMPLE_VALUES_MAX: usize = 16;
+
+/// What is stored for a key. Only the buckets change in length from one record to the next, so they are last.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct History {
+    /// When the key's last record came, by the job's clock.
+    pub seen_us: u64,
+    /// When its timer is due. Any other that fires is left over.
+    pub timer_us: u64,
+    /// Whether that timer will remove it.
+    pub is_idle: bool,
+    record_count: u64,
+    /// The last number that was drawn for a sketch.
+    serial: u64,
+    /// What the cells of each bucket stand for, which after an upgrade may not be the stage's features.
+    features: Vec<Heading>,
+    /// In the order of their middles. Those of records that came out of order may overlap.
+    buckets: Vec<Bucket>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Heading {
+    name: String,
+    /// A checksum of the feature's meaning. An import may leave it out.
+    meaning: Option<u32>,
+    unions: Vec<Union>,
+}
+
+/// The union of the sketches that were in a range at its last answer. It serves for as long as they have its contents.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Union {
+    range_us: u64,
+    /// Where the range started when it was made. Later values are added to it as they go into their buckets' sketches.
+    start_us: u64,
+    sketch: SketchRef,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Bucket {
+    /// The times of its earliest and its latest record.
+    first_us: u64,
+    last_us: u64,
+    cells: Vec<Cell>,
+}
+
+impl Bucket {
+    fn middle_us(&self) -> u64 {
+        self.first_us.midpoint(self.last_us)
+    }
+
+    #[inline]
+    fn cell(&self, index: usize) -> &Cell {
+        self.cells.get(index).unwrap_or(&Cell::Empty)
+    }
+
+    /// Takes in the records of `other`, unless the two would span too much time for their age.
+    fn absorb(&mut self, other: &Bucket, schema: &Schema, present_us: u64) -> bool {
+        let (first_us, last_us) = (self.first_us.min(other.first_us), self.last_us.max(other.last_us));
+        let fits = last_us.saturating_sub(first_us) <= schema.width_us(present_us.saturating_sub(last_us));
+        if fits {
+            (self.first_us, self.last_us) = (first_us, last_us);
+            for ((own, other), column) in self.cells.iter_mut().zip(&other.cells).zip(&schema.columns) {
+                own.merge(other, column.aggregate);
+            }
+        }
+        fits
+    }
+}
+
+fn clear(cell: &mut Cell, rows: &mut dyn SketchRows) {
+    std::mem::take(cell).sketches().iter().for_each(|sketch| rows.delete(sketch.id));
+}
+
+fn draw(serial: &mut u64) -> u64 {
+    *serial = serial.wrapping_add(1);
+    *serial
+}
+
+impl History {
+    pub fn is_empty(&self) -> bool {
+        self.buckets.is_empty()
+    }
+
+    pub fn newest_us(&self) -> Option<u64> {
+        self.buckets.last().map(|bucket| bucket.last_us)
+    }
+
+    /// Adds a record, which has a cell for each of the schema's features.
+    pub fn add(&mut self, schema: &Schema, time_us: u64, cells: Vec<Cell>, rows: &mut dyn SketchRows) -> Result<()> {
+        self.align(schema, rows);
+        let place = self.buckets.partition_point(|bucket| bucket.middle_us() <= time_us);
+        self.buckets.insert(place, Bucket { first_us: time_us, last_us: time_us, cells });
+        self.record_count = self.record_count.wrapping_add(1);
+        if self.record_count.is_multiple_of(RECORDS_BETWEEN_COMPACTIONS) {
+            self.compact(schema, rows)?;
+        }
+        Ok(())
+    }
+
+    /// Gives it the features of `schema`, if another version of the job or an import wrote it. New ones start empty.
+    pub fn align(&mut self, schema: &Schema, rows: &mut dyn SketchRows) {
+        let own = self.features.iter().map(|it| (&it.name, it.meaning));
+        if own.eq(schema.columns.iter().map(|it| (&it.name, Some(it.checksum)))) {
+            return;
+        }
+        let place_of = |column: &Column| {
+            let is_same = |it: &Heading| it.name == column.name && it.meaning.is_none_or(|it| it == column.checksum);
+            self.features.iter().position(is_same)
+        };
+        let places = Vec::from_iter(schema.columns.iter().map(place_of));
+        for bucket in &mut self.buckets {
+            let mut old = std::mem::take(&mut bucket.cells);
+            let take = |place: &Option<usize>| place.and_then(|it| old.get_mut(it)).map(std::mem::take);
+            bucket.cells.extend(places.iter().map(take).map(Option::unwrap_or_default));
+            old.iter_mut().for_each(|cell| clear(cell, rows));
+        }
+        self.buckets.sort_by_key(Bucket::middle_us);
+        self.features.drain(..).flat_map(|it| it.unions).for_each(|union| rows.delete(union.sketch.id));
+        let heading = |it: &Column| Heading { name: it.name.clone(), meaning: Some(it.checksum), unions: Vec::new() };
+        self.features.extend(schema.columns.iter().map(heading));
+    }
+
+    fn compact(&mut self, schema: &Schema, rows: &mut dyn SketchRows) -> Result<()> {
+        // Records that are dated ahead of the job's clock age only each other, however many of them there are.
+        let (mut past, near_us) = (std::mem::take(&mut self.buckets), self.seen_us.saturating_add(schema.shortest_us));
+        let future = past.split_off(past.partition_point(|bucket| bucket.middle_us() <= near_us));
+        self.buckets = merged(past, schema, self.seen_us, rows);
+        self.buckets.extend(merged(future, schema, u64::MAX, rows));
+        let sampled = schema.columns.iter().enumerate().filter(|(_, column)| column.aggregate.needs_sample());
+        sampled.into_iter().try_for_each(|(index, column)| self.sketch_samples(index, column, rows))
+    }
+
+    /// Leaves each bucket of one feature with either a few values or one sketch.
+    fn sketch_samples(&mut self, index: usize, column: &Column, rows: &mut dyn SketchRows) -> Result<()> {
+        let mut added = Vec::new();
+        for bucket in &mut self.buckets {
+            let middle_us = bucket.middle_us();
+            let Some(Cell::Sample(sample)) = bucket.cells.get_mut(index) else { continue };
+            if matches!((sample.sketches.len(), sample.values.len()), (0, ..=SAMPLE_VALUES_MAX) | (1, 0)) {
+                continue;
+            }
+            let (Sample { values, sketches }, serial) = (std::mem::take(&mut **sample), draw(&mut self.serial));
+            let mut sketch = Sketch::union_of(&sketches, column.aggregate, rows)?;
+            sketch.extend(&values);
+            let id = sketches.first().map_or(serial, |first| first.id);
+            rows.write(id, sketch.encode()?);
+            sketches.iter().skip(1).for_each(|part| rows.delete(part.id));
+            let contents = if values.is_empty() { 0 } else { xxh3_64(&serial.to_le_bytes()) };
+            sample.sketches.push(SketchRef { id, contents: contents_of(&sketches).wrapping_add(contents) });
+            added.extend((!values.is_empty()).then_some((middle_us, contents, values)));
+        }
+        let unions = &mut self.features[index].unions;
+        let is_unused = |union: &mut Union| column.ranges.iter().all(|(range_us, _)| *range_us != union.range_us);
+        unions.extract_if(.., is_unused).for_each(|union| rows.delete(union.sketch.id));
+        for union in unions {
+            let within = &added[added.partition_point(|(middle_us, ..)| *middle_us < union.start_us)..];
+            if !within.is_empty() {
+                let mut sketch = Sketch::union_of(&[union.sketch], column.aggregate, rows)?;
+                for (_, contents, values) in within {
+                    sketch.extend(values);
+                    union.sketch.contents = union.sketch.contents.wrapping_add(*contents);
+                }
+                rows.write(union.sketch.id, sketch.encode()?);
+            }
+        }
+        Ok(())
+    }
+
+    /// The value of each feature over each range that ends at `time_us`. The history must be [aligned](Self::align).
+    pub fn answer(&mut self, schema: &Schema, time_us: u64, rows: &mut dyn SketchRows) -> Result<FeatureValues> {
+        let (mut values, mut sample) = (vec![None; schema.value_count], Sample::default());
+        for (index, column) in schema.columns.iter().enumerate() {
+            let (mut total, mut end) = (Total::EMPTY, self.buckets.len());
+            for &(range_us, place) in &column.ranges {
+                let start_us = time_us.saturating_sub(range_us);
+                let start = self.buckets[..end].partition_point(|bucket| bucket.middle_us() < start_us);
+                values[place] = if column.aggregate.needs_sample() {
+                    // A sketch just after the range counts too, or a record that is barely late could not use the union.
+                    let near_us = time_us.saturating_add(schema.width_us(range_us));
+                    sample.values.clear();
+                    sample.sketches.clear();
+                    for bucket in &self.buckets[start..] {
+                        let cell = bucket.cell(index);
+                        if bucket.first_us <= time_us || bucket.last_us <= near_us && !cell.sketches().is_empty() {
+                            sample.add(cell);
+                        }
+                    }
+                    self.estimate(index, column.aggregate, (range_us, start_us), &mut sample, rows)?
+                } else {
+                    // Each range goes on from the total of the shorter one.
+                    for bucket in self.buckets[start..end].iter().rev().filter(|bucket| bucket.first_us <= time_us) {
+                        total = total.and(bucket.cell(index).total(), column.aggregate);
+                    }
+                    total.answer(column.aggregate)
+                };
+                end = start;
+            }
+        }
+        Ok(FeatureValues { names: schema.names.clone(), values })
+    }
+
+    /// The answer for the `sample` of a range, by way of the range's union if the sample has sketches.
+    fn estimate(
+        &mut self,
+        index: usize,
+        aggregate: Aggregate,
+        (range_us, start_us): (u64, u64),
+        sample: &mut Sample,
+        rows: &mut dyn SketchRows,
+    ) -> Result<Option<Number>> {
+        let (unions, contents) = (&mut self.features[index].unions, contents_of(&sample.sketches));
+        let place = unions.iter().position(|union| union.range_us == range_us);
+        if sample.sketches.is_empty() {
+            place.into_iter().for_each(|place| rows.delete(unions.remove(place).sketch.id));
+            return Ok(sample.answer(aggregate));
+        }
+        let mut sketch = match place.map(|place| unions[place].sketch) {
+            Some(union) if union.contents == contents => Sketch::union_of(&[union], aggregate, rows)?,
+            stale => {
+                let sketch = Sketch::union_of(&sample.sketches, aggregate, rows)?;
+                let id = stale.map_or_else(|| draw(&mut self.serial), |union| union.id);
+                rows.write(id, sketch.encode()?);
+                let union = Union { range_us, start_us, sketch: SketchRef { id, contents } };
+                match place {
+                    Some(place) => unions[place] = union,
+                    None => unions.push(union),
+                }
+                sketch
+            }
+        };
+        sketch.extend(&sample.values);
+        Ok(sketch.answer())
+    }
+}
+
+/// Drops what is too old, and merges the rest as far as its age allows. No age counts from later than `clock_us`.
+fn merged(mut buckets: Vec<Bucket>, schema: &Schema, clock_us: u64, rows: &mut dyn SketchRows) -> Vec<Bucket> {
+    let newest = buckets.split_off(buckets.len().saturating_sub(NEWEST_COUNT));
+    let present_us = newest.first().map_or(0, Bucket::middle_us).min(clock_us);
+    let expired_count = |buckets: &[Bucket], range_us: u64| {
+        buckets.partition_point(|bucket| bucket.middle_us() < present_us.saturating_sub(range_us + schema.lag_us))
+    };
+    for (index, column) in schema.columns.iter().enumerate() {
+        let count = expired_count(&buckets, column.longest_us());
+        buckets[..count].iter_mut().filter_map(|bucket| bucket.cells.get_mut(index)).for_each(|it| clear(it, rows));
+    }
+    buckets.drain(..expired_count(&buckets, schema.longest_us));
+    if buckets.len() > EXACT_BUCKETS_MAX {
+        buckets.dedup_by(|later, earlier| earlier.absorb(later, schema, present_us));
+    }
+    buckets.extend(newest);
+    buckets
+}

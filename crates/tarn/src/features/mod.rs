@@ -1,0 +1,170 @@
+//! Aggregates of each key's recent records, over several ranges of time, for each record as it arrives.
+//!
+//! Nothing waits for a watermark, a late record still counts, and a key's state is bounded however busy the key is. The
+//! price is a small error on busy keys, which [`Features::precision`] states. `docs/features.md` has the rest.
+//!
+//! ```
+//! use tarn::features::{Feature, Features};
+//! use tarn::{Job, format::Json, testing::TestRun};
+//!
+//! #[derive(Clone, serde::Serialize, serde::Deserialize)]
+//! struct Payment {
+//!     card: u64,
+//!     cents: u32,
+//! }
+//!
+//! let features = Features::over(["1h", "30d"])
+//!     .with("count", Feature::count())
+//!     .with("large", Feature::sum(|it: &Payment| it.cents).when(|it| it.cents > 100).over(["1d"]));
+//!
+//! let job = Job::new("cards");
+//! job.source("read", "payments", Json)
+//!     .key_by(|it: &Payment| it.card)
+//!     .features("card", features)
+//!     .map("show", |it, _| it.features)
+//!     .sink("out", Json);
+//!
+//! let mut run = TestRun::new(job, 2)?;
+//! run.send("payments", None, br#"{"card": 7, "cents": 250}"#);
+//! run.step()?;
+//! run.advance(std::time::Duration::from_secs(7200));
+//! run.send("payments", None, br#"{"card": 7, "cents": 40}"#);
+//! run.step()?;
+//! assert_eq!(run.take_text("out")[1], r#"{"count_1h":1,"count_30d":2,"large_1d":250}"#);
+//! # Ok::<(), tarn::Error>(())
+//! ```
+
+mod cell;
+mod definition;
+mod history;
+mod number;
+mod schema;
+mod sketches;
+#[cfg(test)]
+mod tests;
+mod values;
+
+pub use definition::{Feature, Features};
+pub use number::{Number, ToNumber};
+pub use schema::Range;
+pub use values::{FeatureValues, Featured};
+
+use crate::collections::chain::chain_name;
+use crate::context::{Timer, TimerContext};
+use crate::encoding::{Data, decode_element};
+use crate::fault::{Fault, Result};
+use crate::operators::time_unit::mistaken_unit;
+use crate::queryable::Inspection;
+use crate::stream::Stream;
+use crate::time::MICROS_MAX;
+use cell::Cell;
+use history::History;
+use schema::Schema;
+use sketches::SKETCHES;
+pub(crate) use sketches::SKETCHES_NAME;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+impl<T: Data, K: Data> Stream<T, K> {
+    /// Gives each record, at once, the [`features`](crate::features) of its key up to the record's time. The record
+    /// itself is counted in them.
+    pub fn features(self, name: &str, features: Features<T>) -> Stream<Featured<T>, K> {
+        let (schema, mut mistakes) = features.schema();
+        if self.has_event_time() && !features.has_time() {
+            mistakes.push("the input has event time, so choose with Features::time or Features::by_arrival".into());
+        }
+        let mut graph = self.graph.borrow_mut();
+        graph.mistakes.extend(mistakes.iter().map(|mistake| format!("in stage \"{name}\" {mistake}")));
+        schema.columns.iter().for_each(|it| graph.succession.note_meaning(name, &it.name, &it.meaning));
+        drop(graph);
+
+        let schema = Arc::new(schema);
+        let (for_records, for_timers) = (schema.clone(), schema.clone());
+        let answered = self.process_with_timers(
+            name,
+            move |record, history: &mut History, cx| {
+                // All of the job's code runs before the history changes, so a dead letter leaves nothing to undo.
+                let (time_us, cells) = features.extract(&record);
+                let answer = add_and_answer(&for_records, history, time_us, cells, cx);
+                Some(Featured { record, features: answer.unwrap_or_else(|fault| fault.escape()) })
+            },
+            move |history, cx| {
+                expire_if_idle(&for_timers, history, cx);
+                None
+            },
+        );
+        SKETCHES.add_to_plan(&answered, name);
+        answered.show_state(name, move |it| show(&schema, it));
+        answered
+    }
+
+    /// Whether a timed source leads here.
+    #[doc(hidden)]
+    pub fn has_event_time(&self) -> bool {
+        let graph = self.graph.borrow();
+        self.flow.feeds().iter().any(|feed| graph.has_timed_source(feed.port.vertex))
+    }
+}
+
+fn add_and_answer<K>(
+    schema: &Schema,
+    history: &mut History,
+    event_time_us: Option<u64>,
+    cells: Vec<Cell>,
+    cx: &mut TimerContext<K>,
+) -> Result<FeatureValues> {
+    // Workers' clocks differ, and a key's must not go back when its task moves.
+    let now_us = cx.now_us().max(history.seen_us);
+    if let Some(time) = event_time_us.filter(|_| history.is_empty())
+        && let Some((unit, micros)) = mistaken_unit(time, now_us)
+    {
+        return Err(Fault::of_record(format!(
+            "a record has the time {time}, which is in 1970. It seems to count {unit}, and Tarn counts microseconds, so \
+             multiply it by {micros}. If its times are made up, start them at a real date"
+        )));
+    }
+    history.seen_us = now_us;
+    if history.timer_us <= now_us || history.is_idle {
+        history.is_idle = false;
+        set_timer(history, now_us.saturating_add(schema.idle_us()), cx);
+    }
+    let time_us = event_time_us.unwrap_or(now_us).min(MICROS_MAX);
+    history.add(schema, time_us, cells, &mut **cx)?;
+    history.answer(schema, time_us, &mut **cx)
+}
+
+fn set_timer<K>(history: &mut History, due_us: u64, cx: &mut TimerContext<K>) {
+    history.timer_us = due_us;
+    cx.set_timer_at_us(due_us);
+}
+
+/// A key is first found idle, and forgotten only the schema's lag later. A job that has been down fires its timers
+/// before it reads its backlog, and that backlog still needs the history.
+fn expire_if_idle<K>(schema: &Schema, history: &mut History, cx: &mut TimerContext<K>) {
+    if cx.timer() != Some(Timer::ProcessingTime(history.timer_us)) {
+        return;
+    }
+    let idle_at_us = history.seen_us.saturating_add(schema.idle_us());
+    if idle_at_us > cx.now_us() {
+        history.is_idle = false;
+        set_timer(history, idle_at_us, cx);
+    } else if schema.lag_us > 0 && !history.is_idle {
+        history.is_idle = true;
+        set_timer(history, cx.now_us() + schema.lag_us, cx);
+    } else {
+        cx.map(SKETCHES).clear();
+        *history = History::default();
+    }
+}
+
+/// Shows the features as of the key's newest record.
+fn show(schema: &Schema, it: &mut Inspection<'_>) -> Result<()> {
+    let mut history: History = it.value(it.key)?.unwrap_or_default();
+    let chain = chain_name(it.slot, it.key, &[b"map ", SKETCHES_NAME.as_bytes()]);
+    let (_, rows) = it.chain(&chain, usize::MAX, |id, row| Ok((decode_element(id)?, decode_element(row)?)))?;
+    let (mut rows, time_us) = (BTreeMap::from_iter(rows), history.newest_us());
+    history.align(schema, &mut rows);
+    it.add("features", &history.answer(schema, time_us.unwrap_or(0), &mut rows)?);
+    it.add("as_of_us", &time_us);
+    Ok(())
+}
