@@ -60,7 +60,9 @@ async def title_of(page: int) -> str:
 def titles() -> tarn.Job:
     job = tarn.Job("titles")
     requests = job.serve("title", Visit, deadline=60).key_by("page")
-    requests.lookup(title_of, ask=lambda it: it.page, finish=lambda it, title: {"id": it.id, "title": title}).reply("title")
+    requests.lookup(title_of, ask=lambda it: it.page, finish=lambda it, title: {"id": it.id, "title": title}).reply(
+        "title"
+    )
     return job
 
 
@@ -77,7 +79,9 @@ def test_an_endpoint_that_nothing_answers_is_refused() -> None:
 
 def authorise(launcher: Launcher, id: object) -> Any:
     body = json.dumps({"id": id, "card": "4000", "terminal": 7, "cents": 250}).encode()
-    request = urllib.request.Request(f"{launcher.variables['TARN_URL']}/serve/authorise", body, {"Tarn-Deadline": "60s"})
+    request = urllib.request.Request(
+        f"{launcher.variables['TARN_URL']}/serve/authorise", body, {"Tarn-Deadline": "60s"}
+    )
     with urllib.request.urlopen(request) as response:
         return json.load(response)
 

@@ -5,36 +5,34 @@
 
 use crate::gateway::PATH_PREFIX;
 use crate::settings::{Secret, Security};
-use axum::extract::{Request, State};
+use axum::Json;
+use axum::extract::Request;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
-use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::{Json, Router};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use std::net::IpAddr;
-use std::sync::Arc;
 use subtle::ConstantTimeEq;
 use tarn_connectors::transport::listener::Ticket;
 
 /// They say only yes or no, and what calls them often cannot send a token.
 const PROBES: [&str; 2] = ["/healthz", "/readyz"];
 
-/// Puts every route of `routes`, and its fallbacks, behind the guard.
-pub(crate) fn guarded(routes: Router, security: &Security) -> Router {
-    routes.layer(middleware::from_fn_with_state(Arc::new(security.clone()), guard))
-}
-
-async fn guard(State(security): State<Arc<Security>>, request: Request, next: Next) -> Response {
+/// Gives the request to `route`, unless it is turned away.
+pub(crate) async fn guard<F: Future<Output = Response>>(
+    security: &Security,
+    request: Request,
+    route: impl FnOnce(Request) -> F,
+) -> Response {
     let is_probe = request.method().is_safe() && PROBES.contains(&request.uri().path());
     let mut response = match admit(&security, request.method(), request.uri().path(), request.headers()) {
         Err(refusal) if !is_probe => refusal.into_response(),
         // Its connection is still a stranger's, which must not be kept for a request that the deadline would cut short.
-        Err(_) => ([(header::CONNECTION, "close")], next.run(request).await).into_response(),
+        Err(_) => ([(header::CONNECTION, "close")], route(request).await).into_response(),
         Ok(()) => {
             request.extensions().get().inspect(|ticket| Ticket::trust(ticket));
-            next.run(request).await
+            route(request).await
         }
     };
     // A page that framed the console could have its buttons pressed.

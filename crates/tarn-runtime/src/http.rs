@@ -1,13 +1,19 @@
 //! The HTTP server of workers, coordinators and the launcher, with bounds on what any client can make it hold.
 
-use crate::guard::guarded;
+use crate::gateway::{Gateway, PATH_PREFIX};
+use crate::guard::guard;
 use crate::settings::Security;
 use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::transport::listener::{self, Callers};
 use tarn_connectors::transport::{Https, Socket};
@@ -21,26 +27,26 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Serves `routes` to those whom `security` lets in, until the future is dropped.
 pub fn serve(listener: TcpListener, routes: Router, security: &Security) -> impl Future<Output = Infallible> + use<> {
-    serve_callers(listener, routes, security, None, || false)
+    serve_callers(listener, routes, security, None, None)
 }
 
-/// The same, over TLS if there is `https`, and with room for many more connections once it `has_endpoints`.
-pub fn serve_callers<F: Fn() -> bool>(
+/// The same, over TLS if there is `https`, and with the endpoints of any `gateway` beside the routes.
+pub fn serve_callers(
     listener: TcpListener,
     routes: Router,
     security: &Security,
     https: Option<Https>,
-    has_endpoints: F,
-) -> impl Future<Output = Infallible> + use<F> {
-    let routes = TowerToHyperService::new(guarded(routes, security));
+    gateway: Option<Arc<Gateway>>,
+) -> impl Future<Output = Infallible> + use<> {
+    let site = Arc::new(Site { routes: TowerToHyperService::new(routes), security: security.clone(), gateway });
     listener::serve(listener, Callers::Clients, move |tcp, ticket| {
-        if has_endpoints() {
+        if site.gateway.as_ref().is_some_and(|gateway| gateway.has_endpoints()) {
             ticket.expect_crowd();
         }
-        let (routes, https) = (routes.clone(), https.clone());
-        let service = service_fn(move |mut request: hyper::Request<_>| {
+        let (site, https) = (site.clone(), https.clone());
+        let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(ticket.clone());
-            routes.call(request)
+            site.clone().answer(request.map(Body::new))
         });
         async move {
             // Otherwise a followed stream's small chunks would wait for acknowledgements. Failing that is only slower.
@@ -55,4 +61,25 @@ pub fn serve_callers<F: Fn() -> bool>(
             Ok(())
         }
     })
+}
+
+/// What one port serves.
+struct Site {
+    routes: TowerToHyperService<Router>,
+    security: Security,
+    gateway: Option<Arc<Gateway>>,
+}
+
+impl Site {
+    async fn answer(self: Arc<Site>, request: Request) -> Result<Response, Infallible> {
+        Ok(guard(&self.security, request, |request| self.route(request)).await)
+    }
+
+    /// Endpoints skip the router, which would add several allocations to each request (see `journal/serving.md`).
+    async fn route(&self, request: Request) -> Response {
+        match self.gateway.as_ref().filter(|_| request.uri().path().starts_with(PATH_PREFIX)) {
+            Some(gateway) => gateway.serve(request).await,
+            None => self.routes.call(request).await.into_response(),
+        }
+    }
 }

@@ -59,9 +59,9 @@ impl Server {
         let threads = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_THREAD).min(THREADS_MAX);
         let runtime =
             Builder::new_multi_thread().worker_threads(threads).thread_name("tarn:http").enable_all().build()?;
-        let _inside = runtime.enter();
         api.gateway.deploy(&api.deployment.borrow().endpoints);
         tokio::spawn(keep_deployed(api.gateway.clone(), api.deployment.clone()));
+        let _inside = runtime.enter();
         tokio::spawn(serve(TcpListener::from_std(listener.into_std()?)?, api, security));
         Ok(Server(Some(runtime)))
     }
@@ -89,14 +89,13 @@ async fn serve(listener: TcpListener, api: Api, security: Security) -> Infallibl
         .route("/streams/{name}/messages", get(read::messages).post(append::messages))
         .layer(Extension(Arc::<room::Room>::default()))
         .merge(watch::routes(api.kill_button))
-        .merge(gateway.routes())
         .nest("/admin", admin::routes())
         .fallback(async |uri: Uri| Problem::new(StatusCode::NOT_FOUND, format!("nothing is at {uri}; {ROUTES}")))
         .method_not_allowed_fallback(async |method: Method| {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("{method} is not allowed here; {ROUTES}"))
         })
         .with_state(Arc::new(api));
-    tarn_runtime::http::serve_callers(listener, router, &security, None, move || gateway.has_endpoints()).await
+    tarn_runtime::http::serve_callers(listener, router, &security, None, Some(gateway)).await
 }
 
 async fn status(State(api): State<Arc<Api>>) -> Json<Status> {

@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 const SLOT: Duration = Duration::from_millis(100);
 /// The job is overloaded if this many of those slots had any. A recovery's late answers fill a few.
 const LATE_SLOTS_MIN: u32 = 12;
+/// And if one of the last this many had.
+const RECENT_SLOTS: u32 = 3;
 /// A request that is filtered out is never answered, so requests are forgotten at this age or this number.
 const AGE_MAX: Duration = Duration::from_secs(120);
 const REQUESTS_MAX: usize = 1 << 18;
@@ -36,7 +38,11 @@ impl Backlog {
         self.advance(now);
         self.forget(|came, count| now - came > AGE_MAX || count >= REQUESTS_MAX);
         let is_behind = self.queue.front().is_some_and(|(came, _)| now - *came > deadline);
-        if is_behind && self.late_slots.count_ones() >= LATE_SLOTS_MIN {
+        // If the late answers have stopped, what is left in the queue may only have been filtered out.
+        if is_behind
+            && self.late_slots.trailing_zeros() < RECENT_SLOTS
+            && self.late_slots.count_ones() >= LATE_SLOTS_MIN
+        {
             return false;
         }
         self.unanswered.entry(digest).or_insert_with(|| {

@@ -4,12 +4,10 @@ use super::line::{Line, Request};
 use super::messages::{Identity, Verdict, error_json};
 use super::{Gateway, PATH_PREFIX, Served};
 use axum::body::Body;
-use axum::extract::State;
 use axum::http::request::Parts;
-use axum::http::{HeaderName, HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::response::Response;
 use futures::StreamExt;
-use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::transport::listener::Ticket;
 use tokio::sync::OwnedSemaphorePermit;
@@ -54,14 +52,18 @@ impl Refusal {
     }
 }
 
-pub async fn serve(State(gateway): State<Arc<Gateway>>, request: axum::extract::Request) -> Response {
+pub async fn serve(gateway: &Gateway, request: axum::extract::Request) -> Response {
     let (began, (head, body)) = (Instant::now(), request.into_parts());
-    let name = head.uri.path().trim_start_matches(PATH_PREFIX);
+    let name = head.uri.path()[PATH_PREFIX.len()..].trim_end_matches('/');
     let Some(endpoint) = gateway.endpoints.read().get(name).cloned() else {
         let names = Vec::from_iter(gateway.endpoints.read().keys().cloned());
         let error = format!("job {:?} has no endpoint {name:?}; it serves {names:?}", gateway.job);
         return json(StatusCode::NOT_FOUND, error_json(&error));
     };
+    if head.method != Method::POST {
+        let error = format!("{} is not allowed here; POST the request as a JSON object", head.method);
+        return with_header(json(StatusCode::METHOD_NOT_ALLOWED, error_json(&error)), header::ALLOW, "POST");
+    }
     let line = match &endpoint.line {
         Ok(line) => line,
         Err(why) => return json(StatusCode::FORBIDDEN, error_json(why)),

@@ -17,8 +17,8 @@ pub(crate) use process::run;
 use crate::settings::Settings;
 use crate::stores;
 use anyhow::Result;
-use axum::Router;
-use axum::routing::post;
+use axum::extract::Request;
+use axum::response::Response;
 use line::Line;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
@@ -83,7 +83,10 @@ impl Gateway {
         Arc::new(Gateway { job: job.to_owned(), exchange, shares_streams, endpoints: RwLock::default() })
     }
 
-    /// Serves these endpoints from now on. Callers who are waiting go on waiting. Call it inside the Tokio runtime.
+    /// Serves these endpoints from now on. Callers who are waiting go on waiting.
+    ///
+    /// Call it inside a Tokio runtime other than the one that serves HTTP. There, each step of an append would wait behind
+    /// thousands of connections.
     pub fn deploy(&self, all: &[Served]) {
         let mut endpoints = self.endpoints.write();
         let deploy = |served: &Served| {
@@ -106,9 +109,9 @@ impl Gateway {
         Ok(Arc::new(Line::open(self.exchange.clone()?, &self.job, served)))
     }
 
-    /// `POST /serve/NAME`.
-    pub fn routes<S>(self: &Arc<Gateway>) -> Router<S> {
-        Router::new().route(&format!("{PATH_PREFIX}{{name}}"), post(handler::serve)).with_state(self.clone())
+    /// Answers a request whose path begins with [`PATH_PREFIX`].
+    pub(crate) async fn serve(&self, request: Request) -> Response {
+        handler::serve(self, request).await
     }
 
     /// Whether the job serves anything.

@@ -6,11 +6,13 @@ use crate::monitor::{self, metrics};
 use crate::program::Program;
 use crate::settings::Settings;
 use anyhow::{Context, Result, bail, ensure};
+use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::transport::Https;
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
@@ -28,13 +30,15 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         "a gateway needs the job's streams; give --kafka, or beside `tarn run` give --local $(cat tarn-data/local)"
     );
     let https = settings.security.gateway_tls.as_deref().map(Https::new).transpose()?;
-    tokio::runtime::Builder::new_multi_thread().enable_all().build()?.block_on(async {
+    let http_runtime = Builder::new_multi_thread().thread_name("tarn:http").enable_all().build()?;
+    Builder::new_current_thread().enable_all().build()?.block_on(async {
         let gateway = Gateway::new(&settings, &job, program.kafka_token_provider());
         gateway.deploy(&endpoints);
         if let Some(why) = gateway.endpoints.read().values().find_map(|endpoint| endpoint.line.as_ref().err()) {
             bail!("{why}");
         }
-        let (listener, mut terminate) = (crate::listen(address)?, signal(SignalKind::terminate())?);
+        let mut terminate = signal(SignalKind::terminate())?;
+        let listener = http_runtime.spawn(async move { crate::listen(address) }).await??;
         tracing::info!("serving job {job:?} at {}", listener.local_addr()?);
         let (leaving, is_leaving) = watch::channel(false);
         let (probed, measured) = (gateway.clone(), gateway.clone());
@@ -46,13 +50,12 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
             let error = format!("a gateway has only POST {PATH_PREFIX}NAME, and GET /metrics, /healthz and /readyz");
             (StatusCode::NOT_FOUND, [(header::CONTENT_TYPE, "application/json")], error_json(&error))
         };
-        let routes = gateway
-            .routes()
+        let routes = Router::new()
             .route("/metrics", get(async move || metrics::of_gateway(&measured)))
             .route("/healthz", get(async || monitor::probe(true, "")))
             .route("/readyz", get(ready))
             .fallback(lost);
-        tokio::spawn(crate::http::serve_callers(listener, routes, &settings.security, https, || true));
+        http_runtime.spawn(crate::http::serve_callers(listener, routes, &settings.security, https, Some(gateway)));
         terminate.recv().await;
         leaving.send_replace(true);
         tokio::time::sleep(LEAVING + longest).await;

@@ -192,4 +192,7 @@ fn fuzz_histories() {
 }
 
 tarn_fuzz::golden!(Stored, golden_features: Cell, History, Encoded, Number);
-#[test] fn zz() { std::fs::write("golden/features.bin", with_every_kind_of_cell_and_sketch().stored()).unwrap(); }
+#[test]
+fn zz() {
+    std::fs::write("golden/features.bin", with_every_kind_of_cell_and_sketch().stored()).unwrap();
+}
