@@ -26,7 +26,7 @@ pub(crate) async fn guard<F: Future<Output = Response>>(
     route: impl FnOnce(Request) -> F,
 ) -> Response {
     let is_probe = request.method().is_safe() && PROBES.contains(&request.uri().path());
-    let mut response = match admit(&security, request.method(), request.uri().path(), request.headers()) {
+    let mut response = match admit(security, request.method(), request.uri().path(), request.headers()) {
         Err(refusal) if !is_probe => refusal.into_response(),
         // Its connection is still a stranger's, which must not be kept for a request that the deadline would cut short.
         Err(_) => ([(header::CONNECTION, "close")], route(request).await).into_response(),
