@@ -1,13 +1,14 @@
 //! What the next cut must carry.
 //!
-//! Each row that has been resolved since the last cut has one entry, and `set` [marks](crate::marks) what it changes. At the cut,
+//! Each row that has been written since the last cut has one entry, and `set` [marks](crate::marks) what it changes. At the cut,
 //! or sooner if the row is evicted or the list grows long, the entry is *retired* into a chunk. A chunk is a run of
 //! [records](tarn_segments::record) and their CRC-32C.
 
-use crate::cache::{Address, Arena, Header, RowMut, RowRef};
+use crate::cache::{Address, Arena, BATCH_KEYS, Header, RowMut};
 use crate::error::{Error, Result};
 use bytes::Bytes;
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 use tarn_segments::Record;
 
 const CHUNK_BYTES: usize = 64 << 10;
@@ -15,26 +16,21 @@ const CHUNK_BYTES: usize = 64 << 10;
 const PATCH_SAVING_BYTES_MIN: usize = 8;
 /// This much of a row mostly holds its header, its key and its marks.
 pub(crate) const HEAD_BYTES: usize = 96;
-/// How many entries ahead a row's changed bytes are prefetched. Its header is prefetched twice as far ahead.
-const LOOKAHEAD: usize = 8;
-
-/// A handle on a row of a [`State`](crate::State), valid until the step ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Row(u32);
+/// Loading a few lines too many costs less than finding out which are needed.
+pub(crate) const PREFETCHED_WHOLE_BYTES_MAX: usize = 128;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Change {
-    pub address: Address,
-    pub is_written: bool,
+struct Change {
+    address: Address,
     /// Whether a standby has the row, before this change.
-    pub existed: bool,
+    existed: bool,
     is_retired: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Changes {
     entries: VecDeque<Change>,
-    /// The number of the first entry. Numbers wrap.
+    /// The number of the first entry. Numbers wrap. They go up by two, and a header has one more, which is never zero.
     first: u32,
     open_chunk: Vec<u8>,
     chunks: Vec<Bytes>,
@@ -42,77 +38,75 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
-    /// The row's entry, if it has one. A header is never cleaned, so its number counts only if the entry agrees.
-    #[inline]
-    pub fn find(&self, address: Address, header: &Header) -> Option<Row> {
-        let entry = self.entries.get(header.change.wrapping_sub(self.first) as usize)?;
-        (entry.address == address && !entry.is_retired).then_some(Row(header.change))
+    /// Must be called before a row's body changes.
+    #[inline(always)]
+    pub fn note_write(&mut self, address: Address, row: &mut RowMut<'_>) {
+        if { row.header.change }.is_none() {
+            crate::marks::clear(row.marks().uncut);
+            row.header.change = NonZeroU32::new(self.first.wrapping_add(2 * self.entries.len() as u32) | 1);
+            self.entries.push_back(Change { address, existed: row.header.body_bytes() > 0, is_retired: false });
+        }
     }
 
     #[inline]
-    pub fn add(&mut self, address: Address, mut row: RowMut<'_>) -> Row {
-        // Now, while the row is in the processor's cache, so that a cut writes to no row.
-        crate::marks::clear(row.marks().uncut);
-        row.header.change = self.first.wrapping_add(self.entries.len() as u32);
-        let existed = row.header.body_bytes() > 0;
-        self.entries.push_back(Change { address, is_written: false, existed, is_retired: false });
-        Row(row.header.change)
+    fn entry_of(&mut self, header: &Header) -> Option<&mut Change> {
+        Some(&mut self.entries[{ header.change }?.get().wrapping_sub(self.first) as usize / 2])
     }
 
     #[inline]
-    pub fn get(&self, row: Row) -> &Change {
-        self.entries.get(row.0.wrapping_sub(self.first) as usize).expect("a row is used only in its own step")
+    pub fn note_move(&mut self, header: &Header, to: Address) {
+        self.entry_of(header).into_iter().for_each(|change| change.address = to);
     }
 
-    #[inline]
-    pub fn get_mut(&mut self, row: Row) -> &mut Change {
-        self.entries.get_mut(row.0.wrapping_sub(self.first) as usize).expect("a row is used only in its own step")
+    /// Retires the entry, if it has one, of a row that is about to leave the cache.
+    pub fn retire(&mut self, row: RowMut<'_>) {
+        if let Some(change) = self.entry_of(row.header) {
+            change.is_retired = true;
+            let existed = change.existed;
+            self.encode(existed, row);
+        }
     }
 
-    /// Where the row is, unless its entry has been retired.
-    pub fn address_of(&self, row: Row) -> Option<Address> {
-        Some(self.get(row)).filter(|change| !change.is_retired).map(|change| change.address)
-    }
-
-    /// Retires the entry of a row that is about to leave the cache.
-    pub fn retire(&mut self, row: Row, arena: &Arena) {
-        let change = *self.get(row);
-        self.get_mut(row).is_retired = true;
-        self.encode(change, arena.row(change.address));
-    }
-
-    pub fn retire_oldest(&mut self, count: usize, arena: &Arena) {
-        for _ in 0..count {
-            self.prefetch(arena);
-            let Some(change) = self.entries.pop_front() else { return };
-            self.first = self.first.wrapping_add(1);
-            if change.is_pending() {
-                self.encode(change, arena.row(change.address));
+    pub fn retire_oldest(&mut self, count: usize, arena: &mut Arena, usual_row_bytes: usize) {
+        let is_small = usual_row_bytes <= PREFETCHED_WHOLE_BYTES_MAX;
+        let wanted_bytes = if is_small { usual_row_bytes } else { HEAD_BYTES };
+        self.take_oldest(count, arena, wanted_bytes, |changes, batch, arena| {
+            for change in batch.iter().take_while(|_| !is_small) {
+                let row = arena.row(change.address);
+                let offset = row.header.body_offset();
+                for stretch in row.uncut().stretches(row.header.body_bytes()) {
+                    arena.prefetch(change.address, offset + stretch.start..offset + stretch.end);
+                }
             }
+            batch.iter().for_each(|change| changes.encode(change.existed, arena.row_mut(change.address)));
+        });
+    }
+
+    /// Takes off so many entries. `retire` gets those that are not retired, in batches whose rows have started loading.
+    fn take_oldest(
+        &mut self,
+        count: usize,
+        arena: &mut Arena,
+        wanted_bytes: usize,
+        retire: impl Fn(&mut Changes, &[Change], &mut Arena),
+    ) {
+        let (mut left, mut batch) = (count.min(self.entries.len()), Vec::new());
+        while left > 0 {
+            let count = left.min(BATCH_KEYS);
+            batch.clear();
+            batch.extend(self.entries.drain(..count).filter(|change| !change.is_retired));
+            (self.first, left) = (self.first.wrapping_add(2 * count as u32), left - count);
+            batch.iter().for_each(|change| arena.prefetch(change.address, 0..wanted_bytes));
+            retire(self, &batch, arena);
         }
     }
 
     #[inline]
-    fn prefetch(&self, arena: &Arena) {
-        let pending_at = |place: usize| self.entries.get(place).filter(|change| change.is_pending());
-        if let Some(far) = pending_at(2 * LOOKAHEAD) {
-            arena.prefetch(far.address, 0..HEAD_BYTES);
-        }
-        if let Some(near) = pending_at(LOOKAHEAD) {
-            let row = arena.row(near.address);
-            let (offset, body_bytes) = (row.header.body_offset(), row.header.body_bytes());
-            if offset + body_bytes > HEAD_BYTES {
-                let stretches = row.uncut().stretches(body_bytes);
-                stretches
-                    .for_each(|stretch| arena.prefetch(near.address, offset + stretch.start..offset + stretch.end));
-            }
-        }
-    }
-
-    #[inline]
-    fn encode(&mut self, change: Change, row: RowRef<'_>) {
+    fn encode(&mut self, existed: bool, row: RowMut<'_>) {
+        row.header.change = None;
+        let row = row.as_ref();
         let body = row.body();
-        if !change.is_pending() || (!change.existed && body.is_empty()) {
+        if !existed && body.is_empty() {
             return;
         }
         let pays = |patch_bytes, row_bytes| patch_bytes + PATCH_SAVING_BYTES_MIN < row_bytes;
@@ -142,14 +136,15 @@ impl Changes {
     }
 
     /// Empties the list, and returns all its chunks if they are `wanted`.
-    pub fn cut(&mut self, wanted: bool, arena: &Arena) -> Vec<Bytes> {
+    pub fn cut(&mut self, wanted: bool, arena: &mut Arena, usual_row_bytes: usize) -> Vec<Bytes> {
         let count = self.entries.len();
         if wanted {
-            self.retire_oldest(count, arena);
+            self.retire_oldest(count, arena, usual_row_bytes);
             self.close_chunk();
         } else {
-            self.entries.clear();
-            self.first = self.first.wrapping_add(count as u32);
+            self.take_oldest(count, arena, size_of::<Header>(), |_, batch, arena| {
+                batch.iter().for_each(|change| arena.row_mut(change.address).header.change = None);
+            });
             (self.open_chunk, self.chunks) = Default::default();
         }
         if self.entries.capacity() > 4 * count {
@@ -169,13 +164,6 @@ impl Changes {
 
     pub fn allocated_bytes(&self) -> usize {
         self.entries.capacity() * size_of::<Change>()
-    }
-}
-
-impl Change {
-    #[inline]
-    fn is_pending(&self) -> bool {
-        !self.is_retired && self.is_written
     }
 }
 

@@ -56,10 +56,10 @@ mod sweep;
 mod threads;
 mod transfer;
 
-pub use changes::{Row, changed_keys};
+pub use cache::{Row, same_bytes};
+pub use changes::changed_keys;
 pub use checkpoints::{Checkpoints, Flaw, ReadyPart, Scrub, SpreadCheckpoints, StoredFiles, StoredPart};
 pub use error::{Error, Result};
-pub use marks::same_bytes;
 pub use migrate::{LACK_OF_ROCKSDB, migrate};
 pub use pool::Pool;
 pub use priority::give_way;

@@ -4,6 +4,7 @@
 //! last cut, and the other what has changed since the last sweep. A body that grows has its new bytes marked. So a patch of
 //! the marked words gives the present body when it is applied to **any** version since the bitmap was cleared.
 
+use crate::cache::{copy_bytes, same_bytes};
 use std::ops::Range;
 use tarn_segments::record;
 
@@ -11,20 +12,11 @@ const WORD_BYTES: usize = 8;
 /// The bytes of a body that one byte of a bitmap stands for.
 pub(crate) const LINE_BYTES: usize = 8 * WORD_BYTES;
 /// Bytes that are compared at once, to skip quickly over what is unchanged.
-const STRIDE_BYTES: usize = 32;
+pub(crate) const STRIDE_BYTES: usize = 32;
 /// About what a patch spends on saying where one stretch is.
 const STRETCH_OVERHEAD_BYTES: usize = 3;
 /// A body that is no longer goes whole. A patch would save a few bytes at best, and is slower to write and to apply.
-const WHOLE_BYTES_MAX: usize = 32;
-
-/// `a == b`, without a call where the first words settle it. They mostly do: keys are short, and values start with counts.
-#[inline]
-pub fn same_bytes(a: &[u8], b: &[u8]) -> bool {
-    match (a.split_first_chunk::<WORD_BYTES>(), b.split_first_chunk::<WORD_BYTES>()) {
-        (Some((a, a_rest)), Some((b, b_rest))) => a == b && (a_rest.len() + b_rest.len() == 0 || a_rest == b_rest),
-        _ => a == b,
-    }
-}
+const WHOLE_BYTES_MAX: usize = 48;
 
 /// Clears a bitmap. Most are a byte or two, for which a call of `memset` would cost more than finding the row.
 #[inline(always)]
@@ -43,7 +35,7 @@ pub(crate) struct Marks<'a> {
 }
 
 impl Marks<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn mark(&mut self, bytes: Range<usize>) {
         if bytes.is_empty() {
             return;
@@ -75,24 +67,43 @@ impl Marks<'_> {
         self.unswept[line] |= words;
     }
 
-    /// Writes `new` into `body` at `start`, and marks the words in which it differs from what was there.
+    /// Writes `new` into `body` at `start`, and marks the words in which it differs from what was there. Less than a stride
+    /// is marked whole. Otherwise `on_change` is shown each stride that differs, with its place in `new`.
     #[inline(always)]
-    pub fn overwrite(&mut self, body: &mut [u8], start: usize, new: &[u8]) {
-        let (old_strides, old_rest) = body[start..][..new.len()].as_chunks_mut::<STRIDE_BYTES>();
-        let (new_strides, new_rest) = new.as_chunks::<STRIDE_BYTES>();
-        let mut at = start;
-        for (old, new) in old_strides.iter_mut().zip(new_strides) {
+    pub fn overwrite(
+        &mut self,
+        body: &mut [u8],
+        start: usize,
+        new: &[u8],
+        mut on_change: impl FnMut(usize, &[u8; STRIDE_BYTES]),
+    ) {
+        let old = &mut body[start..][..new.len()];
+        let strides = old.as_chunks_mut::<STRIDE_BYTES>().0.iter_mut().zip(new.as_chunks().0);
+        for (number, (old, new)) in strides.enumerate() {
             if old != new {
-                self.overwrite_stride(old, new, at);
+                self.overwrite_stride(old, new, start + number * STRIDE_BYTES);
+                on_change(number * STRIDE_BYTES, new);
             }
-            at += STRIDE_BYTES;
         }
-        self.overwrite_stride(old_rest, new_rest, at);
+        // The last stride may overlap the one before it.
+        match old.last_chunk_mut().zip(new.last_chunk()) {
+            Some((old, last)) if old == last => {}
+            Some((old, last)) => {
+                self.overwrite_stride(old, last, start + new.len() - STRIDE_BYTES);
+                on_change(new.len() - STRIDE_BYTES, last);
+            }
+            None => {
+                if !same_bytes(old, new) {
+                    copy_bytes(old, new);
+                    self.mark(start..start + new.len());
+                }
+            }
+        }
     }
 
     #[inline(always)]
-    fn overwrite_stride(&mut self, old: &mut [u8], new: &[u8], at: usize) {
-        let ((old_words, old_rest), (new_words, new_rest)) = (old.as_chunks_mut::<WORD_BYTES>(), new.as_chunks());
+    fn overwrite_stride(&mut self, old: &mut [u8; STRIDE_BYTES], new: &[u8; STRIDE_BYTES], at: usize) {
+        let (old_words, new_words) = (old.as_chunks_mut::<WORD_BYTES>().0, new.as_chunks().0);
         // Eight bytes of a value mostly lie across two words of the body. No branch, since which differs cannot be predicted.
         let in_first_word = u64::MAX >> (8 * (at % WORD_BYTES));
         let words_of =
@@ -101,15 +112,9 @@ impl Marks<'_> {
         for (place, (old, new)) in old_words.iter_mut().zip(new_words).enumerate() {
             words |= words_of(u64::from_le_bytes(std::mem::replace(old, *new)) ^ u64::from_le_bytes(*new)) << place;
         }
-        if !new_rest.is_empty() {
-            let differences = old_rest.iter_mut().zip(new_rest).map(|(old, new)| std::mem::replace(old, *new) ^ new);
-            words |= words_of(little_endian(differences)) << new_words.len();
-        }
         let [in_line, in_next_line] = (words << (at / WORD_BYTES % 8)).to_le_bytes();
         self.mark_line(at / LINE_BYTES, in_line);
-        if in_next_line != 0 {
-            self.mark_line(at / LINE_BYTES + 1, in_next_line);
-        }
+        self.mark_line((at + STRIDE_BYTES - 1) / LINE_BYTES, in_next_line);
     }
 }
 
@@ -149,14 +154,23 @@ impl Bitmap<'_> {
         })
     }
 
+    /// About the size of a patch of what is marked.
+    #[inline]
+    fn patch_bytes(self) -> usize {
+        let stretches_in = |bits: u64| (bits & !(bits << 1)).count_ones() as usize;
+        let size_of = |bits: u64| bits.count_ones() as usize * WORD_BYTES + stretches_in(bits) * STRETCH_OVERHEAD_BYTES;
+        self.groups().map(size_of).sum()
+    }
+
     /// Adds to `out` the record of what is marked, if anything is. That is a patch if `pays` says so of the sizes of the
     /// patch and of the whole row.
-    #[inline]
+    #[inline(always)]
     pub fn write_record(self, out: &mut Vec<u8>, key: &[u8], body: &[u8], pays: impl Fn(usize, usize) -> bool) {
-        if !body.is_empty() && self.groups().all(|bits| bits == 0) {
+        if !body.is_empty() && self.0.iter().all(|words| *words == 0) {
             return;
         }
-        let patch_bytes = || self.stretches(body.len()).map(|it| it.len() + STRETCH_OVERHEAD_BYTES).sum::<usize>();
+        // A body that has shrunk may have left marks behind it.
+        let patch_bytes = || Bitmap(&self.0[..body.len().div_ceil(LINE_BYTES)]).patch_bytes();
         if body.len() > WHOLE_BYTES_MAX && pays(key.len() + patch_bytes(), key.len() + body.len()) {
             record::write_patch(out, key, body, self.stretches(body.len()));
         } else {

@@ -7,6 +7,7 @@
 use super::header::{ALIGN_BYTES, Flag, HEADER_BYTES, Header, RowMut, RowRef};
 use super::prefetch;
 use super::spares::Spares;
+use super::words::copy_bytes;
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -14,6 +15,8 @@ const SEGMENT_BYTES_MIN: usize = 2 << 10;
 /// Only a row that is larger gets a larger segment, all to itself.
 pub(super) const SEGMENT_BYTES_MAX: usize = 2 << 20;
 const SCRATCH_BYTES_KEPT: usize = 256 << 10;
+/// How far beyond the end of the log its memory starts loading.
+const APPEND_LEAD_BYTES: usize = 4 << 10;
 const OFFSET_BITS: u32 = (SEGMENT_BYTES_MAX / ALIGN_BYTES).ilog2();
 pub(crate) const SEGMENTS_MAX: usize = 1 << (u32::BITS - OFFSET_BITS);
 
@@ -82,20 +85,21 @@ impl Arena {
         Arena { spares, ..Arena::default() }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn row(&self, address: Address) -> RowRef<'_> {
         RowRef::new(&self.segments[address.segment()].bytes[address.offset()..])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn row_mut(&mut self, address: Address) -> RowMut<'_> {
         RowMut::new(&mut self.segments[address.segment()].bytes[address.offset()..])
     }
 
-    /// Starts loading some bytes, counted from a row's start, into the processor's cache.
-    #[inline]
+    /// Starts loading some bytes, counted from a row's start, into the processor's cache. Any address will do.
+    #[inline(always)]
     pub fn prefetch(&self, address: Address, bytes: Range<usize>) {
-        let row = self.segments[address.segment()].bytes.as_ptr().wrapping_add(address.offset());
+        let Some(segment) = self.segments.get(address.segment()) else { return };
+        let row = segment.bytes.as_ptr().wrapping_add(address.offset());
         prefetch::stretch(row.wrapping_add(bytes.start), bytes.len());
     }
 
@@ -103,47 +107,41 @@ impl Arena {
         self.segments[address.segment()].area
     }
 
-    #[inline]
-    pub fn mark_dirty(&mut self, address: Address, generation: u32) {
+    /// A row that is about to be made dirty in this generation.
+    #[inline(always)]
+    pub fn row_to_dirty(&mut self, address: Address, generation: u32) -> RowMut<'_> {
         self.segments[address.segment()].dirtied_in = generation;
-        let row = self.row_mut(address);
-        row.header.set(Flag::Dirty, true);
-        row.header.generation = generation;
+        self.row_mut(address)
     }
 
+    #[inline]
     pub(super) fn add(&mut self, area: Area, header: Header, key: &[u8]) -> Address {
-        let number = self.segment_with_room(area, header.size_bytes());
-        self.append(number, header, |_, bytes| bytes.extend_from_slice(key))
+        let address = self.append(area, header);
+        copy_bytes(&mut self.segments[address.segment()].bytes[address.offset() + HEADER_BYTES..][..key.len()], key);
+        address
     }
 
     /// Copies a row to a new place, with as much of its body as fits, and leaves a hole.
     pub(super) fn relocate(&mut self, from: Address, area: Area, room_bytes: usize) -> Address {
         let old = *self.row(from).header;
-        let (header, body_bytes) = (old.with_room(room_bytes), old.body_bytes().min(room_bytes));
-        let bitmap_bytes = old.bitmap_bytes().min(header.bitmap_bytes());
-        let unswept_offset = old.marks_offset() + old.bitmap_bytes();
-        // The key with the first bitmap, the second bitmap and the body, each with the padding that follows it.
-        let parts = [
-            (HEADER_BYTES..old.marks_offset() + bitmap_bytes, header.bitmap_bytes() - bitmap_bytes),
-            (unswept_offset..unswept_offset + bitmap_bytes, header.bitmap_bytes() - bitmap_bytes),
-            (old.body_offset()..old.body_offset() + body_bytes, 0),
-        ];
-        let number = self.segment_with_room(area, header.size_bytes());
-        let to = self.append(number, header, |segments, bytes| {
-            for (part, padding_bytes) in parts {
-                let source = from.offset() + part.start..from.offset() + part.end;
-                match from.segment() {
-                    same if same == number => bytes.extend_from_within(source),
-                    other => bytes.extend_from_slice(&segments[other].bytes[source]),
-                }
-                bytes.resize(bytes.len() + padding_bytes, 0);
-            }
-        });
-        self.row_mut(to).resize(body_bytes);
+        let (new, body_bytes) = (old.with_room(room_bytes), old.body_bytes().min(room_bytes));
+        let (to, marks) = (self.append(area, new), old.marks_offset());
+        let (source, target) = match self.segments.get_disjoint_mut([from.segment(), to.segment()]) {
+            Ok([source, target]) => (&mut source.bytes[..], &mut target.bytes[to.offset()..]),
+            Err(_) => self.segments[to.segment()].bytes.split_at_mut(to.offset()),
+        };
+        let (source, bitmap_bytes) = (&source[from.offset()..], old.bitmap_bytes().min(new.bitmap_bytes()));
+        // The key with the first bitmap, the second bitmap, and the body.
+        copy_bytes(&mut target[HEADER_BYTES..marks + bitmap_bytes], &source[HEADER_BYTES..marks + bitmap_bytes]);
+        let unswept = &source[marks + old.bitmap_bytes()..][..bitmap_bytes];
+        copy_bytes(&mut target[marks + new.bitmap_bytes()..][..bitmap_bytes], unswept);
+        copy_bytes(&mut target[new.body_offset()..][..body_bytes], &source[old.body_offset()..][..body_bytes]);
+        RowMut::new(target).resize(body_bytes);
         self.discard(from);
         to
     }
 
+    #[inline]
     pub(super) fn discard(&mut self, address: Address) {
         self.row_mut(address).header.set(Flag::Dead, true);
         if self.area_of(address) == Area::Log {
@@ -151,24 +149,27 @@ impl Arena {
         }
     }
 
-    fn append(&mut self, number: usize, header: Header, fill: impl FnOnce(&[Segment], &mut Vec<u8>)) -> Address {
-        let mut bytes = std::mem::take(&mut self.segments[number].bytes);
-        let offset = bytes.len();
-        bytes.extend_from_slice(bytemuck::bytes_of(&header));
-        fill(&self.segments, &mut bytes);
-        bytes.resize(offset + header.size_bytes(), 0);
+    /// Adds a row that has zeros after its header.
+    #[inline(always)]
+    fn append(&mut self, area: Area, header: Header) -> Address {
+        let size_bytes = header.size_bytes();
+        let number = self.segment_with_room(area, size_bytes);
         let segment = &mut self.segments[number];
-        segment.bytes = bytes;
+        let offset = segment.bytes.len();
+        segment.bytes.resize(offset + size_bytes, 0);
+        *RowMut::new(&mut segment.bytes[offset..]).header = header;
         if header.is(Flag::Dirty) {
             segment.dirtied_in = segment.dirtied_in.max(header.generation);
         }
-        if segment.area == Area::Log {
-            self.filled_bytes += header.size_bytes();
-            self.live_bytes += header.size_bytes();
+        if area == Area::Log {
+            prefetch::stretch(segment.bytes.as_ptr().wrapping_add(offset + APPEND_LEAD_BYTES), size_bytes);
+            self.filled_bytes += size_bytes;
+            self.live_bytes += size_bytes;
         }
         Address::new(number, offset)
     }
 
+    #[inline(always)]
     fn segment_with_room(&mut self, area: Area, size_bytes: usize) -> usize {
         let last = match area {
             Area::Log => self.log.back().filter(|_| self.is_open),
@@ -188,6 +189,7 @@ impl Arena {
         self.allocate(area, usual_bytes.clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX).max(size_bytes))
     }
 
+    #[cold]
     fn allocate(&mut self, area: Area, size_bytes: usize) -> usize {
         let number = self.vacant.pop().unwrap_or(self.segments.len());
         assert!(number < SEGMENTS_MAX, "a state took steps while it was congested, and ran out of addresses");

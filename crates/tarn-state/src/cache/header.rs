@@ -2,6 +2,7 @@
 
 use crate::marks::{Bitmap, LINE_BYTES, Marks};
 use bytemuck::{Pod, Zeroable};
+use std::num::NonZeroU32;
 
 pub(crate) const HEADER_BYTES: usize = size_of::<Header>();
 /// A row's size is a multiple of this, which leaves its low bits for flags and lets 32 bits address 64 GiB.
@@ -26,8 +27,10 @@ pub(crate) struct Header {
     size_and_flags: u32,
     key_bytes: u32,
     body_bytes: u32,
-    /// Its number among the changes, if the entry there points back at it.
-    pub change: u32,
+    /// The number of its entry among the [changes](crate::changes).
+    pub change: Option<NonZeroU32>,
+    /// The number of the last [handle](super::handles) that it had.
+    pub(super) handle: u32,
     /// The generation in which it was last changed or loaded, or the one after that of the last sweep to take it.
     pub generation: u32,
 }
@@ -36,10 +39,12 @@ const FLAGS: u32 = ALIGN_BYTES as u32 - 1;
 
 impl Header {
     /// For a row with an empty body, and room for one of `room_bytes`.
+    #[inline]
     pub fn new(key: &[u8], room_bytes: usize, generation: u32) -> Header {
         Header { key_bytes: narrow(key.len()), generation, ..Header::default() }.with_room(room_bytes)
     }
 
+    #[inline]
     pub(super) fn with_room(self, room_bytes: usize) -> Header {
         let unmarked_bytes = self.marks_offset() + room_bytes;
         let size_bytes = (unmarked_bytes + 2 * unmarked_bytes.div_ceil(LINE_BYTES - 2)).next_multiple_of(ALIGN_BYTES);

@@ -1,95 +1,128 @@
 //! From a key's hash to its row's address.
 //!
 //! Unlike a library's table, this one can prefetch, and it is split into shards that grow one at a time, so that no
-//! insertion moves millions of entries.
+//! insertion moves millions of entries. A *bucket* is one cache line, whose hashes are compared all at once.
 
 use super::arena::Address;
 use super::prefetch;
 use std::num::NonZeroU32;
+use wide::u32x8;
 
-/// A key's hash. Its high bits pick a shard and its low bits a place, so the index can grow without reading any key.
+/// A key's hash. Its high bits pick a shard and its low bits a bucket, so the index can grow without reading any key.
 pub(crate) type Hash = NonZeroU32;
-
-type Entry = Option<(Hash, Address)>;
 
 const SHARD_BITS: u32 = 8;
 /// A smaller index has one shard, so that a small state stays small.
 const SHARDED_FROM_ROWS: usize = 4096;
-const PLACES_MIN: usize = 8;
+const BUCKET_PLACES: usize = 8;
+/// In place of a hash.
+const EMPTY: u32 = 0;
 
 pub(super) struct Index {
     shards: Vec<Shard>,
     rows: usize,
-    places: usize,
+    buckets: usize,
 }
 
-/// Open addressing with linear probing. Its length is a power of two, and it is never full.
+/// A row's entry is in the first bucket from its home that had room. The length is a power of two, and not all are full.
 struct Shard {
-    entries: Box<[Entry]>,
+    buckets: Box<[Bucket]>,
     rows: usize,
 }
 
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+struct Bucket {
+    hashes: [u32; BUCKET_PLACES],
+    addresses: [Address; BUCKET_PLACES],
+}
+
+/// Some places of a bucket, with a bit for each.
+#[derive(Clone, Copy)]
+struct Places(u32);
+
 impl Default for Index {
     fn default() -> Index {
-        Index { shards: vec![Shard::new(PLACES_MIN)], rows: 0, places: PLACES_MIN }
+        Index { shards: vec![Shard::new(1)], rows: 0, buckets: 1 }
     }
 }
 
 impl Index {
-    #[inline]
+    #[inline(always)]
     fn shard_of(&self, hash: Hash) -> usize {
         (hash.get() >> (u32::BITS - SHARD_BITS)) as usize & (self.shards.len() - 1)
     }
 
-    #[inline]
+    /// The next bucket too: that costs little, while waiting for it costs as much as finding twenty rows.
+    #[inline(always)]
     pub fn prefetch(&self, hash: Hash) {
         let shard = &self.shards[self.shard_of(hash)];
-        prefetch::stretch(shard.entries[shard.home(hash)..].as_ptr().cast(), 2 * size_of::<Entry>());
+        prefetch::stretch(shard.buckets.as_ptr().wrapping_add(shard.home(hash.get())).cast(), size_of::<Bucket>() + 1);
+    }
+
+    /// The first row with this hash, or else `otherwise`. It has no branch on which, since that cannot be predicted.
+    #[inline(always)]
+    pub fn guess(&self, hash: Hash, otherwise: Address) -> Address {
+        let shard = &self.shards[self.shard_of(hash)];
+        let mut number = shard.home(hash.get());
+        loop {
+            let bucket = &shard.buckets[number];
+            let Places(found) = bucket.places_of(hash.get());
+            if found | bucket.places_of(EMPTY).0 != 0 {
+                let address = bucket.addresses[found.trailing_zeros() as usize % BUCKET_PLACES];
+                return std::hint::select_unpredictable(found != 0, address, otherwise);
+            }
+            number = shard.wrap(number + 1);
+        }
     }
 
     /// The first row with this hash that `is_wanted`.
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, hash: Hash, is_wanted: impl Fn(Address) -> bool) -> Option<Address> {
         let shard = &self.shards[self.shard_of(hash)];
-        shard.entries[shard.probe(hash, |entry| entry.0 == hash && is_wanted(entry.1))].map(|entry| entry.1)
+        shard.probe(hash.get(), is_wanted).map(|(number, place)| shard.buckets[number].addresses[place])
     }
 
+    #[inline]
     pub fn insert(&mut self, hash: Hash, address: Address) {
         if self.shards.len() == 1 && self.rows == SHARDED_FROM_ROWS {
             self.split();
         }
         let number = self.shard_of(hash);
         let shard = &mut self.shards[number];
-        if 4 * (shard.rows + 1) > 3 * shard.entries.len() {
-            self.places += shard.entries.len();
-            shard.resize(2 * shard.entries.len());
+        if 4 * (shard.rows + 1) > 3 * BUCKET_PLACES * shard.buckets.len() {
+            self.buckets += shard.buckets.len();
+            shard.resize(2 * shard.buckets.len());
         }
-        shard.insert(hash, address);
+        shard.insert(hash.get(), address);
         self.rows += 1;
     }
 
+    #[inline]
     pub fn replace(&mut self, hash: Hash, from: Address, to: Address) {
         let number = self.shard_of(hash);
         let shard = &mut self.shards[number];
-        shard.entries[shard.place_of(hash, from)] = Some((hash, to));
+        let (number, place) = shard.entry_of(hash, from);
+        shard.buckets[number].addresses[place] = to;
     }
 
     pub fn remove(&mut self, hash: Hash, address: Address) {
         let number = self.shard_of(hash);
         let shard = &mut self.shards[number];
-        shard.remove(shard.place_of(hash, address));
+        shard.remove(shard.entry_of(hash, address));
         self.rows -= 1;
-        if 8 * shard.rows < shard.entries.len() && shard.entries.len() > PLACES_MIN {
-            shard.resize(shard.entries.len() / 2);
-            self.places -= shard.entries.len();
+        if shard.rows < shard.buckets.len() && shard.buckets.len() > 1 {
+            shard.resize(shard.buckets.len() / 2);
+            self.buckets -= shard.buckets.len();
         }
     }
 
+    #[cold]
     fn split(&mut self) {
-        let shards = (0..1 << SHARD_BITS).map(|_| Shard::new(PLACES_MIN)).collect();
-        let whole = std::mem::replace(self, Index { shards, rows: 0, places: PLACES_MIN << SHARD_BITS });
-        for &(hash, address) in whole.shards[0].entries.iter().flatten() {
-            self.insert(hash, address);
+        let shards = (0..1 << SHARD_BITS).map(|_| Shard::new(1)).collect();
+        let whole = std::mem::replace(self, Index { shards, rows: 0, buckets: 1 << SHARD_BITS });
+        for (hash, address) in whole.shards[0].entries() {
+            self.insert(Hash::new(hash).expect("the place is not empty"), address);
         }
     }
 
@@ -98,64 +131,155 @@ impl Index {
     }
 
     pub fn allocated_bytes(&self) -> usize {
-        self.places * size_of::<Entry>()
+        self.buckets * size_of::<Bucket>()
     }
 }
 
 impl Shard {
-    fn new(places: usize) -> Shard {
-        Shard { entries: vec![None; places].into(), rows: 0 }
+    fn new(buckets: usize) -> Shard {
+        Shard { buckets: vec![Bucket::default(); buckets].into(), rows: 0 }
     }
 
-    #[inline]
-    fn wrap(&self, place: usize) -> usize {
-        place & (self.entries.len() - 1)
+    #[inline(always)]
+    fn wrap(&self, number: usize) -> usize {
+        number & (self.buckets.len() - 1)
     }
 
-    #[inline]
-    fn home(&self, hash: Hash) -> usize {
-        self.wrap(hash.get() as usize)
+    #[inline(always)]
+    fn home(&self, hash: u32) -> usize {
+        self.wrap(hash as usize)
     }
 
-    /// The first place from the hash's home that is empty or `is_wanted`.
-    #[inline]
-    fn probe(&self, hash: Hash, is_wanted: impl Fn((Hash, Address)) -> bool) -> usize {
-        let mut place = self.home(hash);
-        while self.entries[place].is_some_and(|entry| !is_wanted(entry)) {
-            place = self.wrap(place + 1);
+    /// The bucket and the place of the first entry with this hash that `is_wanted`.
+    #[inline(always)]
+    fn probe(&self, hash: u32, is_wanted: impl Fn(Address) -> bool) -> Option<(usize, usize)> {
+        let mut number = self.home(hash);
+        loop {
+            let bucket = &self.buckets[number];
+            for place in bucket.places_of(hash) {
+                if is_wanted(bucket.addresses[place]) {
+                    return Some((number, place));
+                }
+            }
+            if !bucket.is_full() {
+                return None;
+            }
+            number = self.wrap(number + 1);
         }
-        place
     }
 
-    fn place_of(&self, hash: Hash, address: Address) -> usize {
-        let place = self.probe(hash, |entry| entry.1 == address);
-        assert!(self.entries[place].is_some(), "every live row is in the index");
-        place
+    #[inline]
+    fn entry_of(&self, hash: Hash, address: Address) -> (usize, usize) {
+        self.probe(hash.get(), |other| other == address).expect("every live row is in the index")
     }
 
-    fn insert(&mut self, hash: Hash, address: Address) {
-        self.entries[self.probe(hash, |_| false)] = Some((hash, address));
+    #[inline]
+    fn insert(&mut self, hash: u32, address: Address) {
         self.rows += 1;
+        let mut number = self.home(hash);
+        loop {
+            let bucket = &mut self.buckets[number];
+            if let Some(place) = bucket.places_of(EMPTY).next() {
+                return bucket.put(place, hash, address);
+            }
+            number = self.wrap(number + 1);
+        }
     }
 
     /// Moves later entries back into the gap, so that probes need no tombstones.
-    fn remove(&mut self, mut gap: usize) {
-        let mut place = self.wrap(gap + 1);
-        while let Some((hash, _)) = self.entries[place] {
-            if self.wrap(place.wrapping_sub(self.home(hash))) >= self.wrap(place.wrapping_sub(gap)) {
-                self.entries[gap] = self.entries[place];
-                gap = place;
-            }
-            place = self.wrap(place + 1);
+    fn remove(&mut self, (mut number, mut place): (usize, usize)) {
+        while let Some((later_number, later_place)) = self.entry_that_passed(number) {
+            let later = self.buckets[later_number];
+            self.buckets[number].put(place, later.hashes[later_place], later.addresses[later_place]);
+            (number, place) = (later_number, later_place);
         }
-        self.entries[gap] = None;
+        self.buckets[number].hashes[place] = EMPTY;
         self.rows -= 1;
     }
 
-    fn resize(&mut self, places: usize) {
-        let old = std::mem::replace(self, Shard::new(places));
-        for &(hash, address) in old.entries.iter().flatten() {
-            self.insert(hash, address);
+    /// An entry that can be found only as long as this bucket is full.
+    fn entry_that_passed(&self, mut number: usize) -> Option<(usize, usize)> {
+        let mut distance = 0;
+        while self.buckets[number].is_full() {
+            (number, distance) = (self.wrap(number + 1), distance + 1);
+            let bucket = &self.buckets[number];
+            let has_passed = |place: &usize| self.wrap(number.wrapping_sub(bucket.hashes[*place] as usize)) >= distance;
+            if let Some(place) = bucket.taken_places().find(has_passed) {
+                return Some((number, place));
+            }
+        }
+        None
+    }
+
+    fn entries(&self) -> impl Iterator<Item = (u32, Address)> {
+        self.buckets.iter().flat_map(|it| it.taken_places().map(|place| (it.hashes[place], it.addresses[place])))
+    }
+
+    #[inline(never)]
+    fn resize(&mut self, buckets: usize) {
+        let old = std::mem::replace(self, Shard::new(buckets));
+        old.entries().for_each(|(hash, address)| self.insert(hash, address));
+    }
+}
+
+impl Bucket {
+    #[inline(always)]
+    fn places_of(&self, hash: u32) -> Places {
+        Places(u32x8::from_array(self.hashes).simd_eq(u32x8::splat(hash)).to_bitmask())
+    }
+
+    #[inline]
+    fn taken_places(&self) -> Places {
+        Places(self.places_of(EMPTY).0 ^ ((1 << BUCKET_PLACES) - 1))
+    }
+
+    #[inline(always)]
+    fn is_full(&self) -> bool {
+        self.places_of(EMPTY).0 == 0
+    }
+
+    #[inline(always)]
+    fn put(&mut self, place: usize, hash: u32, address: Address) {
+        (self.hashes[place], self.addresses[place]) = (hash, address);
+    }
+}
+
+impl Iterator for Places {
+    type Item = usize;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<usize> {
+        let place = NonZeroU32::new(self.0)?.trailing_zeros() as usize % BUCKET_PLACES;
+        self.0 &= self.0 - 1;
+        Some(place)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// With few hashes, entries run over many buckets and round the end of their shard.
+    #[test]
+    fn every_entry_is_found_while_others_come_and_go() {
+        for (seed, hash_count, rows_max) in [(1, 3, 100), (2, 40, 300), (3, 1 << 20, 6000)] {
+            let (mut random, mut index, mut model) = (fastrand::Rng::with_seed(seed), Index::default(), Vec::new());
+            for turn in 0..4 * rows_max {
+                if model.is_empty() || (random.u8(..8) == 0) == (turn >= 2 * rows_max) {
+                    let hash = Hash::new(random.u32(1..=hash_count).wrapping_mul(0x9e37_79bf)).unwrap();
+                    index.insert(hash, Address(turn));
+                    model.push((hash, Address(turn)));
+                } else {
+                    let (hash, address) = model.swap_remove(random.usize(..model.len()));
+                    index.remove(hash, address);
+                    assert_eq!(index.find(hash, |other| other == address), None);
+                }
+                for &(hash, address) in model.iter().take_while(|_| turn % (rows_max / 100) == 0) {
+                    assert_eq!(index.find(hash, |other| other == address), Some(address));
+                    assert_eq!(Some(index.guess(hash, Address(u32::MAX))), index.find(hash, |_| true));
+                }
+                assert_eq!(index.rows(), model.len());
+            }
         }
     }
 }

@@ -2,15 +2,18 @@
 
 const LINE_BYTES: usize = 64;
 /// Beyond this the processor's own prefetcher has taken over.
-const STRETCH_BYTES_MAX: usize = 512;
+const STRETCH_BYTES_MAX: usize = 2560;
 
 /// Starts loading the first lines of a stretch of memory. Any address will do.
-#[inline]
+#[inline(always)]
 pub(super) fn stretch(start: *const u8, length_bytes: usize) {
-    let skew = start.addr() % LINE_BYTES;
-    for offset in (0..skew + length_bytes.min(STRETCH_BYTES_MAX)).step_by(LINE_BYTES) {
-        line(start.wrapping_sub(skew).wrapping_add(offset));
+    // The number of hints depends on the length alone, so the loop's end is predicted.
+    let (mut offset, last) = (0, length_bytes.clamp(1, STRETCH_BYTES_MAX) - 1);
+    while offset < last {
+        line(start.wrapping_add(offset));
+        offset += LINE_BYTES;
     }
+    line(start.wrapping_add(last));
 }
 
 #[inline]

@@ -16,8 +16,8 @@ pub use standby::Mark;
 
 use crate::Chore;
 use crate::backlog::Backlog;
-use crate::cache::{Address, Area, Cache, Flag};
-use crate::changes::{Changes, Row};
+use crate::cache::{Address, Area, Cache, Flag, Row, RowMut};
+use crate::changes::Changes;
 use crate::pool::{Account, Pool};
 use crate::snapshot::PendingSnapshot;
 use crate::store::{Job, Reading, Store};
@@ -134,7 +134,7 @@ impl State {
     pub fn cut(&mut self, wanted: bool) -> Vec<Bytes> {
         self.end_step();
         self.leads = true;
-        let chunks = self.changes.cut(wanted, &self.cache.arena);
+        let chunks = self.changes.cut(wanted, &mut self.cache.arena, self.usual_row_bytes);
         self.count_cut(chunks)
     }
 
@@ -255,33 +255,37 @@ impl State {
     }
 
     /// Must be called before a row's body changes.
-    #[inline]
-    fn make_dirty(&mut self, address: Address) {
+    #[inline(always)]
+    fn make_dirty(&mut self, address: Address) -> (RowMut<'_>, &mut Changes) {
         self.writes += 1;
-        self.sweeps.collect(&mut self.cache.arena, address);
-        let header = self.cache.arena.row_mut(address).header;
-        if header.generation <= self.marked {
-            // The row is in the primary's files of that mark, which may yet become this store's.
-            header.set(Flag::InStore, true);
+        self.pay_sweeps(address);
+        let row = self.cache.arena.row_to_dirty(address, self.sweeps.generation());
+        // The row is in the primary's files of that mark, which may yet become this store's.
+        let was_marked = row.header.generation <= self.marked;
+        row.header.set(Flag::InStore, row.header.is(Flag::InStore) | was_marked);
+        row.header.set(Flag::Dirty, true);
+        row.header.generation = self.sweeps.generation();
+        (row, &mut self.changes)
+    }
+
+    #[inline(always)]
+    fn pay_sweeps(&mut self, address: Address) {
+        if !self.sweeps.is_idle() {
+            std::hint::cold_path();
+            self.sweeps.collect(&mut self.cache.arena, address);
         }
-        self.cache.arena.mark_dirty(address, self.sweeps.generation());
     }
 
     fn relocate(&mut self, from: Address, area: Area, room_bytes: usize) -> Address {
-        self.sweeps.collect(&mut self.cache.arena, from);
-        let row = self.changes.find(from, self.cache.arena.row(from).header);
+        self.pay_sweeps(from);
         let to = self.cache.relocate(from, area, room_bytes);
-        if let Some(row) = row {
-            self.changes.get_mut(row).address = to;
-        }
+        self.changes.note_move(self.cache.arena.row(to).header, to);
         to
     }
 
     /// The row must be void, or in the store as it is.
     fn remove(&mut self, address: Address) {
-        if let Some(row) = self.changes.find(address, self.cache.arena.row(address).header) {
-            self.changes.retire(row, &self.cache.arena);
-        }
+        self.changes.retire(self.cache.arena.row_mut(address));
         self.cache.remove(address);
     }
 }

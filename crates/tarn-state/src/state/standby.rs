@@ -5,17 +5,13 @@
 
 use super::{State, room_for};
 use crate::Chore;
-use crate::cache::{Address, Area, Flag, Hash, Header, LEAD_KEYS};
-use crate::changes::records_of;
+use crate::cache::{Address, Area, BATCH_KEYS, Flag, Hash, Header, copy_bytes};
+use crate::changes::{PREFETCHED_WHOLE_BYTES_MAX, records_of};
 use crate::error::{Error, Result};
 use crate::snapshot::Snapshot;
 use crate::store::{Job, Written};
 use crate::sweep::Kind;
-use std::collections::VecDeque;
 use tarn_segments::Record;
-
-/// Loading a few lines too many costs less than reading a patch to see which are needed.
-const PREFETCHED_WHOLE_BYTES_MAX: usize = 128;
 
 /// A moment in one standby's history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,28 +81,27 @@ impl State {
     }
 
     pub(super) fn apply_records(&mut self, mut records: &[u8], stored: Stored) -> Result<()> {
-        let mut coming = VecDeque::with_capacity(2 * LEAD_KEYS + 1);
-        // How many of those have had their rows prefetched.
-        let mut prefetched = 0;
-        loop {
-            while coming.len() < 2 * LEAD_KEYS && !records.is_empty() {
+        let mut batch = Vec::with_capacity(BATCH_KEYS);
+        while !records.is_empty() {
+            batch.clear();
+            while batch.len() < BATCH_KEYS && !records.is_empty() {
                 let record = Record::take(&mut records).ok_or_else(cut_short)?;
-                coming.push_back((self.cache.prepare(record.key), record));
+                batch.push((self.cache.prepare(record.key), record));
             }
-            while prefetched < coming.len().min(LEAD_KEYS) {
-                let (hash, record) = &coming[prefetched];
-                self.prefetch_target(*hash, record);
-                prefetched += 1;
+            let mut address = Address::default();
+            for (hash, record) in &batch {
+                address = self.cache.guess(*hash, address);
+                self.prefetch_target(address, record);
             }
-            let Some((hash, record)) = coming.pop_front() else { return Ok(()) };
-            prefetched -= 1;
-            self.apply_record(hash, &record, stored)?;
+            for (hash, record) in &batch {
+                self.apply_record(*hash, record, stored)?;
+            }
         }
+        Ok(())
     }
 
     #[inline]
-    fn prefetch_target(&self, hash: Hash, record: &Record<'_>) {
-        let Some(address) = self.cache.guess(hash) else { return };
+    fn prefetch_target(&self, address: Address, record: &Record<'_>) {
         // A patch may claim any length until it has been checked against its row, and this is only a hint.
         let body_offset = Header::new(record.key, room_for(record.body_bytes.min(1 << 30)), 0).body_offset();
         if !record.is_patch || record.body_bytes <= PREFETCHED_WHOLE_BYTES_MAX {
@@ -118,7 +113,7 @@ impl State {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn apply_record(&mut self, hash: Hash, record: &Record<'_>, stored: Stored) -> Result<()> {
         let found = self.cache.find(hash, record.key);
         if found.is_none() && !self.holds_all() {
@@ -141,18 +136,21 @@ impl State {
             address = self.relocate(address, Area::Log, room_for(record.body_bytes));
         }
         let mut row = self.cache.arena.row_mut(address);
-        record.write_into(row.resize(record.body_bytes));
+        row.resize(record.body_bytes);
+        let (mut marks, body) = row.marks_and_body();
+        // A primary marks the end of a body whose length has changed, so no patch is without a stretch.
+        if record.is_patch {
+            for (start, bytes) in record.stretches() {
+                copy_bytes(&mut body[start..][..bytes.len()], bytes);
+                marks.mark(start..start + bytes.len());
+            }
+        } else {
+            copy_bytes(body, record.data);
+            marks.mark(0..if stored == Stored::NotYet { record.body_bytes } else { 0 });
+        }
         match stored {
             Stored::Already => row.header.set(Flag::InStore, record.body_bytes > 0),
-            Stored::NotYet => {
-                row.header.set(Flag::Reused, found.is_some());
-                let mut marks = row.marks();
-                // A primary marks the end of a body whose length has changed, so no patch is without a stretch.
-                match record.is_patch {
-                    true => record.stretches().for_each(|(start, bytes)| marks.mark(start..start + bytes.len())),
-                    false => marks.mark(0..record.body_bytes),
-                }
-            }
+            Stored::NotYet => row.header.set(Flag::Reused, found.is_some()),
         }
         if row.header.is_void() {
             self.remove(address);

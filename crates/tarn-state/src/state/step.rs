@@ -1,15 +1,21 @@
 //! What a primary's step does with its rows.
 
 use super::{State, room_for};
-use crate::cache::{Address, Area, Flag, Hash, Header, LEAD_KEYS};
-use crate::changes::{HEAD_BYTES, Row};
+use crate::cache::{Address, Area, BATCH_KEYS, Flag, Hash, Header, Row, RowMut, copy_bytes, same_bytes};
+use crate::changes::HEAD_BYTES;
 use crate::error::Result;
+use crate::marks::STRIDE_BYTES;
 use crate::slots::{self, Label};
 use std::ops::Range;
 use std::time::Instant;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// The room that a new row has before it first moves.
+/// The least room that a new row has before it first moves.
 const NEW_ROOM_BYTES: usize = 64;
+/// New rows get as much room as the others mostly need, until a step's have taken about this much.
+const NEW_ROOMS_BYTES_MAX: usize = 1 << 20;
+/// Rows of this size start loading whole as they are resolved. Larger ones would push each other out of the processor's cache.
+const LOADED_WHOLE_BYTES_MAX: usize = 640;
 
 impl State {
     /// Appends one handle to `rows` for each key, whether or not it has a row yet. Within a step, equal keys give equal
@@ -17,52 +23,78 @@ impl State {
     ///
     /// An error ends the step.
     pub fn resolve(&mut self, keys: &[&[u8]], rows: &mut Vec<Row>) -> Result<()> {
-        (self.is_in_step, self.leads) = (true, true);
-        rows.reserve(keys.len());
-        self.usual_row_bytes = self.cache.usual_row_bytes();
-        let (first_new, mut hashes) = (self.unsettled.len(), [Hash::MIN; 2 * LEAD_KEYS]);
-        for turn in 0..keys.len() + hashes.len() {
-            let behind = |count: usize| Some((keys.get(turn.checked_sub(count)?)?, (turn - count) % (2 * LEAD_KEYS)));
-            if let Some((key, place)) = behind(2 * LEAD_KEYS) {
-                rows.push(self.resolve_one(hashes[place], key));
-            }
-            if let Some((_, place)) = behind(LEAD_KEYS)
-                && let Some(address) = self.cache.guess(hashes[place])
-            {
-                // The first rows will be used at once. Of the rest only the keys and marks are needed yet, and `prefetch` does more.
-                let wanted_bytes =
-                    if turn < 2 * LEAD_KEYS { self.usual_row_bytes } else { self.usual_row_bytes.min(HEAD_BYTES) };
-                self.cache.arena.prefetch(address, 0..wanted_bytes);
-            }
-            if let Some((key, place)) = behind(0) {
-                hashes[place] = self.cache.prepare(key);
-            }
+        let first_new = self.begin_resolving();
+        let mut hashes = [Hash::MIN; BATCH_KEYS];
+        for keys in keys.chunks(BATCH_KEYS) {
+            self.prefetch_batch(keys, &mut hashes);
+            rows.extend(hashes.iter().zip(keys).map(|(hash, key)| self.open_row(*hash, key)));
         }
+        self.end_resolving(first_new)
+    }
+
+    /// The same for a key that cannot be known ahead.
+    pub fn resolve_one(&mut self, key: &[u8]) -> Result<Row> {
+        let first_new = self.begin_resolving();
+        let row = self.open_row(self.cache.prepare(key), key);
+        self.end_resolving(first_new).map(|()| row)
+    }
+
+    /// Starts loading into the processor's cache what resolving these keys would wait for. A wrong guess costs only time.
+    pub fn prefetch_keys(&self, keys: &[&[u8]]) {
+        keys.chunks(BATCH_KEYS).for_each(|keys| self.prefetch_batch(keys, &mut [Hash::MIN; BATCH_KEYS]));
+    }
+
+    fn prefetch_batch(&self, keys: &[&[u8]], hashes: &mut [Hash; BATCH_KEYS]) {
+        let wanted_bytes =
+            if self.usual_row_bytes <= LOADED_WHOLE_BYTES_MAX { self.usual_row_bytes } else { HEAD_BYTES };
+        hashes.iter_mut().zip(keys).for_each(|(hash, key)| *hash = self.cache.prepare(key));
+        let mut address = Address::default();
+        for hash in &hashes[..keys.len()] {
+            address = self.cache.guess(*hash, address);
+            self.cache.arena.prefetch(address, 0..wanted_bytes);
+        }
+    }
+
+    #[inline]
+    fn begin_resolving(&mut self) -> usize {
+        if !self.is_in_step {
+            self.usual_row_bytes = self.cache.usual_row_bytes();
+        }
+        (self.is_in_step, self.leads) = (true, true);
+        self.unsettled.len()
+    }
+
+    #[inline]
+    fn end_resolving(&mut self, first_new: usize) -> Result<()> {
         if self.holds_all() || first_new == self.unsettled.len() {
             return Ok(());
         }
         self.load(self.unsettled[first_new..].to_vec()).inspect_err(|_| self.end_step())
     }
 
-    #[inline]
-    fn resolve_one(&mut self, hash: Hash, key: &[u8]) -> Row {
+    #[inline(always)]
+    fn open_row(&mut self, hash: Hash, key: &[u8]) -> Row {
         let Some(address) = self.cache.find(hash, key) else { return self.add_empty(hash, key) };
-        let row = self.cache.arena.row_mut(address);
-        row.header.set(Flag::Reused, true);
-        self.changes.find(address, row.header).unwrap_or_else(|| self.changes.add(address, row))
+        let header = self.cache.arena.row_mut(address).header;
+        header.set(Flag::Reused, true);
+        self.cache.handles.open(address, header)
     }
 
+    #[inline(never)]
     fn add_empty(&mut self, hash: Hash, key: &[u8]) -> Row {
-        let header = Header::new(key, NEW_ROOM_BYTES, self.sweeps.generation());
+        let is_affordable =
+            self.holds_all() && (self.unsettled.len() + 64) * self.usual_row_bytes <= NEW_ROOMS_BYTES_MAX;
+        let room_bytes = NEW_ROOM_BYTES.max(if is_affordable { self.usual_row_bytes } else { 0 });
+        let header = Header::new(key, room_bytes, self.sweeps.generation());
         let address = self.cache.insert(Area::Scratch, hash, header, key);
-        let row = self.changes.add(address, self.cache.arena.row_mut(address));
+        let row = self.cache.handles.open(address, self.cache.arena.row_mut(address).header);
         self.unsettled.push(row);
         row
     }
 
     /// Fills new, empty rows with whatever the store has for them.
     fn load(&mut self, rows: Vec<Row>) -> Result<()> {
-        let keys = rows.iter().map(|&row| self.cache.arena.row(self.changes.get(row).address).key());
+        let keys = rows.iter().map(|&row| self.cache.row(row).key());
         let claims: Vec<_> = keys.clone().map(|key| self.ahead.claim(key)).collect();
         let unforeseen: Vec<_> = keys.zip(&claims).filter(|(_, claim)| claim.is_none()).map(|(key, _)| key).collect();
         let awaited = unforeseen.len() + claims.iter().flatten().filter(|(reading, _)| !reading.is_done()).count();
@@ -86,90 +118,120 @@ impl State {
 
     fn fill(&mut self, row: Row, body: Option<&[u8]>) {
         let Some(body) = body else { return };
-        let address = self.relocate(self.changes.get(row).address, Area::Log, room_for(body.len()));
+        let address = self.relocate(self.cache.handles.address_of(row), Area::Log, room_for(body.len()));
         let mut cached = self.cache.arena.row_mut(address);
         cached.resize(body.len()).copy_from_slice(body);
         cached.header.set(Flag::InStore, true);
-        self.changes.get_mut(row).existed = true;
         self.count_loaded_row();
     }
 
     /// Starts loading a row that will be used a few rows from now, so that the wait overlaps with the work on those.
     #[inline]
     pub fn prefetch(&self, row: Row) {
-        self.cache.arena.prefetch(self.changes.get(row).address, 0..self.usual_row_bytes);
+        self.cache.arena.prefetch(self.cache.handles.address_of(row), 0..self.usual_row_bytes);
+    }
+
+    /// Counts the step's different rows from zero, in the order in which they were first resolved.
+    #[inline]
+    pub fn place_in_step(&self, row: Row) -> usize {
+        self.cache.handles.place_of(row)
     }
 
     /// The value in one slot of a row.
     #[inline(always)]
     pub fn get(&self, row: Row, slot: u8) -> Option<&[u8]> {
-        let body = self.cache.arena.row(self.changes.get(row).address).body();
+        let body = self.cache.row(row).body();
         slots::find(body, slot).map(|span| &body[span.value])
     }
 
     /// The key that a row was resolved by.
     #[inline]
     pub fn key(&self, row: Row) -> &[u8] {
-        self.cache.arena.row(self.changes.get(row).address).key()
+        self.cache.row(row).key()
     }
 
-    /// Puts a value, which may be empty, in one slot of a row. It is cheapest if the length stays the same.
+    /// Puts a value, which may be empty, in one slot of a row. It is cheapest if the length stays the same, and adds
+    /// nothing to the next cut if the value does.
     pub fn set(&mut self, row: Row, slot: u8, value: &[u8]) {
-        let address = self.begin_write(row);
-        let mut cached = self.cache.arena.row_mut(address);
-        let (mut marks, body) = cached.marks_and_body();
+        self.write(row, slot, value, |_, _| ());
+    }
+
+    /// As [`set`](State::set), and gives a hash of the key and the *change*. Where the old value is the same, it tells one
+    /// new value from another as well as a hash of the whole would.
+    pub fn set_and_hash(&mut self, row: Row, slot: u8, value: &[u8]) -> u64 {
+        let mut sum = 0u64;
+        let is_in_place = self.write(row, slot, value, |place, stride| {
+            // Seeds that are so alike could cancel a small difference between two strides.
+            sum = sum.wrapping_add(xxh3_64_with_seed(stride, xxh3_64(&(place as u64).to_le_bytes())));
+        });
+        xxh3_64_with_seed(self.key(row), if is_in_place && value.len() >= STRIDE_BYTES { sum } else { xxh3_64(value) })
+    }
+
+    /// True if the slot had a value of the same length. Only then is `on_change` [used](crate::marks::Marks::overwrite).
+    #[inline(always)]
+    fn write(&mut self, row: Row, slot: u8, value: &[u8], on_change: impl FnMut(usize, &[u8; STRIDE_BYTES])) -> bool {
+        let address = self.cache.handles.address_of(row);
+        let body = self.cache.arena.row(address).body();
         let old = match slots::find(body, slot) {
             Some(span) if span.value.len() == value.len() => {
-                return marks.overwrite(body, span.value.start, value);
+                if !same_bytes(&body[span.value.clone()], value) {
+                    let mut cached = self.begin_write(address);
+                    let (mut marks, body) = cached.marks_and_body();
+                    marks.overwrite(body, span.value.start, value, on_change);
+                }
+                return true;
             }
             Some(span) => span.start..span.value.end,
             None => body.len()..body.len(),
         };
         self.splice(row, old, Label::new(slot, value).bytes(), value);
+        false
     }
 
     /// Takes the value out of one slot of a row. A row with no values left is deleted.
     pub fn clear(&mut self, row: Row, slot: u8) {
-        let address = self.changes.get(row).address;
-        if let Some(span) = slots::find(self.cache.arena.row(address).body(), slot) {
-            self.begin_write(row);
+        if let Some(span) = slots::find(self.cache.row(row).body(), slot) {
             self.splice(row, span.start..span.value.end, &[], &[]);
         }
     }
 
-    #[inline]
-    fn begin_write(&mut self, row: Row) -> Address {
-        let change = self.changes.get_mut(row);
-        change.is_written = true;
-        let address = change.address;
-        self.make_dirty(address);
-        address
+    #[inline(always)]
+    fn begin_write(&mut self, address: Address) -> RowMut<'_> {
+        let (mut row, changes) = self.make_dirty(address);
+        changes.note_write(address, &mut row);
+        row
     }
 
     /// Replaces the stretch `old` of a body with a label and a value, of another length.
+    #[inline(never)]
     fn splice(&mut self, row: Row, old: Range<usize>, label: &[u8], value: &[u8]) {
-        let old_bytes = self.cache.arena.row(self.changes.get(row).address).header.body_bytes();
-        let new_end = old.start + label.len() + value.len();
+        let old_bytes = self.begin_write(self.cache.handles.address_of(row)).header.body_bytes();
+        let (value_start, new_end) = (old.start + label.len(), old.start + label.len() + value.len());
         let new_bytes = new_end + old_bytes - old.end;
         let address = self.make_room(row, new_bytes);
 
         let mut cached = self.cache.arena.row_mut(address);
-        cached.resize(old_bytes.max(new_bytes)).copy_within(old.end..old_bytes, new_end);
+        if old.end < old_bytes {
+            cached.resize(old_bytes.max(new_bytes)).copy_within(old.end..old_bytes, new_end);
+        }
         cached.resize(new_bytes);
         let (mut marks, body) = cached.marks_and_body();
-        marks.overwrite(body, old.start, label);
+        copy_bytes(&mut body[old.start..value_start], label);
         // Beyond the old stretch there is nothing to compare with.
-        let value_start = old.start + label.len();
         let (compared, added) = value.split_at(old.end.saturating_sub(value_start).min(value.len()));
-        marks.overwrite(body, value_start, compared);
-        body[new_end - added.len()..new_end].copy_from_slice(added);
+        if !old.is_empty() {
+            marks.mark(old.start..value_start);
+            marks.overwrite(body, value_start, compared, |_, _| ());
+            marks.mark_end(new_bytes);
+        }
+        copy_bytes(&mut body[new_end - added.len()..new_end], added);
         marks.mark(old.end.min(new_end)..new_bytes);
-        marks.mark_end(new_bytes);
     }
 
     /// Makes sure that a body of this length fits, and that the row is looked at again if its place will not do.
+    #[inline]
     fn make_room(&mut self, row: Row, body_bytes: usize) -> Address {
-        let address = self.changes.get(row).address;
+        let address = self.cache.handles.address_of(row);
         let header = *self.cache.arena.row(address).header;
         if self.cache.arena.area_of(address) == Area::Log && (body_bytes == 0 || !header.suits(body_bytes)) {
             self.unsettled.push(row);
@@ -186,20 +248,25 @@ impl State {
             return;
         }
         let mut unsettled = std::mem::take(&mut self.unsettled);
-        for (place, &row) in unsettled.iter().enumerate() {
-            if let Some(later) = unsettled.get(place + LEAD_KEYS).and_then(|&later| self.changes.address_of(later)) {
-                self.cache.prepare_to_move(later);
-            }
-            let Some(address) = self.changes.address_of(row) else { continue };
-            let header = *self.cache.arena.row(address).header;
-            if header.is_void() {
-                self.remove(address);
-            } else if self.cache.arena.area_of(address) == Area::Scratch || !header.suits(header.body_bytes()) {
-                self.relocate(address, Area::Log, room_for(header.body_bytes()));
-            }
+        for batch in unsettled.chunks(BATCH_KEYS) {
+            batch.iter().for_each(|row| self.cache.prepare_to_move(self.cache.handles.address_of(*row)));
+            batch.iter().for_each(|row| self.settle_row(self.cache.handles.address_of(*row)));
         }
         unsettled.clear();
         self.unsettled = unsettled;
+        self.cache.handles.end_step();
         self.cache.arena.clear_scratch();
+    }
+
+    #[inline]
+    fn settle_row(&mut self, address: Address) {
+        let header = *self.cache.arena.row(address).header;
+        if header.is(Flag::Dead) {
+            // It was listed twice, and has been removed.
+        } else if header.is_void() {
+            self.remove(address);
+        } else if self.cache.arena.area_of(address) == Area::Scratch || !header.suits(header.body_bytes()) {
+            self.relocate(address, Area::Log, room_for(header.body_bytes()));
+        }
     }
 }

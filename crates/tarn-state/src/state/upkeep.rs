@@ -99,7 +99,7 @@ impl State {
         let each_bytes = VISIT_BYTES + self.cache.usual_row_bytes();
         let count_max = (self.account.pool.budget_bytes() / 4).min(CHANGED_BYTES_MAX) / each_bytes;
         let (excess, in_slice) = (self.changes.count().saturating_sub(count_max), SLICE_BYTES.div_ceil(each_bytes));
-        self.changes.retire_oldest(excess.min(in_slice), &self.cache.arena);
+        self.changes.retire_oldest(excess.min(in_slice), &mut self.cache.arena, self.usual_row_bytes);
         excess > in_slice
     }
 
