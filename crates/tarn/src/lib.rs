@@ -62,6 +62,7 @@ pub mod interpreter;
 mod job;
 mod kafka;
 mod keyed;
+mod keys;
 mod launch;
 mod lineage;
 mod loading;

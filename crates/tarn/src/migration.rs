@@ -28,6 +28,10 @@ impl Migration {
         Migration { slot, older, stage: stage.to_owned(), succession: succession.clone() }
     }
 
+    pub fn may_convert(&self) -> bool {
+        !self.older.is_empty()
+    }
+
     /// Brings each row's value up to date.
     #[inline]
     pub fn convert(&self, state: &mut State, rows: impl Iterator<Item = Row> + Clone) -> Result<()> {

@@ -1,5 +1,6 @@
 //! A step's way to its task's state. Every write that a record causes passes here, so that one record's writes can be undone.
 
+use crate::encoding::append;
 use crate::fault::{Fault, Result};
 use crate::operators::ENGINE_SLOT;
 use std::collections::BTreeMap;
@@ -9,6 +10,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// A trial that uses more of its collections than this is given up, so that its cost does not grow with them.
 const SNAPSHOT_BYTES_MAX: usize = 32 << 10;
 
+/// Between steps, what undoes writes keeps no more memory than this.
+const UNDO_BYTES_KEPT: usize = 4 << 10;
+
 pub(crate) struct Rows<'a> {
     state: &'a mut State,
     watch: &'a mut Watch,
@@ -17,8 +21,11 @@ pub(crate) struct Rows<'a> {
 /// What is noted about writes.
 #[derive(Default)]
 pub(crate) struct Watch {
-    /// What the record at hand has overwritten, oldest first.
-    overwritten: Option<Vec<Overwritten>>,
+    is_undoable: bool,
+    /// What the record at hand has overwritten, oldest first, and the bytes of those values.
+    overwritten: Vec<Overwritten>,
+    old_values: Vec<u8>,
+    undo_count: u64,
     /// The sum of all that the running stage has [noted](Rows::note_kept), and what that was before the record at hand.
     kept: u64,
     kept_before: u64,
@@ -37,7 +44,8 @@ pub(crate) struct Snapshot {
 struct Overwritten {
     row: Row,
     slot: u8,
-    value: Option<Vec<u8>>,
+    /// Where its value starts in [`Watch::old_values`], if it had one.
+    start: Option<usize>,
 }
 
 impl<'a> Rows<'a> {
@@ -62,7 +70,7 @@ impl<'a> Rows<'a> {
     }
 
     pub fn resolve(&mut self, key: &[u8]) -> Result<Row> {
-        let row = self.resolve_all(&[key])?[0];
+        let row = self.state.resolve_one(key)?;
         if let Some(snapshot) = self.watch.snapshot.as_mut().filter(|snapshot| !snapshot.values.contains_key(key)) {
             let value = self.state.get(row, ENGINE_SLOT);
             snapshot.size_bytes += key.len() + value.map_or(0, <[u8]>::len);
@@ -106,7 +114,7 @@ impl<'a> Rows<'a> {
         row.into_iter().for_each(|row| self.state.prefetch(row));
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, row: Row, slot: u8) -> Option<&[u8]> {
         self.state.get(row, slot)
     }
@@ -114,17 +122,26 @@ impl<'a> Rows<'a> {
     /// Sets a slot, or with `None` clears it.
     #[inline]
     pub fn put(&mut self, row: Row, slot: u8, value: Option<&[u8]>) {
-        if self.watch.overwritten.is_some() {
+        if self.watch.is_undoable {
             self.note_overwritten(row, slot);
         }
         put(self.state, row, slot, value);
     }
 
+    /// Sets a slot and [notes](Self::note_kept) what that changes. A replay must have the same bytes, before and after.
+    #[inline]
+    pub fn put_kept(&mut self, row: Row, slot: u8, value: &[u8]) {
+        if self.watch.is_undoable {
+            self.note_overwritten(row, slot);
+        }
+        self.watch.kept = self.watch.kept.wrapping_add(self.state.set_and_hash(row, slot, value));
+    }
+
     #[inline(never)]
     fn note_overwritten(&mut self, row: Row, slot: u8) {
-        if let Some(overwritten) = &mut self.watch.overwritten {
-            overwritten.push(Overwritten { row, slot, value: self.state.get(row, slot).map(<[u8]>::to_vec) });
-        }
+        let value = self.state.get(row, slot);
+        self.watch.overwritten.push(Overwritten { row, slot, start: value.map(|_| self.watch.old_values.len()) });
+        append(value.unwrap_or_default(), &mut self.watch.old_values);
     }
 
     /// Adds something of the job's, by its [fingerprint](crate::encoding::fingerprint), to what a replay must keep too.
@@ -153,21 +170,36 @@ impl<'a> Rows<'a> {
     }
 
     /// Lets the writes so far stand, and makes those to come undoable.
+    #[inline]
     pub fn start_undo(&mut self) {
-        self.watch.overwritten.get_or_insert_default().clear();
-        self.watch.kept_before = self.watch.kept;
+        self.watch.overwritten.clear();
+        self.watch.old_values.clear();
+        (self.watch.is_undoable, self.watch.kept_before) = (true, self.watch.kept);
     }
 
     /// Lets the writes so far stand, and those to come too.
     pub fn end_undo(&mut self) {
-        self.watch.overwritten = None;
+        self.watch.is_undoable = false;
+        self.watch.overwritten.clear();
+        self.watch.overwritten.shrink_to(UNDO_BYTES_KEPT / size_of::<Overwritten>());
+        self.watch.old_values.clear();
+        self.watch.old_values.shrink_to(UNDO_BYTES_KEPT);
     }
 
     pub fn undo(&mut self) {
         self.watch.kept = self.watch.kept_before;
-        for Overwritten { row, slot, value } in self.watch.overwritten.take().into_iter().flatten().rev() {
-            put(self.state, row, slot, value.as_deref());
+        let mut values = &self.watch.old_values[..];
+        for &Overwritten { row, slot, start } in self.watch.overwritten.iter().rev() {
+            put(self.state, row, slot, start.and_then(|start| values.split_off(start..)));
         }
+        self.watch.undo_count += 1;
+        self.end_undo();
+    }
+
+    /// How many records' writes have been undone.
+    #[inline]
+    pub fn undo_count(&self) -> u64 {
+        self.watch.undo_count
     }
 }
 

@@ -25,8 +25,8 @@ pub(crate) use fields::{append, put_field, put_number, take_field, take_number};
 pub(crate) use keys::{decode_key, encode_checked_key, encode_key, is_plain_key, needs_key_check};
 pub(crate) use measure::Measure;
 pub(crate) use probe::{
-    Finding, UNEVEN, finding, is_doubtful, is_in_hash_order, may_have_hash_table, read_back, reads_hash_table,
-    take_type_in_hash_order,
+    Finding, UNEVEN, finding, has_steady_bytes, is_doubtful, is_in_hash_order, may_have_hash_table, read_back,
+    reads_hash_table, take_type_in_hash_order,
 };
 pub(crate) use readers::is_foreign;
 pub(crate) use rendering::{Rendered, noting_unordered, standing_in, write_stand_in};

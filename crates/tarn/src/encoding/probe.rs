@@ -40,15 +40,15 @@ pub(crate) enum Finding {
 
 struct Known {
     finding: Finding,
-    reads_hash_table: bool,
+    makeup: walk::Makeup,
 }
 
 /// Shows `look` what is known of a `T`. Its samples are tried once on each thread.
 fn with_known<T: Data, R>(look: impl Fn(&Known) -> R) -> R {
     thread_local!(static KNOWN: RefCell<BTreeMap<TypeId, Known>> = const { RefCell::new(BTreeMap::new()) });
     KNOWN.with_borrow(|known| known.get(&TypeId::of::<T>()).map(&look)).unwrap_or_else(|| {
-        let (is_plain, reads_hash_table) = walk::is_plain_and_is_hashed::<T>();
-        let found = Known { finding: probe::<T>(is_plain), reads_hash_table };
+        let makeup = walk::makeup_of::<T>();
+        let found = Known { finding: probe::<T>(makeup.is_plain), makeup };
         KNOWN.with_borrow_mut(|known| look(known.entry(TypeId::of::<T>()).or_insert(found)))
     })
 }
@@ -59,12 +59,19 @@ pub(super) fn with_finding<T: Data, R>(look: impl Fn(&Finding) -> R) -> R {
 
 /// Whether a `T` is seen to be read with a hash map or set in it.
 pub(crate) fn reads_hash_table<T: Data>() -> bool {
-    with_known::<T, _>(|known| known.reads_hash_table)
+    with_known::<T, _>(|known| known.makeup.has_hash_table)
 }
 
 /// Whether reading a `T` may make a hash map or set. Code of the type's own might, whatever it is given.
 pub(crate) fn may_have_hash_table<T: Data>() -> bool {
-    std::mem::needs_drop::<T>() && with_known::<T, _>(|known| known.reads_hash_table || known.finding != Finding::Sound)
+    std::mem::needs_drop::<T>()
+        && with_known::<T, _>(|known| known.makeup.has_hash_table || known.finding != Finding::Sound)
+}
+
+/// Whether a replay that has an equal `T` is sure to have the same bytes, whatever the value.
+pub(crate) fn has_steady_bytes<T: Data>() -> bool {
+    let is_steady = |it: &Known| it.finding == Finding::Sound && !it.makeup.has_hash_table && !it.makeup.has_heap;
+    with_known::<T, _>(is_steady) && !super::is_foreign::<T>()
 }
 
 pub(crate) fn finding<T: Data>() -> Finding {

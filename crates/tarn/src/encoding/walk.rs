@@ -36,12 +36,20 @@ pub(crate) fn has_hash_map<T: Data>() -> bool {
     walk::<T>(&Samples::default()).parts.iter().any(is_hashed)
 }
 
-/// Whether every part of a `T` is [read as it was written](readers::is_plain), whatever its value, and whether any part
-/// is read as a hash map or set.
-pub(super) fn is_plain_and_is_hashed<T: Data>() -> (bool, bool) {
+/// What reading a type shows of its parts.
+pub(super) struct Makeup {
+    /// Whether every part is [read as it was written](readers::is_plain), whatever its value.
+    pub is_plain: bool,
+    /// Whether any is read as a hash map or set.
+    pub has_hash_table: bool,
+    pub has_heap: bool,
+}
+
+pub(super) fn makeup_of<T: Data>() -> Makeup {
     let Walk { shape, is_plain, parts } = walk::<T>(&Samples::default());
-    let is_hashed = |visitor: &str| visitor.contains("HashSet<") || visitor.contains("HashMap<");
-    (is_plain && !shape.is_opaque(), parts.iter().any(|part| part.visitor.is_some_and(is_hashed)))
+    let has = |name: &str| parts.iter().any(|part| part.visitor.is_some_and(|visitor| visitor.contains(name)));
+    let (has_hash_table, has_heap) = (has("HashSet<") || has("HashMap<"), has("BinaryHeap<"));
+    Makeup { is_plain: is_plain && !shape.is_opaque(), has_hash_table, has_heap }
 }
 
 /// A plain key has no length in front, unlike the same text inside a struct of one field.

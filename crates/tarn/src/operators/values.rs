@@ -3,11 +3,14 @@
 //! A key that a step mentions once is decoded into a scratch value and written straight back. One that it mentions
 //! again stays decoded until the step ends, so a hot key costs one decoding a step however many records it has. No
 //! value is kept from one step to the next: what a stage sees is always what a standby would see.
+//!
+//! Only what has been written can be undone. So with dead letters, a value that stays decoded is also written after each
+//! record, and is decoded again if any record has failed since.
 
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
-    Data, decode, decode_over, encode, encode_measured, is_doubtful, is_foreign, is_in_hash_order, measure, read_back,
-    reads_hash_table,
+    Data, decode, decode_over, encode, encode_measured, has_steady_bytes, is_doubtful, is_foreign, is_in_hash_order,
+    measure, read_back, reads_hash_table,
 };
 use crate::fault::{Fault, Result};
 use crate::migration::Migration;
@@ -26,6 +29,8 @@ pub(super) struct Values<S> {
     scratch: Option<S>,
     /// By the key's number among the repeated ones: the row while its value is decoded, and the value.
     repeated: Vec<(Option<Row>, S)>,
+    /// With dead letters: the [count of failures](Rows::undo_count) as of which those values are right.
+    undo_count: Option<u64>,
 }
 
 /// Where a stage's values lie in each row.
@@ -39,6 +44,8 @@ pub(super) struct Slot {
     /// Whether a value is read with a hash map or set in it.
     has_hash_table: bool,
     is_foreign: bool,
+    /// Whether a replay has the very bytes of each stored value, so that it need be checked only in what changes.
+    is_checked_by_changes: bool,
     /// Whether any value with the default's fingerprint is the default.
     has_steady_default: bool,
     buffer: Vec<u8>,
@@ -51,7 +58,10 @@ impl<S: Data + Default> Values<S> {
 
     /// For a stage that may have values of earlier versions.
     pub fn migrating(migration: Migration) -> Result<Self> {
-        Ok(Values { slot: Slot::new::<S>(migration.slot)?, migration, ..Values::default() })
+        let mut slot = Slot::new::<S>(migration.slot)?;
+        // What a conversion gives is checked only as a part of the next value.
+        slot.is_checked_by_changes &= !migration.may_convert();
+        Ok(Values { slot, migration, ..Values::default() })
     }
 
     pub fn check(&self, value: &[u8]) -> Result<()> {
@@ -61,6 +71,7 @@ impl<S: Data + Default> Values<S> {
     /// Finds the rows of all the keys that the step has mentioned so far.
     pub fn begin_step(&mut self, step: &mut Step<'_>) -> Result<()> {
         step.resolve_keys()?;
+        self.undo_count = step.dead_letters.and(self.undo_count.or(Some(step.rows.undo_count())));
         let new_rows = step.keys.rows_from(self.migrated_count);
         self.migrated_count += new_rows.len();
         self.migration.convert(step.rows.unwatched(), new_rows)?;
@@ -88,6 +99,9 @@ impl<S: Data + Default> Values<S> {
         let (value, is_decoded) = match key.repeated {
             None => (self.scratch.get_or_insert_default(), false),
             Some(number) => {
+                if self.undo_count.is_some_and(|count| count != rows.undo_count()) {
+                    self.forget_decoded(rows);
+                }
                 let (row, value) = &mut self.repeated[number as usize];
                 (value, row.replace(key.row).is_some())
             }
@@ -102,6 +116,12 @@ impl<S: Data + Default> Values<S> {
         Ok(value)
     }
 
+    #[cold]
+    fn forget_decoded(&mut self, rows: &Rows<'_>) {
+        self.repeated.iter_mut().for_each(|(row, _)| *row = None);
+        self.undo_count = Some(rows.undo_count());
+    }
+
     /// The key's value as a standby would have it, for a trial to decode afresh in each run. A clone would keep the
     /// order of its hash maps.
     #[cold]
@@ -112,16 +132,17 @@ impl<S: Data + Default> Values<S> {
 
     #[inline]
     pub fn close(&mut self, rows: &mut Rows<'_>, key: Resolved) -> Result<()> {
-        match (&self.scratch, key.repeated) {
-            (Some(value), None) => self.slot.keep(rows, key.row, value),
-            _ => Ok(()),
-        }
+        let value = match key.repeated {
+            None => self.scratch.as_ref(),
+            Some(number) => self.undo_count.map(|_| &self.repeated[number as usize].1),
+        };
+        value.map_or(Ok(()), |value| self.slot.keep(rows, key.row, value))
     }
 
     pub fn end_step(&mut self, rows: &mut Rows<'_>) -> Result<()> {
         self.migrated_count = 0;
         for (row, value) in &mut self.repeated {
-            if let Some(row) = row.take() {
+            if let Some(row) = row.take().filter(|_| self.undo_count.is_none()) {
                 self.slot.keep(rows, row, value)?;
             }
         }
@@ -134,6 +155,7 @@ impl Slot {
         let (is_doubtful, has_hash_table, is_foreign) =
             (is_doubtful::<S>(), reads_hash_table::<S>(), is_foreign::<S>());
         let mut slot = Slot { number, is_doubtful, has_hash_table, is_foreign, ..Slot::default() };
+        slot.is_checked_by_changes = has_steady_bytes::<S>();
         let default = S::default();
         encode(&default, &mut slot.default)?;
         let has_unordered = measure(&default)?.may_have_unordered;
@@ -164,36 +186,52 @@ impl Slot {
     /// The value is noted even if it is unchanged, since its bytes may be the same in one process and not in another.
     #[inline]
     fn keep<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<()> {
-        let has_steady_bytes = self.write(rows, row, value)? && !self.is_foreign;
-        rows.note_kept_in(row, if has_steady_bytes { xxh3_64(&self.buffer) } else { fingerprint::of_value(value) });
+        let may_have_unordered = self.encode(value)?;
+        if self.is_checked_by_changes && !may_have_unordered && !same_bytes(&self.buffer, &self.default) {
+            rows.put_kept(row, self.number, &self.buffer);
+        } else {
+            self.keep_whole(rows, row, value, may_have_unordered);
+        }
         Ok(())
+    }
+
+    #[inline(never)]
+    fn keep_whole<S: Data>(&self, rows: &mut Rows<'_>, row: Row, value: &S, may_have_unordered: bool) {
+        self.write(rows, row, value, may_have_unordered);
+        let has_steady_bytes = !may_have_unordered && !self.is_foreign;
+        rows.note_kept_in(row, if has_steady_bytes { xxh3_64(&self.buffer) } else { fingerprint::of_value(value) });
     }
 
     /// Writes only what has changed, so that a stage which merely reads adds nothing to the next cut.
     #[inline]
     pub fn store<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<()> {
-        self.write(rows, row, value).map(drop)
+        self.encode(value).map(|may_have_unordered| self.write(rows, row, value, may_have_unordered))
     }
 
-    /// Leaves the encoding in the buffer, and gives whether a replay must have those very bytes.
-    #[inline]
-    fn write<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<bool> {
+    /// Leaves the encoding in the buffer, and gives whether an equal value may have other bytes.
+    #[inline(always)]
+    fn encode<S: Data>(&mut self, value: &S) -> Result<bool> {
         self.buffer.clear();
         let measure = measure(value)?;
         encode_measured(value, measure, &mut self.buffer)?;
-        // First, since a value that would change may well change into the one that is stored.
+        // Before any comparing, since a value that would change may well change into the one that is stored.
         if self.is_doubtful {
             read_back::<S>(value, &self.buffer)?;
         }
+        Ok(measure.may_have_unordered)
+    }
+
+    /// The buffer has the value's encoding.
+    #[inline]
+    fn write<S: Data>(&self, rows: &mut Rows<'_>, row: Row, value: &S, may_have_unordered: bool) {
         let is_same = |stored: &[u8], is_steady: bool| {
             same_bytes(&self.buffer, stored)
-                || measure.may_have_unordered && is_steady && is_reordered(value, &self.buffer, stored)
+                || may_have_unordered && is_steady && is_reordered(value, &self.buffer, stored)
         };
         // A type with a reader of its own may pair a set's elements with others by their places.
         if !is_same(self.value(rows, row), !self.is_doubtful) {
             rows.put(row, self.number, (!is_same(&self.default, self.has_steady_default)).then_some(&self.buffer));
         }
-        Ok(!measure.may_have_unordered)
     }
 }
 
