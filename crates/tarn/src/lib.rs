@@ -70,6 +70,7 @@ mod message_keys;
 mod migration;
 mod operators;
 mod outline;
+mod packed;
 mod pipe;
 mod ports;
 #[doc(hidden)]

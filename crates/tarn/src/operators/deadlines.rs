@@ -9,6 +9,7 @@
 use super::timers::{Purpose, Timers};
 use super::{Bequest, Portion, Restore};
 use crate::fault::Result;
+use crate::packed::Packed;
 use crate::queryable::Inspection;
 use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
@@ -62,11 +63,11 @@ impl Deadlines {
     ///
     /// If some must wait for another step, so must the watermark that the stages after this one see. And while the step's
     /// is behind its own, as after a restart, the rest wait for it: those stages could not fire timers between the records.
-    pub fn advance(&mut self, step: &mut Step<'_>, set_count: usize) -> Result<Vec<Vec<u8>>> {
-        let mut due = Vec::new();
+    pub fn advance(&mut self, step: &mut Step<'_>, set_count: usize) -> Result<Packed> {
+        let mut due = Packed::default();
         self.follow(step);
         let (until_us, most) = (self.round_end_us(step).unwrap_or(step.watermark.time_us), step.timers_max(set_count));
-        self.timers.fire(step.rows.unwatched(), until_us, most, |key| due.push(key.to_vec()))?;
+        self.timers.fire(step.rows.unwatched(), until_us, most, |key| due.push([key]))?;
         step.count_timers(due.len());
         self.wait_or_hold_back(step, true);
         Ok(due)

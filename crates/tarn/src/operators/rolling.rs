@@ -4,16 +4,19 @@
 //! where in the queue that range starts. So a value is added once and retracted once for each range, and nothing is
 //! ever scanned.
 
-use super::sort::{Peers, Sorter, Suffix, damaged, key_of_row, row_key, row_of};
+use super::sort::{Batch, Peers, Sorter, Suffix, damaged, key_of_row, row_key, row_of};
 use super::timers::{Purpose, Timers};
 use super::values::Slot;
 use super::{Bequest, Operator, Order, Pipes, Restore};
 use crate::collections::allowance::Allowance;
-use crate::encoding::{Data, decode, encode_checked};
+use crate::encoding::{Data, decode, decode_over, encode_checked};
 use crate::fault::Result;
+use crate::packed::Packed;
+use crate::pipe::Tag;
 use crate::queryable::Inspection;
+use crate::rows::Rows;
 use crate::sorted::{Accumulator, Rolling};
-use crate::step::Step;
+use crate::step::{Keys, Step};
 use crate::time::Timed;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
@@ -23,7 +26,10 @@ use tarn_state::{Row, State};
 /// No record has this time, so the head and the values share the stage's slot with the records that wait.
 const HEAD: Suffix = (u64::MAX, 0);
 
-/// Nor has any record so many peers.
+/// A larger head costs more to decode once again than guessing its rows would save.
+const GUESSED_HEAD_BYTES_MAX: usize = 512;
+
+/// No record has so many peers.
 fn value_suffix(number: u64) -> Suffix {
     (number, u32::MAX)
 }
@@ -40,6 +46,8 @@ struct Queues<V, A> {
     ranges_us: Vec<u64>,
     /// One timer for each key that has a head, so that its rows go even if it never comes again.
     purges: Timers,
+    buffer: Vec<u8>,
+    row_keys: Packed,
     types: PhantomData<(V, A)>,
 }
 
@@ -70,7 +78,8 @@ impl<A: Default> Frame<A> {
 
 impl<T: Data + Timed, V: Data, A, F> RollingAggregates<T, V, A, F> {
     pub fn new(pipes: Pipes<T, Rolling<T, A>, T>, ranges_us: Vec<u64>, value_of: Arc<F>) -> Self {
-        let queues = Queues { slot: 0, ranges_us, purges: Timers::default(), types: PhantomData };
+        let (slot, purges, buffer, row_keys, types) = Default::default();
+        let queues = Queues { slot, ranges_us, purges, buffer, row_keys, types };
         RollingAggregates { pipes, value_of, sorter: Sorter::new(), queues }
     }
 }
@@ -81,30 +90,68 @@ impl<V: Data, A: Accumulator<V>> Queues<V, A> {
         newest_us.saturating_add(self.ranges_us.iter().max().unwrap_or(&0) + 1)
     }
 
-    /// Adds the peers' values, and gives the aggregates as of their time.
-    fn add<T>(&mut self, step: &mut Step<'_>, Peers { key, time_us, records }: &Peers<T, V>) -> Result<Vec<A>> {
-        let (row, head) = self.open(step, key)?;
-        let mut head = head.unwrap_or_else(|| {
-            self.purges.set(self.expiry_us(*time_us), key);
+    /// Finds the row of each one's head, and starts loading the rows of the values that it will probably need.
+    fn find_heads(&mut self, rows: &mut Rows<'_>, keys: &Keys, all: &[Peers]) -> Result<Vec<Row>> {
+        self.row_keys.clear();
+        all.iter().for_each(|peers| self.row_keys.push([&row_key(keys.bytes(peers.key), HEAD)]));
+        let head_rows = rows.resolve_all(&self.row_keys.slices())?.to_vec();
+        self.row_keys.clear();
+        let mut head = Head::<A> { first: 0, next: 0, newest_us: 0, frames: Vec::new() };
+        for (index, (peers, row)) in all.iter().zip(&head_rows).enumerate().take_while(|_| all.len() > 1) {
+            // Each earlier record of the key will have moved every place in the queue on by about one.
+            let shift = head_rows[..index].iter().map(|other| u32::from(other == row)).sum::<u32>();
+            let mut guess = |number: u64| {
+                self.row_keys.push([&row_key(keys.bytes(peers.key), value_suffix(number.wrapping_add(shift.into())))]);
+            };
+            let Some(stored) = rows.get(*row, self.slot).filter(|it| it.len() <= GUESSED_HEAD_BYTES_MAX) else {
+                guess(0);
+                continue;
+            };
+            decode_over(stored, &mut head)?;
+            guess(head.next);
+            for (frame, range_us) in head.frames.iter().zip(&self.ranges_us) {
+                if frame.oldest_us < peers.time_us.saturating_sub(*range_us) {
+                    (frame.start..head.next).take(2).for_each(&mut guess);
+                }
+            }
+        }
+        rows.unwatched().prefetch_keys(&self.row_keys.slices());
+        Ok(head_rows)
+    }
+
+    /// Adds the values of some peers, and gives the aggregates as of their time. `row` is that of their key's head.
+    fn add<T>(
+        &mut self,
+        rows: &mut Rows<'_>,
+        row: Row,
+        key: &[u8],
+        time_us: u64,
+        records: &[(Tag, T, V)],
+    ) -> Result<Vec<A>> {
+        let mut head = self.head_in(rows, row)?.unwrap_or_else(|| {
+            self.purges.set(self.expiry_us(time_us), key);
             Head { first: 0, next: 0, newest_us: 0, frames: self.ranges_us.iter().map(|_| Frame::empty(0)).collect() }
         });
-        self.retract(step, key, &mut head, *time_us)?;
+        self.retract(rows, key, &mut head, time_us)?;
         for (.., value) in records {
             head.frames.iter_mut().for_each(|frame| frame.accumulator.add(value));
-            let value_row = row_of(step, key, value_suffix(head.next))?;
-            self.write(step, value_row, &(*time_us, value.clone()))?;
+            let value_row = row_of(rows, key, value_suffix(head.next))?;
+            self.write(rows, value_row, &(time_us, value.clone()))?;
             head.next = head.next.checked_add(1).ok_or_else(damaged)?;
         }
-        head.newest_us = *time_us;
+        head.newest_us = time_us;
         // Twice as many go as come, so removing keeps up, and no record pays for a burst that came long before it.
         let mut removals = 0..2 * records.len();
-        self.remove_spent(step, key, &mut head, || removals.next().is_some())?;
-        self.write(step, row, &head)?;
-        Ok(head.frames.into_iter().map(|frame| frame.accumulator).collect())
+        self.remove_spent(rows, key, &mut head, || removals.next().is_some())?;
+        self.write(rows, row, &head)?;
+        // Collecting in place would shrink the frames' memory, which costs more than new memory does.
+        let mut aggregates = Vec::with_capacity(head.frames.len());
+        aggregates.extend(head.frames.into_iter().map(|frame| frame.accumulator));
+        Ok(aggregates)
     }
 
     /// Takes out of each frame what is out of its range at `now_us`.
-    fn retract(&self, step: &mut Step<'_>, key: &[u8], head: &mut Head<A>, now_us: u64) -> Result<()> {
+    fn retract(&self, rows: &mut Rows<'_>, key: &[u8], head: &mut Head<A>, now_us: u64) -> Result<()> {
         for (frame, range_us) in head.frames.iter_mut().zip(&self.ranges_us) {
             let from_us = now_us.saturating_sub(*range_us);
             if head.newest_us < from_us {
@@ -112,8 +159,8 @@ impl<V: Data, A: Accumulator<V>> Queues<V, A> {
                 *frame = Frame::empty(head.next);
             }
             while frame.start < head.next && frame.oldest_us < from_us {
-                let row = row_of(step, key, value_suffix(frame.start))?;
-                let (time_us, value): (u64, V) = decode(step.rows.get(row, self.slot).ok_or_else(damaged)?)?;
+                let row = row_of(rows, key, value_suffix(frame.start))?;
+                let (time_us, value): (u64, V) = decode(rows.get(row, self.slot).ok_or_else(damaged)?)?;
                 frame.oldest_us = time_us;
                 if time_us < from_us {
                     frame.accumulator.retract(&value);
@@ -127,15 +174,15 @@ impl<V: Data, A: Accumulator<V>> Queues<V, A> {
     /// Removes the rows of values that are in no frame, while it `may`. Gives whether any such are left.
     fn remove_spent(
         &self,
-        step: &mut Step<'_>,
+        rows: &mut Rows<'_>,
         key: &[u8],
         head: &mut Head<A>,
         mut may: impl FnMut() -> bool,
     ) -> Result<bool> {
         let end = head.frames.iter().map(|frame| frame.start).fold(head.next, u64::min);
         while head.first < end && may() {
-            let row = row_of(step, key, value_suffix(head.first))?;
-            step.rows.put(row, self.slot, None);
+            let row = row_of(rows, key, value_suffix(head.first))?;
+            rows.put(row, self.slot, None);
             head.first += 1;
         }
         Ok(head.first < end)
@@ -144,32 +191,31 @@ impl<V: Data, A: Accumulator<V>> Queues<V, A> {
     /// Does this step's share of freeing rows. No record before `now_us` is still to come.
     fn purge(&mut self, step: &mut Step<'_>, now_us: u64, mut allowance: Allowance) -> Result<()> {
         while let Some(key) = allowance.next_due(&mut self.purges, &mut step.rows, now_us)? {
-            let (row, head) = self.open(step, &key)?;
-            let mut head = head.ok_or_else(damaged)?;
+            let row = row_of(&mut step.rows, &key, HEAD)?;
+            let mut head = self.head_in(&step.rows, row)?.ok_or_else(damaged)?;
             let expiry_us = self.expiry_us(head.newest_us);
             if expiry_us <= now_us {
                 head.frames.fill_with(|| Frame::empty(head.next));
             }
-            let is_unfinished = self.remove_spent(step, &key, &mut head, || allowance.take(1))?;
+            let is_unfinished = self.remove_spent(&mut step.rows, &key, &mut head, || allowance.take(1))?;
             if head.first >= head.next {
                 step.rows.put(row, self.slot, None);
             } else {
-                self.write(step, row, &head)?;
+                self.write(&mut step.rows, row, &head)?;
                 self.purges.set(if is_unfinished { now_us } else { expiry_us }, &key);
             }
         }
         Ok(())
     }
 
-    fn open(&self, step: &mut Step<'_>, key: &[u8]) -> Result<(Row, Option<Head<A>>)> {
-        let row = row_of(step, key, HEAD)?;
-        Ok((row, step.rows.get(row, self.slot).map(decode).transpose()?))
+    fn head_in(&self, rows: &Rows<'_>, row: Row) -> Result<Option<Head<A>>> {
+        rows.get(row, self.slot).map(decode).transpose()
     }
 
-    fn write(&self, step: &mut Step<'_>, row: Row, value: &impl Data) -> Result<()> {
-        let mut bytes = Vec::new();
-        encode_checked(value, &mut bytes)?;
-        step.rows.put(row, self.slot, Some(&bytes));
+    fn write(&mut self, rows: &mut Rows<'_>, row: Row, value: &impl Data) -> Result<()> {
+        self.buffer.clear();
+        encode_checked(value, &mut self.buffer)?;
+        rows.put(row, self.slot, Some(&self.buffer));
         Ok(())
     }
 }
@@ -178,10 +224,15 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let count = self.sorter.admit(step, &mut self.pipes.input, &self.pipes.side, &self.value_of)?;
         let mut output = self.pipes.output.write();
-        self.sorter.release(step, count, |step, peers| {
-            let aggregates = self.queues.add(step, &peers)?;
-            for (tag, record, _) in peers.records {
-                output.push(tag, Rolling { record, aggregates: aggregates.clone() });
+        self.sorter.release(step, count, |step, Batch { peers, records }| {
+            let (head_rows, mut records) =
+                (self.queues.find_heads(&mut step.rows, step.keys, peers)?, records.drain(..));
+            for (&Peers { key, time_us, count }, row) in peers.iter().zip(head_rows) {
+                let (key, own) = (step.keys.bytes(key), &records.as_slice()[..count]);
+                let aggregates = self.queues.add(&mut step.rows, row, key, time_us, own)?;
+                for (aggregates, (tag, record, _)) in std::iter::repeat_n(aggregates, count).zip(&mut records) {
+                    output.push(tag, Rolling { record, aggregates });
+                }
             }
             Ok(())
         })?;

@@ -2,6 +2,8 @@
 //!
 //! A key's records of one time are *peers*. They wait in rows of state, under the key, the time and a number, so a great
 //! many can go to disk. One timer releases them together, once the watermark has passed their time.
+//!
+//! Records are stored and released in batches, so that the waits for their rows overlap.
 
 use super::deadlines::Deadlines;
 use super::values::Slot;
@@ -10,12 +12,14 @@ use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{Data, afresh, decode, encode_checked};
 use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
+use crate::packed::Packed;
 use crate::pipe::{Pipe, Rank, Reader, Tag};
-use crate::step::Step;
+use crate::rows::Rows;
+use crate::step::{KeyId, Step};
 use crate::time::{AHEAD_MAX, Timed, micros, time_of};
 use either::Either;
 use serde::{Deserialize, Serialize};
-use std::marker::PhantomData;
+use smallvec::SmallVec;
 use std::sync::Arc;
 use tarn_state::{Row, State};
 
@@ -24,16 +28,29 @@ pub(super) type Suffix = (u64, u32);
 
 pub(crate) const SUFFIX_BYTES: usize = size_of::<u64>() + size_of::<u32>();
 
-pub(super) fn row_key(key: &[u8], (major, minor): Suffix) -> Vec<u8> {
-    [key, &major.to_be_bytes(), &minor.to_be_bytes()].concat()
+/// How many sets of peers are released at a time. Their rows and records fit in the processor's cache.
+const BATCH_PEERS: usize = 96;
+
+#[inline]
+pub(super) fn row_key(key: &[u8], (major, minor): Suffix) -> SmallVec<[u8; 64]> {
+    let mut bytes = SmallVec::from_elem(0, key.len() + SUFFIX_BYTES);
+    let (start, suffix) = bytes.split_at_mut(key.len());
+    start.copy_from_slice(key);
+    suffix[..size_of::<u64>()].copy_from_slice(&major.to_be_bytes());
+    suffix[size_of::<u64>()..].copy_from_slice(&minor.to_be_bytes());
+    bytes
 }
 
-pub(super) fn row_of(step: &mut Step<'_>, key: &[u8], suffix: Suffix) -> Result<Row> {
-    step.rows.resolve(&row_key(key, suffix))
+pub(super) fn row_of(rows: &mut Rows<'_>, key: &[u8], suffix: Suffix) -> Result<Row> {
+    rows.resolve(&row_key(key, suffix))
 }
 
 pub(super) fn key_of_row(row_key: &[u8]) -> &[u8] {
     &row_key[..row_key.len().saturating_sub(SUFFIX_BYTES)]
+}
+
+fn key_and_time(timer: &[u8]) -> Result<(&[u8], u64)> {
+    timer.split_last_chunk().map(|(key, time)| (key, u64::from_be_bytes(*time))).ok_or_else(damaged)
 }
 
 pub(super) fn damaged() -> Fault {
@@ -44,15 +61,24 @@ pub(super) fn damaged() -> Fault {
 pub(super) struct Sorter<T, E> {
     pub slot: u8,
     pub deadlines: Deadlines,
-    types: PhantomData<(T, E)>,
+    batch: Batch<T, E>,
+    row_keys: Packed,
 }
 
-/// One key's records of one time, in an order that depends only on their contents: that of their encodings, or for
-/// those with a hash map or set, whose encodings vary, that of their fingerprints.
-pub(super) struct Peers<T, E> {
-    pub key: Vec<u8>,
-    pub time_us: u64,
+/// Records that are released together.
+pub(super) struct Batch<T, E> {
+    pub peers: Vec<Peers>,
+    /// Those of each set of peers in turn, in an order that depends only on their contents: that of their encodings, or
+    /// for those with a hash map or set, whose encodings vary, that of their fingerprints.
     pub records: Vec<(Tag, T, E)>,
+}
+
+/// One key's records of one time.
+#[derive(Clone, Copy)]
+pub(super) struct Peers {
+    pub key: KeyId,
+    pub time_us: u64,
+    pub count: usize,
 }
 
 /// The last read mark that has passed, and the next, which waits until event time has reached `until_us`.
@@ -68,7 +94,8 @@ type Header = (u32, Lineage);
 
 impl<T: Data + Timed, E: Data> Sorter<T, E> {
     pub fn new() -> Self {
-        Sorter { slot: 0, deadlines: Deadlines::default(), types: PhantomData }
+        let batch = Batch { peers: Vec::new(), records: Vec::new() };
+        Sorter { slot: 0, deadlines: Deadlines::default(), batch, row_keys: Packed::default() }
     }
 
     /// Stores the step's records, and gives how many there were.
@@ -80,7 +107,7 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         extract: &Arc<impl Fn(&T) -> E + 'static>,
     ) -> Result<usize> {
         let records = input.read();
-        let count = records.len();
+        let (count, mut row_keys, mut values) = (records.len(), Packed::default(), Packed::default());
         step.attempt_each(records, &mut late.write(), |step, late, tag, record| {
             let time_us = time_of(&record);
             if time_us < self.deadlines.watermark_of(step, tag.key) {
@@ -95,29 +122,39 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
                     Ok(())
                 })?;
             }
-            let mut value = postcard::to_stdvec::<Header>(&(1, step.lineage_to_store(tag.lineage)))?;
-            let extracted = extract(&record);
-            encode_checked(&record, &mut value)?;
-            encode_checked(&extracted, &mut value)?;
-            step.rows.note_kept(step.keys.bytes(tag.key), fingerprint::of_value(&(&record, extracted)));
-            self.store(step, tag, time_us, &value)
+            let (header, extracted): (Header, _) = ((1, step.lineage_to_store(tag.lineage)), extract(&record));
+            let key = step.keys.bytes(tag.key);
+            step.rows.note_kept(key, fingerprint::of_value(&(&record, &extracted)));
+            values.try_push(|value| {
+                *value = postcard::to_extend(&header, std::mem::take(value))?;
+                encode_checked(&record, value)?;
+                encode_checked(&extracted, value)
+            })?;
+            row_keys.push([&row_key(key, (time_us, 0))]);
+            Ok(())
         })?;
+        if row_keys.len() > 0 {
+            let firsts = step.rows.resolve_all(&row_keys.slices())?.to_vec();
+            for ((first, row_key), value) in firsts.into_iter().zip(row_keys.iter()).zip(values.iter()) {
+                self.store(&mut step.rows, first, &row_key[..row_key.len() - size_of::<u32>()], value)?;
+            }
+        }
         Ok(count)
     }
 
-    fn store(&mut self, step: &mut Step<'_>, tag: Tag, time_us: u64, value: &[u8]) -> Result<()> {
-        let key = step.keys.bytes(tag.key).to_vec();
-        let mut row = row_of(step, &key, (time_us, 0))?;
-        match step.rows.get(row, self.slot).map(postcard::take_from_bytes::<Header>).transpose()? {
-            None => self.deadlines.timers.set(time_us + 1, &[&key[..], &time_us.to_be_bytes()].concat()),
+    /// `row` is that of the first of the record's peers, and `timer` is their key and time.
+    fn store(&mut self, rows: &mut Rows<'_>, mut row: Row, timer: &[u8], value: &[u8]) -> Result<()> {
+        let (key, time_us) = key_and_time(timer)?;
+        match rows.get(row, self.slot).map(postcard::take_from_bytes::<Header>).transpose()? {
+            None => self.deadlines.timers.set(time_us + 1, timer),
             Some(((count, lineage), record)) => {
                 let header = postcard::to_stdvec::<Header>(&(count.checked_add(1).ok_or_else(damaged)?, lineage))?;
                 let first = [&header[..], record].concat();
-                step.rows.put(row, self.slot, Some(&first));
-                row = row_of(step, &key, (time_us, count))?;
+                rows.put(row, self.slot, Some(&first));
+                row = row_of(rows, key, (time_us, count))?;
             }
         }
-        step.rows.put(row, self.slot, Some(value));
+        rows.put(row, self.slot, Some(value));
         Ok(())
     }
 
@@ -126,12 +163,17 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         &mut self,
         step: &mut Step<'_>,
         admitted_count: usize,
-        mut released: impl FnMut(&mut Step<'_>, Peers<T, E>) -> Result<()>,
+        mut released: impl FnMut(&mut Step<'_>, &mut Batch<T, E>) -> Result<()>,
     ) -> Result<()> {
-        for timer in self.deadlines.advance(step, admitted_count)? {
-            let (key, time) = timer.split_last_chunk().ok_or_else(damaged)?;
-            let peers = self.take(step, key, u64::from_be_bytes(*time))?;
-            released(step, peers)?;
+        for timers in self.deadlines.advance(step, admitted_count)?.slices().chunks(BATCH_PEERS) {
+            self.row_keys.clear();
+            timers.iter().for_each(|timer| self.row_keys.push([timer, &0u32.to_be_bytes()]));
+            let firsts = step.rows.resolve_all(&self.row_keys.slices())?.to_vec();
+            firsts.into_iter().zip(timers).try_for_each(|(first, timer)| self.take(step, first, timer))?;
+            released(step, &mut self.batch)?;
+            self.batch.peers.clear();
+            self.batch.records.clear();
+            self.batch.records.shrink_to(2 * BATCH_PEERS);
         }
         if step.watermark.read_us > 0 { self.hold_read_mark(step) } else { Ok(()) }
     }
@@ -154,28 +196,31 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         Ok(())
     }
 
-    fn take(&mut self, step: &mut Step<'_>, key: &[u8], time_us: u64) -> Result<Peers<T, E>> {
-        let (mut stored, mut count) = (Vec::new(), 1);
-        while stored.len() < count as usize {
-            let row = row_of(step, key, (time_us, stored.len() as u32))?;
+    /// Moves one set of peers from their rows to the batch.
+    fn take(&mut self, step: &mut Step<'_>, first: Row, timer: &[u8]) -> Result<()> {
+        let (key, time_us) = key_and_time(timer)?;
+        let key_id = step.keys.add_timed(key, time_us);
+        let (mut unsorted, mut number, mut count) = (Vec::new(), 0, 1);
+        while number < count {
+            let row = if number == 0 { first } else { row_of(&mut step.rows, key, (time_us, number))? };
             let value = step.rows.get(row, self.slot).ok_or_else(damaged)?;
-            let ((noted_count, lineage), record) = postcard::take_from_bytes::<Header>(value)?;
-            count = count.max(noted_count);
-            let decoded: (T, E) = decode(record)?;
-            let print = (count > 1).then(|| fingerprint::of(&decoded, Tolerance::Sent));
-            let contents = match print.filter(|print| print.has_unordered) {
-                Some(print) => Either::Right(print.hash),
-                None => Either::Left(record.to_vec()),
-            };
-            stored.push((contents, lineage.0, decoded));
+            let ((noted_count, lineage), encoded) = postcard::take_from_bytes::<Header>(value)?;
+            (number, count) = (number + 1, count.max(noted_count));
+            let (decoded, tag): ((T, E), _) = (decode(encoded)?, Tag { rank: Rank::FIRST, key: key_id, lineage });
+            if count == 1 {
+                self.batch.records.push((tag, decoded.0, decoded.1));
+            } else {
+                let print = fingerprint::of(&decoded, Tolerance::Sent);
+                let contents =
+                    if print.has_unordered { Either::Right(print.hash) } else { Either::Left(encoded.to_vec()) };
+                unsorted.push(((contents, lineage.0), (tag, decoded.0, decoded.1)));
+            }
             step.rows.put(row, self.slot, None);
         }
-        stored.sort_unstable_by(|one, other| (&one.0, one.1).cmp(&(&other.0, other.1)));
-        let key_id = step.keys.add_timed(key, time_us);
-        let records = stored.into_iter().map(|(_, lineage, (record, extracted))| {
-            (Tag { rank: Rank::FIRST, key: key_id, lineage: Lineage(lineage) }, record, extracted)
-        });
-        Ok(Peers { key: key.to_vec(), time_us, records: records.collect() })
+        unsorted.sort_unstable_by(|one, other| one.0.cmp(&other.0));
+        self.batch.records.extend(unsorted.into_iter().map(|(_, record)| record));
+        self.batch.peers.push(Peers { key: key_id, time_us, count: count as usize });
+        Ok(())
     }
 
     /// Fails if it could not read this row of a waiting record.
@@ -213,9 +258,11 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let count = self.sorter.admit(step, &mut self.pipes.input, &self.pipes.side, &self.tie_break)?;
         let mut output = self.pipes.output.write();
-        self.sorter.release(step, count, |_, mut peers| {
-            peers.records.sort_by(|(.., one), (.., other)| one.cmp(other));
-            peers.records.into_iter().for_each(|(tag, record, _)| output.push(tag, record));
+        self.sorter.release(step, count, |_, batch| {
+            for peers in batch.records.chunk_by_mut(|(one, ..), (other, ..)| one.key.index() == other.key.index()) {
+                peers.sort_by(|(.., one), (.., other)| one.cmp(other));
+            }
+            batch.records.drain(..).for_each(|(tag, record, _)| output.push(tag, record));
             Ok(())
         })
     }

@@ -288,11 +288,10 @@ impl Timers {
         }
         self.scatter_small_runs();
         self.close();
-        while let Some(Reverse((turn, key))) = self.strays.pop() {
-            self.append(turn, &key);
-        }
+        let mut strays = std::mem::take(&mut self.strays).into_vec();
+        strays.sort_unstable_by_key(|Reverse((turn, _))| *turn);
+        strays.iter().for_each(|Reverse((turn, key))| self.append(*turn, key));
         self.close();
-        self.strays.shrink_to_fit();
         self.store_changes(state)?;
         self.give_back_numbers(state)?;
         if self.counts.runs == 0 {
@@ -445,9 +444,7 @@ impl Run {
 impl Part {
     fn row(self, owner: Owner, number: u32, state: &mut State) -> Result<Row> {
         let key = [ROW_PREFIX, &owner[..], &[self as u8], &number.to_be_bytes()].concat();
-        let mut rows = Vec::new();
-        state.resolve(&[&key], &mut rows)?;
-        Ok(rows[0])
+        Ok(state.resolve_one(&key)?)
     }
 }
 
