@@ -282,3 +282,24 @@ fn a_state_that_has_spilled_costs_what_any_other_does_once_it_fits_again() {
     }
     assert_eq!(state.stats().cached_rows, 500);
 }
+
+#[test]
+fn the_hash_of_a_change_tells_each_byte_apart_and_ignores_the_other_slots() {
+    let worker = Worker::new(ROOMY);
+    let mut state = worker.create();
+    let row = state.resolve_one(b"key").unwrap();
+    for length in [1, 31, 32, 33, 100, 2048] {
+        let mut hash_of = |place: usize, other_bytes: usize| {
+            let mut value = vec![0; length];
+            state.set(row, 0, &vec![7; other_bytes]);
+            state.set(row, 1, &value);
+            value.get_mut(place).into_iter().for_each(|byte| *byte = 1);
+            let hash = state.set_and_hash(row, 1, &value);
+            assert_eq!(state.get(row, 1), Some(&value[..]));
+            hash
+        };
+        let hashes = Vec::from_iter((0..=length).map(|place| hash_of(place, 0)));
+        assert!((0..=length).all(|place| hash_of(place, 1 + place % 70) == hashes[place]));
+        assert_eq!(std::collections::BTreeSet::from_iter(hashes).len(), length + 1);
+    }
+}

@@ -182,3 +182,57 @@ fn state_is_found_by_name_when_new_code_puts_a_stage_in_front() -> Outcome {
     assert_eq!(counts_after_one_record(&["new", "old"])?, "[1,2]");
     Ok(())
 }
+
+#[test]
+fn a_replay_that_changes_any_other_word_of_a_large_value_stops_the_job() -> Outcome {
+    // What the original and the replay write, and where. The value is all ones before.
+    for [original, replay] in [[(9, 2), (9, 3)], [(9, 2), (13, 2)], [(9, 1), (9, 2)], [(255, 2), (255, 1)]] {
+        let (job, write) = (Job::new("test"), Arc::new(std::sync::Mutex::new((0, 1))));
+        let hidden = write.clone();
+        job.source("read", "in", Json)
+            .key_by(|key: &u64| *key)
+            .map_with_state("note", move |key, profile: &mut Vec<u64>, _| {
+                let (place, word): (usize, u64) = *hidden.lock().unwrap();
+                profile.resize(256, 1);
+                profile[place] = word;
+                key
+            })
+            .sink("out", Json);
+        let mut run = TestRun::new(job, 1)?;
+        send(&mut run, "in", [1]);
+        run.step()?;
+        run.cut()?;
+        *write.lock().unwrap() = original;
+        send(&mut run, "in", [1]);
+        run.step()?;
+        run.crash()?;
+        *write.lock().unwrap() = replay;
+        let error = run.crash().expect_err("the replay keeps another value").to_string();
+        assert!(error.contains("note"), "{error}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_map_that_stays_decoded_forgets_what_a_dead_letter_did_to_it() -> Outcome {
+    let job = Job::new("test");
+    job.dead_letters("failed");
+    job.source("read", "in", Json)
+        .key_by(|_: &u64| ())
+        .map_with_state("collect", |item, seen: &mut std::collections::BTreeSet<u64>, _| {
+            seen.insert(item);
+            assert!(item < 100, "it is too large");
+            seen.iter().sum::<u64>()
+        })
+        .sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    for items in [&[1][..], &[2], &[3], &[100], &[4], &[5, 101, 6], &[7, 102], &[8]] {
+        send(&mut run, "in", items.iter().copied());
+        run.step()?;
+    }
+    run.crash()?;
+    send(&mut run, "in", [9]);
+    run.step()?;
+    assert_eq!(take::<u64>(&mut run, "out"), [1, 3, 6, 10, 15, 21, 28, 36, 45]);
+    Ok(())
+}
