@@ -55,6 +55,20 @@ pub(crate) struct Tail {
 }
 
 impl Tail {
+    pub fn size_bytes(&self) -> usize {
+        self.frames.iter().map(Bytes::len).sum()
+    }
+
+    /// Makes it start at `first`, if that is a later place within it, and gives whether it was.
+    pub fn drop_before(&mut self, first: u64) -> bool {
+        let is_shorter = self.first < first && first <= self.end;
+        if is_shorter {
+            self.first = first;
+            self.frames.drain(..self.frames.len().saturating_sub((self.end - first) as usize));
+        }
+        is_shorter
+    }
+
     fn is_whole(&self) -> bool {
         self.end.checked_sub(self.first) == Some(self.frames.len() as u64)
     }
@@ -116,8 +130,8 @@ impl Revision {
     /// In pieces of about `piece_bytes`.
     pub fn into_pieces(mut self, piece_bytes: usize) -> Vec<Piece> {
         let mut pieces = Vec::new();
-        for (index, (_, Tail { frames, .. })) in self.tails.iter_mut().enumerate() {
-            let is_long = frames.iter().map(Bytes::len).sum::<usize>() >= INLINE_TAIL_BYTES.min(piece_bytes);
+        for (index, (_, tail)) in self.tails.iter_mut().enumerate() {
+            let (is_long, frames) = (tail.size_bytes() >= INLINE_TAIL_BYTES.min(piece_bytes), &mut tail.frames);
             while is_long && !frames.is_empty() {
                 let count = take_bytes(frames.iter(), piece_bytes, |frame| frame.len()).count();
                 pieces.push(Piece::Tail { index, frames: frames.drain(..count).collect() });

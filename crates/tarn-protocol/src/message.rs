@@ -77,6 +77,17 @@ pub enum Body {
     ToStandby(ToStandby),
     /// From a standby to its primary.
     FromStandby(FromStandby),
+    /// Between the two ends of a channel, about the cut with this tick.
+    AtCut(Tick, AtCut),
+}
+
+/// Rule 5: how a producer learns where a long tail really starts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AtCut {
+    /// To a consumer: say how many frames you have taken by the cut, once you have recorded it.
+    Ask,
+    /// To the producer that asked.
+    Taken(u64),
 }
 
 impl Body {
@@ -87,7 +98,7 @@ impl Body {
             Body::Ack(ack) => ack.credited <= ack.receipt.received,
             Body::FromStandby(FromStandby::Joins) => false,
             Body::Answer { .. } | Body::FromStandby(_) => true,
-            Body::Frames(_) | Body::Ask | Body::NoMoreThan(_) | Body::ToStandby(_) => false,
+            Body::Frames(_) | Body::Ask | Body::NoMoreThan(_) | Body::AtCut(..) | Body::ToStandby(_) => false,
         }
     }
 }

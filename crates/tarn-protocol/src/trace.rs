@@ -60,6 +60,8 @@ pub enum TraceEvent {
     SinkReopened,
     /// A cut was dropped because the epoch changed.
     CutAbandoned,
+    /// A consumer's count at a cut has spared the standbys some frames.
+    TailShortened,
     /// A new primary's seal is safe, and the control store has named it since. From here on, finality is local.
     SealEstablished,
     /// A rollback ended a log at a step whose frames no producer's log makes.

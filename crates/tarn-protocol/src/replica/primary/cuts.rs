@@ -1,6 +1,7 @@
 //! Rule 5: a task records a cut as its clock passes the cut's tick, with no barrier and no word from its neighbours.
 
 use super::standbys::Standbys;
+use super::tails::Tails;
 use super::{Phase, Primary};
 use crate::background::Chore;
 use crate::cut::{Cut, Piece, Revision, Tail};
@@ -8,13 +9,15 @@ use crate::replica::Cx;
 use crate::{JobPhase, Safeguard, Tick, TraceEvent, wire};
 use bytes::Bytes;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 #[derive(Default)]
 pub(super) struct Cuts {
     /// Those that may yet complete, oldest first.
     recorded: VecDeque<Recorded>,
-    /// Where each tail ended in the last cut. It is empty if the next must be described in full.
-    sent_ends: Vec<u64>,
+    /// Where each tail started and ended in the last cut. It is empty if the next must be described in full.
+    sent: Vec<Range<u64>>,
+    pub tails: Tails,
     /// Those whose snapshots the driver keeps.
     snapshots: Vec<Tick>,
     /// The clock when it last sent changes ahead of their cut, until a later cut is complete.
@@ -31,6 +34,7 @@ struct Recorded {
     offset: u64,
     /// For each channel whose tail it has moved.
     tail_firsts: Vec<(usize, u64)>,
+    /// It is beyond all pieces until its description has joined them.
     pieces_end: u64,
 }
 
@@ -67,6 +71,7 @@ impl Primary {
     pub(super) fn feed_early_changes(&mut self, cx: &mut Cx) {
         let chunks = cx.driver.early_changes(self.role);
         if self.standbys.any_fed() && !chunks.is_empty() {
+            self.send_held_cut(cx);
             self.cuts.fed_early_at = Some(self.clock);
             chunks.into_iter().for_each(|chunk| self.standbys.push(Piece::Changes(chunk)));
         }
@@ -78,6 +83,7 @@ impl Primary {
     }
 
     fn record_cut(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {
+        self.send_held_cut(cx);
         let changed = cx.driver.cut(self.role, self.standbys.any_fed())?;
         changed.chunks.into_iter().for_each(|chunk| self.standbys.push(Piece::Changes(chunk)));
         self.cuts.is_wanted = false;
@@ -85,7 +91,7 @@ impl Primary {
         // A new standby's state has those changes in it already, but it knows no earlier tail.
         let seeds = self.standbys.needs_snapshot(tick);
         if seeds {
-            self.cuts.sent_ends.clear();
+            self.cuts.sent.clear();
         }
         let cut = self.describe_changes(cx, tick, changed.memo);
         if cx.progress().phase == JobPhase::Stopping && self.is_at_rest(cx) {
@@ -105,12 +111,20 @@ impl Primary {
         }
         let of_channels = cut.tails.iter().filter(|(place, _)| *place < self.outputs.len());
         let tail_firsts = of_channels.map(|(channel, tail)| (*channel, tail.first)).collect();
+        self.cuts.recorded.push_back(Recorded { tick, offset: self.offset, tail_firsts, pieces_end: u64::MAX });
+        self.tell_counts(cx, &cut);
+        self.send_when_exact(cx, cut);
+        Ok(())
+    }
+
+    /// Ends the pieces of the last cut.
+    pub(super) fn send_description(&mut self, cx: &Cx, cut: Revision) {
+        cut.tails.iter().for_each(|(place, tail)| self.cuts.sent[*place] = tail.first..tail.end);
+        let recorded = self.cuts.recorded.back_mut().filter(|recorded| recorded.tick == cut.tick);
         if self.standbys.any_fed() {
             cut.into_pieces(cx.config().limits.message_bytes).into_iter().for_each(|piece| self.standbys.push(piece));
         }
-        let pieces_end = self.standbys.pieces_end();
-        self.cuts.recorded.push_back(Recorded { tick, offset: self.offset, tail_firsts, pieces_end });
-        Ok(())
+        recorded.into_iter().for_each(|recorded| recorded.pieces_end = self.standbys.pieces_end());
     }
 
     /// If this holds for every task at one cut, no frame or answer is left to cause another step.
@@ -122,11 +136,15 @@ impl Primary {
 
     /// The task as it is now, for a reader that has the last cut.
     fn describe_changes(&mut self, cx: &Cx, tick: Tick, memo: Bytes) -> Revision {
-        let (in_full, tail_count) = (self.cuts.sent_ends.is_empty(), self.tail_count());
-        self.cuts.sent_ends.resize(tail_count, 0);
+        let (in_full, tail_count) = (self.cuts.sent.is_empty(), self.tail_count());
+        self.cuts.sent.resize(tail_count, 0..0);
         let places = self.outputs.take_uncut(in_full).into_iter().chain(self.outputs.len()..tail_count);
-        let tails: Vec<_> = places.map(|place| (place, self.tail(cx, place, self.cuts.sent_ends[place]))).collect();
-        tails.iter().for_each(|(place, tail)| self.cuts.sent_ends[*place] = tail.end);
+        let tail_at = |place: usize| match self.tail(cx, place, self.cuts.sent[place].end) {
+            // The last cut's tail was shortened by frames that are still not known to be consumed.
+            tail if tail.first < self.cuts.sent[place].start => self.tail(cx, place, 0),
+            tail => tail,
+        };
+        let tails = places.map(|place| (place, tail_at(place))).collect();
         let promised = self.promises.as_ref().map(|promises| promises.promised).unwrap_or_default();
         Cut { tick, offset: self.offset, by: self.by, taken: self.inputs.take_uncut(in_full), tails, promised, memo }
     }

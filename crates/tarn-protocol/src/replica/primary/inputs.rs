@@ -299,7 +299,7 @@ impl Inputs {
         }
     }
 
-    fn input_from(&self, producer: TaskId) -> Option<usize> {
+    pub fn input_from(&self, producer: TaskId) -> Option<usize> {
         place_of(&self.inputs, producer, |channel| channel.producer)
     }
 }

@@ -17,6 +17,7 @@ mod sent_log;
 mod sink;
 mod standbys;
 mod stepping;
+mod tails;
 mod takeover;
 mod trade;
 mod watermarks;
@@ -168,6 +169,7 @@ impl Primary {
             Body::FromStandby(FromStandby::Pieces { receipt, lacks_room }) => {
                 self.standbys.on_pieces_receipt(sender, receipt, lacks_room);
             }
+            Body::AtCut(tick, word) => self.on_at_cut(cx, from, tick, word),
             Body::ToStandby(_) => {}
         }
     }
@@ -249,6 +251,7 @@ impl Primary {
             self.feed_early_changes(cx);
             self.review_joining(cx);
         }
+        self.review_held_cut(cx);
         self.standbys.send_pieces(cx);
         self.outputs.shed(cx, self.cuts.none_recorded() && !cx.shared.record.has_cut());
         let safe_end = self.committable_end(cx.config());

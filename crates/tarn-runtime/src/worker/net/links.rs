@@ -306,7 +306,7 @@ fn is_urgent(message: &Message) -> bool {
         return !matches!(message, Message::Ping(_) | Message::Pong(_));
     };
     match &task_message.body {
-        Body::Frames(_) | Body::Ack(_) => false,
+        Body::Frames(_) | Body::Ack(_) | Body::AtCut(..) => false,
         Body::ToStandby(ToStandby::Pieces { .. }) | Body::FromStandby(FromStandby::Pieces { .. }) => false,
         Body::ToStandby(_) | Body::FromStandby(_) | Body::Ask | Body::Answer { .. } | Body::NoMoreThan(_) => true,
     }
