@@ -135,6 +135,26 @@ fn rule_5_a_cut_keeps_the_frames_that_were_in_flight() {
 }
 
 #[test]
+fn rule_5_a_tail_that_was_shortened_for_an_abandoned_cut_is_whole_in_the_next() {
+    let mut setup = chain(1);
+    setup.config.limits.message_bytes = 40;
+    let mut sim = Sim::protected(setup);
+    sim.run_until_cut();
+    let shortened = sim.count(TraceEvent::TailShortened);
+    let standby = sim.standbys(MIDDLE)[0];
+    let slow_standby = sim.hold(move |packet| packet.to == standby && has_pieces(packet));
+    sim.run_for_millis(300);
+    assert!(sim.count(TraceEvent::TailShortened) > shortened);
+    sim.crash(sim.primary(MIDDLE));
+    sim.run_until_task(SOURCE, TraceEvent::CutAbandoned);
+    sim.lift(slow_standby);
+    sim.run_until_protected();
+    sim.crash(sim.primary(SOURCE));
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
+
+#[test]
 fn rule_5_an_idle_job_still_completes_cuts() {
     let mut sim = Sim::protected(chain(1));
     go_idle(&mut sim);
