@@ -157,6 +157,6 @@ fn short_form(from: i32, last_origin: &mut Stamp, task_message: &TaskMessage) ->
 
 #[cfg(test)]
 tarn_fuzz::golden!(Sent, golden_link:
-    crate::JobPhase, crate::cut::Piece, crate::message::ToStandby,
+    crate::JobPhase, crate::cut::Piece, crate::message::AtCut, crate::message::ToStandby,
     crate::message::FromStandby, SealStage, crate::message::Body, Message, Form, Sign
 );
