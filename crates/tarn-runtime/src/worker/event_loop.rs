@@ -5,17 +5,18 @@
 //! also keeps a pacer (`pacing/pacer.rs`).
 
 mod background;
+mod pause;
 
 use super::Process;
 use super::driver::WorkerDriver;
 use super::health::load_meter::Meter;
-use super::inbox::{Note, WAKER};
+use super::inbox::Note;
 use super::intake::Intake;
 use super::metrics::gauges::Gauges;
 use super::net::coordinator_client::CoordinatorClient;
 use super::net::links::Links;
 use super::net::sent_log_files::Archive;
-use super::pacing::Pacing;
+use super::pacing::{Pacing, Pause};
 use super::replica::queries::Queries;
 use super::schedule::Scheduler;
 use super::schedule::maintenance::Maintenance;
@@ -24,7 +25,6 @@ use crate::admission::upgrade;
 use crate::stores::Stores;
 use crate::threads::{die, exit};
 use anyhow::{Result, ensure};
-use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
@@ -44,14 +44,9 @@ struct EventLoop {
     is_dismissed: bool,
 }
 
-pub(crate) fn run(
-    process: Arc<Process>,
-    mut poll: mio::Poll,
-    notes: Receiver<Note>,
-    coordinators: CoordinatorClient,
-) -> Result<()> {
+pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: CoordinatorClient) -> Result<()> {
     let driver = WorkerDriver {
-        links: Links::new(process.clone(), poll.registry().try_clone()?),
+        links: Links::new(process.clone(), mio::Poll::new()?),
         archive: Archive::start(process.clone())?,
         gauges: Gauges::start(),
         process: process.clone(),
@@ -85,13 +80,11 @@ pub(crate) fn run(
         is_exiting: false,
         is_dismissed: false,
     };
-    let (mut events, mut messages, mut wait) = (mio::Events::with_capacity(4096), Vec::new(), Duration::ZERO);
+    let (mut events, mut messages) = (mio::Events::with_capacity(4096), Vec::new());
     loop {
-        match event_loop.meter.wait(wait, || poll.poll(&mut events, Some(wait))) {
-            Err(error) if error.kind() != ErrorKind::Interrupted => die(error),
-            _ => {}
-        }
         let (started, now) = (Instant::now(), event_loop.process.clock.now());
+        event_loop.driver.links.take_events(&mut events);
+        event_loop.driver.coordinators.read_orders();
         event_loop.process.inbox.start_round();
         event_loop.process.activity.note_progress();
         for note in event_loop.driver.intake.take_notes() {
@@ -100,19 +93,20 @@ pub(crate) fn run(
         for (peer, message) in event_loop.driver.intake.take_kept_messages() {
             event_loop.worker.on_message(now, &mut event_loop.driver, peer, message);
         }
-        for event in events.iter().filter(|event| event.token() != WAKER) {
+        for event in &events {
             event_loop.driver.links.on_ready(event, &mut messages);
             messages
                 .drain(..)
                 .for_each(|(peer, message)| event_loop.worker.on_message(now, &mut event_loop.driver, peer, message));
         }
-        wait = event_loop.finish(started, now);
+        let pause = event_loop.finish(started, now);
         if event_loop.is_exiting && event_loop.worker.may_exit(now) {
             exit("it was asked to");
         }
         if event_loop.is_dismissed {
             upgrade::make_way(&event_loop.process.job);
         }
+        event_loop.sit_out(pause);
     }
 }
 
@@ -206,8 +200,8 @@ impl EventLoop {
         Ok(())
     }
 
-    /// Does the round's work. Returns how long the next may wait for something to happen.
-    fn finish(&mut self, started: Instant, heard_until: Time) -> Duration {
+    /// Does the round's work. Returns the pause that should follow.
+    fn finish(&mut self, started: Instant, heard_until: Time) -> Pause {
         self.tell_of_local_copies();
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
@@ -224,17 +218,15 @@ impl EventLoop {
         let (next_round, is_paced) = driver.pacing.next_round(round, writes, self.meter.crowding());
         let has_chores = self.do_background_work(started, next_round);
         // Spare time is not all for maintenance: the worker's other threads, and other workers, may share the core.
-        if is_paced && !self.has_pressing_background_work() {
-            let pause = next_round.saturating_duration_since(Instant::now());
-            self.meter.wait(pause, || std::thread::sleep(pause));
-        }
+        let at_least_until = if is_paced && !self.has_pressing_background_work() { next_round } else { started };
         if round.is_busy || has_chores {
-            return Duration::ZERO;
+            return Pause { at_least_until, at_most_until: at_least_until };
         }
         let timers = self.driver.replicas.values().filter_map(|replica| replica.startup.running()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
         let until_due =
             until_timer.map(Duration::from_micros).into_iter().chain(self.driver.scheduler.take_next_try()).min();
-        self.driver.pacing.idle_wait(round, until_due, self.driver.links.has_unwritten())
+        let wait = self.driver.pacing.idle_wait(round, until_due, self.driver.links.has_unwritten());
+        Pause { at_least_until, at_most_until: Instant::now() + wait }
     }
 }

@@ -1,16 +1,16 @@
 //! How other threads reach the one that runs the rounds.
 
 use super::checkpoint::ledger_pages::LedgerPages;
+use rustix::event::{EventfdFlags, eventfd};
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
 use tarn_connectors::transport::HandedOver;
 use tarn_protocol::message::Order;
 use tarn_protocol::worker::Event;
 use tarn_protocol::{CoordinatorId, Role, WorkerId};
 use tarn_state::State;
-
-pub(crate) const WAKER: mio::Token = mio::Token(usize::MAX);
 
 /// Far more than there can be errands, each of which posts one note and ends.
 const NOTES_MAX: usize = 1 << 14;
@@ -44,17 +44,31 @@ pub(crate) enum Note {
     },
 }
 
+/// How loudly another thread asks for a round.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Call {
+    /// There are messages or answers, which only a step can take.
+    Input = 1,
+    Work = 2,
+}
+
+/// Louder than any call.
+const HEEDS_NONE: u8 = u8::MAX;
+
 pub(crate) struct Inbox {
     notes: SyncSender<Note>,
-    waker: mio::Waker,
-    /// Set from a wake until the next round starts, so that a round costs at most one system call to wake.
-    woken: AtomicBool,
+    bell: OwnedFd,
+    /// The loudest [`Call`] since the round began.
+    called: AtomicU8,
+    /// The faintest for which the bell is rung. It is rung only while the event loop listens, and then once.
+    heeds: AtomicU8,
 }
 
 impl Inbox {
-    pub fn new(poll: &mio::Poll) -> io::Result<(Inbox, Receiver<Note>)> {
+    pub fn new() -> io::Result<(Inbox, Receiver<Note>)> {
         let (notes, receiver) = sync_channel(NOTES_MAX);
-        Ok((Inbox { notes, waker: mio::Waker::new(poll.registry(), WAKER)?, woken: AtomicBool::new(false) }, receiver))
+        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        Ok((Inbox { notes, bell, called: AtomicU8::new(0), heeds: AtomicU8::new(HEEDS_NONE) }, receiver))
     }
 
     pub fn post(&self, note: Note) {
@@ -75,14 +89,54 @@ impl Inbox {
     }
 
     pub fn wake(&self) {
-        if !self.woken.swap(true, Ordering::AcqRel) {
-            // If it fails, the next tick starts a round anyway.
-            let _ = self.waker.wake();
+        self.call(Call::Work);
+    }
+
+    pub fn call(&self, call: Call) {
+        self.called.fetch_max(call as u8, SeqCst);
+        if self.heeds.load(SeqCst) <= call as u8 && self.heeds.swap(HEEDS_NONE, SeqCst) != HEEDS_NONE {
+            // If it fails, the pause still ends by itself.
+            let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
         }
     }
 
-    /// Call it before looking at anything that a wake could be about.
+    /// Lets `sleep` wait for the bell, unless a call as loud as `heeds` has come. `sleep` says whether the bell has rung.
+    pub fn listen(&self, heeds: Call, sleep: impl FnOnce(&OwnedFd) -> bool) {
+        self.heeds.store(heeds as u8, SeqCst);
+        if self.called.load(SeqCst) < heeds as u8 && sleep(&self.bell) {
+            let _ = rustix::io::read(&self.bell, &mut [0; 8]);
+        }
+        self.heeds.store(HEEDS_NONE, SeqCst);
+    }
+
+    /// Call it before looking at anything that a call could be about.
     pub fn start_round(&self) {
-        self.woken.swap(false, Ordering::AcqRel);
+        self.called.swap(0, SeqCst);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a listener that `heeds` such calls would sleep through one that comes `before` it listens, or else after.
+    fn sleeps_through(heeds: Call, call: Call, before: bool) -> bool {
+        let ((inbox, _notes), mut sleeps) = (Inbox::new().unwrap(), false);
+        before.then(|| inbox.call(call));
+        inbox.listen(heeds, |bell| {
+            (!before).then(|| inbox.call(call));
+            sleeps = rustix::io::read(bell, &mut [0; 8]).is_err();
+            !sleeps
+        });
+        sleeps
+    }
+
+    #[test]
+    fn only_a_call_that_is_too_faint_is_slept_through() {
+        for before in [true, false] {
+            let pairs = [(Call::Input, Call::Input), (Call::Input, Call::Work), (Call::Work, Call::Work)];
+            assert!(pairs.into_iter().all(|(heeds, call)| !sleeps_through(heeds, call, before)));
+            assert!(sleeps_through(Call::Work, Call::Input, before));
+        }
     }
 }

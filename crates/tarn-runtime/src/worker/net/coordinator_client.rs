@@ -1,10 +1,13 @@
-//! A worker's connections to the coordinators, on a thread of their own so that heartbeats bypass every data queue.
+//! A worker's connections to the coordinators. A thread of their own makes them and sends heartbeats, past every data queue.
 
+use super::control_line::ControlLine;
 use super::links::GIVE_UP_SILENCES;
+use super::orders::{Errand, Orders};
+use super::sockets;
 use crate::admission;
 use crate::clock::End;
 use crate::job::Job;
-use crate::net::{self, DialError, FromWorker, Notice, Purpose, ToWorker};
+use crate::net::{self, DialError, FromWorker, Notice, Purpose};
 use crate::refusal::{Refusal, exit_refused};
 use crate::retry::{Backoff, persist};
 use crate::stores::warn_until_kafka_answers;
@@ -13,20 +16,20 @@ use crate::worker::Process;
 use crate::worker::health::store_probe;
 use crate::worker::inbox::Note;
 use anyhow::Result;
+use mio::{Events, Poll, Registry, Token};
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tarn_connectors::Brokers;
 use tarn_connectors::transport::Socket;
-use tarn_protocol::message::{Order, Report, Store, StoreReach};
+use tarn_protocol::message::{Report, Store, StoreReach};
 use tarn_protocol::worker::Tally;
-use tarn_protocol::{CoordinatorId, Record, Time, Worker, wire};
-use tokio::io::{BufReader, ReadHalf, WriteHalf};
+use tarn_protocol::{CoordinatorId, Time, Worker};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, broadcast, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 const COUNTERS_INTERVAL: Duration = Duration::from_millis(500);
 /// How often the notice board is read, from just after a coordinator was lost to when nothing has changed for long.
@@ -34,6 +37,11 @@ const NOTICES_INTERVALS: [Duration; 2] = [Duration::from_millis(20), Duration::f
 
 pub(crate) struct CoordinatorClient {
     outbox: Outbox,
+    poll: Poll,
+    events: Events,
+    /// Until when its reports ask for each new frontier, and how long that outlasts the need.
+    awaits_frontier_until: Time,
+    heartbeat_interval: Duration,
     _errands: [BackgroundTask; 2],
     watching_brokers: Option<BackgroundTask>,
     watching_stores: Option<BackgroundTask>,
@@ -44,19 +52,28 @@ pub(crate) struct CoordinatorClient {
 struct Hearings {
     of_kafka: StoreReach,
     of_others: StoreReach,
-    tally: Tally,
+    tally: Arc<Mutex<Tally>>,
 }
 
 impl Hearings {
     fn joined(&mut self) -> FromWorker {
-        FromWorker::StoreReach(self.tally.complete(StoreReach([&self.of_kafka.0[..], &self.of_others.0].concat())))
+        FromWorker::StoreReach(
+            self.tally.lock().complete(StoreReach([&self.of_kafka.0[..], &self.of_others.0].concat())),
+        )
     }
 }
 
+/// A line lasts as long as the conversation on it.
+type Lines = Vec<(CoordinatorId, Token, Weak<ControlLine>)>;
+
 #[derive(Clone)]
 struct Outbox {
-    /// The latest report, and who leads.
-    report: watch::Sender<(Report, CoordinatorId)>,
+    report: Arc<Mutex<Report>>,
+    /// The latest report's leader.
+    leader: watch::Sender<CoordinatorId>,
+    lines: Arc<Mutex<Lines>>,
+    /// The event loop's.
+    sockets: Arc<Registry>,
     /// News for the leader alone.
     news: broadcast::Sender<FromWorker>,
     /// Why this worker is about to end, for every coordinator.
@@ -66,20 +83,69 @@ struct Outbox {
 
 impl CoordinatorClient {
     pub fn start(process: Arc<Process>) -> Result<CoordinatorClient> {
-        let first = Report { orphaned: true, ..Report::default() };
-        let report = watch::Sender::new((first, CoordinatorId::default()));
-        let (news, last_words) = (broadcast::Sender::new(1024), broadcast::Sender::new(16));
-        let (outbox, runtime) =
-            (Outbox { report, news, last_words, hearings: Arc::default() }, threads::runtime("liaison")?);
+        let poll = Poll::new()?;
+        let outbox = Outbox {
+            report: Arc::new(Mutex::new(Report { orphaned: true, ..Report::default() })),
+            leader: watch::Sender::default(),
+            lines: Arc::default(),
+            sockets: Arc::new(poll.registry().try_clone()?),
+            news: broadcast::Sender::new(1024),
+            last_words: broadcast::Sender::new(16),
+            hearings: Arc::default(),
+        };
+        let (runtime, heartbeat_interval) = (threads::runtime("liaison")?, process.job.config().heartbeat_interval());
         let finding = BackgroundTask::start(&runtime, find_coordinators(process.clone(), outbox.clone()));
         let checking = BackgroundTask::start(&process.stores, keep_checking_stores(process.clone()));
         crate::worker::health::watchdog::start(process, outbox.last_words.clone())?;
-        Ok(CoordinatorClient { outbox, _errands: [finding, checking], watching_brokers: None, watching_stores: None })
+        Ok(CoordinatorClient {
+            outbox,
+            poll,
+            events: Events::with_capacity(16),
+            awaits_frontier_until: Time::ZERO,
+            heartbeat_interval,
+            _errands: [finding, checking],
+            watching_brokers: None,
+            watching_stores: None,
+        })
     }
 
-    pub fn report(&self, worker: &Worker, now: Time) {
-        let latest = (worker.report(now), worker.record().assignment.leader);
-        self.outbox.report.send_if_modified(|held| worker.is_news(&std::mem::replace(held, latest).0, &held.0));
+    /// It is readable when any coordinator has said something.
+    pub fn sockets(&self) -> BorrowedFd<'_> {
+        self.poll.registry().as_fd()
+    }
+
+    /// Puts the orders that have arrived in the inbox.
+    pub fn read_orders(&mut self) {
+        sockets::take_events(&mut self.poll, &mut self.events);
+        for event in &self.events {
+            let lines = self.outbox.lines.lock();
+            let ready = lines.iter().filter(|(_, token, _)| *token == event.token());
+            ready
+                .filter_map(|(.., line)| line.upgrade())
+                .for_each(|line| line.tend(event.is_read_closed() || event.is_error()));
+        }
+    }
+
+    /// The leader hears of every change. A spare gets only heartbeats and last words, until the leader goes quiet.
+    pub fn report(&mut self, worker: &Worker, now: Time) {
+        let mut report = worker.report(now);
+        // A sink waits in every tick, and to say when it begins and ends would be two more reports each time.
+        if report.awaits_frontier {
+            self.awaits_frontier_until = now + self.heartbeat_interval;
+        }
+        report.awaits_frontier = now < self.awaits_frontier_until;
+        let last = std::mem::replace(&mut *self.outbox.report.lock(), report.clone());
+        if !worker.is_news(&last, &report) {
+            return;
+        }
+        if report.leader != last.leader {
+            self.outbox.leader.send_replace(report.leader);
+        }
+        let lines = self.outbox.lines.lock();
+        let told = lines.iter().filter(|(id, ..)| *id == report.leader || report.orphaned != last.orphaned);
+        for line in told.filter_map(|(.., line)| line.upgrade()) {
+            line.send(|| [FromWorker::Report(report.clone())]);
+        }
     }
 
     /// From now on, tells the leader which brokers answer this worker.
@@ -202,7 +268,7 @@ async fn attend(process: Arc<Process>, outbox: Outbox, coordinator: Notice, lost
         match net::dial(&process.job, &address, purpose).await {
             Ok(stream) => {
                 // The coordinator counts a worker only from its first report. A member has no time to lose.
-                if outbox.report.borrow().1 == CoordinatorId::default() {
+                if *outbox.leader.borrow() == CoordinatorId::default() {
                     attempt_store_check(&process).await;
                 }
                 tracing::info!("connected to coordinator {name}");
@@ -224,7 +290,7 @@ async fn attend(process: Arc<Process>, outbox: Outbox, coordinator: Notice, lost
 enum Never {}
 
 async fn converse(
-    process: &Process,
+    process: &Arc<Process>,
     outbox: &Outbox,
     coordinator: (CoordinatorId, &str),
     mut stream: Socket,
@@ -233,10 +299,20 @@ async fn converse(
     net::give_up_after(&stream, patience)?;
     net::retransmit_promptly(&stream);
     timeout(patience, process.clock.exchange(&mut stream, End::Dialed)).await??;
-    let (reader, writer) = tokio::io::split(stream);
+    let stream = stream.hand_over()?;
+    let socket = stream.tcp().as_raw_fd();
+    let token = Token(socket as usize);
+    let orders = Orders::new(process.clone(), outbox.hearings.lock().tally.clone());
+    let line = Arc::new(ControlLine::new(stream, orders));
+    {
+        let mut lines = outbox.lines.lock();
+        lines.retain(|(.., line)| line.strong_count() > 0);
+        lines.push((coordinator.0, token, Arc::downgrade(&line)));
+    }
+    sockets::watch(&outbox.sockets, socket, token)?;
     tokio::select! {
-        ended = take_orders(process, outbox, coordinator, BufReader::new(reader)) => ended,
-        ended = send_reports(process, outbox, coordinator.0, writer) => ended,
+        ended = run_errands(process, coordinator, &line) => ended,
+        never = send_heartbeats(process, outbox, coordinator.0, &line) => Ok(never),
     }
 }
 
@@ -247,89 +323,34 @@ async fn compare_clocks(process: &Process, (to, address): (CoordinatorId, &str))
     timeout(patience, process.clock.exchange(&mut stream, End::Dialed)).await?.map(drop)
 }
 
-async fn take_orders(
-    process: &Process,
-    outbox: &Outbox,
-    coordinator: (CoordinatorId, &str),
-    mut reader: BufReader<ReadHalf<Socket>>,
-) -> Result<Never> {
-    let (mut last, mut was_new) = (Record::default(), false);
+async fn run_errands(process: &Process, coordinator: (CoordinatorId, &str), line: &ControlLine) -> Result<Never> {
     loop {
-        let order = match net::read(&mut reader, net::CONTROL_BYTES_MAX).await? {
-            ToWorker::Order(Order::Witness(store)) => {
-                process.doubts.on_asked(store);
-                continue;
+        match line.next_errand().await? {
+            Errand::CompareClocks => compare_clocks(process, coordinator).await?,
+            Errand::CheckStores(order) => {
+                attempt_store_check(process).await;
+                process.inbox.offer(Note::Order(*order));
             }
-            ToWorker::Order(Order::Alone(broker)) => {
-                outbox.hearings.lock().tally.on_alone(process.clock.now(), process.job.settings.silence, broker);
-                continue;
-            }
-            ToWorker::Order(order @ (Order::RollCall(_) | Order::Troubles(..))) => {
-                process.inbox.offer(Note::Order(order));
-                continue;
-            }
-            ToWorker::Order(order) => order,
-            ToWorker::Amend(amendment) => Order::Assign(amendment.apply(&last.assignment)?),
-            ToWorker::Ban(ban) => {
-                *process.ban.lock() = ban;
-                continue;
-            }
-            ToWorker::HoldInput(hold) => {
-                *process.input_hold.lock() = Some((hold, std::time::Instant::now()));
-                continue;
-            }
-            ToWorker::Clock(reading) => {
-                // Later orders wait, since they may let a task step.
-                if process.clock.glance(reading) {
-                    compare_clocks(process, coordinator).await?;
-                }
-                continue;
-            }
-            ToWorker::Leave => {
-                process.inbox.offer(Note::Leave { then_exit: false });
-                continue;
-            }
-        };
-        if let Order::Assign(record) = &order {
-            last = record.clone();
         }
-        if let Order::Beat(beat) = &order {
-            process.activity.has_job_failed.store(beat.progress.halt.is_some(), Relaxed);
-        }
-        // A new job's workers join before it has written to any store, so they check theirs before their tasks start.
-        let has_started = if let Order::Beat(beat) = &order { beat.progress.started } else { last.progress.started };
-        if was_new && has_started {
-            attempt_store_check(process).await;
-        }
-        was_new = !has_started;
-        process.inbox.offer(Note::Order(order));
+        line.end_errand();
     }
 }
 
-/// The leader hears of every change. A spare gets only heartbeats and last words, until the leader goes quiet.
-async fn send_reports(
-    process: &Process,
-    outbox: &Outbox,
-    to: CoordinatorId,
-    mut writer: WriteHalf<Socket>,
-) -> Result<Never> {
-    let (mut reports, mut news) = (outbox.report.subscribe(), outbox.news.subscribe());
+/// Repeats the latest report whenever the line has been quiet for a heartbeat interval, and with any other news.
+async fn send_heartbeats(process: &Process, outbox: &Outbox, to: CoordinatorId, line: &ControlLine) -> Never {
+    let (mut leaders, mut news) = (outbox.leader.subscribe(), outbox.news.subscribe());
     let mut last_words = outbox.last_words.subscribe();
     let heartbeat = process.job.config().heartbeat_interval();
     let mut counted_at = Instant::now();
-    let (mut packets, mut mentioned) = (Vec::new(), None);
+    let mut mentioned = None;
     let mut shown_origin_us = process.clock.machine_origin_us();
     if shown_origin_us.is_some() {
         tracing::info!("a coordinator has been shown this machine's clock, since the job has no time yet");
     }
     loop {
         // A machine that has just booted may be put right while the job waits for others.
-        if let Some(by_us) = process.clock.jump_us(&mut shown_origin_us) {
-            packets.extend_from_slice(&wire::encode(&FromWorker::ClockJumped(by_us)));
-        }
-        let (report, leader) = reports.borrow_and_update().clone();
-        let report = if process.activity.is_stuck() { report.while_stuck(process.me.id) } else { report };
-        let was_orphaned = report.orphaned;
+        let jump = process.clock.jump_us(&mut shown_origin_us).map(FromWorker::ClockJumped);
+        let leader = *leaders.borrow_and_update();
         let counters = (leader == to && counted_at.elapsed() >= COUNTERS_INTERVAL).then(|| {
             counted_at = Instant::now();
             [
@@ -338,17 +359,22 @@ async fn send_reports(
                 FromWorker::MachineTime(process.clock.machine_us()),
             ]
         });
-        for said in
-            [FromWorker::Report(report)].into_iter().chain(counters.into_iter().flatten()).chain(mentioned.take())
-        {
-            packets.extend_from_slice(&wire::encode(&said));
-        }
-        net::send(&mut writer, &packets).await?;
-        packets.clear();
-        let is_urgent = |(report, leader): &(Report, CoordinatorId)| *leader == to || report.orphaned != was_orphaned;
-        let change = async { while reports.changed().await.is_ok() && !is_urgent(&reports.borrow()) {} };
+        line.send(|| {
+            let report = outbox.report.lock().clone();
+            let report = if process.activity.is_stuck() { report.while_stuck(process.me.id) } else { report };
+            let rest = counters.into_iter().flatten().chain(mentioned.take());
+            jump.into_iter().chain([FromWorker::Report(report)]).chain(rest)
+        });
+        line.tend(false);
+        let quiet = async {
+            // The event loop's own reports are heartbeats too.
+            while line.sent_at().elapsed() < heartbeat && (leader != to || counted_at.elapsed() < COUNTERS_INTERVAL) {
+                sleep_until((line.sent_at() + heartbeat).into()).await;
+            }
+        };
         tokio::select! {
-            _ = timeout(heartbeat, change) => {}
+            () = quiet => {}
+            _ = leaders.changed() => {}
             said = news.recv(), if leader == to => mentioned = said.ok(),
             said = last_words.recv() => mentioned = said.ok(),
         }

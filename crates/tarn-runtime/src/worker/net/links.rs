@@ -5,16 +5,16 @@
 //! connections. It reads both and writes to one.
 
 use super::connection::{Connection, Ended};
+use super::sockets;
 use crate::net::{self, Purpose};
 use crate::retry::Backoff;
 use crate::threads::BackgroundTask;
 use crate::worker::Process;
 use crate::worker::inbox::Note;
-use mio::unix::SourceFd;
-use mio::{Interest, Registry, Token};
+use mio::{Events, Poll, Token};
 use std::collections::{BTreeSet, HashMap};
 use std::io::{ErrorKind, Write};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::{HandedOver, Socket};
@@ -34,7 +34,7 @@ pub(crate) const GIVE_UP_SILENCES: u32 = 4;
 
 pub(crate) struct Links {
     process: Arc<Process>,
-    registry: Registry,
+    poll: Poll,
     assignment: Arc<Assignment>,
     /// The members to which a link is kept ready. Others, such as standbys, are dialed when they are first needed.
     neighbours: BTreeSet<WorkerId>,
@@ -64,10 +64,10 @@ struct Link {
 }
 
 impl Links {
-    pub fn new(process: Arc<Process>, registry: Registry) -> Links {
+    pub fn new(process: Arc<Process>, poll: Poll) -> Links {
         Links {
             process,
-            registry,
+            poll,
             assignment: Arc::default(),
             neighbours: BTreeSet::new(),
             primaries: 0,
@@ -188,9 +188,7 @@ impl Links {
         if let Some(replaced) = if dialed { link.dialed } else { link.accepted } {
             self.close(replaced, Ended::Closed);
         }
-        if let Err(error) =
-            self.registry.register(&mut SourceFd(&socket), token, Interest::READABLE | Interest::WRITABLE)
-        {
+        if let Err(error) = sockets::watch(self.poll.registry(), socket, token) {
             return tracing::warn!("cannot watch a link: {error}");
         }
         self.connections.insert(token, (peer, Connection::new(stream)));
@@ -198,6 +196,16 @@ impl Links {
         *(if dialed { &mut link.dialed } else { &mut link.accepted }) = Some(token);
         link.dialing = None;
         self.mark_dirty(peer);
+    }
+
+    /// It is readable when any link has an event.
+    pub fn sockets(&self) -> BorrowedFd<'_> {
+        self.poll.registry().as_fd()
+    }
+
+    /// Each must be given to [`on_ready`](Links::on_ready).
+    pub fn take_events(&mut self, events: &mut Events) {
+        sockets::take_events(&mut self.poll, events);
     }
 
     /// Reads what a socket has into `messages`.

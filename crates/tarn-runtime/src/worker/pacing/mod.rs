@@ -22,6 +22,12 @@ pub(crate) struct Round {
     pub is_busy: bool,
 }
 
+/// The time between two rounds. Between its two ends, any news starts the next.
+pub(crate) struct Pause {
+    pub at_least_until: Instant,
+    pub at_most_until: Instant,
+}
+
 pub(crate) struct Pacing {
     pacer: Pacer,
     flush_interval: Duration,
