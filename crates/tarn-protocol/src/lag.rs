@@ -94,6 +94,11 @@ impl StampClock {
         self.reading.later_by(self.elapsed(now))
     }
 
+    /// The same reading, to better than a millisecond.
+    pub fn read_finely(&self, now: Time) -> Option<Duration> {
+        (self.reading != Stamp::NONE).then(|| Duration::from_millis(self.reading.0) + self.elapsed(now))
+    }
+
     fn elapsed(&self, now: Time) -> Duration {
         now.saturating_sub(self.set_at)
     }

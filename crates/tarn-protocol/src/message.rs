@@ -437,6 +437,8 @@ pub struct Beat {
     pub as_of: Option<Tick>,
     /// When it was sent.
     pub sent: Stamp,
+    /// When the next tick is due.
+    pub ends: Stamp,
     /// How late the whole job is.
     pub lag: Lag,
 }

@@ -196,6 +196,7 @@ impl Coordinator {
             watermarks,
             as_of: self.ticker.watermarks_as_of(),
             sent: self.ticker.clock.read(now),
+            ends: self.ticker.clock.read(self.ticker.next_beat_at()),
             lag: self.ticker.lag,
         })
     }

@@ -8,6 +8,9 @@ pub trait Scheduling {
     /// Whether this round is one in which live steps may be taken at all.
     fn is_step_time(&self) -> bool;
 
+    /// How long after this round's start the next live steps are expected. A wrong answer only costs a write or a wait.
+    fn until_next_steps(&self) -> Duration;
+
     /// Whether this round has time for another task's steps. It must have, until some task has taken one.
     fn has_time(&mut self) -> bool;
 

@@ -122,6 +122,11 @@ impl Worker {
         self.shared.clock.read(now)
     }
 
+    /// The same to better than a millisecond, once a tick has been heard.
+    pub fn leader_time(&self, now: Time) -> Option<std::time::Duration> {
+        self.shared.clock.read_finely(now)
+    }
+
     /// How many cores a kind of background work may now take, on all the worker's threads together.
     pub fn share_for(&self, now: Time, chore: Chore) -> f64 {
         let has_primaries = self.roles.0.values().any(|role_state| !matches!(role_state, RoleState::Standby(_)));
@@ -296,7 +301,7 @@ impl Worker {
                 self.open(now, driver, self.shared.me, task_message);
             }
         }
-        self.ledger.poll(self.shared.heard, &self.shared.config, &mut self.roles, driver);
+        self.ledger.poll(now, &self.shared, &mut self.roles, driver);
         self.measure_lag(now, driver);
         if self.tree.has_head() {
             self.tree.pass_up(driver, self.standing());
@@ -410,6 +415,7 @@ impl Worker {
         clock.follow(now, beat.leader, beat.sent);
         if beat.tick > *heard {
             (*heard, *watermarks, *as_of, *lag) = (beat.tick, beat.watermarks, beat.as_of, beat.lag);
+            self.ledger.on_tick(beat.ends);
             self.background.on_tick(now, beat.tick, beat.lag);
         }
         *frontier = beat.frontier.max(*frontier);

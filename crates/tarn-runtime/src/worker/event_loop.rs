@@ -16,6 +16,7 @@ use super::metrics::gauges::Gauges;
 use super::net::coordinator_client::CoordinatorClient;
 use super::net::links::Links;
 use super::net::sent_log_files::Archive;
+use super::net::urgency::Urgency;
 use super::pacing::{Pacing, Pause};
 use super::replica::queries::Queries;
 use super::schedule::Scheduler;
@@ -40,6 +41,8 @@ struct EventLoop {
     maintenance: Maintenance,
     headroom: Headroom,
     queries: Queries,
+    /// Whether background work was left over.
+    has_chores: bool,
     is_exiting: bool,
     is_dismissed: bool,
 }
@@ -57,7 +60,7 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
         coordinators,
         uploads: Default::default(),
         intake: Intake::new(notes),
-        pacing: Pacing::new(&process.job.settings, Instant::now()),
+        pacing: Pacing::new(&process.job, Instant::now()),
         scheduler: Scheduler::new(process.pool.slack().clone(), Instant::now()),
         failed_starts: Vec::new(),
         needs_cut: false,
@@ -77,6 +80,7 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
         maintenance,
         headroom,
         queries,
+        has_chores: false,
         is_exiting: false,
         is_dismissed: false,
     };
@@ -190,8 +194,7 @@ impl EventLoop {
             self.driver.assignment = record.assignment.clone();
         }
         self.driver.links.follow(&record.assignment);
-        let (links, primaries) = self.driver.links.size();
-        let mut fetch_interval = self.driver.pacing.resize(links, primaries);
+        let mut fetch_interval = self.driver.pacing.resize(self.driver.links.size());
         if let Some(kafka) = self.driver.instance.as_ref().and_then(|instance| instance.stores.kafka.as_ref()) {
             // It paces a broker's partitions together.
             kafka.set_fetch_interval(std::mem::take(&mut fetch_interval));
@@ -206,27 +209,34 @@ impl EventLoop {
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
         driver.checkpoint = worker.record().progress.checkpoint;
-        driver.pacing.begin_steps(started);
+        driver.pacing.begin_steps(started, worker.leader_time(heard_until));
         driver.scheduler.begin_round(heard_until, worker);
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         let round = driver.pacing.end_steps(started, has_more);
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
-        let writes = driver.links.flush(driver.pacing.take_turn_to_write(round, worker.awaits_standbys()));
+        let least = driver.pacing.take_turn_to_write(round, worker.awaits_standbys());
+        let writes = driver.links.flush(least);
         // However long this round has taken, nobody's silence is known of beyond its start.
         driver.coordinators.report(worker, heard_until);
         process.counters.rounds.add(1);
         let (next_round, is_paced) = driver.pacing.next_round(round, writes, self.meter.crowding());
-        let has_chores = self.do_background_work(started, next_round);
-        // Spare time is not all for maintenance: the worker's other threads, and other workers, may share the core.
-        let at_least_until = if is_paced && !self.has_pressing_background_work() { next_round } else { started };
-        if round.is_busy || has_chores {
-            return Pause { at_least_until, at_most_until: at_least_until };
+        // A replay steps at any time.
+        let may_replay = worker.frontier().epoch < worker.record().assignment.epoch;
+        let is_between_steps = driver.pacing.is_between_steps() && !may_replay;
+        // Until the period's last write, other workers are waiting for this one.
+        if !is_between_steps || least == Urgency::LastHop || self.has_chores || !self.queries.waiting.is_empty() {
+            self.has_chores = self.do_background_work(started, next_round);
         }
-        let timers = self.driver.replicas.values().filter_map(|replica| replica.startup.running()?.next_timer_us());
+        // Spare time is not all for maintenance: the worker's other threads, and other workers, may share the core.
+        let at_least_until = if is_paced && !(self.has_chores && self.has_pressing_background_work()) { next_round } else { started };
+        if round.is_busy || self.has_chores {
+            return Pause { at_least_until, at_most_until: at_least_until, is_between_steps: false };
+        }
+        let timers = self.driver.replicas.values().take_while(|_| !is_between_steps).filter_map(|replica| replica.startup.running()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
         let until_due =
             until_timer.map(Duration::from_micros).into_iter().chain(self.driver.scheduler.take_next_try()).min();
-        let wait = self.driver.pacing.idle_wait(round, until_due, self.driver.links.has_unwritten());
-        Pause { at_least_until, at_most_until: Instant::now() + wait }
+        let at_most_until = self.driver.pacing.idle_until(round, until_due, self.driver.links.has_unwritten());
+        Pause { at_least_until, at_most_until, is_between_steps }
     }
 }

@@ -6,6 +6,7 @@
 
 use super::inbox::Note;
 use super::net::links::Links;
+use super::net::urgency::Urgency;
 use std::sync::mpsc::Receiver;
 use tarn_protocol::WorkerId;
 use tarn_protocol::message::{Message, Path};
@@ -52,6 +53,6 @@ impl Intake {
                 message => self.kept_messages.push((peer, message)),
             }
         }
-        links.flush(true);
+        links.flush(Urgency::LastHop);
     }
 }

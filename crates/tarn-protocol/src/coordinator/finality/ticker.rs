@@ -165,6 +165,12 @@ impl Ticker {
         }
         let interval = self.pace.interval(config);
         self.next_beat_at = (self.next_beat_at + interval).max(now + interval / 2);
+        // Workers that have relays step in phase with this clock, and count on a tick's end at each multiple of the interval.
+        let keeps_phase = record.assignment.grid.relays && interval == config.tick_interval;
+        if let Some(time) = self.clock.read_finely(now + interval / 2).filter(|_| keeps_phase) {
+            let past_multiple = Duration::from_nanos(time.as_nanos().checked_rem(interval.as_nanos()).unwrap_or(0) as u64);
+            self.next_beat_at = now + interval / 2 + interval - past_multiple;
+        }
         let is_awaited =
             progress.phase.awaits_checkpoint() || self.checkpoint_wanted_after >= Some(progress.checkpoint);
         let checkpoint_due =

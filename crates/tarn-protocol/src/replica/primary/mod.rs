@@ -288,6 +288,11 @@ impl Primary {
         }
     }
 
+    /// Whether the ledger has yet to be given a step below `tick`.
+    pub fn owes_ledger_below(&self, tick: Tick) -> bool {
+        self.to_ledger < self.shared_end() && self.log.get(self.to_ledger).is_none_or(|step| step.tick < tick)
+    }
+
     /// The next of the steps that the ledger has not been given, about `limit_bytes` of them.
     pub fn take_for_ledger(&mut self, limit_bytes: usize) -> Option<Steps> {
         let end = self.shared_end();

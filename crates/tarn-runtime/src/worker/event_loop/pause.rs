@@ -11,13 +11,15 @@ use std::time::Instant;
 
 impl EventLoop {
     /// Returns when the next round should start.
-    pub(super) fn sit_out(&mut self, Pause { at_least_until, at_most_until }: Pause) {
+    pub(super) fn sit_out(&mut self, Pause { at_least_until, at_most_until, is_between_steps }: Pause) {
         let EventLoop { process, driver, meter, .. } = self;
         meter.wait(at_least_until.max(at_most_until).saturating_duration_since(Instant::now()), || {
             std::thread::sleep(at_least_until.saturating_duration_since(Instant::now()));
             if at_most_until > Instant::now() {
-                let sockets = [driver.coordinators.sockets(), driver.links.sockets()];
-                process.inbox.listen(Call::Input, |bell| await_any(bell.as_fd(), &sockets, at_most_until));
+                let mut sockets = driver.links.sockets(is_between_steps);
+                sockets.push(driver.coordinators.sockets());
+                let heeds = if is_between_steps { Call::Work } else { Call::Input };
+                process.inbox.listen(heeds, |bell| await_any(bell.as_fd(), &sockets, at_most_until));
             }
         });
     }

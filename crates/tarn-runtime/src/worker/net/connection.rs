@@ -11,6 +11,8 @@ pub(crate) const PACKET_BYTES_MAX: usize = 1 << 30;
 
 pub(crate) struct Connection {
     pub stream: HandedOver,
+    /// Whether [awaited](super::urgency::marks_awaited_link) messages have come over it in this epoch.
+    pub is_awaited: bool,
     /// The start of a packet whose end has not arrived.
     partial: Vec<u8>,
 }
@@ -28,7 +30,7 @@ pub(crate) enum Ended {
 
 impl Connection {
     pub fn new(stream: HandedOver) -> Connection {
-        Connection { stream, partial: Vec::new() }
+        Connection { stream, is_awaited: false, partial: Vec::new() }
     }
 
     /// Delivers every whole message that has arrived. Unless the peer is `closing`, a short read of a plain socket
@@ -55,6 +57,11 @@ impl Connection {
             Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error.into()),
             _ => Ok(()),
         }
+    }
+
+    /// Whether the peer is in the middle of a packet, as it is when the socket has been full.
+    pub fn expects_more(&self) -> bool {
+        !self.partial.is_empty()
     }
 
     pub fn shrink(&mut self) {

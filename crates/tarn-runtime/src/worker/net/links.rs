@@ -6,6 +6,8 @@
 
 use super::connection::{Connection, Ended};
 use super::sockets;
+use super::urgency::{Urgency, is_awaited, marks_awaited_link};
+use crate::worker::pacing::Size;
 use crate::net::{self, Purpose};
 use crate::retry::Backoff;
 use crate::threads::BackgroundTask;
@@ -19,7 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::link_codec::LinkCodec;
-use tarn_protocol::message::{Body, FromStandby, Message, TaskMessage, ToStandby};
+use tarn_protocol::message::{Body, Message, TaskMessage};
 use tarn_protocol::wire::OpenPacket;
 use tarn_protocol::{Assignment, WorkerId};
 
@@ -29,6 +31,8 @@ const SCRATCH_BYTES: usize = 256 << 10;
 const OUTGOING_BYTES_MAX: usize = 256 << 20;
 const SHRINK_INTERVAL: Duration = Duration::from_secs(20);
 const SECOND_DIALER_DELAY: Duration = Duration::from_millis(100);
+/// Watching more sockets than this one by one would cost more than the rounds that it spares.
+const AWAITED_SOCKETS_MAX: usize = 16;
 /// In silences.
 pub(crate) const GIVE_UP_SILENCES: u32 = 4;
 
@@ -38,6 +42,8 @@ pub(crate) struct Links {
     assignment: Arc<Assignment>,
     /// The members to which a link is kept ready. Others, such as standbys, are dialed when they are first needed.
     neighbours: BTreeSet<WorkerId>,
+    /// Those that relay this worker's letters.
+    relays: BTreeSet<WorkerId>,
     primaries: usize,
     links: HashMap<WorkerId, Link>,
     connections: HashMap<Token, (WorkerId, Connection)>,
@@ -46,6 +52,8 @@ pub(crate) struct Links {
     dirty: Vec<WorkerId>,
     scratch: Box<[u8]>,
     shrunk_at: Instant,
+    /// Whether a socket has been full in this round, at either end.
+    is_streaming: bool,
 }
 
 #[derive(Default)]
@@ -59,8 +67,8 @@ struct Link {
     written: usize,
     packet: Option<(OpenPacket, LinkCodec)>,
     dirty: bool,
-    /// Whether something in `outgoing` should not wait for the next write to all links.
-    is_urgent: bool,
+    /// That of the most urgent message in `outgoing`.
+    urgency: Urgency,
 }
 
 impl Links {
@@ -70,6 +78,7 @@ impl Links {
             poll,
             assignment: Arc::default(),
             neighbours: BTreeSet::new(),
+            relays: BTreeSet::new(),
             primaries: 0,
             links: HashMap::new(),
             connections: HashMap::new(),
@@ -77,6 +86,7 @@ impl Links {
             dirty: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
             shrunk_at: Instant::now(),
+            is_streaming: false,
         }
     }
 
@@ -95,6 +105,8 @@ impl Links {
             tokens.flatten().for_each(|token| drop(self.connections.remove(&token)));
         }
         self.neighbours = assignment.neighbours(me);
+        self.relays = assignment.grid.relays_from(me).into_values().collect();
+        self.connections.values_mut().for_each(|(_, connection)| connection.is_awaited = false);
         self.primaries = assignment.tasks.iter().filter(|task| task.primary == me).count();
         if assignment.member(me).is_some() {
             let higher: Vec<WorkerId> = self.neighbours.iter().copied().filter(|peer| *peer > me).collect();
@@ -108,9 +120,14 @@ impl Links {
     }
 
     /// About how many links are written to all the time, and for how many primaries.
-    pub fn size(&self) -> (usize, usize) {
-        let for_standbys = 2 * self.primaries * self.process.job.settings.tolerate as usize;
-        ((self.neighbours.len() + for_standbys).min(self.assignment.members.len()), self.primaries)
+    pub fn size(&self) -> Size {
+        let (has_relays, members) = (self.assignment.grid.relays, self.assignment.members.len());
+        let (neighbours, primaries) = match has_relays {
+            true => (2 * members.isqrt(), self.assignment.tasks.len() / members.max(1)),
+            false => (self.neighbours.len(), self.primaries),
+        };
+        let for_standbys = 2 * primaries * self.process.job.settings.tolerate as usize;
+        Size { links: (neighbours + for_standbys).min(members), primaries, has_relays }
     }
 
     pub fn has_unwritten(&self) -> bool {
@@ -126,12 +143,17 @@ impl Links {
 
     /// Queues a message, and returns its size.
     pub fn send(&mut self, peer: WorkerId, message: &Message) -> usize {
+        let is_own = !matches!(message, Message::Task(task_message) if self.is_relaying(task_message));
         let link = self.links.entry(peer).or_default();
         if link.outgoing.len() > OUTGOING_BYTES_MAX {
             return 0;
         }
         let before = link.outgoing.len();
-        link.is_urgent |= is_urgent(message) || before >= PACKET_BYTES;
+        if is_awaited(message) || before >= PACKET_BYTES {
+            link.urgency = Urgency::Awaited;
+        } else if is_own && link.urgency == Urgency::LastHop && self.relays.contains(&peer) {
+            link.urgency = Urgency::FirstHop;
+        }
         let (packet, codec) =
             link.packet.get_or_insert_with(|| (OpenPacket::new(&mut link.outgoing), LinkCodec::default()));
         codec.write(message, |sign| packet.push(&mut link.outgoing, sign));
@@ -143,12 +165,12 @@ impl Links {
         size
     }
 
-    /// Writes what the sockets will take, on `all` links or the urgent ones, and returns how many it wrote to.
-    pub fn flush(&mut self, all: bool) -> u32 {
+    /// Writes what the sockets will take, on the links that are at `least` so urgent. Returns how many it wrote to.
+    pub fn flush(&mut self, least: Urgency) -> u32 {
         let (mut writes, mut later) = (0, Vec::new());
         while let Some(peer) = self.dirty.pop() {
             let Some(link) = self.links.get_mut(&peer) else { continue };
-            if !all && !link.is_urgent {
+            if link.urgency < least {
                 later.push(peer);
                 continue;
             }
@@ -161,8 +183,9 @@ impl Links {
                 continue;
             };
             writes += 1;
-            if let Err(error) = link.write_to(connection) {
-                self.close(token, error.into());
+            match link.write_to(connection) {
+                Ok(()) => self.is_streaming |= !link.outgoing.is_empty(),
+                Err(error) => self.close(token, error.into()),
             }
         }
         self.dirty.append(&mut later);
@@ -198,13 +221,21 @@ impl Links {
         self.mark_dirty(peer);
     }
 
-    /// It is readable when any link has an event.
-    pub fn sockets(&self) -> BorrowedFd<'_> {
-        self.poll.registry().as_fd()
+    /// One of them is readable when any link has an event, or at least when one has an awaited message.
+    pub fn sockets(&self, only_awaited: bool) -> Vec<BorrowedFd<'_>> {
+        if only_awaited && !self.is_streaming {
+            let awaited = self.connections.values().filter(|(_, connection)| connection.is_awaited);
+            let sockets = Vec::from_iter(awaited.map(|(_, connection)| connection.stream.tcp().as_fd()));
+            if sockets.len() <= AWAITED_SOCKETS_MAX {
+                return sockets;
+            }
+        }
+        vec![self.poll.registry().as_fd()]
     }
 
     /// Each must be given to [`on_ready`](Links::on_ready).
     pub fn take_events(&mut self, events: &mut Events) {
+        self.is_streaming = false;
         sockets::take_events(&mut self.poll, events);
     }
 
@@ -212,12 +243,15 @@ impl Links {
     pub fn on_ready(&mut self, event: &mio::event::Event, messages: &mut Vec<(WorkerId, Message)>) {
         let Some((peer, connection)) = self.connections.get_mut(&event.token()) else { return };
         let (peer, closing) = (*peer, event.is_read_closed() || event.is_error());
+        let known = messages.len();
         // TLS may have read ahead during the greeting, and then a new connection's first event is the only sign.
         if (event.is_readable() || closing || connection.stream.has_buffers())
             && let Err(why) = connection.read(&mut self.scratch, closing, &mut |message| messages.push((peer, message)))
         {
             return self.close(event.token(), why);
         }
+        connection.is_awaited = connection.is_awaited || messages[known..].iter().any(|(_, it)| marks_awaited_link(it));
+        self.is_streaming |= connection.expects_more();
         if event.is_writable() {
             if let Err(why) = connection.write_held_back() {
                 return self.close(event.token(), why);
@@ -300,23 +334,11 @@ impl Link {
         }
         if self.written == self.outgoing.len() {
             self.outgoing.clear();
-            (self.written, self.is_urgent) = (0, false);
+            (self.written, self.urgency) = (0, Urgency::LastHop);
         } else if self.written > self.outgoing.len() / 2 {
             self.outgoing.drain(..std::mem::take(&mut self.written));
         }
         Ok(())
-    }
-}
-
-/// Whether a message is one of the few that many others wait for.
-fn is_urgent(message: &Message) -> bool {
-    let Message::Task(task_message) = message else {
-        return !matches!(message, Message::Ping(_) | Message::Pong(_));
-    };
-    match &task_message.body {
-        Body::Frames(_) | Body::Ack(_) => false,
-        Body::ToStandby(ToStandby::Pieces { .. }) | Body::FromStandby(FromStandby::Pieces { .. }) => false,
-        Body::ToStandby(_) | Body::FromStandby(_) | Body::Ask | Body::Answer { .. } | Body::NoMoreThan(_) => true,
     }
 }
 

@@ -8,3 +8,4 @@ pub(crate) mod listener;
 mod orders;
 pub(crate) mod sent_log_files;
 mod sockets;
+pub(crate) mod urgency;

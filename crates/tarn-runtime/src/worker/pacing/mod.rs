@@ -3,8 +3,11 @@
 mod pacer;
 pub(crate) mod step_budget;
 
-use crate::settings::Settings;
-use pacer::Pacer;
+pub(crate) use pacer::Size;
+
+use super::net::urgency::Urgency;
+use crate::job::Job;
+use pacer::{Intervals, Pacer};
 use std::time::{Duration, Instant};
 use step_budget::ROUND_TIME;
 
@@ -22,25 +25,36 @@ pub(crate) struct Round {
     pub is_busy: bool,
 }
 
-/// The time between two rounds. Between its two ends, any news starts the next.
+/// The time between two rounds. Between its two ends, news starts the next.
 pub(crate) struct Pause {
     pub at_least_until: Instant,
     pub at_most_until: Instant,
+    /// Whether input and frames are no such news, since no step could take them yet.
+    pub is_between_steps: bool,
 }
 
 pub(crate) struct Pacing {
     pacer: Pacer,
     flush_interval: Duration,
     silence: Duration,
+    /// When this round did.
+    started: Instant,
     is_step_time: bool,
     first_step_at: Option<Instant>,
     has_backlog: bool,
 }
 
 impl Pacing {
-    pub fn new(settings: &Settings, now: Instant) -> Pacing {
+    pub fn new(Job { settings, plan, .. }: &Job, now: Instant) -> Pacing {
+        let intervals = Intervals {
+            flush: settings.flush_interval,
+            tick: settings.tick_interval,
+            longest: settings.silence / 16,
+            has_local_finality: plan.has_local_finality,
+        };
         Pacing {
-            pacer: Pacer::new(now),
+            pacer: Pacer::new(now, intervals),
+            started: now,
             flush_interval: settings.flush_interval,
             silence: settings.silence,
             is_step_time: true,
@@ -50,13 +64,26 @@ impl Pacing {
     }
 
     /// Follows the worker's size. Gives the least time between a source's small fetches.
-    pub fn resize(&mut self, links: usize, primaries: usize) -> Duration {
-        self.pacer.resize(links, primaries, self.flush_interval, self.silence / 16);
+    pub fn resize(&mut self, size: Size) -> Duration {
+        self.pacer.resize(size);
         (self.pacer.period / 2).max(self.flush_interval)
     }
 
-    pub fn begin_steps(&mut self, started: Instant) {
-        self.is_step_time = self.pacer.may_step(started);
+    pub fn begin_steps(&mut self, started: Instant, leader_time: Option<Duration>) {
+        self.pacer.follow_clock(started, leader_time);
+        (self.started, self.is_step_time) = (started, self.pacer.may_step(started));
+    }
+
+    /// From this round's start, if there is no backlog.
+    pub fn until_next_steps(&self) -> Duration {
+        let has_stepped = self.is_step_time && self.first_step_at.is_some();
+        let next = if has_stepped { self.pacer.next_steps_after(self.started) } else { self.pacer.steps_from };
+        next.saturating_duration_since(self.started).max(self.flush_interval)
+    }
+
+    /// Whether the next live steps must wait for their period.
+    pub fn is_between_steps(&self) -> bool {
+        !self.pacer.may_step(self.started)
     }
 
     /// Whether this round may take live steps.
@@ -89,27 +116,30 @@ impl Pacing {
         Round { started, has_stepped, is_busy }
     }
 
-    /// Whether the round writes to all links, and not only to those that have something urgent.
-    pub fn take_turn_to_write(&mut self, round: Round, awaits_standbys: bool) -> bool {
-        !self.pacer.has_period() || self.pacer.take_turn_to_write(round.started, awaits_standbys)
+    /// How urgent a link must be for the round to write to it.
+    pub fn take_turn_to_write(&mut self, round: Round, awaits_standbys: bool) -> Urgency {
+        self.pacer.take_turn_to_write(round.started, awaits_standbys)
     }
 
     /// When the round after one that wrote to so many links is due, and whether it must not start sooner.
     /// `crowding` is the share of its core that the worker has lately lost.
     pub fn next_round(&self, round: Round, writes: u32, crowding: f32) -> (Instant, bool) {
         let is_paced = !round.is_busy && (round.has_stepped || writes > FREE_WRITES || self.pacer.has_period());
-        let writes = if self.pacer.has_period() { 0 } else { writes };
-        let pace = (self.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(self.flush_interval);
+        let pace = match self.pacer.has_period() {
+            true => self.pacer.pace,
+            false => (self.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(self.flush_interval),
+        };
         // Short rounds would use up whatever the records leave of a shared core, and background work needs that.
-        let pace = pace.max(self.flush_interval.mul_f32(1.0 + crowding)).max(self.pacer.pace);
+        let pace = pace.max(pace.min(self.flush_interval) + self.flush_interval.mul_f32(crowding));
         let next_round = round.started + pace.min(self.silence / 16);
         (if round.is_busy { round.started } else { next_round }, is_paced)
     }
 
-    /// How long the next round may wait for something to happen, if this one has left nothing to do.
-    pub fn idle_wait(&self, round: Round, until_timer: Option<Duration>, has_unwritten: bool) -> Duration {
+    /// Until when the next round may wait for something to happen, if this one has left nothing to do.
+    pub fn idle_until(&self, round: Round, until_timer: Option<Duration>, has_unwritten: bool) -> Instant {
         // A timer that is overdue belongs to a task that is pushed back, and must not make the loop spin.
         let until_timer = until_timer.unwrap_or(Duration::MAX).max(Duration::from_millis(1));
-        until_timer.min(self.silence / 8).min(self.pacer.patience(round.started, has_unwritten))
+        let latest = Instant::now() + until_timer.min(self.silence / 8);
+        self.pacer.next_due(round.started, has_unwritten).map_or(latest, |due| due.min(latest))
     }
 }

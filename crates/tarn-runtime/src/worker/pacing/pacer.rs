@@ -3,70 +3,174 @@
 //! Its costs are for each step and each packet, so it does both only once in a *period* that grows with its size. A
 //! frame may leave only when the standbys have answered for its step. So the write waits for those answers, and they
 //! and the ticks wait for no period at all: otherwise each of the four would add half a period to every hop.
+//!
+//! Where there are relays, a frame would wait for its relay's period and then for its consumer's. So there all workers
+//! keep *in phase* by the leader's clock: they step, write to their relays, and then relay, all within one period. A tick
+//! lasts a whole number of periods, and ends just after a step. `journal/in-phase.md` has the figures.
 
+use crate::worker::net::urgency::Urgency;
 use std::time::{Duration, Instant};
 
 /// A period has one flush interval for each so many links, or so many primaries, whichever gives more.
 const LINKS_PER_FLUSH_INTERVAL: usize = 5;
 const PRIMARIES_PER_FLUSH_INTERVAL: usize = 12;
 /// Every round looks at every role, so rounds are a flush interval apart for each so many primaries.
-const PRIMARIES_PER_ROUND_INTERVAL: usize = 48;
+const PRIMARIES_PER_ROUND_INTERVAL: u32 = 48;
 /// A worker whose period would be shorter than this many flush intervals steps and writes in every round.
 const FLUSH_INTERVALS_MIN: u32 = 4;
+/// In phase, these take the place of the first two. A hop then takes one period however many links there are.
+const LINKS_IN_PHASE: usize = 10;
+const PRIMARIES_IN_PHASE: usize = 4;
+/// In phase, a period must hold a step, the standby's round trip and two hops, or every frame would take two periods.
+const PERIOD_IN_PHASE_MIN: Duration = Duration::from_millis(12);
+/// Under local finality it must hold a replicated write as well.
+const LEDGER_TIME: Duration = Duration::from_millis(10);
 
-pub(crate) struct Pacer {
+/// Points in a period, as shares of it from its steps on: the end of a tick, the latest write to the relays, and the
+/// relays' own write.
+const TICK_PHASE: f32 = 0.25;
+const FIRST_HOP_PHASE: f32 = 0.55;
+const LAST_HOP_PHASE: f32 = 0.75;
+/// Each tick may move a worker's copy of the leader's clock, which must not bring the same point round again.
+const CLOCK_ERROR: Duration = Duration::from_millis(3);
+
+/// What a worker's cadence follows.
+#[derive(Clone, Copy)]
+pub(crate) struct Size {
+    pub links: usize,
+    pub primaries: usize,
+    /// If so, the size is an average worker's, so that all have the same period.
+    pub has_relays: bool,
+}
+
+/// The settings that it follows too.
+#[derive(Clone, Copy)]
+pub(super) struct Intervals {
+    pub flush: Duration,
+    pub tick: Duration,
+    pub longest: Duration,
+    pub has_local_finality: bool,
+}
+
+pub(super) struct Pacer {
+    intervals: Intervals,
     pub period: Duration,
     /// The least time between rounds that have no backlog.
     pub pace: Duration,
-    steps_from: Instant,
-    writes_from: Instant,
-    /// Whether it has stepped since it last wrote to all links.
+    has_relays: bool,
+    /// A recent moment, and what the leader's clock read then.
+    leader_clock: Option<(Instant, Duration)>,
+    pub steps_from: Instant,
+    first_hops_from: Instant,
+    last_hops_from: Instant,
+    /// Whether it has stepped since it last wrote its frames.
     has_stepped: bool,
 }
 
 impl Pacer {
-    pub fn new(now: Instant) -> Pacer {
-        Pacer { period: Duration::ZERO, pace: Duration::ZERO, steps_from: now, writes_from: now, has_stepped: false }
+    pub fn new(now: Instant, intervals: Intervals) -> Pacer {
+        Pacer {
+            intervals,
+            period: Duration::ZERO,
+            pace: Duration::ZERO,
+            has_relays: false,
+            leader_clock: None,
+            steps_from: now,
+            first_hops_from: now,
+            last_hops_from: now,
+            has_stepped: false,
+        }
     }
 
-    pub fn resize(&mut self, links: usize, primaries: usize, flush_interval: Duration, longest: Duration) {
+    pub fn resize(&mut self, Size { links, primaries, has_relays }: Size) {
+        let Intervals { flush, longest, .. } = self.intervals;
         let intervals = (links / LINKS_PER_FLUSH_INTERVAL).max(primaries / PRIMARIES_PER_FLUSH_INTERVAL);
-        let period = (flush_interval * intervals as u32).min(longest);
-        self.period = if period < flush_interval * FLUSH_INTERVALS_MIN { Duration::ZERO } else { period };
-        self.pace = (flush_interval * (primaries / PRIMARIES_PER_ROUND_INTERVAL) as u32).min(self.period / 4);
+        self.period = match (flush * intervals as u32).min(longest) {
+            period if period < flush * FLUSH_INTERVALS_MIN => Duration::ZERO,
+            _ if has_relays => {
+                let intervals = (links / LINKS_IN_PHASE).max(primaries / PRIMARIES_IN_PHASE);
+                self.fit_to_ticks((flush * intervals as u32).min(longest))
+            }
+            period => period,
+        };
+        let primaries = primaries.max(PRIMARIES_PER_FLUSH_INTERVAL) as u32;
+        self.pace = (flush * primaries / PRIMARIES_PER_ROUND_INTERVAL).min(self.period / 4);
+        self.has_relays = has_relays;
+    }
+
+    /// A period near `wanted` that divides the tick interval, or is a multiple of it.
+    fn fit_to_ticks(&self, wanted: Duration) -> Duration {
+        let Intervals { tick, has_local_finality, .. } = self.intervals;
+        let least = PERIOD_IN_PHASE_MIN + LEDGER_TIME * has_local_finality.into();
+        match tick.div_duration_f64(wanted.max(least)) as u32 {
+            0 => tick * wanted.div_duration_f64(tick).round().max(least.div_duration_f64(tick).ceil()) as u32,
+            periods => tick / periods,
+        }
     }
 
     pub fn has_period(&self) -> bool {
         !self.period.is_zero()
     }
 
+    pub fn follow_clock(&mut self, now: Instant, leader_time: Option<Duration>) {
+        self.leader_clock = leader_time.filter(|_| self.has_relays && self.has_period()).map(|time| (now, time));
+    }
+
+    /// If the worker is in phase, when it next comes to this point of a period.
+    fn next_at(&self, phase: f32, now: Instant) -> Option<Instant> {
+        let ((read_at, leader_time), from) = (self.leader_clock?, now + CLOCK_ERROR);
+        // The tick interval is exact, whereas a period that divides it has been rounded.
+        let since_tick = (leader_time + (from - read_at)).as_nanos() % self.period.max(self.intervals.tick).as_nanos();
+        let since_phase = since_tick + self.period.mul_f32(1.0 + TICK_PHASE - phase).as_nanos();
+        Some(from + self.period - Duration::from_nanos((since_phase % self.period.as_nanos()) as u64))
+    }
+
     pub fn may_step(&self, now: Instant) -> bool {
         now >= self.steps_from
     }
 
+    pub fn next_steps_after(&self, started: Instant) -> Instant {
+        self.next_at(0.0, started).unwrap_or(started + self.period)
+    }
+
     /// Notes a round with steps. In a backlog, the next follow at once.
     pub fn on_stepped(&mut self, started: Instant, has_backlog: bool) {
-        self.steps_from = if has_backlog { started } else { started + self.period };
+        self.steps_from = if has_backlog { started } else { self.next_steps_after(started) };
         // A write that a slow standby has put off is not put off again.
         if !std::mem::replace(&mut self.has_stepped, true) {
-            self.writes_from = started + self.period * 3 / 4;
+            let phase = if self.leader_clock.is_some() { FIRST_HOP_PHASE } else { LAST_HOP_PHASE };
+            self.first_hops_from = started + self.period.mul_f32(phase);
         }
     }
 
-    /// Whether this round should write to all links, and not only to those that have something urgent.
-    pub fn take_turn_to_write(&mut self, now: Instant, awaits_standbys: bool) -> bool {
-        let is_due = now >= self.writes_from || self.has_stepped && !awaits_standbys;
-        if is_due {
-            (self.writes_from, self.has_stepped) = (now + self.period, false);
+    /// How urgent a link must be for this round to write to it.
+    pub fn take_turn_to_write(&mut self, now: Instant, awaits_standbys: bool) -> Urgency {
+        let are_first_hops_due = now >= self.first_hops_from || self.has_stepped && !awaits_standbys;
+        if are_first_hops_due {
+            (self.first_hops_from, self.has_stepped) = (now + self.period, false);
         }
-        is_due
+        // A worker that had nothing to step on, or has a backlog, is out of phase.
+        let next_last_hops = self.next_at(LAST_HOP_PHASE, now);
+        let are_all_due = match next_last_hops {
+            Some(_) => now >= self.last_hops_from || are_first_hops_due && self.may_step(now),
+            None => are_first_hops_due,
+        };
+        if now >= self.last_hops_from {
+            self.last_hops_from = next_last_hops.unwrap_or(now);
+        }
+        match (are_all_due || !self.has_period(), are_first_hops_due) {
+            (true, _) => Urgency::LastHop,
+            (false, true) => Urgency::FirstHop,
+            (false, false) => Urgency::Awaited,
+        }
     }
 
-    /// How long until something that is being put off is due.
-    pub fn patience(&self, started: Instant, has_unwritten: bool) -> Duration {
+    /// When something that is being put off is due.
+    pub fn next_due(&self, started: Instant, has_unwritten: bool) -> Option<Instant> {
         let steps = Some(self.steps_from).filter(|from| *from > started);
-        let due = steps.into_iter().chain(has_unwritten.then_some(self.writes_from)).min();
-        due.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now()))
+        // Between its steps a worker sleeps through the letters that it is to relay.
+        let last_hops = (self.leader_clock.is_some() && (has_unwritten || steps.is_some())).then_some(self.last_hops_from);
+        [steps, has_unwritten.then_some(self.first_hops_from), last_hops].into_iter().flatten().min()
     }
 }
 
@@ -76,35 +180,66 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
-    fn with_links(links: usize) -> (Pacer, Instant) {
+    fn with_links(links: usize, has_relays: bool) -> (Pacer, Instant) {
         let now = Instant::now();
-        let mut pacer = Pacer::new(now);
-        pacer.resize(links, 6, 2 * MS, 31 * MS);
+        let mut pacer = Pacer::new(now, Intervals { flush: 2 * MS, tick: 32 * MS, longest: 31 * MS, has_local_finality: false });
+        pacer.resize(Size { links, primaries: 6, has_relays });
         (pacer, now)
+    }
+
+    fn writes_all(pacer: &mut Pacer, now: Instant, awaits_standbys: bool) -> bool {
+        pacer.take_turn_to_write(now, awaits_standbys) == Urgency::LastHop
     }
 
     #[test]
     fn a_small_worker_steps_and_writes_in_every_round() {
-        let (mut pacer, now) = with_links(15);
+        let (mut pacer, now) = with_links(15, false);
         pacer.on_stepped(now, false);
-        assert!(pacer.may_step(now) && pacer.take_turn_to_write(now, true));
+        assert!(pacer.may_step(now) && writes_all(&mut pacer, now, true));
     }
 
     #[test]
     fn a_large_worker_writes_once_its_standbys_have_answered_and_then_waits_for_its_next_step() {
-        let (mut pacer, now) = with_links(50);
+        let (mut pacer, now) = with_links(50, false);
         pacer.on_stepped(now, false);
-        assert!(!pacer.take_turn_to_write(now + 2 * MS, true));
-        assert!(pacer.take_turn_to_write(now + 4 * MS, false));
-        assert!(!pacer.take_turn_to_write(now + 6 * MS, false));
+        assert!(!writes_all(&mut pacer, now + 2 * MS, true));
+        assert!(writes_all(&mut pacer, now + 4 * MS, false));
+        assert!(!writes_all(&mut pacer, now + 6 * MS, false));
         assert_eq!([19, 20].map(|ms| pacer.may_step(now + ms * MS)), [false, true]);
     }
 
     #[test]
     fn a_silent_standby_holds_up_no_other_tasks_frames_for_a_whole_period() {
-        let (mut pacer, now) = with_links(50);
+        let (mut pacer, now) = with_links(50, false);
         pacer.on_stepped(now, true);
         pacer.on_stepped(now + 10 * MS, true);
-        assert!(pacer.take_turn_to_write(now + 15 * MS, true));
+        assert!(writes_all(&mut pacer, now + 15 * MS, true));
+    }
+
+    /// What a worker does whose first step is at `first_ms` by the leader's clock, from 60 ms on for two periods.
+    fn timetable(first_ms: u32, standby_answers_in_ms: u32) -> Vec<(u32, Option<Urgency>)> {
+        let ((mut pacer, start), mut events, mut stepped_ms) = (with_links(55, true), Vec::new(), 0);
+        for ms in first_ms..92 {
+            let leader_time = ms * MS + MS / 10;
+            let now = start + leader_time;
+            pacer.follow_clock(now, Some(leader_time));
+            if pacer.may_step(now) {
+                pacer.on_stepped(now, false);
+                stepped_ms = ms;
+                events.push((ms, None));
+            }
+            let least = pacer.take_turn_to_write(now, ms < stepped_ms + standby_answers_in_ms);
+            events.extend((least != Urgency::Awaited).then_some((ms, Some(least))));
+        }
+        events.into_iter().filter(|(ms, _)| *ms >= 60).collect()
+    }
+
+    #[test]
+    fn workers_with_relays_fall_into_phase_and_step_just_before_each_tick_ends() {
+        let (first, last) = (Some(Urgency::FirstHop), Some(Urgency::LastHop));
+        for first_ms in 0..32 {
+            assert_eq!(timetable(first_ms, 3), [(60, None), (63, first), (72, last), (76, None), (79, first), (88, last)]);
+            assert_eq!(timetable(first_ms, 99), [(60, None), (69, first), (72, last), (76, None), (85, first), (88, last)]);
+        }
     }
 }

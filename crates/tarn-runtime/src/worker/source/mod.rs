@@ -9,7 +9,7 @@ pub(crate) mod read_ahead;
 pub(crate) mod starting_offsets;
 
 use super::Process;
-use super::inbox::Note;
+use super::inbox::{Call, Note};
 use crate::program::{Fetched, Pace, Share};
 use crate::retry::{Backoff, persist};
 use crate::status::{PartitionPosition, QUIET_AFTER};
@@ -632,7 +632,7 @@ impl Origin {
                         drop(batch);
                         reader = self.input.read_on(&self.stream, partition, at);
                     }
-                    self.process.inbox.wake();
+                    self.process.inbox.call(Call::Input);
                     backoff.reset();
                     if size_bytes < SMALL_BATCH_BYTES.min(account.fetch_bytes()) && Instant::now() < next_at {
                         sleep_until(next_at).await;

@@ -5,6 +5,7 @@ pub(crate) mod sampling;
 pub(crate) mod state_check;
 
 use super::Process;
+use super::inbox::Call;
 use super::net::connection::PACKET_BYTES_MAX;
 use super::pacing::step_budget::{Budget, STEP_BYTES_MAX};
 use super::sink::limits::LoggedLimits;
@@ -668,7 +669,7 @@ fn take_frame(buffer: &mut Vec<u8>) -> Bytes {
 pub(crate) fn setting_of(process: &Arc<Process>, instance: &Instance, role: Role) -> TaskSetting {
     let ((vertex, index), waker) = (process.job.topology.locate(role.task), process.clone());
     let (plan, runtime, wake) =
-        (process.job.plan.clone(), process.lookups.clone(), Arc::new(move || waker.inbox.wake()));
+        (process.job.plan.clone(), process.lookups.clone(), Arc::new(move || waker.inbox.call(Call::Input)));
     TaskSetting { plan, instance: instance.id, vertex, index, runtime, wake }
 }
 

@@ -1,12 +1,17 @@
 //! Whether a round has time for steps, and whose turn is most urgent.
 
 use super::SimDriver;
+use std::time::Duration;
 use tarn_protocol::Role;
 use tarn_protocol::worker::{Scheduling, Waits};
 
 impl Scheduling for SimDriver<'_> {
     fn is_step_time(&self) -> bool {
         true
+    }
+
+    fn until_next_steps(&self) -> Duration {
+        Duration::from_millis(if self.world.setup.balk_permille > 0 { 5 } else { 0 })
     }
 
     fn has_time(&mut self) -> bool {
