@@ -43,7 +43,7 @@ fn any_messages_are_read_back_from_their_shorthand() {
         };
         let Ok(messages) = postcard::from_bytes(input).map(read) else { return false };
         let (mut writer, mut signs) = (LinkCodec::default(), Vec::new());
-        messages.iter().for_each(|message| writer.write(message, |sign| signs.push(sign.clone())));
+        messages.iter().for_each(|message| writer.write(message.clone(), |sign| signs.push(sign.clone())));
         assert_eq!(read(signs), messages);
         true
     });

@@ -9,6 +9,7 @@ use crate::message::{Ack, Body, Frames, FromStandby, Message, Receipt, SealStage
 use crate::{Epoch, Reliance, Role, Stamp, TaskId, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::mem::take;
 
 /// One value of a link's packet.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,12 +67,12 @@ pub struct LinkCodec {
 
 impl LinkCodec {
     /// Gives `put` the signs that stand for a message.
-    pub fn write(&mut self, message: &Message, mut put: impl FnMut(&Sign)) {
+    pub fn write(&mut self, message: Message, mut put: impl FnMut(&Sign)) {
         let mut put = |form| put(&Sign(form));
-        let Message::Task(task_message) = message else { return put(Form::Whole(message.clone())) };
+        let Message::Task(mut task_message) = message else { return put(Form::Whole(message)) };
         let from = task_message.from.0.wrapping_sub(self.from.0).cast_signed();
-        let Some(form) = short_form(from, &mut self.origin, task_message) else {
-            return put(Form::Whole(message.clone()));
+        let Some(form) = take_short_form(from, &mut self.origin, &mut task_message) else {
+            return put(Form::Whole(Message::Task(task_message)));
         };
         if std::mem::replace(&mut self.epoch, task_message.epoch) != task_message.epoch {
             put(Form::Epoch(task_message.epoch));
@@ -107,7 +108,7 @@ impl LinkCodec {
             Form::Epoch(_) | Form::Tick(_) => return None,
             Form::Frame { to, first, origin, payload, .. } => {
                 self.origin = Stamp(self.origin.0.wrapping_add_signed(origin));
-                let (payloads, tick, origin) = (vec![payload], self.tick, self.origin);
+                let (payloads, tick, origin) = ([payload].into(), self.tick, self.origin);
                 (to, Body::Frames(Frames { first, payloads, tick, origin, ..Frames::default() }))
             }
             Form::Consumed { to, count, .. } => (to, ack(count, count)),
@@ -124,12 +125,13 @@ impl LinkCodec {
     }
 }
 
-fn short_form(from: i32, last_origin: &mut Stamp, task_message: &TaskMessage) -> Option<Form> {
+/// If there is one, it takes what the message carries.
+fn take_short_form(from: i32, last_origin: &mut Stamp, task_message: &mut TaskMessage) -> Option<Form> {
     let (to, is_within_task) = (task_message.to, task_message.from == task_message.to);
     Some(match task_message.body {
-        Body::Frames(Frames { first, origin, ref payloads, carried: None, .. }) if payloads.len() == 1 => {
+        Body::Frames(Frames { first, origin, ref mut payloads, carried: None, .. }) if payloads.len() == 1 => {
             let origin = origin.0.wrapping_sub(std::mem::replace(last_origin, origin).0).cast_signed();
-            Form::Frame { from, to, first, origin, payload: payloads[0].clone() }
+            Form::Frame { from, to, first, origin, payload: take(&mut payloads[0]) }
         }
         Body::Ack(Ack {
             receipt: Receipt { received: count, resend: false },
@@ -145,8 +147,8 @@ fn short_form(from: i32, last_origin: &mut Stamp, task_message: &TaskMessage) ->
                 Form::Taken { from, to, count, consumed }
             }
         }
-        Body::ToStandby(ToStandby::Steps { floor, ref steps, ref after }) if is_within_task => {
-            Form::Steps { from, unacked: steps.first.wrapping_sub(floor), steps: steps.clone(), after: after.clone() }
+        Body::ToStandby(ToStandby::Steps { floor, ref mut steps, ref mut after }) if is_within_task => {
+            Form::Steps { from, unacked: steps.first.wrapping_sub(floor), steps: take(steps), after: take(after) }
         }
         Body::FromStandby(FromStandby::Steps(Receipt { received: count, resend: false })) if is_within_task => {
             Form::StepsReceived { from, count }

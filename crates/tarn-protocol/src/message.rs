@@ -5,6 +5,7 @@ use crate::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::time::Duration;
 
 pub use crate::cut::Piece;
@@ -97,8 +98,8 @@ impl Body {
 pub struct Frames {
     /// The number of the first.
     pub first: u64,
-    /// Their records.
-    pub payloads: Vec<Bytes>,
+    /// Their records. There is nearly always just one frame.
+    pub payloads: SmallVec<[Bytes; 1]>,
     /// The tick of the step that made the last.
     pub tick: Tick,
     /// When the oldest input behind them could first have been read.

@@ -19,7 +19,7 @@ pub use replication::{Changed, Replication};
 pub use scheduling::{Scheduling, Waits};
 pub use stepping::{Offer, StepResult, Stepping};
 
-use crate::message::Message;
+use crate::message::{Message, TaskMessage};
 use crate::{TaskId, TraceEvent, WorkerId};
 use std::time::Duration;
 
@@ -27,6 +27,9 @@ use std::time::Duration;
 pub trait Driver: Stepping + Replication + Checkpointing + Committing + Logging + Scheduling {
     /// Sends a message, or loses it.
     fn send(&mut self, to: WorkerId, message: Message);
+
+    /// The same for a letter that this worker only passes on.
+    fn relay(&mut self, to: WorkerId, task_message: TaskMessage);
 
     /// Notes that something happened to a task.
     fn mark(&mut self, task: TaskId, mark: TraceEvent);

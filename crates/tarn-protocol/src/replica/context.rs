@@ -92,7 +92,7 @@ impl<'a> Cx<'a> {
 
     /// Sends to another task's primary.
     pub fn tell(&mut self, from: TaskId, to: TaskId, body: Body) {
-        self.send(self.post.links.hop(self.placement(to).primary), from, to, body);
+        self.send(self.post.links.way_to(to).hop, from, to, body);
     }
 
     /// Notes that another task's primary is late with an answer, so that the way to it gets tested.

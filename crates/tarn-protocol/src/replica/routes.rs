@@ -8,7 +8,7 @@
 
 use crate::driver::Driver;
 use crate::message::{Message, Path};
-use crate::{Assignment, Config, Move, Placement, Safeguard, Time, WorkerId};
+use crate::{Assignment, Config, Move, Placement, Safeguard, TaskId, Time, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// In silences: how long a worker may talk without answering. Its answers may be queued behind its other traffic, or it
@@ -19,6 +19,9 @@ const UNANSWERED_SILENCES: u32 = 8;
 pub(crate) struct Links {
     relays: BTreeMap<WorkerId, WorkerId>,
     former_relays: BTreeMap<WorkerId, WorkerId>,
+    /// The way to each task's primary. Every letter needs one, and in a large job this stays in the processor's cache,
+    /// where the assignment does not.
+    ways: Vec<Way>,
     /// Since when each has owed an answer.
     doubted_neighbours: BTreeMap<WorkerId, Time>,
     /// When each neighbour last said anything.
@@ -28,9 +31,17 @@ pub(crate) struct Links {
     greeted: BTreeMap<WorkerId, bool>,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct Way {
+    pub end: WorkerId,
+    /// Whom to hand a letter: a relay, or else the end itself.
+    pub hop: WorkerId,
+}
+
 impl Links {
     pub fn follow_assignment(&mut self, assignment: &Assignment, me: WorkerId) {
         self.former_relays = std::mem::replace(&mut self.relays, assignment.grid.relays_from(me));
+        self.ways = assignment.tasks.iter().map(|task| Way { end: task.primary, hop: self.hop(task.primary) }).collect();
         // Silence by way of a relay may have been the fault of one that has now gone.
         self.doubted_beyond_relays.clear();
         let others = to_greet(assignment, me).filter(|worker| *worker != me);
@@ -51,8 +62,12 @@ impl Links {
         fellows(assignment, placement).any(|worker| self.greeted.get(&worker) == Some(&false))
     }
 
+    pub fn way_to(&self, task: TaskId) -> Way {
+        self.ways[task.index()]
+    }
+
     /// Whom to hand a letter for a primary on `worker`.
-    pub fn hop(&self, worker: WorkerId) -> WorkerId {
+    fn hop(&self, worker: WorkerId) -> WorkerId {
         self.relays.get(&worker).copied().unwrap_or(worker)
     }
 

@@ -54,6 +54,7 @@ fn stands(assignment: &Assignment, task: TaskId, standby: Option<WorkerId>, writ
     let Some(placement) = assignment.tasks.get(task.index()) else { return false };
     match standby {
         Some(worker) => placement.seat(worker).is_some_and(|seat| seat.since <= written),
-        None => placement.incarnation <= written,
+        // The first test spares nearly every letter a cache miss.
+        None => written == assignment.epoch || placement.incarnation <= written,
     }
 }

@@ -29,7 +29,7 @@ use crate::message::{Beat, Body, Message, Order, ProgressReport, Report, RollCal
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::{Cx, Outgoing, Shared};
 use crate::{
-    Config, CoordinatorId, Lag, Record, Role, Safeguard, Stamp, TaskId, Tick, Time, Topology, TraceEvent, Watermarks,
+    Config, CoordinatorId, Lag, Record, Role, Safeguard, Stamp, Tick, Time, Topology, TraceEvent, Watermarks,
     WorkerId,
 };
 use departure::Departure;
@@ -446,11 +446,13 @@ impl Worker {
         if has_ended || was_reshaped {
             self.roles.retire_all(cx);
         }
+        if new_epoch {
+            cx.post.links.follow_assignment(cx.assignment(), cx.shared.me);
+        }
         if has_ended {
             return;
         }
         if new_epoch {
-            cx.post.links.follow_assignment(cx.assignment(), cx.shared.me);
             self.tree = Tree::new(cx.assignment(), cx.shared.me);
             self.roles.follow_assignment(cx);
             self.ledger.follow_assignment(&mut self.roles);
@@ -475,14 +477,14 @@ impl Worker {
         if !writer_stands || !gate::reader_stands(assignment, *me, &task_message) {
             return driver.mark(task_message.to, TraceEvent::Fenced);
         }
-        let primary_of = |task: TaskId| assignment.tasks[task.index()].primary;
         if !matches!(task_message.body, Body::ToStandby(_) | Body::FromStandby(_)) {
-            if primary_of(task_message.to) != *me {
+            let reader = self.post.links.way_to(task_message.to).end;
+            if reader != *me {
                 driver.mark(task_message.to, TraceEvent::Relayed);
-                return driver.send(primary_of(task_message.to), Message::Task(task_message));
+                return driver.relay(reader, task_message);
             }
-            let (writer, links) = (primary_of(task_message.from), &mut self.post.links);
-            links.heard_from(now, writer, links.hop(writer) != writer, task_message.body.is_answer());
+            let back = self.post.links.way_to(task_message.from);
+            self.post.links.heard_from(now, back.end, back.hop != back.end, task_message.body.is_answer());
         }
         let is_premature = config.keeps(Safeguard::StepsInOrder)
             && matches!(&task_message.body, Body::ToStandby(ToStandby::Steps { after, .. }) if !self.roles.hold_logs(after));

@@ -48,7 +48,7 @@ impl Intake {
             match message {
                 // Only a neighbour is ever accused, so a ping by way of a relay can wait.
                 Message::Ping(Path { from, to, relayed: false }) if to == me => {
-                    links.send(from, &Message::Pong(Path { from: me, to: from, relayed: false }));
+                    links.send(from, Message::Pong(Path { from: me, to: from, relayed: false }));
                 }
                 message => self.kept_messages.push((peer, message)),
             }

@@ -68,6 +68,13 @@ impl<'a> Rule<'a> {
             && lists_all(other, own)
     }
 
+    /// Whether frames of this size could carry even one more step. In a wide job they seldom can, and this is quick to tell.
+    pub fn may_afford(&self, cx: &Cx, carried_end: u64, payload_bytes: usize) -> bool {
+        let Carry::Bounded { percent } = cx.config().carry else { return true };
+        let next = self.log.get(carried_end.max(self.stable()));
+        next.is_some_and(|step| step.size_bytes() <= payload_bytes * percent as usize / 100)
+    }
+
     /// How much of the log would be safe if it were carried to `consumer`.
     pub fn reach(&self, cx: &Cx, consumer: TaskId) -> u64 {
         let placement = cx.placement(consumer);

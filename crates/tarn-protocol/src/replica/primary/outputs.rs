@@ -276,7 +276,7 @@ impl Outputs {
             output.peer.unarchiving = false;
             if output.peer.located && output.peer.flow.sent == first && !payloads.is_empty() {
                 // Final steps consumed these, so their ticks and decisions no longer matter.
-                output.transmit(cx, task, Frames { first, payloads, ..Frames::default() });
+                output.transmit(cx, task, Frames { first, payloads: payloads.into(), ..Frames::default() });
             }
         });
     }
@@ -436,6 +436,7 @@ impl OutputChannel {
             let within = |reach| self.next_frames(cx, rule, reach, limit_bytes);
             let frames = match is_early {
                 true => self.early_frames(rule, limit_bytes),
+                false if !rule.may_afford(cx, self.peer.carried_end, self.unsent_payload_bytes()) => within(rule.stable()),
                 false => within(rule.reach(cx, self.consumer)).or_else(|| within(rule.stable())),
             };
             let Some(frames) = frames else { return true };
@@ -449,6 +450,11 @@ impl OutputChannel {
             self.transmit(cx, role.task, frames);
         }
         false
+    }
+
+    fn unsent_payload_bytes(&self) -> usize {
+        let first = self.peer.flow.sent;
+        self.log.bytes_from(first) - (self.log.end() - first) as usize * FRAME_OVERHEAD_BYTES
     }
 
     /// About `limit_bytes` of the unsent frames that were made within the first `reach` steps.

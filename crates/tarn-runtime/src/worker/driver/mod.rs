@@ -158,17 +158,15 @@ impl WorkerDriver {
         self.replica(role).sink.get_or_insert_with(|| Sink::start(&process, instance, role))
     }
 
-    /// Sorts the bytes of a message into those of the job and those spent on recovery.
-    fn count(&self, message: &Message, size_bytes: usize) {
+    /// Counts the records, state and decisions in a message, and returns their size. The rest of it is overhead.
+    fn count_contents(&self, message: &Message) -> usize {
         let counters = &self.process.counters;
         let (mut payload, mut decisions) = (0, 0);
         match message {
-            Message::Task(task_message) if self.links.is_relaying(task_message) => {
-                return counters.relayed_bytes.add(size_bytes);
-            }
             Message::Task(TaskMessage { body: Body::Frames(frames), .. }) => {
                 payload = frames.payloads.iter().map(Bytes::len).sum();
-                decisions = frames.carried.as_ref().map_or(0, |steps| steps.size_bytes());
+                let Some(carried) = &frames.carried else { return payload };
+                decisions = carried.size_bytes();
                 counters.decision_bytes_carried.add(decisions);
             }
             Message::Task(TaskMessage { body: Body::ToStandby(ToStandby::Steps { steps, .. }), .. }) => {
@@ -182,14 +180,18 @@ impl WorkerDriver {
             _ => {}
         }
         counters.decision_bytes.add(decisions);
-        counters.overhead_bytes.add(size_bytes.saturating_sub(payload + decisions));
+        payload + decisions
     }
 }
 
 impl Driver for WorkerDriver {
     fn send(&mut self, to: WorkerId, message: Message) {
-        let size_bytes = self.links.send(to, &message);
-        self.count(&message, size_bytes);
+        let contents_bytes = self.count_contents(&message);
+        self.process.counters.overhead_bytes.add(self.links.send(to, message).saturating_sub(contents_bytes));
+    }
+
+    fn relay(&mut self, to: WorkerId, task_message: TaskMessage) {
+        self.process.counters.relayed_bytes.add(self.links.relay(to, Message::Task(task_message)));
     }
 
     fn mark(&mut self, task: TaskId, mark: TraceEvent) {

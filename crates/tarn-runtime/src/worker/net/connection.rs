@@ -105,7 +105,7 @@ mod tests {
 
     fn packet(message: &Message) -> Vec<u8> {
         let mut bytes = Vec::new();
-        LinkCodec::default().write(message, |sign| bytes.extend(wire::encode(sign)));
+        LinkCodec::default().write(message.clone(), |sign| bytes.extend(wire::encode(sign)));
         bytes
     }
 

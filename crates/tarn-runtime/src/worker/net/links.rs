@@ -13,15 +13,16 @@ use crate::retry::Backoff;
 use crate::threads::BackgroundTask;
 use crate::worker::Process;
 use crate::worker::inbox::Note;
+use foldhash::{HashMap, HashMapExt};
 use mio::{Events, Poll, Token};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::io::{ErrorKind, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::link_codec::LinkCodec;
-use tarn_protocol::message::{Body, Message, TaskMessage};
+use tarn_protocol::message::Message;
 use tarn_protocol::wire::OpenPacket;
 use tarn_protocol::{Assignment, WorkerId};
 
@@ -134,22 +135,23 @@ impl Links {
         !self.dirty.is_empty()
     }
 
-    /// Whether this worker only passes a letter on.
-    pub fn is_relaying(&self, task_message: &TaskMessage) -> bool {
-        let writer = self.assignment.tasks.get(task_message.from.index());
-        !matches!(task_message.body, Body::FromStandby(_))
-            && writer.is_some_and(|task| task.primary != self.process.me.id)
+    /// Queues a message, and returns its size.
+    pub fn send(&mut self, peer: WorkerId, message: Message) -> usize {
+        self.queue(peer, message, true)
     }
 
-    /// Queues a message, and returns its size.
-    pub fn send(&mut self, peer: WorkerId, message: &Message) -> usize {
-        let is_own = !matches!(message, Message::Task(task_message) if self.is_relaying(task_message));
+    /// The same for another worker's message.
+    pub fn relay(&mut self, peer: WorkerId, message: Message) -> usize {
+        self.queue(peer, message, false)
+    }
+
+    fn queue(&mut self, peer: WorkerId, message: Message, is_own: bool) -> usize {
         let link = self.links.entry(peer).or_default();
         if link.outgoing.len() > OUTGOING_BYTES_MAX {
             return 0;
         }
         let before = link.outgoing.len();
-        if is_awaited(message) || before >= PACKET_BYTES {
+        if is_awaited(&message) || before >= PACKET_BYTES {
             link.urgency = Urgency::Awaited;
         } else if is_own && link.urgency == Urgency::LastHop && self.relays.contains(&peer) {
             link.urgency = Urgency::FirstHop;
@@ -161,7 +163,9 @@ impl Links {
             full.close(&mut link.outgoing);
         }
         let size = link.outgoing.len() - before;
-        self.mark_dirty(peer);
+        if !std::mem::replace(&mut link.dirty, true) {
+            self.dirty.push(peer);
+        }
         size
     }
 

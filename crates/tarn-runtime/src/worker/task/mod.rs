@@ -2,6 +2,7 @@
 
 pub(crate) mod partial_frames;
 pub(crate) mod sampling;
+mod small_frames;
 pub(crate) mod state_check;
 
 use super::Process;
@@ -658,7 +659,7 @@ fn divide(mut output: &[u8]) -> Vec<usize> {
 fn take_frame(buffer: &mut Vec<u8>) -> Bytes {
     let (size_bytes, next_bytes) = (buffer.len(), (buffer.len() + buffer.len() / 8).min(4 * STEP_BYTES_MAX));
     if size_bytes < COPIED_BYTES_MAX {
-        let frame = Bytes::copy_from_slice(buffer);
+        let frame = small_frames::copy(buffer);
         buffer.clear();
         return frame;
     }

@@ -266,6 +266,10 @@ impl Driver for SimDriver<'_> {
         self.world.send(self.me, node_of(to), Cargo::Message(message));
     }
 
+    fn relay(&mut self, to: WorkerId, task_message: tarn_protocol::message::TaskMessage) {
+        Driver::send(self, to, Message::Task(task_message));
+    }
+
     fn mark(&mut self, task: TaskId, mark: TraceEvent) {
         self.world.note(Moment::Worker(mark), Some(task));
     }
