@@ -90,6 +90,11 @@ pub trait Writer: Send {
     /// Does ahead of a commit whatever needs none of its messages. If that fails, the commit says so.
     async fn prepare(&mut self) {}
 
+    /// Whether [`prepare`](Writer::prepare) does anything, and so is worth a call.
+    fn prepares(&self) -> bool {
+        false
+    }
+
     /// Commits the messages in `frames`, which [`Written::append`] filled, and `position`, in one transaction.
     /// Messages of one stream and key keep their order. The frames are the last that the position counts.
     ///

@@ -30,6 +30,19 @@ pub(crate) fn lookups_runtime() -> Result<Handle> {
     start("lookups", &mut Builder::new_multi_thread())
 }
 
+/// The same for the ledger, whose writes another thread begins. A write's timeout would wake this thread if it were the
+/// runtime's earliest timer, so there is always an earlier one.
+pub(crate) fn ledger_runtime() -> Result<Handle> {
+    const BELOW_ANY_TIMEOUT: Duration = Duration::from_millis(200);
+    let runtime = runtime("ledger")?;
+    runtime.spawn(async {
+        loop {
+            tokio::time::sleep(BELOW_ANY_TIMEOUT).await;
+        }
+    });
+    Ok(runtime)
+}
+
 /// The same for checkpoints, at a low priority.
 pub(crate) fn bulk_runtime() -> Result<Handle> {
     start(

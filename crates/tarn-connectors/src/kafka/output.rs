@@ -153,6 +153,10 @@ struct KafkaWriter {
 
 #[async_trait]
 impl Writer for KafkaWriter {
+    fn prepares(&self) -> bool {
+        true
+    }
+
     async fn prepare(&mut self) {
         let taken = self.take_producer();
         self.producer = async {

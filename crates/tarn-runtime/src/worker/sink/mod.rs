@@ -34,6 +34,8 @@ pub(crate) struct Sink {
     /// Whether the next commit has been asked to be prepared, and whether that is going on.
     has_prepared: bool,
     is_preparing: Arc<AtomicBool>,
+    /// See [`Writer::prepares`].
+    prepares: Arc<AtomicBool>,
     has_failed: Arc<AtomicBool>,
     recorded: Recorded,
     _errand: BackgroundTask,
@@ -46,6 +48,7 @@ impl Sink {
     pub fn start(process: &Arc<Process>, instance: Instance, role: Role) -> Sink {
         let ((calls, mut receiver), is_preparing) = (mpsc::channel(1), Arc::<AtomicBool>::default());
         let (has_failed, recorded) = (Arc::<AtomicBool>::default(), Recorded::default());
+        let prepares = Arc::<AtomicBool>::default();
         let mut caller = Caller {
             process: process.clone(),
             instance,
@@ -53,6 +56,7 @@ impl Sink {
             writer: None,
             backoff: Backoff::new("commit"),
             is_preparing: is_preparing.clone(),
+            prepares: prepares.clone(),
             has_failed: has_failed.clone(),
             recorded: recorded.clone(),
         };
@@ -69,6 +73,7 @@ impl Sink {
             calls,
             has_prepared: false,
             is_preparing,
+            prepares,
             has_failed,
             recorded,
             _errand: BackgroundTask::start(&process.stores, work),
@@ -77,7 +82,7 @@ impl Sink {
 
     /// Has the writer get ready for a commit, and says whether it is.
     pub fn prepare(&mut self) -> bool {
-        if !self.has_prepared {
+        if !self.has_prepared && self.prepares.load(Ordering::Acquire) {
             self.is_preparing.store(true, Ordering::Release);
             self.call(Call::Prepare);
         }
@@ -106,6 +111,7 @@ struct Caller {
     role: Role,
     writer: Option<Box<dyn Writer>>,
     backoff: Backoff,
+    prepares: Arc<AtomicBool>,
     is_preparing: Arc<AtomicBool>,
     has_failed: Arc<AtomicBool>,
     recorded: Recorded,
@@ -210,6 +216,7 @@ impl Caller {
         loop {
             match self.instance.stores.output.open(self.role).await {
                 Ok((writer, position)) => {
+                    self.prepares.store(writer.prepares(), Ordering::Release);
                     *self.recorded.lock() = writer.recorded();
                     let found = self.writer.insert(writer).partial().unwrap_or(position.count..position.count);
                     return Ok(Event::SinkOpened(self.role, found, position.frontier));
