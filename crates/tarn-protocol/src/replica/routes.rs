@@ -41,7 +41,8 @@ pub(crate) struct Way {
 impl Links {
     pub fn follow_assignment(&mut self, assignment: &Assignment, me: WorkerId) {
         self.former_relays = std::mem::replace(&mut self.relays, assignment.grid.relays_from(me));
-        self.ways = assignment.tasks.iter().map(|task| Way { end: task.primary, hop: self.hop(task.primary) }).collect();
+        self.ways =
+            assignment.tasks.iter().map(|task| Way { end: task.primary, hop: self.hop(task.primary) }).collect();
         // Silence by way of a relay may have been the fault of one that has now gone.
         self.doubted_beyond_relays.clear();
         let others = to_greet(assignment, me).filter(|worker| *worker != me);

@@ -29,8 +29,7 @@ use crate::message::{Beat, Body, Message, Order, ProgressReport, Report, RollCal
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::{Cx, Outgoing, Shared};
 use crate::{
-    Config, CoordinatorId, Lag, Record, Role, Safeguard, Stamp, Tick, Time, Topology, TraceEvent, Watermarks,
-    WorkerId,
+    Config, CoordinatorId, Lag, Record, Role, Safeguard, Stamp, Tick, Time, Topology, TraceEvent, Watermarks, WorkerId,
 };
 use departure::Departure;
 use gate::Gate;

@@ -228,11 +228,17 @@ impl EventLoop {
             self.has_chores = self.do_background_work(started, next_round);
         }
         // Spare time is not all for maintenance: the worker's other threads, and other workers, may share the core.
-        let at_least_until = if is_paced && !(self.has_chores && self.has_pressing_background_work()) { next_round } else { started };
+        let at_least_until =
+            if is_paced && !(self.has_chores && self.has_pressing_background_work()) { next_round } else { started };
         if round.is_busy || self.has_chores {
             return Pause { at_least_until, at_most_until: at_least_until, is_between_steps: false };
         }
-        let timers = self.driver.replicas.values().take_while(|_| !is_between_steps).filter_map(|replica| replica.startup.running()?.next_timer_us());
+        let timers = self
+            .driver
+            .replicas
+            .values()
+            .take_while(|_| !is_between_steps)
+            .filter_map(|replica| replica.startup.running()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
         let until_due =
             until_timer.map(Duration::from_micros).into_iter().chain(self.driver.scheduler.take_next_try()).min();

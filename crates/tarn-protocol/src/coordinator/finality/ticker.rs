@@ -168,7 +168,8 @@ impl Ticker {
         // Workers that have relays step in phase with this clock, and count on a tick's end at each multiple of the interval.
         let keeps_phase = record.assignment.grid.relays && interval == config.tick_interval;
         if let Some(time) = self.clock.read_finely(now + interval / 2).filter(|_| keeps_phase) {
-            let past_multiple = Duration::from_nanos(time.as_nanos().checked_rem(interval.as_nanos()).unwrap_or(0) as u64);
+            let past_multiple =
+                Duration::from_nanos(time.as_nanos().checked_rem(interval.as_nanos()).unwrap_or(0) as u64);
             self.next_beat_at = now + interval / 2 + interval - past_multiple;
         }
         let is_awaited =

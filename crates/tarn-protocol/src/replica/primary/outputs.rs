@@ -436,7 +436,9 @@ impl OutputChannel {
             let within = |reach| self.next_frames(cx, rule, reach, limit_bytes);
             let frames = match is_early {
                 true => self.early_frames(rule, limit_bytes),
-                false if !rule.may_afford(cx, self.peer.carried_end, self.unsent_payload_bytes()) => within(rule.stable()),
+                false if !rule.may_afford(cx, self.peer.carried_end, self.unsent_payload_bytes()) => {
+                    within(rule.stable())
+                }
                 false => within(rule.reach(cx, self.consumer)).or_else(|| within(rule.stable())),
             };
             let Some(frames) = frames else { return true };

@@ -7,12 +7,12 @@
 use super::connection::{Connection, Ended};
 use super::sockets;
 use super::urgency::{Urgency, is_awaited, marks_awaited_link};
-use crate::worker::pacing::Size;
 use crate::net::{self, Purpose};
 use crate::retry::Backoff;
 use crate::threads::BackgroundTask;
 use crate::worker::Process;
 use crate::worker::inbox::Note;
+use crate::worker::pacing::Size;
 use foldhash::{HashMap, HashMapExt};
 use mio::{Events, Poll, Token};
 use std::collections::BTreeSet;

@@ -169,7 +169,8 @@ impl Pacer {
     pub fn next_due(&self, started: Instant, has_unwritten: bool) -> Option<Instant> {
         let steps = Some(self.steps_from).filter(|from| *from > started);
         // Between its steps a worker sleeps through the letters that it is to relay.
-        let last_hops = (self.leader_clock.is_some() && (has_unwritten || steps.is_some())).then_some(self.last_hops_from);
+        let last_hops =
+            (self.leader_clock.is_some() && (has_unwritten || steps.is_some())).then_some(self.last_hops_from);
         [steps, has_unwritten.then_some(self.first_hops_from), last_hops].into_iter().flatten().min()
     }
 }
@@ -182,7 +183,8 @@ mod tests {
 
     fn with_links(links: usize, has_relays: bool) -> (Pacer, Instant) {
         let now = Instant::now();
-        let mut pacer = Pacer::new(now, Intervals { flush: 2 * MS, tick: 32 * MS, longest: 31 * MS, has_local_finality: false });
+        let mut pacer =
+            Pacer::new(now, Intervals { flush: 2 * MS, tick: 32 * MS, longest: 31 * MS, has_local_finality: false });
         pacer.resize(Size { links, primaries: 6, has_relays });
         (pacer, now)
     }
@@ -238,8 +240,14 @@ mod tests {
     fn workers_with_relays_fall_into_phase_and_step_just_before_each_tick_ends() {
         let (first, last) = (Some(Urgency::FirstHop), Some(Urgency::LastHop));
         for first_ms in 0..32 {
-            assert_eq!(timetable(first_ms, 3), [(60, None), (63, first), (72, last), (76, None), (79, first), (88, last)]);
-            assert_eq!(timetable(first_ms, 99), [(60, None), (69, first), (72, last), (76, None), (85, first), (88, last)]);
+            assert_eq!(
+                timetable(first_ms, 3),
+                [(60, None), (63, first), (72, last), (76, None), (79, first), (88, last)]
+            );
+            assert_eq!(
+                timetable(first_ms, 99),
+                [(60, None), (69, first), (72, last), (76, None), (85, first), (88, last)]
+            );
         }
     }
 }
