@@ -4,6 +4,7 @@ use crate::flow::take_bytes;
 use crate::{Epoch, Tick};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ pub struct Step {
     /// When, in logical time.
     pub tick: Tick,
     /// For each frame that it read, in order, the input that it came from.
-    pub inputs: Vec<u32>,
+    pub inputs: SmallVec<[u32; 8]>,
     /// See [`StepResult::leaves_frame`](crate::worker::StepResult::leaves_frame).
     pub leaves_frame: bool,
     /// The driver's own decisions: the clock, the seed, source offsets and lookup answers. Empty only in a seal.
@@ -25,9 +26,9 @@ pub struct Step {
     #[serde(with = "postcard::fixint::le")]
     pub checksum: u32,
     /// The driver's hints as to which stage is to blame if the checksum differs.
-    pub witnesses: Vec<u8>,
+    pub witnesses: SmallVec<[u8; 16]>,
     /// See [`StepResult::kept`](crate::worker::StepResult::kept).
-    pub kept: Vec<u8>,
+    pub kept: SmallVec<[u8; 16]>,
 }
 
 impl Step {

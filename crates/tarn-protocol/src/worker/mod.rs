@@ -391,15 +391,16 @@ impl Worker {
 
     fn standing(&self) -> ProgressReport {
         let Shared { config, topology, record, heard, .. } = &self.shared;
-        let of = |role_state: &RoleState| match role_state {
-            RoleState::Primary(primary) => Some(primary.standing(config, topology)),
-            RoleState::Standby(_) => None,
-            _ => Some(ProgressReport::default()),
-        };
         let (cut_held, uploaded, rested) = (Tick::MAX, self.post.uploads.finished(record), Tick::MAX);
-        let unhindered =
+        let mut standing =
             ProgressReport { tick: *heard, cut_held, uploaded, rested, lag: self.lag, ..ProgressReport::default() };
-        let standing = self.roles.0.values().filter_map(of).fold(unhindered, ProgressReport::lower);
+        for role_state in self.roles.0.values() {
+            match role_state {
+                RoleState::Primary(primary) => primary.lower(&mut standing, config, topology),
+                RoleState::Standby(_) => {}
+                _ => standing = standing.lower(ProgressReport::default()),
+            }
+        }
         if record.progress.has_ended() { ProgressReport::default() } else { standing }
     }
 

@@ -6,6 +6,7 @@
 use crate::flow::take_bytes;
 use crate::{Stamp, Tick};
 use bytes::Bytes;
+use smallvec::SmallVec;
 use std::collections::VecDeque;
 
 pub(super) struct Arrival {
@@ -66,7 +67,7 @@ impl Arrivals {
     }
 
     /// Picks the inputs of the earliest, about `room_bytes` of them, for a live step. Also gives their highest tick.
-    pub fn offer(&self, room_bytes: usize) -> (Vec<u32>, Tick) {
+    pub fn offer(&self, room_bytes: usize) -> (SmallVec<[u32; 8]>, Tick) {
         let mut highest = Tick::ZERO;
         let frames = self.in_order.frames.iter().take_while(|_| room_bytes > 0);
         let chosen = take_bytes(frames, room_bytes, |frame| frame.payload.len());

@@ -8,12 +8,13 @@ use super::standbys::Standbys;
 use crate::log::{Log, Steps};
 use crate::replica::Cx;
 use crate::{Carry, Config, Epoch, Placement, Safeguard, TaskId, WorkerId};
+use smallvec::SmallVec;
 
 /// The rule, as it stands for one task at one moment.
 pub(super) struct Rule<'a> {
     log: &'a Log,
     /// How much of the log each listed standby has acknowledged, the slowest first.
-    acked: Vec<(u64, WorkerId)>,
+    acked: SmallVec<[(u64, WorkerId); 3]>,
     /// Frames made beyond so much of the log leave this worker by no means.
     gate: u64,
     placement: &'a Placement,
@@ -35,7 +36,7 @@ impl Primary {
 
 impl<'a> Rule<'a> {
     pub fn new<'c: 'a>(cx: &Cx<'c>, task: TaskId, log: &'a Log, standbys: &Standbys, gate: u64) -> Rule<'a> {
-        let mut acked: Vec<_> = standbys.steps_acked().collect();
+        let mut acked: SmallVec<_> = standbys.steps_acked().collect();
         acked.sort_unstable();
         if !cx.config().keeps(Safeguard::CarryOrWait) {
             acked.clear();

@@ -313,7 +313,7 @@ mod tests {
         let mut inputs =
             Inputs { inputs: vec![InputChannel { taken: 5, ..InputChannel::default() }], ..Inputs::default() };
         let needs = [true, true, false, false, true].map(|leaves_frame| {
-            inputs.count_inherited(&Step { inputs: vec![0], leaves_frame, ..Step::default() });
+            inputs.count_inherited(&Step { inputs: vec![0].into(), leaves_frame, ..Step::default() });
             inputs.inputs[0].frames_in_log()
         });
         assert_eq!(needs, [6, 6, 6, 7, 8]);

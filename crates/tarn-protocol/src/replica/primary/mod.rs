@@ -72,6 +72,8 @@ pub(crate) struct Primary {
     standstill: Standstill,
     /// If a later task goes by event time.
     promises: Option<Promises>,
+    /// The last tick and the frontier as of its last poll, unless anything has happened to it since.
+    polled_at: Option<(Tick, Tick)>,
 }
 
 enum Phase {
@@ -142,10 +144,12 @@ impl Primary {
             cuts: Cuts::default(),
             standstill: Standstill::default(),
             promises: cx.driver.has_watermarks(role.task).then(|| Promises::new(promised)),
+            polled_at: None,
         }
     }
 
     pub fn follow_assignment(&mut self, cx: &mut Cx) {
+        self.polled_at = None;
         self.inputs.follow_assignment(cx);
         let replaced = self.outputs.follow_assignment(cx);
         self.standbys.follow_assignment(cx, self.log.first());
@@ -154,6 +158,7 @@ impl Primary {
     }
 
     pub fn handle(&mut self, cx: &mut Cx, sender: WorkerId, from: TaskId, body: Body) {
+        self.polled_at = None;
         match body {
             Body::Frames(frames) => self.on_frames(cx, from, frames),
             Body::Ack(ack) => self.on_ack(cx, from, ack),
@@ -198,6 +203,7 @@ impl Primary {
     }
 
     pub fn on_event(&mut self, cx: &mut Cx, event: Event) {
+        self.polled_at = None;
         match event {
             Event::Unarchived { channel, first, frames, .. } => self.outputs.on_unarchived(cx, channel, first, frames),
             Event::ReadAfterSeal(..) => self.establish_seal(cx),
@@ -212,6 +218,10 @@ impl Primary {
     /// Takes a step or a few if it `has_turn`, and sends what is ready. Returns whether there is more to do at once, or else why the
     /// job must stop.
     pub fn poll(&mut self, cx: &mut Cx, has_turn: bool) -> Result<bool, String> {
+        let ticks = Some((cx.shared.heard, cx.shared.frontier));
+        if std::mem::replace(&mut self.polled_at, ticks) == ticks && !cx.driver.is_step_time() && self.awaits_only_news() {
+            return Ok(false);
+        }
         self.finish_gathering(cx);
         self.advance_seal(cx);
         let busy = match self.phase {
@@ -229,6 +239,11 @@ impl Primary {
         };
         self.pass_on(cx)?;
         Ok(busy)
+    }
+
+    /// Whether it needs no poll between its steps until it is told something. Debts are settled by another task's news.
+    fn awaits_only_news(&self) -> bool {
+        self.is_live() && self.debts.free_end() == u64::MAX && self.sink.as_ref().is_none_or(|sink| !sink.is_preparing)
     }
 
     fn pass_on(&mut self, cx: &mut Cx) -> Result<(), String> {
@@ -265,6 +280,7 @@ impl Primary {
 
     /// Sends what has been put off, and asks after what is overdue.
     pub fn sweep(&mut self, cx: &mut Cx) {
+        self.polled_at = None;
         self.inputs.sweep(cx);
         self.outputs.sweep(cx);
         self.standbys.sweep(cx);
@@ -302,6 +318,6 @@ impl Primary {
     }
 
     pub fn on_in_ledger(&mut self, end: u64) {
-        self.in_ledger = self.in_ledger.max(end);
+        (self.in_ledger, self.polled_at) = (self.in_ledger.max(end), None);
     }
 }

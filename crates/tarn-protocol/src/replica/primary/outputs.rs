@@ -35,6 +35,8 @@ pub(super) struct Outputs {
     uncut: FixedBitSet,
     /// Those whose consumer has been restored again, and has yet to take all that its predecessor had consumed.
     restored_again: BTreeSet<usize>,
+    /// For each channel, the offset of the step that made its first unconsumed frame. Together they are quick to search.
+    unconsumed_from: Vec<u64>,
     has_archive: bool,
     /// Whether it has dropped frames that a consumer which was restored again would need.
     has_dropped_frames: bool,
@@ -106,7 +108,8 @@ impl Outputs {
         outputs.iter_mut().for_each(|output| output.recount(&mut sizes));
         let mut all = FixedBitSet::with_capacity(outputs.len());
         all.insert_range(..);
-        Outputs { role, outputs, unsettled: all.clone(), uncut: all, sizes, ..Outputs::default() }
+        let unconsumed_from = outputs.iter().map(OutputChannel::unconsumed_from).collect();
+        Outputs { role, outputs, unconsumed_from, unsettled: all.clone(), uncut: all, sizes, ..Outputs::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -201,9 +204,7 @@ impl Outputs {
 
     /// How much of the log has no frame that is not known to be consumed.
     pub fn consumed_log_end(&self) -> u64 {
-        let logs = self.unsettled.ones().map(|channel| self.log(channel));
-        let unconsumed = logs.filter_map(|(log, consumed)| log.from(consumed).next());
-        unconsumed.map(|sent| sent.log_end.saturating_sub(1)).min().unwrap_or(u64::MAX)
+        self.unconsumed_from.iter().copied().min().unwrap_or(u64::MAX)
     }
 
     /// The earliest origin among the frames that are next to be sent.
@@ -359,6 +360,7 @@ impl Outputs {
         let output = &mut self.outputs[channel];
         change(output);
         output.recount(&mut self.sizes);
+        self.unconsumed_from[channel] = output.unconsumed_from();
         if output.is_unsettled() {
             self.unsettled.insert(channel);
         }
@@ -377,6 +379,10 @@ impl OutputChannel {
             self.peer.owed.push_back((number, sent.payload.len() + FRAME_OVERHEAD_BYTES));
             self.peer.owed_bytes += sent.payload.len() + FRAME_OVERHEAD_BYTES;
         }
+    }
+
+    fn unconsumed_from(&self) -> u64 {
+        self.log.from(self.consumed).next().map_or(u64::MAX, |sent| sent.log_end.saturating_sub(1))
     }
 
     fn is_undelivered(&self) -> bool {

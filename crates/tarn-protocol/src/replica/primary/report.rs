@@ -4,16 +4,15 @@
 use super::{Phase, Primary};
 use crate::message::ProgressReport;
 use crate::replica::Shared;
-use crate::{Config, Finality, Safeguard, Tick, Topology, Watermarks};
+use crate::{Config, Finality, Safeguard, Tick, Topology};
 
 impl Primary {
-    pub fn standing(&self, config: &Config, topology: &Topology) -> ProgressReport {
-        let tick = self.reportable_tick(config).unwrap_or_default();
-        let mut watermarks = Watermarks::default();
-        self.promises.iter().for_each(|promises| watermarks.add(topology, self.role.task, promises.reported));
-        // Uploads outlive primaries, so the worker speaks for those.
-        let (cut_held, uploaded) = (self.cuts.held_by(&self.standbys), Tick::MAX);
-        ProgressReport { tick, cut_held, uploaded, rested: self.cuts.rested, watermarks, ..ProgressReport::default() }
+    /// Makes what holds for some other primaries hold for this one too. Uploads outlive primaries, so the worker speaks for those.
+    pub fn lower(&self, standing: &mut ProgressReport, config: &Config, topology: &Topology) {
+        standing.tick = standing.tick.min(self.reportable_tick(config).unwrap_or_default());
+        standing.cut_held = standing.cut_held.min(self.cuts.held_by(&self.standbys));
+        standing.rested = standing.rested.min(self.cuts.rested);
+        self.promises.iter().for_each(|promises| standing.watermarks.add(topology, self.role.task, promises.reported));
     }
 
     pub fn has_lost_decisions(&self) -> bool {

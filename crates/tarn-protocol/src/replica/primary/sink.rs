@@ -31,6 +31,8 @@ pub(super) struct Sink {
     /// The tick that the store had with its count when it was last opened.
     pub stored_tick: Tick,
     has_committed: bool,
+    /// Whether the driver was still preparing for a commit when it was last asked. No event tells of the end of that.
+    pub is_preparing: bool,
 }
 
 struct Made {
@@ -79,6 +81,7 @@ impl Sink {
             inherited: None,
             stored_tick: Tick::ZERO,
             has_committed: false,
+            is_preparing: false,
         }
     }
 
@@ -191,7 +194,8 @@ impl Sink {
             return Ok(());
         }
         let has_more = self.log.end() > counts.given;
-        if has_more && !cx.driver.prepare_commit(self.role) {
+        self.is_preparing = has_more && !cx.driver.prepare_commit(self.role);
+        if self.is_preparing {
             return Ok(());
         }
         let may_be_final = |tick: Tick| cx.progress().none_final_from.is_none_or(|epoch| tick.epoch < epoch);

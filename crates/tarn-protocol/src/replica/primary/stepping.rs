@@ -44,8 +44,8 @@ impl Primary {
         let frames_origin = self.inputs.arrivals.origin_of_next(inputs.len());
         let mut made = self.run(cx, &choices, &inputs)?;
         let origin = self.origins.of_step(cx.stamp(), frames_origin, &made);
-        let (checksum, witnesses) = (checksum(&mut made), std::mem::take(&mut made.witnesses));
-        let (by, leaves_frame, kept) = (self.role.since, made.leaves_frame, std::mem::take(&mut made.kept));
+        let (checksum, witnesses) = (checksum(&mut made), made.witnesses[..].into());
+        let (by, leaves_frame, kept) = (self.role.since, made.leaves_frame, made.kept[..].into());
         let step = Step { by, tick: self.clock, inputs, leaves_frame, choices, checksum, witnesses, kept };
         assert!(!step.is_seal(), "a live step has decisions");
         self.finish_step(cx, &step, made, origin);

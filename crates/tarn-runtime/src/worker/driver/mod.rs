@@ -154,8 +154,10 @@ impl WorkerDriver {
     }
 
     fn sink(&mut self, role: Role) -> &mut Sink {
-        let (process, instance) = (self.process.clone(), self.instance());
-        self.replica(role).sink.get_or_insert_with(|| Sink::start(&process, instance, role))
+        if self.replica(role).sink.is_none() {
+            self.replica(role).sink = Some(Sink::start(&self.process, self.instance(), role));
+        }
+        self.replica(role).sink.as_mut().expect("it has just been started")
     }
 
     /// Counts the records, state and decisions in a message, and returns their size. The rest of it is overhead.

@@ -7,7 +7,8 @@ use tarn_protocol::worker::{Scheduling, Waits};
 
 impl Scheduling for SimDriver<'_> {
     fn is_step_time(&self) -> bool {
-        true
+        // It must not change within a round.
+        self.world.now.subsec_micros() % 1000 >= self.world.setup.balk_permille
     }
 
     fn until_next_steps(&self) -> Duration {
