@@ -219,7 +219,10 @@ impl Primary {
     /// job must stop.
     pub fn poll(&mut self, cx: &mut Cx, has_turn: bool) -> Result<bool, String> {
         let ticks = Some((cx.shared.heard, cx.shared.frontier));
-        if std::mem::replace(&mut self.polled_at, ticks) == ticks && !cx.driver.is_step_time() && self.awaits_only_news() {
+        if std::mem::replace(&mut self.polled_at, ticks) == ticks
+            && !cx.driver.is_step_time()
+            && self.awaits_only_news()
+        {
             return Ok(false);
         }
         self.finish_gathering(cx);
