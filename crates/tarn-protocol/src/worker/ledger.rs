@@ -3,7 +3,7 @@
 use super::Driver;
 use super::roles::Roles;
 use crate::replica::Shared;
-use crate::{Finality, Role, Stamp, Time, wire};
+use crate::{Finality, Role, Stamp, Tick, Time, wire};
 use std::collections::VecDeque;
 
 /// With more than this outstanding, steps wait and go in a larger write.
@@ -13,8 +13,12 @@ const ENTRY_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct LedgerWriter {
-    /// When the last tick to be heard is due to end, unless a write has been made ahead of that.
-    tick_ends: Stamp,
+    /// The tick that was heard when a write last took all that there was.
+    written_at: Tick,
+    /// When the last tick to be heard is due to end.
+    pub tick_ends: Stamp,
+    /// Whether a write has been made ahead of the end of `written_at`.
+    has_written_ahead: bool,
     first: u64,
     outstanding: VecDeque<Write>,
 }
@@ -26,23 +30,23 @@ struct Write {
 }
 
 impl LedgerWriter {
-    pub fn on_tick(&mut self, ends: Stamp) {
-        self.tick_ends = ends;
-    }
-
     /// No tick can be reported before the next is heard, so one write serves all its steps. That write is made as soon as
     /// no more of them are expected. But under local finality every frame waits for its write.
     pub fn poll(&mut self, now: Time, shared: &Shared, roles: &mut Roles, driver: &mut dyn Driver) {
         let Shared { config, heard, clock, .. } = shared;
-        let is_ending = clock.read(now + driver.until_next_steps()) > self.tick_ends;
-        if is_ending {
-            self.tick_ends = Stamp::NONE;
+        if *heard != self.written_at
+            && std::mem::take(&mut self.has_written_ahead)
+            && !roles.primaries_mut().any(|primary| primary.owes_ledger_below(*heard))
+        {
+            self.written_at = *heard;
         }
-        let mut is_due = is_ending
-            || config.finality == Finality::Local
-            || roles.primaries_mut().any(|primary| primary.owes_ledger_below(*heard));
+        let is_ending = (clock.read(now)..clock.read(now + driver.until_next_steps())).contains(&self.tick_ends);
+        let is_ahead = is_ending && !std::mem::replace(&mut self.has_written_ahead, true);
+        let mut is_due = *heard != self.written_at || is_ahead || config.finality == Finality::Local;
         while is_due && self.outstanding.len() < WRITES_MAX {
-            is_due = self.write(config.limits.log_window_bytes(), roles, driver);
+            if !self.write(config.limits.log_window_bytes(), roles, driver) {
+                (self.written_at, is_due) = (*heard, false);
+            }
         }
     }
 

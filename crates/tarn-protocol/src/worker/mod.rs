@@ -415,7 +415,7 @@ impl Worker {
         clock.follow(now, beat.leader, beat.sent);
         if beat.tick > *heard {
             (*heard, *watermarks, *as_of, *lag) = (beat.tick, beat.watermarks, beat.as_of, beat.lag);
-            self.ledger.on_tick(beat.ends);
+            self.ledger.tick_ends = beat.ends;
             self.background.on_tick(now, beat.tick, beat.lag);
         }
         *frontier = beat.frontier.max(*frontier);

@@ -209,7 +209,8 @@ impl EventLoop {
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
         driver.checkpoint = worker.record().progress.checkpoint;
-        driver.pacing.begin_steps(started, worker.leader_time(heard_until));
+        let is_recovering = worker.frontier().epoch < worker.record().assignment.epoch;
+        driver.pacing.begin_steps(started, worker.leader_time(heard_until), is_recovering);
         driver.scheduler.begin_round(heard_until, worker);
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         let round = driver.pacing.end_steps(started, has_more);
@@ -220,17 +221,17 @@ impl EventLoop {
         driver.coordinators.report(worker, heard_until);
         process.counters.rounds.add(1);
         let (next_round, is_paced) = driver.pacing.next_round(round, writes, self.meter.crowding());
-        // A replay steps at any time.
-        let may_replay = worker.frontier().epoch < worker.record().assignment.epoch;
-        let is_between_steps = driver.pacing.is_between_steps() && !may_replay;
+        let is_between_steps = driver.pacing.is_between_steps();
         // Until the period's last write, other workers are waiting for this one.
-        if !is_between_steps || least == Urgency::LastHop || self.has_chores || !self.queries.waiting.is_empty() {
-            self.has_chores = self.do_background_work(started, next_round);
-        }
+        let is_due =
+            !is_between_steps || least == Urgency::LastHop || self.has_chores || !self.queries.waiting.is_empty();
+        let has_more = is_due && self.do_background_work(started, next_round);
+        let next_try = self.driver.scheduler.take_next_try();
+        self.has_chores = has_more || next_try.is_some();
         // Spare time is not all for maintenance: the worker's other threads, and other workers, may share the core.
         let at_least_until =
-            if is_paced && !(self.has_chores && self.has_pressing_background_work()) { next_round } else { started };
-        if round.is_busy || self.has_chores {
+            if is_paced && !(has_more && self.has_pressing_background_work()) { next_round } else { started };
+        if round.is_busy || has_more {
             return Pause { at_least_until, at_most_until: at_least_until, is_between_steps: false };
         }
         let timers = self
@@ -240,8 +241,7 @@ impl EventLoop {
             .take_while(|_| !is_between_steps)
             .filter_map(|replica| replica.startup.running()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
-        let until_due =
-            until_timer.map(Duration::from_micros).into_iter().chain(self.driver.scheduler.take_next_try()).min();
+        let until_due = until_timer.map(Duration::from_micros).into_iter().chain(next_try).min();
         let at_most_until = self.driver.pacing.idle_until(round, until_due, self.driver.links.has_unwritten());
         Pause { at_least_until, at_most_until, is_between_steps }
     }

@@ -16,6 +16,9 @@ const WRITES_PER_FLUSH_INTERVAL: u32 = 10;
 /// A round that took no step and wrote to no more links than this, as when it only acknowledged, costs no wait.
 const FREE_WRITES: u32 = 2;
 
+/// All output waits for a takeover, which takes several round trips through relays. Meanwhile links are written this often.
+const RECOVERY_FLUSH_INTERVALS: u32 = 3;
+
 /// What a round's steps came to.
 #[derive(Clone, Copy)]
 pub(crate) struct Round {
@@ -39,6 +42,9 @@ pub(crate) struct Pacing {
     silence: Duration,
     /// When this round did.
     started: Instant,
+    /// Whether some task may be taking over or replaying, here or elsewhere.
+    is_recovering: bool,
+    recovery_writes_from: Instant,
     is_step_time: bool,
     first_step_at: Option<Instant>,
     has_backlog: bool,
@@ -57,6 +63,8 @@ impl Pacing {
             started: now,
             flush_interval: settings.flush_interval,
             silence: settings.silence,
+            is_recovering: false,
+            recovery_writes_from: now,
             is_step_time: true,
             first_step_at: None,
             has_backlog: false,
@@ -69,7 +77,8 @@ impl Pacing {
         (self.pacer.period / 2).max(self.flush_interval)
     }
 
-    pub fn begin_steps(&mut self, started: Instant, leader_time: Option<Duration>) {
+    pub fn begin_steps(&mut self, started: Instant, leader_time: Option<Duration>, is_recovering: bool) {
+        self.is_recovering = is_recovering;
         self.pacer.follow_clock(started, leader_time);
         (self.started, self.is_step_time) = (started, self.pacer.may_step(started));
     }
@@ -81,9 +90,9 @@ impl Pacing {
         next.saturating_duration_since(self.started).max(self.flush_interval)
     }
 
-    /// Whether the next live steps must wait for their period.
+    /// Whether the next steps must wait for their period. A replay steps at any time.
     pub fn is_between_steps(&self) -> bool {
-        !self.pacer.may_step(self.started)
+        !self.pacer.may_step(self.started) && !self.is_recovering
     }
 
     /// Whether this round may take live steps.
@@ -118,7 +127,12 @@ impl Pacing {
 
     /// How urgent a link must be for the round to write to it.
     pub fn take_turn_to_write(&mut self, round: Round, awaits_standbys: bool) -> Urgency {
-        self.pacer.take_turn_to_write(round.started, awaits_standbys)
+        let least = self.pacer.take_turn_to_write(round.started, awaits_standbys);
+        if self.is_recovering && round.started >= self.recovery_writes_from {
+            self.recovery_writes_from = round.started + self.flush_interval * RECOVERY_FLUSH_INTERVALS;
+            return Urgency::LastHop;
+        }
+        least
     }
 
     /// When the round after one that wrote to so many links is due, and whether it must not start sooner.
@@ -140,6 +154,7 @@ impl Pacing {
         // A timer that is overdue belongs to a task that is pushed back, and must not make the loop spin.
         let until_timer = until_timer.unwrap_or(Duration::MAX).max(Duration::from_millis(1));
         let latest = Instant::now() + until_timer.min(self.silence / 8);
-        self.pacer.next_due(round.started, has_unwritten).map_or(latest, |due| due.min(latest))
+        let write = (self.is_recovering && has_unwritten).then_some(self.recovery_writes_from);
+        self.pacer.next_due(round.started, has_unwritten).into_iter().chain(write).fold(latest, Instant::min)
     }
 }

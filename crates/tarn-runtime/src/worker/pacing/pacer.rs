@@ -5,8 +5,8 @@
 //! and the ticks wait for no period at all: otherwise each of the four would add half a period to every hop.
 //!
 //! Where there are relays, a frame would wait for its relay's period and then for its consumer's. So there all workers
-//! keep *in phase* by the leader's clock: they step, write to their relays, and then relay, all within one period. A tick
-//! lasts a whole number of periods, and ends just after a step. `journal/in-phase.md` has the figures.
+//! keep *in phase* by the leader's clock: they step, write to their relays, and then relay, all within one period. Each
+//! tick ends just after a step. `journal/in-phase.md` has the figures.
 
 use crate::worker::net::urgency::Urgency;
 use std::time::{Duration, Instant};
@@ -20,7 +20,7 @@ const PRIMARIES_PER_ROUND_INTERVAL: u32 = 48;
 const FLUSH_INTERVALS_MIN: u32 = 4;
 /// In phase, these take the place of the first two. A hop then takes one period however many links there are.
 const LINKS_IN_PHASE: usize = 10;
-const PRIMARIES_IN_PHASE: usize = 4;
+const PRIMARIES_IN_PHASE: usize = 3;
 /// In phase, a period must hold a step, the standby's round trip and two hops, or every frame would take two periods.
 const PERIOD_IN_PHASE_MIN: Duration = Duration::from_millis(12);
 /// Under local finality it must hold a replicated write as well.
@@ -98,12 +98,12 @@ impl Pacer {
         self.has_relays = has_relays;
     }
 
-    /// A period near `wanted` that divides the tick interval, or is a multiple of it.
+    /// The shortest period from `wanted` on that divides the tick interval, or is a multiple of half of it.
     fn fit_to_ticks(&self, wanted: Duration) -> Duration {
         let Intervals { tick, has_local_finality, .. } = self.intervals;
-        let least = PERIOD_IN_PHASE_MIN + LEDGER_TIME * has_local_finality.into();
-        match tick.div_duration_f64(wanted.max(least)) as u32 {
-            0 => tick * wanted.div_duration_f64(tick).round().max(least.div_duration_f64(tick).ceil()) as u32,
+        let least = wanted.max(PERIOD_IN_PHASE_MIN + LEDGER_TIME * has_local_finality.into());
+        match tick.div_duration_f64(least) as u32 {
+            0 => tick / 2 * least.div_duration_f64(tick / 2).ceil() as u32,
             periods => tick / periods,
         }
     }
