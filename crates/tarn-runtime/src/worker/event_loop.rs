@@ -227,7 +227,8 @@ impl EventLoop {
             !is_between_steps || least == Urgency::LastHop || self.has_chores || !self.queries.waiting.is_empty();
         let has_more = is_due && self.do_background_work(started, next_round);
         let next_try = self.driver.scheduler.take_next_try();
-        self.has_chores = has_more || next_try.is_some();
+        let has_loans = || self.driver.replicas.values().any(|replica| replica.loan.is_some());
+        self.has_chores = has_more || next_try.is_some() || is_due && has_loans();
         // Spare time is not all for maintenance: the worker's other threads, and other workers, may share the core.
         let at_least_until =
             if is_paced && !(has_more && self.has_pressing_background_work()) { next_round } else { started };
