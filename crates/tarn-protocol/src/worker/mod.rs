@@ -29,8 +29,7 @@ use crate::message::{Beat, Body, Message, Order, ProgressReport, Report, RollCal
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::{Cx, Outgoing, Shared};
 use crate::{
-    Config, CoordinatorId, Lag, Record, Role, Safeguard, Stamp, TaskId, Tick, Time, Topology, TraceEvent, Watermarks,
-    WorkerId,
+    Config, CoordinatorId, Lag, Record, Role, Safeguard, Stamp, Tick, Time, Topology, TraceEvent, Watermarks, WorkerId,
 };
 use departure::Departure;
 use gate::Gate;
@@ -120,6 +119,11 @@ impl Worker {
     /// What the clock that dates inputs reads.
     pub fn stamp(&self, now: Time) -> Stamp {
         self.shared.clock.read(now)
+    }
+
+    /// The same to better than a millisecond, once a tick has been heard.
+    pub fn leader_time(&self, now: Time) -> Option<std::time::Duration> {
+        self.shared.clock.read_finely(now)
     }
 
     /// How many cores a kind of background work may now take, on all the worker's threads together.
@@ -296,7 +300,7 @@ impl Worker {
                 self.open(now, driver, self.shared.me, task_message);
             }
         }
-        self.ledger.poll(self.shared.heard, &self.shared.config, &mut self.roles, driver);
+        self.ledger.poll(now, &self.shared, &mut self.roles, driver);
         self.measure_lag(now, driver);
         if self.tree.has_head() {
             self.tree.pass_up(driver, self.standing());
@@ -387,15 +391,16 @@ impl Worker {
 
     fn standing(&self) -> ProgressReport {
         let Shared { config, topology, record, heard, .. } = &self.shared;
-        let of = |role_state: &RoleState| match role_state {
-            RoleState::Primary(primary) => Some(primary.standing(config, topology)),
-            RoleState::Standby(_) => None,
-            _ => Some(ProgressReport::default()),
-        };
         let (cut_held, uploaded, rested) = (Tick::MAX, self.post.uploads.finished(record), Tick::MAX);
-        let unhindered =
+        let mut standing =
             ProgressReport { tick: *heard, cut_held, uploaded, rested, lag: self.lag, ..ProgressReport::default() };
-        let standing = self.roles.0.values().filter_map(of).fold(unhindered, ProgressReport::lower);
+        for role_state in self.roles.0.values() {
+            match role_state {
+                RoleState::Primary(primary) => primary.lower(&mut standing, config, topology),
+                RoleState::Standby(_) => {}
+                _ => standing = standing.lower(ProgressReport::default()),
+            }
+        }
         if record.progress.has_ended() { ProgressReport::default() } else { standing }
     }
 
@@ -410,6 +415,7 @@ impl Worker {
         clock.follow(now, beat.leader, beat.sent);
         if beat.tick > *heard {
             (*heard, *watermarks, *as_of, *lag) = (beat.tick, beat.watermarks, beat.as_of, beat.lag);
+            self.ledger.tick_ends = beat.ends;
             self.background.on_tick(now, beat.tick, beat.lag);
         }
         *frontier = beat.frontier.max(*frontier);
@@ -440,11 +446,13 @@ impl Worker {
         if has_ended || was_reshaped {
             self.roles.retire_all(cx);
         }
+        if new_epoch {
+            cx.post.links.follow_assignment(cx.assignment(), cx.shared.me);
+        }
         if has_ended {
             return;
         }
         if new_epoch {
-            cx.post.links.follow_assignment(cx.assignment(), cx.shared.me);
             self.tree = Tree::new(cx.assignment(), cx.shared.me);
             self.roles.follow_assignment(cx);
             self.ledger.follow_assignment(&mut self.roles);
@@ -469,14 +477,14 @@ impl Worker {
         if !writer_stands || !gate::reader_stands(assignment, *me, &task_message) {
             return driver.mark(task_message.to, TraceEvent::Fenced);
         }
-        let primary_of = |task: TaskId| assignment.tasks[task.index()].primary;
         if !matches!(task_message.body, Body::ToStandby(_) | Body::FromStandby(_)) {
-            if primary_of(task_message.to) != *me {
+            let reader = self.post.links.way_to(task_message.to).end;
+            if reader != *me {
                 driver.mark(task_message.to, TraceEvent::Relayed);
-                return driver.send(primary_of(task_message.to), Message::Task(task_message));
+                return driver.relay(reader, task_message);
             }
-            let (writer, links) = (primary_of(task_message.from), &mut self.post.links);
-            links.heard_from(now, writer, links.hop(writer) != writer, task_message.body.is_answer());
+            let back = self.post.links.way_to(task_message.from);
+            self.post.links.heard_from(now, back.end, back.hop != back.end, task_message.body.is_answer());
         }
         let is_premature = config.keeps(Safeguard::StepsInOrder)
             && matches!(&task_message.body, Body::ToStandby(ToStandby::Steps { after, .. }) if !self.roles.hold_logs(after));
