@@ -62,6 +62,7 @@ pub mod interpreter;
 mod job;
 mod kafka;
 mod keyed;
+mod keys;
 mod launch;
 mod lineage;
 mod loading;
@@ -69,6 +70,7 @@ mod message_keys;
 mod migration;
 mod operators;
 mod outline;
+mod packed;
 mod pipe;
 mod ports;
 #[doc(hidden)]
