@@ -63,6 +63,7 @@ pub mod interpreter;
 mod job;
 mod kafka;
 mod keyed;
+mod keys;
 mod launch;
 mod lineage;
 mod loading;
@@ -70,6 +71,7 @@ mod message_keys;
 mod migration;
 mod operators;
 mod outline;
+mod packed;
 mod pipe;
 mod ports;
 #[doc(hidden)]

@@ -1,13 +1,17 @@
 //! One stage's slot of each row, as typed values.
 //!
 //! A key that a step mentions once is decoded into a scratch value and written straight back. One that it mentions
-//! again stays decoded until the step ends, so a hot key costs one decoding a step however many records it has. No
-//! value is kept from one step to the next: what a stage sees is always what a standby would see.
+//! again stays decoded until the step ends, so a hot key costs one decoding a step however many records it has. What
+//! a stage sees in the next step is always what a standby would see, even of a [hot value](super::hot_values).
+//!
+//! Only what has been written can be undone. So with dead letters, a value that stays decoded is also written after each
+//! record, and is decoded again if any record has failed since.
 
+use super::hot_values::HotValues;
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
-    Data, decode, decode_over, encode, encode_measured, is_doubtful, is_foreign, is_in_hash_order, measure, read_back,
-    reads_hash_table,
+    Data, decode, decode_over, encode, encode_measured, has_steady_bytes, is_doubtful, is_foreign, is_in_hash_order,
+    is_worth_keeping_decoded, measure, read_back, reads_hash_table,
 };
 use crate::fault::{Fault, Result};
 use crate::migration::Migration;
@@ -26,6 +30,8 @@ pub(super) struct Values<S> {
     scratch: Option<S>,
     /// By the key's number among the repeated ones: the row while its value is decoded, and the value.
     repeated: Vec<(Option<Row>, S)>,
+    /// With dead letters: the [count of failures](Rows::undo_count) as of which those values are right.
+    undo_count: Option<u64>,
 }
 
 /// Where a stage's values lie in each row.
@@ -39,9 +45,14 @@ pub(super) struct Slot {
     /// Whether a value is read with a hash map or set in it.
     has_hash_table: bool,
     is_foreign: bool,
+    /// Whether a replay has the very bytes of each stored value, so that it need be checked only in what changes.
+    is_checked_by_changes: bool,
     /// Whether any value with the default's fingerprint is the default.
     has_steady_default: bool,
     buffer: Vec<u8>,
+    /// Whether values may stay decoded from step to step, and from the first step on, where they do.
+    may_be_hot: bool,
+    hot: Option<HotValues>,
 }
 
 impl<S: Data + Default> Values<S> {
@@ -51,7 +62,10 @@ impl<S: Data + Default> Values<S> {
 
     /// For a stage that may have values of earlier versions.
     pub fn migrating(migration: Migration) -> Result<Self> {
-        Ok(Values { slot: Slot::new::<S>(migration.slot)?, migration, ..Values::default() })
+        let mut slot = Slot::new::<S>(migration.slot)?;
+        // What a conversion gives is checked only as a part of the next value.
+        slot.is_checked_by_changes &= !migration.may_convert();
+        Ok(Values { slot, migration, ..Values::default() })
     }
 
     pub fn check(&self, value: &[u8]) -> Result<()> {
@@ -61,6 +75,10 @@ impl<S: Data + Default> Values<S> {
     /// Finds the rows of all the keys that the step has mentioned so far.
     pub fn begin_step(&mut self, step: &mut Step<'_>) -> Result<()> {
         step.resolve_keys()?;
+        self.undo_count = step.dead_letters.and(self.undo_count.or(Some(step.rows.undo_count())));
+        if self.slot.may_be_hot {
+            self.slot.hot.get_or_insert_with(|| HotValues::new(step.rows.unwatched().pool_bytes()));
+        }
         let new_rows = step.keys.rows_from(self.migrated_count);
         self.migrated_count += new_rows.len();
         self.migration.convert(step.rows.unwatched(), new_rows)?;
@@ -88,18 +106,29 @@ impl<S: Data + Default> Values<S> {
         let (value, is_decoded) = match key.repeated {
             None => (self.scratch.get_or_insert_default(), false),
             Some(number) => {
+                self.forget_if_undone(rows);
                 let (row, value) = &mut self.repeated[number as usize];
                 (value, row.replace(key.row).is_some())
             }
         };
         if !is_decoded {
             match self.slot.value(rows, key.row) {
+                stored if self.slot.hot::<S>().is_some_and(|hot| hot.take(rows.key(key.row), stored, value)) => {}
                 // An old hash set would keep its room, and so give another order than a replay's, even with a fixed hasher.
                 stored if self.slot.has_hash_table => *value = decode(stored)?,
                 stored => decode_over(stored, value)?,
             }
         }
         Ok(value)
+    }
+
+    #[inline]
+    fn forget_if_undone(&mut self, rows: &Rows<'_>) {
+        if self.undo_count.is_some_and(|count| count != rows.undo_count()) {
+            std::hint::cold_path();
+            self.repeated.iter_mut().for_each(|(row, _)| *row = None);
+            self.undo_count = Some(rows.undo_count());
+        }
     }
 
     /// The key's value as a standby would have it, for a trial to decode afresh in each run. A clone would keep the
@@ -112,18 +141,27 @@ impl<S: Data + Default> Values<S> {
 
     #[inline]
     pub fn close(&mut self, rows: &mut Rows<'_>, key: Resolved) -> Result<()> {
-        match (&self.scratch, key.repeated) {
-            (Some(value), None) => self.slot.keep(rows, key.row, value),
-            _ => Ok(()),
+        let value = match key.repeated {
+            None => self.scratch.as_mut(),
+            Some(number) => self.undo_count.map(|_| &mut self.repeated[number as usize].1),
+        };
+        let Some(value) = value else { return Ok(()) };
+        self.slot.keep(rows, key.row, value)?;
+        if key.repeated.is_none() {
+            self.slot.set_aside(rows, key.row, value);
         }
+        Ok(())
     }
 
     pub fn end_step(&mut self, rows: &mut Rows<'_>) -> Result<()> {
         self.migrated_count = 0;
+        self.forget_if_undone(rows);
         for (row, value) in &mut self.repeated {
-            if let Some(row) = row.take() {
+            let Some(row) = row.take() else { continue };
+            if self.undo_count.is_none() {
                 self.slot.keep(rows, row, value)?;
             }
+            self.slot.set_aside(rows, row, value);
         }
         Ok(())
     }
@@ -134,6 +172,8 @@ impl Slot {
         let (is_doubtful, has_hash_table, is_foreign) =
             (is_doubtful::<S>(), reads_hash_table::<S>(), is_foreign::<S>());
         let mut slot = Slot { number, is_doubtful, has_hash_table, is_foreign, ..Slot::default() };
+        slot.is_checked_by_changes = has_steady_bytes::<S>();
+        slot.may_be_hot = is_worth_keeping_decoded::<S>();
         let default = S::default();
         encode(&default, &mut slot.default)?;
         let has_unordered = measure(&default)?.may_have_unordered;
@@ -161,39 +201,69 @@ impl Slot {
         rows.get(row, self.number).unwrap_or(&self.default)
     }
 
+    /// Most types are spared the compiling of all that.
+    #[inline(always)]
+    fn hot<S>(&self) -> Option<&HotValues> {
+        if const { std::mem::needs_drop::<S>() } { self.hot.as_ref() } else { None }
+    }
+
+    /// The step is done with a value, which is as its row has it.
+    #[inline(always)]
+    fn set_aside<S: Data + Default>(&self, rows: &Rows<'_>, row: Row, value: &mut S) {
+        if let Some(hot) = self.hot::<S>() {
+            hot.offer(rows.key(row), self.value(rows, row), value);
+        }
+    }
+
     /// The value is noted even if it is unchanged, since its bytes may be the same in one process and not in another.
     #[inline]
     fn keep<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<()> {
-        let has_steady_bytes = self.write(rows, row, value)? && !self.is_foreign;
-        rows.note_kept_in(row, if has_steady_bytes { xxh3_64(&self.buffer) } else { fingerprint::of_value(value) });
+        let may_have_unordered = self.encode(value)?;
+        if self.is_checked_by_changes && !may_have_unordered && !same_bytes(&self.buffer, &self.default) {
+            rows.put_kept(row, self.number, &self.buffer);
+        } else {
+            self.keep_whole(rows, row, value, may_have_unordered);
+        }
         Ok(())
+    }
+
+    #[inline(never)]
+    fn keep_whole<S: Data>(&self, rows: &mut Rows<'_>, row: Row, value: &S, may_have_unordered: bool) {
+        self.write(rows, row, value, may_have_unordered);
+        let has_steady_bytes = !may_have_unordered && !self.is_foreign;
+        rows.note_kept_in(row, if has_steady_bytes { xxh3_64(&self.buffer) } else { fingerprint::of_value(value) });
     }
 
     /// Writes only what has changed, so that a stage which merely reads adds nothing to the next cut.
     #[inline]
     pub fn store<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<()> {
-        self.write(rows, row, value).map(drop)
+        self.encode(value).map(|may_have_unordered| self.write(rows, row, value, may_have_unordered))
     }
 
-    /// Leaves the encoding in the buffer, and gives whether a replay must have those very bytes.
-    #[inline]
-    fn write<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<bool> {
+    /// Leaves the encoding in the buffer, and gives whether an equal value may have other bytes.
+    #[inline(always)]
+    fn encode<S: Data>(&mut self, value: &S) -> Result<bool> {
         self.buffer.clear();
         let measure = measure(value)?;
         encode_measured(value, measure, &mut self.buffer)?;
-        // First, since a value that would change may well change into the one that is stored.
+        // Before any comparing, since a value that would change may well change into the one that is stored.
         if self.is_doubtful {
             read_back::<S>(value, &self.buffer)?;
         }
+        Ok(measure.may_have_unordered)
+    }
+
+    /// The buffer has the value's encoding.
+    #[inline]
+    fn write<S: Data>(&self, rows: &mut Rows<'_>, row: Row, value: &S, may_have_unordered: bool) {
         let is_same = |stored: &[u8], is_steady: bool| {
             same_bytes(&self.buffer, stored)
-                || measure.may_have_unordered && is_steady && is_reordered(value, &self.buffer, stored)
+                || may_have_unordered && is_steady && is_reordered(value, &self.buffer, stored)
         };
         // A type with a reader of its own may pair a set's elements with others by their places.
         if !is_same(self.value(rows, row), !self.is_doubtful) {
             rows.put(row, self.number, (!is_same(&self.default, self.has_steady_default)).then_some(&self.buffer));
         }
-        Ok(!measure.may_have_unordered)
     }
 }
 

@@ -2,9 +2,11 @@
 
 pub(crate) mod partial_frames;
 pub(crate) mod sampling;
+mod small_frames;
 pub(crate) mod state_check;
 
 use super::Process;
+use super::inbox::Call;
 use super::net::connection::PACKET_BYTES_MAX;
 use super::pacing::step_budget::{Budget, STEP_BYTES_MAX};
 use super::sink::limits::LoggedLimits;
@@ -657,7 +659,7 @@ fn divide(mut output: &[u8]) -> Vec<usize> {
 fn take_frame(buffer: &mut Vec<u8>) -> Bytes {
     let (size_bytes, next_bytes) = (buffer.len(), (buffer.len() + buffer.len() / 8).min(4 * STEP_BYTES_MAX));
     if size_bytes < COPIED_BYTES_MAX {
-        let frame = Bytes::copy_from_slice(buffer);
+        let frame = small_frames::copy(buffer);
         buffer.clear();
         return frame;
     }
@@ -668,7 +670,7 @@ fn take_frame(buffer: &mut Vec<u8>) -> Bytes {
 pub(crate) fn setting_of(process: &Arc<Process>, instance: &Instance, role: Role) -> TaskSetting {
     let ((vertex, index), waker) = (process.job.topology.locate(role.task), process.clone());
     let (plan, runtime, wake) =
-        (process.job.plan.clone(), process.lookups.clone(), Arc::new(move || waker.inbox.wake()));
+        (process.job.plan.clone(), process.lookups.clone(), Arc::new(move || waker.inbox.call(Call::Input)));
     TaskSetting { plan, instance: instance.id, vertex, index, runtime, wake }
 }
 
