@@ -68,6 +68,9 @@ A wait runs from when the request was due until its real answer, with any retrie
 At 20,000 a second the job and the launcher kept 2.9 to 3.4 cores busy, about half each. The callers go on choosing a dead gateway at random, with growing pauses, which a load balancer would not.
 A worker that falls silent is noticed only after 250 ms or more, so it must cost over 1% of ten seconds' requests. That was not measured.
 
+One run of 14 minutes at 2,000 a second, on four crowded cores, outlasted `remember`. All 1.6 million answers were right through kills, a rollback and a rescale. The worst waits were 149 ms for a kill, 1.3 s for the
+rollback and 3.4 s for the rescale, which must move every remembered answer.
+
 ## Wrong guesses
 
 - **That a port's 1,024 connections would do.** HTTP/1.1 needs one for each request in flight, which is 2,000 when 20,000 a second stall for 100 ms. With only the limit on trusted connections raised, a burst of
@@ -76,3 +79,4 @@ A worker that falls silent is noticed only after 250 ms or more, so it must cost
 - **That the router was much of the cost.** On four crowded cores at 12,000 a second, skipping it and moving appends off the HTTP threads took the launcher from 0.93 and 1.00 cores to 0.83 and 0.86. The two were not timed
   apart. What is left is flat: in a profile from before, the kernel had nearly half of the HTTP threads' time, and no function of Tarn's had 2%.
 - On those four cores, shared with the callers, 20,000 a second did not hold before that change: retries added to the load, and the median was about 3 s.
+- **That one socket type would serve both HTTP and HTTPS.** It has no vectored writes, so hyper copied each chunk, and slow readers of streams escaped [their bound on memory](floods.md). That bound's test found it.

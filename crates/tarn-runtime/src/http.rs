@@ -15,8 +15,8 @@ use hyper_util::service::TowerToHyperService;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
+use tarn_connectors::transport::Https;
 use tarn_connectors::transport::listener::{self, Callers};
-use tarn_connectors::transport::{Https, Socket};
 use tokio::net::TcpListener;
 
 /// What a connection reads at a time, and so the most that a request's headers may take.
@@ -56,7 +56,8 @@ pub fn serve_callers(
             // Clients hang up all the time, and one that sent nonsense has been told so.
             let _ = match https {
                 Some(https) => server.serve_connection(TokioIo::new(https.accept(tcp).await?), service).await,
-                None => server.serve_connection(TokioIo::new(Socket::Plain(tcp)), service).await,
+                // Not a `Socket`, which has no vectored writes. hyper would copy each chunk out of the readers' bounded room.
+                None => server.serve_connection(TokioIo::new(tcp), service).await,
             };
             Ok(())
         }
