@@ -2,7 +2,7 @@
 //!
 //! Rows are appended to a *log* of segments and changed in place. Memory is freed only a whole segment at a time,
 //! oldest first, so one pass both evicts cold rows and closes holes, and no mix of row sizes can fragment it. A row
-//! that a step creates or resizes waits in *scratch* segments until the step ends and its size is known.
+//! that a step creates or resizes may wait in *scratch* segments until the step ends and its size is known.
 
 use super::header::{ALIGN_BYTES, Flag, HEADER_BYTES, Header, RowMut, RowRef};
 use super::prefetch;

@@ -3,6 +3,7 @@
 mod ahead;
 #[cfg(test)]
 mod fuzz;
+mod new_rows;
 mod open;
 mod peek;
 mod refill;
@@ -24,6 +25,7 @@ use crate::store::{Job, Reading, Store};
 use crate::sweep::{Kind, Sweeps};
 use ahead::Ahead;
 use bytes::Bytes;
+use new_rows::NewRows;
 use refill::Refill;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -66,7 +68,8 @@ pub struct State {
     is_in_step: bool,
     /// As of the last `resolve`.
     usual_row_bytes: usize,
-    /// The rows that this step has created or resized, perhaps more than once each.
+    new_rows: NewRows,
+    /// The rows in the log that this step has resized, perhaps more than once each.
     unsettled: Vec<Row>,
     /// How far eviction has come in the log's oldest segment.
     hand_offset: usize,
@@ -122,6 +125,7 @@ impl State {
             spills: 0,
             is_in_step: false,
             usual_row_bytes: 0,
+            new_rows: NewRows::default(),
             unsettled: Vec::new(),
             hand_offset: 0,
             counts: Stats::default(),

@@ -1,5 +1,6 @@
 //! What a primary's step does with its rows.
 
+use super::new_rows::SCRATCH_ROOM_BYTES;
 use super::{State, room_for};
 use crate::cache::{Address, Area, BATCH_KEYS, Flag, Hash, Header, Row, RowMut, copy_bytes, same_bytes};
 use crate::changes::HEAD_BYTES;
@@ -10,10 +11,6 @@ use std::ops::Range;
 use std::time::Instant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// The least room that a new row has before it first moves.
-const NEW_ROOM_BYTES: usize = 64;
-/// New rows get as much room as the others mostly need, until a step's have taken about this much.
-const NEW_ROOMS_BYTES_MAX: usize = 1 << 20;
 /// Rows of this size start loading whole as they are resolved. Larger ones would push each other out of the processor's cache.
 const LOADED_WHOLE_BYTES_MAX: usize = 640;
 
@@ -61,15 +58,15 @@ impl State {
             self.usual_row_bytes = self.cache.usual_row_bytes();
         }
         (self.is_in_step, self.leads) = (true, true);
-        self.unsettled.len()
+        self.new_rows.rows.len()
     }
 
     #[inline]
     fn end_resolving(&mut self, first_new: usize) -> Result<()> {
-        if self.holds_all() || first_new == self.unsettled.len() {
+        if self.holds_all() || first_new == self.new_rows.rows.len() {
             return Ok(());
         }
-        self.load(self.unsettled[first_new..].to_vec()).inspect_err(|_| self.end_step())
+        self.load(self.new_rows.rows[first_new..].to_vec()).inspect_err(|_| self.end_step())
     }
 
     #[inline(always)]
@@ -82,13 +79,11 @@ impl State {
 
     #[inline(never)]
     fn add_empty(&mut self, hash: Hash, key: &[u8]) -> Row {
-        let is_affordable =
-            self.holds_all() && (self.unsettled.len() + 64) * self.usual_row_bytes <= NEW_ROOMS_BYTES_MAX;
-        let room_bytes = NEW_ROOM_BYTES.max(if is_affordable { self.usual_row_bytes } else { 0 });
+        let (area, room_bytes) = self.new_rows.place(!self.holds_all());
         let header = Header::new(key, room_bytes, self.sweeps.generation());
-        let address = self.cache.insert(Area::Scratch, hash, header, key);
+        let address = self.cache.insert(area, hash, header, key);
         let row = self.cache.handles.open(address, self.cache.arena.row_mut(address).header);
-        self.unsettled.push(row);
+        self.new_rows.rows.push(row);
         row
     }
 
@@ -244,7 +239,7 @@ impl State {
         if body_bytes <= header.room_bytes() {
             return address;
         }
-        self.relocate(address, Area::Scratch, body_bytes + body_bytes / 4 + NEW_ROOM_BYTES)
+        self.relocate(address, Area::Scratch, body_bytes + body_bytes / 4 + SCRATCH_ROOM_BYTES)
     }
 
     /// Ends the life of all handles. Rows can be evicted and swept only between steps.
@@ -253,6 +248,15 @@ impl State {
             return;
         }
         let mut unsettled = std::mem::take(&mut self.unsettled);
+        let mut new_rows = std::mem::take(&mut self.new_rows.rows);
+        for row in new_rows.drain(..) {
+            let (address, body_bytes) = (self.cache.handles.address_of(row), self.cache.row(row).header.body_bytes());
+            self.new_rows.learn((body_bytes > 0).then(|| room_for(body_bytes)));
+            if body_bytes == 0 || self.cache.arena.area_of(address) == Area::Scratch {
+                unsettled.push(row);
+            }
+        }
+        self.new_rows.rows = new_rows;
         for batch in unsettled.chunks(BATCH_KEYS) {
             batch.iter().for_each(|row| self.cache.prepare_to_move(self.cache.handles.address_of(*row)));
             batch.iter().for_each(|row| self.settle_row(self.cache.handles.address_of(*row)));
