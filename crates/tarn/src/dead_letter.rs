@@ -13,7 +13,6 @@ use serde_json::value::RawValue;
 use std::any::Any;
 use std::collections::BTreeMap;
 use tarn_connectors::{Message, Written};
-use tarn_runtime::program::LongRound;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A longer record is truncated. With the next two, it keeps a letter far below the megabyte that Kafka takes by default.
@@ -150,9 +149,7 @@ impl Step<'_> {
         let (mut records, mut at_hand) = (records.into_iter(), None);
         while let Err(fault) = catch(|| {
             for (beside, record) in &mut records {
-                if LongRound::is_flagged() {
-                    self.keep_alive();
-                }
+                self.keep_alive();
                 if self.dead_letters.is_some() {
                     self.rows.start_undo();
                     at_hand = Some((beside.key(), record.clone(), output.len()));
@@ -161,17 +158,54 @@ impl Step<'_> {
             }
             Ok(())
         }) {
-            let Some(reason) = fault.record_reason() else { return Err(fault) };
-            let Some((key, record, output_len)) = at_hand.take() else {
-                return Err(Fault::new(format!("{reason}; to set such records aside, call Job::dead_letters")));
-            };
-            self.rows.undo();
+            let Some((key, record, output_len)) = at_hand.take() else { return Err(self.stop_at(fault)) };
             output.truncate(output_len);
-            self.notifier.note_failure(self, key, as_record(&record));
-            self.write_dead_letter(key, reason, show(&record))?;
+            self.set_aside(fault, key, as_record(&record), &|| show(&record))?;
         }
         self.rows.end_undo();
         Ok(())
+    }
+
+    /// The same for one record of a [`Receiver`](crate::fusion::Receiver) that only lends it to the job's code.
+    #[inline(always)]
+    pub fn attempt_lent<T: Data>(
+        &mut self,
+        key: KeyId,
+        record: &T,
+        work: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        catch(|| work(self)).or_else(|fault| {
+            // Such a receiver writes no rows, so all that has been written is of earlier stages, and stands.
+            self.rows.start_undo();
+            self.set_record_aside(fault, key, record)
+        })
+    }
+
+    #[cold]
+    #[inline(never)]
+    pub fn set_record_aside<T: Data>(&mut self, fault: Fault, key: KeyId, record: &T) -> Result<()> {
+        self.set_aside(fault, key, record, &|| shown(record))
+    }
+
+    /// Undoes what the running operator has done to rows for a record that met `fault`, and makes the record a dead letter.
+    /// Any fault that it gives stops the job, so that no stage further up a fused chain takes it for its own.
+    #[cold]
+    fn set_aside(&mut self, fault: Fault, key: KeyId, record: &dyn Any, show: &dyn Fn() -> Rendered) -> Result<()> {
+        let Some(reason) = fault.record_reason().filter(|_| self.dead_letters.is_some()) else {
+            return Err(self.stop_at(fault));
+        };
+        self.rows.undo();
+        self.station.notifier.note_failure(self, key, record);
+        catch(|| self.write_dead_letter(key, reason, show())).map_err(Fault::blame_job)
+    }
+
+    /// The fault that stops the job, if a record has met `fault` and cannot be set aside.
+    #[cold]
+    pub fn stop_at(&self, fault: Fault) -> Fault {
+        match fault.record_reason().filter(|_| self.dead_letters.is_none()) {
+            Some(reason) => Fault::new(format!("{reason}; to set such records aside, call Job::dead_letters")),
+            None => fault.blame_job(),
+        }
     }
 
     /// Writes the letter whole if its stream accepts that, and otherwise with half as much of each part until it does.
@@ -183,9 +217,9 @@ impl Step<'_> {
         let needs_key = self.input.limits.get(usize::from(stream)).is_some_and(|limits| limits.needs_key);
         let mut part_bytes = RECORD_BYTES_MAX;
         loop {
-            let letter = Outgoing::within(self.stage, reason, &record, part_bytes);
+            let letter = Outgoing::within(self.stage(), reason, &record, part_bytes);
             let value = serde_json::to_vec(&letter).expect("it holds only text and JSON");
-            let stand_in = record.stand_in.map(|hash| fingerprint::of_value(&(self.stage, &letter.reason, hash)));
+            let stand_in = record.stand_in.map(|hash| fingerprint::of_value(&(self.stage(), &letter.reason, hash)));
             // Under one key for all, compaction would keep only the last letter.
             let made_up =
                 (needs_key && key.is_none()).then(|| format!("{:016x}", stand_in.unwrap_or_else(|| xxh3_64(&value))));
@@ -207,7 +241,7 @@ impl Step<'_> {
                 }
             }
         }
-        self.letter_count += 1;
+        self.station.letter_count.update(|count| count + 1);
         Ok(())
     }
 }

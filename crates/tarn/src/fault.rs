@@ -34,6 +34,20 @@ impl Fault {
         if let Cause::Job(reason) = *self.0 { Fault::of_record(reason) } else { self }
     }
 
+    /// The same fault, as one that no dead letter can get the job past.
+    #[cold]
+    pub fn blame_job(self) -> Fault {
+        if let Cause::Record(reason) = *self.0 { Fault::new(reason) } else { self }
+    }
+
+    /// The failure of a task whose `stage` has met this fault.
+    pub fn in_stage(self, stage: &str) -> Failure {
+        match *self.0 {
+            Cause::Record(reason) | Cause::Job(reason) => Failure::Stage { stage: stage.to_owned(), reason },
+            Cause::State(error) => Failure::State(error),
+        }
+    }
+
     pub fn record_reason(&self) -> Option<&str> {
         if let Cause::Record(reason) = &*self.0 { Some(reason) } else { None }
     }
@@ -79,10 +93,7 @@ fn fault_in(panic: Box<dyn Any + Send>) -> Fault {
 
 /// Does `work` on behalf of `stage`, which gets the blame for a fault or a panic.
 pub(crate) fn blame<T>(stage: &str, work: impl FnOnce() -> Result<T>) -> Result<T, Failure> {
-    catch(work).map_err(|fault| match *fault.0 {
-        Cause::Record(reason) | Cause::Job(reason) => Failure::Stage { stage: stage.to_owned(), reason },
-        Cause::State(error) => Failure::State(error),
-    })
+    catch(work).map_err(|fault| fault.in_stage(stage))
 }
 
 pub(crate) fn panic_message(panic: &(dyn Any + Send)) -> &str {

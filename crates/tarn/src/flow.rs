@@ -6,6 +6,7 @@
 use crate::encoding::{Data, shape_with};
 use crate::graph::{Edge, Graph, Label, Port, Vertex};
 use crate::operators::merge::Merge;
+use crate::operators::roles::Roles;
 use crate::operators::shuffle::{Exit, Route};
 use std::cell::RefCell;
 use std::convert::identity;
@@ -89,7 +90,7 @@ impl<T: Data> Feed<T> {
         });
         graph.add_node(from, Label::After(stage), move |wiring| {
             wiring.destinations.push(port.number);
-            Exit::new(wiring.reader(departure), route.clone(), wiring, port, edge)
+            Roles::receiver(wiring.reader(departure), Exit::new(route.clone(), wiring, port, edge))
         });
         arrival
     }

@@ -7,8 +7,8 @@ use crate::gaps::Gaps;
 use crate::interpreter::Interpreter;
 use crate::loading::{LoadOrder, Turn};
 use crate::message_keys::{KeyEncoding, KeyForm};
-use crate::operators::Operator;
 use crate::operators::broadcast::AnyReplica;
+use crate::operators::roles::Roles;
 use crate::operators::shuffle::Inlet;
 use crate::outline::StageLinks;
 use crate::pipe::{AnyPipe, Pipe, Reader};
@@ -32,7 +32,7 @@ use tarn_runtime::shape::Shape;
 use tarn_runtime::status::Outline;
 
 /// Makes one task's copy of something.
-pub(crate) type Recipe<T> = Box<dyn Fn(&mut Wiring) -> Box<T> + Send + Sync>;
+pub(crate) type Recipe<T> = Box<dyn Fn(&mut Wiring) -> T + Send + Sync>;
 
 type NoteSchema = Box<dyn Fn(&Graph, &mut Schemas) + Send + Sync>;
 
@@ -105,13 +105,13 @@ pub(crate) struct Edge {
     pub from: VertexId,
     /// The number of the port at which it ends.
     pub port: usize,
-    pub inlet: Recipe<dyn Inlet>,
+    pub inlet: Recipe<Box<dyn Inlet>>,
     pub records: Shape,
 }
 
 pub(crate) struct Node {
     pub label: Label,
-    pub operator: Recipe<dyn Operator>,
+    pub operator: Recipe<Roles>,
 }
 
 #[derive(Clone)]
@@ -155,13 +155,13 @@ impl Graph {
         Port { vertex, number: self.port_count, record_type: PhantomData }
     }
 
-    pub fn add_node<O: Operator + 'static>(
+    pub fn add_node<O: Into<Roles>>(
         &mut self,
         vertex: VertexId,
         label: Label,
         recipe: impl Fn(&mut Wiring) -> O + Send + Sync + 'static,
     ) {
-        let operator: Recipe<dyn Operator> = Box::new(move |wiring| Box::new(recipe(wiring)));
+        let operator: Recipe<Roles> = Box::new(move |wiring| recipe(wiring).into());
         self.vertices[vertex.0].nodes.push(Node { label, operator });
     }
 

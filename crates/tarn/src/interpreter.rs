@@ -6,6 +6,7 @@ use crate::encoding::Data;
 use crate::fault::Fault;
 use crate::flow::Feed;
 use crate::graph::Label;
+use crate::operators::roles::Roles;
 use crate::operators::stateless::FlatMap;
 use crate::succession::DEFAULT_OF;
 use crate::{Job, KeyEncoding, Stream};
@@ -116,11 +117,11 @@ impl<T: Data, K: 'static> Stream<T, K> {
         graph.paths.pass(&feed, output);
         graph.ports.link(&feed, output);
         let map = Arc::new(move |record: T, _: &mut Context<K>| Ok([convert(record)]));
-        graph.add_node(input.vertex, Label::After(feed.stage.clone()), move |wiring| FlatMap {
-            input: wiring.reader(input),
-            output: wiring.writer(output),
-            map: map.clone(),
-            key: PhantomData,
+        graph.add_node(input.vertex, Label::After(feed.stage.clone()), move |wiring| {
+            Roles::receiver(
+                wiring.reader(input),
+                FlatMap { output: wiring.writer(output), map: map.clone(), key: PhantomData },
+            )
         });
         Stream::new(&self.graph, vec![Feed { port: output, route: feed.route.onward(), stage: feed.stage }])
     }

@@ -5,6 +5,7 @@ use crate::flow::Feed;
 use crate::format::{Decode, Rejected};
 use crate::graph::{Graph, Label, Port, Vertex};
 use crate::operators::pacing::Pacing;
+use crate::operators::roles::Roles;
 use crate::operators::shuffle::Route;
 use crate::operators::source::{Source, TimeOf};
 use crate::stream::Stream;
@@ -138,19 +139,21 @@ impl Job {
         let (records, rejects) = (graph.add_port(vertex), graph.add_port(vertex));
         graph.note_source(name, stream);
         let (stream, format) = (stream.to_owned(), Arc::new(format));
-        graph.add_node(vertex, Label::Stage(name.to_owned()), move |wiring| Source {
-            stream: wiring.graph.real_name(&stream).to_owned(),
-            format: format.for_task(&mut wiring.schemas).map_or_else(|| format.clone(), Arc::new),
-            records: wiring.writer(records),
-            rejects: wiring.writer(rejects),
-            keeps_rejects,
-            time_of: time_of.clone(),
-            lag_us: watermarks.map_or(0, |watermarks| micros(watermarks.lag)),
-            ahead_max_us: watermarks.map_or(0, |watermarks| micros(watermarks.ahead_max)),
-            early_times: Default::default(),
-            partitions: None,
-            dormant: BTreeSet::new(),
-            pacing: Pacing::new(wiring),
+        graph.add_node(vertex, Label::Stage(name.to_owned()), move |wiring| {
+            Roles::source(Source {
+                stream: wiring.graph.real_name(&stream).to_owned(),
+                format: format.for_task(&mut wiring.schemas).map_or_else(|| format.clone(), Arc::new),
+                records: wiring.writer(records),
+                rejects: wiring.writer(rejects),
+                keeps_rejects,
+                time_of: time_of.clone(),
+                lag_us: watermarks.map_or(0, |watermarks| micros(watermarks.lag)),
+                ahead_max_us: watermarks.map_or(0, |watermarks| micros(watermarks.ahead_max)),
+                early_times: Default::default(),
+                partitions: None,
+                dormant: BTreeSet::new(),
+                pacing: Pacing::new(wiring),
+            })
         });
         (self.stream_at(records, name), self.stream_at(rejects, name))
     }

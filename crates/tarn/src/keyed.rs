@@ -5,6 +5,7 @@ use crate::encoding::Data;
 use crate::fault::{Fault, Result};
 use crate::operators::lookup::LookupStage;
 use crate::operators::reorder::{self, Reorder};
+use crate::operators::roles::Roles;
 use crate::operators::stateful::{self, Stateful};
 use crate::service::{Lookup, Outcome, Service};
 use crate::stored::Clocks;
@@ -113,7 +114,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         let clocks = Clocks { processing_time: has_timers, event_time: has_timers && is_timed };
         self.graph.borrow_mut().processes.insert(name.to_owned(), clocks);
         self.add_stage(name, move |input, output, wiring| {
-            Stateful::new(input, output, functions.clone(), wiring, is_timed, has_timers)
+            Roles::receiver(input, Stateful::new(output, functions.clone(), wiring, is_timed, has_timers))
         })
     }
 
@@ -178,7 +179,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         drop(graph);
         let (stage, functions) = (name.to_owned(), Arc::new((ask, finish)));
         let answered = self.add_stage(name, move |input, output, wiring| {
-            LookupStage::new(input, output, functions.clone(), &stage, lookup.clone(), wiring)
+            Roles::lookup(input, LookupStage::new(output, functions.clone(), &stage, lookup.clone(), wiring))
         });
         answered.graph.borrow_mut().paths.note_lookup(&answered.flow.feeds()[0]);
         answered
@@ -214,7 +215,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         self.show_state(name, move |it| reorder::show::<T>(it, first));
         let (id, number_of) = (self.graph.borrow().gaps.reorder_count(), Arc::new(number_of));
         let ordered = self.add_stage(name, move |input, output, wiring| {
-            Reorder::new(input, output, first, number_of.clone(), wiring.graph, id)
+            Roles::receiver(input, Reorder::new(output, first, number_of.clone(), wiring.graph, id))
         });
         ordered.graph.borrow_mut().note_reorder(ordered.flow.feeds()[0].port);
         ordered.in_new_order()

@@ -53,6 +53,7 @@ mod encoding;
 mod fault;
 mod flow;
 pub mod format;
+mod fusion;
 #[cfg(test)]
 mod fuzz;
 mod gaps;
@@ -80,6 +81,7 @@ mod rows;
 mod service;
 mod sorted;
 mod spot_check;
+mod station;
 mod step;
 #[doc(hidden)]
 pub mod stored;

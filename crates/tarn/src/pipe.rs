@@ -1,15 +1,17 @@
-//! The buffers between the operators of one task.
+//! The ways between the operators of one task.
 //!
-//! In a step each operator runs once, in the order of the graph, over the whole batch that those before it left. That
-//! would lose the order of records which take different branches, so each record carries its [`Rank`].
+//! Unless a pipe is [fused](crate::fusion), a step's records gather there in a batch, and its readers take that in the order
+//! of the graph. That would lose the order of records which take different branches, so each record carries its [`Rank`].
 
 use crate::encoding::{Data, fingerprint};
+use crate::fault::Result;
+use crate::fusion::{Link, Remake};
 use crate::lineage::Lineage;
 use crate::rank;
 pub(crate) use crate::rank::Rank;
-use crate::step::KeyId;
+use crate::step::{KeyId, Step};
 use std::any::Any;
-use std::cell::{Cell, RefCell, RefMut};
+use std::cell::{Cell, OnceCell, RefCell, RefMut};
 use std::rc::Rc;
 use std::vec::Drain;
 use tarn_protocol::Watermark;
@@ -34,16 +36,46 @@ impl Tag {
 
 pub(crate) struct Pipe<T> {
     batch: RefCell<Vec<(Tag, T)>>,
+    spacing: Cell<Spacing>,
+    /// If it is fused.
+    link: OnceCell<Rc<Link<T>>>,
+    /// Of the records that have gone over the link in this round.
+    witness: Cell<Witness>,
     readers: Cell<usize>,
     watermark: Cell<Watermark>,
     /// The batches of a step's earlier rounds.
     gathered: RefCell<Vec<(Tag, T)>>,
 }
 
+/// How the ranks of a batch lie.
+#[derive(Clone, Copy, Default)]
+struct Spacing {
+    /// Where the last record's rank ends.
+    free_from: u64,
+    /// Whether any two ranks overlap.
+    is_crowded: bool,
+}
+
+/// How many records a pipe has had in a round, and a hash of the first or, under scrutiny, of all.
+#[derive(Clone, Copy, Default)]
+struct Witness {
+    count: u64,
+    hash: u64,
+}
+
+#[cold]
+#[inline(never)]
+fn add_sample<T: Data>(hash: u64, record: &T) -> u64 {
+    xxh3_64_with_seed(&fingerprint::of_value(record).to_le_bytes(), hash)
+}
+
 /// A pipe of any type.
 pub(crate) trait AnyPipe: Any {
-    /// A hash of the batch's length and of its first `sample_count` records, or 0 if it is empty.
+    /// A hash of how many records the round has had and of the first `sample_count`, or 0 if it has had none.
     fn witness(&self, sample_count: usize) -> u64;
+
+    /// Called once the round has had all its records.
+    fn close(&self);
 
     /// The watermark that comes after the batch.
     fn watermark(&self) -> &Cell<Watermark>;
@@ -60,10 +92,23 @@ pub(crate) trait AnyPipe: Any {
 
 impl<T: Data> AnyPipe for Pipe<T> {
     fn witness(&self, sample_count: usize) -> u64 {
-        let batch = self.batch.borrow();
-        batch.iter().take(sample_count).fold(batch.len() as u64, |hash, (_, record)| {
-            xxh3_64_with_seed(&fingerprint::of_value(record).to_le_bytes(), hash)
-        })
+        let (batch, Witness { count, hash }) = (self.batch.borrow(), self.witness.get());
+        let hash = batch.iter().take(sample_count).fold(hash, |hash, (_, record)| add_sample(hash, record));
+        match count + batch.len() as u64 {
+            0 => 0,
+            count => xxh3_64_with_seed(&count.to_le_bytes(), hash),
+        }
+    }
+
+    fn close(&self) {
+        self.witness.take();
+        let mut batch = self.batch.borrow_mut();
+        if self.readers.get() == 0 {
+            batch.clear();
+        }
+        if self.spacing.take().is_crowded {
+            rank::separate(&mut batch, |(tag, _)| &mut tag.rank);
+        }
     }
 
     fn watermark(&self) -> &Cell<Watermark> {
@@ -86,15 +131,14 @@ impl<T: Data> AnyPipe for Pipe<T> {
 
 impl<T> Pipe<T> {
     pub fn new() -> Rc<Pipe<T>> {
-        let (batch, readers, watermark, gathered) = Default::default();
-        Rc::new(Pipe { batch, readers, watermark, gathered })
+        let (batch, spacing, link, witness, readers, watermark, gathered) = Default::default();
+        Rc::new(Pipe { batch, spacing, link, witness, readers, watermark, gathered })
     }
 
-    /// Starts this step's batch.
+    /// For an operator that may take records back. They join the batch even if the pipe is fused.
+    #[inline]
     pub fn write(&self) -> Writer<'_, T> {
-        let mut batch = self.batch.borrow_mut();
-        batch.clear();
-        Writer { batch, free_from: 0, is_crowded: false }
+        Writer { batch: self.batch.borrow_mut(), spacing: &self.spacing }
     }
 
     /// Adds a reader. Readers must run in the order in which they were added.
@@ -104,31 +148,75 @@ impl<T> Pipe<T> {
     }
 }
 
-pub(crate) struct Writer<'a, T> {
-    pub batch: RefMut<'a, Vec<(Tag, T)>>,
-    /// Where the last record's rank ends.
-    free_from: u64,
-    /// Whether any two ranks overlap.
-    is_crowded: bool,
+impl<T: Data> Pipe<T> {
+    /// Passes a record on for good. If the pipe is fused, the later stages have done with the record when this returns.
+    #[inline(always)]
+    pub fn emit(&self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
+        self.emit_decoded(step, tag, record, None)
+    }
+
+    /// The same for a record that can be made once more, so that no dead letter needs a copy.
+    #[inline(always)]
+    pub fn emit_decoded(&self, step: &mut Step<'_>, tag: Tag, record: T, remake: Remake<'_, T>) -> Result<()> {
+        let Some(link) = self.link.get() else {
+            self.add_to_batch(tag, record);
+            return Ok(());
+        };
+        let Witness { count, hash } = self.witness.get();
+        let hash = if count == 0 || step.checks.is_scrutinized { add_sample(hash, &record) } else { hash };
+        self.witness.set(Witness { count: count + 1, hash });
+        link.deliver(step, tag, record, remake)
+    }
+
+    #[inline(never)]
+    fn add_to_batch(&self, tag: Tag, record: T) {
+        self.write().push(tag, record);
+    }
+
+    /// Emits all that one record gave rise to. The job's iterator may yet fail, so that is run to its end first, and then
+    /// the operator gets to `keep` what else the record has done.
+    #[inline(always)]
+    pub fn emit_all(
+        &self,
+        step: &mut Step<'_>,
+        tag: Tag,
+        records: impl IntoIterator<Item = T>,
+        keep: impl FnOnce(&mut Step<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let mut records = records.into_iter();
+        let first = records.next();
+        // For an `Option` or an array of one, the compiler sees that there are no others.
+        let others = first.as_ref().and_then(|_| Some((records.next()?, Vec::from_iter(records))));
+        keep(step)?;
+        let Some(first) = first else { return Ok(()) };
+        self.emit(step, tag.child(0), first)?;
+        others.map_or(Ok(()), |(second, rest)| self.emit_others(step, tag, second, rest))
+    }
+
+    #[inline(never)]
+    fn emit_others(&self, step: &mut Step<'_>, tag: Tag, second: T, rest: Vec<T>) -> Result<()> {
+        for (index, record) in (1..).zip(std::iter::once(second).chain(rest)) {
+            self.emit(step, tag.child(index), record)?;
+        }
+        Ok(())
+    }
 }
 
-impl<T> Drop for Writer<'_, T> {
-    fn drop(&mut self) {
-        if self.is_crowded {
-            rank::separate(&mut self.batch, |(tag, _)| &mut tag.rank);
-        }
-    }
+pub(crate) struct Writer<'a, T> {
+    pub batch: RefMut<'a, Vec<(Tag, T)>>,
+    spacing: &'a Cell<Spacing>,
 }
 
 impl<T> Writer<'_, T> {
     #[inline]
     pub fn push(&mut self, mut tag: Tag, record: T) {
-        if tag.rank.start() < self.free_from {
-            self.is_crowded = true;
+        let Spacing { free_from, mut is_crowded } = self.spacing.get();
+        if tag.rank.start() < free_from {
+            is_crowded = true;
             let later = self.batch.last().map(|(last, _)| last.rank).filter(|last| last.start() > tag.rank.start());
             tag.rank = later.unwrap_or(tag.rank);
         }
-        self.free_from = tag.rank.end();
+        self.spacing.set(Spacing { free_from: tag.rank.end(), is_crowded });
         self.batch.push((tag, record));
     }
 
@@ -148,6 +236,13 @@ pub(crate) struct Reader<T> {
 }
 
 impl<T: Clone> Reader<T> {
+    /// Has the pipe's records go straight over `link`, unless it has other readers.
+    pub fn fuse(&self, link: &Rc<Link<T>>) {
+        if self.pipe.readers.get() == 1 {
+            self.pipe.link.get_or_init(|| link.clone());
+        }
+    }
+
     /// This step's batch. The pipe's last reader gets the records themselves, and any other gets clones.
     pub fn read(&mut self) -> Drain<'_, (Tag, T)> {
         let mut written = self.pipe.batch.borrow_mut();

@@ -38,11 +38,15 @@ const WAITING_MAX: usize = 256;
 /// Of all that one call emits.
 const RECORDS_COMPARED: usize = 256;
 
-/// One task's trials.
-pub(crate) struct SpotChecks {
-    /// For the function at hand: how many more calls are wanted, and how long its trials have taken.
+/// For an operator's function at hand: how many more calls are wanted, and how long its trials have taken.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Quota {
     calls_wanted: u32,
     spent: Duration,
+}
+
+/// One task's trials.
+pub(crate) struct SpotChecks {
     thorough_left: u32,
     /// Whether it is in a test that looks for hidden nondeterminism.
     pub is_scrutinized: bool,
@@ -53,10 +57,9 @@ pub(crate) struct SpotChecks {
 
 impl SpotChecks {
     pub fn new(interpreter: Option<Arc<dyn Interpreter>>, is_scrutinized: bool) -> SpotChecks {
-        let (calls_wanted, spent, waiting) = Default::default();
         // An interpreter has one hash seed for its whole process.
         let thorough_left = if interpreter.is_some() { 0 } else { THOROUGH_TRIALS };
-        SpotChecks { calls_wanted, spent, thorough_left, is_scrutinized, waiting, interpreter }
+        SpotChecks { thorough_left, is_scrutinized, waiting: VecDeque::new(), interpreter }
     }
 }
 
@@ -137,7 +140,7 @@ impl Trial {
 
     /// Runs it once more or, if it is to be thorough, until it differs. Its fastest run counts, since a busy machine slows some.
     fn run_again_at_once(&mut self, first: Hashes, step: &mut Step<'_>) -> Result<()> {
-        let is_thorough = step.checks.thorough_left > 0 && step.checks.calls_wanted == CALLS_SAMPLED;
+        let is_thorough = step.checks.thorough_left > 0 && step.station.quota.get().calls_wanted == CALLS_SAMPLED;
         step.checks.thorough_left -= u32::from(is_thorough);
         let allowed = if step.checks.is_scrutinized { TIME_ALLOWED } else { TIME_ALLOWED / 10 };
         let mut fastest = self.made_at.elapsed();
@@ -158,14 +161,14 @@ impl Step<'_> {
     #[inline]
     pub fn start_sampling(&mut self) {
         if self.input.is_sampled {
-            (self.checks.calls_wanted, self.checks.spent) = (CALLS_SAMPLED, Duration::ZERO);
+            self.station.quota.set(Quota { calls_wanted: CALLS_SAMPLED, spent: Duration::ZERO });
         }
     }
 
     /// Whether the call that is about to be made should first be given to [`spot_check`](Self::spot_check).
     #[inline(always)]
     pub fn wants_spot_check(&self) -> bool {
-        self.input.is_sampled && self.checks.calls_wanted > 0
+        self.input.is_sampled && self.station.quota.get().calls_wanted > 0
     }
 
     /// Makes a trial of `call`, which does with copies what the step is about to do for `key`.
@@ -178,10 +181,10 @@ impl Step<'_> {
     fn begin_trial(&mut self, key: KeyId, call: Call) -> Result<()> {
         let made_at = Instant::now();
         let mut trial = Trial {
-            stage: self.stage.to_owned(),
+            stage: self.stage().to_owned(),
             call,
             clock_us: self.input.clock_us,
-            random: self.random.clone(),
+            random: self.randoms[self.station.index].clone(),
             key: self.keys.bytes(key).to_vec(),
             rows: Snapshot::default(),
             made_at,
@@ -196,20 +199,27 @@ impl Step<'_> {
                 self.checks.waiting.push_back((trial, first));
             }
         }
-        let (checks, took) = (&mut *self.checks, made_at.elapsed());
-        checks.spent += took;
-        checks.calls_wanted = if checks.spent < TIME_ALLOWED { checks.calls_wanted - 1 } else { 0 };
+        let (quota, took) = (self.station.quota.get(), made_at.elapsed());
+        let spent = quota.spent + took;
+        self.station
+            .quota
+            .set(Quota { calls_wanted: if spent < TIME_ALLOWED { quota.calls_wanted - 1 } else { 0 }, spent });
         self.output.checking += took;
         Ok(())
     }
 
-    /// Called after each operator. A type can show its hash order whenever a value is written, and not only in a trial.
+    /// Called after each operator's turn. A type can show its hash order whenever a value is written, and not only in a trial.
     #[inline]
     pub fn report_type_in_hash_order(&mut self) {
         if let Some(name) = take_type_in_hash_order() {
-            let (stage, difference) = (self.stage.to_owned(), Difference::Type(name));
-            self.output.unrepeatable.push(Unrepeatable { stage, difference });
+            self.report_type(name);
         }
+    }
+
+    #[cold]
+    fn report_type(&mut self, name: &'static str) {
+        let (stage, difference) = (self.stage().to_owned(), Difference::Type(name));
+        self.output.unrepeatable.push(Unrepeatable { stage, difference });
     }
 
     /// Gives the trials that have waited long enough their last run. `enter` is told each one's stage first.

@@ -2,20 +2,21 @@
 
 use crate::context::Context;
 use crate::fault::Result;
-use crate::gaps::{Notices, Notifier};
+use crate::gaps::Notices;
 use crate::lineage::Lineage;
 use crate::message_keys::MessageKeys;
 use crate::operators::stamps::Stamps;
 use crate::operators::timers::STEP_TIMERS_MAX;
 use crate::rows::Rows;
 use crate::spot_check::SpotChecks;
+use crate::station::Station;
 use foldhash::HashMap;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use smallvec::SmallVec;
 use std::ops::Range;
 use tarn_connectors::StreamId;
 use tarn_protocol::Watermark;
-use tarn_runtime::program::{StepInput, StepOutput};
+use tarn_runtime::program::{LongRound, StepInput, StepOutput};
 use tarn_state::Row;
 
 /// How far ahead of a stage its rows are loaded into the processor's cache.
@@ -34,23 +35,21 @@ pub(crate) struct Step<'a> {
     pub rows: Rows<'a>,
     pub keys: &'a mut Keys,
     pub message_keys: &'a mut MessageKeys,
-    pub random: Xoshiro256PlusPlus,
+    /// One for each station, so that a stage's words do not depend on which stages are fused, or on what those draw.
+    pub randoms: &'a mut [Xoshiro256PlusPlus],
     /// That of the running operator's input. One that holds records back lowers it for the operators that it feeds.
     pub watermark: Watermark,
     /// If later stages fire timers between the running operator's records: when the first of those timers is due.
     pub horizon_us: Option<u64>,
     /// What a record's rank must be raised by as it leaves the round, so that it comes after those of earlier rounds.
     pub rank_offset: u64,
-    /// The name of the operator that is running.
-    pub stage: &'a str,
+    /// That of the operator that is running, and those of all.
+    pub station: &'a Station,
+    pub stations: &'a [Station],
     pub dead_letters: Option<StreamId>,
-    /// How many dead letters the running operator has made in this step.
-    pub letter_count: u64,
     pub checks: &'a mut SpotChecks,
     /// If its records have no lineages, the last that it has made up.
     pub made_up_lineage: Option<Lineage>,
-    /// That of the running operator.
-    pub notifier: &'a Notifier,
     pub notices: Notices,
     pub stamps: Stamps,
 }
@@ -85,8 +84,16 @@ impl Step<'_> {
         self.output.timers = self.output.timers.max(count);
     }
 
-    #[cold]
+    /// Called between two records. If the step is taking long, it shows the worker's peers that the worker is alive.
+    #[inline(always)]
     pub fn keep_alive(&mut self) {
+        if LongRound::is_flagged() {
+            self.answer_pings();
+        }
+    }
+
+    #[cold]
+    fn answer_pings(&mut self) {
         if let Some(keep_alive) = self.input.keep_alive {
             keep_alive(self.rows.unwatched().reads().1);
         }
@@ -99,7 +106,7 @@ impl Step<'_> {
 
     #[inline]
     pub fn context<K>(&mut self, key: KeyId) -> Context<'_, K> {
-        Context::new(self.input.clock_us, &mut self.random, self.keys.bytes(key))
+        Context::new(self.input.clock_us, &mut self.randoms[self.station.index], self.keys.bytes(key))
     }
 }
 
@@ -165,6 +172,12 @@ impl Keys {
         self.mentions.clear();
         self.first_mentions.clear();
         (self.repeated_count, self.round_start) = (0, 0);
+    }
+
+    /// How many mentions there are.
+    #[inline]
+    pub fn count(&self) -> usize {
+        self.spans.len()
     }
 
     #[inline]

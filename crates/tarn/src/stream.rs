@@ -7,9 +7,10 @@ use crate::flow::{Feed, Flow, meeting_place};
 use crate::format::Encode;
 use crate::graph::{Graph, Label, Port, Wiring};
 use crate::message_keys::KeyForm;
+use crate::operators::roles::Roles;
 use crate::operators::shuffle::{KeyOf, Route};
 use crate::operators::sink::Sink;
-use crate::operators::stateless::{FlatMap, Split};
+use crate::operators::stateless::{Filter, FlatMap, Split};
 use crate::operators::{Operator, Pipes};
 use crate::pipe::{Pipe, Reader};
 use either::Either;
@@ -59,7 +60,10 @@ impl<T: Data, K: 'static> Stream<T, K> {
 
     /// Keeps the records for which `keep` is true.
     pub fn filter(self, name: &str, keep: impl Fn(&T, &mut Context<K>) -> bool + Send + Sync + 'static) -> Self {
-        self.flat_map(name, move |record, cx| keep(&record, cx).then_some(record))
+        let keep = Arc::new(keep);
+        self.add_stage(name, move |input, output, _| {
+            Roles::receiver(input, Filter { output, keep: keep.clone(), key: PhantomData })
+        })
     }
 
     /// Turns each record into any number of others, given as an `Option`, a `Vec` or any iterator.
@@ -77,7 +81,9 @@ impl<T: Data, K: 'static> Stream<T, K> {
         map: impl Fn(T, &mut Context<K>) -> Result<I> + Send + Sync + 'static,
     ) -> Stream<I::Item, K> {
         let map = Arc::new(map);
-        self.add_stage(name, move |input, output, _| FlatMap { input, output, map: map.clone(), key: PhantomData })
+        self.add_stage(name, move |input, output, _| {
+            Roles::receiver(input, FlatMap { output, map: map.clone(), key: PhantomData })
+        })
     }
 
     /// Sends each record to one of two streams. For a side output of any stage, have it emit an [`Either`], and split
@@ -256,16 +262,18 @@ impl<T: Data, K: 'static> Stream<T, K> {
         graph
             .sink_schemas
             .push(Box::new(move |graph, schemas| drop(its_format.for_task(graph.real_name(&its_stream), schemas))));
-        graph.add_node(port.vertex, Label::After(stage), move |wiring| Sink {
-            input: wiring.reader(port),
-            keyed: route.is_keyed(),
-            id,
-            stream: wiring.graph.real_name(&stream).to_owned(),
-            format: format
-                .for_task(wiring.graph.real_name(&stream), &mut wiring.schemas)
-                .map_or_else(|| format.clone(), Arc::new),
-            time_of,
-            draft: Default::default(),
+        graph.add_node(port.vertex, Label::After(stage), move |wiring| {
+            let sink = Sink {
+                keyed: route.is_keyed(),
+                id,
+                stream: wiring.graph.real_name(&stream).to_owned(),
+                format: format
+                    .for_task(wiring.graph.real_name(&stream), &mut wiring.schemas)
+                    .map_or_else(|| format.clone(), Arc::new),
+                time_of,
+                draft: Default::default(),
+            };
+            Roles::receiver(wiring.reader(port), sink)
         });
     }
 
@@ -275,7 +283,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
 
     /// Adds a stage with one input and one output.
     #[inline(never)]
-    pub(crate) fn add_stage<U: Data, O: Operator + 'static>(
+    pub(crate) fn add_stage<U: Data, O: Into<Roles>>(
         self,
         name: &str,
         recipe: impl Fn(Reader<T>, Rc<Pipe<U>>, &Wiring) -> O + Send + Sync + 'static,

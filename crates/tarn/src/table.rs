@@ -12,6 +12,7 @@ use crate::fault::{Fault, Result};
 use crate::flow::{Feed, Flow};
 use crate::graph::{Label, Vertex};
 use crate::operators::Operator;
+use crate::operators::roles::Roles;
 use crate::operators::stateless::FlatMap;
 use crate::pipe::Reader;
 use crate::step::Step;
@@ -75,11 +76,11 @@ impl<T: Data, K: 'static> Stream<T, K> {
         let (rows, name) = (graph.add_port(records.vertex), table.name.clone());
         let is_upsert = table.is_upsert;
         let map = Arc::new(move |record: T, _: &mut Context<K>| Ok([row_of(&record, &name, is_upsert)?]));
-        graph.add_node(records.vertex, Label::After(stage.clone()), move |wiring| FlatMap {
-            input: wiring.reader(records),
-            output: wiring.writer(rows),
-            map: map.clone(),
-            key: PhantomData,
+        graph.add_node(records.vertex, Label::After(stage.clone()), move |wiring| {
+            Roles::receiver(
+                wiring.reader(records),
+                FlatMap { output: wiring.writer(rows), map: map.clone(), key: PhantomData },
+            )
         });
 
         let vertex =

@@ -11,7 +11,6 @@ use crate::stream::Unkeyed;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tarn_runtime::program::LongRound;
 
 pub(crate) struct MapBatch<T, U, F> {
     input: Reader<T>,
@@ -70,9 +69,7 @@ where
             })?;
         }
         for (tags, records) in tags.chunks(length).zip(records.chunks(length)) {
-            if LongRound::is_flagged() {
-                step.keep_alive();
-            }
+            step.keep_alive();
             let started = Instant::now();
             match catch(|| call(map, size, records, &mut step.context(first.key))) {
                 Ok(results) => {

@@ -20,21 +20,19 @@ pub(crate) struct Merge<L, R, U, F, G> {
     pub from_right: G,
 }
 
-impl<L: Data, R: Data, U, F: Fn(L) -> U, G: Fn(R) -> U> Operator for Merge<L, R, U, F, G> {
-    fn run(&mut self, _: &mut Step<'_>) -> Result<()> {
+impl<L: Data, R: Data, U: Data, F: Fn(L) -> U, G: Fn(R) -> U> Operator for Merge<L, R, U, F, G> {
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let (left, mut right) = (self.left.read(), self.right.read().peekable());
-        let mut output = self.output.write();
         for (tag, record) in left {
             while let Some((earlier, record)) = right.next_if(|(other, _)| other.rank.start() < tag.rank.start()) {
-                output.push(earlier.child(RIGHT), (self.from_right)(record));
+                self.output.emit(step, earlier.child(RIGHT), (self.from_right)(record))?;
             }
             let place = tag.rank.place();
             if rank::is_spent(place) && right.peek().is_some_and(|(other, _)| other.rank.place() == place) {
                 return Err(rank::order_lost());
             }
-            output.push(tag.child(LEFT), (self.from_left)(record));
+            self.output.emit(step, tag.child(LEFT), (self.from_left)(record))?;
         }
-        right.for_each(|(tag, record)| output.push(tag.child(RIGHT), (self.from_right)(record)));
-        Ok(())
+        right.try_for_each(|(tag, record)| self.output.emit(step, tag.child(RIGHT), (self.from_right)(record)))
     }
 }

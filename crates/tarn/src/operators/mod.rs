@@ -9,11 +9,13 @@ mod caller;
 pub(crate) mod deadlines;
 mod hold;
 pub(crate) mod join;
+mod lanes;
 pub(crate) mod lookup;
 mod losses;
 pub(crate) mod merge;
 pub(crate) mod pacing;
 pub(crate) mod reorder;
+pub(crate) mod roles;
 pub(crate) mod rolling;
 pub(crate) mod sessions;
 pub(crate) mod shuffle;
@@ -36,31 +38,24 @@ use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
 use crate::succession::Succession;
 use crate::task::Slots;
-use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use tarn_connectors::partition_of;
-use tarn_protocol::{VertexId, Watermark, Watermarks};
-use tarn_runtime::program::Pace;
 use tarn_state::State;
 
 /// The slot for the engine's own rows. No stage is given it, so their keys may equal a job's without harm.
 pub(crate) const ENGINE_SLOT: u8 = 0;
 
-/// One operator's share of [`Stages`](tarn_runtime::program::Stages), whose methods these mirror.
+/// One operator's share of [`Stages`](tarn_runtime::program::Stages), whose methods these mirror. Some have other [`roles`] too.
 pub(crate) trait Operator {
-    /// Turns the step's batch in each of its input pipes into one in each of its output pipes.
-    fn run(&mut self, step: &mut Step<'_>) -> Result<()>;
-
-    fn keys_of<'a>(&self, _from: VertexId, _frame: &'a [u8]) -> Vec<&'a [u8]> {
-        Vec::new()
+    /// Emits what comes before the step's records, such as the results of timers. The operators after it have begun already.
+    fn begin(&mut self, _step: &mut Step<'_>) -> Result<()> {
+        Ok(())
     }
 
-    fn sorted(&self, _from: VertexId, _frame: &[u8]) -> Option<Vec<u8>> {
-        None
-    }
-
-    fn part_bytes(&self, _from: VertexId, rest: &[u8], _least_bytes: usize) -> usize {
-        rest.len()
+    /// Turns the step's batch in each of its input pipes into one in each of its output pipes. A
+    /// [`Receiver`](crate::fusion::Receiver) has had its records by now, and only ends its step.
+    fn run(&mut self, _step: &mut Step<'_>) -> Result<()> {
+        Ok(())
     }
 
     /// Adds the rows, other than their own, that it would probably use for records with these keys. Queued records are
@@ -109,33 +104,6 @@ pub(crate) trait Operator {
         Ok(())
     }
 
-    /// For a timed source, each partition's watermark.
-    fn partition_watermarks(&self) -> Option<&BTreeMap<u32, Watermark>> {
-        None
-    }
-
-    fn dormant_partitions(&self) -> BTreeSet<u32> {
-        BTreeSet::new()
-    }
-
-    fn awaits_answers(&self) -> bool {
-        false
-    }
-
-    fn earliest_call_us(&self) -> Option<u64> {
-        None
-    }
-
-    fn go_live(&mut self, _now_us: u64) {}
-
-    fn has_room(&self) -> bool {
-        true
-    }
-
-    fn pace(&mut self, _all: &Watermarks) -> Pace {
-        Pace::default()
-    }
-
     fn timer_bytes(&self) -> usize {
         0
     }
@@ -152,13 +120,6 @@ pub(crate) trait Operator {
     fn next_event_timer_us(&self) -> Option<u64> {
         None
     }
-
-    fn has_answers(&self) -> bool {
-        false
-    }
-
-    /// Appends exactly what its next `run` will take off the step's answers.
-    fn take_answers(&mut self, _answers: &mut Vec<u8>) {}
 }
 
 /// What an operator does to records that come in the order of their event times.

@@ -12,9 +12,10 @@ use super::{Bequest, ENGINE_SLOT, Operator, Restore};
 use crate::collections::chain::chain_name;
 use crate::encoding::{Data, as_stored, decode, encode, fingerprint};
 use crate::fault::{Result, catch};
+use crate::fusion::Receiver;
 use crate::graph::Graph;
 use crate::lineage::Lineage;
-use crate::pipe::{Pipe, Rank, Reader, Tag, Writer};
+use crate::pipe::{Pipe, Rank, Tag};
 use crate::queryable::Inspection;
 use crate::rows::{Rows, Watch};
 use crate::step::{KeyBytes, Resolved, Step};
@@ -33,10 +34,11 @@ const FRONT_RECORDS: usize = 8;
 const GAP_MAX: u64 = 1 << 20;
 
 pub(crate) struct Reorder<T, F> {
-    input: Reader<T>,
     output: Rc<Pipe<T>>,
     number_of: Arc<F>,
     lines: Lines<T>,
+    /// Records that have left their line, until that has been put back.
+    released: Vec<(Tag, Box<T>)>,
 }
 
 struct Lines<T> {
@@ -81,50 +83,65 @@ pub(crate) fn empty_line(next: u64) -> Result<Vec<u8>> {
 
 impl<T, F> Reorder<T, F> {
     /// `id` is what notices call it.
-    pub fn new(input: Reader<T>, output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, graph: &Graph, id: usize) -> Self {
+    pub fn new(output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, graph: &Graph, id: usize) -> Self {
         let ((slot, shelves, decoded, decoded_bytes, buffer), losses) = (Default::default(), Losses::new(graph, id));
         let lines = Lines { first, slot, shelves, losses, decoded, decoded_bytes, buffer };
-        Reorder { input, output, number_of, lines }
+        Reorder { output, number_of, lines, released: Vec::new() }
     }
 }
 
-impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
-    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let (lines, number_of) = (&mut self.lines, &*self.number_of);
-        step.resolve_keys()?;
-        let (records, mut output) = (self.input.read(), self.output.write());
-        let record_count = records.len();
-        step.attempt_each(records, &mut output, |step, output, tag, record| {
-            let lineage = step.lineage_to_store(tag.lineage);
-            let (key, Resolved { row, upcoming, .. }) = (step.keys.bytes(tag.key), step.keys.resolved(tag.key));
-            step.rows.prefetch(upcoming);
-            // If the job's code fails on this record, it does so before the line is touched.
-            let number = number_of(&record);
-            step.rows.note_kept(key, number);
-            let mut line = lines.take(&step.rows, key, row)?;
-            if number > line.next {
-                let position = line.waiting.partition_point(|(other, ..)| *other <= number);
-                match catch(|| as_stored(&record, &mut lines.buffer)) {
-                    Ok(stored) => line.waiting.insert(position, (number, lineage, Box::new(stored))),
-                    // Those that wait must not be set aside with it.
-                    Err(fault) => return lines.put_back(&mut step.rows, key, row, line).and(Err(fault)),
-                }
-                lines.decoded_bytes += lines.buffer.len();
-                step.rows.note_kept(key, fingerprint::of_value(&record));
-                lines.losses.note_waiting(step.input.clock_us, key, number);
-            } else {
-                line.pass(number);
-                output.push(tag, record);
-                let shelf = |number| lines.shelves.take(step.rows.unwatched(), key, number);
-                line.release(shelf, |lineage, other| output.push(Tag { lineage, ..tag }, other))?;
+impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
+        let (lines, lineage) = (&mut self.lines, step.lineage_to_store(tag.lineage));
+        let (key, Resolved { row, upcoming, .. }) = (step.keys.bytes(tag.key), step.keys.resolved(tag.key));
+        step.rows.prefetch(upcoming);
+        // If the job's code fails on this record, it does so before the line is touched.
+        let number = (self.number_of)(&record);
+        step.rows.note_kept(key, number);
+        let mut line = lines.take(&step.rows, key, row)?;
+        if number > line.next {
+            let position = line.waiting.partition_point(|(other, ..)| *other <= number);
+            match catch(|| as_stored(&record, &mut lines.buffer).map(Box::new)) {
+                Ok(stored) => line.waiting.insert(position, (number, lineage, stored)),
+                // Those that wait must not be set aside with it.
+                Err(fault) => return lines.put_back(&mut step.rows, key, row, line).and(Err(fault)),
             }
-            lines.put_back(&mut step.rows, key, row, line)
-        })?;
+            lines.decoded_bytes += lines.buffer.len();
+            step.rows.note_kept(key, fingerprint::of_value(&record));
+            lines.losses.note_waiting(step.input.clock_us, key, number);
+            return lines.put_back(&mut step.rows, key, row, line);
+        }
+        line.pass(number);
+        self.released.clear();
+        if line.is_waiting() {
+            let shelf = |number| lines.shelves.take(step.rows.unwatched(), key, number);
+            line.release(shelf, |lineage, other| self.released.push((Tag { lineage, ..tag }, other)))?;
+        }
+        lines.put_back(&mut step.rows, key, row, line)?;
+        self.output.emit(step, tag, record)?;
+        if self.released.is_empty() { Ok(()) } else { emit_released(step, &mut self.released, &self.output) }
+    }
+
+    fn find_rows(&mut self, step: &mut Step<'_>) -> Result<()> {
+        step.resolve_keys()
+    }
+}
+
+#[inline(never)]
+fn emit_released<T: Data>(step: &mut Step<'_>, released: &mut Vec<(Tag, Box<T>)>, output: &Pipe<T>) -> Result<()> {
+    released.drain(..).try_for_each(|(tag, record)| output.emit(step, tag, *record))
+}
+
+impl<T: Data, F> Operator for Reorder<T, F> {
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let lines = &mut self.lines;
         lines.losses.take_notices(step)?;
-        for overdue in lines.losses.take_overdue(step, record_count)? {
-            let is_waiting = lines.end_wait(step, &overdue, &mut output)?;
+        self.released.clear();
+        for overdue in lines.losses.take_overdue(step, step.output.records as usize)? {
+            let is_waiting = lines.end_wait(step, &overdue, &mut self.released)?;
             lines.losses.note_looked(step.input.clock_us, overdue, is_waiting);
         }
+        catch(|| emit_released(step, &mut self.released, &self.output)).map_err(|fault| step.stop_at(fault))?;
         lines.losses.hold_read_mark(step);
         if lines.decoded_bytes > DECODED_BYTES_MAX {
             lines.write_all(step.rows.unwatched())?;
@@ -166,7 +183,7 @@ impl<T: Data, F: Fn(&T) -> u64> Operator for Reorder<T, F> {
 
 impl<T: Data> Lines<T> {
     /// Passes over the numbers that are missing before an overdue record, if they may be lost. Gives whether it still waits.
-    fn end_wait(&mut self, step: &mut Step<'_>, overdue: &Overdue, output: &mut Writer<'_, T>) -> Result<bool> {
+    fn end_wait(&mut self, step: &mut Step<'_>, overdue: &Overdue, released: &mut Vec<(Tag, Box<T>)>) -> Result<bool> {
         let (key, number) = (&overdue.key[..], overdue.number);
         let row = step.rows.resolve(key)?;
         let (mut line, mut id) = (self.take(&step.rows, key, row)?, None);
@@ -179,7 +196,7 @@ impl<T: Data> Lines<T> {
                 let shelf = |number| self.shelves.take(step.rows.unwatched(), key, number);
                 line.release(shelf, |lineage, record| {
                     let key = *id.get_or_insert_with(|| step.keys.add(key));
-                    output.push(Tag { rank: Rank::FIRST, key, lineage }, record);
+                    released.push((Tag { rank: Rank::FIRST, key, lineage }, record));
                 })?;
             }
         }
@@ -269,7 +286,7 @@ impl<T> Line<T> {
     fn release(
         &mut self,
         mut shelf: impl FnMut(u64) -> Result<Vec<(Lineage, T)>>,
-        mut leave: impl FnMut(Lineage, T),
+        mut leave: impl FnMut(Lineage, Box<T>),
     ) -> Result<()> {
         loop {
             let turn = self.next;
@@ -278,10 +295,10 @@ impl<T> Line<T> {
                 self.shelved -= 1;
                 self.pass(turn);
             }
-            shelved.into_iter().for_each(|(lineage, record)| leave(lineage, record));
+            shelved.into_iter().for_each(|(lineage, record)| leave(lineage, Box::new(record)));
             while let Some((_, lineage, record)) = self.waiting.pop_front_if(|(number, ..)| *number <= turn) {
                 self.pass(turn);
-                leave(lineage, *record);
+                leave(lineage, record);
             }
             if self.next == turn {
                 return Ok(());

@@ -12,15 +12,17 @@ use crate::encoding::{
     Data, afresh, decode_or_escape, encode_checked, encode_measured, is_doubtful, measure, put_field, put_number,
     take_field, take_number,
 };
-use crate::fault::{Fault, Result};
+use crate::fault::{Fault, Result, catch};
+use crate::fusion::Receiver;
 use crate::gaps::{Notice, Suspects};
 use crate::graph::{Port, Wiring};
 use crate::lineage::Lineage;
 use crate::message_keys::KeyForm;
-use crate::pipe::{Pipe, Rank, Reader, Tag};
+use crate::pipe::{Pipe, Rank, Tag};
 use crate::rank;
 use crate::step::Step;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::partition_of;
@@ -62,7 +64,6 @@ impl<T> Route<T> {
 }
 
 pub(crate) struct Exit<T> {
-    input: Reader<T>,
     route: Route<T>,
     channels: Channels,
     consumers: u32,
@@ -137,13 +138,12 @@ impl Channels {
 }
 
 impl<T: Data> Exit<T> {
-    pub fn new(input: Reader<T>, route: Route<T>, wiring: &Wiring<'_>, arrival: Port<T>, edge: usize) -> Self {
+    pub fn new(route: Route<T>, wiring: &Wiring<'_>, arrival: Port<T>, edge: usize) -> Self {
         let to = wiring.graph.renumbered[arrival.vertex.0];
         let (from, planned) = (wiring.setting.vertex, &wiring.setting.plan.vertices);
         let edges = wiring.graph.vertices[to.0].edges_in.iter().filter(|edge| edge.from == from).count();
         let earlier = planned[..to.0].iter().filter(|vertex| vertex.shape.upstreams.contains(&from));
         Exit {
-            input,
             route,
             channels: Channels {
                 edge: (edges > 1).then_some(edge as u64),
@@ -159,8 +159,11 @@ impl<T: Data> Exit<T> {
             reorders: wiring.graph.reorders_after(arrival),
         }
     }
+}
 
-    fn send_notices(&self, step: &mut Step<'_>) -> Result<()> {
+impl<T> Operator for Exit<T> {
+    /// Sends the notices.
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         for notice in step.notices.take(|reorder| self.reorders.contains_key(&reorder)) {
             let only = |consumer| consumer..consumer + 1;
             let mut consumers = match (self.reorders[&notice.reorder], &notice.suspects) {
@@ -174,11 +177,14 @@ impl<T: Data> Exit<T> {
     }
 }
 
-impl<T: Data> Operator for Exit<T> {
-    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let batch = self.input.read();
-        let records = batch.as_slice().iter().map(|(tag, record)| (*tag, record));
-        step.attempt_borrowed(records, &mut (), |step, (), tag, record| {
+impl<T: Data> Receiver<T> for Exit<T> {
+    fn lends_records(&self) -> bool {
+        true
+    }
+
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
+        let record = &record;
+        step.attempt_lent(tag.key, record, |step| {
             if step.wants_spot_check()
                 && let Route::NewKey(key_of, _) = &self.route
             {
@@ -206,26 +212,32 @@ impl<T: Data> Operator for Exit<T> {
             let consumer =
                 if self.route.is_keyed() { partition_of(key, self.consumers) } else { self.own_index % self.consumers };
             self.channels.put(step.output, consumer, key, tag, record)
-        })?;
-        drop(batch);
-        self.send_notices(step)
+        })
     }
 }
 
 /// The receiving end of an edge.
 pub(crate) trait Inlet {
-    /// Decodes the records that came over it in this step.
-    fn fill(&self, arrivals: &[(Tag, &[u8])]) -> Result<()>;
+    /// Decodes and emits the records that came over it in this step.
+    fn emit_arrivals(&self, step: &mut Step<'_>, arrivals: &[Arrival]) -> Result<()>;
 }
 
 impl<T: Data> Inlet for Rc<Pipe<T>> {
-    fn fill(&self, arrivals: &[(Tag, &[u8])]) -> Result<()> {
-        let mut output = self.write();
-        for (tag, record) in arrivals {
-            output.push(*tag, decode_or_escape(record)?);
+    fn emit_arrivals(&self, step: &mut Step<'_>, arrivals: &[Arrival]) -> Result<()> {
+        for Arrival { tag, frame, span } in arrivals {
+            let bytes = &step.input.frames[*frame].1[span.clone()];
+            self.emit_decoded(step, *tag, decode_or_escape(bytes)?, Some(&|| decode_or_escape(bytes).ok()))?;
         }
         Ok(())
     }
+}
+
+/// A record of the step that has not been decoded yet.
+pub(crate) struct Arrival {
+    tag: Tag,
+    /// Which of the step's frames it is in, and where.
+    frame: usize,
+    span: Range<usize>,
 }
 
 /// The first operator of every task but a source's.
@@ -233,11 +245,11 @@ pub(crate) struct Entry {
     inlets: Vec<Box<dyn Inlet>>,
     /// For each upstream vertex, the inlets of its edges.
     edges: BTreeMap<VertexId, Vec<usize>>,
-    /// How many records the last step had.
-    last_count: usize,
+    /// For each inlet.
+    arrivals: Vec<Vec<Arrival>>,
     gets_lineage: bool,
-    /// The inlets whose records start with a stamp.
-    stamped: Vec<usize>,
+    /// For each inlet, whether its records start with a stamp.
+    stamped: Vec<bool>,
 }
 
 /// One record of a frame.
@@ -248,48 +260,68 @@ struct Packed<'a> {
     is_notice: bool,
 }
 
-/// An inlet's records in one step, not yet decoded.
-type Arrivals<'a> = Vec<(Tag, &'a [u8])>;
-
-impl<'a> Packed<'a> {
-    /// Adds it to `arrivals`, as the step's next record.
+impl Packed<'_> {
+    /// Adds it to `arrivals`, as the step's next record. It is a part of the step's frame with the number `frame`.
     #[inline(always)]
-    fn arrive(self, step: &mut Step<'_>, arrivals: &mut Arrivals<'a>) -> Option<()> {
+    fn arrive(
+        mut self,
+        step: &mut Step<'_>,
+        frame: usize,
+        is_stamped: bool,
+        arrivals: &mut Vec<Arrival>,
+    ) -> Option<()> {
         if self.is_notice {
             return step.notices.receive(self.record);
         }
-        let rank = Rank::of_input(step.output.records);
+        let tag =
+            Tag { rank: Rank::of_input(step.output.records), key: step.keys.add(self.key), lineage: self.lineage };
         step.output.records += 1;
-        arrivals.push((Tag { rank, key: step.keys.add(self.key), lineage: self.lineage }, self.record));
+        if is_stamped {
+            step.stamps.take(tag.key, &mut self.record)?;
+        }
+        let start = self.record.as_ptr().addr() - step.input.frames[frame].1.as_ptr().addr();
+        arrivals.push(Arrival { tag, frame, span: start..start + self.record.len() });
         Some(())
     }
 }
 
 impl Entry {
     pub fn new(wiring: &mut Wiring<'_>) -> Entry {
-        let (inlets, edges, stamped) = Default::default();
-        let mut entry = Entry { last_count: 0, inlets, edges, gets_lineage: wiring.keeps_lineage(), stamped };
+        let (inlets, edges, arrivals, stamped) = Default::default();
+        let mut entry = Entry { inlets, edges, arrivals, gets_lineage: wiring.keeps_lineage(), stamped };
         for edge in &wiring.graph.vertices[wiring.setting.vertex.0].edges_in {
             entry.edges.entry(edge.from).or_default().push(entry.inlets.len());
-            entry.stamped.extend(wiring.graph.ports.carries_changelog(edge.port).then_some(entry.inlets.len()));
+            entry.stamped.push(wiring.graph.ports.carries_changelog(edge.port));
+            entry.arrivals.push(Vec::new());
             entry.inlets.push((edge.inlet)(wiring));
         }
         entry
     }
 
+    /// Finds the step's records and mentions all their keys, before any operator has begun, so that their rows can be
+    /// found together.
+    pub fn unpack_frames(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let mut arrivals = std::mem::take(&mut self.arrivals);
+        for number in 0..step.input.frames.len() {
+            match self.unpack(step, number, &mut arrivals) {
+                Some(true) => {}
+                Some(false) => return Err(rank::order_lost()),
+                None => return Err(unreadable()),
+            }
+        }
+        self.arrivals = arrivals;
+        Ok(())
+    }
+
     /// Adds each record of a frame to its inlet's arrivals, ranked in the order in which they were made.
     /// Gives whether that order is known.
-    fn unpack<'a>(
-        &self,
-        step: &mut Step<'_>,
-        from: VertexId,
-        mut frame: &'a [u8],
-        arrivals: &mut [Arrivals<'a>],
-    ) -> Option<bool> {
+    fn unpack(&self, step: &mut Step<'_>, number: usize, arrivals: &mut [Vec<Arrival>]) -> Option<bool> {
+        let (from, mut frame) = step.input.frames[number];
+        load(frame);
         let (inlets, frame) = (self.edges.get(&from)?, &mut frame);
         if let [inlet] = inlets[..] {
             while !frame.is_empty() {
-                self.take(frame)?.arrive(step, &mut arrivals[inlet])?;
+                self.take(frame)?.arrive(step, number, self.stamped[inlet], &mut arrivals[inlet])?;
             }
             return Some(true);
         }
@@ -302,7 +334,9 @@ impl Entry {
         let is_ordered = records.is_sorted_by(|(place, inlet, _), (next_place, next_inlet, _)| {
             !rank::is_spent(*place) || place != next_place || inlet == next_inlet
         });
-        records.into_iter().try_for_each(|(_, inlet, packed)| packed.arrive(step, &mut arrivals[inlet]))?;
+        records.into_iter().try_for_each(|(_, inlet, packed)| {
+            packed.arrive(step, number, self.stamped[inlet], &mut arrivals[inlet])
+        })?;
         Some(is_ordered)
     }
 
@@ -326,15 +360,13 @@ impl Entry {
         }
         Some(packed)
     }
-}
 
-impl Operator for Entry {
-    fn keys_of<'a>(&self, from: VertexId, mut frame: &'a [u8]) -> Vec<&'a [u8]> {
+    pub fn keys_of<'a>(&self, from: VertexId, mut frame: &'a [u8]) -> Vec<&'a [u8]> {
         let has_edges = self.has_edges(from);
         std::iter::from_fn(|| Some(self.take_ranked(has_edges, &mut frame)?.1.key)).collect()
     }
 
-    fn sorted(&self, from: VertexId, mut frame: &[u8]) -> Option<Vec<u8>> {
+    pub fn sorted(&self, from: VertexId, mut frame: &[u8]) -> Option<Vec<u8>> {
         if !self.has_edges(from) {
             return None;
         }
@@ -347,7 +379,7 @@ impl Operator for Entry {
         Some(records.into_iter().flat_map(|(_, record)| record).copied().collect())
     }
 
-    fn part_bytes(&self, from: VertexId, rest: &[u8], least_bytes: usize) -> usize {
+    pub fn part_bytes(&self, from: VertexId, rest: &[u8], least_bytes: usize) -> usize {
         let (has_edges, mut after) = (self.has_edges(from), rest);
         let mut last = 0;
         // Records that share a spent rank stay together, so that one step sees whether their order is known.
@@ -361,27 +393,18 @@ impl Operator for Entry {
         }
         rest.len() - after.len()
     }
+}
 
+impl Operator for Entry {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let expected = 2 * self.last_count;
-        let mut arrivals: Vec<_> = self.inlets.iter().map(|_| Vec::with_capacity(expected)).collect();
-        step.output.records = 0;
-        for &(from, frame) in step.input.frames {
-            load(frame);
-            match self.unpack(step, from, frame, &mut arrivals) {
-                Some(true) => {}
-                Some(false) => return Err(rank::order_lost()),
-                None => return Err(unreadable()),
-            }
+        let own = step.station;
+        for (inlet, arrivals) in self.inlets.iter().zip(&mut self.arrivals) {
+            // A record that cannot even be decoded would make no dead letter.
+            catch(|| inlet.emit_arrivals(step, arrivals))
+                .map_err(|fault| if std::ptr::eq(step.station, own) { fault } else { step.stop_at(fault) })?;
+            arrivals.clear();
         }
-        for &inlet in &self.stamped {
-            arrivals[inlet]
-                .iter_mut()
-                .try_for_each(|(tag, record)| step.stamps.take(tag.key, record))
-                .ok_or_else(unreadable)?;
-        }
-        self.last_count = step.output.records as usize;
-        self.inlets.iter().zip(&arrivals).try_for_each(|(inlet, arrivals)| inlet.fill(arrivals))
+        Ok(())
     }
 }
 

@@ -4,7 +4,8 @@ use super::Operator;
 use crate::encoding::{Data, afresh, noting_unordered, quietly, standing_in};
 use crate::fault::{Fault, Result};
 use crate::format::{Draft, Encode, RawMessage};
-use crate::pipe::Reader;
+use crate::fusion::Receiver;
+use crate::pipe::Tag;
 use crate::step::Step;
 use std::fmt::Display;
 use std::sync::Arc;
@@ -12,7 +13,6 @@ use tarn_connectors::{Message, StreamId, Written};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) struct Sink<T, F> {
-    pub input: Reader<T>,
     pub keyed: bool,
     pub id: StreamId,
     pub stream: String,
@@ -22,14 +22,19 @@ pub(crate) struct Sink<T, F> {
     pub draft: Draft,
 }
 
-impl<T: Data, F: Encode<T>> Operator for Sink<T, F> {
-    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let batch = self.input.read();
-        let records = batch.as_slice().iter().map(|(tag, record)| (*tag, record));
+impl<T, F> Operator for Sink<T, F> {}
+
+impl<T: Data, F: Encode<T>> Receiver<T> for Sink<T, F> {
+    fn lends_records(&self) -> bool {
+        true
+    }
+
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
+        let record = &record;
         let unfit = |why: &dyn Display| {
             Fault::of_record(format!("one of its records cannot be written to stream \"{}\": {why}", self.stream))
         };
-        step.attempt_borrowed(records, &mut (), |step, (), tag, record| {
+        step.attempt_lent(tag.key, record, |step| {
             if step.wants_spot_check() {
                 let (format, record) = (self.format.clone(), record.clone());
                 step.spot_check(tag.key, move |sandbox| {

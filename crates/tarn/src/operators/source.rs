@@ -1,6 +1,7 @@
 //! Decodes a source task's messages, and makes its watermark.
 
 use super::pacing::Pacing;
+use super::roles::Reading;
 use super::time_unit::{EarlyTimes, is_early};
 use super::{Bequest, Operator, Restore};
 use crate::dead_letter;
@@ -80,7 +81,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
         if !self.pacing.has_started {
             self.await_turn(step.input.watermark);
         }
-        let (mut records, mut rejects) = (self.records.write(), self.rejects.write());
+        let mut rejects = self.rejects.write();
         let (key, messages) = (step.keys.add(&[]), step.input.messages);
         if !self.dormant.is_empty() {
             let runs = messages.chunk_by(|one, next| one.partition == next.partition);
@@ -122,7 +123,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                             }
                         }
                     }
-                    records.push(tag, record);
+                    self.records.emit_decoded(step, tag, record, Some(&|| decode_again(&*self.format, fetched)))?;
                 }
                 Err(error) if self.keeps_rejects => {
                     let (reason, is_truncated) = (error.to_string(), fetched.is_truncated);
@@ -132,8 +133,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             }
             Ok(())
         })?;
-        step.output.records = messages.len() as u64;
-        drop((records, rejects));
+        drop(rejects);
         shares.into_iter().for_each(|shares| self.note_loaded(shares));
         step.watermark = Watermark { read_us: self.pacing.mark(step.input.clock_us), ..self.watermark() };
         Ok(())
@@ -163,14 +163,6 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
         Ok(())
     }
 
-    fn partition_watermarks(&self) -> Option<&BTreeMap<u32, Watermark>> {
-        self.time_of.as_ref().and(self.partitions.as_ref())
-    }
-
-    fn dormant_partitions(&self) -> BTreeSet<u32> {
-        self.dormant.clone()
-    }
-
     fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
         let early_times = self.early_times;
         let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0 || early_times != EarlyTimes::None;
@@ -181,6 +173,16 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
 
     fn next_timer_us(&self) -> Option<u64> {
         self.pacing.next_mark_us
+    }
+}
+
+impl<T, F> Reading for Source<T, F> {
+    fn partition_watermarks(&self) -> BTreeMap<u32, Watermark> {
+        self.time_of.as_ref().and(self.partitions.clone()).unwrap_or_default()
+    }
+
+    fn dormant_partitions(&self) -> BTreeSet<u32> {
+        self.dormant.clone()
     }
 
     fn pace(&mut self, all: &Watermarks) -> Pace {
@@ -227,6 +229,12 @@ impl<T, F> Source<T, F> {
         let loaded = if is_loaded { Watermark::ALL_LOADED } else { self.pacing.turn.number };
         Watermark { loaded, ..if self.time_of.is_some() { of_partitions } else { Watermark::ABSENT } }
     }
+}
+
+/// The record of a message that has been decoded before, for a dead letter of the next stage.
+#[cold]
+fn decode_again<T>(format: &impl Decode<T>, fetched: &Fetched<'_>) -> Option<T> {
+    format.decode(Message::at(fetched.partition, fetched.offset, fetched.message)).ok()
 }
 
 /// No function of the job's takes a message, so none can say which record it would have been.

@@ -1,18 +1,19 @@
 //! A stage with a value for each key, and collections and timers.
 
 use super::deadlines::Deadlines;
-use super::timers::{Purpose, STEP_TIMERS_MAX, Timers};
+use super::timers::{Purpose, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Order, Restore};
 use crate::collections::{Catalog, Purges, Store, catalog, chain};
 use crate::context::{Context, StateContext, Timer, TimerContext};
 use crate::encoding::{Data, afresh, decode, fingerprint};
 use crate::fault::{Fault, Result};
+use crate::fusion::Receiver;
 use crate::graph::Wiring;
 use crate::interpreter::Interpreter;
 use crate::lineage::Lineage;
 use crate::migration::Migration;
-use crate::pipe::{Pipe, Rank, Reader, Tag, Writer};
+use crate::pipe::{Pipe, Rank, Tag};
 use crate::queryable::Inspection;
 use crate::step::{KeyId, Step};
 use std::marker::PhantomData;
@@ -22,13 +23,14 @@ use tarn_state::State;
 
 const UNTIMED: &str = "it has an event-time timer, but no watermark arrives; read its input with timed_source";
 
-pub(crate) struct Stateful<T, U, K, S, F, G> {
-    input: Reader<T>,
+pub(crate) struct Stateful<U, K, S, F, G> {
     output: Rc<Pipe<U>>,
     /// For a record, and for a timer.
     functions: Arc<(F, G)>,
     memory: Memory<K, S>,
     due: Due,
+    /// How many records it has had in this round.
+    record_count: usize,
     /// Whether the job gave it a function for timers.
     has_timers: bool,
     interpreter: Option<Arc<dyn Interpreter>>,
@@ -56,9 +58,8 @@ struct Memory<K, S> {
     key: PhantomData<K>,
 }
 
-impl<T, U, K, S: Data + Default, F, G> Stateful<T, U, K, S, F, G> {
+impl<U, K, S: Data + Default, F, G> Stateful<U, K, S, F, G> {
     pub fn new(
-        input: Reader<T>,
         output: Rc<Pipe<U>>,
         functions: Arc<(F, G)>,
         wiring: &Wiring<'_>,
@@ -69,7 +70,7 @@ impl<T, U, K, S: Data + Default, F, G> Stateful<T, U, K, S, F, G> {
         let (deadlines, keeps_lineage) = (is_timed.then(Deadlines::default), wiring.keeps_lineage());
         let memory = Memory { slot, values, timers, deadlines, keeps_lineage, new_timers, purges, catalog, key };
         let (due, interpreter) = (Vec::new(), wiring.graph.interpreter.clone());
-        Stateful { input, output, functions, memory, due, has_timers, interpreter }
+        Stateful { output, functions, memory, due, record_count: 0, has_timers, interpreter }
     }
 }
 
@@ -84,7 +85,8 @@ impl<K, S: Data + Default> Memory<K, S> {
     ) -> Result<(&'a mut S, TimerContext<'a, K>)> {
         let watermark_us = self.watermark_us(step, tag);
         let value = self.values.open(&step.rows, step.keys.resolved(tag.key))?;
-        let context = Context::new(step.input.clock_us, &mut step.random, step.keys.bytes(tag.key));
+        let context =
+            Context::new(step.input.clock_us, &mut step.randoms[step.station.index], step.keys.bytes(tag.key));
         let store = Store {
             rows: step.rows.reborrow(),
             slot: self.slot,
@@ -179,7 +181,7 @@ impl<K, S: Data + Default> Memory<K, S> {
         most: usize,
         due: &mut Due,
         functions: &Arc<(F, G)>,
-        output: &mut Writer<'_, U>,
+        output: &Pipe<U>,
     ) -> Result<usize> {
         let mut count = 0;
         self.take_overdue(step, until_us, most, due)?;
@@ -197,17 +199,17 @@ impl<K, S: Data + Default> Memory<K, S> {
         step: &mut Step<'_>,
         due: &mut Due,
         functions: &Arc<(F, G)>,
-        output: &mut Writer<'_, U>,
+        output: &Pipe<U>,
     ) -> Result<()> {
         self.values.begin_step(step)?;
-        step.attempt_each(due.drain(..), output, |step, output, (tag, timer), ()| {
+        step.attempt_each(due.drain(..), &mut (), |step, (), (tag, timer), ()| {
             if step.wants_spot_check() {
                 let functions = functions.clone();
                 self.spot_check(step, tag, Some(timer), move |value, cx| Ok((functions.1)(value, cx)))?;
             }
             let (value, mut cx) = self.open(step, tag, Some(timer))?;
-            output.extend(tag, (functions.1)(value, &mut cx));
-            self.close(step, tag)
+            let records = (functions.1)(value, &mut cx);
+            output.emit_all(step, tag, records, |step| self.close(step, tag))
         })
     }
 }
@@ -219,55 +221,70 @@ fn tag_of(timer: &[u8], has_lineage: bool, mention: impl FnOnce(&[u8]) -> KeyId)
     Tag { rank: Rank::FIRST, key: mention(key), lineage: Lineage(lineage) }
 }
 
-impl<T: Data, U: Data, K, S: Data + Default, F, G, I, J> Operator for Stateful<T, U, K, S, F, G>
+impl<T: Data, U: Data, K, S: Data + Default, F, G, I, J> Receiver<T> for Stateful<U, K, S, F, G>
 where
     F: Fn(T, &mut S, &mut TimerContext<K>) -> Result<I> + 'static,
     G: Fn(&mut S, &mut TimerContext<K>) -> J + 'static,
     I: IntoIterator<Item = U>,
     J: IntoIterator<Item = U>,
 {
-    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let ((on_record, _), memory) = (&*self.functions, &mut self.memory);
-        let (mut records, mut output) = (self.input.read(), self.output.write());
-        let (most, has_records) = (step.timers_max(records.len()), records.len() > 0);
-        let mut between_max = STEP_TIMERS_MAX + records.len();
-        memory.take_due(step, most, &mut self.due)?;
-        step.count_timers(self.due.len());
-        memory.fire(step, &mut self.due, &self.functions, &mut output)?;
-        let times_us = step.keys.earliest_times(records.as_slice().iter().map(|(tag, _)| tag.key));
-        let mut times_us = if memory.deadlines.is_some() { &times_us[..] } else { &[] };
-        let is_sampled = step.input.is_sampled;
-        while records.len() > 0 {
-            // Sorted records bring the watermark with them, and each comes after the timers that are due by its time.
-            // Those that it had before this round have fired already, so these are only the ones that its records set.
-            let time_us = times_us.first().map(|time_us| step.watermark.time_us.min(*time_us));
-            if let Some((time_us @ 1.., deadlines)) = time_us.zip(memory.deadlines.as_mut()) {
-                deadlines.watermark_us = deadlines.watermark_us.max(time_us);
-                between_max -=
-                    memory.fire_overdue(step, time_us, between_max, &mut self.due, &self.functions, &mut output)?;
-            }
-            times_us.split_off_first();
-            let next = records.by_ref().take(if time_us.is_some() { 1 } else { usize::MAX });
-            step.attempt_each(next, &mut output, |step, output, tag, record| {
-                if step.wants_spot_check() {
-                    let (functions, record) = (self.functions.clone(), record.clone());
-                    memory.spot_check(step, tag, None, move |value, cx| (functions.0)(afresh(&record), value, cx))?;
-                }
-                let (value, mut cx) = memory.open(step, tag, None)?;
-                output.extend(tag, on_record(record, value, &mut cx)?);
-                memory.close(step, tag)
-            })?;
-            // Or else a sampled step would try every one of them.
-            step.input.is_sampled = false;
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
+        let memory = &mut self.memory;
+        self.record_count += 1;
+        if step.wants_spot_check() {
+            let (functions, record) = (self.functions.clone(), record.clone());
+            memory.spot_check(step, tag, None, move |value, cx| (functions.0)(afresh(&record), value, cx))?;
         }
+        let (value, mut cx) = memory.open(step, tag, None)?;
+        let records = (self.functions.0)(record, value, &mut cx)?;
+        self.output.emit_all(step, tag, records, |step| memory.close(step, tag))
+    }
+
+    fn find_rows(&mut self, step: &mut Step<'_>) -> Result<()> {
+        self.memory.values.begin_step(step)
+    }
+
+    fn follows_times(&self) -> bool {
+        self.memory.deadlines.is_some()
+    }
+
+    /// Sorted records bring the watermark with them, and each comes after the timers that are due by its time. Those that
+    /// the stage had before this round have fired already, so these are only the ones that its records set.
+    fn reach(&mut self, step: &mut Step<'_>, time_us: u64, most: usize) -> Result<usize> {
+        let (time_us @ 1.., Some(deadlines)) = (step.watermark.time_us.min(time_us), &mut self.memory.deadlines) else {
+            return Ok(0);
+        };
+        deadlines.watermark_us = deadlines.watermark_us.max(time_us);
+        // Or else a sampled step would start its trials afresh for every record.
+        let is_sampled = step.input.is_sampled;
+        step.input.is_sampled &= self.record_count == 0;
+        let count = self.memory.fire_overdue(step, time_us, most, &mut self.due, &self.functions, &self.output)?;
+        step.start_sampling();
         step.input.is_sampled = is_sampled;
+        Ok(count)
+    }
+}
+
+impl<U: Data, K, S: Data + Default, F: 'static, G, J> Operator for Stateful<U, K, S, F, G>
+where
+    G: Fn(&mut S, &mut TimerContext<K>) -> J + 'static,
+    J: IntoIterator<Item = U>,
+{
+    fn begin(&mut self, step: &mut Step<'_>) -> Result<()> {
+        self.memory.take_due(step, step.timers_max(step.output.records as usize), &mut self.due)?;
+        step.count_timers(self.due.len());
+        self.memory.fire(step, &mut self.due, &self.functions, &self.output)
+    }
+
+    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let (memory, record_count) = (&mut self.memory, std::mem::take(&mut self.record_count));
         // The step's watermark comes after its records.
         memory.deadlines.iter_mut().for_each(|deadlines| _ = deadlines.follow(step));
         let round_end_us = memory.deadlines.as_ref().and_then(|deadlines| deadlines.round_end_us(step));
         // What later stages make of this round's records may set timers that are due before its own.
-        if !has_records || round_end_us.is_none() {
-            let until_us = round_end_us.unwrap_or(u64::MAX);
-            let count = memory.fire_overdue(step, until_us, most, &mut self.due, &self.functions, &mut output)?;
+        if record_count == 0 || round_end_us.is_none() {
+            let (until_us, most) = (round_end_us.unwrap_or(u64::MAX), step.timers_max(record_count));
+            let count = memory.fire_overdue(step, until_us, most, &mut self.due, &self.functions, &self.output)?;
             step.count_timers(count);
         }
         memory.deadlines.iter_mut().for_each(|deadlines| deadlines.wait_or_hold_back(step, round_end_us.is_some()));

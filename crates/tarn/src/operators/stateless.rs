@@ -4,36 +4,67 @@ use super::{Operator, Pipes};
 use crate::context::Context;
 use crate::encoding::{Data, afresh};
 use crate::fault::Result;
-use crate::pipe::{Pipe, Reader};
+use crate::fusion::Receiver;
+use crate::pipe::{Pipe, Tag};
 use crate::step::Step;
 use either::Either;
 use std::marker::PhantomData;
 use std::rc::Rc;
 use std::sync::Arc;
 
-pub(crate) struct FlatMap<T, U, K, F> {
-    pub input: Reader<T>,
+pub(crate) struct FlatMap<U, K, F> {
     pub output: Rc<Pipe<U>>,
     pub map: Arc<F>,
     pub key: PhantomData<K>,
 }
 
-impl<T: Data, U: Data, K, I, F> Operator for FlatMap<T, U, K, F>
+impl<U, K, F> Operator for FlatMap<U, K, F> {}
+
+impl<T: Data, U: Data, K, I, F> Receiver<T> for FlatMap<U, K, F>
 where
     F: Fn(T, &mut Context<K>) -> Result<I> + 'static,
     I: IntoIterator<Item = U>,
 {
-    fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        step.attempt_each(self.input.read(), &mut self.output.write(), |step, output, tag, record| {
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
+        if step.wants_spot_check() {
+            let (map, record) = (self.map.clone(), record.clone());
+            step.spot_check(tag.key, move |sandbox| {
+                map(afresh(&record), &mut sandbox.context()).map(|records| sandbox.emit(records))
+            })?;
+        }
+        let records = (self.map)(record, &mut step.context(tag.key))?;
+        self.output.emit_all(step, tag, records, |_| Ok(()))
+    }
+}
+
+pub(crate) struct Filter<T, K, F> {
+    pub output: Rc<Pipe<T>>,
+    pub keep: Arc<F>,
+    pub key: PhantomData<K>,
+}
+
+impl<T, K, F> Operator for Filter<T, K, F> {}
+
+impl<T: Data, K, F: Fn(&T, &mut Context<K>) -> bool + 'static> Receiver<T> for Filter<T, K, F> {
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
+        let mut is_kept = false;
+        step.attempt_lent(tag.key, &record, |step| {
             if step.wants_spot_check() {
-                let (map, record) = (self.map.clone(), record.clone());
+                let (keep, record) = (self.keep.clone(), record.clone());
                 step.spot_check(tag.key, move |sandbox| {
-                    map(afresh(&record), &mut sandbox.context()).map(|records| sandbox.emit(records))
+                    let is_kept = keep(&afresh(&record), &mut sandbox.context());
+                    sandbox.emit([is_kept]);
+                    Ok(())
                 })?;
             }
-            output.extend(tag, (self.map)(record, &mut step.context(tag.key))?);
+            is_kept = (self.keep)(&record, &mut step.context(tag.key));
             Ok(())
-        })
+        })?;
+        if is_kept { self.output.emit(step, tag.child(0), record) } else { Ok(()) }
+    }
+
+    fn lends_records(&self) -> bool {
+        true
     }
 }
 

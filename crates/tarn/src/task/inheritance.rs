@@ -10,6 +10,7 @@ use crate::interpreter::Occasion;
 use crate::operators::{Bequest, ENGINE_SLOT, Operator, Restore};
 use crate::succession::Succession;
 use bytes::Bytes;
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_connectors::partition_of;
 use tarn_runtime::program::{Failure, Legacy, Plan, Stages};
@@ -23,7 +24,7 @@ const VALUES_CHECKED: usize = 2048;
 /// A stage that takes on the rows of one slot.
 struct Heir<'a> {
     stage: &'a str,
-    operator: &'a dyn Operator,
+    operator: &'a RefCell<dyn Operator>,
     /// The version that wrote the slot's values.
     version: u32,
     /// Whether the plan cannot vouch for its rows, so that each must be tried.
@@ -79,7 +80,7 @@ impl Task {
         // Otherwise stages read their timers, and store afresh those that are still theirs.
         let keeps_timers = !is_rescaled && had_lineage == self.keeps_lineage;
         let (portion, succession) = (self.portion, &self.succession);
-        for (stage, operator) in Member::stages(&mut self.members) {
+        for (stage, mut operator) in Member::stages(&mut self.members) {
             let part = parts.get(stage).filter(|_| names.contains(stage)).map_or(&[][..], |part| part);
             let slot = slots.find(stage);
             blame(stage, || {
@@ -111,7 +112,7 @@ impl Task {
             self.open_memo(memo, version, names)?;
         self.awaited_turn = self.awaited_turn.max(self.loading.awaited_turn(names, awaited_turn));
         let portion = self.portion;
-        for (stage, operator) in Member::stages(&mut self.members).filter(|(stage, _)| names.contains(*stage)) {
+        for (stage, mut operator) in Member::stages(&mut self.members).filter(|(stage, _)| names.contains(*stage)) {
             let Some(memo) = parts.get(stage) else { continue };
             let (former_slot, slot) = slots.find(stage).zip(self.slots.find(stage)).unwrap_or_default();
             let bequest = Bequest { memo, state: left, former_slot, slot, had_lineage, former_portion, portion };
@@ -137,12 +138,12 @@ impl Task {
         let Some((first_slot, newest_slot)) = own_slots().next().zip(own_slots().last()) else { return Ok(()) };
         blame(heir.stage, || match slot {
             ENGINE_SLOT => {
-                heir.is_opaque.then(|| heir.operator.check_entry(key, value)).transpose()?;
+                heir.is_opaque.then(|| heir.operator.borrow().check_entry(key, value)).transpose()?;
                 filling.put((&chain::renamed(key, first_slot), slot, value))
             }
             _ => {
                 let value = self.succession.convert(heir.stage, heir.version, value)?;
-                heir.operator.check_value(key, &value)?;
+                heir.operator.borrow().check_value(key, &value)?;
                 filling.put((key, newest_slot, &value))
             }
         })
@@ -230,7 +231,7 @@ impl<'a> Heirs<'a> {
         if slot == ENGINE_SLOT {
             return chain::owner_of(row_key).and_then(|(slot, key)| Some((self.0.get(&slot)?, key)));
         }
-        self.0.get(&slot).map(|heir| (heir, heir.operator.key_of_row(row_key)))
+        self.0.get(&slot).map(|heir| (heir, heir.operator.borrow().key_of_row(row_key)))
     }
 
     /// Finds what the plan cannot, while `former_version` can still go on: any row of an opaque stage that does not fit,
@@ -252,8 +253,8 @@ impl<'a> Heirs<'a> {
             };
             blame(stage, || succession.check_key(own_key))?;
             blame(stage, || match slot {
-                ENGINE_SLOT => operator.check_entry(key, value),
-                _ => operator.check_value(key, &succession.convert(stage, version, value)?),
+                ENGINE_SLOT => operator.borrow().check_entry(key, value),
+                _ => operator.borrow().check_value(key, &succession.convert(stage, version, value)?),
             })?;
             *left -= 1;
             if *left == 0 {

@@ -13,14 +13,15 @@ pub(crate) use mirror::Replicas;
 pub(crate) use slots::Slots;
 
 use crate::dead_letter::LetterWarnings;
-use crate::fault::{Result, blame};
+use crate::fault::{Result, blame, catch};
 use crate::format::Schemas;
-use crate::gaps::Notifier;
+use crate::fusion::Inflow;
 use crate::graph::{Label, Wiring};
 use crate::interpreter::{Interpreter, Occasion, within};
 use crate::lineage::Lineage;
 use crate::loading::LoadedBefore;
 use crate::message_keys::MessageKeys;
+use crate::operators::roles::{Asking, Reading, Roles, Shared};
 use crate::operators::shuffle::Entry;
 use crate::operators::{Operator, Portion, Restore};
 use crate::rows::{Rows, Watch};
@@ -31,7 +32,9 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::SeedableRng;
 use rounds::Circuit;
 use serde::{Deserialize, Serialize};
+use std::cell::{Ref, RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::StreamId;
 use tarn_protocol::{VertexId, Watermark, Watermarks};
@@ -45,6 +48,11 @@ pub(crate) struct Task {
     /// Each after those that feed it.
     members: Vec<Member>,
     circuit: Circuit,
+    /// The first member is one or the other.
+    entry: Option<Shared<Entry>>,
+    source: Option<Shared<dyn Reading>>,
+    /// Each with its place among the members.
+    lookups: Vec<(usize, Shared<dyn Asking>)>,
     /// How much of each stage's witness a step gives.
     witness_bytes: usize,
     slots: Slots,
@@ -53,6 +61,7 @@ pub(crate) struct Task {
     stage_count: usize,
     /// Keeps the random words of two tasks apart, even if they are given the same seed.
     salt: u64,
+    randoms: Vec<Xoshiro256PlusPlus>,
     portion: Portion,
     succession: Succession,
     loading: LoadedBefore,
@@ -73,14 +82,14 @@ pub(crate) struct Task {
 
 struct Member {
     label: Label,
-    operator: Box<dyn Operator>,
+    operator: Shared<dyn Operator>,
+    inflow: Option<Box<dyn Inflow>>,
     /// That of its output after the last step.
     watermark: Watermark,
     late_records: u64,
     letters: LetterWarnings,
-    /// For a stage, its [`StepOutput::witnesses`] and [`StepOutput::kept`] so far in this step.
+    /// For a stage, its [`StepOutput::witnesses`] so far in this step.
     witness: u64,
-    kept: u32,
 }
 
 /// What a cut holds beside state. Everything in it goes by a stage's name.
@@ -108,28 +117,39 @@ impl Task {
     pub fn new(mut wiring: Wiring<'_>) -> Task {
         let vertex = &wiring.graph.vertices[wiring.setting.vertex.0];
         let stages = wiring.setting.plan.vertices[wiring.setting.vertex.0].stages.clone();
-        let (mut members, mut circuit) = (Vec::new(), Circuit::default());
-        if !vertex.edges_in.is_empty() {
-            let operator = Box::new(Entry::new(&mut wiring));
-            let label = Label::After(stages.first().cloned().unwrap_or_default());
-            members.push(Member::new(label, operator, &mut circuit, &mut wiring));
+        let (mut members, mut circuit, mut source, mut lookups) = (Vec::new(), Circuit::default(), None, Vec::new());
+        let mut add = |label: Label, Roles { operator, inflow, reading, asking }, wiring: &mut Wiring<'_>| {
+            let (watermark, late_records, letters, witness) = Default::default();
+            let member = Member { label, operator, inflow, watermark, late_records, letters, witness };
+            circuit.add(&member, wiring);
+            source = reading.or(source.take());
+            lookups.extend(asking.map(|lookup| (members.len(), lookup)));
+            members.push(member);
+        };
+        let entry = (!vertex.edges_in.is_empty()).then(|| Rc::new(RefCell::new(Entry::new(&mut wiring))));
+        if let Some(entry) = &entry {
+            add(Label::After(stages.first().cloned().unwrap_or_default()), Roles::plain(entry.clone()), &mut wiring);
         }
         for node in &vertex.nodes {
-            let operator = (node.operator)(&mut wiring);
-            members.push(Member::new(node.label.clone(), operator, &mut circuit, &mut wiring));
+            add(node.label.clone(), (node.operator)(&mut wiring), &mut wiring);
         }
+        circuit.connect(&members);
         let salt = (wiring.setting.vertex.0 as u64) << 48 | u64::from(wiring.setting.index) << 32;
         let is_awaited = wiring.graph.has_watermarks(wiring.setting.vertex);
         let (graph, idle_after) = (wiring.graph, vertex.watermarks.and_then(|watermarks| watermarks.idle_after));
         Task {
             members,
             circuit,
+            entry,
+            source,
+            lookups,
             witness_bytes: if graph.is_scrutinized { size_of::<u64>() } else { 1 },
             slots: Slots::default(),
             keys: Keys::default(),
             message_keys: MessageKeys::new(vertex.key_form.clone(), graph.key_encoding, graph.interpreter.clone()),
             stage_count: stages.len(),
             salt,
+            randoms: Vec::new(),
             portion: Portion {
                 index: wiring.setting.index,
                 parallelism: wiring.setting.plan.vertices[wiring.setting.vertex.0].shape.parallelism,
@@ -150,8 +170,12 @@ impl Task {
         }
     }
 
-    fn operators(&self) -> impl Iterator<Item = &dyn Operator> {
-        self.members.iter().map(|member| &*member.operator)
+    fn operators(&self) -> impl Iterator<Item = Ref<'_, dyn Operator>> {
+        self.members.iter().map(|member| member.operator.borrow())
+    }
+
+    fn lookups(&self) -> impl Iterator<Item = RefMut<'_, dyn Asking + 'static>> {
+        self.lookups.iter().map(|(_, lookup)| lookup.borrow_mut())
     }
 
     fn with_schemas(&mut self, work: impl FnOnce(&mut Schemas) -> Result<()>) -> Result<(), Failure> {
@@ -172,21 +196,14 @@ impl Task {
 }
 
 impl Member {
-    fn new(label: Label, operator: Box<dyn Operator>, circuit: &mut Circuit, wiring: &mut Wiring<'_>) -> Member {
-        let (watermark, late_records, letters, witness, kept) = Default::default();
-        let member = Member { label, operator, watermark, late_records, letters, witness, kept };
-        circuit.add(&member, wiring);
-        member
-    }
-
     fn is_stage(&self) -> bool {
         matches!(self.label, Label::Stage(_))
     }
 
     /// The stages of a task, leaving out its plumbing.
-    fn stages(members: &mut [Member]) -> impl Iterator<Item = (&str, &mut Box<dyn Operator>)> {
+    fn stages(members: &mut [Member]) -> impl Iterator<Item = (&str, RefMut<'_, dyn Operator + 'static>)> {
         members.iter_mut().filter_map(|member| match &member.label {
-            Label::Stage(name) => Some((name.as_str(), &mut member.operator)),
+            Label::Stage(name) => Some((name.as_str(), member.operator.borrow_mut())),
             Label::After(_) => None,
         })
     }
@@ -199,7 +216,7 @@ impl Stages for Task {
             _ => blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))?,
         };
         let succession = &self.succession;
-        for (stage, operator) in Member::stages(&mut self.members) {
+        for (stage, mut operator) in Member::stages(&mut self.members) {
             let memo = parts.remove(stage).unwrap_or_default();
             blame(stage, || operator.restore(Restore { stage, memo: &memo, slots: &mut slots, succession }))?;
         }
@@ -214,7 +231,7 @@ impl Stages for Task {
     }
 
     fn load_slice(&mut self, state: &mut State) -> Result<bool, Failure> {
-        for (stage, operator) in Member::stages(&mut self.members) {
+        for (stage, mut operator) in Member::stages(&mut self.members) {
             if !blame(stage, || operator.load_slice(state))? {
                 return Ok(false);
             }
@@ -224,14 +241,16 @@ impl Stages for Task {
 
     fn use_mirror(&mut self, mirror: Box<dyn BroadcastCache>) {
         let mut replicas = Replicas::of(mirror);
-        for (stage, operator) in Member::stages(&mut self.members) {
+        for (stage, mut operator) in Member::stages(&mut self.members) {
             replicas.remove(stage).into_iter().for_each(|replica| operator.use_replica(replica));
         }
     }
 
     fn take_mirror(&mut self) -> Option<Box<dyn BroadcastCache>> {
         let stages = Member::stages(&mut self.members);
-        Replicas::mirror_of(stages.filter_map(|(stage, operator)| Some((stage.to_owned(), operator.take_replica()?))))
+        Replicas::mirror_of(
+            stages.filter_map(|(stage, mut operator)| Some((stage.to_owned(), operator.take_replica()?))),
+        )
     }
 
     fn can_adopt(&self, former: &Plan, memo: &[u8]) -> bool {
@@ -260,11 +279,11 @@ impl Stages for Task {
     }
 
     fn awaits_answers(&self) -> bool {
-        self.operators().any(Operator::awaits_answers)
+        self.lookups().any(|lookup| lookup.awaits_answers())
     }
 
     fn earliest_call_us(&self) -> Option<u64> {
-        self.operators().filter_map(Operator::earliest_call_us).min()
+        self.lookups().filter_map(|lookup| lookup.earliest_call_us()).min()
     }
 
     fn event_time(&self) -> Option<EventTime> {
@@ -279,16 +298,16 @@ impl Stages for Task {
         let stages = self.members.iter().filter(|member| member.is_stage() && self.event_time.is_some());
         EventProgress {
             stages: stages.map(|member| (member.watermark, member.late_records)).collect(),
-            partitions: self.operators().find_map(Operator::partition_watermarks).cloned().unwrap_or_default(),
+            partitions: self.source.as_ref().map(|source| source.borrow().partition_watermarks()).unwrap_or_default(),
         }
     }
 
     fn dormant_partitions(&self) -> BTreeSet<u32> {
-        self.members[0].operator.dormant_partitions()
+        self.source.as_ref().map(|source| source.borrow().dormant_partitions()).unwrap_or_default()
     }
 
     fn go_live(&mut self, now_us: u64) {
-        self.members.iter_mut().for_each(|member| member.operator.go_live(now_us));
+        self.lookups().for_each(|mut lookup| lookup.go_live(now_us));
         self.schemas.iter_mut().for_each(Schemas::go_live);
     }
 
@@ -309,19 +328,19 @@ impl Stages for Task {
     }
 
     fn has_room(&self) -> bool {
-        self.operators().all(Operator::has_room)
+        self.lookups().all(|lookup| lookup.has_room())
     }
 
     fn pace(&mut self, all: &Watermarks) -> Pace {
-        self.members[0].operator.pace(all)
+        self.source.as_ref().map(|source| source.borrow_mut().pace(all)).unwrap_or_default()
     }
 
     fn timer_bytes(&self) -> usize {
-        self.operators().map(Operator::timer_bytes).sum()
+        self.operators().map(|operator| operator.timer_bytes()).sum()
     }
 
     fn next_timer_us(&self) -> Option<u64> {
-        self.operators().filter_map(Operator::next_timer_us).min()
+        self.operators().filter_map(|operator| operator.next_timer_us()).min()
     }
 
     fn awaited_turn(&self) -> u8 {
@@ -329,31 +348,31 @@ impl Stages for Task {
     }
 
     fn has_answers(&self) -> bool {
-        self.operators().any(Operator::has_answers)
+        self.lookups().any(|lookup| lookup.has_answers())
     }
 
     fn take_answers(&mut self) -> Vec<u8> {
         let mut answers = Vec::new();
         if self.has_answers() || self.schemas.as_ref().is_some_and(Schemas::has_answers) {
             self.schemas.iter_mut().for_each(|schemas| schemas.take_answers(&mut answers));
-            self.members.iter_mut().for_each(|member| member.operator.take_answers(&mut answers));
+            self.lookups().for_each(|mut lookup| lookup.take_answers(&mut answers));
         }
         answers
     }
 
     fn keys_of<'a>(&self, from: VertexId, frame: &'a [u8], made: &'a mut Vec<Vec<u8>>) -> Vec<&'a [u8]> {
-        let mut keys = self.members[0].operator.keys_of(from, frame);
+        let mut keys = self.entry.as_ref().map_or(Vec::new(), |entry| entry.borrow().keys_of(from, frame));
         self.operators().for_each(|operator| operator.guess_rows(&keys, made));
         keys.extend(made.iter().map(Vec::as_slice));
         keys
     }
 
     fn sorted(&self, from: VertexId, frame: &[u8]) -> Option<Vec<u8>> {
-        self.members[0].operator.sorted(from, frame)
+        self.entry.as_ref()?.borrow().sorted(from, frame)
     }
 
     fn part_bytes(&self, from: VertexId, rest: &[u8], least_bytes: usize) -> usize {
-        self.members[0].operator.part_bytes(from, rest, least_bytes)
+        self.entry.as_ref().map_or(rest.len(), |entry| entry.borrow().part_bytes(from, rest, least_bytes))
     }
 
     fn run(&mut self, mut input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure> {
@@ -368,41 +387,51 @@ impl Stages for Task {
         self.keys.clear();
         output.witnesses.clear();
         output.kept.clear();
-        let random = Xoshiro256PlusPlus::seed_from_u64(input.seed ^ self.salt);
+        output.records = input.messages.len() as u64;
+        let seeds = self.circuit.stations.iter().map(|station| input.seed ^ self.salt ^ station.salt);
+        self.randoms.splice(.., seeds.map(Xoshiro256PlusPlus::seed_from_u64));
         let (rows, keys, dead_letters) = (Rows::new(state, &mut self.watch), &mut self.keys, self.dead_letters);
         let (watermark, checks) = (input.watermark, &mut self.checks);
         let made_up_lineage = (!self.keeps_lineage).then_some(Lineage(input.seed ^ self.salt));
-        let no_notifier = Notifier::default();
+        let stations = &self.circuit.stations[..];
         let mut step = Step {
             input,
             output,
             rows,
             keys,
             message_keys: &mut self.message_keys,
-            random,
+            randoms: &mut self.randoms,
             watermark,
             horizon_us: None,
             rank_offset: 0,
-            stage: "",
+            station: &stations[0],
+            stations,
             dead_letters,
-            letter_count: 0,
             checks,
             made_up_lineage,
-            notifier: &no_notifier,
             notices: Default::default(),
             stamps: Default::default(),
         };
-        if input.is_sampled {
-            blame(self.members[0].label.stage(), || step.finish_trials(|stage| StageMarker::of(stage).enter()))?;
-        }
-        self.circuit.run(&mut self.members, &mut step)?;
-        // Nothing that a replay could lack may be carried into the next step.
-        step.rows.take_kept();
+        let outcome = catch(|| {
+            if input.is_sampled {
+                step.finish_trials(|stage| StageMarker::of(stage).enter())?;
+            }
+            step.enter(&stations[0]);
+            self.entry.iter().try_for_each(|entry| entry.borrow_mut().unpack_frames(&mut step))?;
+            for (station, lookup) in &self.lookups {
+                step.enter(&stations[*station]);
+                lookup.borrow_mut().read_answers(&mut step)?;
+            }
+            self.circuit.run(&mut self.members, &mut step)
+        });
+        outcome.map_err(|fault| fault.in_stage(step.stage()))?;
         self.watermark =
             self.watermark.and_then(|_| self.members.iter().map(|member| member.watermark).reduce(Watermark::lower));
-        for Member { witness, kept, .. } in self.members.iter_mut().filter(|member| member.is_stage()) {
-            output.witnesses.extend_from_slice(&std::mem::take(witness).to_le_bytes()[..self.witness_bytes]);
-            output.kept.push(std::mem::take(kept));
+        for (member, station) in self.members.iter_mut().zip(stations).filter(|(member, _)| member.is_stage()) {
+            output
+                .witnesses
+                .extend_from_slice(&std::mem::take(&mut member.witness).to_le_bytes()[..self.witness_bytes]);
+            output.kept.push(station.kept.take());
         }
         output.witnesses.resize(output.witnesses.len().max(self.stage_count), 0);
         Ok(())
@@ -416,7 +445,7 @@ impl Stages for Task {
         memo.defaults.extend(self.stage_names().filter_map(default));
         let with_late = self.members.iter().filter(|member| member.late_records > 0);
         memo.late_records.extend(with_late.map(|member| (member.label.stage().to_owned(), member.late_records)));
-        for (stage, operator) in Member::stages(&mut self.members) {
+        for (stage, mut operator) in Member::stages(&mut self.members) {
             let part = blame(stage, || operator.cut(state))?;
             if !part.is_empty() {
                 memo.parts.insert(stage.to_owned(), part.into());

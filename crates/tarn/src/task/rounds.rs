@@ -7,36 +7,34 @@
 //! and no stage ever holds records. The operators after the last follower run once, on all that the rounds gave.
 
 use super::Member;
-use crate::fault::blame;
+use crate::fault::Result;
 use crate::gaps::Notifier;
 use crate::graph::Wiring;
 use crate::operators::Order;
 use crate::operators::timers::STEP_TIMERS_MAX;
 use crate::pipe::{AnyPipe, Rank};
+use crate::station::Station;
 use crate::step::Step;
 use std::ops::Range;
 use std::rc::Rc;
 use tarn_protocol::Watermark;
-use tarn_runtime::program::{Failure, StageMarker};
 
 /// How many timers a step's rounds may fire together. Each sorted record has one, and may cause several more.
 const ROUNDS_TIMERS_MAX: usize = 4 * STEP_TIMERS_MAX;
 
-/// How the operators of a task are joined up. It has a place for each [`Member`], in the same order.
+/// How the operators of a task are joined up. It has a place and a station for each [`Member`], in the same order.
 #[derive(Default)]
 pub(super) struct Circuit {
     places: Vec<Place>,
+    pub stations: Vec<Station>,
     /// The members that run in rounds.
     repeated: Range<usize>,
 }
 
 struct Place {
-    stage: String,
-    marker: StageMarker,
     order: Order,
     inputs: Pipes,
     outputs: Pipes,
-    notifier: Notifier,
     followers: Vec<usize>,
 }
 
@@ -45,13 +43,12 @@ type Pipes = Vec<Rc<dyn AnyPipe>>;
 impl Circuit {
     /// Adds the member that `wiring` has just made.
     pub fn add(&mut self, member: &Member, wiring: &mut Wiring<'_>) {
+        let notifier = Notifier::new(wiring.graph, &std::mem::take(&mut wiring.destinations));
+        self.stations.push(Station::new(self.places.len(), member.label.stage(), notifier));
         self.places.push(Place {
-            stage: member.label.stage().to_owned(),
-            marker: StageMarker::of(member.label.stage()),
-            order: member.operator.order(),
+            order: member.operator.borrow().order(),
             inputs: std::mem::take(&mut wiring.read),
             outputs: std::mem::take(&mut wiring.written),
-            notifier: Notifier::new(wiring.graph, &std::mem::take(&mut wiring.destinations)),
             followers: Vec::new(),
         });
         let last = self.places.len() - 1;
@@ -60,6 +57,13 @@ impl Circuit {
                 self.places[gate].followers.push(last);
                 self.repeated = if self.repeated.is_empty() { gate } else { gate.min(self.repeated.start) }..last + 1;
             }
+        }
+    }
+
+    /// Called once it has all its members. None is fused if some run in rounds, since the others must not see those.
+    pub fn connect(&self, members: &[Member]) {
+        for (station, member) in members.iter().enumerate() {
+            member.inflow.iter().for_each(|inflow| inflow.connect(station, self.repeated.is_empty()));
         }
     }
 
@@ -81,7 +85,8 @@ impl Circuit {
         follower.reads(&ordered)
     }
 
-    pub fn run<'a>(&'a self, members: &mut [Member], step: &mut Step<'a>) -> Result<(), Failure> {
+    /// After a fault, the step is at the station that is to blame.
+    pub fn run<'a>(&'a self, members: &mut [Member], step: &mut Step<'a>) -> Result<()> {
         let Range { start, end } = self.repeated;
         self.run_round(0..start, members, step)?;
         if start < end {
@@ -90,17 +95,17 @@ impl Circuit {
         self.run_round(end..members.len(), members, step)
     }
 
-    fn run_rounds<'a>(&'a self, members: &mut [Member], step: &mut Step<'a>) -> Result<(), Failure> {
+    fn run_rounds<'a>(&'a self, members: &mut [Member], step: &mut Step<'a>) -> Result<()> {
         let later_inputs = || self.places[self.repeated.end..].iter().flat_map(|place| &place.inputs);
         let timers_before = std::mem::take(&mut step.output.timers);
         self.run_round(self.repeated.clone(), members, step)?;
         later_inputs().for_each(|pipe| pipe.gather(0));
 
-        // Only the first round has the step's input, its answers among them.
+        // Only the first round has the step's input.
         let (input, records) = (step.input, step.output.records);
         let most = input.timers_max.map_or(ROUNDS_TIMERS_MAX + 2 * records as usize, |most| most as usize);
         let (mut fired, mut round) = (step.output.timers, 0);
-        (step.input.answers, step.input.is_sampled) = (&[], false);
+        step.input.is_sampled = false;
         // The first round may have only stored records, but after any other in which nothing fired, nothing will.
         while fired < most && (round == 0 || step.output.timers > 0) {
             step.keys.begin_round();
@@ -116,35 +121,34 @@ impl Circuit {
         Ok(())
     }
 
-    fn run_round<'a>(
-        &'a self,
-        indices: Range<usize>,
-        members: &mut [Member],
-        step: &mut Step<'a>,
-    ) -> Result<(), Failure> {
+    fn run_round<'a>(&'a self, indices: Range<usize>, members: &mut [Member], step: &mut Step<'a>) -> Result<()> {
+        for index in indices.clone().rev() {
+            step.enter(&self.stations[index]);
+            members[index].operator.borrow_mut().begin(step)?;
+            step.start_sampling();
+        }
         for index in indices {
-            let Place { stage, marker, inputs, outputs, notifier, followers, .. } = &self.places[index];
-            let due_us = |follower: &usize| members[*follower].operator.next_event_timer_us().unwrap_or(u64::MAX);
+            let (Place { inputs, outputs, followers, .. }, station) = (&self.places[index], &self.stations[index]);
+            let due_us =
+                |follower: &usize| members[*follower].operator.borrow().next_event_timer_us().unwrap_or(u64::MAX);
             step.horizon_us = followers.iter().map(due_us).min();
             let watermarks = inputs.iter().map(|pipe| pipe.watermark().get());
             step.watermark = watermarks.reduce(Watermark::lower).unwrap_or(step.input.watermark);
-            (step.stage, step.notifier) = (stage, notifier);
-            marker.enter();
+            step.enter(station);
             let member = &mut members[index];
-            blame(stage, || {
-                member.operator.run(step)?;
-                step.report_type_in_hash_order();
-                notifier.note_diverted(step, outputs);
-                if member.is_stage() {
-                    member.witness = witness(member.witness, step, outputs);
-                    member.kept = member.kept.wrapping_add(step.rows.take_kept());
-                }
-                Ok(())
-            })?;
+            member.inflow.iter_mut().try_for_each(|inflow| inflow.drain(step))?;
+            step.rows.end_undo();
+            member.operator.borrow_mut().run(step)?;
+            step.end_turn();
+            station.notifier.note_diverted(step, outputs);
+            if member.is_stage() {
+                member.witness = witness(member.witness, step, outputs);
+            }
+            outputs.iter().for_each(|pipe| pipe.close());
             member.watermark = step.watermark;
             outputs.iter().for_each(|pipe| pipe.watermark().set(step.watermark));
             member.late_records += std::mem::take(&mut step.output.late_records);
-            member.letters.add(stage, std::mem::take(&mut step.letter_count));
+            member.letters.add(&station.stage, station.letter_count.take());
         }
         Ok(())
     }

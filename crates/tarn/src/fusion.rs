@@ -1,0 +1,144 @@
+//! Operators that call one another for each record, so that a chain of stages is one loop with no buffer inside.
+//!
+//! A [`Receiver`] takes its records one at a time. If it is the only reader of its pipe, the pipe is *fused*: whatever is
+//! [emitted](crate::pipe::Pipe::emit) there goes straight to the receiver. Otherwise the records gather in a batch, which
+//! the receiver is fed when its turn to run comes. It sees the same records in the same order either way.
+//!
+//! A record that has been emitted cannot be taken back. So an operator emits only once the job's code has had its last
+//! chance to fail on the record at hand.
+
+use crate::encoding::Data;
+use crate::fault::{Fault, Result, catch};
+use crate::operators::timers::STEP_TIMERS_MAX;
+use crate::pipe::{Reader, Tag};
+use crate::step::Step;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+/// An operator that takes one record at a time, after its [`begin`](crate::operators::Operator::begin) and before its
+/// [`run`](crate::operators::Operator::run).
+pub(crate) trait Receiver<T> {
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()>;
+
+    /// Called before the first record, and before any later one if the step has mentioned more keys since.
+    fn find_rows(&mut self, _step: &mut Step<'_>) -> Result<()> {
+        Ok(())
+    }
+
+    /// Whether it only lends its records to the job's code. Then it makes its own dead letters, and needs no copy for that.
+    fn lends_records(&self) -> bool {
+        false
+    }
+
+    /// Whether it fires event-time timers between sorted records. Then it is never fused, since when a timer may fire
+    /// depends on the records that are yet to come.
+    fn follows_times(&self) -> bool {
+        false
+    }
+
+    /// If it does: no record from the next on is earlier than `time_us`. It may fire `most` timers, and gives how many it has.
+    fn reach(&mut self, _step: &mut Step<'_>, _time_us: u64, _most: usize) -> Result<usize> {
+        Ok(0)
+    }
+}
+
+/// The way to a receiver.
+pub(crate) struct Link<T> {
+    receiver: Rc<RefCell<dyn Receiver<T>>>,
+    /// The receiver's place among the step's stations.
+    station: Cell<usize>,
+    lends_records: bool,
+    /// How many keys the step had mentioned when the receiver last found its rows.
+    known_keys: Cell<usize>,
+}
+
+/// Makes a record once more from the bytes that it came in, if a dead letter needs it.
+pub(crate) type Remake<'a, T> = Option<&'a dyn Fn() -> Option<T>>;
+
+impl<T: Data> Link<T> {
+    /// Has the receiver take a record. After a fault the step is still at the station that is to blame.
+    #[inline(always)]
+    pub fn deliver(&self, step: &mut Step<'_>, tag: Tag, record: T, remake: Remake<'_, T>) -> Result<()> {
+        let sender = step.station;
+        step.enter(&step.stations[self.station.get()]);
+        step.keep_alive();
+        if self.known_keys.get() != step.keys.count() {
+            self.find_rows(step)?;
+        }
+        match step.dead_letters.is_none() || self.lends_records {
+            true => self.receiver.borrow_mut().receive(step, tag, record)?,
+            false => self.attempt(step, tag, record, remake)?,
+        }
+        step.enter(sender);
+        Ok(())
+    }
+
+    #[cold]
+    fn find_rows(&self, step: &mut Step<'_>) -> Result<()> {
+        self.known_keys.set(step.keys.count());
+        catch(|| self.receiver.borrow_mut().find_rows(step)).map_err(Fault::blame_job)
+    }
+
+    /// Has the receiver take a record, which becomes a dead letter if the job's code fails on it.
+    #[inline(never)]
+    fn attempt(&self, step: &mut Step<'_>, tag: Tag, record: T, remake: Remake<'_, T>) -> Result<()> {
+        step.rows.start_undo();
+        let mut copy = None;
+        if remake.is_none() {
+            catch(|| {
+                copy = Some(record.clone());
+                Ok(())
+            })
+            .map_err(Fault::blame_job)?;
+        }
+        let Err(fault) = catch(|| self.receiver.borrow_mut().receive(step, tag, record)) else { return Ok(()) };
+        match copy.or_else(|| catch(|| Ok(remake.and_then(|remake| remake()))).ok()?) {
+            Some(record) => step.set_record_aside(fault, tag.key, &record),
+            None => Err(fault.blame_job()),
+        }
+    }
+}
+
+/// A receiver's input, of any type.
+pub(crate) trait Inflow {
+    /// Says where the receiver's station is, once the task has all its operators. Fuses the pipe if it `may`, and can.
+    fn connect(&self, station: usize, may_fuse: bool);
+
+    /// Gives the receiver the records that have gathered in the pipe. Those are the last of the round.
+    fn drain(&mut self, step: &mut Step<'_>) -> Result<()>;
+}
+
+pub(crate) fn inflow<T: Data>(input: Reader<T>, receiver: Rc<RefCell<dyn Receiver<T>>>) -> Box<dyn Inflow> {
+    let (lends_records, (station, known_keys)) = (receiver.borrow().lends_records(), Default::default());
+    Box::new((input, Rc::new(Link { receiver, station, lends_records, known_keys })))
+}
+
+impl<T: Data> Inflow for (Reader<T>, Rc<Link<T>>) {
+    fn connect(&self, station: usize, may_fuse: bool) {
+        let (input, link) = self;
+        link.station.set(station);
+        if may_fuse && !link.receiver.borrow().follows_times() {
+            input.fuse(link);
+        }
+    }
+
+    fn drain(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let (records, link) = (self.0.read(), &*self.1);
+        let times_us = match link.receiver.borrow().follows_times() {
+            true => step.keys.earliest_times(records.as_slice().iter().map(|(tag, _)| tag.key)),
+            false => Vec::new(),
+        };
+        let (mut times_us, mut timers_left) = (times_us.into_iter(), STEP_TIMERS_MAX + records.len());
+        let outcome = catch(|| {
+            for (tag, record) in records {
+                if let Some(time_us) = times_us.next() {
+                    timers_left -= link.receiver.borrow_mut().reach(step, time_us, timers_left)?;
+                }
+                link.deliver(step, tag, record, None)?;
+            }
+            Ok(())
+        });
+        link.known_keys.set(0);
+        outcome.map_err(|fault| step.stop_at(fault))
+    }
+}

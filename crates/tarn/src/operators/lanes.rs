@@ -1,0 +1,162 @@
+//! The records that wait in a lookup, in a *lane* for each key that has any. The front of a lane is always unanswered.
+//!
+//! Most lanes hold one record, for a millisecond. So all of them are linked lists in one slab, and none allocates.
+
+use super::stamps::Stamp;
+use crate::fault::{Fault, Result};
+use crate::lineage::Lineage;
+use crate::service::Outcome;
+use crate::step::KeyBytes;
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use slab::Slab;
+use std::collections::BTreeMap;
+
+/// Empty lanes keep room for this many records.
+const SPARE_PLACES_MAX: usize = 1024;
+
+pub(super) struct Lanes<T, A> {
+    places: Slab<Place<T, A>>,
+    /// The place of each lane's last record.
+    backs: HashMap<KeyBytes, usize>,
+    /// The place of each unanswered call's record. Numbers rise with time, so the earliest call comes first.
+    unanswered: BTreeMap<u64, usize>,
+    pub next_call: u64,
+}
+
+struct Place<T, A> {
+    key: KeyBytes,
+    ahead: Option<usize>,
+    behind: Option<usize>,
+    waiting: Waiting<T, A>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Waiting<T, A> {
+    pub record: T,
+    pub lineage: Lineage,
+    /// If it is a changelog's entry.
+    pub stamp: Option<Box<Stamp>>,
+    /// The number of its call or, if it made none, of the last call before it. So numbers never fall along a lane,
+    /// and a call is the first with its number.
+    pub call: u64,
+    pub progress: Progress<A>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Progress<A> {
+    /// Since this reading of the step's clock, and with a request that has this fingerprint.
+    Asking(u64, u64),
+    Done(Ending<A>),
+}
+
+/// A call's outcome, or the panic of its service.
+pub(super) type Ending<A> = Result<Outcome<A>, String>;
+
+/// A record that has left its lane, and has yet to be [taken](Lanes::take).
+pub(super) struct Freed(usize);
+
+impl<T, A> Lanes<T, A> {
+    pub fn new() -> Self {
+        let (places, backs, unanswered, next_call) = Default::default();
+        Lanes { places, backs, unanswered, next_call }
+    }
+
+    pub fn waiting_count(&self) -> usize {
+        self.places.len()
+    }
+
+    #[inline]
+    pub fn has_lane(&self, key: &[u8]) -> bool {
+        self.backs.contains_key(key)
+    }
+
+    #[inline]
+    pub fn join(&mut self, key: &[u8], waiting: Waiting<T, A>) {
+        let (place, key) = (self.places.vacant_key(), KeyBytes::from_slice(key));
+        if let Progress::Asking(..) = waiting.progress {
+            self.unanswered.insert(waiting.call, place);
+        }
+        let ahead = self.backs.insert(KeyBytes::from_slice(&key), place);
+        ahead.into_iter().for_each(|ahead| self.places[ahead].behind = Some(place));
+        self.places.insert(Place { key, ahead, behind: None, waiting });
+    }
+
+    /// The records whose calls are unanswered, earliest first, each with its key and the clock of the step that asked.
+    pub fn unanswered(&self) -> impl Iterator<Item = (&[u8], u64, &Waiting<T, A>)> {
+        self.unanswered.values().map(|place| match &self.places[*place] {
+            Place { key, waiting: waiting @ Waiting { progress: Progress::Asking(since_us, _), .. }, .. } => {
+                (&key[..], *since_us, waiting)
+            }
+            _ => unreachable!("a call is listed until it is settled"),
+        })
+    }
+
+    /// Each lane with its key, in the order of their first calls.
+    pub fn all(&self) -> impl Iterator<Item = (&[u8], impl Iterator<Item = &Waiting<T, A>>)> {
+        let fronts = self.unanswered.values().map(|place| &self.places[*place]).filter(|place| place.ahead.is_none());
+        fronts.map(|front| {
+            let lane = std::iter::successors(Some(front), |place| Some(&self.places[place.behind?]));
+            (&front.key[..], lane.map(|place| &place.waiting))
+        })
+    }
+
+    /// The unanswered call whose record must leave before that of `call`, and is the nearest such.
+    pub fn call_before(&self, call: u64) -> Option<u64> {
+        let own = &self.places[*self.unanswered.get(&call)?];
+        let mut earlier = std::iter::successors(Some(own), |place| Some(&self.places[place.ahead?])).skip(1);
+        earlier.find(|place| matches!(place.waiting.progress, Progress::Asking(..))).map(|place| place.waiting.call)
+    }
+
+    /// Notes how a call ended, and gives `leave` the records that this frees, in order, with their key. Gives the clock of
+    /// the step that asked and, if the call's own record must go on waiting, the fingerprint of the request.
+    pub fn settle(
+        &mut self,
+        call: u64,
+        ending: Ending<A>,
+        mut leave: impl FnMut(&[u8], &Waiting<T, A>, Freed),
+    ) -> Result<(u64, Option<u64>)> {
+        let mut front = self.unanswered.remove(&call).ok_or_else(|| {
+            Fault::new("its log answers a call that it did not make; does a stage read a clock or a random source?")
+        })?;
+        let own = &mut self.places[front];
+        let Progress::Asking(since_us, request) = std::mem::replace(&mut own.waiting.progress, Progress::Done(ending))
+        else {
+            unreachable!("a call is listed until it is settled");
+        };
+        if own.ahead.is_some() {
+            return Ok((since_us, Some(request)));
+        }
+        while let Place { key, behind, waiting: waiting @ Waiting { progress: Progress::Done(_), .. }, .. } =
+            &self.places[front]
+        {
+            leave(key, waiting, Freed(front));
+            let Some(behind) = behind else {
+                self.backs.remove(key);
+                break;
+            };
+            front = *behind;
+        }
+        self.places[front].ahead = None;
+        Ok((since_us, None))
+    }
+
+    #[inline]
+    pub fn take(&mut self, Freed(place): Freed) -> (Ending<A>, T) {
+        match self.places.remove(place).waiting {
+            Waiting { record, progress: Progress::Done(ending), .. } => (ending, record),
+            _ => unreachable!("a record is freed only once it is done"),
+        }
+    }
+
+    /// Ends a step.
+    pub fn tidy(&mut self) {
+        if self.places.is_empty() {
+            // Numbers need only tell apart calls that wait together. So an idle stage has nothing to put in a memo.
+            self.next_call = 0;
+            if self.places.capacity() > SPARE_PLACES_MAX {
+                self.places = Slab::with_capacity(SPARE_PLACES_MAX);
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The roles that only some operators have, and how a task comes to know which has which.
+
+use super::Operator;
+use crate::encoding::Data;
+use crate::fault::Result;
+use crate::fusion::{Inflow, Receiver, inflow};
+use crate::pipe::Reader;
+use crate::step::Step;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use tarn_protocol::{Watermark, Watermarks};
+use tarn_runtime::program::Pace;
+
+/// An operator, which each of its roles refers to.
+pub(crate) type Shared<O> = Rc<RefCell<O>>;
+
+/// One operator, in each role that it has.
+pub(crate) struct Roles {
+    pub operator: Shared<dyn Operator>,
+    /// If it is a [`Receiver`].
+    pub inflow: Option<Box<dyn Inflow>>,
+    pub reading: Option<Shared<dyn Reading>>,
+    pub asking: Option<Shared<dyn Asking>>,
+}
+
+impl<O: Operator + 'static> From<O> for Roles {
+    fn from(operator: O) -> Roles {
+        Roles::plain(Rc::new(RefCell::new(operator)))
+    }
+}
+
+impl Roles {
+    pub fn plain(operator: Shared<dyn Operator>) -> Roles {
+        Roles { operator, inflow: None, reading: None, asking: None }
+    }
+
+    pub fn receiver<T: Data>(input: Reader<T>, operator: impl Operator + Receiver<T> + 'static) -> Roles {
+        let shared = Rc::new(RefCell::new(operator));
+        Roles { inflow: Some(inflow(input, shared.clone())), ..Roles::plain(shared) }
+    }
+
+    pub fn source(operator: impl Operator + Reading + 'static) -> Roles {
+        let shared = Rc::new(RefCell::new(operator));
+        Roles { reading: Some(shared.clone()), ..Roles::plain(shared) }
+    }
+
+    pub fn lookup<T: Data>(input: Reader<T>, operator: impl Operator + Receiver<T> + Asking + 'static) -> Roles {
+        let shared = Rc::new(RefCell::new(operator));
+        Roles { inflow: Some(inflow(input, shared.clone())), asking: Some(shared.clone()), ..Roles::plain(shared) }
+    }
+}
+
+/// A source's view of its partitions.
+pub(crate) trait Reading {
+    /// Each partition's watermark, if the source is timed.
+    fn partition_watermarks(&self) -> BTreeMap<u32, Watermark>;
+
+    fn dormant_partitions(&self) -> BTreeSet<u32>;
+
+    fn pace(&mut self, all: &Watermarks) -> Pace;
+}
+
+/// A lookup's dealings with its service.
+pub(crate) trait Asking {
+    fn go_live(&mut self, now_us: u64);
+
+    fn has_room(&self) -> bool;
+
+    fn awaits_answers(&self) -> bool;
+
+    fn earliest_call_us(&self) -> Option<u64>;
+
+    fn has_answers(&self) -> bool;
+
+    /// Appends exactly what [`read_answers`](Self::read_answers) will take in the next step.
+    fn take_answers(&mut self, answers: &mut Vec<u8>);
+
+    /// Takes its own answers off the front of the step's, before any operator has begun.
+    fn read_answers(&mut self, step: &mut Step<'_>) -> Result<()>;
+}

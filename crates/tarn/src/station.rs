@@ -1,0 +1,65 @@
+//! What a step notes about each operator of its task.
+//!
+//! [Fused](crate::fusion) operators take turns on every record, so whatever is counted or blamed by stage goes to the
+//! station of the operator that is running.
+
+use crate::gaps::Notifier;
+use crate::spot_check::Quota;
+use crate::step::Step;
+use std::cell::Cell;
+use tarn_runtime::program::StageMarker;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub(crate) struct Station {
+    /// Its place among the task's.
+    pub index: usize,
+    /// The name that the operator's failures go by.
+    pub stage: String,
+    /// Keeps its random words apart from those of other stages.
+    pub salt: u64,
+    marker: StageMarker,
+    pub notifier: Notifier,
+    pub quota: Cell<Quota>,
+    /// Its [`kept`](tarn_runtime::program::StepOutput::kept) so far in this step.
+    pub kept: Cell<u32>,
+    /// How many dead letters it has made in this step.
+    pub letter_count: Cell<u64>,
+}
+
+impl Station {
+    pub fn new(index: usize, stage: &str, notifier: Notifier) -> Station {
+        let (quota, kept, letter_count) = Default::default();
+        Station {
+            index,
+            stage: stage.to_owned(),
+            salt: xxh3_64(stage.as_bytes()),
+            marker: StageMarker::of(stage),
+            notifier,
+            quota,
+            kept,
+            letter_count,
+        }
+    }
+}
+
+impl<'a> Step<'a> {
+    /// The name of the operator that is running.
+    pub fn stage(&self) -> &'a str {
+        &self.station.stage
+    }
+
+    /// Ends the running operator's turn, and starts that of the operator at `station`.
+    #[inline(always)]
+    pub fn enter(&mut self, station: &'a Station) {
+        self.end_turn();
+        self.station = station;
+        station.marker.enter();
+    }
+
+    /// Credits the running operator with what has been noted since its turn began.
+    #[inline(always)]
+    pub fn end_turn(&mut self) {
+        self.report_type_in_hash_order();
+        self.station.kept.set(self.station.kept.get().wrapping_add(self.rows.take_kept()));
+    }
+}
