@@ -15,10 +15,32 @@ use crate::step::Step;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+/// A record that stays where its sender made it, until the job's code takes it.
+///
+/// Passed by value, a large record would be copied several times on its way from one stage to the next.
+pub(crate) struct Held<T>(pub Option<T>);
+
+impl<T> Held<T> {
+    #[inline(always)]
+    pub fn new(record: T) -> Held<T> {
+        Held(Some(record))
+    }
+
+    #[inline(always)]
+    pub fn get(&self) -> &T {
+        self.0.as_ref().expect("a receiver is given a record")
+    }
+
+    #[inline(always)]
+    pub fn take(&mut self) -> T {
+        self.0.take().expect("a receiver takes its record once")
+    }
+}
+
 /// An operator that takes one record at a time, after its [`begin`](crate::operators::Operator::begin) and before its
 /// [`run`](crate::operators::Operator::run).
 pub(crate) trait Receiver<T> {
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()>;
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()>;
 
     /// Called before the first record, and before any later one if the step has mentioned more keys since.
     fn find_rows(&mut self, _step: &mut Step<'_>) -> Result<()> {
@@ -30,8 +52,12 @@ pub(crate) trait Receiver<T> {
         false
     }
 
-    /// Whether it fires event-time timers between sorted records. Then it is never fused, since when a timer may fire
-    /// depends on the records that are yet to come.
+    /// Whether it must be fed from a batch. Only there do no two records share a rank.
+    fn needs_batch(&self) -> bool {
+        self.follows_times()
+    }
+
+    /// Whether it fires event-time timers between sorted records. When one may fire depends on the records yet to come.
     fn follows_times(&self) -> bool {
         false
     }
@@ -57,8 +83,8 @@ pub(crate) type Remake<'a, T> = Option<&'a dyn Fn() -> Option<T>>;
 
 impl<T: Data> Link<T> {
     /// Has the receiver take a record. After a fault the step is still at the station that is to blame.
-    #[inline(always)]
-    pub fn deliver(&self, step: &mut Step<'_>, tag: Tag, record: T, remake: Remake<'_, T>) -> Result<()> {
+    #[inline(never)]
+    pub fn deliver(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()> {
         let sender = step.station;
         step.enter(&step.stations[self.station.get()]);
         step.keep_alive();
@@ -81,12 +107,12 @@ impl<T: Data> Link<T> {
 
     /// Has the receiver take a record, which becomes a dead letter if the job's code fails on it.
     #[inline(never)]
-    fn attempt(&self, step: &mut Step<'_>, tag: Tag, record: T, remake: Remake<'_, T>) -> Result<()> {
+    fn attempt(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()> {
         step.rows.start_undo();
         let mut copy = None;
         if remake.is_none() {
             catch(|| {
-                copy = Some(record.clone());
+                copy = Some(record.get().clone());
                 Ok(())
             })
             .map_err(Fault::blame_job)?;
@@ -117,7 +143,7 @@ impl<T: Data> Inflow for (Reader<T>, Rc<Link<T>>) {
     fn connect(&self, station: usize, may_fuse: bool) {
         let (input, link) = self;
         link.station.set(station);
-        if may_fuse && !link.receiver.borrow().follows_times() {
+        if may_fuse && !link.receiver.borrow().needs_batch() {
             input.fuse(link);
         }
     }
@@ -134,7 +160,7 @@ impl<T: Data> Inflow for (Reader<T>, Rc<Link<T>>) {
                 if let Some(time_us) = times_us.next() {
                     timers_left -= link.receiver.borrow_mut().reach(step, time_us, timers_left)?;
                 }
-                link.deliver(step, tag, record, None)?;
+                link.deliver(step, tag, &mut Held::new(record), None)?;
             }
             Ok(())
         });

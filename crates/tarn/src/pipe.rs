@@ -5,7 +5,7 @@
 
 use crate::encoding::{Data, fingerprint};
 use crate::fault::Result;
-use crate::fusion::{Link, Remake};
+use crate::fusion::{Held, Link, Remake};
 use crate::lineage::Lineage;
 use crate::rank;
 pub(crate) use crate::rank::Rank;
@@ -151,26 +151,32 @@ impl<T> Pipe<T> {
 impl<T: Data> Pipe<T> {
     /// Passes a record on for good. If the pipe is fused, the later stages have done with the record when this returns.
     #[inline(always)]
-    pub fn emit(&self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
+    pub fn emit(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
         self.emit_decoded(step, tag, record, None)
     }
 
     /// The same for a record that can be made once more, so that no dead letter needs a copy.
     #[inline(always)]
-    pub fn emit_decoded(&self, step: &mut Step<'_>, tag: Tag, record: T, remake: Remake<'_, T>) -> Result<()> {
+    pub fn emit_decoded(
+        &self,
+        step: &mut Step<'_>,
+        tag: Tag,
+        record: &mut Held<T>,
+        remake: Remake<'_, T>,
+    ) -> Result<()> {
         let Some(link) = self.link.get() else {
             self.add_to_batch(tag, record);
             return Ok(());
         };
         let Witness { count, hash } = self.witness.get();
-        let hash = if count == 0 || step.checks.is_scrutinized { add_sample(hash, &record) } else { hash };
+        let hash = if count == 0 || step.checks.is_scrutinized { add_sample(hash, record.get()) } else { hash };
         self.witness.set(Witness { count: count + 1, hash });
         link.deliver(step, tag, record, remake)
     }
 
     #[inline(never)]
-    fn add_to_batch(&self, tag: Tag, record: T) {
-        self.write().push(tag, record);
+    fn add_to_batch(&self, tag: Tag, record: &mut Held<T>) {
+        self.write().push(tag, record.take());
     }
 
     /// Emits all that one record gave rise to. The job's iterator may yet fail, so that is run to its end first, and then
@@ -185,18 +191,17 @@ impl<T: Data> Pipe<T> {
     ) -> Result<()> {
         let mut records = records.into_iter();
         let first = records.next();
+        let (has_first, mut first) = (first.is_some(), Held(first));
         // For an `Option` or an array of one, the compiler sees that there are no others.
-        let others = first.as_ref().and_then(|_| Some((records.next()?, Vec::from_iter(records))));
+        let second = if has_first { records.next() } else { None };
+        let others = second.map(|second| (second, Vec::from_iter(records)));
         keep(step)?;
-        let Some(first) = first else { return Ok(()) };
-        self.emit(step, tag.child(0), first)?;
-        others.map_or(Ok(()), |(second, rest)| self.emit_others(step, tag, second, rest))
-    }
-
-    #[inline(never)]
-    fn emit_others(&self, step: &mut Step<'_>, tag: Tag, second: T, rest: Vec<T>) -> Result<()> {
+        if has_first {
+            self.emit(step, tag.child(0), &mut first)?;
+        }
+        let Some((second, rest)) = others else { return Ok(()) };
         for (index, record) in (1..).zip(std::iter::once(second).chain(rest)) {
-            self.emit(step, tag.child(index), record)?;
+            self.emit(step, tag.child(index), &mut Held::new(record))?;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use super::Operator;
 use crate::encoding::Data;
 use crate::fault::Result;
+use crate::fusion::Held;
 use crate::pipe::{Pipe, Reader};
 use crate::rank;
 use crate::step::Step;
@@ -25,14 +26,16 @@ impl<L: Data, R: Data, U: Data, F: Fn(L) -> U, G: Fn(R) -> U> Operator for Merge
         let (left, mut right) = (self.left.read(), self.right.read().peekable());
         for (tag, record) in left {
             while let Some((earlier, record)) = right.next_if(|(other, _)| other.rank.start() < tag.rank.start()) {
-                self.output.emit(step, earlier.child(RIGHT), (self.from_right)(record))?;
+                self.output.emit(step, earlier.child(RIGHT), &mut Held::new((self.from_right)(record)))?;
             }
             let place = tag.rank.place();
             if rank::is_spent(place) && right.peek().is_some_and(|(other, _)| other.rank.place() == place) {
                 return Err(rank::order_lost());
             }
-            self.output.emit(step, tag.child(LEFT), (self.from_left)(record))?;
+            self.output.emit(step, tag.child(LEFT), &mut Held::new((self.from_left)(record)))?;
         }
-        right.try_for_each(|(tag, record)| self.output.emit(step, tag.child(RIGHT), (self.from_right)(record)))
+        right.try_for_each(|(tag, record)| {
+            self.output.emit(step, tag.child(RIGHT), &mut Held::new((self.from_right)(record)))
+        })
     }
 }

@@ -12,7 +12,7 @@ use super::{Bequest, ENGINE_SLOT, Operator, Restore};
 use crate::collections::chain::chain_name;
 use crate::encoding::{Data, as_stored, decode, encode, fingerprint};
 use crate::fault::{Result, catch};
-use crate::fusion::Receiver;
+use crate::fusion::{Held, Receiver};
 use crate::graph::Graph;
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Tag};
@@ -91,23 +91,24 @@ impl<T, F> Reorder<T, F> {
 }
 
 impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
         let (lines, lineage) = (&mut self.lines, step.lineage_to_store(tag.lineage));
         let (key, Resolved { row, upcoming, .. }) = (step.keys.bytes(tag.key), step.keys.resolved(tag.key));
         step.rows.prefetch(upcoming);
         // If the job's code fails on this record, it does so before the line is touched.
-        let number = (self.number_of)(&record);
+        let number = (self.number_of)(record.get());
         step.rows.note_kept(key, number);
         let mut line = lines.take(&step.rows, key, row)?;
         if number > line.next {
+            let record = record.get();
             let position = line.waiting.partition_point(|(other, ..)| *other <= number);
-            match catch(|| as_stored(&record, &mut lines.buffer).map(Box::new)) {
+            match catch(|| as_stored(record, &mut lines.buffer).map(Box::new)) {
                 Ok(stored) => line.waiting.insert(position, (number, lineage, stored)),
                 // Those that wait must not be set aside with it.
                 Err(fault) => return lines.put_back(&mut step.rows, key, row, line).and(Err(fault)),
             }
             lines.decoded_bytes += lines.buffer.len();
-            step.rows.note_kept(key, fingerprint::of_value(&record));
+            step.rows.note_kept(key, fingerprint::of_value(record));
             lines.losses.note_waiting(step.input.clock_us, key, number);
             return lines.put_back(&mut step.rows, key, row, line);
         }
@@ -129,7 +130,7 @@ impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
 
 #[inline(never)]
 fn emit_released<T: Data>(step: &mut Step<'_>, released: &mut Vec<(Tag, Box<T>)>, output: &Pipe<T>) -> Result<()> {
-    released.drain(..).try_for_each(|(tag, record)| output.emit(step, tag, *record))
+    released.drain(..).try_for_each(|(tag, record)| output.emit(step, tag, &mut Held::new(*record)))
 }
 
 impl<T: Data, F> Operator for Reorder<T, F> {

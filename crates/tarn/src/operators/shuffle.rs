@@ -13,7 +13,7 @@ use crate::encoding::{
     take_field, take_number,
 };
 use crate::fault::{Fault, Result, catch};
-use crate::fusion::Receiver;
+use crate::fusion::{Held, Receiver};
 use crate::gaps::{Notice, Suspects};
 use crate::graph::{Port, Wiring};
 use crate::lineage::Lineage;
@@ -178,12 +178,16 @@ impl<T> Operator for Exit<T> {
 }
 
 impl<T: Data> Receiver<T> for Exit<T> {
+    fn needs_batch(&self) -> bool {
+        self.channels.edge.is_some()
+    }
+
     fn lends_records(&self) -> bool {
         true
     }
 
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
-        let record = &record;
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
+        let record = record.get();
         step.attempt_lent(tag.key, record, |step| {
             if step.wants_spot_check()
                 && let Route::NewKey(key_of, _) = &self.route
@@ -226,7 +230,12 @@ impl<T: Data> Inlet for Rc<Pipe<T>> {
     fn emit_arrivals(&self, step: &mut Step<'_>, arrivals: &[Arrival]) -> Result<()> {
         for Arrival { tag, frame, span } in arrivals {
             let bytes = &step.input.frames[*frame].1[span.clone()];
-            self.emit_decoded(step, *tag, decode_or_escape(bytes)?, Some(&|| decode_or_escape(bytes).ok()))?;
+            self.emit_decoded(
+                step,
+                *tag,
+                &mut Held::new(decode_or_escape(bytes)?),
+                Some(&|| decode_or_escape(bytes).ok()),
+            )?;
         }
         Ok(())
     }

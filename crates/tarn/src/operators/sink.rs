@@ -4,7 +4,7 @@ use super::Operator;
 use crate::encoding::{Data, afresh, noting_unordered, quietly, standing_in};
 use crate::fault::{Fault, Result};
 use crate::format::{Draft, Encode, RawMessage};
-use crate::fusion::Receiver;
+use crate::fusion::{Held, Receiver};
 use crate::pipe::Tag;
 use crate::step::Step;
 use std::fmt::Display;
@@ -29,8 +29,8 @@ impl<T: Data, F: Encode<T>> Receiver<T> for Sink<T, F> {
         true
     }
 
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
-        let record = &record;
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
+        let record = record.get();
         let unfit = |why: &dyn Display| {
             Fault::of_record(format!("one of its records cannot be written to stream \"{}\": {why}", self.stream))
         };

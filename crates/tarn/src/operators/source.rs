@@ -9,6 +9,7 @@ use crate::dead_letter::SHOWN_BYTES_MAX;
 use crate::encoding::Data;
 use crate::fault::{Fault, Result};
 use crate::format::{Decode, Message, Rejected};
+use crate::fusion::Held;
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Tag};
 use crate::step::Step;
@@ -123,7 +124,12 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                             }
                         }
                     }
-                    self.records.emit_decoded(step, tag, record, Some(&|| decode_again(&*self.format, fetched)))?;
+                    self.records.emit_decoded(
+                        step,
+                        tag,
+                        &mut Held::new(record),
+                        Some(&|| decode_again(&*self.format, fetched)),
+                    )?;
                 }
                 Err(error) if self.keeps_rejects => {
                     let (reason, is_truncated) = (error.to_string(), fetched.is_truncated);

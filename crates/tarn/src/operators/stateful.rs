@@ -8,7 +8,7 @@ use crate::collections::{Catalog, Purges, Store, catalog, chain};
 use crate::context::{Context, StateContext, Timer, TimerContext};
 use crate::encoding::{Data, afresh, decode, fingerprint};
 use crate::fault::{Fault, Result};
-use crate::fusion::Receiver;
+use crate::fusion::{Held, Receiver};
 use crate::graph::Wiring;
 use crate::interpreter::Interpreter;
 use crate::lineage::Lineage;
@@ -228,15 +228,15 @@ where
     I: IntoIterator<Item = U>,
     J: IntoIterator<Item = U>,
 {
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
         let memory = &mut self.memory;
         self.record_count += 1;
         if step.wants_spot_check() {
-            let (functions, record) = (self.functions.clone(), record.clone());
+            let (functions, record) = (self.functions.clone(), record.get().clone());
             memory.spot_check(step, tag, None, move |value, cx| (functions.0)(afresh(&record), value, cx))?;
         }
         let (value, mut cx) = memory.open(step, tag, None)?;
-        let records = (self.functions.0)(record, value, &mut cx)?;
+        let records = (self.functions.0)(record.take(), value, &mut cx)?;
         self.output.emit_all(step, tag, records, |step| memory.close(step, tag))
     }
 

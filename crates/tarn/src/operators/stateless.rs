@@ -4,7 +4,7 @@ use super::{Operator, Pipes};
 use crate::context::Context;
 use crate::encoding::{Data, afresh};
 use crate::fault::Result;
-use crate::fusion::Receiver;
+use crate::fusion::{Held, Receiver};
 use crate::pipe::{Pipe, Tag};
 use crate::step::Step;
 use either::Either;
@@ -25,14 +25,15 @@ where
     F: Fn(T, &mut Context<K>) -> Result<I> + 'static,
     I: IntoIterator<Item = U>,
 {
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
         if step.wants_spot_check() {
-            let (map, record) = (self.map.clone(), record.clone());
+            let (map, record) = (self.map.clone(), record.get().clone());
             step.spot_check(tag.key, move |sandbox| {
                 map(afresh(&record), &mut sandbox.context()).map(|records| sandbox.emit(records))
             })?;
         }
-        let records = (self.map)(record, &mut step.context(tag.key))?;
+        let mut cx = step.context(tag.key);
+        let records = (self.map)(record.take(), &mut cx)?;
         self.output.emit_all(step, tag, records, |_| Ok(()))
     }
 }
@@ -46,18 +47,18 @@ pub(crate) struct Filter<T, K, F> {
 impl<T, K, F> Operator for Filter<T, K, F> {}
 
 impl<T: Data, K, F: Fn(&T, &mut Context<K>) -> bool + 'static> Receiver<T> for Filter<T, K, F> {
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: T) -> Result<()> {
+    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
         let mut is_kept = false;
-        step.attempt_lent(tag.key, &record, |step| {
+        step.attempt_lent(tag.key, record.get(), |step| {
             if step.wants_spot_check() {
-                let (keep, record) = (self.keep.clone(), record.clone());
+                let (keep, record) = (self.keep.clone(), record.get().clone());
                 step.spot_check(tag.key, move |sandbox| {
                     let is_kept = keep(&afresh(&record), &mut sandbox.context());
                     sandbox.emit([is_kept]);
                     Ok(())
                 })?;
             }
-            is_kept = (self.keep)(&record, &mut step.context(tag.key));
+            is_kept = (self.keep)(record.get(), &mut step.context(tag.key));
             Ok(())
         })?;
         if is_kept { self.output.emit(step, tag.child(0), record) } else { Ok(()) }

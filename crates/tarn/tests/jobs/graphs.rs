@@ -217,7 +217,10 @@ fn count_after_halvings(halvings: u32, is_shuffled: bool, odd_too: bool) -> Resu
     let mut seeds = numbers(&job, "in").key_by(|_| ());
     for index in 0..halvings {
         let doubled = seeds.flat_map(&format!("double-{index}"), |_, _| [0u64, 1]);
-        seeds = doubled.filter(&format!("halve-{index}"), |number, _| *number == 0);
+        // Only a stage that forks uses ranks up. A filter would be fused, and leave them as they are.
+        let halve =
+            |number, _: &mut tarn::Context<()>| if number == 0 { Either::Left(number) } else { Either::Right(()) };
+        seeds = doubled.split(&format!("halve-{index}"), halve).0;
     }
     let counted = seeds.flat_map("count", move |_, _| (0..8u64).map(move |it| if odd_too { it } else { 2 * it }));
     let (even, odd) = by_parity(counted);

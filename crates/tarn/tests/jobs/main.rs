@@ -5,6 +5,7 @@ mod dead_letters;
 mod encoding;
 mod event_time;
 mod field_names;
+mod fusion;
 mod gaps;
 mod graphs;
 mod hash_keys;
