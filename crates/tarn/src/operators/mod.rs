@@ -6,6 +6,7 @@
 pub(crate) mod batch;
 pub(crate) mod broadcast;
 mod caller;
+mod calls;
 pub(crate) mod deadlines;
 mod hold;
 pub(crate) mod join;
