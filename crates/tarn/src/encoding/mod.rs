@@ -3,9 +3,11 @@
 
 mod copies;
 mod cursors;
+mod decoder;
 mod elements;
 mod fields;
 pub(crate) mod fingerprint;
+mod keeper;
 mod keys;
 mod measure;
 mod named;
@@ -22,6 +24,7 @@ mod walk;
 pub(crate) use copies::{afresh, quietly};
 pub(crate) use elements::{decode_element, encode_element, encode_element_key, shape_of_element};
 pub(crate) use fields::{append, put_field, put_number, take_field, take_number};
+pub(crate) use keeper::Keeper;
 pub(crate) use keys::{decode_key, encode_checked_key, encode_key, is_plain_key, needs_key_check};
 pub(crate) use measure::Measure;
 pub(crate) use probe::{
@@ -38,7 +41,8 @@ pub(crate) use walk::{has_hash_map, shape_of, shape_of_key, shape_with};
 
 use crate::fault::{Fault, Result, catch};
 use bincode::Options;
-use cursors::{Rest, Room};
+use cursors::Room;
+use decoder::Decoder;
 use serde::Serialize;
 use serde::de::{Deserialize, DeserializeOwned};
 use sorted::{Sorting, write_sorted};
@@ -121,32 +125,34 @@ pub(crate) fn encode_measured<T: Serialize>(value: &T, measure: Measure, bytes: 
 
 #[inline]
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    options().deserialize(bytes).map_err(|error| unfit::<T>("decode", &error))
+    decode_whole::<T, false>(bytes)
 }
 
 /// A faster [`decode`], for a caller under [`catch`]: bytes that end too soon unwind to there.
 #[inline(always)]
-pub(crate) fn decode_or_escape<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T> {
-    let rest = Rest { bytes: &mut bytes, too_short: || unfit::<T>("decode", &"its bytes end too soon") };
-    match T::deserialize(&mut bincode::Deserializer::with_bincode_read(rest, options())) {
-        Ok(_) if !bytes.is_empty() => Err(unfit::<T>("decode", &"bytes are left over")),
-        decoded => decoded.map_err(|error| unfit::<T>("decode", &error)),
-    }
+pub(crate) fn decode_or_escape<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    decode_whole::<T, true>(bytes)
 }
 
-/// The value as a standby would have it: without the fields that serde skips, for instance. Whatever waits in memory for a
-/// cut must pass through here, or only a takeover would find out. Its encoding is left in `buffer`.
-pub(crate) fn as_stored<T: Data>(value: &T, buffer: &mut Vec<u8>) -> Result<T> {
-    buffer.clear();
-    encode_checked(value, buffer)?;
-    decode(buffer)
+#[inline(always)]
+fn decode_whole<T: DeserializeOwned, const ESCAPES: bool>(bytes: &[u8]) -> Result<T> {
+    let mut decoder = Decoder::<ESCAPES> { rest: bytes, unfit: undecodable::<T> };
+    match T::deserialize(&mut decoder) {
+        Ok(_) if !decoder.rest.is_empty() => Err(undecodable::<T>(&"bytes are left over")),
+        decoded => decoded.map_err(|error| undecodable::<T>(&error)),
+    }
 }
 
 /// Decodes over an old value, whose buffers are used again.
 #[inline]
 pub(crate) fn decode_over<T: DeserializeOwned>(bytes: &[u8], value: &mut T) -> Result<()> {
-    let mut decoder = bincode::Deserializer::from_slice(bytes, options());
-    Deserialize::deserialize_in_place(&mut decoder, value).map_err(|error| unfit::<T>("decode", &error))
+    let mut decoder = Decoder::<false> { rest: bytes, unfit: undecodable::<T> };
+    Deserialize::deserialize_in_place(&mut decoder, value).map_err(|error| undecodable::<T>(&error))
+}
+
+#[cold]
+fn undecodable<T>(error: &dyn Display) -> Fault {
+    unfit::<T>("decode", error)
 }
 
 #[cold]

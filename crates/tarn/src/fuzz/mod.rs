@@ -1,5 +1,6 @@
 //! Any bytes at all, as a frame from another task, as logged answers, and as the memo of a cut.
 
+mod decoder;
 mod rows;
 
 use crate::format::Json;

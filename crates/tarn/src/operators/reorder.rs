@@ -10,7 +10,7 @@ use super::losses::{Losses, Overdue};
 use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Restore};
 use crate::collections::chain::chain_name;
-use crate::encoding::{Data, as_stored, decode, encode, fingerprint};
+use crate::encoding::{Data, Keeper, decode, encode};
 use crate::fault::{Result, catch};
 use crate::fusion::{Held, Receiver};
 use crate::graph::Graph;
@@ -49,6 +49,7 @@ struct Lines<T> {
     /// Those that are newer than their rows. Each has a record waiting.
     decoded: HashMap<KeyBytes, Line<T>>,
     decoded_bytes: usize,
+    keeper: Keeper<T>,
     buffer: Vec<u8>,
 }
 
@@ -81,11 +82,11 @@ pub(crate) fn empty_line(next: u64) -> Result<Vec<u8>> {
     encode(&Line::<()> { next, ..Line::default() }, &mut bytes).map(|()| bytes)
 }
 
-impl<T, F> Reorder<T, F> {
+impl<T: Data, F> Reorder<T, F> {
     /// `id` is what notices call it.
     pub fn new(output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, graph: &Graph, id: usize) -> Self {
         let ((slot, shelves, decoded, decoded_bytes, buffer), losses) = (Default::default(), Losses::new(graph, id));
-        let lines = Lines { first, slot, shelves, losses, decoded, decoded_bytes, buffer };
+        let lines = Lines { first, slot, shelves, losses, decoded, decoded_bytes, keeper: Keeper::new(), buffer };
         Reorder { output, number_of, lines, released: Vec::new() }
     }
 }
@@ -102,13 +103,16 @@ impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
         if number > line.next {
             let record = record.get();
             let position = line.waiting.partition_point(|(other, ..)| *other <= number);
-            match catch(|| as_stored(record, &mut lines.buffer).map(Box::new)) {
-                Ok(stored) => line.waiting.insert(position, (number, lineage, stored)),
+            let stored =
+                || lines.keeper.as_stored(record, &mut lines.buffer).map(|(stored, kept)| (Box::new(stored), kept));
+            let (stored, kept) = match catch(stored) {
+                Ok(stored) => stored,
                 // Those that wait must not be set aside with it.
                 Err(fault) => return lines.put_back(&mut step.rows, key, row, line).and(Err(fault)),
-            }
+            };
+            line.waiting.insert(position, (number, lineage, stored));
             lines.decoded_bytes += lines.buffer.len();
-            step.rows.note_kept(key, fingerprint::of_value(record));
+            step.rows.note_kept(key, kept);
             lines.losses.note_waiting(step.input.clock_us, key, number);
             return lines.put_back(&mut step.rows, key, row, line);
         }
