@@ -235,6 +235,8 @@ def timed() -> tarn.Job:
     refunds = job.source("refunds", Sale, time=lambda sale: sale.at_us, lag=100 * us).key_by("shop")
     windows, late = sales.window(20 * us, fold, every=10 * us, name="sliding")
     windows.map(lambda it: (it.start_us, it.value.cents)).sink("sliding", timed=True)
+    panes, _ = sales.window(30 * us, lambda n, _: n + 1, every=10 * us, merge=lambda a, b: a + b, initial=int, name="panes")
+    panes.map(lambda it: (it.end_us, it.value), name="shorten").sink("panes")
     late.sink("late")
     sessions, _ = sales.session_window(10 * us, lambda n, _: n + 1, lambda a, b: a + b, initial=int, name="sessions")
     sessions.map(lambda it: (it.key, it.start_us, it.end_us, it.value)).sink("sessions")
@@ -255,6 +257,7 @@ def test_the_stages_that_go_by_event_time(tarn_run: Start) -> None:
     run.step()
     run.end_input()
     assert run.take("sliding") == [[1000, 8], [1010, 15], [1020, 7]]
+    assert run.take("panes") == [[1020, 1], [1030, 4], [1040, 4], [1050, 3]]
     assert run.take("sessions") == [["a", 1012, 1038, 4]]
     assert run.take("sorted") == [8, 4, 2, 1]
     assert run.take("means") == [8, 14 / 3, 14 / 3, 7 / 3]

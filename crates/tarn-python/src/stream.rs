@@ -201,10 +201,10 @@ impl Stream {
         step: Duration,
         time_zone: Option<&str>,
         initial: Bound<'_, PyAny>,
-        fold: Function,
+        (fold, merge): (Function, Option<Function>),
     ) -> PyResult<WithLate> {
         let windows = time_zone.into_iter().fold(tarn::Windows::sliding(length, step), tarn::Windows::time_zone);
-        crate::timed::window(self.keyed()?, name, windows, &initial, fold)
+        crate::timed::window(self.keyed()?, name, windows, &initial, fold, merge)
     }
 
     fn session_window(

@@ -57,7 +57,12 @@ pub(crate) struct Inspection<'a> {
 impl Inspection<'_> {
     /// What the stage's slot holds in the row with this key, which is mostly the [`key`](Self::key) itself.
     pub fn value<S: Data>(&mut self, row_key: &[u8]) -> Result<Option<S>> {
-        self.migration.read(self.rows, row_key)?.as_deref().map(decode).transpose()
+        self.bytes(row_key)?.as_deref().map(decode).transpose()
+    }
+
+    /// The same, not decoded.
+    pub fn bytes(&mut self, row_key: &[u8]) -> Result<Option<Vec<u8>>> {
+        self.migration.read(self.rows, row_key)
     }
 
     /// The length of a chain, and what `read` makes of the ids and values of its first `limit` entries.

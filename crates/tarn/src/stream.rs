@@ -7,11 +7,11 @@ use crate::flow::{Feed, Flow, meeting_place};
 use crate::format::Encode;
 use crate::graph::{Graph, Label, Port, Wiring};
 use crate::message_keys::KeyForm;
+use crate::operators::Pipes;
 use crate::operators::roles::Roles;
 use crate::operators::shuffle::{KeyOf, Route};
 use crate::operators::sink::Sink;
 use crate::operators::stateless::{Filter, FlatMap, Split};
-use crate::operators::{Operator, Pipes};
 use crate::pipe::{Pipe, Reader};
 use either::Either;
 use std::cell::RefCell;
@@ -299,7 +299,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
     }
 
     /// Adds a stage with one input and two outputs.
-    pub(crate) fn add_forked_stage<U: Data, V: Data, O: Operator + 'static>(
+    pub(crate) fn add_forked_stage<U: Data, V: Data, O: Into<Roles>>(
         self,
         name: &str,
         recipe: impl Fn(Pipes<T, U, V>) -> O + Send + Sync + 'static,

@@ -3,20 +3,25 @@
 //! Each gives two streams: its results, and the records that came too late to count in them.
 
 use crate::encoding::Data;
+use crate::operators::Pipes;
 use crate::operators::join::{self, IntervalJoin};
+use crate::operators::roles::Roles;
 use crate::operators::sessions::{self, Sessions};
+use crate::operators::sliding::block::Merge;
+use crate::operators::sliding::layout::Layout;
+use crate::operators::sliding::{self, SlidingWindows};
 use crate::operators::windows::{self, FixedWindows};
-use crate::operators::{Operator, Pipes};
 use crate::stream::Stream;
-use crate::succession::{SESSIONS, STATE, WAITING, WINDOWS};
+use crate::succession::{IN_PANES, SESSIONS, STATE, WAITING, WINDOWS};
 use crate::time::{Timed, micros};
 use crate::wall_clock::{WallClock, Zone};
 use either::Either;
 use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A record is folded into each window that it is in, so this bounds its cost.
+/// Without a merge function a record may be folded into each window that it is in, so this bounds its cost.
 const OVERLAP_MAX: u64 = 1000;
 
 /// Windows of one length, which start at whole multiples of their step since 1970. They go by UTC, or by a
@@ -57,12 +62,29 @@ impl Windows {
         WallClock { rules, length_us: self.length_us, step_us: self.step_us }
     }
 
-    /// The ends of the windows that hold `time_us`, in ascending order. They are readings of the [clock](Self::clock).
-    pub(crate) fn ends_around(self, time_us: u64) -> impl Iterator<Item = u64> {
+    /// The ends of the first and the last window that hold `time_us`. They are readings of the [clock](Self::clock).
+    #[inline]
+    pub(crate) fn ends_around(self, time_us: u64) -> RangeInclusive<u64> {
         let (reading_us, Windows { length_us, step_us, .. }) = (self.clock().reading_at(time_us), self);
         let last_end_us = reading_us - reading_us % step_us + length_us;
         let earlier_count = (last_end_us - reading_us - 1) / step_us;
-        (0..=earlier_count).rev().map(move |steps| last_end_us - steps * step_us)
+        last_end_us - earlier_count * step_us..=last_end_us
+    }
+
+    /// The end of each window from one to another.
+    pub(crate) fn each_end(self, ends_us: RangeInclusive<u64>) -> impl Iterator<Item = u64> {
+        ends_us.step_by(self.step_us as usize)
+    }
+
+    /// What a stage that has these windows keeps, in the words of the plan.
+    fn words(self) -> String {
+        let zone = self.zone.map_or(String::new(), |zone| format!(", in the time zone {}", zone.name));
+        format!("{WINDOWS} {} us, every {} us{zone}", self.length_us, self.step_us)
+    }
+
+    /// The step that such words name.
+    pub(crate) fn step_us_in(words: &str) -> Option<u64> {
+        words.strip_prefix(WINDOWS)?.split_once("every ")?.1.split_once(' ')?.0.parse().ok()
     }
 
     /// The first time in the window that has this end, and the first time after it.
@@ -129,6 +151,8 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
     /// Records are folded in the order of their arrival. One is late if any of its windows has closed, and then counts
     /// in none. A window with no records gives nothing.
     ///
+    /// If many windows overlap and `fold` is costly, see [`window_with_merge`](Self::window_with_merge).
+    ///
     /// ```
     /// # use std::time::Duration;
     /// # use tarn::{Job, Timed, Watermarks, Windows, format::Json, testing::TestRun};
@@ -164,13 +188,74 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         windows: Windows,
         fold: impl Fn(&mut A, &T) + Send + Sync + 'static,
     ) -> WithLate<Window<K, A>, T, K> {
-        let Windows { length_us, step_us, zone } = windows;
-        let zone = zone.map_or(String::new(), |zone| format!(", in the time zone {}", zone.name));
-        self.graph.borrow_mut().note_state(name, format!("{WINDOWS} {length_us} us, every {step_us} us{zone}"));
+        self.add_windows(name, windows, fold, None)
+    }
+
+    /// Like [`window`](Self::window), but a record costs about the same however many windows overlap.
+    ///
+    /// Each step of event time is a *pane* with a value of its own, into which its records are folded. As a window closes,
+    /// `merge` adds the values of later panes to those of earlier ones. That must give what folding their records would,
+    /// so `A::default()` must add nothing. If `merge` panics, the job stops.
+    ///
+    /// A new version of a job may give a stage a merge function, and its open windows are kept. It may not take one away.
+    ///
+    /// ```
+    /// # use std::time::Duration;
+    /// # use tarn::{Job, Timed, Watermarks, Windows, format::Json, testing::TestRun};
+    /// #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    /// struct Second(u64);
+    /// # impl Timed for Second {
+    /// #     fn event_time_us(&self) -> u64 {
+    /// #         self.0 * 1_000_000
+    /// #     }
+    /// # }
+    ///
+    /// let job = Job::new("rates");
+    /// let windows = Windows::sliding(Duration::from_secs(3), Duration::from_secs(1));
+    /// let (counts, _) = job
+    ///     .timed_source::<Second>("read", "in", Json, Watermarks::lagging(Duration::ZERO))
+    ///     .key_by(|_| ())
+    ///     .window_with_merge("count", windows, |count: &mut u32, _| *count += 1, |count, more| *count += more);
+    /// counts.map("value", |window, _| window.value).sink("counts", Json);
+    ///
+    /// let mut run = TestRun::new(job, 1)?;
+    /// for second in ["10", "11", "11"] {
+    ///     run.send("in", None, second.as_bytes());
+    /// }
+    /// run.end_input();
+    /// run.step()?;
+    /// assert_eq!(run.take_text("counts"), ["1", "3", "3", "2"]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn window_with_merge<A: Data + Default>(
+        self,
+        name: &str,
+        windows: Windows,
+        fold: impl Fn(&mut A, &T) + Send + Sync + 'static,
+        merge: impl Fn(&mut A, A) + Send + Sync + 'static,
+    ) -> WithLate<Window<K, A>, T, K> {
+        self.add_windows(name, windows, fold, Some(Arc::new(merge)))
+    }
+
+    fn add_windows<A: Data + Default>(
+        self,
+        name: &str,
+        windows: Windows,
+        fold: impl Fn(&mut A, &T) + Send + Sync + 'static,
+        merge: Option<Arc<Merge<A>>>,
+    ) -> WithLate<Window<K, A>, T, K> {
+        let (layout, fold, its_merge) = (Layout::of(windows), Arc::new(fold), merge.clone());
+        let panes = if layout.is_some() && merge.is_some() { IN_PANES } else { "" };
+        self.graph.borrow_mut().note_state(name, windows.words() + panes);
         self.graph.borrow_mut().note_type::<A>(name, STATE);
-        self.show_state(name, move |it| windows::show::<A>(it, windows));
-        let fold = Arc::new(fold);
-        self.add_timed_stage(name, windows.mistake(), move |pipes| FixedWindows::new(pipes, windows, fold.clone()))
+        self.show_state(name, move |it| match layout {
+            Some(layout) => sliding::show(it, layout, its_merge.as_deref()),
+            None => windows::show::<A>(it, windows),
+        });
+        self.add_timed_stage(name, windows.mistake(), move |pipes| match layout {
+            Some(layout) => Roles::from(SlidingWindows::new(pipes, layout, fold.clone(), merge.clone())),
+            None => Roles::from(FixedWindows::new(pipes, windows, fold.clone())),
+        })
     }
 
     /// Like [`window`](Self::window), for *sessions*: runs of a key's records that are each less than `gap` after the
@@ -216,7 +301,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
             .add_timed_stage(name, None, move |pipes| IntervalJoin::new(pipes, micros(before), micros(after)))
     }
 
-    pub(crate) fn add_timed_stage<U: Data, O: Operator + 'static>(
+    pub(crate) fn add_timed_stage<U: Data, O: Into<Roles>>(
         self,
         name: &str,
         mistake: Option<String>,

@@ -43,6 +43,9 @@ fn job() -> Job {
     );
     collected.sink("collected", Json);
     moments.clone().window("window", Windows::tumbling(SPAN), count).0.sink("windows", Json);
+    let sliding = Windows::sliding(SPAN, SPAN / 4);
+    moments.clone().window("slide", sliding, count).0.sink("windows", Json);
+    moments.clone().window_with_merge("panes", sliding, count, |_, _| ()).0.sink("windows", Json);
     moments.clone().session_window("session", SPAN, count, |_, _| ()).0.sink("sessions", Json);
     moments.clone().interval_join("join", moments.clone(), SPAN, SPAN).0.sink("pairs", Json);
     moments.clone().sort_by_time("sort", |_| ()).0.reorder("gaps", 0, |moment| moment.0).sink("sorted", Json);
@@ -127,7 +130,9 @@ fn legacies() {
     let bench = Bench::of(job());
     let (sound, heirs) = (
         Sound::new(&bench),
-        ["collect", "window", "session", "join", "sort", "roll", "reorder", "table", "gaps"].map(String::from).into(),
+        ["collect", "window", "slide", "panes", "session", "join", "sort", "roll", "reorder", "table", "gaps"]
+            .map(String::from)
+            .into(),
     );
     bench.run(Fuzz::new("the same, inherited from a stopped job").examples(sound.examples()), |input, left| {
         let (memo, mut state) = (sound.forge(input, left), bench.state());

@@ -21,6 +21,7 @@ pub(crate) mod rolling;
 pub(crate) mod sessions;
 pub(crate) mod shuffle;
 pub(crate) mod sink;
+pub(crate) mod sliding;
 pub(crate) mod sort;
 pub(crate) mod source;
 pub(crate) mod stamps;

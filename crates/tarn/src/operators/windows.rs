@@ -1,4 +1,6 @@
-//! Tumbling and sliding windows. Each key has a row for each open window, under the key and the window's end.
+//! Tumbling windows, and others of which so few overlap that [blocks](super::sliding) would not pay.
+//!
+//! Each key has a row for each open window, under the key and the window's end.
 //!
 //! That end is a reading of the windows' [clock](crate::wall_clock), since two may end at one instant when it jumps.
 
@@ -14,6 +16,7 @@ use crate::step::Step;
 use crate::time::{Timed, time_of};
 use crate::windowed::{Window, Windows};
 use serde::Serialize;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tarn_state::State;
 
@@ -38,24 +41,16 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> F
     /// Gives the number of windows that it touched.
     fn fold_records(&mut self, step: &mut Step<'_>) -> Result<usize> {
         let (mut timely, mut places, mut row_key) = (Vec::new(), Vec::new(), Vec::new());
-        step.attempt_each(self.pipes.input.read(), &mut self.pipes.side.write(), |step, late, tag, record| {
-            let time_us = time_of(&record);
-            let (mut ends, first_place) = (self.windows.ends_around(time_us).peekable(), places.len());
-            let closed_us = self.windows.clock().reading_at(self.deadlines.watermark_of(step, tag.key));
-            if ends.peek().is_some_and(|end_us| *end_us <= closed_us) {
-                step.count_late();
-                late.push(tag, record);
-                return Ok(());
-            }
-            self.last_us = Some(time_us);
-            for end_us in ends {
+        for (tag, ends_us, record) in take_timely(step, &mut self.pipes, self.windows, &self.deadlines)? {
+            let first_place = places.len();
+            self.last_us = Some(time_of(&record));
+            for end_us in self.windows.each_end(ends_us) {
                 row_key.clear();
                 row_key.extend(step.keys.bytes(tag.key).iter().chain(&end_us.to_be_bytes()));
                 places.push((step.keys.add(&row_key), end_us));
             }
             timely.push(((tag, first_place..places.len()), record));
-            Ok(())
-        })?;
+        }
 
         self.values.begin_step(step)?;
         let records = timely.iter().map(|(beside, record)| (beside.clone(), record));
@@ -111,7 +106,8 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
     }
 
     fn guess_rows(&self, keys: &[&[u8]], rows: &mut Vec<Vec<u8>>) {
-        let ends_us = self.last_us.into_iter().flat_map(|time_us| self.windows.ends_around(time_us));
+        let ends_us =
+            self.last_us.into_iter().flat_map(|time_us| self.windows.each_end(self.windows.ends_around(time_us)));
         let guesses = ends_us.flat_map(|end_us| keys.iter().map(move |key| [key, &end_us.to_be_bytes()[..]].concat()));
         // A record may be in a thousand sliding windows, and guessing must not hold the worker up.
         rows.extend(guesses.take(keys.len().max(GUESSES_MAX)));
@@ -153,6 +149,28 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
     }
 }
 
+/// Takes the step's records, each with the ends of its windows. Those that are late go to the second output instead.
+pub(super) fn take_timely<T: Data + Timed, U>(
+    step: &mut Step<'_>,
+    pipes: &mut Pipes<T, U, T>,
+    windows: Windows,
+    deadlines: &Deadlines,
+) -> Result<Vec<(Tag, RangeInclusive<u64>, T)>> {
+    let records = pipes.input.read();
+    let mut timely = Vec::with_capacity(records.len());
+    step.attempt_each(records, &mut pipes.side.write(), |step, late, tag, record| {
+        let ends_us = windows.ends_around(time_of(&record));
+        if *ends_us.start() <= windows.clock().reading_at(deadlines.watermark_of(step, tag.key)) {
+            step.count_late();
+            late.push(tag, record);
+        } else {
+            timely.push((tag, ends_us, record));
+        }
+        Ok(())
+    })?;
+    Ok(timely)
+}
+
 /// A window or a session that has yet to close, as it is shown.
 #[derive(Serialize)]
 pub(super) struct OpenWindow<A> {
@@ -161,14 +179,19 @@ pub(super) struct OpenWindow<A> {
     pub value: A,
 }
 
-/// Shows the key's open windows. Each has a timer at its end, so it looks for those that end among the stage's timers.
-pub(crate) fn show<A: Data>(it: &mut Inspection<'_>, windows: Windows) -> Result<()> {
-    let (due, mut open) = (Deadlines::show(it)?, Vec::new());
-    let ends_us = due.and_then(|due| {
-        let first_us = windows.ends_around(due.start().saturating_sub(1)).next()?;
-        Some((first_us..=windows.clock().reading_at(*due.end())).step_by(windows.step_us as usize))
+/// Shows the stage's watermark, and gives the ends of the windows to look for, which are those among the stage's timers.
+pub(super) fn ends_to_show(it: &mut Inspection<'_>, windows: Windows) -> Result<Vec<u64>> {
+    let ends_us = Deadlines::show(it)?.map(|due| {
+        let first_us = *windows.ends_around(due.start().saturating_sub(1)).start();
+        windows.each_end(first_us..=windows.clock().reading_at(*due.end()))
     });
-    for end_us in it.probes(ends_us.into_iter().flatten()) {
+    Ok(it.probes(ends_us.into_iter().flatten()))
+}
+
+/// Shows the key's open windows. Each has a timer at its end.
+pub(crate) fn show<A: Data>(it: &mut Inspection<'_>, windows: Windows) -> Result<()> {
+    let mut open = Vec::new();
+    for end_us in ends_to_show(it, windows)? {
         let value = it.value::<Option<A>>(&[it.key, &end_us.to_be_bytes()].concat())?.flatten();
         let [start_us, end_us] = windows.bounds(end_us);
         open.extend(value.map(|value| OpenWindow { start_us, end_us, value }));
@@ -180,6 +203,6 @@ pub(crate) fn show<A: Data>(it: &mut Inspection<'_>, windows: Windows) -> Result
     Ok(())
 }
 
-fn key_of_row(row_key: &[u8]) -> &[u8] {
+pub(super) fn key_of_row(row_key: &[u8]) -> &[u8] {
     &row_key[..row_key.len().saturating_sub(size_of::<u64>())]
 }

@@ -4,11 +4,13 @@ use super::{Clock, Contents, Description, Table, in_stage};
 use crate::collections::chain::{self, Chain, NEVER};
 use crate::encoding::encode;
 use crate::operators::deadlines::Deadlines;
+use crate::operators::sliding::layout;
 use crate::operators::timers::{self, Purpose, Timers};
 use crate::operators::{ENGINE_SLOT, broadcast, sort, stateful};
 use crate::rows::{Rows, Watch};
 use crate::succession::{BROADCAST, EXTRACTS, KEYED_VALUES, SESSIONS, WINDOWS};
 use crate::task::Memo;
+use crate::windowed::Windows;
 use anyhow::{Context, Result};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -45,6 +47,8 @@ struct Owner {
     collections: BTreeMap<Vec<u8>, usize>,
     /// What the keys of its rows have behind the key that they belong to.
     suffix_bytes: usize,
+    /// If it keeps windows.
+    step_us: Option<u64>,
 }
 
 /// The place of [`Contents::Tasks`].
@@ -52,7 +56,7 @@ const TASKS: usize = 0;
 
 impl Disassembly {
     pub fn new(plan: &Plan, description: &Description, task: u32, memo: &[u8]) -> Result<Disassembly> {
-        let (memo, mut tables): (Memo, _) = (postcard::from_bytes(memo)?, Vec::new());
+        let (mut memo, mut tables): (Memo, _) = (postcard::from_bytes(memo)?, Vec::new());
         let mut add = |stage: &str, contents, shapes: &_| {
             let table = Table { stage: stage.to_owned(), contents };
             tables.push((table.clone(), table.cells(shapes, plan)?));
@@ -73,7 +77,16 @@ impl Disassembly {
             }));
             is_process.then(|| add(stage, Contents::Timers, &shapes));
             let encoded = add(stage, Contents::Encoded, &shapes);
-            let suffix_bytes = if shapes.contains_key(EXTRACTS.0) { sort::SUFFIX_BYTES } else { 0 };
+            let step_us = Windows::step_us_in(kept);
+            if let Some(part) = memo.parts.get_mut(stage).filter(|_| step_us.is_some()) {
+                // Its windows will come back in single rows.
+                *part = part.slice_ref(layout::read_memo(part).1);
+            }
+            let suffix_bytes = if shapes.contains_key(EXTRACTS.0) {
+                sort::SUFFIX_BYTES
+            } else {
+                step_us.map_or(0, |_| size_of::<u64>())
+            };
             for (slot, version) in memo.slots.of(stage) {
                 let contents = match kept.as_str() {
                     KEYED_VALUES => Some(version.map_or(Contents::Values, Contents::ValuesOfVersion)),
@@ -86,7 +99,7 @@ impl Disassembly {
                 let values = contents.map(|it| add(stage, it, &shapes).with_context(unknown)).transpose()?;
                 let (stage, collections) = (stage.clone(), collections.clone());
                 owners[usize::from(slot)] =
-                    Some(Owner { stage, is_process, values, encoded, collections, suffix_bytes });
+                    Some(Owner { stage, is_process, values, encoded, collections, suffix_bytes, step_us });
             }
         }
         Ok(Disassembly { tables, task, memo, owners })
@@ -117,11 +130,13 @@ impl Disassembly {
     fn take_value(&self, row_key: &[u8], slot: u8, value: &[u8], visit: Visit<'_>) -> Result<()> {
         // What is left in a retired slot is dropped, and so is what a task has learned from a schema registry.
         let Some(owner) = &self.owners[usize::from(slot)] else { return Ok(()) };
-        match owner.values {
-            Some(table) if self.tables[table].0.contents == Contents::Windows => {
-                let (key, end_us) = row_key.split_last_chunk().context("a window has no end")?;
-                visit(table, &[key, &u64::from_be_bytes(*end_us).to_le_bytes(), value])
-            }
+        if let Some((table, step_us)) = owner.values.zip(owner.step_us)
+            && let (key, suffix) = row_key.split_last_chunk().context("a window has no end")?
+            && let Some(windows) = in_stage(&owner.stage, || layout::as_singles(step_us, *suffix, value))?
+        {
+            return windows.iter().try_for_each(|(end_us, value)| visit(table, &[key, &end_us.to_le_bytes(), value]));
+        }
+        match owner.values.filter(|_| owner.step_us.is_none()) {
             Some(table) => visit(table, &[row_key, value]),
             None => {
                 let (key, suffix) = row_key.split_at(row_key.len().saturating_sub(owner.suffix_bytes));

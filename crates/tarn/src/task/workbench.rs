@@ -8,7 +8,7 @@ use tarn_state::{Pool, State};
 
 /// Makes the tasks of a job.
 pub struct Bench {
-    program: Arc<dyn Program>,
+    pub program: Arc<dyn Program>,
     runtime: tokio::runtime::Runtime,
     pool: Pool,
     dir: tempfile::TempDir,

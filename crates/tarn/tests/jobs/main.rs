@@ -20,6 +20,7 @@ mod requests;
 mod restarts;
 mod round_trips;
 mod shapes;
+mod sliding;
 mod sorted;
 mod state;
 mod tables;

@@ -153,6 +153,13 @@ impl Timers {
         }
     }
 
+    /// Makes it cheap to set many timers for `due_us`, although a later one has been set. It changes no timer's turn.
+    pub fn expect_many(&mut self, due_us: u64) {
+        if due_us < self.open_until_us {
+            self.close();
+        }
+    }
+
     /// The memory that it takes, beside its rows.
     pub fn size_bytes(&self) -> usize {
         self.closed_bytes + self.open.bytes.capacity() + self.strays.capacity() * size_of::<(Turn, KeyBytes)>()
