@@ -40,16 +40,14 @@ impl<T> Held<T> {
 /// An operator that takes one record at a time, after its [`begin`](crate::operators::Operator::begin) and before its
 /// [`run`](crate::operators::Operator::run).
 pub(crate) trait Receiver<T> {
+    /// Whether it only lends its records to the job's code. Then it makes its own dead letters, and needs no copy for that.
+    const LENDS_RECORDS: bool = false;
+
     fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()>;
 
     /// Called before the first record, and before any later one if the step has mentioned more keys since.
     fn find_rows(&mut self, _step: &mut Step<'_>) -> Result<()> {
         Ok(())
-    }
-
-    /// Whether it only lends its records to the job's code. Then it makes its own dead letters, and needs no copy for that.
-    fn lends_records(&self) -> bool {
-        false
     }
 
     /// Whether it must be fed from a batch. Only there do no two records share a rank.
@@ -68,60 +66,96 @@ pub(crate) trait Receiver<T> {
     }
 }
 
-/// The way to a receiver.
-pub(crate) struct Link<T> {
-    receiver: Rc<RefCell<dyn Receiver<T>>>,
-    /// The receiver's place among the step's stations.
-    station: Cell<usize>,
-    lends_records: bool,
-    /// How many keys the step had mentioned when the receiver last found its rows.
-    known_keys: Cell<usize>,
+/// The way to a receiver of any type. Both methods leave the step at the last station that the record has reached, which
+/// after a fault is the one to blame.
+pub(crate) trait Link<T> {
+    /// Has the receiver take a record.
+    fn deliver(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()>;
+
+    /// The same in a job with dead letters.
+    fn attempt(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()>;
 }
 
 /// Makes a record once more from the bytes that it came in, if a dead letter needs it.
 pub(crate) type Remake<'a, T> = Option<&'a dyn Fn() -> Option<T>>;
 
-impl<T: Data> Link<T> {
-    /// Has the receiver take a record. After a fault the step is still at the station that is to blame.
-    #[inline(never)]
-    pub fn deliver(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()> {
-        let sender = step.station;
+impl<T> dyn Link<T> {
+    #[inline(always)]
+    pub fn pass(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()> {
+        if step.dead_letters.is_none() {
+            self.deliver(step, tag, record)
+        } else {
+            self.attempt(step, tag, record, remake)
+        }
+    }
+}
+
+struct LinkTo<R> {
+    receiver: Rc<RefCell<R>>,
+    /// The receiver's place among the step's stations.
+    station: Cell<usize>,
+    /// How many keys the step had mentioned when the receiver last found its rows.
+    known_keys: Cell<usize>,
+}
+
+impl<R> LinkTo<R> {
+    #[inline(always)]
+    fn begin_turn<T>(&self, step: &mut Step<'_>) -> Result<()>
+    where
+        R: Receiver<T>,
+    {
         step.enter(&step.stations[self.station.get()]);
         step.keep_alive();
-        if self.known_keys.get() != step.keys.count() {
-            self.find_rows(step)?;
+        if self.known_keys.replace(step.keys.count()) == step.keys.count() {
+            return Ok(());
         }
-        match step.dead_letters.is_none() || self.lends_records {
-            true => self.receiver.borrow_mut().receive(step, tag, record)?,
-            false => self.attempt(step, tag, record, remake)?,
-        }
-        step.enter(sender);
-        Ok(())
+        find_rows(&*self.receiver, step)
     }
+}
 
-    #[cold]
-    fn find_rows(&self, step: &mut Step<'_>) -> Result<()> {
-        self.known_keys.set(step.keys.count());
-        catch(|| self.receiver.borrow_mut().find_rows(step)).map_err(Fault::blame_job)
-    }
+#[cold]
+#[inline(never)]
+fn find_rows<T>(receiver: &RefCell<impl Receiver<T>>, step: &mut Step<'_>) -> Result<()> {
+    catch(|| receiver.borrow_mut().find_rows(step)).map_err(Fault::blame_job)
+}
 
-    /// Has the receiver take a record, which becomes a dead letter if the job's code fails on it.
+impl<T: Data, R: Receiver<T>> Link<T> for LinkTo<R> {
     #[inline(never)]
+    fn deliver(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
+        self.begin_turn(step)?;
+        self.receiver.borrow_mut().receive(step, tag, record)
+    }
+
     fn attempt(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()> {
-        step.rows.start_undo();
-        let mut copy = None;
+        if R::LENDS_RECORDS {
+            return self.deliver(step, tag, record);
+        }
+        self.begin_turn(step)?;
+        attempt(self, step, tag, record, remake)
+    }
+}
+
+/// Delivers a record, which becomes a dead letter if the receiver's code fails on it.
+#[inline(never)]
+fn attempt<T: Data>(
+    link: &dyn Link<T>,
+    step: &mut Step<'_>,
+    tag: Tag,
+    record: &mut Held<T>,
+    remake: Remake<'_, T>,
+) -> Result<()> {
+    step.rows.start_undo();
+    let mut copy = None;
+    let outcome = catch(|| {
         if remake.is_none() {
-            catch(|| {
-                copy = Some(record.get().clone());
-                Ok(())
-            })
-            .map_err(Fault::blame_job)?;
+            copy = Some(record.get().clone());
         }
-        let Err(fault) = catch(|| self.receiver.borrow_mut().receive(step, tag, record)) else { return Ok(()) };
-        match copy.or_else(|| catch(|| Ok(remake.and_then(|remake| remake()))).ok()?) {
-            Some(record) => step.set_record_aside(fault, tag.key, &record),
-            None => Err(fault.blame_job()),
-        }
+        link.deliver(step, tag, record)
+    });
+    let Err(fault) = outcome else { return Ok(()) };
+    match copy.or_else(|| catch(|| Ok(remake.and_then(|remake| remake()))).ok()?) {
+        Some(record) => step.set_record_aside(fault, tag.key, &record),
+        None => Err(fault.blame_job()),
     }
 }
 
@@ -134,22 +168,21 @@ pub(crate) trait Inflow {
     fn drain(&mut self, step: &mut Step<'_>) -> Result<()>;
 }
 
-pub(crate) fn inflow<T: Data>(input: Reader<T>, receiver: Rc<RefCell<dyn Receiver<T>>>) -> Box<dyn Inflow> {
-    let (lends_records, (station, known_keys)) = (receiver.borrow().lends_records(), Default::default());
-    Box::new((input, Rc::new(Link { receiver, station, lends_records, known_keys })))
+pub(crate) fn inflow<T: Data>(input: Reader<T>, receiver: Rc<RefCell<impl Receiver<T> + 'static>>) -> Box<dyn Inflow> {
+    Box::new((input, Rc::new(LinkTo { receiver, station: Cell::new(0), known_keys: Cell::new(0) })))
 }
 
-impl<T: Data> Inflow for (Reader<T>, Rc<Link<T>>) {
+impl<T: Data, R: Receiver<T> + 'static> Inflow for (Reader<T>, Rc<LinkTo<R>>) {
     fn connect(&self, station: usize, may_fuse: bool) {
         let (input, link) = self;
         link.station.set(station);
         if may_fuse && !link.receiver.borrow().needs_batch() {
-            input.fuse(link);
+            input.fuse(link.clone());
         }
     }
 
     fn drain(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let (records, link) = (self.0.read(), &*self.1);
+        let (records, link, own) = (self.0.read(), &*self.1, step.station);
         let times_us = match link.receiver.borrow().follows_times() {
             true => step.keys.earliest_times(records.as_slice().iter().map(|(tag, _)| tag.key)),
             false => Vec::new(),
@@ -160,7 +193,8 @@ impl<T: Data> Inflow for (Reader<T>, Rc<Link<T>>) {
                 if let Some(time_us) = times_us.next() {
                     timers_left -= link.receiver.borrow_mut().reach(step, time_us, timers_left)?;
                 }
-                link.deliver(step, tag, &mut Held::new(record), None)?;
+                <dyn Link<T>>::pass(link, step, tag, &mut Held::new(record), None)?;
+                step.enter(own);
             }
             Ok(())
         });

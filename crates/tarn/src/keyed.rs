@@ -22,7 +22,11 @@ impl<T: Data, K: Data> Stream<T, K> {
         name: &str,
         map: impl Fn(T, &mut S, &mut Context<K>) -> U + Send + Sync + 'static,
     ) -> Stream<U, K> {
-        self.process(name, move |record, state, cx| [map(record, state, cx)])
+        self.process(
+            name,
+            #[inline(always)]
+            move |record, state, cx| [map(record, state, cx)],
+        )
     }
 
     /// Like [`map_with_state`](Self::map_with_state), but gives any number of records: an `Option`, a `Vec` or any
@@ -32,7 +36,13 @@ impl<T: Data, K: Data> Stream<T, K> {
         name: &str,
         on_record: impl Fn(T, &mut S, &mut StateContext<K>) -> I + Send + Sync + 'static,
     ) -> Stream<I::Item, K> {
-        self.add_stateful(name, false, move |record, state, cx| Ok(on_record(record, state, cx)), |_, _| None)
+        self.add_stateful(
+            name,
+            false,
+            #[inline(always)]
+            move |record, state, cx| Ok(on_record(record, state, cx)),
+            |_, _| None,
+        )
     }
 
     /// Like [`process`](Self::process), but may fail. That stops the job or makes a
@@ -45,6 +55,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         self.add_stateful(
             name,
             false,
+            #[inline(always)]
             move |record, state, cx| on_record(record, state, cx).map_err(Fault::of_record),
             |_, _| None,
         )
@@ -94,7 +105,13 @@ impl<T: Data, K: Data> Stream<T, K> {
         I: IntoIterator<Item = U>,
         J: IntoIterator<Item = U>,
     {
-        self.add_stateful(name, true, move |record, state, cx| Ok(on_record(record, state, cx)), on_timer)
+        self.add_stateful(
+            name,
+            true,
+            #[inline(always)]
+            move |record, state, cx| Ok(on_record(record, state, cx)),
+            on_timer,
+        )
     }
 
     fn add_stateful<S: Data + Default, U: Data, I: IntoIterator<Item = U>, J: IntoIterator<Item = U>>(

@@ -38,7 +38,7 @@ pub(crate) struct Pipe<T> {
     batch: RefCell<Vec<(Tag, T)>>,
     spacing: Cell<Spacing>,
     /// If it is fused.
-    link: OnceCell<Rc<Link<T>>>,
+    link: OnceCell<Rc<dyn Link<T>>>,
     /// Of the records that have gone over the link in this round.
     witness: Cell<Witness>,
     readers: Cell<usize>,
@@ -164,6 +164,20 @@ impl<T: Data> Pipe<T> {
         record: &mut Held<T>,
         remake: Remake<'_, T>,
     ) -> Result<()> {
+        let own = step.station;
+        self.hand_over(step, tag, record, remake)?;
+        step.enter(own);
+        Ok(())
+    }
+
+    /// The same for a receiver that will do nothing more for its record but emit, and so need not have its turn back.
+    #[inline(always)]
+    pub fn emit_last(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
+        self.hand_over(step, tag, record, None)
+    }
+
+    #[inline(always)]
+    fn hand_over(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()> {
         let Some(link) = self.link.get() else {
             self.add_to_batch(tag, record);
             return Ok(());
@@ -171,7 +185,7 @@ impl<T: Data> Pipe<T> {
         let Witness { count, hash } = self.witness.get();
         let hash = if count == 0 || step.checks.is_scrutinized { add_sample(hash, record.get()) } else { hash };
         self.witness.set(Witness { count: count + 1, hash });
-        link.deliver(step, tag, record, remake)
+        link.pass(step, tag, record, remake)
     }
 
     #[inline(never)]
@@ -179,7 +193,9 @@ impl<T: Data> Pipe<T> {
         self.write().push(tag, record.take());
     }
 
-    /// Emits all that one record gave rise to. The job's iterator may yet fail, so that is run to its end first, and then
+    /// [Emits](Self::emit_last) all that one record gave rise to.
+    ///
+    /// The job's iterator may yet fail, so that is run to its end first, and then
     /// the operator gets to `keep` what else the record has done.
     #[inline(always)]
     pub fn emit_all(
@@ -197,11 +213,11 @@ impl<T: Data> Pipe<T> {
         let others = second.map(|second| (second, Vec::from_iter(records)));
         keep(step)?;
         if has_first {
-            self.emit(step, tag.child(0), &mut first)?;
+            self.emit_last(step, tag.child(0), &mut first)?;
         }
         let Some((second, rest)) = others else { return Ok(()) };
         for (index, record) in (1..).zip(std::iter::once(second).chain(rest)) {
-            self.emit(step, tag.child(index), &mut Held::new(record))?;
+            self.emit_last(step, tag.child(index), &mut Held::new(record))?;
         }
         Ok(())
     }
@@ -242,9 +258,9 @@ pub(crate) struct Reader<T> {
 
 impl<T: Clone> Reader<T> {
     /// Has the pipe's records go straight over `link`, unless it has other readers.
-    pub fn fuse(&self, link: &Rc<Link<T>>) {
+    pub fn fuse(&self, link: Rc<dyn Link<T>>) {
         if self.pipe.readers.get() == 1 {
-            self.pipe.link.get_or_init(|| link.clone());
+            self.pipe.link.get_or_init(|| link);
         }
     }
 

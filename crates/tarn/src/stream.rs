@@ -46,7 +46,11 @@ impl<T: Data, K: 'static> Stream<T, K> {
         name: &str,
         map: impl Fn(T, &mut Context<K>) -> U + Send + Sync + 'static,
     ) -> Stream<U, K> {
-        self.flat_map(name, move |record, cx| [map(record, cx)])
+        self.flat_map(
+            name,
+            #[inline(always)]
+            move |record, cx| [map(record, cx)],
+        )
     }
 
     /// Like [`map`](Self::map), but may fail. That stops the job or makes a [dead letter](crate::Job::dead_letters).
@@ -55,7 +59,11 @@ impl<T: Data, K: 'static> Stream<T, K> {
         name: &str,
         map: impl Fn(T, &mut Context<K>) -> Result<U, crate::Error> + Send + Sync + 'static,
     ) -> Stream<U, K> {
-        self.add_flat_map(name, move |record, cx| Ok([map(record, cx).map_err(Fault::of_record)?]))
+        self.add_flat_map(
+            name,
+            #[inline(always)]
+            move |record, cx| Ok([map(record, cx).map_err(Fault::of_record)?]),
+        )
     }
 
     /// Keeps the records for which `keep` is true.
@@ -72,7 +80,11 @@ impl<T: Data, K: 'static> Stream<T, K> {
         name: &str,
         map: impl Fn(T, &mut Context<K>) -> I + Send + Sync + 'static,
     ) -> Stream<I::Item, K> {
-        self.add_flat_map(name, move |record, cx| Ok(map(record, cx)))
+        self.add_flat_map(
+            name,
+            #[inline(always)]
+            move |record, cx| Ok(map(record, cx)),
+        )
     }
 
     fn add_flat_map<I: IntoIterator<Item: Data>>(

@@ -92,6 +92,7 @@ impl<T: Data, F> Reorder<T, F> {
 }
 
 impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
+    #[inline(always)]
     fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
         let (lines, lineage) = (&mut self.lines, step.lineage_to_store(tag.lineage));
         let (key, Resolved { row, upcoming, .. }) = (step.keys.bytes(tag.key), step.keys.resolved(tag.key));
@@ -123,7 +124,7 @@ impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
             line.release(shelf, |lineage, other| self.released.push((Tag { lineage, ..tag }, other)))?;
         }
         lines.put_back(&mut step.rows, key, row, line)?;
-        self.output.emit(step, tag, record)?;
+        self.output.emit_last(step, tag, record)?;
         if self.released.is_empty() { Ok(()) } else { emit_released(step, &mut self.released, &self.output) }
     }
 

@@ -178,14 +178,13 @@ impl<T> Operator for Exit<T> {
 }
 
 impl<T: Data> Receiver<T> for Exit<T> {
+    const LENDS_RECORDS: bool = true;
+
     fn needs_batch(&self) -> bool {
         self.channels.edge.is_some()
     }
 
-    fn lends_records(&self) -> bool {
-        true
-    }
-
+    #[inline(always)]
     fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
         let record = record.get();
         step.attempt_lent(tag.key, record, |step| {

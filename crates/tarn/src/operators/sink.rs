@@ -25,10 +25,9 @@ pub(crate) struct Sink<T, F> {
 impl<T, F> Operator for Sink<T, F> {}
 
 impl<T: Data, F: Encode<T>> Receiver<T> for Sink<T, F> {
-    fn lends_records(&self) -> bool {
-        true
-    }
+    const LENDS_RECORDS: bool = true;
 
+    #[inline(always)]
     fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
         let record = record.get();
         let unfit = |why: &dyn Display| {

@@ -107,6 +107,11 @@ impl<K, S: Data + Default> Memory<K, S> {
     #[inline(always)]
     fn close(&mut self, step: &mut Step<'_>, tag: Tag) -> Result<()> {
         self.values.close(&mut step.rows, step.keys.resolved(tag.key))?;
+        if self.new_timers.is_empty() { Ok(()) } else { self.set_timers(step, tag) }
+    }
+
+    #[inline(never)]
+    fn set_timers(&mut self, step: &mut Step<'_>, tag: Tag) -> Result<()> {
         for (index, timer) in (0..).zip(&self.new_timers) {
             let (timers, due_us) = match (*timer, &mut self.deadlines) {
                 (Timer::ProcessingTime(due_us), _) => (&mut self.timers, due_us),
@@ -209,7 +214,8 @@ impl<K, S: Data + Default> Memory<K, S> {
             }
             let (value, mut cx) = self.open(step, tag, Some(timer))?;
             let records = (functions.1)(value, &mut cx);
-            output.emit_all(step, tag, records, |step| self.close(step, tag))
+            let own = step.station;
+            output.emit_all(step, tag, records, |step| self.close(step, tag)).map(|()| step.enter(own))
         })
     }
 }
@@ -228,6 +234,7 @@ where
     I: IntoIterator<Item = U>,
     J: IntoIterator<Item = U>,
 {
+    #[inline(always)]
     fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
         let memory = &mut self.memory;
         self.record_count += 1;

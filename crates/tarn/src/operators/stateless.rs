@@ -25,6 +25,7 @@ where
     F: Fn(T, &mut Context<K>) -> Result<I> + 'static,
     I: IntoIterator<Item = U>,
 {
+    #[inline(always)]
     fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
         if step.wants_spot_check() {
             let (map, record) = (self.map.clone(), record.get().clone());
@@ -47,6 +48,9 @@ pub(crate) struct Filter<T, K, F> {
 impl<T, K, F> Operator for Filter<T, K, F> {}
 
 impl<T: Data, K, F: Fn(&T, &mut Context<K>) -> bool + 'static> Receiver<T> for Filter<T, K, F> {
+    const LENDS_RECORDS: bool = true;
+
+    #[inline(always)]
     fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
         let mut is_kept = false;
         step.attempt_lent(tag.key, record.get(), |step| {
@@ -61,11 +65,7 @@ impl<T: Data, K, F: Fn(&T, &mut Context<K>) -> bool + 'static> Receiver<T> for F
             is_kept = (self.keep)(record.get(), &mut step.context(tag.key));
             Ok(())
         })?;
-        if is_kept { self.output.emit(step, tag.child(0), record) } else { Ok(()) }
-    }
-
-    fn lends_records(&self) -> bool {
-        true
+        if is_kept { self.output.emit_last(step, tag.child(0), record) } else { Ok(()) }
     }
 }
 
