@@ -4,7 +4,7 @@
 //! of the graph. That would lose the order of records which take different branches, so each record carries its [`Rank`].
 
 use crate::encoding::{Data, fingerprint};
-use crate::fault::Result;
+use crate::fault::{Result, catch};
 use crate::fusion::{Held, Link, Remake};
 use crate::lineage::Lineage;
 use crate::rank;
@@ -66,7 +66,8 @@ struct Witness {
 #[cold]
 #[inline(never)]
 fn add_sample<T: Data>(hash: u64, record: &T) -> u64 {
-    xxh3_64_with_seed(&fingerprint::of_value(record).to_le_bytes(), hash)
+    // The stage that made the record has done with it, so a panic is left for whoever next encodes it.
+    xxh3_64_with_seed(&catch(|| Ok(fingerprint::of_value(record))).unwrap_or(0).to_le_bytes(), hash)
 }
 
 /// A pipe of any type.
