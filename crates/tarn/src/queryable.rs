@@ -65,6 +65,11 @@ impl Inspection<'_> {
         self.migration.read(self.rows, row_key)
     }
 
+    /// One of the engine's own rows.
+    pub fn engine_row(&mut self, row_key: &[u8]) -> Result<Option<Vec<u8>>> {
+        Ok(self.rows.get(row_key, crate::operators::ENGINE_SLOT)?)
+    }
+
     /// The length of a chain, and what `read` makes of the ids and values of its first `limit` entries.
     pub fn chain<E>(
         &mut self,

@@ -56,12 +56,18 @@ pub(crate) struct Cursor {
 
 /// The name of one of the chains that the stage with `slot` has for `key`. No name is the start of another.
 pub(crate) fn chain_name(slot: u8, key: &[u8], parts: &[&[u8]]) -> Vec<u8> {
-    let rest = parts.concat();
-    let mut name = Vec::with_capacity(key.len() + rest.len() + size_of::<u64>());
-    name.extend([MARKER, slot]);
-    put_field(key, &mut name);
-    put_field(&rest, &mut name);
+    let label = parts.concat();
+    let mut name = Vec::with_capacity(key.len() + label.len() + size_of::<u64>());
+    put_chain_name(slot, key, &label, &mut name);
     name
+}
+
+/// Appends the same name to `bytes`.
+#[inline]
+pub(crate) fn put_chain_name(slot: u8, key: &[u8], label: &[u8], bytes: &mut Vec<u8>) {
+    bytes.extend([MARKER, slot]);
+    put_field(key, bytes);
+    put_field(label, bytes);
 }
 
 /// The slot and the key that a chain belongs to, given its name or the key of any of its rows.

@@ -6,7 +6,7 @@ use crate::encoding::encode;
 use crate::operators::deadlines::Deadlines;
 use crate::operators::sliding::layout;
 use crate::operators::timers::{self, Purpose, Timers};
-use crate::operators::{ENGINE_SLOT, broadcast, sort, stateful};
+use crate::operators::{ENGINE_SLOT, broadcast, older_rows, sort, stateful};
 use crate::rows::{Rows, Watch};
 use crate::succession::{BROADCAST, EXTRACTS, KEYED_VALUES, SESSIONS, WINDOWS};
 use crate::task::Memo;
@@ -80,7 +80,7 @@ impl Disassembly {
             let step_us = Windows::step_us_in(kept);
             if let Some(part) = memo.parts.get_mut(stage).filter(|_| step_us.is_some()) {
                 // Its windows will come back in single rows.
-                *part = part.slice_ref(layout::read_memo(part).1);
+                *part = part.slice_ref(in_stage(stage, || older_rows::read_memo(part))?.1);
             }
             let suffix_bytes = if shapes.contains_key(EXTRACTS.0) {
                 sort::SUFFIX_BYTES

@@ -77,9 +77,9 @@ fn the_rows_of_a_queued_records_windows_are_named_for_reading_ahead() {
 }
 
 #[test]
-fn the_heads_of_a_queued_records_buckets_are_named_for_reading_ahead() {
+fn the_rows_of_a_queued_records_buckets_are_named_for_reading_ahead() {
     let join = Subject::new(|events| events.clone().interval_join("join", events, SPAN, SPAN).0.sink("out", Json));
-    assert_eq!(join.foresight(), [2, 2]);
+    assert_eq!(join.foresight(), [1, 0]);
 }
 
 #[test]

@@ -154,6 +154,12 @@ proptest! {
 }
 
 #[test]
+fn an_interval_join_matches_a_batch_when_its_buckets_have_many_pages() -> Outcome {
+    let batch = |index: u64| (0..200).map(|number| Event(0, index * 100 + number * 37 % 110)).collect();
+    check_join(0, &Vec::from_iter((0..5).map(batch)), 150, 40)
+}
+
+#[test]
 fn a_quiet_source_holds_windows_open_until_it_is_idle_and_again_once_it_wakes() -> Outcome {
     let (job, watermarks) = (Job::new("test"), Watermarks::lagging(us(0)).idle_after(Duration::from_secs(5)));
     let relayed = keyed(&job, "quiet", watermarks).map("relay", |event, _| event).key_by(|event| event.0);

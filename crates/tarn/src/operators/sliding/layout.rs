@@ -4,16 +4,13 @@
 //! do. Such *single* rows stay as they are until their block is first used, and then all move into it.
 
 use super::block::{BLOCK_WINDOWS_MAX, damaged, take_span};
+use crate::encoding::append;
 use crate::fault::Result;
-use crate::operators::deadlines::Deadlines;
 use crate::windowed::Windows;
 use std::ops::RangeInclusive;
 
 /// A block's row is named by the key, and then by the end of its first window with this bit. No end has the bit itself.
 const BLOCK_BIT: u64 = 1 << 63;
-
-/// Starts a memo that says how far single rows go. Postcard never writes a number so, and any other memo starts with one.
-const MEMO_MARK: &[u8] = &[0x80, 0];
 
 /// How windows fall into blocks. A window goes by its end, and a block by that of its first window.
 #[derive(Clone, Copy)]
@@ -71,6 +68,13 @@ pub(super) fn suffix(block_us: u64) -> [u8; 8] {
     (block_us | BLOCK_BIT).to_be_bytes()
 }
 
+/// Appends the name of a block's row.
+#[inline]
+pub(super) fn put_name(key: &[u8], block_us: u64, bytes: &mut Vec<u8>) {
+    append(key, bytes);
+    bytes.extend(suffix(block_us));
+}
+
 /// The block that a row's name ends with, unless it is a single row.
 pub(super) fn block_in(suffix: [u8; 8]) -> Option<u64> {
     u64::from_be_bytes(suffix).checked_sub(BLOCK_BIT)
@@ -96,22 +100,3 @@ pub(crate) fn as_singles(step_us: u64, suffix: [u8; 8], mut row: &[u8]) -> Resul
 }
 
 type Single = (u64, Vec<u8>);
-
-/// The stage's part of the memo: the time by which all single rows have closed, and the part of its deadlines.
-pub(super) fn write_memo(singles_until_us: u64, deadlines: &[u8]) -> Vec<u8> {
-    [MEMO_MARK, &singles_until_us.to_le_bytes(), deadlines].concat()
-}
-
-/// The opposite. A memo that has only deadlines is that of a stage whose every window may have a single row.
-pub(crate) fn read_memo(memo: &[u8]) -> (Option<u64>, &[u8]) {
-    let marked = memo.strip_prefix(MEMO_MARK).and_then(<[u8]>::split_first_chunk);
-    marked.map_or((None, memo), |(until_us, deadlines)| (Some(u64::from_le_bytes(*until_us)), deadlines))
-}
-
-/// The time by which all of a stage's single rows have closed, and the part of its memo that is its deadlines'.
-pub(super) fn open_memo(memo: &[u8]) -> Result<(u64, &[u8])> {
-    match read_memo(memo) {
-        (Some(singles_until_us), deadlines) => Ok((singles_until_us, deadlines)),
-        (None, deadlines) => Ok((Deadlines::load(0, deadlines)?.timers.latest_us, deadlines)),
-    }
-}

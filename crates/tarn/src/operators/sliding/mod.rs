@@ -13,6 +13,7 @@ mod tests;
 
 pub(crate) use query::show;
 
+use super::row_names::RowNames;
 use super::values::Slot;
 use super::windows::{key_of_row, take_timely};
 use super::{Bequest, Operator, Order, Pipes, Restore};
@@ -28,7 +29,7 @@ use foldhash::HashMap;
 use layout::Layout;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use store::{Names, Store};
+use store::Store;
 use tarn_state::{Row, State};
 
 /// How many windows are closed together. Their rows' cache misses overlap, and the rows are still cached when they are used.
@@ -148,7 +149,7 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> S
                 self.store.expect_timers_after(ends_us[0]);
             }
             step.keep_alive();
-            for ((key, row), end_us) in names.keys().zip(names.resolve(&mut step.rows)?).zip(ends_us) {
+            for ((key, row), end_us) in names.iter().map(key_of_row).zip(names.resolve(&mut step.rows)?).zip(ends_us) {
                 self.close_through(step, key, row, end_us)?;
             }
         }
@@ -185,7 +186,7 @@ fn plan_visits(
     records: impl ExactSizeIterator<Item = (Tag, RangeInclusive<u64>)>,
 ) -> Result<(Vec<Visit>, Vec<Row>)> {
     let mut groups = HashMap::with_capacity_and_hasher(records.len(), Default::default());
-    let (mut keys, mut visits, mut names) = (Vec::new(), Vec::with_capacity(2 * records.len()), Names::default());
+    let (mut keys, mut visits, mut names) = (Vec::new(), Vec::with_capacity(2 * records.len()), RowNames::default());
     for (record, (tag, ends_us)) in records.enumerate() {
         keys.push(step.keys.bytes(tag.key));
         let group = *groups.entry(keys[record]).or_insert(record);
@@ -201,7 +202,7 @@ fn plan_visits(
     for (row, visits) in
         visits.chunk_by_mut(|one, next| (one.group, one.block_us) == (next.group, next.block_us)).enumerate()
     {
-        names.add(keys[visits[0].group], visits[0].block_us);
+        names.add(|name| layout::put_name(keys[visits[0].group], visits[0].block_us, name));
         visits.iter_mut().for_each(|visit| visit.row = row);
     }
     Ok((visits, names.resolve(&mut step.rows)?))

@@ -5,8 +5,9 @@ use super::layout::{self, Layout};
 use crate::encoding::{Data, append};
 use crate::fault::Result;
 use crate::operators::deadlines::Deadlines;
+use crate::operators::row_names::RowNames;
 use crate::operators::windows::key_of_row;
-use crate::operators::{Bequest, Restore};
+use crate::operators::{Bequest, Restore, older_rows};
 use crate::rows::Rows;
 use tarn_state::{Row, State};
 
@@ -18,35 +19,6 @@ pub(super) struct Store {
     /// No window that ends later than this has a single row.
     singles_until_us: u64,
     buffer: Vec<u8>,
-}
-
-/// The names of some blocks' rows.
-#[derive(Default)]
-pub(super) struct Names {
-    bytes: Vec<u8>,
-    ends: Vec<usize>,
-}
-
-impl Names {
-    #[inline]
-    pub fn add(&mut self, key: &[u8], block_us: u64) {
-        append(key, &mut self.bytes);
-        self.bytes.extend(layout::suffix(block_us));
-        self.ends.push(self.bytes.len());
-    }
-
-    fn iter(&self) -> impl Iterator<Item = &[u8]> {
-        let mut start = 0;
-        self.ends.iter().map(move |end| &self.bytes[std::mem::replace(&mut start, *end)..*end])
-    }
-
-    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
-        self.iter().map(key_of_row)
-    }
-
-    pub fn resolve(&self, rows: &mut Rows<'_>) -> Result<Vec<Row>> {
-        rows.resolve_all(&Vec::from_iter(self.iter())).map(<[Row]>::to_vec)
-    }
 }
 
 impl Store {
@@ -112,31 +84,31 @@ impl Store {
     }
 
     /// Fires up to `most` timers, and gives the block and the end of each one's window.
-    pub fn fire(&mut self, rows: &mut Rows<'_>, due_us: u64, most: usize) -> Result<(Names, Vec<u64>)> {
-        let (mut names, mut ends_us, mut is_damaged) = (Names::default(), Vec::new(), false);
+    pub fn fire(&mut self, rows: &mut Rows<'_>, due_us: u64, most: usize) -> Result<(RowNames, Vec<u64>)> {
+        let (mut names, mut ends_us, mut is_damaged) = (RowNames::default(), Vec::new(), false);
         self.deadlines.timers.fire(rows.unwatched(), due_us, most, |timer| {
             let Some((key, end_us)) = timer.split_last_chunk() else { return is_damaged = true };
             ends_us.push(u64::from_be_bytes(*end_us));
-            names.add(key, self.layout.locate(u64::from_be_bytes(*end_us)).0);
+            names.add(|name| layout::put_name(key, self.layout.locate(u64::from_be_bytes(*end_us)).0, name));
         })?;
         if is_damaged { Err(damaged()) } else { Ok((names, ends_us)) }
     }
 
     pub fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let memo;
-        (self.singles_until_us, memo) = layout::open_memo(from.memo)?;
+        (self.singles_until_us, memo) = older_rows::read_memo(from.memo)?;
         (self.deadlines, self.slot) = Deadlines::restore(Restore { memo, ..from })?;
         Ok(())
     }
 
     pub fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        let ((singles_until_us, memo), portion) = (layout::open_memo(from.memo)?, from.portion);
+        let ((singles_until_us, memo), portion) = (older_rows::read_memo(from.memo)?, from.portion);
         self.singles_until_us = self.singles_until_us.max(singles_until_us);
         let adopt = |timer: &[u8]| portion.has_key(key_of_row(timer)).then(|| timer.to_vec());
         self.deadlines.inherit(Bequest { memo, ..from }, adopt)
     }
 
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        Ok(layout::write_memo(self.singles_until_us, &self.deadlines.cut(state)?))
+        Ok(older_rows::write_memo(self.singles_until_us, &self.deadlines.cut(state)?))
     }
 }
