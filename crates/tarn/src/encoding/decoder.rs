@@ -2,12 +2,12 @@
 //!
 //! It accepts the same bytes as bincode's decoder, which has no hook for the two things that make this one quicker. A list
 //! of numbers is copied whole, where serde would push one element at a time. And bytes that end too soon can
-//! [escape](Fault::escape), so that no field has an error to pass up and a whole record's decoding is inlined.
+//! [escape](crate::fault::Fault::escape), so that no field has an error to pass up and a whole record's decoding is inlined.
 
 use super::readers::is_standard;
-use crate::fault::Fault;
 use serde::de::{self, DeserializeSeed, IntoDeserializer, Visitor};
 use std::fmt::Display;
+use std::marker::PhantomData;
 
 /// Why bytes are no value of a type. It is boxed, so that a result fits in a register.
 #[derive(Debug, thiserror::Error)]
@@ -30,22 +30,46 @@ fn refuse<T>(reason: &str) -> Result<T> {
 
 const TOO_SHORT: &str = "its bytes end too soon";
 
-/// If it `ESCAPES`, bytes that end too soon unwind to the nearest [`catch`](crate::fault::catch).
-#[derive(Clone, Copy)]
-pub(super) struct Decoder<'de, const ESCAPES: bool> {
-    pub rest: &'de [u8],
-    /// Makes the fault that escapes.
-    pub unfit: fn(&dyn Display) -> Fault,
+/// What a decoder does when its bytes end too soon.
+pub(super) trait Shortage {
+    fn report() -> Unreadable;
 }
 
-impl<'de, const ESCAPES: bool> Decoder<'de, ESCAPES> {
+/// It returns an error.
+pub(super) struct Refusing;
+
+impl Shortage for Refusing {
+    fn report() -> Unreadable {
+        de::Error::custom(TOO_SHORT)
+    }
+}
+
+/// It unwinds to the nearest [`catch`](crate::fault::catch).
+///
+/// Each `T` thereby has a decoder of its own. So the code for each of its parts has one caller, and is inlined there.
+pub(super) struct Escaping<T>(PhantomData<T>);
+
+impl<T> Shortage for Escaping<T> {
+    #[inline(always)]
+    fn report() -> Unreadable {
+        super::undecodable::<T>(&TOO_SHORT).escape()
+    }
+}
+
+pub(super) struct Decoder<'de, E> {
+    pub rest: &'de [u8],
+    shortage: PhantomData<E>,
+}
+
+impl<'de, E: Shortage> Decoder<'de, E> {
+    #[inline(always)]
+    pub fn new(bytes: &'de [u8]) -> Self {
+        Decoder { rest: bytes, shortage: PhantomData }
+    }
+
     #[inline(always)]
     fn take(&mut self, length: usize) -> Result<&'de [u8]> {
-        match self.rest.split_off(..length) {
-            Some(bytes) => Ok(bytes),
-            None if ESCAPES => (self.unfit)(&TOO_SHORT).escape(),
-            None => refuse(TOO_SHORT),
-        }
+        self.rest.split_off(..length).ok_or_else(E::report)
     }
 
     #[inline(always)]
@@ -103,7 +127,7 @@ macro_rules! return_numbers {
     )*};
 }
 
-impl<'de, const ESCAPES: bool> de::Deserializer<'de> for &mut Decoder<'de, ESCAPES> {
+impl<'de, E: Shortage> de::Deserializer<'de> for &mut Decoder<'de, E> {
     type Error = Unreadable;
 
     numbers! {
@@ -189,7 +213,7 @@ impl<'de, const ESCAPES: bool> de::Deserializer<'de> for &mut Decoder<'de, ESCAP
             return_numbers!(self, V: u8 u32 u64 i32 i64 f32 f64);
         }
         // A copy stays in registers throughout the list.
-        let (left, mut decoder) = (self.take_length()?, *self);
+        let (left, mut decoder) = (self.take_length()?, Decoder::<E>::new(self.rest));
         let list = visitor.visit_seq(Parts { decoder: &mut decoder, left });
         self.rest = decoder.rest;
         list
@@ -222,12 +246,12 @@ impl<'de, const ESCAPES: bool> de::Deserializer<'de> for &mut Decoder<'de, ESCAP
 }
 
 /// The elements, entries or fields that are left of a value.
-struct Parts<'a, 'de, const ESCAPES: bool> {
-    decoder: &'a mut Decoder<'de, ESCAPES>,
+struct Parts<'a, 'de, E: Shortage> {
+    decoder: &'a mut Decoder<'de, E>,
     left: usize,
 }
 
-impl<'de, const ESCAPES: bool> de::SeqAccess<'de> for Parts<'_, 'de, ESCAPES> {
+impl<'de, E: Shortage> de::SeqAccess<'de> for Parts<'_, 'de, E> {
     type Error = Unreadable;
 
     #[inline(always)]
@@ -243,7 +267,7 @@ impl<'de, const ESCAPES: bool> de::SeqAccess<'de> for Parts<'_, 'de, ESCAPES> {
     }
 }
 
-impl<'de, const ESCAPES: bool> de::MapAccess<'de> for Parts<'_, 'de, ESCAPES> {
+impl<'de, E: Shortage> de::MapAccess<'de> for Parts<'_, 'de, E> {
     type Error = Unreadable;
 
     #[inline]
@@ -262,7 +286,7 @@ impl<'de, const ESCAPES: bool> de::MapAccess<'de> for Parts<'_, 'de, ESCAPES> {
     }
 }
 
-impl<'de, const ESCAPES: bool> de::EnumAccess<'de> for &mut Decoder<'de, ESCAPES> {
+impl<'de, E: Shortage> de::EnumAccess<'de> for &mut Decoder<'de, E> {
     type Error = Unreadable;
     type Variant = Self;
 
@@ -273,7 +297,7 @@ impl<'de, const ESCAPES: bool> de::EnumAccess<'de> for &mut Decoder<'de, ESCAPES
     }
 }
 
-impl<'de, const ESCAPES: bool> de::VariantAccess<'de> for &mut Decoder<'de, ESCAPES> {
+impl<'de, E: Shortage> de::VariantAccess<'de> for &mut Decoder<'de, E> {
     type Error = Unreadable;
 
     #[inline]

@@ -42,7 +42,7 @@ pub(crate) use walk::{has_hash_map, shape_of, shape_of_key, shape_with};
 use crate::fault::{Fault, Result, catch};
 use bincode::Options;
 use cursors::Room;
-use decoder::Decoder;
+use decoder::{Decoder, Escaping, Refusing, Shortage};
 use serde::Serialize;
 use serde::de::{Deserialize, DeserializeOwned};
 use sorted::{Sorting, write_sorted};
@@ -125,18 +125,26 @@ pub(crate) fn encode_measured<T: Serialize>(value: &T, measure: Measure, bytes: 
 
 #[inline]
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    decode_whole::<T, false>(bytes)
+    decode_whole::<T, Refusing>(bytes)
 }
 
 /// A faster [`decode`], for a caller under [`catch`]: bytes that end too soon unwind to there.
 #[inline(always)]
 pub(crate) fn decode_or_escape<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    decode_whole::<T, true>(bytes)
+    let mut value = None;
+    decode_into(bytes, &mut value).map(|()| value.expect("it has been decoded"))
+}
+
+/// The same, but it makes the value in an empty `place`, from which nothing need copy it.
+#[inline(never)]
+pub(crate) fn decode_into<T: DeserializeOwned>(bytes: &[u8], place: &mut Option<T>) -> Result<()> {
+    *place = Some(decode_whole::<T, Escaping<T>>(bytes)?);
+    Ok(())
 }
 
 #[inline(always)]
-fn decode_whole<T: DeserializeOwned, const ESCAPES: bool>(bytes: &[u8]) -> Result<T> {
-    let mut decoder = Decoder::<ESCAPES> { rest: bytes, unfit: undecodable::<T> };
+fn decode_whole<T: DeserializeOwned, E: Shortage>(bytes: &[u8]) -> Result<T> {
+    let mut decoder = Decoder::<E>::new(bytes);
     match T::deserialize(&mut decoder) {
         Ok(_) if !decoder.rest.is_empty() => Err(undecodable::<T>(&"bytes are left over")),
         decoded => decoded.map_err(|error| undecodable::<T>(&error)),
@@ -146,7 +154,7 @@ fn decode_whole<T: DeserializeOwned, const ESCAPES: bool>(bytes: &[u8]) -> Resul
 /// Decodes over an old value, whose buffers are used again.
 #[inline]
 pub(crate) fn decode_over<T: DeserializeOwned>(bytes: &[u8], value: &mut T) -> Result<()> {
-    let mut decoder = Decoder::<false> { rest: bytes, unfit: undecodable::<T> };
+    let mut decoder = Decoder::<Refusing>::new(bytes);
     Deserialize::deserialize_in_place(&mut decoder, value).map_err(|error| undecodable::<T>(&error))
 }
 

@@ -9,8 +9,8 @@ use super::Operator;
 use super::stamps::Stamper;
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
-    Data, afresh, decode_or_escape, encode_checked, encode_measured, is_doubtful, measure, put_field, put_number,
-    take_field, take_number,
+    Data, afresh, decode_into, decode_or_escape, encode_checked, encode_measured, is_doubtful, measure, put_field,
+    put_number, take_field, take_number,
 };
 use crate::fault::{Fault, Result, catch};
 use crate::fusion::{Held, Receiver};
@@ -229,12 +229,9 @@ impl<T: Data> Inlet for Rc<Pipe<T>> {
     fn emit_arrivals(&self, step: &mut Step<'_>, arrivals: &[Arrival]) -> Result<()> {
         for Arrival { tag, frame, span } in arrivals {
             let bytes = &step.input.frames[*frame].1[span.clone()];
-            self.emit_decoded(
-                step,
-                *tag,
-                &mut Held::new(decode_or_escape(bytes)?),
-                Some(&|| decode_or_escape(bytes).ok()),
-            )?;
+            let mut record = Held(None);
+            decode_into(bytes, &mut record.0)?;
+            self.emit_decoded(step, *tag, &mut record, Some(&|| decode_or_escape(bytes).ok()))?;
         }
         Ok(())
     }
