@@ -10,7 +10,8 @@ use super::values::Slot;
 use super::{Bequest, Operator, Order, Pipes, Restore};
 use crate::collections::allowance::Allowance;
 use crate::encoding::{Data, decode, decode_over, encode_checked};
-use crate::fault::Result;
+use crate::fault::{Result, catch};
+use crate::fusion::Held;
 use crate::packed::Packed;
 use crate::pipe::Tag;
 use crate::queryable::Inspection;
@@ -223,7 +224,7 @@ impl<V: Data, A: Accumulator<V>> Queues<V, A> {
 impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Operator for RollingAggregates<T, V, A, F> {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let count = self.sorter.admit(step, &mut self.pipes.input, &self.pipes.side, &self.value_of)?;
-        let mut output = self.pipes.output.write();
+        let mut released_count = 0;
         self.sorter.release(step, count, |step, Batch { peers, records }| {
             let (head_rows, mut records) =
                 (self.queues.find_heads(&mut step.rows, step.keys, peers)?, records.drain(..));
@@ -231,12 +232,16 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
                 let (key, own) = (step.keys.bytes(key), &records.as_slice()[..count]);
                 let aggregates = self.queues.add(&mut step.rows, row, key, time_us, own)?;
                 for (aggregates, (tag, record, _)) in std::iter::repeat_n(aggregates, count).zip(&mut records) {
-                    output.push(tag, Rolling { record, aggregates });
+                    catch(|| self.pipes.output.emit(step, tag, &mut Held::new(Rolling { record, aggregates })))
+                        .map_err(|fault| step.stop_at(fault))?;
                 }
+                // Or else its own writes would be noted as those of the later stage's last record.
+                step.rows.end_undo();
+                released_count += count;
             }
             Ok(())
         })?;
-        let allowance = Allowance::after_writing(step, output.batch.len());
+        let allowance = Allowance::after_writing(step, released_count);
         self.queues.purge(step, self.sorter.deadlines.passed_us(), allowance)
     }
 

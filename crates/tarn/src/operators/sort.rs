@@ -10,7 +10,8 @@ use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Order, Pipes, Restore};
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{Data, afresh, decode, encode_checked};
-use crate::fault::{Fault, Result};
+use crate::fault::{Fault, Result, catch};
+use crate::fusion::Held;
 use crate::lineage::Lineage;
 use crate::packed::Packed;
 use crate::pipe::{Pipe, Rank, Reader, Tag};
@@ -257,13 +258,13 @@ impl<T: Data + Timed, O: Data, F> Sort<T, O, F> {
 impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort<T, O, F> {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let count = self.sorter.admit(step, &mut self.pipes.input, &self.pipes.side, &self.tie_break)?;
-        let mut output = self.pipes.output.write();
-        self.sorter.release(step, count, |_, batch| {
+        self.sorter.release(step, count, |step, batch| {
             for peers in batch.records.chunk_by_mut(|(one, ..), (other, ..)| one.key.index() == other.key.index()) {
                 peers.sort_by(|(.., one), (.., other)| one.cmp(other));
             }
-            batch.records.drain(..).for_each(|(tag, record, _)| output.push(tag, record));
-            Ok(())
+            let mut records = batch.records.drain(..);
+            catch(|| records.try_for_each(|(tag, record, _)| self.pipes.output.emit(step, tag, &mut Held::new(record))))
+                .map_err(|fault| step.stop_at(fault))
         })
     }
 
