@@ -5,7 +5,7 @@
 //! again, so a replay need not have the same ones. There are few, since one that has left the processor's cache saves nothing.
 
 use std::any::Any;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
 use tarn_state::same_bytes;
 
@@ -15,6 +15,10 @@ const ENCODED_BYTES_MAX: usize = 3 << 20;
 const MEMORY_DIVISOR: usize = 512;
 /// What even an empty value counts as.
 const OVERHEAD_BYTES: usize = 64;
+/// A stage that finds less than a third of so many values here rests for that many times as long. Otherwise, where no key is
+/// hot, values that come and go would cost a tenth more.
+const TRIAL_VALUES: u32 = 16 << 10;
+const RESTED_TRIALS: u32 = 31;
 
 thread_local!(static TABLE: RefCell<Table> = RefCell::new(Table::new()));
 
@@ -22,6 +26,9 @@ thread_local!(static TABLE: RefCell<Table> = RefCell::new(Table::new()));
 pub(super) struct HotValues {
     hasher: foldhash::quality::RandomState,
     size_bytes_max: usize,
+    /// How many values it has looked for since its last trial began, and how many of those it found.
+    sought: Cell<u32>,
+    found: Cell<u32>,
 }
 
 struct Table {
@@ -50,23 +57,40 @@ struct Entry<S: ?Sized> {
 impl HotValues {
     pub fn new(worker_memory_bytes: usize) -> HotValues {
         let size_bytes_max = ENCODED_BYTES_MAX.min(worker_memory_bytes / MEMORY_DIVISOR);
-        HotValues { hasher: Default::default(), size_bytes_max }
+        HotValues { hasher: Default::default(), size_bytes_max, sought: Cell::new(0), found: Cell::new(0) }
     }
 
     /// Makes `value` what decoding `stored` would give, if it has that.
     pub fn take<S: 'static>(&self, key: &[u8], stored: &[u8], value: &mut S) -> bool {
+        let is_worthwhile = self.sought.get() == TRIAL_VALUES && self.found.get() >= TRIAL_VALUES / 3;
+        if is_worthwhile || self.sought.get() == (1 + RESTED_TRIALS) * TRIAL_VALUES {
+            self.sought.set(0);
+            self.found.set(0);
+        }
+        self.sought.update(|sought| sought + 1);
+        if self.is_resting() {
+            return false;
+        }
         let hash = self.hasher.hash_one(key);
         let take = |table: &mut Table| {
             let entry = table.entry_of(hash).filter(|entry| !entry.is_lent && same_bytes(&entry.encoded, stored))?;
             std::mem::swap(entry.value.downcast_mut()?, value);
             entry.is_lent = true;
+            self.found.update(|found| found + 1);
             Some(())
         };
         TABLE.with_borrow_mut(take).is_some()
     }
 
+    fn is_resting(&self) -> bool {
+        self.sought.get() > TRIAL_VALUES
+    }
+
     /// May take the `value` that is now `stored`, and leave any other in its stead.
     pub fn offer<S: Default + 'static>(&self, key: &[u8], stored: &[u8], value: &mut S) {
+        if self.is_resting() {
+            return;
+        }
         let hash = self.hasher.hash_one(key);
         TABLE.with_borrow_mut(|table| {
             let number = hash as usize % PLACES;
@@ -129,6 +153,20 @@ mod tests {
         assert!(!HotValues::new(1 << 30).take(b"key", b"seven", &mut value));
         assert!(hot.take(b"key", b"seven", &mut value) && value == 7);
         assert!(!hot.take(b"key", b"seven", &mut value), "a stage that failed may have changed it");
+    }
+
+    #[test]
+    fn a_stage_with_no_hot_key_rests_and_then_tries_again() {
+        let hot = HotValues::new(1 << 30);
+        let is_found = |key: &u32| {
+            let is_found = hot.take(&key.to_le_bytes(), b"zero", &mut 0u8);
+            hot.offer(&key.to_le_bytes(), b"zero", &mut 0u8);
+            is_found
+        };
+        assert_eq!((0..TRIAL_VALUES).filter(is_found).count(), 0);
+        let found_of = |count: u32| (0..count).map(|_| u32::MAX).filter(is_found).count() as u32;
+        assert_eq!(found_of(RESTED_TRIALS * TRIAL_VALUES), 0);
+        assert_eq!(found_of(3 * TRIAL_VALUES), 3 * TRIAL_VALUES - 2);
     }
 
     #[test]
