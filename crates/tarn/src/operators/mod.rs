@@ -9,7 +9,6 @@ mod caller;
 mod calls;
 pub(crate) mod deadlines;
 mod hold;
-mod hot_values;
 pub(crate) mod join;
 mod lanes;
 pub(crate) mod lookup;
