@@ -75,9 +75,7 @@ impl<S: Data + Default> Values<S> {
         let new_rows = step.keys.rows_from(self.migrated_count);
         self.migrated_count += new_rows.len();
         self.migration.convert(step.rows.unwatched(), new_rows)?;
-        // Spare values are kept for their buffers, but not so many that one great step holds memory for good.
-        let count = step.keys.repeated_count();
-        self.repeated.resize_with(self.repeated.len().clamp(count, 2 * count + 64), Default::default);
+        self.repeated.resize_with(self.repeated.len().max(step.keys.repeated_count()), Default::default);
         Ok(())
     }
 
@@ -141,6 +139,9 @@ impl<S: Data + Default> Values<S> {
 
     pub fn end_step(&mut self, rows: &mut Rows<'_>) -> Result<()> {
         self.migrated_count = 0;
+        // Spare values are kept for their buffers, but not so many that one great step holds memory for good.
+        let last_used = self.repeated.iter().rposition(|(row, _)| row.is_some());
+        self.repeated.truncate(2 * last_used.unwrap_or(0) + 64);
         for (row, value) in &mut self.repeated {
             if let Some(row) = row.take().filter(|_| self.undo_count.is_none()) {
                 self.slot.keep(rows, row, value)?;
