@@ -119,11 +119,6 @@ impl<'a> Rows<'a> {
         self.state.get(row, slot)
     }
 
-    #[inline]
-    pub fn key(&self, row: Row) -> &[u8] {
-        self.state.key(row)
-    }
-
     /// Sets a slot, or with `None` clears it.
     #[inline]
     pub fn put(&mut self, row: Row, slot: u8, value: Option<&[u8]>) {

@@ -126,11 +126,6 @@ impl State {
         self.cache.arena.prefetch(self.cache.handles.address_of(row), 0..self.usual_row_bytes);
     }
 
-    /// The memory of the pool that it belongs to.
-    pub fn pool_bytes(&self) -> usize {
-        self.account.pool.budget_bytes()
-    }
-
     /// Counts the step's different rows from zero, in the order in which they were first resolved.
     #[inline]
     pub fn place_in_step(&self, row: Row) -> usize {

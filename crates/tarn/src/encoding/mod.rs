@@ -28,7 +28,7 @@ pub(crate) use probe::{
     Finding, UNEVEN, finding, has_steady_bytes, is_doubtful, is_in_hash_order, may_have_hash_table, read_back,
     reads_hash_table, take_type_in_hash_order,
 };
-pub(crate) use readers::{is_foreign, is_worth_keeping_decoded};
+pub(crate) use readers::is_foreign;
 pub(crate) use rendering::{Rendered, noting_unordered, standing_in, write_stand_in};
 pub(crate) use samples::Samples;
 pub use self_describing::SelfDescribing;

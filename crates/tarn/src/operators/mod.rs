@@ -8,7 +8,6 @@ pub(crate) mod broadcast;
 mod caller;
 pub(crate) mod deadlines;
 mod hold;
-mod hot_values;
 pub(crate) mod join;
 pub(crate) mod lookup;
 mod losses;

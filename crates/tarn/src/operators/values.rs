@@ -1,17 +1,16 @@
 //! One stage's slot of each row, as typed values.
 //!
 //! A key that a step mentions once is decoded into a scratch value and written straight back. One that it mentions
-//! again stays decoded until the step ends, so a hot key costs one decoding a step however many records it has. What
-//! a stage sees in the next step is always what a standby would see, even of a [hot value](super::hot_values).
+//! again stays decoded until the step ends, so a hot key costs one decoding a step however many records it has. No
+//! value is kept from one step to the next: what a stage sees is always what a standby would see.
 //!
 //! Only what has been written can be undone. So with dead letters, a value that stays decoded is also written after each
 //! record, and is decoded again if any record has failed since.
 
-use super::hot_values::HotValues;
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
     Data, decode, decode_over, encode, encode_measured, has_steady_bytes, is_doubtful, is_foreign, is_in_hash_order,
-    is_worth_keeping_decoded, measure, read_back, reads_hash_table,
+    measure, read_back, reads_hash_table,
 };
 use crate::fault::{Fault, Result};
 use crate::migration::Migration;
@@ -50,9 +49,6 @@ pub(super) struct Slot {
     /// Whether any value with the default's fingerprint is the default.
     has_steady_default: bool,
     buffer: Vec<u8>,
-    /// Whether values may stay decoded from step to step, and from the first step on, where they do.
-    may_be_hot: bool,
-    hot: Option<HotValues>,
 }
 
 impl<S: Data + Default> Values<S> {
@@ -76,9 +72,6 @@ impl<S: Data + Default> Values<S> {
     pub fn begin_step(&mut self, step: &mut Step<'_>) -> Result<()> {
         step.resolve_keys()?;
         self.undo_count = step.dead_letters.and(self.undo_count.or(Some(step.rows.undo_count())));
-        if self.slot.may_be_hot {
-            self.slot.hot.get_or_insert_with(|| HotValues::new(step.rows.unwatched().pool_bytes()));
-        }
         let new_rows = step.keys.rows_from(self.migrated_count);
         self.migrated_count += new_rows.len();
         self.migration.convert(step.rows.unwatched(), new_rows)?;
@@ -106,14 +99,15 @@ impl<S: Data + Default> Values<S> {
         let (value, is_decoded) = match key.repeated {
             None => (self.scratch.get_or_insert_default(), false),
             Some(number) => {
-                self.forget_if_undone(rows);
+                if self.undo_count.is_some_and(|count| count != rows.undo_count()) {
+                    self.forget_decoded(rows);
+                }
                 let (row, value) = &mut self.repeated[number as usize];
                 (value, row.replace(key.row).is_some())
             }
         };
         if !is_decoded {
             match self.slot.value(rows, key.row) {
-                stored if self.slot.hot::<S>().is_some_and(|hot| hot.take(rows.key(key.row), stored, value)) => {}
                 // An old hash set would keep its room, and so give another order than a replay's, even with a fixed hasher.
                 stored if self.slot.has_hash_table => *value = decode(stored)?,
                 stored => decode_over(stored, value)?,
@@ -122,13 +116,10 @@ impl<S: Data + Default> Values<S> {
         Ok(value)
     }
 
-    #[inline]
-    fn forget_if_undone(&mut self, rows: &Rows<'_>) {
-        if self.undo_count.is_some_and(|count| count != rows.undo_count()) {
-            std::hint::cold_path();
-            self.repeated.iter_mut().for_each(|(row, _)| *row = None);
-            self.undo_count = Some(rows.undo_count());
-        }
+    #[cold]
+    fn forget_decoded(&mut self, rows: &Rows<'_>) {
+        self.repeated.iter_mut().for_each(|(row, _)| *row = None);
+        self.undo_count = Some(rows.undo_count());
     }
 
     /// The key's value as a standby would have it, for a trial to decode afresh in each run. A clone would keep the
@@ -142,26 +133,18 @@ impl<S: Data + Default> Values<S> {
     #[inline]
     pub fn close(&mut self, rows: &mut Rows<'_>, key: Resolved) -> Result<()> {
         let value = match key.repeated {
-            None => self.scratch.as_mut(),
-            Some(number) => self.undo_count.map(|_| &mut self.repeated[number as usize].1),
+            None => self.scratch.as_ref(),
+            Some(number) => self.undo_count.map(|_| &self.repeated[number as usize].1),
         };
-        let Some(value) = value else { return Ok(()) };
-        self.slot.keep(rows, key.row, value)?;
-        if key.repeated.is_none() {
-            self.slot.set_aside(rows, key.row, value);
-        }
-        Ok(())
+        value.map_or(Ok(()), |value| self.slot.keep(rows, key.row, value))
     }
 
     pub fn end_step(&mut self, rows: &mut Rows<'_>) -> Result<()> {
         self.migrated_count = 0;
-        self.forget_if_undone(rows);
         for (row, value) in &mut self.repeated {
-            let Some(row) = row.take() else { continue };
-            if self.undo_count.is_none() {
+            if let Some(row) = row.take().filter(|_| self.undo_count.is_none()) {
                 self.slot.keep(rows, row, value)?;
             }
-            self.slot.set_aside(rows, row, value);
         }
         Ok(())
     }
@@ -173,7 +156,6 @@ impl Slot {
             (is_doubtful::<S>(), reads_hash_table::<S>(), is_foreign::<S>());
         let mut slot = Slot { number, is_doubtful, has_hash_table, is_foreign, ..Slot::default() };
         slot.is_checked_by_changes = has_steady_bytes::<S>();
-        slot.may_be_hot = is_worth_keeping_decoded::<S>();
         let default = S::default();
         encode(&default, &mut slot.default)?;
         let has_unordered = measure(&default)?.may_have_unordered;
@@ -199,20 +181,6 @@ impl Slot {
     #[inline(always)]
     pub fn value<'a>(&'a self, rows: &'a Rows<'_>, row: Row) -> &'a [u8] {
         rows.get(row, self.number).unwrap_or(&self.default)
-    }
-
-    /// Most types are spared the compiling of all that.
-    #[inline(always)]
-    fn hot<S>(&self) -> Option<&HotValues> {
-        if const { std::mem::needs_drop::<S>() } { self.hot.as_ref() } else { None }
-    }
-
-    /// The step is done with a value, which is as its row has it.
-    #[inline(always)]
-    fn set_aside<S: Data + Default>(&self, rows: &Rows<'_>, row: Row, value: &mut S) {
-        if let Some(hot) = self.hot::<S>() {
-            hot.offer(rows.key(row), self.value(rows, row), value);
-        }
     }
 
     /// The value is noted even if it is unchanged, since its bytes may be the same in one process and not in another.
