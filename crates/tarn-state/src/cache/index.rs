@@ -53,27 +53,23 @@ impl Index {
         (hash.get() >> (u32::BITS - SHARD_BITS)) as usize & (self.shards.len() - 1)
     }
 
-    /// The next bucket too: that costs little, while waiting for it costs as much as finding twenty rows.
+    /// Starts loading the bucket that is so far from the hash's home.
     #[inline(always)]
-    pub fn prefetch(&self, hash: Hash) {
+    pub fn prefetch(&self, hash: Hash, distance: usize) {
         let shard = &self.shards[self.shard_of(hash)];
-        prefetch::stretch(shard.buckets.as_ptr().wrapping_add(shard.home(hash.get())).cast(), size_of::<Bucket>() + 1);
+        prefetch::stretch(shard.buckets.as_ptr().wrapping_add(shard.wrap(hash.get() as usize + distance)).cast(), 1);
     }
 
-    /// The first row with this hash, or else `otherwise`. It has no branch on which, since that cannot be predicted.
+    /// The first row with this hash, or else `otherwise`, if its home bucket can tell. It has no branch on which of the two,
+    /// since that cannot be predicted.
     #[inline(always)]
-    pub fn guess(&self, hash: Hash, otherwise: Address) -> Address {
+    pub fn guess(&self, hash: Hash, otherwise: Address) -> Option<Address> {
         let shard = &self.shards[self.shard_of(hash)];
-        let mut number = shard.home(hash.get());
-        loop {
-            let bucket = &shard.buckets[number];
-            let Places(found) = bucket.places_of(hash.get());
-            if found | bucket.places_of(EMPTY).0 != 0 {
-                let address = bucket.addresses[found.trailing_zeros() as usize % BUCKET_PLACES];
-                return std::hint::select_unpredictable(found != 0, address, otherwise);
-            }
-            number = shard.wrap(number + 1);
-        }
+        let bucket = &shard.buckets[shard.home(hash.get())];
+        let Places(found) = bucket.places_of(hash.get());
+        let address = bucket.addresses[found.trailing_zeros() as usize % BUCKET_PLACES];
+        (found | bucket.places_of(EMPTY).0 != 0)
+            .then(|| std::hint::select_unpredictable(found != 0, address, otherwise))
     }
 
     /// The first row with this hash that `is_wanted`.
@@ -276,7 +272,8 @@ mod tests {
                 }
                 for &(hash, address) in model.iter().take_while(|_| turn % (rows_max / 100) == 0) {
                     assert_eq!(index.find(hash, |other| other == address), Some(address));
-                    assert_eq!(Some(index.guess(hash, Address(u32::MAX))), index.find(hash, |_| true));
+                    let guess = index.guess(hash, Address(u32::MAX));
+                    assert!(guess.is_none() || guess == index.find(hash, |_| true));
                 }
                 assert_eq!(index.rows(), model.len());
             }

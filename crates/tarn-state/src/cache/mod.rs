@@ -51,21 +51,34 @@ impl Cache {
     #[inline(always)]
     pub fn prepare(&self, key: &[u8]) -> Hash {
         let hash = self.hash(key);
-        self.index.prefetch(hash);
+        self.index.prefetch(hash, 0);
         hash
     }
 
     /// Starts loading the part of the index that moving or removing this row will change.
     #[inline]
     pub fn prepare_to_move(&self, address: Address) {
-        self.prepare(self.arena.row(address).key());
+        self.index.prefetch(self.prepare(self.arena.row(address).key()), 1);
     }
 
-    /// Where the row with this hash probably is, for prefetching. If there is none it gives the `last` guess again, which is
-    /// loading already.
+    /// For each of a batch of [prepared](Cache::prepare) hashes, gives `prefetch` its place in the batch and where its row
+    /// probably is. For a key with no row that may be the last address again, which is loading already.
     #[inline(always)]
-    pub fn guess(&self, hash: Hash, last: Address) -> Address {
-        self.index.guess(hash, last)
+    pub fn guess_rows(&self, hashes: &[Hash], prefetch: impl Fn(usize, Address)) {
+        let (mut address, mut deferred, mut deferred_count) = (Address::default(), [0u8; BATCH_KEYS], 0);
+        for (place, hash) in (0u8..).zip(hashes) {
+            if let Some(guess) = self.index.guess(*hash, address) {
+                address = guess;
+                prefetch(place.into(), address);
+            } else {
+                self.index.prefetch(*hash, 1);
+                self.index.prefetch(*hash, 2);
+                (deferred[deferred_count], deferred_count) = (place, deferred_count + 1);
+            }
+        }
+        for place in deferred[..deferred_count].iter().map(|place| usize::from(*place)) {
+            self.index.find(hashes[place], |_| true).into_iter().for_each(|address| prefetch(place, address));
+        }
     }
 
     #[inline(always)]

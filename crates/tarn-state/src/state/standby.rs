@@ -81,19 +81,17 @@ impl State {
     }
 
     pub(super) fn apply_records(&mut self, mut records: &[u8], stored: Stored) -> Result<()> {
-        let mut batch = Vec::with_capacity(BATCH_KEYS);
+        let (mut batch, mut hashes) = (Vec::with_capacity(BATCH_KEYS), [Hash::MIN; BATCH_KEYS]);
         while !records.is_empty() {
             batch.clear();
             while batch.len() < BATCH_KEYS && !records.is_empty() {
                 let record = Record::take(&mut records).ok_or_else(cut_short)?;
-                batch.push((self.cache.prepare(record.key), record));
+                hashes[batch.len()] = self.cache.prepare(record.key);
+                batch.push(record);
             }
-            let mut address = Address::default();
-            for (hash, record) in &batch {
-                address = self.cache.guess(*hash, address);
-                self.prefetch_target(address, record);
-            }
-            for (hash, record) in &batch {
+            self.cache
+                .guess_rows(&hashes[..batch.len()], |place, address| self.prefetch_target(address, &batch[place]));
+            for (hash, record) in hashes.iter().zip(&batch) {
                 self.apply_record(*hash, record, stored)?;
             }
         }

@@ -45,11 +45,7 @@ impl State {
         let wanted_bytes =
             if self.usual_row_bytes <= LOADED_WHOLE_BYTES_MAX { self.usual_row_bytes } else { HEAD_BYTES };
         hashes.iter_mut().zip(keys).for_each(|(hash, key)| *hash = self.cache.prepare(key));
-        let mut address = Address::default();
-        for hash in &hashes[..keys.len()] {
-            address = self.cache.guess(*hash, address);
-            self.cache.arena.prefetch(address, 0..wanted_bytes);
-        }
+        self.cache.guess_rows(&hashes[..keys.len()], |_, address| self.cache.arena.prefetch(address, 0..wanted_bytes));
     }
 
     #[inline]
