@@ -247,7 +247,7 @@ fn a_self_describing_wrapper_leaves_no_trace() {
     assert_eq!(resolve(own.clone(), own, b"\x02\x0ahello"), Ok(Some(note.clone())));
 
     let mut stored = Vec::new();
-    assert!(crate::encoding::as_stored(&note, &mut stored).is_ok_and(|stored| stored == note));
+    assert!(crate::encoding::Keeper::new().as_stored(&note, &mut stored).is_ok_and(|(stored, _)| stored == note));
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
