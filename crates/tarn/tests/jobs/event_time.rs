@@ -247,8 +247,15 @@ fn a_window_with_no_watermark_or_no_length_is_refused() {
 #[test]
 fn a_joins_great_bucket_goes_over_many_steps_and_matches_nothing_meanwhile() -> Outcome {
     let (job, watermarks) = (Job::new("test"), Watermarks::lagging(us(0)));
-    let (pairs, _) =
-        keyed(&job, "left", watermarks).interval_join("join", keyed(&job, "right", watermarks), us(5), us(5));
+    // Each of these fills a page, and so has a row of its own.
+    let enlarge = |Event(key, time_us), _: &mut tarn::Context<u8>| Window {
+        key,
+        start_us: 0,
+        end_us: time_us + 1,
+        value: " ".repeat(1024),
+    };
+    let large = keyed(&job, "left", watermarks).map("enlarge", enlarge);
+    let (pairs, _) = large.interval_join("join", keyed(&job, "right", watermarks), us(5), us(5));
     pairs.sink("out", Json);
     let mut run = TestRun::with_faults(job, 1, 0)?;
     send(&mut run, "left", [Event(0, 1); 10_000]);

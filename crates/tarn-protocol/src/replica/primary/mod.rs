@@ -17,6 +17,7 @@ mod sent_log;
 mod sink;
 mod standbys;
 mod stepping;
+mod tails;
 mod takeover;
 mod trade;
 mod watermarks;
@@ -72,6 +73,8 @@ pub(crate) struct Primary {
     standstill: Standstill,
     /// If a later task goes by event time.
     promises: Option<Promises>,
+    /// The last tick and the frontier as of its last poll, unless anything has happened to it since.
+    polled_at: Option<(Tick, Tick)>,
 }
 
 enum Phase {
@@ -142,10 +145,12 @@ impl Primary {
             cuts: Cuts::default(),
             standstill: Standstill::default(),
             promises: cx.driver.has_watermarks(role.task).then(|| Promises::new(promised)),
+            polled_at: None,
         }
     }
 
     pub fn follow_assignment(&mut self, cx: &mut Cx) {
+        self.polled_at = None;
         self.inputs.follow_assignment(cx);
         let replaced = self.outputs.follow_assignment(cx);
         self.standbys.follow_assignment(cx, self.log.first());
@@ -154,6 +159,7 @@ impl Primary {
     }
 
     pub fn handle(&mut self, cx: &mut Cx, sender: WorkerId, from: TaskId, body: Body) {
+        self.polled_at = None;
         match body {
             Body::Frames(frames) => self.on_frames(cx, from, frames),
             Body::Ack(ack) => self.on_ack(cx, from, ack),
@@ -168,6 +174,7 @@ impl Primary {
             Body::FromStandby(FromStandby::Pieces { receipt, lacks_room }) => {
                 self.standbys.on_pieces_receipt(sender, receipt, lacks_room);
             }
+            Body::AtCut(tick, word) => self.on_at_cut(cx, from, tick, word),
             Body::ToStandby(_) => {}
         }
     }
@@ -198,6 +205,7 @@ impl Primary {
     }
 
     pub fn on_event(&mut self, cx: &mut Cx, event: Event) {
+        self.polled_at = None;
         match event {
             Event::Unarchived { channel, first, frames, .. } => self.outputs.on_unarchived(cx, channel, first, frames),
             Event::ReadAfterSeal(..) => self.establish_seal(cx),
@@ -212,6 +220,13 @@ impl Primary {
     /// Takes a step or a few if it `has_turn`, and sends what is ready. Returns whether there is more to do at once, or else why the
     /// job must stop.
     pub fn poll(&mut self, cx: &mut Cx, has_turn: bool) -> Result<bool, String> {
+        let ticks = Some((cx.shared.heard, cx.shared.frontier));
+        if std::mem::replace(&mut self.polled_at, ticks) == ticks
+            && !cx.driver.is_step_time()
+            && self.awaits_only_news()
+        {
+            return Ok(false);
+        }
         self.finish_gathering(cx);
         self.advance_seal(cx);
         let busy = match self.phase {
@@ -229,6 +244,11 @@ impl Primary {
         };
         self.pass_on(cx)?;
         Ok(busy)
+    }
+
+    /// Whether it needs no poll between its steps until it is told something. Debts are settled by another task's news.
+    fn awaits_only_news(&self) -> bool {
+        self.is_live() && self.debts.free_end() == u64::MAX && self.sink.as_ref().is_none_or(|sink| !sink.is_preparing)
     }
 
     fn pass_on(&mut self, cx: &mut Cx) -> Result<(), String> {
@@ -249,6 +269,7 @@ impl Primary {
             self.feed_early_changes(cx);
             self.review_joining(cx);
         }
+        self.review_held_cut(cx);
         self.standbys.send_pieces(cx);
         self.outputs.shed(cx, self.cuts.none_recorded() && !cx.shared.record.has_cut());
         let safe_end = self.committable_end(cx.config());
@@ -265,6 +286,7 @@ impl Primary {
 
     /// Sends what has been put off, and asks after what is overdue.
     pub fn sweep(&mut self, cx: &mut Cx) {
+        self.polled_at = None;
         self.inputs.sweep(cx);
         self.outputs.sweep(cx);
         self.standbys.sweep(cx);
@@ -288,6 +310,11 @@ impl Primary {
         }
     }
 
+    /// Whether the ledger has yet to be given a step below `tick`.
+    pub fn owes_ledger_below(&self, tick: Tick) -> bool {
+        self.to_ledger < self.shared_end() && self.log.get(self.to_ledger).is_none_or(|step| step.tick < tick)
+    }
+
     /// The next of the steps that the ledger has not been given, about `limit_bytes` of them.
     pub fn take_for_ledger(&mut self, limit_bytes: usize) -> Option<Steps> {
         let end = self.shared_end();
@@ -297,6 +324,6 @@ impl Primary {
     }
 
     pub fn on_in_ledger(&mut self, end: u64) {
-        self.in_ledger = self.in_ledger.max(end);
+        (self.in_ledger, self.polled_at) = (self.in_ledger.max(end), None);
     }
 }

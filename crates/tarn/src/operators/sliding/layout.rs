@@ -4,7 +4,6 @@
 //! do. Such *single* rows stay as they are until their block is first used, and then all move into it.
 
 use super::block::{BLOCK_WINDOWS_MAX, damaged, take_span};
-use crate::encoding::append;
 use crate::fault::Result;
 use crate::windowed::Windows;
 use std::ops::RangeInclusive;
@@ -66,13 +65,6 @@ impl Layout {
 #[inline]
 pub(super) fn suffix(block_us: u64) -> [u8; 8] {
     (block_us | BLOCK_BIT).to_be_bytes()
-}
-
-/// Appends the name of a block's row.
-#[inline]
-pub(super) fn put_name(key: &[u8], block_us: u64, bytes: &mut Vec<u8>) {
-    append(key, bytes);
-    bytes.extend(suffix(block_us));
 }
 
 /// The block that a row's name ends with, unless it is a single row.

@@ -5,9 +5,9 @@ use super::layout::{self, Layout};
 use crate::encoding::{Data, append};
 use crate::fault::Result;
 use crate::operators::deadlines::Deadlines;
-use crate::operators::row_names::RowNames;
 use crate::operators::windows::key_of_row;
 use crate::operators::{Bequest, Restore, older_rows};
+use crate::packed::Packed;
 use crate::rows::Rows;
 use tarn_state::{Row, State};
 
@@ -84,12 +84,12 @@ impl Store {
     }
 
     /// Fires up to `most` timers, and gives the block and the end of each one's window.
-    pub fn fire(&mut self, rows: &mut Rows<'_>, due_us: u64, most: usize) -> Result<(RowNames, Vec<u64>)> {
-        let (mut names, mut ends_us, mut is_damaged) = (RowNames::default(), Vec::new(), false);
+    pub fn fire(&mut self, rows: &mut Rows<'_>, due_us: u64, most: usize) -> Result<(Packed, Vec<u64>)> {
+        let (mut names, mut ends_us, mut is_damaged) = (Packed::default(), Vec::new(), false);
         self.deadlines.timers.fire(rows.unwatched(), due_us, most, |timer| {
             let Some((key, end_us)) = timer.split_last_chunk() else { return is_damaged = true };
             ends_us.push(u64::from_be_bytes(*end_us));
-            names.add(|name| layout::put_name(key, self.layout.locate(u64::from_be_bytes(*end_us)).0, name));
+            names.push([key, &layout::suffix(self.layout.locate(u64::from_be_bytes(*end_us)).0)]);
         })?;
         if is_damaged { Err(damaged()) } else { Ok((names, ends_us)) }
     }
