@@ -209,8 +209,9 @@ impl Stream {
         step: Duration,
         time_zone: Option<&str>,
         initial: Bound<'_, PyAny>,
-        (fold, merge): (Function, Option<Function>),
+        functions: (Function, Option<Function>),
     ) -> PyResult<WithLate> {
+        let (fold, merge) = functions;
         let windows = time_zone.into_iter().fold(tarn::Windows::sliding(length, step), tarn::Windows::time_zone);
         crate::timed::window(self.keyed()?, name, windows, &initial, fold, merge)
     }

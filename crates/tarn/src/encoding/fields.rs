@@ -35,6 +35,8 @@ pub(crate) fn put_field(field: &[u8], bytes: &mut Vec<u8>) {
 pub(crate) fn append(field: &[u8], bytes: &mut Vec<u8>) {
     match <&[u8; 8]>::try_from(field) {
         Ok(word) => bytes.extend_from_slice(word),
+        // The C library's masked load from an empty slice's dangling pointer is slow.
+        Err(_) if field.is_empty() => {}
         Err(_) => bytes.extend_from_slice(field),
     }
 }
