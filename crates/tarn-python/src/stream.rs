@@ -132,6 +132,10 @@ impl Stream {
         any_key!(self, it => if is_timed { it.timed_sink(stream, format) } else { it.sink(stream, format) })
     }
 
+    fn reply(&self, endpoint: &str, format: &Format) {
+        any_key!(self, it => it.reply_with(endpoint, Writing(format.clone())))
+    }
+
     fn sink_to_table(&self, name: &str, is_upsert: bool, writers: Option<u32>) {
         let table = if is_upsert { Table::upsert(name) } else { Table::insert(name) };
         any_key!(self, it => it.convert(row_of).sink_to_table(writers.into_iter().fold(table, Table::writers)))
@@ -179,6 +183,10 @@ impl Stream {
         Ok(self.keyed()?.reorder(name, first, number_of).into())
     }
 
+    fn features(&self, py: Python<'_>, name: &str, given: crate::features::Given) -> PyResult<Stream> {
+        crate::features::features(py, self.keyed()?, name, given)
+    }
+
     fn queryable(&self, kind: &str, collection: &crate::collections::Collection) -> PyResult<Stream> {
         Ok(collection.show_in(kind, self.keyed()?).into())
     }
@@ -201,8 +209,9 @@ impl Stream {
         step: Duration,
         time_zone: Option<&str>,
         initial: Bound<'_, PyAny>,
-        (fold, merge): (Function, Option<Function>),
+        functions: (Function, Option<Function>),
     ) -> PyResult<WithLate> {
+        let (fold, merge) = functions;
         let windows = time_zone.into_iter().fold(tarn::Windows::sliding(length, step), tarn::Windows::time_zone);
         crate::timed::window(self.keyed()?, name, windows, &initial, fold, merge)
     }

@@ -10,7 +10,6 @@ mod pages;
 
 use super::deadlines::Deadlines;
 use super::older_rows::{self, MARK};
-use super::row_names::RowNames;
 use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Pipes, Restore};
 use crate::collections::allowance::Allowance;
@@ -18,6 +17,7 @@ use crate::collections::chain::{self, Chain, NEVER, chain_name, put_chain_name};
 use crate::encoding::{Data, Keeper, decode};
 use crate::fault::Result;
 use crate::lineage::Lineage;
+use crate::packed::Packed;
 use crate::pipe::Tag;
 use crate::queryable::{Inspection, json};
 use crate::rows::Rows;
@@ -79,13 +79,13 @@ impl Buckets {
 
     /// The open pages of the buckets that each record must look in, one after another. Its own bucket is among them.
     fn find_pages(&self, step: &mut Step<'_>, records: impl Iterator<Item = Arrival>) -> Result<Vec<Row>> {
-        let mut names = RowNames::default();
+        let mut names = Packed::default();
         for (tag, (side, time_us)) in records {
             for bucket in self.covering(&self.within(side, time_us)) {
-                names.add(|name| put_chain_name(self.slot, step.keys.bytes(tag.key), &label(BOTH, bucket), name));
+                names.push_with(|name| put_chain_name(self.slot, step.keys.bytes(tag.key), &label(BOTH, bucket), name));
             }
         }
-        names.resolve(&mut step.rows)
+        step.rows.resolve_all(&names.slices()).map(<[Row]>::to_vec)
     }
 
     /// Gives `matched` each of the other side's records that `record` matches, and keeps it for those to come.
@@ -169,10 +169,10 @@ impl Buckets {
     /// watermark need not wait for that.
     fn remove_spent(&mut self, step: &mut Step<'_>, record_count: usize) -> Result<()> {
         let (watermark_us, mut allowance) = (self.deadlines.follow(step), Allowance::after_writing(step, record_count));
-        let mut pages = RowNames::default();
+        let mut pages = Packed::default();
         while let Some(name) = allowance.next_due(&mut self.deadlines.timers, &mut step.rows, watermark_us)? {
             if is_open_page(&name) {
-                pages.add(|bytes| bytes.extend(name));
+                pages.push([&name]);
                 continue;
             }
             let mut chain = Chain::open(step.rows.reborrow(), name)?;
@@ -181,7 +181,8 @@ impl Buckets {
                 self.deadlines.timers.set(watermark_us, chain.name());
             }
         }
-        pages.resolve(&mut step.rows)?.into_iter().for_each(|row| step.rows.put(row, ENGINE_SLOT, None));
+        let rows = step.rows.resolve_all(&pages.slices())?.to_vec();
+        rows.into_iter().for_each(|row| step.rows.put(row, ENGINE_SLOT, None));
         Ok(())
     }
 }

@@ -6,7 +6,7 @@
 //!
 //! Each value lies in the row after its length, and is decoded only if it is needed.
 
-use crate::encoding::{Data, Keeper, decode, put_field, take_field};
+use crate::encoding::{Data, Keeper, append, decode, put_field, take_field};
 use crate::fault::{Fault, Result};
 use std::ops::{Range, RangeInclusive};
 
@@ -60,7 +60,8 @@ impl<A: Data + Default> Block<A> {
     /// Becomes the block that `row` holds.
     pub fn read(&mut self, row: &[u8]) -> Result<()> {
         self.spans.clear();
-        row.clone_into(&mut self.bytes);
+        self.bytes.clear();
+        append(row, &mut self.bytes);
         self.fingerprint = 0;
         let mut rest = row;
         while !rest.is_empty() {

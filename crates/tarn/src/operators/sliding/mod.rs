@@ -13,13 +13,13 @@ mod tests;
 
 pub(crate) use query::show;
 
-use super::row_names::RowNames;
 use super::values::Slot;
 use super::windows::{key_of_row, take_timely};
 use super::{Bequest, Operator, Order, Pipes, Restore};
 use crate::encoding::{Data, afresh, decode, decode_key, encode};
 use crate::fault::{Result, catch};
 use crate::lineage::Lineage;
+use crate::packed::Packed;
 use crate::pipe::{Rank, Tag};
 use crate::step::Step;
 use crate::time::{Timed, time_of};
@@ -149,7 +149,9 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> S
                 self.store.expect_timers_after(ends_us[0]);
             }
             step.keep_alive();
-            for ((key, row), end_us) in names.iter().map(key_of_row).zip(names.resolve(&mut step.rows)?).zip(ends_us) {
+            for ((key, row), end_us) in
+                names.iter().map(key_of_row).zip(step.rows.resolve_all(&names.slices())?.to_vec()).zip(ends_us)
+            {
                 self.close_through(step, key, row, end_us)?;
             }
         }
@@ -186,7 +188,7 @@ fn plan_visits(
     records: impl ExactSizeIterator<Item = (Tag, RangeInclusive<u64>)>,
 ) -> Result<(Vec<Visit>, Vec<Row>)> {
     let mut groups = HashMap::with_capacity_and_hasher(records.len(), Default::default());
-    let (mut keys, mut visits, mut names) = (Vec::new(), Vec::with_capacity(2 * records.len()), RowNames::default());
+    let (mut keys, mut visits, mut names) = (Vec::new(), Vec::with_capacity(2 * records.len()), Packed::default());
     for (record, (tag, ends_us)) in records.enumerate() {
         keys.push(step.keys.bytes(tag.key));
         let group = *groups.entry(keys[record]).or_insert(record);
@@ -202,10 +204,10 @@ fn plan_visits(
     for (row, visits) in
         visits.chunk_by_mut(|one, next| (one.group, one.block_us) == (next.group, next.block_us)).enumerate()
     {
-        names.add(|name| layout::put_name(keys[visits[0].group], visits[0].block_us, name));
+        names.push([keys[visits[0].group], &layout::suffix(visits[0].block_us)]);
         visits.iter_mut().for_each(|visit| visit.row = row);
     }
-    Ok((visits, names.resolve(&mut step.rows)?))
+    Ok((visits, step.rows.resolve_all(&names.slices())?.to_vec()))
 }
 
 #[cold]
