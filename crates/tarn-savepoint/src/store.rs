@@ -34,7 +34,7 @@ impl Workspace {
     pub fn new(parent: &Path, memory_bytes: u64) -> Result<Workspace> {
         let dir = std::fs::create_dir_all(parent).and_then(|()| TempDir::with_prefix_in("tarn-savepoint-", parent));
         let dir = dir.with_context(|| format!("cannot make a temporary folder in {}", parent.display()))?;
-        Ok(Workspace { pool: Pool::new(memory_bytes as usize)?, dir })
+        Ok(Workspace { pool: Pool::new(memory_bytes as usize)?.for_bulk_loads(), dir })
     }
 
     pub fn dir(&self) -> &Path {
@@ -72,6 +72,10 @@ impl Store {
                 None => std::thread::sleep(Duration::from_millis(1)),
             }
         };
+        // Otherwise the job would begin by merging, and would upload and copy the state twice.
+        let has_spilled = state.stats().evictions > 0;
+        drop(state);
+        let snapshot = if has_spilled { snapshot.folded()? } else { snapshot };
         Ok(self.runtime.block_on(self.checkpoints.of(task).upload(task, self.tick, Tick::ZERO, &snapshot, part))?)
     }
 }

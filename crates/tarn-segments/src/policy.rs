@@ -17,6 +17,8 @@ use std::sync::Arc;
 const DEPTH_WANTED: usize = 20;
 /// Once folds go round, the average run covers half of the hashes.
 const RUNS_WANTED: usize = 2 * DEPTH_WANTED;
+/// A bulk load may have this many times as many.
+const BULK_LOAD_FACTOR: usize = 16;
 /// Obsolete rows may take this share of the disk, over the live ones. A byte that is overwritten then costs two more.
 const HIDDEN_PERCENT_WANTED: u64 = 25;
 /// Patches may take this share of the rows' size. A byte of a patch then costs twelve more.
@@ -83,14 +85,15 @@ fn excess(all: Sizes, budget: &Budget, factor: u64) -> (bool, bool) {
     (is_over(all.hidden_bytes(), hidden_bytes_max), is_over(all.patch_bytes, patch_bytes_max))
 }
 
-fn are_too_many(runs: &[Arc<Run>], factor: usize) -> bool {
+fn are_too_many(runs: &[Arc<Run>], budget: &Budget, factor: usize) -> bool {
+    let factor = if budget.is_bulk_load { factor * BULK_LOAD_FACTOR } else { factor };
     let depth: f64 = runs.iter().flat_map(|run| &run.slices).map(|slice| Hashes::ALL.fraction_in(slice.hashes)).sum();
     depth.round() as usize > factor * DEPTH_WANTED || runs.len() > factor * RUNS_WANTED
 }
 
 /// If this is true, [`next`] has a plan.
 pub(crate) fn is_behind(view: &View, budget: &Budget) -> bool {
-    are_too_many(&view.runs[1..], BEHIND_FACTOR as usize)
+    are_too_many(&view.runs[1..], budget, BEHIND_FACTOR as usize)
         || excess(sizes_in(&view.runs, Hashes::ALL), budget, BEHIND_FACTOR) != (false, false)
 }
 
@@ -106,7 +109,7 @@ pub(crate) fn next(view: &View, budget: &Budget) -> Option<Plan> {
     // Runs of new keys hide nothing, but their filters are larger than those of images, and cannot be left out.
     let run_bytes_max = (images.row_bytes / if is_short_of_memory { 4 } else { 1 }).max(budget.file_bytes_min);
 
-    if are_too_many(&view.runs[mergeable.clone()], 1) {
+    if are_too_many(&view.runs[mergeable.clone()], budget, 1) {
         Some(merge(view, most_alike(&view.runs, mergeable), budget))
     } else if hides_too_much {
         let fold = fold(view, budget);
@@ -118,7 +121,8 @@ pub(crate) fn next(view: &View, budget: &Budget) -> Option<Plan> {
             marker.is_none() && gain(freed_bytes, merged) > gain(folded.hidden_bytes(), folded).max(0.3);
         Some(if is_merge_better { merge(view, mergeable, budget) } else { fold })
     } else {
-        let has_outgrown_images = all.row_bytes - images.row_bytes > run_bytes_max;
+        let has_outgrown_images =
+            all.row_bytes - images.row_bytes > run_bytes_max && (is_short_of_memory || !budget.is_bulk_load);
         (has_too_many_patches || has_outgrown_images || marker.is_some()).then(|| fold(view, budget))
     }
 }

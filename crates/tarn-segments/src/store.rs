@@ -20,11 +20,14 @@ pub struct Budget {
     pub page_cache_bytes: u64,
     /// Runs and images are not cut into files of less than about half this size.
     pub file_bytes_min: u64,
+    /// Whether it is being filled, and [`Store::fold_all`] is to follow. Its runs may then pile up far higher, so that most
+    /// rows are written only twice. That makes reads slower, so it is off for a running task. See `journal/density.md`.
+    pub is_bulk_load: bool,
 }
 
 impl Default for Budget {
     fn default() -> Budget {
-        Budget { memory_bytes: 1 << 30, page_cache_bytes: 0, file_bytes_min: 2 << 20 }
+        Budget { memory_bytes: 1 << 30, page_cache_bytes: 0, file_bytes_min: 2 << 20, is_bulk_load: false }
     }
 }
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use tarn_segments::Budget;
 
@@ -51,6 +51,7 @@ pub struct Pool(Arc<Shared>);
 struct Shared {
     budget_bytes: usize,
     page_cache_bytes: AtomicUsize,
+    is_bulk_load: AtomicBool,
     room_left_bytes: AtomicUsize,
     store_reads: AtomicU64,
     awaited_reads: AtomicU64,
@@ -109,6 +110,7 @@ impl Pool {
         Ok(Pool(Arc::new(Shared {
             budget_bytes: memory_bytes,
             page_cache_bytes: AtomicUsize::new(memory_bytes),
+            is_bulk_load: AtomicBool::new(false),
             room_left_bytes: AtomicUsize::new(0),
             store_reads: AtomicU64::new(0),
             awaited_reads: AtomicU64::new(0),
@@ -143,6 +145,12 @@ impl Pool {
     /// Until this is called, it is as much again as the budget.
     pub fn with_page_cache(self, size_bytes: usize) -> Pool {
         self.0.page_cache_bytes.store(size_bytes, Relaxed);
+        self
+    }
+
+    /// For states that are filled once, and whose snapshots are then [folded](crate::Snapshot::folded).
+    pub fn for_bulk_loads(self) -> Pool {
+        self.0.is_bulk_load.store(true, Relaxed);
         self
     }
 
@@ -321,6 +329,7 @@ impl Account {
         Budget {
             memory_bytes: (share * self.pool.share_bytes(INDEX_PERCENT_MAX) as f64) as u64,
             page_cache_bytes: (share * self.pool.0.page_cache_bytes.load(Relaxed) as f64) as u64,
+            is_bulk_load: self.pool.0.is_bulk_load.load(Relaxed),
             ..Budget::default()
         }
     }

@@ -16,6 +16,8 @@ use tarn_runtime::program::Plan;
 
 /// How much one thread gathers, for all tasks together, before it writes.
 const BUFFER_BYTES: usize = 8 << 20;
+/// A task takes about this much at a time, and its state gets to flush and evict in between.
+const STEP_BYTES: usize = 256 << 10;
 
 /// The rows of each task.
 pub(super) struct Dealt {
@@ -109,8 +111,8 @@ impl Dealt {
         self.dir.join(format!("rows-{task}"))
     }
 
-    /// Shows `visit` the piece, the number and the cells of each of a task's rows, in the order of the files.
-    pub fn take(&self, task: TaskId, mut visit: impl FnMut(usize, u64, &[&[u8]]) -> Result<()>) -> Result<()> {
+    /// Shows `visit` a task's rows in the order of the files, some of one piece at a time. Each has its number and its cells.
+    pub fn take(&self, task: TaskId, mut visit: impl FnMut(usize, &[(u64, &[&[u8]])]) -> Result<()>) -> Result<()> {
         let (mut blocks, path) =
             (std::mem::take(&mut *self.blocks[task.0 as usize].lock()), self.path(task.0 as usize));
         if blocks.is_empty() {
@@ -124,11 +126,15 @@ impl Dealt {
             file.read_exact_at(&mut bytes, start)?;
             // The task's own files take this block's room. A file system that refuses frees it once all blocks are read.
             let _ = fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, start, size_bytes as u64);
-            let (mut rest, mut cells) = (&bytes[..], Vec::new());
-            while let Some(row) = take_length(&mut rest) {
-                cells.clear();
-                cells.extend((0..cell_count).map_while(|_| take_sized(&mut rest)));
-                visit(piece, row as u64, &cells)?;
+            let mut rest = &bytes[..];
+            while !rest.is_empty() {
+                let (left_bytes, mut numbers, mut cells) =
+                    (rest.len().saturating_sub(STEP_BYTES), Vec::new(), Vec::new());
+                while rest.len() > left_bytes {
+                    numbers.push(take_length(&mut rest).context("a temporary file of the import is damaged")? as u64);
+                    cells.extend((0..cell_count).map_while(|_| take_sized(&mut rest)));
+                }
+                visit(piece, &Vec::from_iter(numbers.into_iter().zip(cells.chunks(cell_count))))?;
             }
         }
         Ok(())

@@ -13,13 +13,10 @@ use anyhow::Result;
 use deal::Dealt;
 use pieces::Piece;
 use rayon::prelude::*;
-use tarn::stored::{Assembly, Conflict, Description};
+use tarn::stored::{Assembly, Conflict, Contents, Description};
 use tarn_columns::Misfit;
 use tarn_protocol::TaskId;
 use tarn_runtime::savepoint::{Import, Origin, SavedTask};
-
-/// The state gets to flush and evict after about this much.
-const STEP_BYTES: usize = 256 << 10;
 
 /// The job that the savepoint at `url` was taken of.
 pub fn describe(url: &str) -> Result<Origin> {
@@ -57,18 +54,19 @@ pub fn import(order: &Import) -> Result<Vec<u64>> {
                 (Assembly::of_keys(&order.plan, &description, task, tables)?, SavedTask::default())
             }
         };
-        let (mut state, mut step_bytes) = (workspace.empty_state(task), 0);
-        dealt.take(task, |piece, row, cells| {
+        let mut state = workspace.empty_state(task);
+        dealt.take(task, |piece, rows| {
             let Piece { table, file, .. } = &pieces[piece];
-            if let Some(Conflict { cell, reason }) = assembly.add(&mut state, table, cells)? {
-                return Err(Misfit::new(reason).within(cell).in_file(file, row));
+            if matches!(table.contents, Contents::Values | Contents::Turns) {
+                // Together, the looks for earlier rows of the same keys wait for the disk only once.
+                state.resolve(&Vec::from_iter(rows.iter().map(|(_, cells)| cells[0])), &mut Vec::new())?;
             }
-            step_bytes += cells.iter().map(|cell| cell.len() + size_of::<u64>()).sum::<usize>();
-            if step_bytes >= STEP_BYTES {
-                step_bytes = 0;
-                state.absorb()?;
+            for &(row, cells) in rows {
+                if let Some(Conflict { cell, reason }) = assembly.add(&mut state, table, cells)? {
+                    return Err(Misfit::new(reason).within(cell).in_file(file, row));
+                }
             }
-            Ok(())
+            Ok(state.absorb()?)
         })?;
         let memo = assembly.finish(&mut state)?.into();
         store.upload(task, state, SavedTask { memo, ..saved }.into_part(order.tick))

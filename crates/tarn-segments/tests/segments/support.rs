@@ -11,7 +11,8 @@ use tempfile::TempDir;
 pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// Files so small that a few thousand rows make many, and no direct I/O, which is slow on a busy disk.
-pub const SMALL: Budget = Budget { memory_bytes: 1 << 30, page_cache_bytes: u64::MAX, file_bytes_min: 4 << 10 };
+pub const SMALL: Budget =
+    Budget { memory_bytes: 1 << 30, page_cache_bytes: u64::MAX, file_bytes_min: 4 << 10, is_bulk_load: false };
 
 pub struct Subject {
     pub store: Store,

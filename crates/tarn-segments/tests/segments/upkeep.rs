@@ -154,6 +154,19 @@ fn a_store_that_is_not_loaded_takes_no_memory_and_merges_nothing() {
     subject.check(KEYS);
 }
 
+#[test]
+fn a_bulk_load_merges_nothing_until_it_is_folded() {
+    let mut subject = Subject::new(0, Budget { is_bulk_load: true, ..SMALL });
+    for run in 0..100 {
+        subject.put(run * 20..(run + 1) * 20, 100);
+        assert!(subject.settle() == 0 && !subject.store.is_behind());
+    }
+    subject.store.fold_all().unwrap();
+    subject.store.set_budget(SMALL);
+    assert!(subject.store.next_merge().is_none());
+    subject.check(2000);
+}
+
 mod known_issues {
     use super::*;
 

@@ -7,7 +7,7 @@ pub use local::{LocalCopy, SnapshotId};
 pub use transfer::Fetch;
 
 use crate::error::{Error, Result};
-use tarn_segments::{Folder, List, View};
+use tarn_segments::{Budget, Folder, List, Store, View};
 use tokio::sync::oneshot;
 
 /// A state's rows at one moment. Its files stay on the disk for as long as it lives, which may be longer than its
@@ -24,6 +24,15 @@ impl Snapshot {
     /// The snapshot that `list` describes. Its files need not be in `folder` yet. Blocks.
     pub fn open(folder: &Folder, list: &List) -> Result<Snapshot> {
         Ok(Snapshot(folder.view(list)?))
+    }
+
+    /// The same rows in files that need no merging. The old files are freed as it goes, unless others hold them. Blocks.
+    pub fn folded(self) -> Result<Snapshot> {
+        let store = Store::new(self.folder());
+        store.set_budget(Budget { memory_bytes: 0, ..Budget::default() });
+        store.switch(self.0)?;
+        store.fold_all()?;
+        Ok(Snapshot::new(&store.view()))
     }
 
     /// Its rows and its files.
