@@ -104,7 +104,7 @@ pub(crate) fn next(view: &View, budget: &Budget) -> Option<Plan> {
     let marker = view.runs.iter().rposition(|run| run.marker.is_some());
     let mergeable = marker.unwrap_or(0) + 1..view.runs.len();
     let is_short_of_memory = view.stats().memory_bytes > budget.memory_bytes;
-    // A file's patches stay in memory until all of the file has been folded, so they take more than their live size.
+    // Indexes and filters may leave the patches less than their usual share.
     let has_too_many_patches = has_too_many_patches || is_short_of_memory && all.patch_bytes > budget.memory_bytes / 4;
     // Runs of new keys hide nothing, but their filters are larger than those of images, and cannot be left out.
     let run_bytes_max = (images.row_bytes / if is_short_of_memory { 4 } else { 1 }).max(budget.file_bytes_min);

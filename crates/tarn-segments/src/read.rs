@@ -121,9 +121,8 @@ impl<'a> Reading<'a> {
                 }
                 let Some(slice) = run.slice_of(hash) else { continue };
                 let (segment, tail) = (&*slice.segment, slice.load(usize::MAX)?);
-                if tail.patch_index.may_have(hash)
-                    && let Some(block) = tail.patch_index.block_of(hash)
-                    && let Some(patch) = self.find(lookup, segment, &tail.patches[block])?
+                if let Some(patches) = tail.patches_of(hash)
+                    && let Some(patch) = self.find(lookup, segment, patches)?
                 {
                     self.gather(lookup, Change::Patch(patch));
                 } else if tail.row_index.may_have(hash)

@@ -4,7 +4,7 @@ use crate::error::Result;
 use crate::folder::{Folder, Sieve};
 use crate::hashes::Hashes;
 use crate::list::{List, ListedRun, ListedSlice, Marker, Share, Sizes};
-use crate::segment::{Segment, Tail};
+use crate::segment::{Resident, Segment};
 use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
 
@@ -34,7 +34,7 @@ pub(crate) struct Slice {
     pub hashes: Hashes,
     pub segment: Arc<Segment>,
     sizes: Sizes,
-    tail: OnceLock<Arc<Tail>>,
+    tail: OnceLock<Resident>,
 }
 
 impl Slice {
@@ -43,7 +43,8 @@ impl Slice {
     }
 
     pub fn narrowed(&self, hashes: Hashes) -> Slice {
-        Slice { hashes, sizes: self.sizes_in(hashes), ..self.clone() }
+        let tail = self.loaded().map_or_else(OnceLock::new, |tail| tail.narrowed(hashes).into());
+        Slice { hashes, segment: self.segment.clone(), sizes: self.sizes_in(hashes), tail }
     }
 
     /// How much it has in a part of its range. Without the index, it can only suppose that rows are spread evenly.
@@ -64,16 +65,16 @@ impl Slice {
     }
 
     #[inline]
-    pub fn loaded(&self) -> Option<&Arc<Tail>> {
+    pub fn loaded(&self) -> Option<&Resident> {
         self.tail.get()
     }
 
     /// The segment's tail, which stays in memory from now on. A filter larger than `filter_bytes_max` is left out.
     #[inline]
-    pub fn load(&self, filter_bytes_max: usize) -> Result<&Arc<Tail>> {
+    pub fn load(&self, filter_bytes_max: usize) -> Result<&Resident> {
         match self.loaded() {
             Some(tail) => Ok(tail),
-            None => self.segment.shared_tail(filter_bytes_max).map(|tail| self.tail.get_or_init(|| tail)),
+            None => self.segment.shared_tail(self.hashes, filter_bytes_max).map(|tail| self.tail.get_or_init(|| tail)),
         }
     }
 }
@@ -199,10 +200,13 @@ impl View {
     /// Its sizes. This looks at every file's entry, so keep the answer until the store changes.
     pub fn stats(&self) -> Stats {
         let files = Vec::from_iter(self.first_slices());
+        let index_bytes = files.iter().filter_map(|slice| Some(slice.loaded()?.index_bytes()));
+        let slices = self.runs.iter().flat_map(|run| &run.slices);
+        let page_bytes = slices.filter_map(|slice| Some(slice.loaded()?.page_bytes()));
         Stats {
             stored_bytes: files.iter().map(|slice| slice.segment.info().size_bytes).sum(),
             row_bytes: self.list().row_bytes(),
-            memory_bytes: files.iter().filter_map(|slice| Some(slice.loaded()?.memory_bytes() as u64)).sum(),
+            memory_bytes: index_bytes.chain(page_bytes).sum::<usize>() as u64,
             runs: self.runs.len() - 1,
             files: files.len(),
         }
@@ -230,7 +234,7 @@ impl View {
         }
         let mut free_bytes = memory_bytes.saturating_sub(self.stats().memory_bytes) as usize;
         for image in self.runs[0].slices.iter().filter(|image| image.loaded().is_none()) {
-            free_bytes = free_bytes.saturating_sub(image.load(free_bytes)?.memory_bytes());
+            free_bytes = free_bytes.saturating_sub(image.load(free_bytes)?.index_bytes());
         }
         Ok(())
     }

@@ -4,10 +4,9 @@ use crate::disk::Buffer;
 use crate::error::Result;
 use crate::hashes::hash_of;
 use crate::record::Record;
-use crate::segment::{Records, Tail};
+use crate::segment::{Records, Resident};
 use crate::view::Slice;
 use std::ops::Range;
-use std::sync::Arc;
 
 pub(super) struct Cursor {
     /// The place of its run among those that are merged.
@@ -17,13 +16,13 @@ pub(super) struct Cursor {
     pub hash: u64,
     pub is_deletion: bool,
     slices: std::vec::IntoIter<Slice>,
-    open: Option<(Slice, Arc<Tail>)>,
+    open: Option<(Slice, Resident)>,
     piece_bytes: usize,
     buffer: Buffer,
     /// The records of the present block, if they are not in the buffer as they are.
     expanded: Vec<u8>,
     is_expanded: bool,
-    /// The blocks of the open slice that have not been read.
+    /// The blocks of the open slice that have not been read, or its pages of patches that have not been entered.
     unread: Range<usize>,
     /// The blocks in the buffer that have not been entered, and where the first of them is.
     buffered: Range<usize>,
@@ -58,7 +57,7 @@ impl Cursor {
     #[inline]
     fn source(&self) -> &[u8] {
         match &self.open {
-            Some((_, tail)) if self.has_patches => &tail.patches,
+            Some((_, tail)) if self.has_patches => &tail.pages()[self.unread.start - 1],
             _ if self.is_expanded => &self.expanded,
             _ => self.buffer.bytes(),
         }
@@ -115,6 +114,10 @@ impl Cursor {
                     };
                 (self.buffered.start, self.next_block_at) = (block + 1, at + bytes.len());
             }
+            Some((_, tail)) if self.has_patches && !self.unread.is_empty() => {
+                (self.record, self.records_end) = (0..0, tail.pages()[self.unread.start].len());
+                self.unread.start += 1;
+            }
             Some((slice, tail)) if !self.unread.is_empty() => {
                 let blocks = tail.row_index.first_blocks(self.unread.clone(), self.piece_bytes);
                 let Range { start, end } = tail.row_index.bytes_of(blocks.clone());
@@ -124,13 +127,9 @@ impl Cursor {
             _ => {
                 self.open = None;
                 let Some(slice) = self.slices.next() else { return Ok(false) };
-                let tail = slice.loaded().cloned().map_or_else(|| slice.segment.read_tail(0), Ok)?;
-                if self.has_patches {
-                    let Range { start, end } = tail.patch_index.bytes_of(tail.patch_index.blocks_in(slice.hashes));
-                    (self.record, self.records_end) = (start..start, end);
-                } else {
-                    self.unread = tail.row_index.blocks_in(slice.hashes);
-                }
+                let tail = slice.loaded().cloned().map_or_else(|| slice.segment.unshared_tail(slice.hashes), Ok)?;
+                self.unread =
+                    if self.has_patches { 0..tail.pages().len() } else { tail.row_index.blocks_in(slice.hashes) };
                 self.open = Some((slice, tail));
             }
         }

@@ -87,7 +87,7 @@ fn segments() {
         let file = &mut list.runs[2].slices[0].file;
         (file.name, file.size_bytes) = (Name::random(), bytes.len() as u64);
         (file.row_bytes, file.patch_bytes) = (u64::from(*row_bytes), u64::from(*patch_bytes));
-        if let Some(Tail { row_index, .. }) = Tail::decode(tail, file, 0) {
+        if let Some((Tail { row_index, .. }, _)) = Tail::decode(tail, file, 0) {
             for block in row_index.blocks_in(crate::hashes::Hashes::ALL).map(|it| row_index.bytes_of(it..it + 1)) {
                 if let Some((records, checksum)) = bytes[block.clone()].split_last_chunk_mut::<CHECKSUM_BYTES>() {
                     *checksum = block::checksum(file.name, block.start as u64, records);

@@ -10,20 +10,24 @@ mod filter;
 mod fuzz;
 #[cfg(test)]
 mod golden;
+mod resident;
 mod tail;
 mod writer;
 
 pub(crate) use block::Records;
+pub(crate) use resident::Resident;
 pub(crate) use tail::{ROW_BLOCK_BYTES, Tail, find};
 pub(crate) use writer::Writer;
 
 use crate::disk::{Buffer, Kept, LocalFile, Output, PIECE_BYTES};
 use crate::error::{At, Error, Result};
 use crate::folder::Folder;
+use crate::hashes::Hashes;
 use crate::list::FileInfo;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
+use resident::Residents;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -33,8 +37,8 @@ use std::sync::{Arc, Weak};
 /// One file of a store. While anyone holds it, its [`Folder`] does not remove the file.
 pub struct Segment {
     info: FileInfo,
-    /// Views that are loaded hold it, and share it through this.
-    tail: Mutex<Weak<Tail>>,
+    /// Views that are loaded hold its tail, and share that through this.
+    residents: Mutex<Residents>,
     /// `None` while the file is not here.
     local: Mutex<Option<Local>>,
     /// Held while the file is put at its path, judged there or removed from there.
@@ -55,7 +59,7 @@ impl Segment {
         let path = folder.path_of(info.name);
         Segment {
             info,
-            tail: Mutex::default(),
+            residents: Mutex::default(),
             local: Mutex::default(),
             placing: Mutex::default(),
             path,
@@ -182,20 +186,24 @@ impl Segment {
         }
     }
 
-    /// Its tail, to be kept. A filter that is larger than `filter_bytes_max` is left out.
-    pub(crate) fn shared_tail(&self, filter_bytes_max: usize) -> Result<Arc<Tail>> {
-        let mut known = self.tail.lock();
-        let tail = known.upgrade().map_or_else(|| self.read_tail(filter_bytes_max), Ok)?;
-        *known = Arc::downgrade(&tail);
-        Ok(tail)
+    /// Its tail for a range of hashes, to be kept. A filter that is larger than `filter_bytes_max` is left out.
+    pub(crate) fn shared_tail(&self, hashes: Hashes, filter_bytes_max: usize) -> Result<Resident> {
+        let mut residents = self.residents.lock();
+        residents.find(hashes).map_or_else(|| self.read_tail(hashes, filter_bytes_max, &mut residents), Ok)
     }
 
-    pub(crate) fn read_tail(&self, filter_bytes_max: usize) -> Result<Arc<Tail>> {
+    /// The same for one scan, with no filters.
+    pub(crate) fn unshared_tail(&self, hashes: Hashes) -> Result<Resident> {
+        self.read_tail(hashes, 0, &mut Residents::default())
+    }
+
+    fn read_tail(&self, hashes: Hashes, filter_bytes_max: usize, residents: &mut Residents) -> Result<Resident> {
         let bytes = self.read(self.info.tail())?;
         if crc_fast::crc32_iscsi(&bytes) != self.info.tail_checksum {
             return Err(self.damaged("its index does not match its checksum"));
         }
-        Tail::decode(&bytes, &self.info, filter_bytes_max).map(Arc::new).ok_or_else(|| self.malformed())
+        let (tail, patches) = Tail::decode(&bytes, &self.info, filter_bytes_max).ok_or_else(|| self.malformed())?;
+        Ok(residents.add(hashes, tail, patches))
     }
 
     /// Makes the local file durable, if there is one. Nothing else syncs a segment. A later process takes up a synced

@@ -16,8 +16,8 @@ pub(crate) const ROW_BLOCK_BYTES: usize = 2048;
 /// Patches are in memory, where looking through a block is all that a read costs.
 pub(super) const PATCH_BLOCK_BYTES: usize = 256;
 
+/// The two indexes. The patches are kept [in pages](super::resident).
 pub(crate) struct Tail {
-    pub patches: Vec<u8>,
     pub patch_index: Index,
     pub row_index: Index,
 }
@@ -33,16 +33,20 @@ pub(crate) struct Index {
 }
 
 impl Tail {
-    /// `None` if it is malformed. A filter that is larger than `filter_bytes_max` is left out.
-    pub(super) fn decode(mut bytes: &[u8], info: &FileInfo, filter_bytes_max: usize) -> Option<Tail> {
-        let patches = bytes.split_off(..info.patch_bytes as usize)?.to_vec();
+    /// Also gives the patches. `None` if it is malformed. A filter that is larger than `filter_bytes_max` is left out.
+    pub(super) fn decode<'a>(
+        mut bytes: &'a [u8],
+        info: &FileInfo,
+        filter_bytes_max: usize,
+    ) -> Option<(Tail, &'a [u8])> {
+        let patches = bytes.split_off(..info.patch_bytes as usize)?;
         let patch_index = Index::take(&mut bytes, info.patch_bytes, filter_bytes_max)?;
         let row_index = Index::take(&mut bytes, info.row_bytes, filter_bytes_max)?;
-        Some(Tail { patches, patch_index, row_index })
+        Some((Tail { patch_index, row_index }, patches))
     }
 
-    pub fn memory_bytes(&self) -> usize {
-        self.patches.len() + self.patch_index.memory_bytes() + self.row_index.memory_bytes()
+    pub fn index_bytes(&self) -> usize {
+        self.patch_index.memory_bytes() + self.row_index.memory_bytes()
     }
 }
 
@@ -83,9 +87,14 @@ impl Index {
         !self.ends.is_empty() && self.filter.may_have(hash)
     }
 
+    #[inline]
+    pub fn block_count(&self) -> usize {
+        self.ends.len()
+    }
+
     /// How many blocks start at or before a hash.
     #[inline]
-    fn blocks_through(&self, hash: u64) -> usize {
+    pub fn blocks_through(&self, hash: u64) -> usize {
         self.first_hashes.partition_point(|first| *first <= hash)
     }
 

@@ -58,6 +58,35 @@ fn patches_stay_within_a_small_budget() {
 }
 
 #[test]
+fn a_fold_frees_its_patches_though_their_file_is_still_in_use() {
+    const COUNT: u32 = 40_000;
+    let (mut subject, mut batch) = (Subject::new(0, SMALL), Vec::new());
+    subject.put(0..COUNT, 40);
+    subject.store.fold_all().unwrap();
+    let index_bytes = subject.store.view().stats().memory_bytes;
+    for (key, body) in &mut subject.rows {
+        subject.rng.fill(&mut body[..8]);
+        record::write_patch(&mut batch, key, body, Some(0..8));
+    }
+    // So the patches go into one file, of many pages.
+    subject.store.unload();
+    subject.store.append(&batch).unwrap();
+    subject.store.load().unwrap();
+    let before = subject.store.view().unloaded();
+
+    let mut least_bytes = u64::MAX;
+    while let Some(fold) = subject.store.next_merge() {
+        least_bytes = least_bytes.min(subject.store.view().stats().memory_bytes);
+        fold.commit().unwrap();
+    }
+    assert!(least_bytes < index_bytes + batch.len() as u64 / 2, "{least_bytes} for {} of patches", batch.len());
+    subject.check(COUNT);
+    // The earlier view has to read the pages that have been freed.
+    subject.store.switch(before).unwrap();
+    subject.check(COUNT);
+}
+
+#[test]
 fn rewritten_rows_take_bounded_disk_and_writes() {
     let ((mut subject, first_bytes), mut written_bytes) = (loaded(500, SMALL), 0);
     for _ in 0..300 {
