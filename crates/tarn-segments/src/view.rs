@@ -5,7 +5,7 @@ use crate::folder::{Folder, Sieve};
 use crate::hashes::Hashes;
 use crate::list::{List, ListedRun, ListedSlice, Marker, Share, Sizes};
 use crate::segment::{Resident, Segment};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
 
 /// A [`List`] that has been opened. It never changes, whatever its store does later, and clones are cheap.
@@ -200,16 +200,27 @@ impl View {
     /// Its sizes. This looks at every file's entry, so keep the answer until the store changes.
     pub fn stats(&self) -> Stats {
         let files = Vec::from_iter(self.first_slices());
-        let index_bytes = files.iter().filter_map(|slice| Some(slice.loaded()?.index_bytes()));
-        let slices = self.runs.iter().flat_map(|run| &run.slices);
-        let page_bytes = slices.filter_map(|slice| Some(slice.loaded()?.page_bytes()));
         Stats {
             stored_bytes: files.iter().map(|slice| slice.segment.info().size_bytes).sum(),
             row_bytes: self.list().row_bytes(),
-            memory_bytes: index_bytes.chain(page_bytes).sum::<usize>() as u64,
+            memory_bytes: self.memory_bytes() as u64,
             runs: self.runs.len() - 1,
             files: files.len(),
         }
+    }
+
+    /// Two slices of one file share its indexes, and may share the page between them.
+    fn memory_bytes(&self) -> usize {
+        let (mut size_bytes, mut counted_until) = (0, HashMap::new());
+        for slice in self.runs.iter().flat_map(|run| &run.slices) {
+            let Some(tail) = slice.loaded() else { continue };
+            let pages = tail.page_span();
+            size_bytes += match counted_until.insert(slice.segment.info().name, pages.end) {
+                Some(end) => pages.end.saturating_sub(pages.start.max(end)),
+                None => pages.len() + tail.index_bytes(),
+            };
+        }
+        size_bytes
     }
 
     /// This view with the last `count` appends of `other` on top. They must not have been merged since.

@@ -89,9 +89,9 @@ impl Resident {
         &self.pages
     }
 
-    /// The memory of its pages.
-    pub fn page_bytes(&self) -> usize {
-        bytes_of(self, self.first_page..self.first_page + self.pages.len()).len()
+    /// Where its pages lie among the file's patches.
+    pub fn page_span(&self) -> Range<usize> {
+        bytes_of(self, self.first_page..self.first_page + self.pages.len())
     }
 }
 
