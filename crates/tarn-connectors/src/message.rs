@@ -68,12 +68,7 @@ impl<'a> Headers<'a> {
     #[doc(hidden)]
     pub fn append(encoded: &mut Vec<u8>, name: &str, value: Option<&[u8]>) {
         for field in [Some(name.as_bytes()), value] {
-            let mut zigzag = field.map_or(1, |bytes| bytes.len() << 1);
-            while zigzag >= 0x80 {
-                encoded.push(zigzag as u8 | 0x80);
-                zigzag >>= 7;
-            }
-            encoded.push(zigzag as u8);
+            tarn_protocol::varint::put(field.map_or(1, |bytes| (bytes.len() as u64) << 1), encoded);
             encoded.extend_from_slice(field.unwrap_or_default());
         }
     }
@@ -106,8 +101,8 @@ pub fn without_byte_order_mark(text: &[u8]) -> &[u8] {
 
 /// A zigzag varint and that many bytes. The inner `None` is a negative length, which means null.
 fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
-    let (varint, rest) = bytes.split_at(bytes.iter().take(5).position(|byte| *byte < 0x80)? + 1);
-    let zigzag = varint.iter().rev().fold(0, |high, byte| high << 7 | usize::from(byte & 0x7f));
+    let mut rest = *bytes;
+    let zigzag = tarn_protocol::varint::take_within(5, &mut rest)? as usize;
     let is_null = zigzag & 1 == 1;
     let (field, rest) = rest.split_at_checked(if is_null { 0 } else { zigzag >> 1 })?;
     *bytes = rest;

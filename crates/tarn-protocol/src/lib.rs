@@ -45,6 +45,7 @@ mod replica;
 mod savepoint;
 mod topology;
 mod trace;
+pub mod varint;
 mod waiver;
 mod watermark;
 pub mod wire;

@@ -2,6 +2,9 @@
 //!
 //! A value is a tag, mostly a number, some bytes of its own, and then its parts.
 
+use tarn_protocol::varint;
+pub use tarn_protocol::varint::take as take_number;
+
 pub const NONE: u8 = 0;
 pub const FALSE: u8 = 1;
 pub const TRUE: u8 = 2;
@@ -55,30 +58,13 @@ pub fn take_head<'a>(bytes: &mut &'a [u8]) -> Option<Head<'a>> {
 
 /// A tag, and a number with seven bits to a byte.
 #[inline]
-pub fn put_head(tag: u8, mut number: u64, bytes: &mut Vec<u8>) {
+pub fn put_head(tag: u8, number: u64, bytes: &mut Vec<u8>) {
     bytes.push(tag);
-    while number >= 0x80 {
-        bytes.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    bytes.push(number as u8);
+    varint::put(number, bytes);
 }
 
 #[inline]
 pub fn put_field(tag: u8, field: &[u8], bytes: &mut Vec<u8>) {
     put_head(tag, field.len() as u64, bytes);
     bytes.extend_from_slice(field);
-}
-
-#[inline]
-pub fn take_number(bytes: &mut &[u8]) -> Option<u64> {
-    let mut number = 0;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = *bytes.split_off_first()?;
-        number |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(number);
-        }
-    }
-    None
 }

@@ -1,27 +1,6 @@
 //! The numbers and byte strings that frames, timers and the names of collections are made of.
 
-/// Appends a number, seven bits to a byte.
-#[inline]
-pub(crate) fn put_number(mut number: u64, bytes: &mut Vec<u8>) {
-    while number >= 0x80 {
-        bytes.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    bytes.push(number as u8);
-}
-
-#[inline]
-pub(crate) fn take_number(bytes: &mut &[u8]) -> Option<u64> {
-    let mut number = 0;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = *bytes.split_off_first()?;
-        number |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(number);
-        }
-    }
-    None
-}
+pub(crate) use tarn_protocol::varint::{put as put_number, take as take_number};
 
 /// Appends `field` after its length.
 #[inline]

@@ -174,10 +174,5 @@ fn varint_bytes(number: i64) -> usize {
 }
 
 fn put_varint(bytes: &mut Vec<u8>, number: i64) {
-    let mut rest = zigzag(number);
-    while rest >= 0x80 {
-        bytes.push(rest as u8 | 0x80);
-        rest >>= 7;
-    }
-    bytes.push(rest as u8);
+    tarn_protocol::varint::put(zigzag(number), bytes);
 }
