@@ -23,6 +23,12 @@ struct Load {
     keys: u64,
     #[arg(long, default_value_t = 2048)]
     row_bytes: usize,
+    /// How much of a row an update changes [default: all]
+    #[arg(long)]
+    changed_bytes: Option<usize>,
+    /// The exponent of Zipf's law, below 1.
+    #[arg(long, default_value_t = 0.8)]
+    skew: f64,
     /// How many times larger than its memory the state is.
     #[arg(long, default_value_t = 6)]
     times_memory: usize,
@@ -36,13 +42,17 @@ struct Load {
     interval_ms: u64,
 }
 
-fn write(state: &mut State, ranks: impl Iterator<Item = u64>, row_bytes: usize) -> Result<()> {
+fn write(state: &mut State, ranks: impl Iterator<Item = u64>, load: &Load) -> Result<()> {
     let keys = Vec::from_iter(ranks.map(|rank| rank.wrapping_mul(0x9E37_79B9_7F4A_7C15).to_be_bytes()));
     let mut rows = Vec::new();
     state.resolve(&Vec::from_iter(keys.iter().map(|key| &key[..])), &mut rows)?;
     for row in rows {
-        let count = state.get(row, 0).map_or(0, |old| old[0]);
-        state.set(row, 0, &vec![count.wrapping_add(1); row_bytes]);
+        let mut value = state.get(row, 0).map_or(vec![0; load.row_bytes], <[u8]>::to_vec);
+        // As in a ring buffer, each update changes the next stretch.
+        let (count, changed_bytes) = (value[0].wrapping_add(1), load.changed_bytes.unwrap_or(load.row_bytes));
+        value[usize::from(count) % (load.row_bytes / changed_bytes) * changed_bytes..][..changed_bytes].fill(count);
+        value[0] = count;
+        state.set(row, 0, &value);
     }
     state.cut(false);
     while state.maintain()? || state.is_congested() {
@@ -75,15 +85,16 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut state = State::create(&Pool::new(size_bytes / load.times_memory)?, disk.path().into());
     let began = Instant::now();
     for first in (1..=load.keys).step_by(STEP_ROWS as usize) {
-        write(&mut state, first..first + STEP_ROWS, load.row_bytes)?;
+        write(&mut state, first..first + STEP_ROWS, &load)?;
     }
     let loaded_per_second = load.keys as f64 / began.elapsed().as_secs_f64();
 
-    // The continuous power law that approximates Zipf's, with an exponent of 0.8.
-    let mut random = 1u64;
+    // The continuous power law that approximates Zipf's.
+    let (mut random, power) = (1u64, 1.0 - load.skew);
     let mut ranks = std::iter::repeat_with(|| {
         random = random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-        ((random >> 11) as f64 / (1u64 << 53) as f64 * ((load.keys as f64).powf(0.2) - 1.0) + 1.0).powi(5) as u64
+        ((random >> 11) as f64 / (1u64 << 53) as f64 * ((load.keys as f64).powf(power) - 1.0) + 1.0).powf(1.0 / power)
+            as u64
     });
     let mut held = VecDeque::from([snapshot(&mut state)?]);
     let (mut used, mut uploaded, mut times) = (Vec::new(), Vec::new(), Vec::new());
@@ -91,7 +102,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     for _ in 0..load.checkpoints {
         let began = Instant::now();
         for step in 0..steps {
-            write(&mut state, ranks.by_ref().take(STEP_ROWS as usize), load.row_bytes)?;
+            write(&mut state, ranks.by_ref().take(STEP_ROWS as usize), &load)?;
             let due = Duration::from_millis(load.interval_ms * (step + 1) / steps);
             std::thread::sleep(due.saturating_sub(began.elapsed()));
         }
@@ -104,6 +115,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         held.drain(..=held.len() - SNAPSHOTS_HELD);
     }
     let updates = (steps * STEP_ROWS) as f64;
+    let later = &uploaded[uploaded.len() / 2..];
+    let later_share = later.iter().sum::<f64>() / later.len() as f64;
     let [(used, most_used), (uploaded, most_uploaded), (time, longest)] = [used, uploaded, times]
         .map(|all| (all.iter().sum::<f64>() / all.len() as f64, all.into_iter().fold(0.0, f64::max)));
     println!(
@@ -112,5 +125,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         updates / time,
         updates / longest
     );
+    println!("new bytes for each update, in the second half: {:.0}", later_share * size_bytes as f64 / updates);
     Ok(())
 }

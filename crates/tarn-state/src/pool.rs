@@ -19,7 +19,7 @@ const ROWS_CONGESTED_PERCENT: usize = 86;
 const INDEX_PERCENT: usize = 8;
 /// The stores' indexes and patches take up to this much, at the cost of the rows. A byte of a patch that has no room in memory
 /// costs far more writing than a byte of a row saves in reading.
-const INDEX_PERCENT_MAX: usize = 40;
+const INDEX_PERCENT_MAX: usize = 56;
 /// All standbys' backlogs together, before they are written.
 const BACKLOG_PERCENT: usize = 5;
 const BACKLOG_BYTES: RangeInclusive<usize> = 4 << 10..=64 << 20;
