@@ -2,7 +2,7 @@
 
 **The problem.** At 200 MiB a second, 13 GB take over a minute (computed). For that long a task that has lost a machine has no standby, and a rollback has no output.
 
-**The choice.** Most of those bytes are in the last checkpoint. A replica fetches first the files that are not, and the runs of patches, and then starts. It reads any other row from the object store until that row's file has come.
+**The first choice,** which [the last section](#why-a-task-no-longer-runs-without-its-files) narrows. Most of those bytes are in the last checkpoint. A replica fetches first the files that are not, and the runs of patches, and then starts. It reads any other row from the object store until that row's file has come.
 
 | question | answer, and why |
 | --- | --- |
@@ -22,3 +22,22 @@ In an earlier trial MinIO served 750 to 960 small reads a second, so a busy task
 **A wrong guess.** A test hung at its 129th read. The reader blocked on a Tokio task from inside another, whose cooperative budget had run out and could never be renewed. That wait is now outside the budget.
 
 **Not done.** Files come in the list's order, and not those first that steps are waiting for. A task's objects are all in one store. A reshaping still waits for its downloads.
+
+## Why a task no longer runs without its files
+
+**The problem** was [state-48](bugs/state-48-lazy-restore-holds-the-loop.md). A step that needed a row from the store made its worker's event loop wait. The worker then answered no peer, and was evicted or exited.
+
+| option | verdict |
+| --- | --- |
+| Hold input back until the rows of its keys have come | That covers only the rows that a frame names. Timers, collections, a lookup's answers and cuts read rows that nothing foretells, so the loop would still wait |
+| Abandon a step that meets a missing row | The stages' own memory cannot be undone, and the task has no other copy to start again from |
+| Run such a task's steps on another thread | Stages cannot move between threads, and the protocol takes a step's result at once |
+| **Take no step until all files have come** | Chosen. One condition at a primary's start covers every kind of read |
+
+**What that gives up** is a rollback that starts before its download ends. That helped only a large task with little traffic. In an earlier trial, a 2 KB read cost MinIO more than a megabyte of a download.
+A rollback at 4,200 payments a second replays up to 126,000 rows of a task, which is over two minutes at 900 reads a second (computed). With 40 MB of state, the lazy rollback had taken 25.7 s and the download 5.6 s.
+
+**A new standby still joins early,** since its work reads no row. If it is promoted meanwhile, it downloads what it lacks. That spares a rollback and the part that it has copied already. But it is not the two seconds.
+So the status says `promotable` from then on, and `protected` only once the files have come. A worker is not ready until then, a drain waits, and a takeover prefers a standby that is whole.
+
+**No longer true above:** a restored primary is never lazy, and no step reads from the store. Only a file's index is read from there, and a row for a query.

@@ -1,4 +1,4 @@
-# state-48: a task that lacks files holds up its whole worker (open)
+# state-48: a task that lacks files holds up its whole worker (fixed)
 
 **Showed.** In seed 61300 of the campaign, every worker lost its disk, and the rollback of 40 MB took 124 s. Three workers in turn stood still for over 20 s, and were evicted for not answering their peers.
 Each eviction began those tasks' restore again. The output was right. The store was moto, the machine's load was about 400, and a `rebuild-rate` of 6 MiB a second made tasks of 20 MB [start before their files had come](../lazy-copies.md).
@@ -11,6 +11,6 @@ The downloads probably also queue behind those requests. That was not measured, 
 
 **A wrong guess.** A long read seemed to stay with the store after its file had come. In fact it looks again for every 512 keys.
 
-**Fix.** None. Input could be held back for as long as its rows are coming from the store, and a rollback with much to replay could download first.
+**Fix.** A primary takes no step until all its files are on its disk, and a rollback downloads first. [The options](../lazy-copies.md#why-a-task-no-longer-runs-without-its-files) are with the design.
 
-**Test.** `input_is_held_back_for_as_long_as_its_rows_are_coming_from_the_object_store`, which is expected to fail.
+**Tests.** `input_is_held_back_for_as_long_as_its_rows_are_coming_from_the_object_store`, and the fault case `lazy-copies-no-store`.

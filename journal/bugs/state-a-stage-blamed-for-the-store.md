@@ -14,7 +14,7 @@ A shorter timeout on the store's reads was the other option. It would have won t
 
 **Test.** `a_step_that_waits_for_the_object_store_can_be_told_from_one_that_hangs` checks what the pool says. No test has real workers wait out the watchdog. By hand, the same outage then ended with all 27,000 outputs right, 17 s after the store returned.
 
-**What is left.** The wait holds up the worker's whole event loop, and so its other tasks too. The status shows no progress of the downloads meanwhile.
+**What was left.** The wait still held up the worker's whole event loop, and the status showed no progress of the downloads. The fix of [state-48](state-48-lazy-restore-holds-the-loop.md) ended both.
 
 **Also tried, with every output right.** A Python job's rows grew, shrank, and were deleted and made again, beside lists, maps and timers. Each output was compared with a model.
 
