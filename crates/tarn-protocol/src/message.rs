@@ -5,6 +5,7 @@ use crate::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::time::Duration;
 
 pub use crate::cut::Piece;
@@ -77,6 +78,17 @@ pub enum Body {
     ToStandby(ToStandby),
     /// From a standby to its primary.
     FromStandby(FromStandby),
+    /// Between the two ends of a channel, about the cut with this tick.
+    AtCut(Tick, AtCut),
+}
+
+/// Rule 5: how a producer learns where a long tail really starts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AtCut {
+    /// To a consumer: say how many frames you have taken by the cut, once you have recorded it.
+    Ask,
+    /// To the producer that asked.
+    Taken(u64),
 }
 
 impl Body {
@@ -87,7 +99,7 @@ impl Body {
             Body::Ack(ack) => ack.credited <= ack.receipt.received,
             Body::FromStandby(FromStandby::Joins) => false,
             Body::Answer { .. } | Body::FromStandby(_) => true,
-            Body::Frames(_) | Body::Ask | Body::NoMoreThan(_) | Body::ToStandby(_) => false,
+            Body::Frames(_) | Body::Ask | Body::NoMoreThan(_) | Body::AtCut(..) | Body::ToStandby(_) => false,
         }
     }
 }
@@ -97,8 +109,8 @@ impl Body {
 pub struct Frames {
     /// The number of the first.
     pub first: u64,
-    /// Their records.
-    pub payloads: Vec<Bytes>,
+    /// Their records. There is nearly always just one frame.
+    pub payloads: SmallVec<[Bytes; 1]>,
     /// The tick of the step that made the last.
     pub tick: Tick,
     /// When the oldest input behind them could first have been read.
@@ -437,6 +449,8 @@ pub struct Beat {
     pub as_of: Option<Tick>,
     /// When it was sent.
     pub sent: Stamp,
+    /// When the next tick is due.
+    pub ends: Stamp,
     /// How late the whole job is.
     pub lag: Lag,
 }

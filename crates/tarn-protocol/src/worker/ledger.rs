@@ -2,7 +2,8 @@
 
 use super::Driver;
 use super::roles::Roles;
-use crate::{Config, Finality, Role, Tick, wire};
+use crate::replica::Shared;
+use crate::{Finality, Role, Stamp, Tick, Time, wire};
 use std::collections::VecDeque;
 
 /// With more than this outstanding, steps wait and go in a larger write.
@@ -14,6 +15,10 @@ const ENTRY_BYTES: usize = 256 << 10;
 pub(super) struct LedgerWriter {
     /// The tick that was heard when a write last took all that there was.
     written_at: Tick,
+    /// When the last tick to be heard is due to end.
+    pub tick_ends: Stamp,
+    /// Whether a write has been made ahead of the end of `written_at`.
+    has_written_ahead: bool,
     first: u64,
     outstanding: VecDeque<Write>,
 }
@@ -25,13 +30,22 @@ struct Write {
 }
 
 impl LedgerWriter {
-    /// No tick can be reported before the next is heard, so writing any sooner would only make more writes. But under local
-    /// finality every frame waits for its write.
-    pub fn poll(&mut self, heard: Tick, config: &Config, roles: &mut Roles, driver: &mut dyn Driver) {
-        let mut is_due = heard != self.written_at || config.finality == Finality::Local;
+    /// No tick can be reported before the next is heard, so one write serves all its steps. That write is made as soon as
+    /// no more of them are expected. But under local finality every frame waits for its write.
+    pub fn poll(&mut self, now: Time, shared: &Shared, roles: &mut Roles, driver: &mut dyn Driver) {
+        let Shared { config, heard, clock, .. } = shared;
+        if *heard != self.written_at
+            && std::mem::take(&mut self.has_written_ahead)
+            && !roles.primaries_mut().any(|primary| primary.owes_ledger_below(*heard))
+        {
+            self.written_at = *heard;
+        }
+        let is_ending = (clock.read(now)..clock.read(now + driver.until_next_steps())).contains(&self.tick_ends);
+        let is_ahead = is_ending && !std::mem::replace(&mut self.has_written_ahead, true);
+        let mut is_due = *heard != self.written_at || is_ahead || config.finality == Finality::Local;
         while is_due && self.outstanding.len() < WRITES_MAX {
             if !self.write(config.limits.log_window_bytes(), roles, driver) {
-                (self.written_at, is_due) = (heard, false);
+                (self.written_at, is_due) = (*heard, false);
             }
         }
     }
