@@ -14,7 +14,7 @@ import pytest
 import tarn
 from support import JOBS, ROOT, Launcher, Start, wait_for
 from tarn import _meanings
-from tarn.testing import JobFailed
+from tarn.testing import JobFailed, TestRun
 
 SECOND_US = 1_000_000
 RANGES = {"1m": 60, "1h": 3600, "1d": 86_400, "30d": 30 * 86_400}
@@ -68,8 +68,8 @@ def test_a_late_chargeback_counts_for_later_payments(tarn_run: Start) -> None:
     assert run.take("out")[-1] == {"paid_7d": 15.0, "back_1d": 0, "back_30d": 1}
 
 
-def test_an_upgrade_keeps_sketches_and_refuses_another_field(tarn_run: Start) -> None:
-    run = tarn_run(functools.partial(cards, {"kinds": tarn.Distinct("value")}))
+def test_an_upgrade_keeps_sketches_and_refuses_another_field() -> None:
+    run = TestRun(cards({"kinds": tarn.Distinct("value")}))
     run.send("payments", *(Payment("a", it) for it in range(100)))
     run.step()
     same = {"n": tarn.Count(), "kinds": tarn.Distinct(cleaned, meaning="value")}
@@ -158,15 +158,17 @@ def test_features_equal_a_query_through_kills_an_upgrade_a_rescale_and_an_import
             job.lines("out", 6000 - len(unsent))
             job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), *change)
         send(job)
-        newest = max(job.values("out", 5000), key=lambda it: (it[1]["record"]["card"] == 0, it[1]["record"]["at_us"]))[1]
-        expected = f'"spent_30d": {newest["features"]["spent_30d"]}'
+        busy = [it["record"] for _, it in job.values("out", 5000) if it["record"]["card"] == 0]
+        newest_us = max(it["at_us"] for it in busy)
+        # The last burst is well within a minute, and the one before it is days away.
+        expected = f'"spent_1m":{sum(it["cents"] or 0 for it in busy if it["at_us"] > newest_us - 60 * SECOND_US)},'
         wait_for(lambda: expected in job.tarn("state", "card", "0"))
         job.tarn("savepoint", "--stop", str(tmp_path / "monday"))
         job.process.wait()
 
     saved = duckdb.sql(f"FROM '{tmp_path}/monday/card/values/*.parquet'")
     assert saved.filter("key = 0").select("features[1].name, buckets[-1].last_us").fetchall() == [
-        ("count", newest["record"]["at_us"])
+        ("count", newest_us)
     ]
     saved.select("* EXCLUDE (_exact)").to_parquet(str(tmp_path / "values.parquet"))
     sketches = duckdb.sql(f"SELECT * EXCLUDE (_exact) FROM '{tmp_path}/monday/card/map-tarn-sketches/*.parquet'")

@@ -375,3 +375,32 @@ async fn neither_an_unknown_certificate_nor_a_wrong_password_gets_through_or_sho
     let wrong = database.output(1, "sslmode=disable&password=hunter2").claim(false).await.unwrap_err().to_string();
     assert!(wrong.contains("password authentication failed") && !wrong.contains("hunter2"), "{wrong}");
 }
+
+#[tokio::test]
+async fn a_url_may_name_the_authority_and_a_client_certificate() {
+    let (database, _) = Database::start(&["--secure"]).await;
+    let tls = database.0.dir.join("postgres-tls");
+    let options = format!("sslmode=verify-full&sslrootcert={0}/ca.pem&sslcert={0}/server.pem", tls.display());
+    database.output(1, &options).claim(false).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_login_waits_for_its_file_to_have_the_rotated_password() {
+    let (database, _) = Database::start(&[]).await;
+    let (file, session) = (database.0.dir.join("secret"), database.connect().await);
+    for (parameter, start) in [("password_file", ""), ("passfile", "*:*:tarn:tarn:")] {
+        let output = database.output(1, "");
+        let url = format!("postgres://tarn@{}/tarn?{parameter}={}", database.0.endpoints, file.display());
+        let output = WithTables { server: Server::new(&url).unwrap(), ..output };
+        for password in ["monday", "tuesday"] {
+            session.batch_execute(&format!("ALTER USER tarn PASSWORD '{password}'")).await.unwrap();
+            let refusal = output.open(role(0, 1)).await.err();
+            assert!(
+                matches!(&refusal, Some(Error::Unavailable(why)) if why.contains("renew that file")),
+                "{refusal:?}"
+            );
+            std::fs::write(&file, format!("{start}{password}\n")).unwrap();
+            output.open(role(0, 1)).await.unwrap();
+        }
+    }
+}

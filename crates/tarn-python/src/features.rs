@@ -83,7 +83,11 @@ pub fn features(py: Python<'_>, stream: Keyed, stage: &str, given: Given) -> PyR
             ("max", Some(value)) => Feature::max(getter(value, number)),
             ("quantile", Some(value)) => Feature::quantile(getter(value, number), rank),
             ("distinct", Some(value)) => Feature::distinct(getter(value, identity)),
-            _ => return Err(PyValueError::new_err(format!("feature {name:?} has no value; give a field or a function"))),
+            _ => {
+                return Err(PyValueError::new_err(format!(
+                    "feature {name:?} has no value; give a field or a function"
+                )));
+            }
         };
         let conditions = condition.map(|condition| getter(condition, |result| result.is_truthy()));
         all = all.with(&name, conditions.into_iter().fold(feature, Feature::when).over(over).meaning(&meaning));

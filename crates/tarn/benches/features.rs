@@ -29,8 +29,12 @@ fn job(has_sketches: bool) -> tarn::Job {
 }
 
 fn main() -> Result<(), tarn::Error> {
-    println!("| keys | records of each in a month | sketches | µs a record | bytes a record in cuts |");
-    for (keys, each) in [(50_000, 3), (5000, 90), (200, 2000), (10, 40_000), (1, 400_000)] {
+    println!(
+        "| keys | records of each in a month | seconds late, at most | sketches | µs a record | bytes a record in cuts |"
+    );
+    for (keys, each, late_s) in
+        [(50_000, 3, 0), (5000, 90, 0), (200, 2000, 0), (10, 40_000, 0), (1, 400_000, 0), (1, 400_000, 600)]
+    {
         for has_sketches in [false, true] {
             let (mut run, mut rng) = (TestRun::new(job(has_sketches), 1)?, fastrand::Rng::with_seed(1));
             let (mut time_us, gap_us) = (run.now_us() - 2 * DAYS_US, DAYS_US / (keys * each));
@@ -40,8 +44,9 @@ fn main() -> Result<(), tarn::Error> {
                 for step in 1..=steps {
                     for _ in 0..STEP_RECORDS {
                         time_us += gap_us;
+                        let at_us = time_us - rng.u64(..=late_s * 1_000_000);
                         let cents = 10f64.powf(2.0 + 3.0 * rng.f64()) as u32;
-                        run.send("in", None, &serde_json::to_vec(&(rng.u64(..keys), time_us, cents, rng.u32(..)))?);
+                        run.send("in", None, &serde_json::to_vec(&(rng.u64(..keys), at_us, cents, rng.u32(..)))?);
                     }
                     run.step()?;
                     cut_bytes += if step % 10 == 0 { run.cut()? } else { 0 };
@@ -49,7 +54,7 @@ fn main() -> Result<(), tarn::Error> {
             }
             let (records, busy) = ((TIMED_STEPS * STEP_RECORDS) as f64, run.take_busy()[1]);
             let (micros, bytes) = (busy.as_secs_f64() * 1e6 / records, cut_bytes as f64 / records);
-            println!("| {keys} | {each} | {has_sketches} | {micros:.1} | {bytes:.0} |");
+            println!("| {keys} | {each} | {late_s} | {has_sketches} | {micros:.1} | {bytes:.0} |");
         }
     }
     Ok(())

@@ -5,9 +5,11 @@
 
 mod claim;
 mod inserts;
+mod password;
 mod rows;
 mod server;
 mod sink;
+mod url;
 mod values;
 
 pub use crate::Table;

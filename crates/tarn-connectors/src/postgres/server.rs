@@ -1,8 +1,9 @@
 //! Connections, and what the server's errors mean for the job.
 
+use super::password::PasswordFile;
+use super::url::Url;
 use crate::certificates::{Renewable, client_config};
 use crate::{Error, Result};
-use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -30,6 +31,7 @@ const AT_WORK: &str = "
 
 /// The classes of SQLSTATE that trying again cannot mend: rows that the table refuses, and missing names or rights.
 const FATAL_CLASSES: [&str; 11] = ["0A", "21", "22", "23", "28", "3D", "3F", "42", "44", "54", "P0"];
+const LOGIN_CLASS: &str = "28";
 /// Those of them that one row's values can cause: its data, a constraint, a view's check, a size, or a trigger's verdict.
 const ROW_CLASSES: [&str; 5] = ["22", "23", "44", "54", "P0"];
 
@@ -38,30 +40,37 @@ const ROW_CLASSES: [&str; 5] = ["22", "23", "44", "54", "P0"];
 pub struct Server {
     config: Config,
     tls: Renewable<MakeRustlsConnect>,
+    password_file: Option<PasswordFile>,
 }
 
 impl Server {
     /// Takes a URL or `key=value` pairs, as `psql` would. Nothing connects yet.
     ///
-    /// A server's certificate is always checked, against the file that `PGSSLROOTCERT` names or else the system's.
+    /// A server's certificate is always checked, against the authorities in `sslrootcert` or else the system's.
     pub fn new(url: &str) -> Result<Server> {
-        // The parser's own error may quote the password.
-        let unreadable =
-            "postgres cannot be read; write it like postgres://USER:PASSWORD@HOST/DATABASE?sslmode=require";
-        let config = url.parse().ok().filter(|config: &Config| !config.get_hosts().is_empty());
-        let mut config = config.ok_or_else(|| Error::Fatal(unreadable.into()))?;
+        let Url { mut config, authorities, identity, password_file } = Url::parse(url, |it| std::env::var(it).ok())?;
         config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT));
-        let authorities = std::env::var_os("PGSSLROOTCERT").map(PathBuf::from);
-        let tls = Renewable::new(authorities.as_deref(), None, |authorities, _| {
-            client_config("PostgreSQL", authorities, None).map(MakeRustlsConnect::new)
+        let identity = identity.as_ref().map(|(certificate, key)| (certificate.as_path(), key.as_path()));
+        let tls = Renewable::new(authorities.as_deref(), identity, |authorities, identity| {
+            client_config("PostgreSQL", authorities, identity).map(MakeRustlsConnect::new)
         })?;
-        Ok(Server { config, tls })
+        Ok(Server { config, tls, password_file })
+    }
+
+    /// With the password as it is now.
+    async fn login(&self, label: &str) -> Result<Config> {
+        let mut config = self.config.clone();
+        if let Some(file) = &self.password_file {
+            config.password(file.read(&self.config).await?);
+        }
+        config.application_name(label);
+        Ok(config)
     }
 
     /// Whether the server answers a login. A refusal counts, as when it has too many connections.
     pub async fn greet(&self) -> bool {
-        let mut config = self.config.clone();
-        let login = tokio::time::timeout(CONNECT_TIMEOUT, config.application_name("tarn").connect(self.tls.get()));
+        let Ok(config) = self.login("tarn").await else { return false };
+        let login = tokio::time::timeout(CONNECT_TIMEOUT, config.connect(self.tls.get()));
         match login.await {
             Ok(Ok((client, connection))) => {
                 // Without its client a connection says goodbye, which keeps the server's log quiet.
@@ -76,7 +85,11 @@ impl Server {
 
     /// A new session, which `pg_stat_activity` shows as `label`.
     pub(super) async fn connect(&self, label: &str) -> Result<Session> {
-        let (client, connection) = self.config.clone().application_name(label).connect(self.tls.get()).await?;
+        let explain = |error: tokio_postgres::Error| match (&self.password_file, error.as_db_error()) {
+            (Some(file), Some(it)) if it.code().code().starts_with(LOGIN_CLASS) => file.unusable(it.message()),
+            _ => error.into(),
+        };
+        let (client, connection) = self.login(label).await?.connect(self.tls.get()).await.map_err(explain)?;
         let session = Session { client, connection: tokio::spawn(connection).abort_handle() };
         session.client.batch_execute(SESSION).await?;
         Ok(session)

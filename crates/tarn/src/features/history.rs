@@ -10,6 +10,7 @@ use super::schema::{Aggregate, Column, Schema};
 use super::sketches::{Sketch, SketchRef, SketchRows, contents_of};
 use super::values::FeatureValues;
 use crate::fault::Result;
+use crate::time::MICROS_MAX;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -54,6 +55,9 @@ struct Union {
     /// Where the range started when it was made. Later values are added to it as they go into their buckets' sketches.
     start_us: u64,
     sketch: SketchRef,
+    /// What its row holds, for the key's other records in the same step.
+    #[serde(skip)]
+    decoded: Option<Box<Sketch>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +76,10 @@ impl Bucket {
     #[inline]
     fn cell(&self, index: usize) -> &Cell {
         self.cells.get(index).unwrap_or(&Cell::Empty)
+    }
+
+    fn has_sketch(&self) -> bool {
+        self.cells.iter().any(|cell| !cell.sketches().is_empty())
     }
 
     /// Takes in the records of `other`, unless the two would span too much time for their age.
@@ -103,18 +111,19 @@ impl History {
     }
 
     pub fn newest_us(&self) -> Option<u64> {
-        self.buckets.last().map(|bucket| bucket.last_us)
+        self.buckets.last().map(|bucket| bucket.last_us.min(MICROS_MAX))
     }
 
     /// Adds a record, which has a cell for each of the schema's features.
     pub fn add(&mut self, schema: &Schema, time_us: u64, cells: Vec<Cell>, rows: &mut dyn SketchRows) -> Result<()> {
         self.align(schema, rows);
-        let place = self.buckets.partition_point(|bucket| bucket.middle_us() <= time_us);
-        self.buckets.insert(place, Bucket { first_us: time_us, last_us: time_us, cells });
         self.record_count = self.record_count.wrapping_add(1);
         if self.record_count.is_multiple_of(RECORDS_BETWEEN_COMPACTIONS) {
             self.compact(schema, rows)?;
         }
+        // Only now, so that a late record is neither dropped nor merged out of its own answer.
+        let place = self.buckets.partition_point(|bucket| bucket.middle_us() <= time_us);
+        self.buckets.insert(place, Bucket { first_us: time_us, last_us: time_us, cells });
         Ok(())
     }
 
@@ -182,6 +191,7 @@ impl History {
                     union.sketch.contents = union.sketch.contents.wrapping_add(*contents);
                 }
                 rows.write(union.sketch.id, sketch.encode()?);
+                union.decoded = None;
             }
         }
         Ok(())
@@ -190,58 +200,63 @@ impl History {
     /// The value of each feature over each range that ends at `time_us`. The history must be [aligned](Self::align).
     pub fn answer(&mut self, schema: &Schema, time_us: u64, rows: &mut dyn SketchRows) -> Result<FeatureValues> {
         let (mut values, mut sample) = (vec![None; schema.value_count], Sample::default());
-        for (index, column) in schema.columns.iter().enumerate() {
-            let (mut total, mut end) = (Total::EMPTY, self.buckets.len());
+        let after = self.buckets.partition_point(|bucket| bucket.middle_us() <= time_us);
+        let History { buckets, features, serial, .. } = self;
+        for (index, (column, heading)) in schema.columns.iter().zip(features).enumerate() {
+            let (mut total, mut end) = (Total::EMPTY, buckets.len());
+            let add = |total: Total, bucket: &Bucket| total.and(bucket.cell(index).total(), column.aggregate);
+            sample.values.clear();
+            sample.sketches.clear();
+            // Each range goes on from the total or the sample of the shorter one.
+            let mut reached_us = time_us;
             for &(range_us, place) in &column.ranges {
                 let start_us = time_us.saturating_sub(range_us);
-                let start = self.buckets[..end].partition_point(|bucket| bucket.middle_us() < start_us);
+                let start = buckets[..end].partition_point(|bucket| bucket.middle_us() < start_us);
+                let earlier = buckets[start..end].iter().rev().filter(|bucket| bucket.first_us <= time_us);
+                // Sketched buckets just after the range count too, or a record that is barely late could use no union.
+                let near_us = reached_us + 1..=time_us + schema.width_us(range_us);
+                (end, reached_us) = (start, *near_us.end());
+                let is_near = |it: &&Bucket| it.first_us > time_us && near_us.contains(&it.last_us) && it.has_sketch();
+                let added = earlier.chain(buckets[after..].iter().filter(is_near));
                 values[place] = if column.aggregate.needs_sample() {
-                    // A sketch just after the range counts too, or a record that is barely late could not use the union.
-                    let near_us = time_us.saturating_add(schema.width_us(range_us));
-                    sample.values.clear();
-                    sample.sketches.clear();
-                    for bucket in &self.buckets[start..] {
-                        let cell = bucket.cell(index);
-                        if bucket.first_us <= time_us || bucket.last_us <= near_us && !cell.sketches().is_empty() {
-                            sample.add(cell);
-                        }
-                    }
-                    self.estimate(index, column.aggregate, (range_us, start_us), &mut sample, rows)?
+                    added.for_each(|bucket| sample.add(bucket.cell(index)));
+                    heading.estimate(column.aggregate, (range_us, start_us), &mut sample, serial, rows)?
                 } else {
-                    // Each range goes on from the total of the shorter one.
-                    for bucket in self.buckets[start..end].iter().rev().filter(|bucket| bucket.first_us <= time_us) {
-                        total = total.and(bucket.cell(index).total(), column.aggregate);
-                    }
+                    total = added.fold(total, add);
                     total.answer(column.aggregate)
                 };
-                end = start;
             }
         }
         Ok(FeatureValues { names: schema.names.clone(), values })
     }
+}
 
+impl Heading {
     /// The answer for the `sample` of a range, by way of the range's union if the sample has sketches.
     fn estimate(
         &mut self,
-        index: usize,
         aggregate: Aggregate,
         (range_us, start_us): (u64, u64),
         sample: &mut Sample,
+        serial: &mut u64,
         rows: &mut dyn SketchRows,
     ) -> Result<Option<Number>> {
-        let (unions, contents) = (&mut self.features[index].unions, contents_of(&sample.sketches));
+        let (unions, contents) = (&mut self.unions, contents_of(&sample.sketches));
         let place = unions.iter().position(|union| union.range_us == range_us);
         if sample.sketches.is_empty() {
             place.into_iter().for_each(|place| rows.delete(unions.remove(place).sketch.id));
             return Ok(sample.answer(aggregate));
         }
-        let mut sketch = match place.map(|place| unions[place].sketch) {
-            Some(union) if union.contents == contents => Sketch::union_of(&[union], aggregate, rows)?,
+        let mut sketch = match place.map(|place| &mut unions[place]) {
+            Some(Union { sketch, decoded, .. }) if sketch.contents == contents => match decoded {
+                Some(decoded) => Sketch::clone(decoded),
+                None => Sketch::clone(decoded.insert(Box::new(Sketch::union_of(&[*sketch], aggregate, rows)?))),
+            },
             stale => {
                 let sketch = Sketch::union_of(&sample.sketches, aggregate, rows)?;
-                let id = stale.map_or_else(|| draw(&mut self.serial), |union| union.id);
+                let id = stale.map_or_else(|| draw(serial), |union| union.sketch.id);
                 rows.write(id, sketch.encode()?);
-                let union = Union { range_us, start_us, sketch: SketchRef { id, contents } };
+                let union = Union { range_us, start_us, sketch: SketchRef { id, contents }, decoded: None };
                 match place {
                     Some(place) => unions[place] = union,
                     None => unions.push(union),

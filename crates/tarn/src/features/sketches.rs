@@ -89,6 +89,7 @@ impl SketchRows for BTreeMap<u64, Encoded> {
     }
 }
 
+#[derive(Clone, Debug)]
 pub(super) enum Sketch {
     Distinct(HllUnion),
     Quantile(Box<DdSketch>, f64),

@@ -159,16 +159,18 @@ fn with_every_kind_of_cell_and_sketch() -> Key {
 /// A replay on another host, or by a build with a later release of the sketches' library, must write the same.
 #[test]
 fn the_same_records_always_give_the_same_bytes() {
-    assert_eq!(xxh3_64(&with_every_kind_of_cell_and_sketch().stored()), xxh3_64(SAVED));
+    assert_eq!(xxh3_64(&with_every_kind_of_cell_and_sketch().stored()), xxh3_64(&saved()));
 }
 
 /// What the first release with this stage stored for that key. Never make it again.
-const SAVED: &[u8] = include_bytes!("../../golden/features.bin");
+fn saved() -> Vec<u8> {
+    std::fs::read(concat!(env!("CARGO_MANIFEST_DIR"), "/golden/features.bin")).unwrap()
+}
 
 #[test]
 fn a_saved_history_opens_and_knows_its_values_again() {
     let mut key = Key::new();
-    (key.history, key.rows) = decode(SAVED).ok().unwrap();
+    (key.history, key.rows) = decode(&saved()).ok().unwrap();
     let answers = (100..600).map(|number| key.add((START_US + 30 * SECOND_US, Some(number * number - 900))));
     let answer = Vec::from_iter(answers).pop().unwrap();
     assert_eq!(answer.integer("count_1d"), Some(1140));
@@ -184,7 +186,7 @@ fn a_history_is_spared_the_reading_back() {
 #[test]
 fn fuzz_histories() {
     let mut key = Key::new();
-    tarn_fuzz::Fuzz::new("features' histories").examples([SAVED]).allowing(4 << 20).slower_by(100).run(|bytes| {
+    tarn_fuzz::Fuzz::new("features' histories").examples([saved()]).allowing(4 << 20).slower_by(10).run(|bytes| {
         let Ok(stored) = decode(bytes) else { return false };
         (key.history, key.rows) = stored;
         (0..16).all(|number| key.try_add((START_US + 4 * number * SECOND_US, Some(5))).is_ok())
@@ -192,4 +194,3 @@ fn fuzz_histories() {
 }
 
 tarn_fuzz::golden!(Stored, golden_features: Cell, History, Encoded, Number);
-#[test] fn zz() { std::fs::write("golden/features.bin", with_every_kind_of_cell_and_sketch().stored()).unwrap(); }

@@ -81,7 +81,9 @@ impl Serialize for FeatureValues {
         for (name, value) in self.iter() {
             match value {
                 // Not every format has integers of 128 bits.
-                Some(Number::Integer(it)) if let Ok(narrow) = i64::try_from(it) => object.serialize_entry(name, &narrow),
+                Some(Number::Integer(it)) if let Ok(narrow) = i64::try_from(it) => {
+                    object.serialize_entry(name, &narrow)
+                }
                 Some(Number::Integer(wide)) => object.serialize_entry(name, &wide),
                 _ => object.serialize_entry(name, &value.map(Number::to_f64)),
             }?;
