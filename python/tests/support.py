@@ -44,7 +44,14 @@ def reserve_port() -> socket.socket:
 class Launcher:
     """`tarn run`, in `folder`."""
 
-    def __init__(self, folder: Path, *words: object, flags: Iterable[str] = (), programs: Path = PROGRAMS, program: str = "python") -> None:
+    def __init__(
+        self,
+        folder: Path,
+        *words: object,
+        flags: Iterable[str] = (),
+        programs: Path = PROGRAMS,
+        program: str = "python",
+    ) -> None:
         self.reservation = reserve_port()
         address = f"127.0.0.1:{self.reservation.getsockname()[1]}"
         self.folder, self.log = folder, folder / "launcher.log"

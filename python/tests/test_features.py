@@ -15,10 +15,11 @@ import tarn
 from support import JOBS, ROOT, Launcher, Start, wait_for
 from tarn import _meanings
 from tarn.testing import JobFailed, TestRun
+from test_savepoints import sql
 
 SECOND_US = 1_000_000
 RANGES = {"1m": 60, "1h": 3600, "1d": 86_400, "30d": 30 * 86_400}
-PROGRAMS = {"python": ["python", JOBS / "velocity.py"], "rust": [ROOT / "target/release/examples/velocity"]}
+PROGRAMS = {"python": ["python", f"{JOBS}/velocity.py"], "rust": [f"{ROOT}/target/release/examples/velocity"]}
 
 
 class Payment(tarn.Record):
@@ -35,7 +36,8 @@ class Chargeback(tarn.Record):
 def cards(features: dict[str, tarn.Feature], **options: Any) -> tarn.Job:
     job = tarn.Job("cards", dead_letters="failed")
     events = job.source("payments", Payment).union(job.source("chargebacks", Chargeback)).key_by("card")
-    events.features(features, name="card", **{"over": ["1h"]} | options).map(lambda it: it.features).sink("out")
+    options.setdefault("over", ["1h"])
+    events.features(features, name="card", **options).map(lambda it: it.features).sink("out")
     return job
 
 
@@ -114,7 +116,9 @@ def assert_equal_to_a_query(output: list[Any]) -> None:
             "most": "coalesce(max(e.cents) {}, 0)",
         }
         sure = f"FILTER (e.at_us BETWEEN greatest(a.at_us - {seconds * SECOND_US} + slack, kept) AND a.at_us)"
-        checks = [f"coalesce(a.{it}_{name}, 0) BETWEEN {of.format(sure)} AND {of.format('')}" for it, of in bounds.items()]
+        checks = [
+            f"coalesce(a.{it}_{name}, 0) BETWEEN {of.format(sure)} AND {of.format('')}" for it, of in bounds.items()
+        ]
         checks += [
             f"a.terminals_{name} BETWEEN 0.92 * count(DISTINCT e.terminal) {sure} AND 1.08 * count(DISTINCT e.terminal)",
             f"a.count_{name} = 0 OR abs(a.mean_{name} * a.count_{name} - a.spent_{name}) < 0.01",
@@ -139,7 +143,7 @@ def assert_equal_to_a_query(output: list[Any]) -> None:
 
 @pytest.mark.parametrize("language", PROGRAMS)
 def test_features_equal_a_query_through_kills_an_upgrade_a_rescale_and_an_import(tmp_path: Path, language: str) -> None:
-    program, unsent = list(map(str, PROGRAMS[language])), events(6000)
+    program, unsent = list(PROGRAMS[language]), events(6000)
 
     def start(*flags: str) -> Launcher:
         return Launcher(tmp_path, *program[1:], program=program[0], flags=["--disk-reserve", "1MiB", *flags])
@@ -166,12 +170,10 @@ def test_features_equal_a_query_through_kills_an_upgrade_a_rescale_and_an_import
         job.tarn("savepoint", "--stop", str(tmp_path / "monday"))
         job.process.wait()
 
-    saved = duckdb.sql(f"FROM '{tmp_path}/monday/card/values/*.parquet'")
-    assert saved.filter("key = 0").select("features[1].name, buckets[-1].last_us").fetchall() == [
-        ("count", newest_us)
-    ]
+    saved = sql(f"FROM '{tmp_path}/monday/card/values/*.parquet'")
+    assert saved.filter("key = 0").select("features[1].name, buckets[-1].last_us").fetchall() == [("count", newest_us)]
     saved.select("* EXCLUDE (_exact)").to_parquet(str(tmp_path / "values.parquet"))
-    sketches = duckdb.sql(f"SELECT * EXCLUDE (_exact) FROM '{tmp_path}/monday/card/map-tarn-sketches/*.parquet'")
+    sketches = sql(f"SELECT * EXCLUDE (_exact) FROM '{tmp_path}/monday/card/map-tarn-sketches/*.parquet'")
     sketches.to_parquet(str(tmp_path / "sketches.parquet"))
     imports = ["--import", "card=values.parquet", "--import", "card/map-tarn-sketches=sketches.parquet"]
     program += ["--release", "1"]
