@@ -63,7 +63,7 @@ The old commit passed two seconds in two runs, and the new one in none. In the q
 
 ## What got worse, or no better
 
-- At fixed rates a core-second does 5% fewer payments in `crash` and 9% fewer in `neighbours`, by the medians. The cause was not looked for.
+- At fixed rates a core-second does 5% fewer payments in `crash` and 9% fewer in `neighbours`, by the medians. The cause was [looked for later](rows.md#the-regression-was-checkpoints-and-noise).
 - The median wait in `neighbours` rose, from 86 to 157 ms in the quiet runs.
 - The first fault of a run, soon after the cards were loaded, always took longest to be protected again. Leaving out the old commit's first runs, that has not improved. It also gave the one wait above 0.6 s after a single crash in the new code.
 
