@@ -54,6 +54,7 @@ mod fault;
 pub mod features;
 mod flow;
 pub mod format;
+mod fusion;
 #[cfg(test)]
 mod fuzz;
 mod gaps;
@@ -84,6 +85,7 @@ mod service;
 mod serving;
 mod sorted;
 mod spot_check;
+mod station;
 mod step;
 #[doc(hidden)]
 pub mod stored;
