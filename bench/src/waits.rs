@@ -1,7 +1,8 @@
-//! The waits of a run, filed by when each verdict was seen, so that any stretch can be summed up afterwards.
+//! The waits of a run, filed by when each ended or began, so that any stretch can be summed up afterwards.
 
 use crate::clock::Span;
 use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 const SLOT_US: u64 = 100_000;
@@ -12,17 +13,42 @@ pub struct Timeline {
     slots: BTreeMap<u64, Waits>,
 }
 
+/// How many waits of one length a slot has.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Count {
+    /// When the slot begins.
+    pub at_us: u64,
+    /// The length.
+    pub wait_us: u64,
+    /// How many have it.
+    pub count: u32,
+}
+
 impl Timeline {
-    /// The waits of verdicts that are seen at `seen_us`.
-    pub fn at(&mut self, seen_us: u64) -> &mut Waits {
-        self.slots.entry(seen_us / SLOT_US).or_default()
+    /// The waits that are filed at `at_us`.
+    pub fn at(&mut self, at_us: u64) -> &mut Waits {
+        self.slots.entry(at_us / SLOT_US).or_default()
+    }
+
+    /// Recording these gives the same timeline again.
+    pub fn counts(&self) -> Vec<Count> {
+        let of_slot = |(slot, waits): (&u64, &Waits)| {
+            let at_us = slot * SLOT_US;
+            waits.counts().into_iter().map(move |(wait_us, count)| Count { at_us, wait_us, count })
+        };
+        self.slots.iter().flat_map(of_slot).collect()
+    }
+
+    /// Each slot that `span` touches and that has waits.
+    pub fn slots(&self, span: Span) -> impl Iterator<Item = &Waits> {
+        let slots = self.slots.range(span.from_us / SLOT_US..);
+        slots.take_while(move |&(slot, _)| slot * SLOT_US < span.until_us).map(|(_, waits)| waits)
     }
 
     /// The waits in every slot that `span` touches.
     pub fn during(&self, span: Span) -> Waits {
         let mut sum = Waits::default();
-        let slots = self.slots.range(span.from_us / SLOT_US..).take_while(|&(slot, _)| slot * SLOT_US < span.until_us);
-        for (_, waits) in slots {
+        for waits in self.slots(span) {
             sum.histogram.add(&waits.histogram).expect("the histogram grows as needed");
             sum.worst_us = sum.worst_us.max(waits.worst_us);
         }
@@ -68,6 +94,12 @@ impl Waits {
     /// The longest.
     pub fn worst_us(&self) -> u64 {
         self.worst_us
+    }
+
+    /// The share of them that are as long as `wait_us` or longer.
+    pub fn share_from(&self, wait_us: u64) -> f64 {
+        let long = self.counts().into_iter().filter(|&(length_us, _)| length_us >= wait_us);
+        long.fold(0.0, |sum, (_, count)| sum + f64::from(count)) / self.count().max(1) as f64
     }
 
     /// The wait that this share of them does not exceed.

@@ -7,17 +7,27 @@ use super::wire::{self, Progress, Remark, ask};
 use crate::check::streaming::{Answers, Checker, Summary, Transcript};
 use crate::clock::now_us;
 use crate::contract::Stream;
-use crate::transport::Stop;
+use crate::transport::{Message, Stop};
 use crate::workload::Workload;
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::{Mutex, RwLock};
+use std::collections::BTreeMap;
 use std::net::TcpStream;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{self, ScopedJoinHandle, sleep};
 use std::time::Duration;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 const CLOCK_READINGS: usize = 50;
+
+/// The part of a stream that is to be read again, as it was first seen.
+#[derive(Default)]
+struct FirstReading {
+    transcript: Transcript,
+    /// For each partition of which messages were left out, the offset after them.
+    starts: BTreeMap<u32, i64>,
+}
 
 /// Plays client number `place`, until it has handed in its summary.
 pub fn run(plan: &Plan, place: usize) -> Result<()> {
@@ -27,10 +37,11 @@ pub fn run(plan: &Plan, place: usize) -> Result<()> {
         progress: Mutex::new(Progress { place, ..Progress::default() }),
         stop: Stop::default(),
         waits: Mutex::default(),
+        reread_from_us: AtomicU64::new(if plan.reread_from.get() == 1 { 0 } else { u64::MAX }),
         offset_us: measure_offset_us(&judge)?,
     };
     let sender = Sender::connect(plan, place)?;
-    let (mut summary, (rejects, rejects_transcript)) = thread::scope(|scope| {
+    let ((mut summary, verdicts_read), (rejects, rejects_read)) = thread::scope(|scope| {
         let sending = scope.spawn(|| sender.run(shared));
         let verdicts = scope.spawn(|| check_verdicts(plan, place, shared));
         let rejects = scope.spawn(|| read_rejects(plan, place, shared));
@@ -44,11 +55,12 @@ pub fn run(plan: &Plan, place: usize) -> Result<()> {
 
     summary.answers.absorb(rejects);
     if !plan.no_reread {
-        for (stream, first) in [(Stream::Verdicts, &summary.transcript), (Stream::Rejects, &rejects_transcript)] {
+        for (stream, first) in [(Stream::Verdicts, verdicts_read), (Stream::Rejects, rejects_read)] {
             let mut second = Transcript::default();
-            let partitions = partitions(plan, stream, place);
-            plan.topics().read_many(stream.name(), &partitions, None, |at, message| _ = second.add(at, message))?;
-            summary.compare(stream, first, &second);
+            let start = |partition| (partition, first.starts.get(&partition).copied().unwrap_or(0));
+            let starts = Vec::from_iter(partitions(plan, stream, place).into_iter().map(start));
+            plan.topics().read_many_from(stream.name(), &starts, None, |at, _, message| _ = second.add(at, message))?;
+            summary.compare(stream, &first.transcript, &second);
         }
     }
     ask(&judge, &Remark::Summary(Box::new(summary))).map(drop)
@@ -89,6 +101,10 @@ fn follow_judge(plan: &Plan, judge: &TcpStream, shared: &Shared, has_failed: imp
             let now_us = shared.now_us();
             ensure!(workload.due_count(now_us) <= new.due_count(now_us), "the load was cut short, but word came late");
             *workload = Arc::new(new);
+            if let Some((_, left_out)) = timetable.steps(plan).into_iter().take(plan.reread_from.get() - 1).next_back()
+            {
+                shared.reread_from_us.store(left_out.until_us, Relaxed);
+            }
         }
         sleep(PROGRESS_INTERVAL);
     }
@@ -99,21 +115,27 @@ fn partitions(plan: &Plan, stream: Stream, place: usize) -> Vec<u32> {
     (place as u32..plan.partitions_of(stream)).step_by(plan.clients.len()).collect()
 }
 
-fn check_verdicts(plan: &Plan, place: usize, shared: &Shared) -> Result<Summary> {
-    let (mut checker, partitions) = (Checker::new(plan.terms()), partitions(plan, Stream::Verdicts, place));
-    plan.topics().read_many(Stream::Verdicts.name(), &partitions, Some(&shared.stop), |partition, message| {
+fn check_verdicts(plan: &Plan, place: usize, shared: &Shared) -> Result<(Summary, FirstReading)> {
+    let (mut checker, mut reading) = (Checker::new(plan.terms()), FirstReading::default());
+    let see = |partition, offset, message: Message<'_>| {
         let seen_us = shared.now_us();
+        match seen_us >= shared.reread_from_us.load(Relaxed) {
+            true => _ = reading.transcript.add(partition, message),
+            false => _ = reading.starts.insert(partition, offset + 1),
+        }
         let sent_us = checker.see(&shared.workload.read(), partition, message, seen_us);
         let wait_us = sent_us.map_or(0, |sent_us| seen_us.saturating_sub(sent_us));
-        shared.waits.lock().record(wait_us);
+        shared.waits.lock().at(seen_us - wait_us).record(wait_us);
         let mut progress = shared.progress.lock();
         progress.seen += 1;
         progress.partitions.entry(partition).or_default().record(wait_us);
-    })?;
-    Ok(checker.finish())
+    };
+    let starts = Vec::from_iter(partitions(plan, Stream::Verdicts, place).into_iter().map(|partition| (partition, 0)));
+    plan.topics().read_many_from(Stream::Verdicts.name(), &starts, Some(&shared.stop), see)?;
+    Ok((checker.finish(), reading))
 }
 
-fn read_rejects(plan: &Plan, place: usize, shared: &Shared) -> Result<(Answers, Transcript)> {
+fn read_rejects(plan: &Plan, place: usize, shared: &Shared) -> Result<(Answers, FirstReading)> {
     let (mut answers, mut transcript) = (Answers::default(), Transcript::default());
     let partitions = partitions(plan, Stream::Rejects, place);
     plan.topics().read_many(Stream::Rejects.name(), &partitions, Some(&shared.stop), |partition, message| {
@@ -121,5 +143,5 @@ fn read_rejects(plan: &Plan, place: usize, shared: &Shared) -> Result<(Answers, 
         transcript.add(partition, message);
         shared.progress.lock().seen += 1;
     })?;
-    Ok((answers, transcript))
+    Ok((answers, FirstReading { transcript, starts: BTreeMap::new() }))
 }

@@ -6,7 +6,7 @@ use super::timetable::Timetable;
 use super::wire::{self, Progress, Remark, Reply};
 use crate::check::streaming::{Answers, Summary};
 use crate::clock::now_us;
-use crate::waits::Timeline;
+use crate::waits::{Count, Timeline};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -22,6 +22,8 @@ pub struct Desk {
     pub clients: BTreeMap<usize, Progress>,
     /// Waits are filed when they are reported, about 50 ms after they end at most.
     pub timeline: Timeline,
+    /// The same waits, by when their payments were due.
+    pub by_due_time: Timeline,
     pub apart: Apart,
     /// The clients' worst figures, one for each remark.
     pub lags: Timeline,
@@ -77,8 +79,10 @@ fn converse(connection: &TcpStream, desk: &Mutex<Desk>, plan: &Plan, place: &mut
                 desk.lags.at(now_us).record(progress.lag_us);
                 desk.appends.at(now_us).record(progress.append_us);
                 progress.partitions.iter().for_each(|(&partition, &tally)| desk.apart.record(now_us, partition, tally));
-                let waits = desk.timeline.at(now_us);
-                progress.waits.iter().for_each(|&(wait_us, count)| waits.record_many(wait_us, count));
+                for &Count { at_us: due_us, wait_us, count } in &progress.waits {
+                    desk.timeline.at(now_us).record_many(wait_us, count);
+                    desk.by_due_time.at(due_us).record_many(wait_us, count);
+                }
                 *place = Some(progress.place);
                 desk.clients.insert(progress.place, progress);
             }

@@ -1,6 +1,7 @@
 //! The judge is not told of faults. It finds them in the status and in the waits.
 
 use super::apart::Untouched;
+use super::delays::Delays;
 use super::desk::Desk;
 use super::plan::{Plan, Port};
 use super::requests::Requests;
@@ -53,6 +54,8 @@ pub struct Incident {
     /// The same, from the start of the load.
     pub at_seconds: f64,
     pub worst_wait_ms: f64,
+    #[serde(flatten)]
+    pub delays: Delays,
     /// For each broker, the payments whose input and output have no replica on it.
     pub apart_from_broker: Vec<Untouched>,
     /// From its start until the status last turned to running and protected.
@@ -159,6 +162,7 @@ impl Lookout {
             at_unix_ms: span.from_us / 1000,
             at_seconds: millis(span.from_us.saturating_sub(load_from_us) / 1000),
             worst_wait_ms: millis(desk.timeline.during(seen).worst_us()),
+            delays: Delays::of(&desk.by_due_time, span),
             apart_from_broker: desk.apart.during(seen),
             evictions: self.evictions_during(span),
             protected_again_ms: last_change.filter(|_| after.is_well).map(|(at_us, _)| millis(at_us - span.from_us)),

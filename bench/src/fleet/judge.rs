@@ -193,6 +193,7 @@ impl Judge {
         let mut report = Report {
             sample_one_in: plan.terms().sample_one_in,
             reread: !plan.no_reread,
+            reread_from: plan.reread_from.get(),
             seed: timetable.seed,
             workers: plan.workers.len(),
             parallelism: plan.parallelism(),

@@ -25,6 +25,8 @@ pub struct Reading {
     pub cores: usize,
     /// Of all that runs on it, the kernel included.
     pub cpu_us: u64,
+    /// For which a virtual machine's cores were ready to run, and its host ran something else.
+    pub stolen_us: u64,
     /// Sent on its busiest interface, which spares counting twice what goes through a tunnel.
     pub packets: u64,
     pub bytes: u64,
@@ -84,6 +86,7 @@ impl Meter {
             at_us: now_us(),
             cores: cpu_time.len(),
             cpu_us: ticks_as_us(total.user + total.nice + total.system + interrupts),
+            stolen_us: ticks_as_us(total.steal.unwrap_or(0)),
             packets,
             bytes,
             free_disk_bytes: disk.blocks_available() * disk.fragment_size(),

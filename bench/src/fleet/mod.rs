@@ -6,6 +6,7 @@
 
 mod apart;
 mod client;
+mod delays;
 mod desk;
 mod incidents;
 mod judge;
@@ -91,7 +92,7 @@ impl Fleet {
         let machine = Arc::new(Machine { plan: plan.clone(), host, dir, logs, meter, unmended: Default::default() });
         let (end, ended) = mpsc::channel();
         if plan.run.is_some() {
-            machine.clear(&roles);
+            machine.clear();
         }
         if plan.run.is_some() && !roles.contains(&Role::Judge) {
             let Some(mut judge) = machine.await_turn()? else { return Ok(true) };

@@ -9,6 +9,7 @@ use crate::workload::Shape;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
@@ -78,6 +79,9 @@ pub struct Plan {
     /// Leave out rule 8, for a run whose output the brokers cannot keep
     #[arg(long)]
     pub no_reread: bool,
+    /// Check rule 8 only for the verdicts from this step on, counting from 1, where the brokers can keep no more
+    #[arg(long, value_name = "STEP", default_value = "1", conflicts_with = "no_reread")]
+    pub reread_from: NonZeroUsize,
     /// Goes in front of the names of the job and its topics. Change it to run again on the same servers
     #[arg(long, default_value = "")]
     pub prefix: String,
@@ -186,6 +190,8 @@ impl Plan {
         for BrokerFault { place, .. } in &plan.broker_faults {
             ensure!(*place < plan.kafka.len(), "there is no broker {}: the plan has {}", place + 1, plan.kafka.len());
         }
+        let (from, steps) = (plan.reread_from.get(), plan.steps.len());
+        ensure!(from <= steps, "--reread-from is {from}, but the plan has only {steps} steps");
         let (clients, partitions) = (plan.clients.len(), plan.partitions());
         ensure!(clients <= partitions as usize, "{clients} clients cannot share {partitions} partitions; name fewer");
         let (cards, first) = (plan.shape.cards, plan.steps[0].rate * plan.steps[0].duration.as_secs());

@@ -32,7 +32,7 @@ pub struct Machine {
 impl Machine {
     /// Holds the folders of its workers and coordinators.
     pub fn engine_dir(&self) -> PathBuf {
-        self.dir.join("engine")
+        self.dir.join("engine").join(&self.plan.prefix)
     }
 
     pub fn kafka(&self, place: usize) -> Result<()> {

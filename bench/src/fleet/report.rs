@@ -29,6 +29,8 @@ pub struct Report {
     pub sample_one_in: u64,
     /// Whether rule 8 was checked.
     pub reread: bool,
+    /// The first step for which it was.
+    pub reread_from: usize,
     pub seed: u64,
     pub workers: usize,
     pub parallelism: u32,

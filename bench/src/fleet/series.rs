@@ -1,7 +1,6 @@
 //! Several runs in turn on the same servers. Each machine reads its own part from its own plan, and takes only the
 //! time from the judge.
 
-use super::Role;
 use super::plan::{BrokerFault, Harm};
 use super::processes::Machine;
 use super::wire::{self, Remark};
@@ -19,13 +18,12 @@ use std::time::Duration;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Machine {
-    /// Removes what earlier runs left on this machine.
-    pub fn clear(&self, roles: &[Role]) {
-        _ = fs::remove_dir_all(self.engine_dir());
-        if roles.contains(&Role::S3) {
-            let jobs = fs::read_dir(self.dir.join("minio-1/data/checkpoints")).into_iter().flatten().flatten();
-            for job in jobs.filter(|job| !job.file_name().to_string_lossy().contains(&self.plan.prefix)) {
-                _ = fs::remove_dir_all(job.path());
+    /// Removes what earlier runs left on this machine. One that is started again after a fault keeps this run's files.
+    pub fn clear(&self) {
+        for folder in ["engine", "minio-1/data/checkpoints"] {
+            let runs = fs::read_dir(self.dir.join(folder)).into_iter().flatten().flatten();
+            for run in runs.filter(|run| !run.file_name().to_string_lossy().contains(&self.plan.prefix)) {
+                _ = fs::remove_dir_all(run.path());
             }
         }
     }

@@ -3,16 +3,20 @@
 use super::wire::Progress;
 use crate::clock::now_us;
 use crate::transport::Stop;
-use crate::waits::Waits;
+use crate::waits::Timeline;
 use crate::workload::Workload;
 use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 pub struct Shared {
     pub workload: RwLock<Arc<Workload>>,
     pub progress: Mutex<Progress>,
     pub stop: Stop,
-    pub waits: Mutex<Waits>,
+    /// The waits since the last remark to the judge, by when their payments were due.
+    pub waits: Mutex<Timeline>,
+    /// The verdicts that are seen from this time on are read again.
+    pub reread_from_us: AtomicU64,
     /// Added to this machine's clock, it gives the judge's.
     pub offset_us: i64,
 }

@@ -41,6 +41,8 @@ pub struct Usage {
     pub client_resident_mib: Spread,
     /// How busy the machines of each role were, from 0 to 1. This shows where the limit lies.
     pub busy: BTreeMap<String, Spread>,
+    /// The share of their time that their hosts took from them. A run with much of that measures the hosts.
+    pub stolen: BTreeMap<String, Spread>,
     /// The least room that any machine of each role had on its disk.
     pub least_free_disk_mib: BTreeMap<String, Option<u64>>,
 }
@@ -101,11 +103,14 @@ impl Readings {
                 per_second(readings, |it| Some(total(it))) / unit / plan.places(Role::Worker, host).len() as f64
             })
         };
-        let busy = |&role: &Role| {
-            let share = of_hosts(role, &|_, _, readings| {
-                per_second(readings, |it| it.cpu_us.checked_div(it.cores as u64)) / SECOND_US as f64
-            });
-            (format!("{role:?}").to_lowercase(), share)
+        let shares_of_time = |total_us: fn(&Reading) -> u64| {
+            let of_role = |&role: &Role| {
+                let share = of_hosts(role, &|_, _, readings| {
+                    per_second(readings, |it| total_us(it).checked_div(it.cores as u64)) / SECOND_US as f64
+                });
+                (format!("{role:?}").to_lowercase(), share)
+            };
+            Role::value_variants().iter().map(of_role).collect()
         };
         let least_free = |&role: &Role| {
             let free_mib = plan.hosts(role).iter().flat_map(during).map(|reading| reading.free_disk_bytes >> 20);
@@ -131,7 +136,8 @@ impl Readings {
                 let sizes = readings.iter().filter_map(|it| it.processes.get("clients"));
                 sizes.map(|it| it.resident_bytes >> 20).max().unwrap_or(0) as f64
             }),
-            busy: Role::value_variants().iter().map(busy).collect(),
+            busy: shares_of_time(|it| it.cpu_us),
+            stolen: shares_of_time(|it| it.stolen_us),
             least_free_disk_mib: Role::value_variants().iter().map(least_free).collect(),
         }
     }

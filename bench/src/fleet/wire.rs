@@ -4,6 +4,7 @@ use super::apart::Tally;
 use super::timetable::Timetable;
 use crate::check::streaming::{Answers, Summary};
 use crate::patience::wait_at_most;
+use crate::waits::Count;
 use anyhow::{Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -34,8 +35,8 @@ pub struct Progress {
     pub acknowledged_below: u64,
     /// How many verdicts and rejects it has seen.
     pub seen: u64,
-    /// The waits since its last remark, as [`Waits::counts`](crate::waits::Waits::counts) gives them.
-    pub waits: Vec<(u64, u32)>,
+    /// The waits since its last remark, by when their payments were due.
+    pub waits: Vec<Count>,
     /// The same verdicts, by partition.
     pub partitions: BTreeMap<u32, Tally>,
     /// The furthest that its sender was behind the timetable, since its last remark.

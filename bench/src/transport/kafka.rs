@@ -85,9 +85,9 @@ impl Kafka {
         config
     }
 
-    fn consumer(&self, stream: &str, partitions: &[u32], reports_end: bool) -> Result<BaseConsumer> {
+    fn consumer(&self, stream: &str, starts: &[(u32, i64)], reports_end: bool) -> Result<BaseConsumer> {
         let mut config = self.config();
-        if partitions.len() > 1 {
+        if starts.len() > 1 {
             // A frozen leader never says that it has been replaced. Clients of one partition are too many to keep asking.
             config.set("topic.metadata.refresh.interval.ms", "1000").set("metadata.max.age.ms", "900000");
         }
@@ -104,8 +104,8 @@ impl Kafka {
             .set("fetch.error.backoff.ms", "10")
             .create()?;
         let mut assignment = TopicPartitionList::new();
-        for &partition in partitions {
-            assignment.add_partition_offset(&self.topic(stream), partition as i32, Offset::Offset(0))?;
+        for &(partition, offset) in starts {
+            assignment.add_partition_offset(&self.topic(stream), partition as i32, Offset::Offset(offset))?;
         }
         consumer.assign(&assignment)?;
         Ok(consumer)
@@ -175,7 +175,7 @@ impl Transport for Kafka {
     }
 
     fn follow(&self, stream: &str, partition: u32, stop: &Stop, see: &mut dyn FnMut(&Batch)) -> Result<()> {
-        let (consumer, mut batch) = (self.consumer(stream, &[partition], false)?, Batch::default());
+        let (consumer, mut batch) = (self.consumer(stream, &[(partition, 0)], false)?, Batch::default());
         while !stop.is_raised() {
             poll(&consumer, &mut batch, see)?;
         }
@@ -183,7 +183,7 @@ impl Transport for Kafka {
     }
 
     fn reread(&self, stream: &str, partition: u32, see: &mut dyn FnMut(&Batch)) -> Result<()> {
-        let (consumer, mut batch) = (self.consumer(stream, &[partition], true)?, Batch::default());
+        let (consumer, mut batch) = (self.consumer(stream, &[(partition, 0)], true)?, Batch::default());
         let mut last_progress = Instant::now();
         while !poll(&consumer, &mut batch, see)? {
             if !batch.is_empty() {

@@ -18,12 +18,25 @@ impl Kafka {
         stop: Option<&Stop>,
         mut see: impl FnMut(u32, Message<'_>),
     ) -> Result<()> {
-        let consumer = self.consumer(stream, partitions, stop.is_none())?;
+        let starts = Vec::from_iter(partitions.iter().map(|&partition| (partition, 0)));
+        self.read_many_from(stream, &starts, stop, |partition, _, message| see(partition, message))
+    }
+
+    /// The same, from an offset of each partition on. It shows each message's offset too.
+    pub fn read_many_from(
+        &self,
+        stream: &str,
+        starts: &[(u32, i64)],
+        stop: Option<&Stop>,
+        mut see: impl FnMut(u32, i64, Message<'_>),
+    ) -> Result<()> {
+        let consumer = self.consumer(stream, starts, stop.is_none())?;
         let (mut ended, mut last_progress) = (HashSet::new(), Instant::now());
-        while !stop.map_or(ended.len() == partitions.len(), Stop::is_raised) {
+        while !stop.map_or(ended.len() == starts.len(), Stop::is_raised) {
             match consumer.poll(Duration::from_millis(100)) {
                 Some(Ok(it)) => {
-                    see(it.partition() as u32, Message { key: it.key(), value: it.payload().unwrap_or_default() });
+                    let message = Message { key: it.key(), value: it.payload().unwrap_or_default() };
+                    see(it.partition() as u32, it.offset(), message);
                     last_progress = Instant::now();
                 }
                 Some(Err(KafkaError::PartitionEOF(partition))) => _ = ended.insert(partition),
