@@ -48,3 +48,14 @@ In each miss of the first two, output resumed within 0.6 s, and the job then fel
 - **`silence` outgrew its disks** of 4 GiB a worker. On one that was full, 2 GB were local copies of checkpoints, and no checkpoint completed that would have freed them. Its peak
   was not searched for, so the rate may have been well over 70% of it.
 - To put off checkpoints while standbys are missing did not help, and nor did closing idle connections to Kafka. Both were guesses.
+
+## Questions that one machine cannot answer
+
+On one machine a write to the ledger has one replica and no network, all processes stall together, and a cut-off is only a signal. These questions were written down before any cluster was borrowed.
+
+| run | size | question |
+| --- | --- | --- |
+| A | 60 workers on 20 machines, six brokers | Does an eviction after 250 ms keep every wait under 1.5 s through thirty faults? Does it evict sound workers? |
+| B | the same | What does local finality gain or cost when each shuffle waits for a replicated write? Do both rules keep every answer, rule 8 included, when the leader, a broker, or two neighbours at `tolerate` 2 fail? |
+| C | the same | Can a worker afford 59 links without relays, and does that shorten the wait? |
+| D | 600 workers on 200 machines | Does the job hold 2,500,000 payments a second for five minutes, and what do ten faults cost then? How many payments does one silent machine delay? |

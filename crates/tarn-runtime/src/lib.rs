@@ -20,6 +20,7 @@ mod logs;
 mod migration;
 pub mod monitor;
 mod net;
+mod polling;
 pub mod program;
 #[doc(hidden)]
 pub mod python_values;

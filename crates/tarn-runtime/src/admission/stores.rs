@@ -14,6 +14,7 @@ use super::witnesses::Answer;
 use super::{conflict, read_notices};
 use crate::job::{Instance, Job};
 use crate::net::{self, Notice, Purpose};
+use crate::polling::Polling;
 use crate::refusal::Refusal;
 use crate::retry::Backoff;
 use crate::stores::Stores;
@@ -170,7 +171,8 @@ impl StoreCheck {
     }
 
     async fn keep_checking(&self, job: &Job, store: Store) -> Refusal {
-        let (mut backoff, mut interval) = (Backoff::new("check that it has the job's stores"), RECHECK_INTERVALS[0]);
+        let mut backoff = Backoff::new("check that it has the job's stores");
+        let mut polling = Polling::new(job.settings.workers, RECHECK_INTERVALS, 2.0);
         loop {
             match self.check(job, store).await {
                 Ok(Some(refusal)) => return refusal,
@@ -180,10 +182,10 @@ impl StoreCheck {
             if self.is_confirmed(store) {
                 backoff.reset();
                 let _ = self.confirmed.subscribe().wait_for(|confirmed| !confirmed.contains(&store)).await;
-                interval = RECHECK_INTERVALS[0];
+                // Only this process has come to doubt its stores, so it need not wait for a turn.
+                polling.restart();
             } else {
-                sleep(interval).await;
-                interval = (interval * 2).min(RECHECK_INTERVALS[1]);
+                sleep(polling.interval()).await;
             }
         }
     }

@@ -5,6 +5,7 @@ use crate::admission;
 use crate::clock::End;
 use crate::job::Job;
 use crate::net::{self, DialError, FromWorker, Notice, Purpose, ToWorker};
+use crate::polling::Polling;
 use crate::refusal::{Refusal, exit_refused};
 use crate::retry::{Backoff, persist};
 use crate::stores::warn_until_kafka_answers;
@@ -125,7 +126,8 @@ impl CoordinatorClient {
 async fn find_coordinators(process: Arc<Process>, outbox: Outbox) {
     admission::check_worker(&process.job, &process.me).await.unwrap_or_else(|refusal| exit_refused(refusal));
     await_kafka(&process.job).await;
-    let (lost, mut interval) = (Arc::new(Notify::new()), NOTICES_INTERVALS[0]);
+    let (lost, mut polling) =
+        (Arc::new(Notify::new()), Polling::new(process.job.settings.workers, NOTICES_INTERVALS, 1.3));
     let mut known: HashMap<CoordinatorId, BackgroundTask> = HashMap::new();
     loop {
         // So a worker that has lost the control store is found out before it is given a sink, which it could not open.
@@ -138,10 +140,9 @@ async fn find_coordinators(process: Arc<Process>, outbox: Outbox) {
             let (id, attend) = (notice.id, attend(process.clone(), outbox.clone(), notice, lost.clone()));
             known.entry(id).or_insert_with(|| BackgroundTask::start(&Handle::current(), attend));
         }
-        interval = match timeout(interval, lost.notified()).await {
-            Ok(()) => NOTICES_INTERVALS[0],
-            Err(_) => interval.mul_f32(1.3).min(NOTICES_INTERVALS[1]),
-        };
+        if timeout(polling.interval(), lost.notified()).await.is_ok() {
+            sleep(polling.restart()).await;
+        }
     }
 }
 
