@@ -51,6 +51,9 @@ pub struct EngineOptions {
     /// Whether those machines' clocks can be set, which slows every reading of them.
     #[arg(skip)]
     pub has_false_clocks: bool,
+    /// How many zones those machines are dealt into, if any.
+    #[arg(skip)]
+    pub zones: u8,
 }
 
 impl EngineOptions {

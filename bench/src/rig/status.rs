@@ -59,6 +59,7 @@ pub struct Checkpoint {
 #[derive(Clone, Debug, Deserialize)]
 pub struct Worker {
     pub name: String,
+    pub zone: Option<String>,
     pub pid: u32,
     pub tasks: Vec<Task>,
     #[serde(default)]

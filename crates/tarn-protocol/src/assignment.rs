@@ -70,6 +70,8 @@ pub struct Member {
     pub name: String,
     /// Its failure domain.
     pub host: String,
+    /// The hosts that may fail together with its own, if it names any. Otherwise its host is a zone by itself.
+    pub zone: Option<String>,
     /// Where other workers reach it.
     pub address: String,
     /// Its process id on its own machine.
@@ -253,6 +255,12 @@ impl Assignment {
     pub(crate) fn share_host(&self, a: WorkerId, b: WorkerId) -> bool {
         a == b || self.member(a).zip(self.member(b)).is_some_and(|(a, b)| a.host == b.host)
     }
+
+    /// Whether one failure, of a host or of a zone, could take both workers.
+    pub(crate) fn may_fail_together(&self, a: WorkerId, b: WorkerId) -> bool {
+        let are_together = |(a, b): (&Member, &Member)| a.host == b.host || a.zone.is_some() && a.zone == b.zone;
+        a == b || self.member(a).zip(self.member(b)).is_some_and(are_together)
+    }
 }
 
 impl Placement {
@@ -288,6 +296,15 @@ impl Placement {
 
     pub(crate) fn is_trading(&self) -> bool {
         matches!(self.moving, Some(Move::TradeWith(_)))
+    }
+
+    /// The worker whose copy is dropped when the move ends.
+    pub(crate) fn leaving(&self) -> Option<WorkerId> {
+        match self.moving? {
+            Move::PrimaryTo(_) => Some(self.primary),
+            Move::StandbyFrom(worker) => Some(worker),
+            Move::TradeWith(_) => None,
+        }
     }
 
     /// How many standbys it should have.
@@ -361,6 +378,16 @@ impl Record {
     pub fn is_protected(&self, tolerate: usize) -> bool {
         let tasks = &self.assignment.tasks;
         !tasks.is_empty() && tasks.iter().all(|task| task.promotable(self.progress.cut).count() >= tolerate)
+    }
+
+    /// The named zones whose loss would leave some task with no copy that could run.
+    pub fn indispensable_zones(&self) -> BTreeSet<&str> {
+        let zone_of = |worker| self.assignment.member(worker)?.zone.as_deref();
+        let only_zone = |task: &Placement| {
+            let mut standbys = task.promotable(self.progress.cut);
+            zone_of(task.primary).filter(|zone| standbys.all(|seat| zone_of(seat.worker) == Some(zone)))
+        };
+        self.assignment.tasks.iter().filter_map(only_zone).collect()
     }
 
     /// Whether some standby has been seated and cannot be promoted yet.

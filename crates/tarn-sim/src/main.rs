@@ -57,6 +57,9 @@ struct Flavour {
     /// Has every seed run under local finality. Otherwise only the odd seeds from 1000000000 on do.
     #[arg(long)]
     local: bool,
+    /// Puts the hosts in zones, and takes whole zones away.
+    #[arg(long)]
+    zoned: bool,
 }
 
 #[derive(Args)]
@@ -83,10 +86,11 @@ fn main() -> ExitCode {
     }
     let passed = match command {
         Command::Run { seeds, flavour } => run(&seeds, flavour),
-        Command::Trace { seed, without, flavour: Flavour { event_time, operated, drilled, local }, verbose } => {
-            let failure = Trial { without, event_time, operated, drilled, local, verbosity: verbose.saturating_add(1) }
-                .run(seed)
-                .failure;
+        Command::Trace { seed, without, flavour: Flavour { event_time, operated, drilled, local, zoned }, verbose } => {
+            let failure =
+                Trial { without, event_time, operated, drilled, local, zoned, verbosity: verbose.saturating_add(1) }
+                    .run(seed)
+                    .failure;
             // A long story is often piped to something that stops reading.
             _ = writeln!(
                 std::io::stdout(),
@@ -102,13 +106,18 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(seeds: &Seeds, Flavour { event_time, operated, drilled, local }: Flavour) -> bool {
-    let summary = Trial { event_time, operated, drilled, local, ..Trial::default() }.run_all(seeds.range());
+fn run(seeds: &Seeds, Flavour { event_time, operated, drilled, local, zoned }: Flavour) -> bool {
+    let summary = Trial { event_time, operated, drilled, local, zoned, ..Trial::default() }.run_all(seeds.range());
     for moment in Moment::all().chain(Operation::all().filter(|_| operated)) {
         println!("{moment:24}{:>12}", summary.counts.get(&moment).unwrap_or(&0));
     }
-    let flags =
-        [(event_time, " --event-time"), (operated, " --operated"), (drilled, " --drilled"), (local, " --local")];
+    let flags = [
+        (event_time, " --event-time"),
+        (operated, " --operated"),
+        (drilled, " --drilled"),
+        (local, " --local"),
+        (zoned, " --zoned"),
+    ];
     show(&summary.failures, &flags.map(|(is_set, flag)| if is_set { flag } else { "" }).concat());
     println!("{} of {} seeds failed", summary.failures.len(), seeds.seeds);
     summary.failures.is_empty()

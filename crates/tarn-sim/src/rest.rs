@@ -80,6 +80,7 @@ impl Sim {
         require(self.members_are_sound(), "a dead worker is still a member")?;
         require(record.assignment.members.len() == setup.hosts.len(), "a worker has not been let in")?;
         require(record.is_protected(standbys), "the job is not protected")?;
+        require(standbys == 0 || record.indispensable_zones().is_empty(), "some task's copies stay in one zone")?;
         require(record.assignment.tasks.iter().all(is_still), "a move never ends")?;
         require(record.progress.checkpoints > checkpoints_before, "no checkpoint completes")?;
         require(self.coordinators.iter().any(|node| node.machine.all_are_live()), "no leader sees every task live")
@@ -133,11 +134,11 @@ impl Sim {
     }
 
     /// A task cannot move between two workers of one host, so only a cluster with one on each is held to this, and
-    /// only if its tasks are not known to cost different amounts.
+    /// only if it has no zones and its tasks are not known to cost different amounts.
     fn check_spread(&self) -> Result<(), String> {
         let (assignment, setup) = (&self.record().assignment, &self.world.setup);
         let has_room = setup.host_count() == setup.hosts.len() && setup.host_count() > setup.config.tolerate;
-        if !has_room || !setup.costs_permille.is_empty() {
+        if !has_room || setup.zones > 0 || !setup.costs_permille.is_empty() {
             return Ok(());
         }
         let spread = |workers: Vec<_>| {

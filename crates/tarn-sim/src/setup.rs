@@ -13,6 +13,8 @@ pub struct Setup {
     pub topology: Topology,
     /// The host of each worker.
     pub hosts: Vec<usize>,
+    /// How many zones the hosts are dealt into, in turn. With 0, workers name no zone.
+    pub zones: usize,
     /// How many coordinators there are.
     pub coordinators: usize,
     /// Whether they are on the first workers' hosts, one on each.
@@ -113,6 +115,7 @@ impl Setup {
             seed: 0,
             topology,
             hosts: (0..workers).collect(),
+            zones: 0,
             coordinators: 2,
             coordinators_share_hosts: false,
             config: Config {
@@ -161,6 +164,7 @@ impl Setup {
             config: draw_config(rng, tolerate, hosts.len()),
             global_version: Some(2),
             hosts,
+            zones: 0,
             coordinators: pick(rng, &[1, 2, 2, 2, 3]),
             fencing: pick(
                 rng,
@@ -181,6 +185,18 @@ impl Setup {
             restore_time: MILLI * [0, 0, 100, 500][(seed >> 8) as usize % 4],
             archive_frames: if seed.is_multiple_of(3) { 4 } else { usize::MAX },
         }
+    }
+
+    /// Adds a few hosts, and deals all into two or three zones.
+    pub(crate) fn draw_zones(&mut self, rng: &mut Rng) {
+        let first = self.host_count();
+        self.hosts.extend(first..first + rng.usize(2..=3));
+        (self.zones, self.config.workers) = (rng.usize(2..=3), self.hosts.len());
+    }
+
+    /// The zone of the worker in `slot`.
+    pub(crate) fn zone_of(&self, slot: usize) -> Option<usize> {
+        self.hosts[slot].checked_rem(self.zones)
     }
 
     pub(crate) fn config_of(&self, version: u64) -> Config {

@@ -32,6 +32,8 @@ pub struct Trial {
     pub drilled: bool,
     /// Whether finality is local. It is anyway if the seed draws that, or if a safeguard of it is taken away.
     pub local: bool,
+    /// Whether the hosts are in zones.
+    pub zoned: bool,
     /// How much to print; see [`Sim::trace`].
     pub verbosity: u8,
 }
@@ -71,6 +73,9 @@ impl Trial {
         }
         let mut setup = Setup::draw(&mut rng);
         setup.config.adapts_silence = !setup.seed.is_multiple_of(4);
+        if self.zoned {
+            setup.draw_zones(&mut rng);
+        }
         let regime = match self.operated || self.without == Some(Safeguard::RestBeforeStop) {
             true => Regime::draw_operated(&mut rng),
             false => Regime::draw(&mut rng, &mut setup),

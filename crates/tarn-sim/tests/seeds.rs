@@ -28,6 +28,14 @@ fn so_they_do_under_local_finality() {
 }
 
 #[test]
+fn so_they_do_in_zones() {
+    for local in [false, true] {
+        let trial = Trial { zoned: true, local, ..Trial::default() };
+        assert_eq!(trial.run_all(0..300).failures.first_key_value(), None, "replay it as {trial:?}");
+    }
+}
+
+#[test]
 fn watermarks_arrive_and_never_overtake_a_record() {
     let summary = Trial { event_time: true, ..Trial::default() }.run_all(0..2000);
     assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED --event-time`");

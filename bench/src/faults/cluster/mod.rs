@@ -14,6 +14,7 @@ mod roles;
 mod soak;
 mod stores;
 mod zombie;
+mod zones;
 
 use super::local::downloads;
 use super::{Case, long, short};
@@ -49,6 +50,7 @@ pub const CASES: &[Case] = &[
     long("neighbours-1", overlaps::neighbours_1, "two neighbours cause a rollback only if something was lost"),
     long("neighbours-waiting", overlaps::neighbours_waiting, "with pessimistic carry, only a last standby can be lost"),
     long("neighbours-2", overlaps::neighbours_2, "where two failures are tolerated, two never cause a rollback"),
+    long("zone-loss", zones::run, "a whole zone is killed, loses power or is cut off with the leader, and nothing rolls back"),
     long("during-takeover", overlaps::during_takeover, "a second failure in mid-takeover is one more takeover"),
     long("during-rebuild", overlaps::during_rebuild, "either end of a standby's copy may die"),
     long("during-rollback", overlaps::during_rollback, "a worker or the leader may die in mid-rollback"),

@@ -70,6 +70,7 @@ impl Machine {
         }
         command.env("TARN_CONFIG", super::settings_file(folder)).envs(options.variables.clone());
         command.env("TARN_INSECURE", "true").env("TARN_NAME", &self.name).env("TARN_HOST", &self.name);
+        command.envs(self.address.octets()[3].checked_rem(options.zones).map(|zone| ("TARN_ZONE", zone.to_string())));
         command.args(options.invocation(job.binary)?).args(&job.arguments);
         if self.is_worker() {
             command.arg("worker");

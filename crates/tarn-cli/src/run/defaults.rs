@@ -7,8 +7,18 @@ use std::time::Duration;
 use tarn_runtime::settings::{Given, machine_memory_bytes};
 
 /// These differ between the job's processes, so only the launcher can set them.
-const OURS: [&str; 9] =
-    ["name", "host", "listen", "advertise", "local", "exit-with-stdin", "http-is-reserved", "launcher", "upgrade"];
+const OURS: [&str; 10] = [
+    "name",
+    "host",
+    "zone",
+    "listen",
+    "advertise",
+    "local",
+    "exit-with-stdin",
+    "http-is-reserved",
+    "launcher",
+    "upgrade",
+];
 
 const WORKERS_MAX: u32 = 8;
 const MEMORY_MIB_MIN: u64 = 64;

@@ -1,8 +1,9 @@
 //! Stored format 19, where it differs from format 20. Nothing here may change.
 
 use super::format20::{self, Placement};
+use super::format21::Member;
 use serde::Deserialize;
-use tarn_protocol::{Claim, CoordinatorId, Epoch, Grid, Member, Tick, Waiver, WorkerId};
+use tarn_protocol::{Claim, CoordinatorId, Epoch, Grid, Tick, Waiver, WorkerId};
 
 /// The first half of the control record.
 #[derive(Deserialize)]

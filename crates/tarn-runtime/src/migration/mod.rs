@@ -18,6 +18,7 @@
 
 mod format19;
 mod format20;
+mod format21;
 mod tables;
 
 use crate::history;
@@ -57,6 +58,7 @@ fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malfo
     let assignment = match packed.format {
         19 => format20::Assignment::from(wire::decode::<format19::Assignment>(packed.assignment)?).into(),
         20 => wire::decode::<format20::Assignment>(packed.assignment)?.into(),
+        21 => wire::decode::<format21::Assignment<_>>(packed.assignment)?.convert(|(placement, _)| placement),
         _ => wire::decode(packed.assignment)?,
     };
     Ok((assignment, wire::decode(packed.progress)?))

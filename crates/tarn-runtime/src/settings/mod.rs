@@ -175,6 +175,10 @@ pub struct Settings {
     #[arg(hide_default_value = true)]
     pub host: String,
 
+    /// The label shared by hosts that may fail together; a task's standbys go to other zones
+    #[arg(long, value_name = "LABEL", value_parser = NonEmptyStringValueParser::new())]
+    pub zone: Option<String>,
+
     /// Where to listen for the job's other processes; port 0 picks a free one
     #[arg(long, value_name = "ADDR", value_parser = values::address, default_value = "127.0.0.1:0")]
     pub listen: SocketAddr,

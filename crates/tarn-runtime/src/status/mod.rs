@@ -130,6 +130,9 @@ pub struct WorkerStatus {
     pub name: String,
     /// The failure domain that it is in.
     pub host: String,
+    /// The zone of that host, if it was given one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// Its process id, on its own machine.
     pub pid: u32,
     /// The share of the last second that its rounds did not spend waiting for work.

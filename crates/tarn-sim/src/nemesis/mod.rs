@@ -55,6 +55,7 @@ impl Nemesis<'_> {
         match regime {
             Regime::Calm => nemesis.wait(silence * 10),
             Regime::Tolerable => nemesis.take_tolerable_hosts(),
+            Regime::ZoneLosses => nemesis.take_zones(),
             Regime::Lasting => nemesis.strike_for_good(),
             Regime::Flapping => nemesis.flap_through_a_restore(),
             Regime::RollingRestart => nemesis.restart_in_turn(),
@@ -81,15 +82,37 @@ impl Nemesis<'_> {
                     near = self.lie_in_wait(&AMBUSHES[..IN_TAKEOVER]).unwrap_or(near);
                 }
             }
-            if self.rng.u8(..5) == 0 {
-                self.strike(Fault::LeaderCrash, self.sim.leader());
-            }
-            // Until a fault has been over for a while, the coordinator may yet act on it.
-            let last_remedy_at = self.remedies.first().map_or(Time::ZERO, |(at, _)| *at);
-            self.wait(last_remedy_at.saturating_sub(self.sim.world.now) + self.silence);
-            self.wait_until_protected();
-            self.sim.world.note(Moment::Tolerated, None);
+            self.see_losses_through();
         }
+    }
+
+    fn take_zones(&mut self) {
+        for _ in 0..self.rng.u8(1..=3) {
+            let can_lose_any = |sim: &Sim| sim.is_protected() && sim.record().indispensable_zones().is_empty();
+            if !self.wait_for(self.silence * PATIENCE, can_lose_any) {
+                return self.sim.world.fail(FailureKind::Stuck.because("some task's copies stay in one zone"));
+            }
+            // No later move may undo that, even for a moment.
+            self.lie_in_wait(&[Moment::MovePlanned, Moment::StandbyListed, Moment::Handover]);
+            let (zone, fault) = (self.rng.usize(..self.sim.world.setup.zones), pick(&mut self.rng, &HOST_LOSSES));
+            let mut victims = self.sim.living();
+            victims
+                .retain(|it| it.is_worker() && self.sim.world.setup.zone_of(self.sim.process(*it).slot) == Some(zone));
+            let remedies = victims.into_iter().flat_map(|victim| self.sim.inflict(fault, victim)).collect();
+            self.plan(remedies);
+            self.see_losses_through();
+        }
+    }
+
+    fn see_losses_through(&mut self) {
+        if self.rng.u8(..5) == 0 {
+            self.strike(Fault::LeaderCrash, self.sim.leader());
+        }
+        // Until a fault has been over for a while, the coordinator may yet act on it.
+        let last_remedy_at = self.remedies.first().map_or(Time::ZERO, |(at, _)| *at);
+        self.wait(last_remedy_at.saturating_sub(self.sim.world.now) + self.silence);
+        self.wait_until_protected();
+        self.sim.world.note(Moment::Tolerated, None);
     }
 
     fn take_host(&mut self, victim: Node) {

@@ -10,6 +10,8 @@ pub(crate) enum Regime {
     Calm,
     /// A protected job loses at most f hosts at a time, so it may not roll back.
     Tolerable,
+    /// The same for one whole zone at a time.
+    ZoneLosses,
     /// One fault never ends, and the job must get round it.
     Lasting,
     /// One host keeps crashing through a rollback or an upgrade, which must end all the same.
@@ -34,6 +36,7 @@ impl Regime {
     pub fn draw(rng: &mut Rng, setup: &mut Setup) -> Regime {
         let regime = match rng.u8(..100) {
             0..3 => Regime::Calm,
+            70.. if setup.config.tolerate > 0 && setup.zones > 0 => Regime::ZoneLosses,
             3..30 if setup.config.tolerate > 0 => Regime::Tolerable,
             30..33 => Regime::NondeterministicStage,
             33..37 => Regime::ForgetfulLedger,
@@ -61,6 +64,9 @@ impl Regime {
             }
             Regime::Tolerable if sim.count(Moment::Rollback) > 0 => {
                 Err(FailureKind::RolledBack.because("a protected job lost no more hosts than it tolerates"))
+            }
+            Regime::ZoneLosses if sim.count(Moment::Rollback) > 0 => {
+                Err(FailureKind::RolledBack.because("a protected job lost only one zone"))
             }
             _ => Ok(()),
         }

@@ -54,11 +54,12 @@ impl WorkerNode {
         let rank = if world.setup.roles_apart { apart } else { world.rng.u32(..) };
         let id = WorkerId(u64::from(rank) << 32 | index as u64);
         let (name, host) = (format!("worker-{slot}"), format!("host-{}", world.setup.hosts[slot]));
+        let zone = world.setup.zone_of(slot).map(|zone| format!("zone-{zone}"));
         let phase = world.up_to(world.setup.config.tick_interval);
         world.schedule(phase, Due::Heartbeat(index));
         WorkerNode {
             process: Process::start(world, slot),
-            member: Member { id, name, host, ..Member::default() },
+            member: Member { id, name, host, zone, ..Member::default() },
             machine: Worker::new(id, world.setup.config_of(world.version), world.setup.topology.clone()),
             replicas: Holdings::default(),
             local: LocalCheckpoints::new(),

@@ -34,6 +34,7 @@ mod stores;
 mod trades;
 mod troubles;
 mod waits;
+mod zones;
 
 use std::time::Duration;
 use tarn_protocol::message::{Body, Order, ToStandby};

@@ -7,7 +7,7 @@
 use super::load::Load;
 use super::returning::Displaced;
 use super::task_load::TaskLoads;
-use super::{disks, hot_tasks, pairs};
+use super::{disks, hot_tasks, pairs, zones};
 use crate::coordinator::failover::takeover::{promote, trade};
 use crate::{Assignment, Move, Placement, StandbySlot, TaskId, Tick, Topology, VertexId, WorkerId};
 use std::collections::BTreeSet;
@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 /// Each standby is a copy of state to make, so only a difference of this many is worth mending.
 pub(crate) const STANDBY_SLACK: usize = 3;
 
-/// Plans the moves that would relieve disks, or else take `displaced` tasks home, or else even out primaries and join partners,
+/// Plans the moves that would relieve disks or part copies by zone, or else take `displaced` tasks home, or else even out primaries and join partners,
 /// or failing that standbys, and if the job has been `steady` for long enough to be measured, its work.
 /// Returns whether it planned any.
 pub(crate) fn plan(
@@ -30,7 +30,7 @@ pub(crate) fn plan(
     if is_moving {
         return false;
     }
-    if disks::plan(next, &mut load) {
+    if disks::plan(next, &mut load) || zones::plan(next, &mut load) {
         return true;
     }
     if displaced.plan(next, &mut load) {
@@ -60,11 +60,22 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) {
                 let (Some(from), Some(to)) = ((0..load.len()).max_by_key(rank), trusted.min_by_key(rank)) else {
                     return;
                 };
-                let evens_totals = counts[from] > counts[to] && load.primaries[from] >= load.primaries[to] + 2;
-                if counts[from] < counts[to] + 2 && !(totals_too && evens_totals) {
+                let is_more_even = |to: &usize| {
+                    let evens_totals = counts[from] > counts[*to] && load.primaries[from] >= load.primaries[*to] + 2;
+                    counts[from] >= counts[*to] + 2 || totals_too && evens_totals
+                };
+                if !is_more_even(&to) {
                     break;
                 }
-                let Some(task) = choose_task(next, load, topology.tasks_of(VertexId(vertex)), from, to) else { break };
+                // A primary can enter its standby's zone only by a trade with that standby.
+                let tasks = || topology.tasks_of(VertexId(vertex));
+                let own = tasks().map(|task| &next.tasks[task.index()]).filter(|it| it.primary == load.worker(from));
+                let in_zones = own.flat_map(|it| &it.standbys).map(|seat| load.index(seat.worker));
+                let in_zones = in_zones.filter(|to| next.members[*to].zone.is_some() && load.is_trusted(*to));
+                let mut traders = Vec::from_iter(in_zones.filter(is_more_even));
+                traders.sort_by_key(rank);
+                let choose = |to| Some((choose_task(next, load, tasks(), from, to)?, to));
+                let Some((task, to)) = [to].into_iter().chain(traders).find_map(choose) else { break };
                 send_primary(&mut next.tasks[task.index()], load.worker(to));
                 (counts[from], counts[to]) = (counts[from] - 1, counts[to] + 1);
                 load.move_primary(task, from, to);
@@ -133,7 +144,7 @@ fn plan_standbys(next: &mut Assignment, load: &mut Load, must_spread_vertex: boo
         let Some(from) = busiest.filter(|from| load.standbys[load.index(*from)] >= fewest + STANDBY_SLACK) else {
             continue;
         };
-        let Some(to) = load.emptiest_for_standby(task, placement) else { continue };
+        let Some(to) = load.emptiest_for_standby(task, placement, from) else { continue };
         let from_index = load.index(from);
         if must_spread_vertex && !load.keeps_spread(task, from_index, load.index(to)) {
             continue;

@@ -44,7 +44,7 @@ pub(crate) fn plan(next: &mut Assignment, load: &mut Load) -> bool {
         let mut own = Vec::from_iter(own.filter(|(task, _)| load.footprint_bytes(*task) > 0));
         own.sort_by_key(|(task, _)| Reverse(load.footprint_bytes(*task)));
         let mut options = own.into_iter().filter_map(|(task, placement)| {
-            Some((task, load.best_for_standby(task, placement, placement.standbys.len())?))
+            Some((task, load.best_for_copy(task, placement, Some(worker), placement.standbys.len())?))
         });
         let Some((task, to)) = options.next() else { continue };
         if next.tasks[task.index()].primary == worker {

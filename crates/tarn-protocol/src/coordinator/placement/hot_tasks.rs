@@ -44,7 +44,8 @@ fn plan_standbys(next: &mut Assignment, load: &mut Load) -> bool {
     for task in tasks {
         let placement = &next.tasks[task.index()];
         let swamped = placement.standbys.iter().find(|seat| load.overloads(task, placement, load.index(seat.worker)));
-        if let Some((from, to)) = swamped.and_then(|seat| Some((seat.worker, load.easy_for_standby(task, placement)?)))
+        if let Some((from, to)) =
+            swamped.and_then(|seat| Some((seat.worker, load.easy_for_standby(task, placement, seat.worker)?)))
         {
             move_standby(next, load, task, from, to);
             planned = true;

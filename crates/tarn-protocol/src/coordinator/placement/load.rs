@@ -2,6 +2,7 @@
 
 use super::groups;
 use super::task_load::TaskLoads;
+use super::zones::Zones;
 use crate::message::Disk;
 use crate::{Assignment, Placement, TaskId, Topology, VertexId, WorkerId};
 use std::cmp::Reverse;
@@ -29,6 +30,7 @@ pub(crate) struct Load<'a> {
     workers: Vec<WorkerId>,
     /// Members on one host have the same number here.
     hosts: Vec<usize>,
+    pub(super) zones: Zones,
     groups: Option<Vec<usize>>,
     is_leaving: Vec<bool>,
     pub primaries: Vec<usize>,
@@ -66,6 +68,7 @@ impl Load<'_> {
             heavy: HEAVY_WORK,
             workers: members.iter().map(|member| member.id).collect(),
             hosts: members.iter().enumerate().map(|(i, member)| *numbers.entry(&member.host).or_insert(i)).collect(),
+            zones: Zones::of(members),
             groups: groups::of(members),
             is_leaving: members.iter().map(|member| assignment.leaving.contains(&member.id)).collect(),
             primaries: vec![0; members.len()],
@@ -164,9 +167,10 @@ impl Load<'_> {
     /// Whether moving the task's standby would leave standing what was done for the sake of measured work and sizes.
     ///
     /// Each move of `coordinator/placement/hot_tasks.rs` lowers the sum of all overloads. A move for any other reason may add no more to that sum
-    /// than it takes off, so the two cannot undo each other for ever. Nor may it spread large copies less evenly.
+    /// than it takes off, so the two cannot undo each other for ever. Nor may it spread large copies less evenly,
+    /// or leave the task in fewer zones.
     pub fn is_no_worse(&self, task: TaskId, placement: &Placement, from: usize, to: usize) -> bool {
-        if self.is_large(task) && !self.keeps_spread(task, from, to) {
+        if self.is_large(task) && !self.keeps_spread(task, from, to) || !self.keeps_zones(placement, from, to) {
             return false;
         }
         let own_part_above =
@@ -257,16 +261,30 @@ impl Load<'_> {
 
     /// Whether the task's primary could move to the member at `index`.
     pub fn can_take(&self, task: TaskId, placement: &Placement, index: usize) -> bool {
-        placement.seat(self.workers[index]).is_some() || self.is_free_for(task, placement, index)
+        placement.seat(self.workers[index]).is_some()
+            || self.is_free_for(task, placement, index)
+                && self.keeps_zones(placement, self.index(placement.primary), index)
     }
 
-    /// The best place for one more of the task's `tolerate` standbys. It is one with the disk for it, and that no host's failure overloads.
+    /// The best place for one more of the task's `tolerate` standbys.
+    pub fn best_for_standby(&self, task: TaskId, placement: &Placement, tolerate: usize) -> Option<WorkerId> {
+        self.best_for_copy(task, placement, placement.leaving(), tolerate)
+    }
+
+    /// The best place for a new copy, which replaces that on `leaving` if one is given. It is one with the disk for it, in a
+    /// zone that has no other, and that no host's failure overloads.
     /// Partners share their standbys' workers, so that a takeover does not part them. Then the primary's group of hosts is
     /// preferred, as long as that leaves no worker with more than its share. Otherwise one worker's standbys are
     /// scattered, so that when it fails the replay, the extra load and the rebuilding are shared by many. But first each
     /// vertex is spread evenly: one of them may have nearly all the state, and a worker with twice its share of that
     /// would outgrow its memory.
-    pub fn best_for_standby(&self, task: TaskId, placement: &Placement, tolerate: usize) -> Option<WorkerId> {
+    pub fn best_for_copy(
+        &self,
+        task: TaskId,
+        placement: &Placement,
+        leaving: Option<WorkerId>,
+        tolerate: usize,
+    ) -> Option<WorkerId> {
         let (partner, is_near) = (self.partner_beside(task), self.room_in_group(task, placement, tolerate));
         // A host cannot hold its own standbys, so one that has many still to place is given others' first.
         let mut unseated = vec![0; self.len()];
@@ -274,7 +292,7 @@ impl Load<'_> {
         let homes =
             of_vertex.filter(|it| self.seats[it.index()].len() < tolerate).filter_map(|it| self.homes[it.index()]);
         homes.for_each(|home| unseated[self.hosts[home]] += 1);
-        self.choose_seat(task, placement, |index| {
+        self.choose_seat(task, placement, leaving, |index| {
             let joins_partner = partner.is_some_and(|partner| self.seats[partner.index()].contains(&index));
             let siblings = [task].into_iter().chain(partner).map(|task| self.siblings(task, index));
             (!joins_partner).then(|| {
@@ -287,18 +305,21 @@ impl Load<'_> {
         })
     }
 
-    /// The same, by counts of standbys and then by group.
-    pub fn emptiest_for_standby(&self, task: TaskId, placement: &Placement) -> Option<WorkerId> {
+    /// The same for the standby on `from`, by counts of standbys and then by group.
+    pub fn emptiest_for_standby(&self, task: TaskId, placement: &Placement, from: WorkerId) -> Option<WorkerId> {
         let fewest = self.standbys.iter().copied().min().unwrap_or(0);
         let primary = self.index(placement.primary);
-        self.choose_seat(task, placement, |index| !(self.share_group(primary, index) && self.standbys[index] == fewest))
+        self.choose_seat(task, placement, Some(from), |index| {
+            !(self.share_group(primary, index) && self.standbys[index] == fewest)
+        })
     }
 
     /// The same, where the task's standby would [fit easily](Load::fits_easily).
-    pub fn easy_for_standby(&self, task: TaskId, placement: &Placement) -> Option<WorkerId> {
+    pub fn easy_for_standby(&self, task: TaskId, placement: &Placement, from: WorkerId) -> Option<WorkerId> {
         let primary = self.index(placement.primary);
         let cost = |i| (!self.fits_easily(task, placement, i), !self.share_group(primary, i), self.siblings(task, i));
-        self.choose_seat(task, placement, cost).filter(|worker| self.fits_easily(task, placement, self.index(*worker)))
+        let is_better = |to| self.fits_easily(task, placement, to) && self.keeps_zones(placement, self.index(from), to);
+        self.choose_seat(task, placement, Some(from), cost).filter(|worker| is_better(self.index(*worker)))
     }
 
     fn share_group(&self, one: usize, other: usize) -> bool {
@@ -324,7 +345,13 @@ impl Load<'_> {
         }
     }
 
-    fn choose_seat<C: Ord>(&self, task: TaskId, placement: &Placement, cost: impl Fn(usize) -> C) -> Option<WorkerId> {
+    fn choose_seat<C: Ord>(
+        &self,
+        task: TaskId,
+        placement: &Placement,
+        leaving: Option<WorkerId>,
+        cost: impl Fn(usize) -> C,
+    ) -> Option<WorkerId> {
         let primary = self.index(placement.primary);
         let taken: Vec<usize> = placement.workers().map(|worker| self.hosts[self.index(worker)]).collect();
         let mut shared = vec![0; self.len()];
@@ -334,6 +361,8 @@ impl Load<'_> {
         let free = free.filter(|i| self.has_disk_for(task, *i));
         let strain = |i| (!self.could_promote(task, i), self.overloads(task, placement, i), self.is_laden_for(task, i));
         let crowding = |i: usize| (self.standbys[i] + 2 * shared[i], shared[i]);
-        free.min_by_key(|i| (self.is_leaving[*i], strain(*i), cost(*i), crowding(*i))).map(|i| self.workers[i])
+        let zones = self.zones_of(placement, leaving);
+        free.min_by_key(|i| (self.is_leaving[*i], zones.contains(&self.zone(*i)), strain(*i), cost(*i), crowding(*i)))
+            .map(|i| self.workers[i])
     }
 }

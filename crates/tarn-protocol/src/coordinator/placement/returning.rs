@@ -95,7 +95,8 @@ impl Coordinator {
             let is_home = |home: &Home| next.member(worker).is_some_and(|it| it.name == home.name);
             let is_due =
                 roles(worker) <= roles(latest.worker) || self.placer.displaced.0.get(&task).is_some_and(is_home);
-            if is_due && load.is_free_for(task, placement, load.index(worker)) {
+            let (from, to) = (load.index(latest.worker), load.index(worker));
+            if is_due && load.is_free_for(task, placement, to) && load.keeps_zones(placement, from, to) {
                 move_standby(next, load, task, latest.worker, worker);
             }
         }

@@ -77,7 +77,7 @@ pub(crate) fn reuse_copies(
             continue;
         }
         let load = load.get_or_insert_with(|| Load::of(next, topology, loads));
-        if load.has_disk_for(task, load.index(worker)) {
+        if load.has_disk_for(task, load.index(worker)) && !load.passes_over_zone(&placement, load.index(worker)) {
             load.add_standby(task, placement.primary, worker);
             placement.standbys.push(StandbySlot::joining(worker, next.epoch));
             reusing.insert(Role { task, since: next.epoch });

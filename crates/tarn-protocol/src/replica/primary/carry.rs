@@ -75,9 +75,9 @@ impl<'a> Rule<'a> {
         if cx.config().carry == Carry::Pessimistic || self.placement.is_handing_over() || placement.is_handing_over() {
             return self.stable();
         }
-        // The consumer can stand in for the slowest standby alone, and only from a host that has no other copy.
+        // The consumer can stand in for the slowest standby alone, and only from a host and a zone that have no other copy.
         let mut others = self.acked.iter().skip(1).map(|(_, worker)| *worker).chain([cx.shared.me]);
-        if others.any(|worker| cx.assignment().share_host(worker, placement.primary)) {
+        if others.any(|worker| cx.assignment().may_fail_together(worker, placement.primary)) {
             return self.stable();
         }
         self.safe_but_for(1)

@@ -82,8 +82,17 @@ impl CoordinatorLoop {
             let stages = self.process.job.plan.vertices[vertex.0].stages.join(", ");
             format!("no worker has the disk space for a standby of task {index} of {stages}; free some, or add workers")
         });
+        // While standbys are being made, the status says that the job is unprotected.
+        let record = self.coordinator.record();
+        let zones = record.is_protected(1).then(|| record.indispensable_zones()).into_iter().flatten().map(|zone| {
+            format!(
+                "some task has every copy in zone {zone}, so the loss of that zone would roll the job back; if this lasts, \
+                 add workers in another zone"
+            )
+        });
         self.crash_loops
             .warnings()
+            .chain(zones)
             .chain(overload)
             .chain(no_room)
             .chain(sufferers.into_iter().map(describe))
@@ -178,8 +187,8 @@ impl View {
             let Measures { counters, readings } = self.measures.get(&member.id).cloned().unwrap_or_default();
             let (counters, busy_percent) = (BTreeMap::clone(&counters), readings.busy_percent);
             let leaving = assignment.leaving.contains(&member.id);
-            let Member { name, host, pid, .. } = member.clone();
-            (member.id, WorkerStatus { name, host, pid, busy_percent, leaving, tasks: Vec::new(), counters })
+            let Member { name, host, zone, pid, .. } = member.clone();
+            (member.id, WorkerStatus { name, host, zone, pid, busy_percent, leaving, tasks: Vec::new(), counters })
         };
         let mut workers: BTreeMap<WorkerId, WorkerStatus> = assignment.members.iter().map(describe).collect();
         for (task, placement) in assignment.placements() {

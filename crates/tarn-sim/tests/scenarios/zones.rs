@@ -1,0 +1,59 @@
+//! The loss of a zone is one failure, however many hosts the zone has.
+
+use super::*;
+
+fn in_zones(zones: usize, workers: usize, tolerate: usize) -> Sim {
+    settled(Setup { zones, ..packed(&[workers as u32; 3], tolerate, workers) })
+}
+
+/// Of the workers that a job started with.
+fn zone_mates(worker: Node, zones: usize, workers: usize) -> Vec<Node> {
+    let Node::Worker(index) = worker else { panic!("{worker:?} is no worker") };
+    (index % zones..workers).step_by(zones).map(Node::Worker).collect()
+}
+
+#[test]
+fn a_zone_and_the_leader_vanish_together_with_no_rollback() {
+    for (zones, tolerate) in [(2, 1), (3, 1), (2, 2), (3, 2)] {
+        let mut sim = in_zones(zones, 12, tolerate);
+        zone_mates(Node::Worker(0), zones, 12).into_iter().chain([sim.leader()]).for_each(|node| sim.vanish(node));
+        assert!(longest_stall_millis(&mut sim, 5000, Sim::committed) < 1000);
+        assert!(sim.is_protected(), "standbys are made within the zones that are left");
+        assert_eq!(sim.record().indispensable_zones().len(), usize::from(zones == 2));
+        sim.finish();
+        assert_eq!(sim.count(Moment::Rollback), 0);
+    }
+}
+
+#[test]
+fn a_zone_that_returns_with_empty_disks_gets_standbys_and_its_share_of_primaries() {
+    for zones in [2, 3] {
+        let mut sim = in_zones(zones, 12, 1);
+        zone_mates(Node::Worker(0), zones, 12).into_iter().for_each(|node| sim.crash(node));
+        sim.run_for_millis(5000);
+        sim.heal();
+        sim.run_for_millis(90_000);
+        sim.finish();
+        let assignment = &sim.record().assignment;
+        let count = |id| assignment.tasks.iter().filter(|task| task.primary == id).count();
+        let counts = Vec::from_iter(assignment.members.iter().map(|member| count(member.id)));
+        assert!(counts.iter().all(|count| (2..=4).contains(count)), "{counts:?} in {zones} zones");
+        assert!(sim.is_settled());
+    }
+}
+
+#[test]
+fn decisions_are_not_carried_to_a_consumer_in_their_producers_zone() {
+    let mut sim = in_zones(2, 4, 1);
+    let victims = zone_mates(sim.primary(SOURCE), 2, 4);
+    go_idle(&mut sim);
+    starve_standby(&mut sim, SOURCE);
+    // Its neighbour alone could be carried those decisions, and would pass their effects on to the other zone.
+    let (primary, neighbours) = (sim.primary(SOURCE), victims.clone());
+    sim.lose(move |packet| packet.from == primary && packet.to.is_worker() && !neighbours.contains(&packet.to));
+    feed_one_by_one(&mut sim, 20);
+    victims.into_iter().for_each(|node| sim.crash(node));
+    sim.run_for_millis(3000);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}
