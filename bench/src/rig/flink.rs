@@ -128,7 +128,7 @@ impl Interpreter {
             let name = format!("tm{index}");
             let pid = fs::read_to_string(self.data.join(format!("{name}.pid"))).ok()?.trim().parse().unwrap_or(0);
             let task = Task { stages: vec!["all".to_owned()], index, role: "primary".to_owned(), ..Task::default() };
-            Some(Worker { name, pid, tasks: vec![task], counters: Default::default() })
+            Some(Worker { name, zone: None, pid, tasks: vec![task], counters: Default::default() })
         };
         (1..).map_while(manager).filter(|manager| !usage::has_ended(manager.pid)).collect()
     }

@@ -10,14 +10,36 @@ use tarn_protocol::{Assignment, Epoch, Member, Placement, Record, WorkerId};
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Amendment {
     base: Epoch,
-    /// The new record, with no members and no tasks.
+    /// The new record, with no members, no tasks and an empty grid.
     rest: Record,
     left: Vec<WorkerId>,
     joined: Vec<Member>,
-    /// It changes only when the job starts or is reshaped.
-    task_count: usize,
-    /// In order.
-    changed: Vec<(usize, Placement)>,
+    tasks: Changes<Placement>,
+    cells: Changes<Option<WorkerId>>,
+}
+
+/// A list as its difference from an earlier one: its length, and the items that have changed, in order.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+struct Changes<T>((usize, Vec<(usize, T)>));
+
+impl<T: Clone + PartialEq> Changes<T> {
+    fn between(old: &[T], new: Vec<T>) -> Changes<T> {
+        let is_changed = |(index, item): &(usize, T)| old.get(*index) != Some(item);
+        Changes((new.len(), new.into_iter().enumerate().filter(is_changed).collect()))
+    }
+
+    fn apply(self, old: &[T]) -> Vec<T> {
+        let (length, changed) = self.0;
+        let mut new = Vec::from_iter(old.iter().take(length).cloned());
+        for (index, item) in changed {
+            match new.get_mut(index) {
+                Some(old) => *old = item,
+                None => new.push(item),
+            }
+        }
+        new
+    }
 }
 
 impl Amendment {
@@ -25,15 +47,15 @@ impl Amendment {
         let mut new = Assignment::clone(&record.assignment);
         let left = old.members.iter().map(|member| member.id).filter(|id| new.member(*id).is_none()).collect();
         let joined = new.members.drain(..).filter(|member| old.member(member.id).is_none()).collect();
-        let task_count = new.tasks.len();
-        let changed = new.tasks.drain(..).enumerate().filter(|(task, now)| old.tasks.get(*task) != Some(now)).collect();
+        let tasks = Changes::between(&old.tasks, std::mem::take(&mut new.tasks));
+        let cells = Changes::between(&old.grid.cells, std::mem::take(&mut new.grid.cells));
         Amendment {
             base: old.epoch,
             rest: Record { assignment: new.into(), ..record.clone() },
             left,
             joined,
-            task_count,
-            changed,
+            tasks,
+            cells,
         }
     }
 
@@ -42,15 +64,9 @@ impl Amendment {
         let mut members = self.joined;
         members.extend(old.members.iter().filter(|member| !self.left.contains(&member.id)).cloned());
         members.sort_by_key(|member| member.id);
-        let mut tasks = old.tasks.clone();
-        tasks.truncate(self.task_count);
-        for (task, placement) in self.changed {
-            match tasks.get_mut(task) {
-                Some(old) => *old = placement,
-                None => tasks.push(placement),
-            }
-        }
-        let assignment = Assignment { members, tasks, ..Assignment::clone(&self.rest.assignment) };
+        let tasks = self.tasks.apply(&old.tasks);
+        let mut assignment = Assignment { members, tasks, ..Assignment::clone(&self.rest.assignment) };
+        assignment.grid.cells = self.cells.apply(&old.grid.cells);
         Ok(Record { assignment: assignment.into(), ..self.rest })
     }
 }
@@ -73,5 +89,18 @@ mod tests {
             assert_eq!(&Amendment::between(&old.assignment, new).apply(&old.assignment).unwrap(), new);
         }
         assert!(Amendment::between(&records[1].assignment, &records[2]).apply(&records[0].assignment).is_err());
+    }
+
+    #[test]
+    fn the_loss_of_one_worker_among_a_thousand_takes_few_bytes() {
+        let [old, new] = [None, Some(500)].map(|lost| {
+            let ids = (0..1000).map(|number| Some(u64::MAX - 1000 + number).filter(|_| Some(number) != lost));
+            let mut record = record(1, &Vec::from_iter(ids.clone().flatten()), &[u64::MAX - 1; 3000]);
+            std::sync::Arc::make_mut(&mut record.assignment).grid.cells = ids.map(|id| id.map(WorkerId)).collect();
+            record
+        });
+        let amendment = Amendment::between(&old.assignment, &new);
+        assert!(tarn_protocol::wire::encode(&amendment).len() < 200);
+        assert_eq!(amendment.apply(&old.assignment).unwrap(), new);
     }
 }

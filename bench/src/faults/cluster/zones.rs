@@ -45,7 +45,8 @@ fn workers_of<'a>(status: &'a Status, zone: &str) -> Vec<&'a Worker> {
 fn await_copies_in_both(run: &mut Run) -> Result<Status> {
     run.engine.await_status("every task to have a copy in each zone", |status| {
         let tasks_in = |zone| {
-            let copies = workers_of(status, zone).into_iter().flat_map(|it| &it.tasks).filter(|it| it.role != "joining");
+            let copies =
+                workers_of(status, zone).into_iter().flat_map(|it| &it.tasks).filter(|it| it.role != "joining");
             BTreeSet::from_iter(copies.map(|task| (task.vertex, task.index)))
         };
         status.is_running() && status.protected && tasks_in("0") == tasks_in("1")
