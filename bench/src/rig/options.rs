@@ -54,6 +54,9 @@ pub struct EngineOptions {
     /// How many zones those machines are dealt into, if any.
     #[arg(skip)]
     pub zones: u8,
+    /// Whether to go on without waiting for new standbys to get all their files.
+    #[arg(skip)]
+    pub is_promotable_enough: bool,
 }
 
 impl EngineOptions {
