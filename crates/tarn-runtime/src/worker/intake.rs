@@ -6,6 +6,7 @@
 
 use super::inbox::Note;
 use super::net::links::Links;
+use super::net::urgency::Urgency;
 use std::sync::mpsc::Receiver;
 use tarn_protocol::WorkerId;
 use tarn_protocol::message::{Message, Path};
@@ -47,11 +48,11 @@ impl Intake {
             match message {
                 // Only a neighbour is ever accused, so a ping by way of a relay can wait.
                 Message::Ping(Path { from, to, relayed: false }) if to == me => {
-                    links.send(from, &Message::Pong(Path { from: me, to: from, relayed: false }));
+                    links.send(from, Message::Pong(Path { from: me, to: from, relayed: false }));
                 }
                 message => self.kept_messages.push((peer, message)),
             }
         }
-        links.flush(true);
+        links.flush(Urgency::LastHop);
     }
 }
