@@ -59,7 +59,11 @@ pub fn run(plan: &Plan, place: usize) -> Result<()> {
             let mut second = Transcript::default();
             let start = |partition| (partition, first.starts.get(&partition).copied().unwrap_or(0));
             let starts = Vec::from_iter(partitions(plan, stream, place).into_iter().map(start));
-            plan.topics().read_many_from(stream.name(), &starts, None, |at, _, message| _ = second.add(at, message))?;
+            let see = |partition, _, message: Message<'_>| _ = second.add(partition, message);
+            // A reading that is cut short breaks rule 8 below. To end here would lose the findings on every other rule.
+            if let Err(error) = plan.topics().read_many_from(stream.name(), &starts, None, see) {
+                eprintln!("cannot read {} again: {error:#}", stream.name());
+            }
             summary.compare(stream, &first.transcript, &second);
         }
     }

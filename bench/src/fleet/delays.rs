@@ -21,15 +21,30 @@ pub struct Delays {
 
 impl Delays {
     pub fn of(by_due_time: &Timeline, incident: Span) -> Delays {
-        let before = Span { from_us: incident.from_us.saturating_sub(BEFORE_US), until_us: incident.from_us };
-        let delayed_us = by_due_time.during(before).quantile_us(0.5) + DELAY_US;
-        let share = by_due_time.slots(incident).map(|waits| waits.share_from(delayed_us)).fold(0.0, f64::max);
         let first = by_due_time.slots(incident).take(COURSE_SLOTS);
         Delays {
-            delayed_share: (share * 1000.0).round() / 1000.0,
+            delayed_share: delayed_share(by_due_time, incident),
             course_ms: first.map(|waits| [0.5, 0.9, 1.0].map(|share| waits.quantile_us(share) / 1000)).collect(),
         }
     }
+}
+
+/// For the payments that were due in each second: the median wait and the worst, in ms, and [the share](Delays::delayed_share)
+/// that were delayed.
+pub fn by_second(by_due_time: &Timeline, load: Span) -> Vec<(u64, u64, f64)> {
+    let describe = |from_us| {
+        let second = Span { from_us, until_us: from_us + SECOND_US };
+        let waits = by_due_time.during(second);
+        (waits.quantile_us(0.5) / 1000, waits.worst_us() / 1000, delayed_share(by_due_time, second))
+    };
+    (load.from_us..load.until_us).step_by(SECOND_US as usize).map(describe).collect()
+}
+
+fn delayed_share(by_due_time: &Timeline, span: Span) -> f64 {
+    let before = Span { from_us: span.from_us.saturating_sub(BEFORE_US), until_us: span.from_us };
+    let delayed_us = by_due_time.during(before).quantile_us(0.5) + DELAY_US;
+    let share = by_due_time.slots(span).map(|waits| waits.share_from(delayed_us)).fold(0.0, f64::max);
+    (share * 1000.0).round() / 1000.0
 }
 
 #[cfg(test)]

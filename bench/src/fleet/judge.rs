@@ -1,6 +1,7 @@
 //! The judge: makes the topics, times the run, merges what the clients found, and reports.
 
 use super::apart::Apart;
+use super::delays;
 use super::desk::{self, Desk};
 use super::incidents::{self, Lookout};
 use super::plan::Plan;
@@ -207,6 +208,7 @@ impl Judge {
             rollbacks: lookout.status.rollbacks,
             checkpoints: lookout.status.checkpoints,
             steps,
+            by_second: delays::by_second(&desk.by_due_time, timetable.load),
             incidents: disturbances.map(|span| lookout.incident(&desk, &self.readings, span, run.from_us)).collect(),
             ..Report::default()
         };

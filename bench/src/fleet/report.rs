@@ -49,6 +49,8 @@ pub struct Report {
     pub checkpoints: u64,
     pub steps: Vec<StepReport>,
     pub incidents: Vec<Incident>,
+    /// [Each second of the load](super::delays::by_second), which tells faults apart where their incidents run together.
+    pub by_second: Vec<(u64, u64, f64)>,
     /// The engine's own account of its latest recoveries.
     pub recoveries: Vec<Recovery>,
     /// The sums of the counters of the workers that were up at the end.
