@@ -15,7 +15,7 @@ Even so, one build's cost for a payment varied by more than any of these gains, 
 | | `72ae7e51` | `bd17b06e` |
 | --- | --- | --- |
 | checkpoints completed | 1 | 3 |
-| threads that write, upload and copy files | about 250 | 1,145 |
+| threads that write, upload and copy files | 230 to 300 | 1,145 |
 | the event loop | 11,097 | 11,656 |
 | all samples, and the share of `tarn-state` and `tarn-segments` | 17,309, 19.5% | 18,548, 17.9% |
 
