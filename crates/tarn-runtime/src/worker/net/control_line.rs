@@ -3,8 +3,8 @@
 //! The event loop reads ticks and writes reports itself, since waking another thread for each would cost more than all
 //! else that a tick does. The heartbeats' thread reads and writes too, so the line works while the event loop is held up.
 
-use super::orders::{Errand, Orders};
-use crate::net::{CONTROL_BYTES_MAX, FromWorker};
+use super::orders::Errand;
+use crate::net::{CONTROL_BYTES_MAX, FromWorker, ToWorker};
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use std::io::{ErrorKind, Read, Write};
@@ -17,6 +17,8 @@ const READ_BYTES: usize = 4 << 10;
 /// A coordinator that has left this much unread is told nothing more until it has caught up.
 const UNSENT_BYTES_MAX: usize = 1 << 20;
 
+type TakeOrder = Box<dyn FnMut(ToWorker) -> Result<Option<Errand>> + Send>;
+
 pub(super) struct ControlLine {
     ends: Mutex<Ends>,
     interrupted: Notify,
@@ -24,7 +26,7 @@ pub(super) struct ControlLine {
 
 struct Ends {
     stream: HandedOver,
-    orders: Orders,
+    take_order: TakeOrder,
     incoming: Vec<u8>,
     unsent: Vec<u8>,
     sent_at: Instant,
@@ -35,9 +37,9 @@ struct Ends {
 }
 
 impl ControlLine {
-    pub fn new(stream: HandedOver, orders: Orders) -> ControlLine {
+    pub fn new(stream: HandedOver, take_order: TakeOrder) -> ControlLine {
         let (incoming, unsent, sent_at) = (Vec::new(), Vec::new(), Instant::now());
-        let ends = Ends { stream, orders, incoming, unsent, sent_at, is_held: false, interruption: None };
+        let ends = Ends { stream, take_order, incoming, unsent, sent_at, is_held: false, interruption: None };
         ControlLine { ends: Mutex::new(ends), interrupted: Notify::new() }
     }
 
@@ -49,8 +51,9 @@ impl ControlLine {
 
     /// `compose` runs under the line's lock, so that no thread's report can follow a later one of the other's.
     pub fn send<I: IntoIterator<Item = FromWorker>>(&self, compose: impl FnOnce() -> I) {
+        // Also on a line that has ended, or the heartbeats' loop would never pause, and so never learn of that end.
+        self.ends.lock().sent_at = Instant::now();
         self.attempt(|ends| {
-            ends.sent_at = Instant::now();
             if ends.unsent.len() < UNSENT_BYTES_MAX {
                 for said in compose() {
                     let packet = OpenPacket::new(&mut ends.unsent);
@@ -120,7 +123,7 @@ impl Ends {
         while !self.is_held
             && let Some(mut contents) = wire::take_packet(&mut rest, CONTROL_BYTES_MAX)?
         {
-            self.interruption = self.orders.take(wire::take_value(&mut contents)?)?.map(Ok);
+            self.interruption = (self.take_order)(wire::take_value(&mut contents)?)?.map(Ok);
             self.is_held = self.interruption.is_some();
         }
         self.incoming.drain(..self.incoming.len() - rest.len());
@@ -139,5 +142,24 @@ impl Ends {
             Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error.into()),
             _ => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::net::{Shutdown, TcpListener, TcpStream};
+
+    #[tokio::test]
+    async fn a_heartbeat_on_a_line_that_has_ended_still_puts_off_the_next() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        stream.shutdown(Shutdown::Both).unwrap();
+        let line = ControlLine::new(stream.into(), Box::new(|_| Ok(None)));
+        line.tend(true);
+        let ended_at = Instant::now();
+        line.send(|| []);
+        assert!(line.sent_at() >= ended_at);
+        assert!(line.next_errand().await.is_err());
     }
 }

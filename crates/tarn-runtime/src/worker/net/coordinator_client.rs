@@ -303,8 +303,8 @@ async fn converse(
     let stream = stream.hand_over()?;
     let socket = stream.tcp().as_raw_fd();
     let token = Token(socket as usize);
-    let orders = Orders::new(process.clone(), outbox.hearings.lock().tally.clone());
-    let line = Arc::new(ControlLine::new(stream, orders));
+    let mut orders = Orders::new(process.clone(), outbox.hearings.lock().tally.clone());
+    let line = Arc::new(ControlLine::new(stream, Box::new(move |told| orders.take(told))));
     {
         let mut lines = outbox.lines.lock();
         lines.retain(|(.., line)| line.strong_count() > 0);
