@@ -70,6 +70,24 @@ def test_a_late_chargeback_counts_for_later_payments(tarn_run: Start) -> None:
     assert run.take("out")[-1] == {"paid_7d": 15.0, "back_1d": 0, "back_30d": 1}
 
 
+def test_a_record_without_a_time_among_those_with_one_is_not_silently_left_out() -> None:
+    job = tarn.Job("cards")
+    events = job.source("payments", Payment, time="at").union(job.source("chargebacks", Chargeback))
+    events.key_by("card").features({"n": tarn.Count()}, over=["1h"], name="card").sink("out")
+    run = TestRun(job)
+    run.send("chargebacks", Chargeback("a", datetime(2029, 1, 1, tzinfo=UTC)))
+    with pytest.raises(JobFailed, match="give time= to its source"):
+        run.step()
+
+
+def test_busy_keys_keep_their_sketches_apart(tarn_run: Start) -> None:
+    run = tarn_run(functools.partial(cards, {"kinds": tarn.Distinct("value")}), parallelism=1)
+    for turn in range(6):
+        for card, count in [("a", 20), ("b", 30)][:: (-1) ** turn]:
+            run.send("payments", *(Payment(card, f"{card}{turn}-{it}") for it in range(count)))
+            assert run.take("out")[-1] == {"kinds_1h": count * (turn + 1)}
+
+
 def test_an_upgrade_keeps_sketches_and_refuses_another_field() -> None:
     run = TestRun(cards({"kinds": tarn.Distinct("value")}))
     run.send("payments", *(Payment("a", it) for it in range(100)))

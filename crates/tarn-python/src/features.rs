@@ -72,6 +72,14 @@ fn identity(value: &Bound<'_, PyAny>) -> PyResult<Option<Bytes>> {
     (!is_missing).then(|| keys::encode(value).map(Bytes::from)).transpose()
 }
 
+/// A record of a source without times has the time zero, at which it would count for nothing.
+fn source_time_us(record: &Record) -> u64 {
+    if record.time_us == 0 {
+        tarn::interpreter::fail_record("a record has no event time; give time= to its source, or to features".into());
+    }
+    record.time_us
+}
+
 pub fn features(py: Python<'_>, stream: Keyed, stage: &str, given: Given) -> PyResult<Stream> {
     let mut all = Features::over(None::<Range>).precision(given.precision);
     for GivenFeature { name, kind, value, rank, condition, over, meaning } in given.features {
@@ -94,7 +102,7 @@ pub fn features(py: Python<'_>, stream: Keyed, stage: &str, given: Given) -> PyR
     }
     let all = match given.time {
         Some(time) => all.time(getter(time, |time_us| time_us.extract())),
-        None if stream.has_event_time() => all.time(|record| record.time_us),
+        None if stream.has_event_time() => all.time(source_time_us),
         None => all,
     };
     let (class, names) = (helper(py, "tarn.features", "Featured")?.unbind(), OnceLock::<Vec<Py<PyString>>>::new());

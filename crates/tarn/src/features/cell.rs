@@ -57,6 +57,26 @@ impl Total {
         }
     }
 
+    #[inline]
+    pub fn and_all<'a>(self, cells: impl Iterator<Item = &'a Cell>, aggregate: Aggregate) -> Total {
+        // Each aggregate gets a loop of its own, with no choice left in it.
+        macro_rules! fold {
+            ($aggregate:expr) => {{
+                let mut total = self;
+                for cell in cells {
+                    total = total.and(cell.total(), $aggregate);
+                }
+                total
+            }};
+        }
+        match aggregate {
+            Aggregate::Sum => fold!(Aggregate::Sum),
+            Aggregate::Mean => fold!(Aggregate::Mean),
+            Aggregate::Min => fold!(Aggregate::Min),
+            _ => fold!(Aggregate::Max),
+        }
+    }
+
     pub fn answer(self, aggregate: Aggregate) -> Option<Number> {
         match aggregate {
             Aggregate::Sum => self.value.to_number(),
@@ -126,7 +146,7 @@ impl Aggregate {
 }
 
 impl Sample {
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, cell: &Cell) {
         match cell {
             Cell::Empty => {}

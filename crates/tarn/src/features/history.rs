@@ -21,6 +21,8 @@ const NEWEST_COUNT: usize = 8;
 const EXACT_BUCKETS_MAX: usize = 32;
 /// A bucket with more values of one feature keeps them in a sketch.
 const SAMPLE_VALUES_MAX: usize = 16;
+/// The same once the feature's answers come from sketches, since each answer must then add all loose values to one.
+const LOOSE_VALUES_MAX: usize = 4;
 
 /// What is stored for a key. Only the buckets change in length from one record to the next, so they are last.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -163,10 +165,13 @@ impl History {
     /// Leaves each bucket of one feature with either a few values or one sketch.
     fn sketch_samples(&mut self, index: usize, column: &Column, rows: &mut dyn SketchRows) -> Result<()> {
         let mut added = Vec::new();
+        let values_max = if self.features[index].unions.is_empty() { SAMPLE_VALUES_MAX } else { LOOSE_VALUES_MAX };
         for bucket in &mut self.buckets {
             let middle_us = bucket.middle_us();
             let Some(Cell::Sample(sample)) = bucket.cells.get_mut(index) else { continue };
-            if matches!((sample.sketches.len(), sample.values.len()), (0, ..=SAMPLE_VALUES_MAX) | (1, 0)) {
+            if sample.sketches.len() <= 1
+                && sample.values.len() <= if sample.sketches.is_empty() { values_max } else { 0 }
+            {
                 continue;
             }
             let (Sample { values, sketches }, serial) = (std::mem::take(&mut **sample), draw(&mut self.serial));
@@ -204,7 +209,6 @@ impl History {
         let History { buckets, features, serial, .. } = self;
         for (index, (column, heading)) in schema.columns.iter().zip(features).enumerate() {
             let (mut total, mut end) = (Total::EMPTY, buckets.len());
-            let add = |total: Total, bucket: &Bucket| total.and(bucket.cell(index).total(), column.aggregate);
             sample.values.clear();
             sample.sketches.clear();
             // Each range goes on from the total or the sample of the shorter one.
@@ -217,12 +221,14 @@ impl History {
                 let near_us = reached_us + 1..=time_us + schema.width_us(range_us);
                 (end, reached_us) = (start, *near_us.end());
                 let is_near = |it: &&Bucket| it.first_us > time_us && near_us.contains(&it.last_us) && it.has_sketch();
-                let added = earlier.chain(buckets[after..].iter().filter(is_near));
+                let near = buckets[after..].iter().filter(is_near);
+                let (earlier, near) = (earlier.map(|it| it.cell(index)), near.map(|it| it.cell(index)));
                 values[place] = if column.aggregate.needs_sample() {
-                    added.for_each(|bucket| sample.add(bucket.cell(index)));
+                    earlier.for_each(|cell| sample.add(cell));
+                    near.for_each(|cell| sample.add(cell));
                     heading.estimate(column.aggregate, (range_us, start_us), &mut sample, serial, rows)?
                 } else {
-                    total = added.fold(total, add);
+                    total = total.and_all(earlier, column.aggregate).and_all(near, column.aggregate);
                     total.answer(column.aggregate)
                 };
             }

@@ -159,7 +159,7 @@ fn with_every_kind_of_cell_and_sketch() -> Key {
 /// A replay on another host, or by a build with a later release of the sketches' library, must write the same.
 #[test]
 fn the_same_records_always_give_the_same_bytes() {
-    assert_eq!(xxh3_64(&with_every_kind_of_cell_and_sketch().stored()), xxh3_64(&saved()));
+    assert_eq!(xxh3_64(&with_every_kind_of_cell_and_sketch().stored()), 4039042863109710411);
 }
 
 /// What the first release with this stage stored for that key. Never make it again.
