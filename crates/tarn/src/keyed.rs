@@ -5,6 +5,7 @@ use crate::encoding::Data;
 use crate::fault::{Fault, Result};
 use crate::operators::lookup::LookupStage;
 use crate::operators::reorder::{self, Reorder};
+use crate::operators::roles::Roles;
 use crate::operators::stateful::{self, Stateful};
 use crate::service::{Lookup, Outcome, Service};
 use crate::stored::Clocks;
@@ -21,7 +22,11 @@ impl<T: Data, K: Data> Stream<T, K> {
         name: &str,
         map: impl Fn(T, &mut S, &mut Context<K>) -> U + Send + Sync + 'static,
     ) -> Stream<U, K> {
-        self.process(name, move |record, state, cx| [map(record, state, cx)])
+        self.process(
+            name,
+            #[inline(always)]
+            move |record, state, cx| [map(record, state, cx)],
+        )
     }
 
     /// Like [`map_with_state`](Self::map_with_state), but gives any number of records: an `Option`, a `Vec` or any
@@ -31,7 +36,13 @@ impl<T: Data, K: Data> Stream<T, K> {
         name: &str,
         on_record: impl Fn(T, &mut S, &mut StateContext<K>) -> I + Send + Sync + 'static,
     ) -> Stream<I::Item, K> {
-        self.add_stateful(name, false, move |record, state, cx| Ok(on_record(record, state, cx)), |_, _| None)
+        self.add_stateful(
+            name,
+            false,
+            #[inline(always)]
+            move |record, state, cx| Ok(on_record(record, state, cx)),
+            |_, _| None,
+        )
     }
 
     /// Like [`process`](Self::process), but may fail. That stops the job or makes a
@@ -44,6 +55,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         self.add_stateful(
             name,
             false,
+            #[inline(always)]
             move |record, state, cx| on_record(record, state, cx).map_err(Fault::of_record),
             |_, _| None,
         )
@@ -93,7 +105,13 @@ impl<T: Data, K: Data> Stream<T, K> {
         I: IntoIterator<Item = U>,
         J: IntoIterator<Item = U>,
     {
-        self.add_stateful(name, true, move |record, state, cx| Ok(on_record(record, state, cx)), on_timer)
+        self.add_stateful(
+            name,
+            true,
+            #[inline(always)]
+            move |record, state, cx| Ok(on_record(record, state, cx)),
+            on_timer,
+        )
     }
 
     fn add_stateful<S: Data + Default, U: Data, I: IntoIterator<Item = U>, J: IntoIterator<Item = U>>(
@@ -113,7 +131,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         let clocks = Clocks { processing_time: has_timers, event_time: has_timers && is_timed };
         self.graph.borrow_mut().processes.insert(name.to_owned(), clocks);
         self.add_stage(name, move |input, output, wiring| {
-            Stateful::new(input, output, functions.clone(), wiring, is_timed, has_timers)
+            Roles::receiver(input, Stateful::new(output, functions.clone(), wiring, is_timed, has_timers))
         })
     }
 
@@ -178,7 +196,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         drop(graph);
         let (stage, functions) = (name.to_owned(), Arc::new((ask, finish)));
         let answered = self.add_stage(name, move |input, output, wiring| {
-            LookupStage::new(input, output, functions.clone(), &stage, lookup.clone(), wiring)
+            Roles::lookup(input, LookupStage::new(output, functions.clone(), &stage, lookup.clone(), wiring))
         });
         answered.graph.borrow_mut().paths.note_lookup(&answered.flow.feeds()[0]);
         answered
@@ -214,7 +232,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         self.show_state(name, move |it| reorder::show::<T>(it, first));
         let (id, number_of) = (self.graph.borrow().gaps.reorder_count(), Arc::new(number_of));
         let ordered = self.add_stage(name, move |input, output, wiring| {
-            Reorder::new(input, output, first, number_of.clone(), wiring.graph, id)
+            Roles::receiver(input, Reorder::new(output, first, number_of.clone(), wiring.graph, id))
         });
         ordered.graph.borrow_mut().note_reorder(ordered.flow.feeds()[0].port);
         ordered.in_new_order()
