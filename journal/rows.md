@@ -86,6 +86,9 @@ Serde still reads and writes the whole value. A stage gets `&mut S`, and nothing
 
 In a backlog, most of what is left is queued frames that really do cross the cut. Checkpoints and sinks keep their whole tails.
 
+The simulator passed 20,000 seeds, in which 184,000 tails were shortened. Of 1,500 seeds, 36 failed when a consumer claimed one frame too many, and 161 when the next cut did not send the left-out frames again.
+None failed when a shortened channel was not marked for the next cut, since abandoning a cut marks it too.
+
 ## Values that stay decoded from step to step lost
 
 Building a map is nearly half the cost of a job whose state is a map of 20 strings. In a bare loop, keeping it decoded looked good until the maps outgrew the processor's cache:
