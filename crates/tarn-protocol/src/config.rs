@@ -154,21 +154,19 @@ pub enum Safeguard {
     SealChain,
     /// Rule 12: a sink's log must reach the incarnation that made its last commit.
     SinkSeal,
-    /// One worker's word against another is believed later than two workers'. From here on, what is at stake is only
+    /// A stall is borne until it has cost as much as a takeover. From here on, what is at stake is only
     /// whom the leader evicts, and when.
-    SecondWitness,
+    Price,
     /// More suspects than failures are tolerated get more time.
     Ration,
-    /// A guess takes no task's last copy until the job has been held up for long.
+    /// A stall takes no task's last copy until the job has been held up for long.
     LastCopy,
     /// A link that has never been used gets time to be dialled.
     FirstContact,
     /// A worker that is starting may lose time, and be slow to reach a broker.
     Starting,
-    /// A backlog in a job that has only just been given work excuses lateness.
-    ColdBacklog,
-    /// Suspicions that went away by themselves make the next wait longer.
-    FollowSuspicions,
+    /// A worker is charged only for stalling more than the median worker.
+    MedianWorker,
     /// Late heartbeats lengthen the silence that counts as a failure.
     FollowDelays,
     /// A short silence counts only if the control store has been heard meanwhile.
@@ -187,6 +185,11 @@ impl Config {
     /// How long something may stay unacknowledged before the sender asks after it.
     pub(crate) fn probe_after(&self) -> Duration {
         self.silence / 2
+    }
+
+    /// The same if no relay lies between the two.
+    pub(crate) fn probe_neighbour_after(&self) -> Duration {
+        self.silence / 4
     }
 
     /// How long an acknowledgement that nobody is waiting for may be put off, and how often timers are looked at.

@@ -217,8 +217,12 @@ pub struct Report {
     pub lost_decisions: bool,
     /// Why the job must stop, if it must.
     pub halt: Option<String>,
-    /// Members that have stopped answering it, or [itself](Report::while_stuck).
+    /// Members that have stopped answering it.
     pub unreachable: Vec<WorkerId>,
+    /// Unless this is turning, the rest of the report is as old as the last round.
+    pub event_loop: LoopState,
+    /// Whether it waits for its disk.
+    pub disk: DiskWait,
     /// Some worker that it greets, as a [newcomer](crate::Grid::newcomers) does its neighbours, has yet to answer it.
     pub lacks_links: bool,
     /// It hears no leader. Spare coordinators act on this.
@@ -241,11 +245,36 @@ pub struct RollCall {
 }
 
 impl Report {
-    /// What heartbeats say in place of this report once the worker's event loop has stood still for a silence. The worker
-    /// complains of itself, since no peer would if it runs only sources. Its complaints of others are out of date.
-    pub fn while_stuck(self, me: WorkerId) -> Report {
-        Report { unreachable: vec![me], ..self }
+    /// What a heartbeat says in place of this report once the worker's event loop has stood still for so long.
+    pub fn after_standstill(self, time: Duration, silence: Duration) -> Report {
+        let event_loop = match () {
+            () if time >= silence => LoopState::Stuck,
+            () if time >= silence / 5 => LoopState::Busy,
+            () => LoopState::Turning,
+        };
+        Report { event_loop, ..self }
     }
+}
+
+/// How a worker's event loop is getting on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LoopState {
+    /// It answers its peers.
+    #[default]
+    Turning,
+    /// It has stood still for less than a silence. One record may take that long, and would on a standby too.
+    Busy,
+    /// It has for longer.
+    Stuck,
+}
+
+/// Whether a worker waits for its disk, and whether that is the disk's fault.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskWait {
+    /// Some task can take no step until this disk has done more.
+    pub holds_task_up: bool,
+    /// How long a small write has just taken, or has taken so far. `None` if none has been tried within a silence.
+    pub write_time: Option<Duration>,
 }
 
 /// The tasks whose state as of one cut is on a worker's own disk (rule 9).
@@ -383,11 +412,6 @@ pub struct LoadReport {
     pub footprints: Vec<(TaskId, u64)>,
     /// Its disk, if that has a limit. A disk that is late with a write is left out, unless it is full or stuck.
     pub disk: Option<Disk>,
-}
-
-impl LoadReport {
-    /// The `lost_percent` of a worker whose disk finishes no write, and keeps one of its tasks from doing anything.
-    pub const HELD_BY_DISK: u8 = 100;
 }
 
 /// A worker's disk.

@@ -23,13 +23,13 @@ pub(crate) struct Drill {
 }
 
 const DRILLS: [Drill; 13] = [
-    Drill { needs: &[Safeguard::SecondWitness], setup: || Setup::chain(&[1], 1), run: one_complaint },
-    Drill { needs: &[Safeguard::FollowSuspicions], setup: || Setup::chain(&[1], 1), run: ever_later_answers },
+    Drill { needs: &[Safeguard::Price], setup: || Setup::chain(&[1], 1), run: one_complaint },
+    Drill { needs: &[], setup: || Setup::chain(&[1], 1), run: late_answers_again_and_again },
     Drill { needs: &[Safeguard::Ration], setup: || Setup::chain(&[3], 1), run: many_late_links },
     Drill { needs: &[Safeguard::LastCopy], setup: || packed(&[1, 1, 1], 0, 4), run: last_copy_cut_from_peers },
     Drill { needs: &[Safeguard::FirstContact], setup: || Setup::chain(&[1], 2), run: slow_dialling },
     Drill { needs: &[Safeguard::Starting], setup: || Setup::chain(&[1, 1], 1), run: slow_start },
-    Drill { needs: &[Safeguard::ColdBacklog], setup: || Setup::chain(&[1, 1, 1], 1), run: cold_backlog },
+    Drill { needs: &[Safeguard::MedianWorker], setup: || Setup::chain(&[1, 1, 1], 1), run: crowded_cores },
     Drill { needs: &[Safeguard::FollowDelays], setup: || Setup::chain(&[1], 1), run: ever_later_heartbeats },
     Drill { needs: &[Safeguard::SeparateSilences], setup: || Setup::chain(&[1, 1], 1), run: one_returns_as_one_fails },
     Drill { needs: &[Safeguard::AnyWitness], setup: || packed(&[3], 2, 3), run: most_lose_a_broker },
@@ -68,15 +68,19 @@ fn in_a_grid() -> Setup {
 fn one_complaint(sim: &mut Sim, rng: &mut Rng) -> Outcome {
     sim.settle(rng, 0..500);
     let stall = sim.stall_standby(FIRST);
-    sim.lift_after(rng, 800..1200, [stall]);
-    sim.expect_alarms(0)
+    sim.lift_after(rng, 300..650, [stall]);
+    sim.expect_alarms(0)?;
+    let stall = sim.stall_standby(FIRST);
+    sim.lift_after(rng, 950..1200, [stall]);
+    sim.expect_alarms(1)
 }
 
-fn ever_later_answers(sim: &mut Sim, rng: &mut Rng) -> Outcome {
+/// A debt is paid off between one stall and the next.
+fn late_answers_again_and_again(sim: &mut Sim, rng: &mut Rng) -> Outcome {
     sim.settle(rng, 0..500);
-    for millis in [900..1000, 1380..1450] {
+    for _ in 0..6 {
         let stall = sim.stall_standby(FIRST);
-        sim.lift_after(rng, millis, [stall]);
+        sim.lift_after(rng, 500..650, [stall]);
     }
     sim.expect_alarms(0)
 }
@@ -118,17 +122,13 @@ fn slow_start(sim: &mut Sim, rng: &mut Rng) -> Outcome {
     sim.expect_alarms(0)
 }
 
-/// A backlog leaves a worker short of time, and then holds up its event loop.
-fn cold_backlog(sim: &mut Sim, rng: &mut Rng) -> Outcome {
+/// A backlog leaves every worker short of time, and then holds up the event loop of one.
+fn crowded_cores(sim: &mut Sim, rng: &mut Rng) -> Outcome {
     sim.settle(rng, 0..500);
     sim.overload();
-    let (late, excused_from) = (sim.primary(TaskId(1)), sim.world.now + Duration::from_secs(1));
-    let Node::Worker(index) = late else { unreachable!("it is a worker") };
-    sim.process_mut(late).is_starved = true;
-    sim.run_for_millis(rng.u64(1000..3000));
-    // The stall begins with its last round, which may be a while ago. A younger backlog excuses none.
-    sim.run_until(|sim| sim.workers[index].round_at >= excused_from);
-    sim.process_mut(late).is_starved = false;
+    sim.members().into_iter().for_each(|worker| sim.set_starved(worker, true));
+    sim.run_for_millis(rng.u64(1000..9000));
+    let late = sim.primary(TaskId(1));
     sim.set_hung(late, true);
     sim.run_for_millis(rng.u64(2000..4000));
     sim.set_hung(late, false);

@@ -57,12 +57,6 @@ fn the_leader_evicts_nobody_who_is_only_late_and_soon_replaces_whoever_has_faile
     assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED --drilled`");
 }
 
-/// This drill once began its stall before the backlog was old enough to excuse it.
-#[test]
-fn a_cold_backlog_is_a_second_old_before_the_drill_stalls_its_worker() {
-    assert_eq!(Trial { drilled: true, ..Trial::default() }.run(917_002_891).failure, None);
-}
-
 /// The one seed in a million that once gave wrong output: a sink committed from a replay that nobody had checked yet.
 /// A seed's run changes with the protocol and the nemesis, so a scenario in `found.rs` holds the case itself.
 #[test]

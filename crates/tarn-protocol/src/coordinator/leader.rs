@@ -16,12 +16,15 @@ const STALLED_SILENCES: u32 = 4;
 impl Coordinator {
     pub(crate) fn lead(&mut self, now: Time) {
         self.ticker.count_reports(now, &self.config, &self.contacts);
+        self.health.weigh_stalls(now, &self.record);
         if !self.store.is_busy
             && let Some(change) = self.decide(now)
         {
             self.propose(now, change);
         }
-        if self.ticker.beat(now, &self.config, &self.record, !self.store.is_busy) {
+        if self.ticker.beat(now, &self.config, &self.record, !self.store.is_busy)
+            && self.health.heartbeats.may_tick(now)
+        {
             let beat = self.last_beat(now);
             match self.ticker.audience(now, &self.config) {
                 Some(heads) => self.actions.extend(heads.iter().map(|head| Action::Send(*head, beat.clone()))),

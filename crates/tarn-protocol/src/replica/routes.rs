@@ -121,16 +121,15 @@ impl Links {
         driver.send(neighbour, message);
     }
 
-    /// Most doubts begin when an answer is half a silence late, so it takes only the other half to complain. But a relay
-    /// doubts its next link as soon as it is handed a ping, so the neighbour must also have said nothing for a whole one.
+    /// The neighbours that have let a ping go unanswered. A relay doubts its next link as soon as it is handed a ping, so
+    /// the neighbour must also have said nothing for as long as an answer may take.
     pub fn unreachable(&self, now: Time, config: &Config) -> Vec<WorkerId> {
-        let silence = config.silence;
         let is_overdue = |(worker, since): &(&WorkerId, &Time)| {
             let is_silent = match self.heard_at.get(worker) {
-                Some(heard_at) => now >= *heard_at + silence,
+                Some(heard_at) => now >= *heard_at + config.least_silence(),
                 None => !config.keeps(Safeguard::FirstContact),
             };
-            is_silent && now >= **since + silence / 2 || now >= **since + silence * UNANSWERED_SILENCES
+            now >= **since + if is_silent { config.sweep_interval() } else { config.silence * UNANSWERED_SILENCES }
         };
         self.doubted_neighbours.iter().filter(is_overdue).map(|(worker, _)| *worker).collect()
     }

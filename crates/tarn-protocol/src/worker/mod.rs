@@ -3,7 +3,7 @@
 //! Its driver works in rounds. In each it hands over whatever has arrived, calls [`Worker::poll`], and sends the
 //! [`Worker::report`] to the leading coordinator if that [is news](Worker::is_news). It also sends the report to
 //! every coordinator once in each [heartbeat interval](Config::heartbeat_interval), and starts a round about that often.
-//! If its rounds have stood still for a silence, it [says so](Report::while_stuck).
+//! If its rounds stand still, it [says so](Report::after_standstill).
 
 mod departure;
 mod gate;
@@ -25,7 +25,9 @@ pub use store_watch::StoreWatch;
 pub use tally::Tally;
 
 use crate::background::{Chore, Policy};
-use crate::message::{Beat, Body, Message, Order, ProgressReport, Report, RollCall, Tallies, TaskMessage, ToStandby};
+use crate::message::{
+    Beat, Body, DiskWait, Message, Order, ProgressReport, Report, RollCall, Tallies, TaskMessage, ToStandby,
+};
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::{Cx, Outgoing, Shared};
 use crate::{
@@ -62,6 +64,7 @@ pub struct Worker {
     /// What the driver said at the last poll.
     archive_needs_cut: bool,
     lacks_files: bool,
+    disk: DiskWait,
     /// How late its primaries are, and the tick that it reported and the time when it measured that.
     lag: Lag,
     lag_measured: (Tick, Time),
@@ -102,6 +105,7 @@ impl Worker {
             leavers: BTreeSet::new(),
             archive_needs_cut: false,
             lacks_files: false,
+            disk: DiskWait::default(),
             lag: Lag::default(),
             lag_measured: Default::default(),
         }
@@ -187,6 +191,17 @@ impl Worker {
         {
             *role_state = RoleState::Halted(primary, reason);
         }
+    }
+
+    /// Takes what its next reports should say of its disk.
+    pub fn on_disk_wait(&mut self, disk: DiskWait) {
+        self.disk = disk;
+    }
+
+    /// Whether input is queueing anywhere in the job. Meanwhile the disk should be tried twice in each silence, so that the
+    /// leader can tell one slow disk from many.
+    pub fn is_job_late(&self) -> bool {
+        self.shared.lag.is_late()
     }
 
     /// Takes an order from a coordinator.
@@ -327,6 +342,7 @@ impl Worker {
             row: self.tree.row_standing(),
             needs_cut: self.has_full_logs(),
             unreachable: self.post.links.unreachable(now, config),
+            disk: self.disk,
             lacks_links: self.post.links.has_strangers(),
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
             spare_copies: self.spare_copies(),
@@ -369,11 +385,8 @@ impl Worker {
     /// Whether the leader should be sent `report` at once, rather than with the next heartbeat, given the `last` one.
     pub fn is_news(&self, last: &Report, report: &Report) -> bool {
         // The head of the row passes the standing on.
-        if self.tree.has_head() {
-            Report { standing: report.standing.clone(), ..last.clone() } != *report
-        } else {
-            last != report
-        }
+        let standing = if self.tree.has_head() { &report.standing } else { &last.standing };
+        Report { standing: standing.clone(), disk: report.disk, ..last.clone() } != *report
     }
 
     /// A standby cannot refuse steps, since no cut could then complete to free the rest. So primaries leave room for them:

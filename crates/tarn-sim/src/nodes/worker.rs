@@ -8,12 +8,14 @@ use crate::FailureKind;
 use crate::world::{Cargo, Due, Node, Reply, Store, World};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tarn_protocol::message::{Broker, Disk, LoadReport, LocalCopies, Order, Reach, Report, StoreReach};
+use tarn_protocol::message::{Broker, Disk, DiskWait, LoadReport, LocalCopies, Order, Reach, Report, StoreReach};
 use tarn_protocol::worker::{Event, Tally};
 use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 
 /// The least time between rounds, so that the clock moves however busy a worker is.
 const ROUND_TIME: Duration = Duration::from_micros(100);
+/// How long a sound disk takes over a write.
+const WRITE_TIME: Duration = Duration::from_millis(1);
 /// Each of these stores is on a broker of its own.
 const BROKERS: [Store; 2] = [Store::Ledger, Store::Output];
 /// For how many heartbeats a broker that does not answer is still heard, and not yet lost. A silence is ten.
@@ -175,6 +177,8 @@ impl WorkerNode {
         driver.local.retain(|(checkpoint, task), _| machine.needs_local_copy(instance, *checkpoint, *task));
         let local = Event::LocalCopies(describe(driver.local, instance));
         machine.on_event(now, &mut driver, local);
+        let write_time = self.process.disk_stopped_at.map_or(WRITE_TIME, |at| driver.world.now - at);
+        machine.on_disk_wait(DiskWait { holds_task_up: self.process.is_congested, write_time: Some(write_time) });
         let busy = machine.poll(now, &mut driver);
         if let Some(costs) = driver.world.setup.processor {
             self.processor.end_round(now, costs, machine, driver.records);
@@ -209,8 +213,7 @@ impl WorkerNode {
         if !std::mem::take(&mut self.heartbeat_is_due) {
             return;
         }
-        let (is_stuck, last) = (world.now >= hung_at + world.setup.config.silence, self.last_report.clone());
-        let report = if is_stuck { last.while_stuck(self.member.id) } else { last };
+        let report = self.last_report.clone().after_standstill(world.now - hung_at, world.setup.config.silence);
         coordinators.for_each(|to| world.send(Node::Worker(self.index), to, Cargo::Report(Box::new(report.clone()))));
     }
 
@@ -242,9 +245,8 @@ impl WorkerNode {
         let stopped_for = |silences| {
             self.process.disk_stopped_at.is_some_and(|at| world.now > at + world.setup.config.silence * silences)
         };
-        let is_held = self.process.is_congested && stopped_for(4);
         let is_member = self.machine.record().assignment.member(self.member.id).is_some();
-        let is_stuck = stopped_for(40) || is_held && !is_member;
+        let is_stuck = stopped_for(40) || self.process.is_congested && stopped_for(1) && !is_member;
         let disk = self.process.disk.map(|disk| Disk { is_stuck: disk.is_stuck || is_stuck, ..disk });
         let lost_percent = if self.process.is_starved || self.has_lost_time { 90 } else { 0 };
         LoadReport {
@@ -252,7 +254,7 @@ impl WorkerNode {
             // As for a job that overwrites its rows whole.
             footprints: primaries.clone().filter_map(size).map(|(task, bytes)| (task, bytes / 100 * 157)).collect(),
             disk: disk.filter(|disk| !stopped_for(1) || disk.is_full || disk.is_stuck),
-            lost_percent: if is_held && is_member { LoadReport::HELD_BY_DISK } else { lost_percent },
+            lost_percent,
             is_behind: world.is_overloaded,
             tasks: primaries.filter_map(cost).collect(),
         }

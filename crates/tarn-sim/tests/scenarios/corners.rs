@@ -247,11 +247,11 @@ fn in_overload_a_worker_that_is_late_to_answer_its_peers_is_given_longer_but_not
         sim.run_for_millis(300);
     }
     sim.set_hung(late, true);
-    sim.run_for_millis(3000);
-    assert_eq!(sim.count(Moment::Takeover), 0);
-    sim.run_until_next(Moment::Takeover);
+    assert_eq!([900, 600].map(|millis| count_within(&mut sim, Moment::Alarm, millis)), [0, 1]);
+    sim.run_for_millis(1500);
     sim.set_hung(late, false);
     sim.finish();
+    assert_eq!((sim.count(Moment::Alarm), sim.count(Moment::Rollback)), (1, 0));
 }
 
 /// A key's state may have been shown as of that cut, though no sink has committed anything that depends on it.

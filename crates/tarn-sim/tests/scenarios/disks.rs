@@ -163,26 +163,26 @@ fn nobody_is_replaced_for_being_the_first_or_the_last_to_find_a_shared_disk_stuc
 }
 
 #[test]
-fn a_worker_whose_stopped_disk_holds_a_task_up_is_replaced_within_seconds_and_kept_out() {
+fn a_worker_whose_stopped_disk_holds_a_task_up_is_replaced_within_a_second_and_kept_out() {
     let (mut sim, workers) = with_sound_disks(4);
     sim.set_disk_stopped(workers[0], true);
     sim.set_congested(workers[0], true);
     let stall = longest_stall_millis(&mut sim, 40_000, Sim::committed);
-    assert!((1000..=3500).contains(&stall), "output stood still for {stall} ms");
+    assert!((300..=1000).contains(&stall), "output stood still for {stall} ms");
     assert_eq!((sim.record().assignment.takeovers, copies_on(&sim, workers[0]), sim.is_protected()), (1, 0, true));
     sim.set_disk_stopped(workers[0], false);
     sim.set_congested(workers[0], false);
     sim.finish();
 }
 
-/// The others begin their next write up to a second later, and the held worker's is the last to end.
+/// The others begin their next write up to a quarter of a second later, and the held worker's is the last to end.
 #[test]
 fn nobody_is_replaced_for_being_the_only_one_that_a_shared_disk_holds_up() {
     for (count, millis) in [3, 4].into_iter().flat_map(|count| [2000, 5000, 15_000, 40_000].map(|it| (count, it))) {
         let (mut sim, workers) = with_sound_disks(count);
         sim.set_disk_stopped(workers[0], true);
         sim.set_congested(workers[0], true);
-        sim.run_for_millis(1000);
+        sim.run_for_millis(250);
         workers[1..].iter().for_each(|worker| sim.set_disk_stopped(*worker, true));
         sim.run_for_millis(millis);
         workers[1..].iter().for_each(|worker| sim.set_disk_stopped(*worker, false));
@@ -256,4 +256,26 @@ fn a_primary_whose_standby_lacks_room_asks_for_one_cut() {
     assert_eq!(sim.record().progress.cut, next);
     [sim.primary(SOURCE), full].into_iter().for_each(|worker| sim.set_disk(worker, 100 * GB, false));
     sim.finish();
+}
+
+#[test]
+fn a_disk_that_stops_under_a_state_that_must_spill_costs_under_two_seconds() {
+    let (mut sim, workers) = with_sound_disks(4);
+    sim.set_disk_stopped(workers[0], true);
+    sim.set_congested(workers[0], true);
+    let stall = longest_stall_millis(&mut sim, 7000, Sim::committed);
+    assert!(stall <= 2000, "output stood still for {stall} ms");
+}
+
+#[test]
+fn a_worker_whose_slow_disk_holds_a_task_up_most_of_the_time_is_replaced() {
+    let (mut sim, workers) = with_sound_disks(4);
+    for (is_stopped, millis) in [(true, 400), (false, 100)].repeat(60) {
+        sim.set_disk_stopped(workers[0], is_stopped);
+        sim.set_congested(workers[0], is_stopped);
+        sim.run_for_millis(millis);
+    }
+    let takeovers = sim.record().assignment.takeovers;
+    sim.finish();
+    assert!(takeovers > 0, "it still has its tasks after 30 s");
 }

@@ -56,7 +56,7 @@ fn coordinators_that_each_take_the_other_sides_members_for_dead_leave_one_in_the
 }
 
 /// A job with a coordinator and a worker on each host, the leader's host, and the other workers.
-pub fn sharing_hosts(tolerate: usize, hosts: usize) -> (Sim, [Node; 2], Vec<Node>) {
+fn sharing_hosts(tolerate: usize, hosts: usize) -> (Sim, [Node; 2], Vec<Node>) {
     let sim =
         settled(Setup { coordinators: hosts, coordinators_share_hosts: true, ..packed(&[3, 3], tolerate, hosts) });
     let leader @ Node::Coordinator(own) = sim.leader() else { unreachable!("a coordinator leads") };
@@ -124,4 +124,30 @@ fn a_leader_that_is_cut_off_stops_answering_as_one_but_not_while_the_control_sto
         assert_ne!(sim.leader(), leader);
         assert_eq!(sim.self_styled_leaders(), [sim.leader()]);
     }
+}
+
+/// A deaf leader's connections take ticks until they run out of room, so it must stop them itself.
+#[test]
+fn a_leaders_host_that_goes_deaf_costs_under_two_seconds_though_its_ticks_still_reach_a_worker() {
+    let stall_millis = |reaches_for_millis| {
+        let (mut sim, host @ [_, leader], others) = sharing_hosts(1, 3);
+        let listener = others[0];
+        sim.lose(move |Packet { from, to, .. }| {
+            host.contains(from) != host.contains(to) && (*from, *to) != (leader, listener)
+        });
+        sim.run_for_millis(100);
+        let (stopped_at, mut stall) = (sim.committed(), 100);
+        while sim.committed() == stopped_at && stall < 10_000 {
+            if stall == reaches_for_millis {
+                sim.lose(move |packet| (packet.from, packet.to) == (leader, listener));
+            }
+            sim.run_for_millis(20);
+            stall += 20;
+        }
+        stall
+    };
+    assert!(stall_millis(100) <= 2000, "even a host that falls silent at once costs too much");
+    // Real ones have lasted 1.5 s, but a real takeover then takes half a second more than this one.
+    let stall = stall_millis(2000);
+    assert!(stall <= 2000, "output stood still for {stall} ms");
 }

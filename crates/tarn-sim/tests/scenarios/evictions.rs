@@ -314,3 +314,18 @@ fn a_slow_worker_is_evicted_from_a_job_that_is_not_protected_only_if_its_own_tas
         assert_eq!(sim.count(Moment::Rollback), 0);
     }
 }
+
+#[test]
+fn a_worker_that_is_far_too_slow_during_a_backlog_is_evicted_within_two_seconds() {
+    let is_evicted = |is_overloaded| {
+        let mut sim = settled(packed(&[2, 2], 1, 4));
+        if is_overloaded {
+            sim.overload();
+        }
+        sim.run_for_millis(5000);
+        sim.set_starved(sim.primary(SOURCE), true);
+        count_within(&mut sim, Moment::EvictionOfLaggard, 2000) > 0
+    };
+    assert!(is_evicted(false), "slowness is never noticed");
+    assert!(is_evicted(true), "it is still a member");
+}

@@ -165,3 +165,16 @@ fn a_worker_that_has_standbys_is_replaced_too_however_often_the_leader_stalls() 
         assert_eq!(sim.count(Moment::Rollback), 0, "{store:?}");
     }
 }
+
+/// Each coordinator takes the lead once, and the last keeps it and counts.
+#[test]
+fn last_copies_are_given_up_though_most_workers_hear_no_coordinator() {
+    let is_given_up = |coordinators| {
+        let mut sim = Sim::protected(Setup { coordinators, ..packed(&[1, 1, 1], 0, 3) });
+        let victims = [MIDDLE, SINK].map(|task| sim.primary(task));
+        sim.lose(move |it| victims.contains(&it.to) && it.from.is_coordinator());
+        rolls_back(&mut sim, 10_000, |_| ())
+    };
+    assert!(is_given_up(1), "not even a lone coordinator gives them up");
+    assert!(is_given_up(2), "the job was held up for 100 s");
+}

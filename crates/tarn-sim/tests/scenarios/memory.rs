@@ -17,9 +17,12 @@ fn far_from_checkpoint(mut setup: Setup) -> Sim {
 
 /// Lets a replay go as far as it will, and checks that it has filled its queue and no more.
 fn assert_replay_waits(sim: &mut Sim, task: TaskId) {
+    let held_bytes = |sim: &Sim| sim.backlogs(sim.primary(task)).map(|backlog| backlog.output_bytes).sum::<usize>();
     sim.run_until_task(task, TraceEvent::ReplaysLedger);
+    // A producer that has drawn very small pages of the ledger is slow to begin its own replay.
+    sim.run_until(|sim| held_bytes(sim) >= UNCONSUMED_BYTES);
     sim.run_for_millis(200);
-    let output_bytes: usize = sim.backlogs(sim.primary(task)).map(|backlog| backlog.output_bytes).sum();
+    let output_bytes = held_bytes(sim);
     assert!((UNCONSUMED_BYTES..2 * UNCONSUMED_BYTES).contains(&output_bytes), "it holds {output_bytes} bytes");
 }
 

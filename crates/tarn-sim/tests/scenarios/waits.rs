@@ -21,8 +21,8 @@ fn a_hung_worker_that_no_peer_waits_for_is_replaced_within_two_seconds() {
 }
 
 #[test]
-fn a_worker_that_hangs_for_a_second_or_with_a_last_copy_keeps_its_place() {
-    for (tolerate, millis) in [(1, 1100), (0, 40_000)] {
+fn a_worker_that_hangs_for_a_silence_or_with_a_last_copy_keeps_its_place() {
+    for (tolerate, millis) in [(1, 500), (0, 40_000)] {
         let mut sim = settled(chain(tolerate));
         let victim = sim.primary(SOURCE);
         sim.set_hung(victim, true);
@@ -43,7 +43,7 @@ fn behind(is_warm: bool) -> Sim {
 }
 
 /// Such a job, and a worker of it that has just lost time.
-pub fn short_of_time() -> (Sim, Node) {
+fn short_of_time() -> (Sim, Node) {
     let mut sim = behind(true);
     let worker = sim.primary(SOURCE);
     for is_hung in [true, false] {
@@ -88,18 +88,25 @@ fn so_does_one_in_a_worker_that_is_short_of_time_but_whose_event_loop_runs() {
     }
 }
 
+/// Hangs a worker for so long, and checks that output stands still for under one and a half seconds.
+fn hang_at_little_cost(sim: &mut Sim, victim: Node, millis: u64) {
+    sim.set_hung(victim, true);
+    let stall = longest_stall_millis(sim, millis, Sim::committed);
+    assert!(stall <= 1500, "output stood still for {stall} ms");
+    sim.set_hung(victim, false);
+}
+
 /// Its heartbeats go on repeating what it last said, though the fault has been mended.
 #[test]
-fn a_worker_that_a_backlog_holds_up_just_as_it_misses_the_ticks_keeps_its_place() {
+fn a_worker_that_a_backlog_holds_up_just_as_it_misses_the_ticks_is_evicted_once() {
     let (mut sim, victim) = short_of_time();
     let ticks = sim.hold(move |packet| packet.to == victim && packet.from.is_coordinator());
     sim.run_for_millis(600);
     sim.set_hung(victim, true);
     sim.lift(ticks);
-    sim.run_for_millis(3000);
-    sim.set_hung(victim, false);
+    hang_at_little_cost(&mut sim, victim, 3000);
     sim.finish();
-    assert_eq!(sim.count(Moment::Alarm), 0);
+    assert_eq!((sim.count(Moment::Alarm), sim.count(Moment::Rollback)), (1, 0));
 }
 
 /// A broker that is overloaded answers one worker and then another, each after a pause that the others hardly share.
@@ -126,32 +133,32 @@ fn workers_that_are_short_of_time_keep_their_places_while_the_brokers_are_slow()
     }
 }
 
-/// Each stall is longer than the last, and the last is three times what would get a worker evicted in a calm job.
+/// A worker that hangs while the one before is still out has last copies, and is waited for.
 #[test]
-fn workers_that_a_backlog_holds_up_for_ever_longer_keep_their_places() {
+fn workers_that_a_backlog_holds_up_for_ever_longer_cost_no_rollback_and_only_long_stalls_cost_evictions() {
     let mut sim = behind(true);
-    for millis in [400, 1200, 2500, 3800] {
+    for (millis, evictions_max) in [(400, 0), (1200, 1), (2500, 1), (3800, 1)] {
         for victim in (0..3).map(Node::Worker) {
             sim.set_hung(victim, true);
-            sim.run_for_millis(millis);
+            let evictions = count_within(&mut sim, Moment::Alarm, millis);
+            assert!(evictions <= evictions_max, "a stall of {millis} ms cost {evictions} evictions");
             sim.set_hung(victim, false);
-            sim.run_for_millis(300);
+            assert_eq!(count_within(&mut sim, Moment::Alarm, 300), 0, "a stall that had ended cost an eviction");
         }
     }
     sim.finish();
-    assert_eq!(sim.count(Moment::Alarm), 0);
+    assert!(sim.count(Moment::Alarm) <= 7 && sim.count(Moment::Rollback) == 0);
 }
 
 /// The queue of a disk can grow at a stroke, so short stalls say little of the next.
 #[test]
-fn so_does_one_whose_first_long_stall_comes_with_little_warning() {
-    for millis in [2000, 2500, 3800] {
+fn one_whose_first_long_stall_comes_with_little_warning_is_evicted_once() {
+    for (millis, evictions) in [(700, 0), (2000, 1), (2500, 1), (3800, 1)] {
         let (mut sim, victim) = short_of_time();
-        sim.set_hung(victim, true);
-        sim.run_for_millis(millis);
-        sim.set_hung(victim, false);
+        hang_at_little_cost(&mut sim, victim, millis);
         sim.finish();
-        assert_eq!(sim.count(Moment::Alarm), 0, "after a stall of {millis} ms");
+        let counts = (sim.count(Moment::Alarm), sim.count(Moment::Rollback));
+        assert_eq!(counts, (evictions, 0), "after a stall of {millis} ms");
     }
 }
 
@@ -172,17 +179,14 @@ fn hung_in_a_cold_backlog(phase_millis: u64, backlog_millis: u64) -> (Sim, Node)
 
 /// The leader hears of a backlog with the next accounts, so it may begin at any point between two.
 #[test]
-fn a_cold_backlog_excuses_a_stall_once_it_is_a_second_old_but_a_young_one_does_not() {
+fn a_stall_in_a_cold_backlog_costs_one_eviction_however_old_the_backlog_is() {
     for phase_millis in (0..250).step_by(10) {
-        let (mut sim, victim) = hung_in_a_cold_backlog(phase_millis, 1000);
-        sim.run_for_millis(3800);
-        sim.set_hung(victim, false);
-        sim.finish();
-        assert_eq!(sim.count(Moment::Alarm), 0, "at phase {phase_millis}");
-
-        let (mut sim, _) = hung_in_a_cold_backlog(phase_millis, 450);
-        let stall = longest_stall_millis(&mut sim, 3000, Sim::committed);
-        assert!(stall <= 2000, "at phase {phase_millis}, output stood still for {stall} ms");
+        for backlog_millis in [1000, 450] {
+            let (mut sim, victim) = hung_in_a_cold_backlog(phase_millis, backlog_millis);
+            hang_at_little_cost(&mut sim, victim, 3800);
+            sim.finish();
+            assert_eq!((sim.count(Moment::Alarm), sim.count(Moment::Rollback)), (1, 0), "at phase {phase_millis}");
+        }
     }
 }
 
@@ -368,4 +372,12 @@ fn the_return_of_a_paused_host_costs_under_a_second() {
         sim.finish();
         assert_eq!(sim.count(Moment::Rollback), 0);
     }
+}
+
+#[test]
+fn a_hang_of_a_worker_that_a_backlog_has_left_short_of_time_costs_under_two_seconds() {
+    let (mut sim, victim) = short_of_time();
+    sim.set_hung(victim, true);
+    let stall = longest_stall_millis(&mut sim, 7000, Sim::committed);
+    assert!(stall <= 2000, "output stood still for {stall} ms");
 }

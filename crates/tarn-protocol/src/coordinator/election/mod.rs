@@ -113,7 +113,11 @@ impl Coordinator {
         if now >= still_since + self.lease_time(LAPSE_SILENCES) {
             return self.heard(now).next().is_some();
         }
-        let orphans = || self.heard(now).filter(|(_, report)| report.orphaned).map(|(member, _)| member.id);
+        // For the sake of workers that hear none of them, coordinators would take the lead from each other for ever.
+        let would_follow = |(member, report): &(&Member, &Report)| {
+            report.orphaned && !self.health.heartbeats.is_out_of_earshot(member.id)
+        };
+        let orphans = || self.heard(now).filter(would_follow).map(|(member, _)| member.id);
         let assignment = &self.record.assignment;
         let orphaned_members = orphans().filter(|id| assignment.member(*id).is_some()).count();
         if self.election.is_leader_apart && now < still_since + self.config.silence * OVERDUE_SILENCES {

@@ -7,13 +7,15 @@
 //! Every other store counts as one more broker. Workers say nothing of those while all is well, so when one is missed
 //! the leader opens an *inquiry*, and asks a few other hosts to be witnesses.
 //!
-//! Any stall ends a suspicion, and so does a change of leader. A last copy would then never be given up, so the worker keeps
+//! Any stall of the leader ends a suspicion, and so does a change of leader. A last copy would then never be given up, so the worker keeps
 //! a [tally](crate::worker::Tally) too.
 
-use super::{Fault, Health, Policy, Suspicion};
+use super::{Fault, Finding, Health, Policy, Stall, Verdict};
+use crate::coordinator::failover::takeover::survives;
 use crate::message::{Broker, Reach, Store, StoreReach};
-use crate::{Assignment, Member, Safeguard, Time, WorkerId};
+use crate::{Assignment, Member, Record, Safeguard, Time, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// A broker's being away for all.
 struct Absence {
@@ -48,13 +50,10 @@ pub(super) struct Brokers {
 }
 
 impl Brokers {
-    /// If the worker was cut off and has found that broker again, returns since when it was.
-    pub fn on_hearing(&mut self, now: Time, worker: WorkerId, hearing: StoreReach) -> Option<Time> {
-        let heard = || hearing.0.iter().filter(|(_, reach)| *reach == Reach::Good).map(|(broker, _)| *broker);
-        self.met.entry(worker).or_default().extend(heard());
-        let found = self.cut_off.get(&worker).filter(|(lost, _)| heard().any(|broker| broker == *lost)).copied();
+    pub fn on_hearing(&mut self, now: Time, worker: WorkerId, hearing: StoreReach) {
+        let heard = hearing.0.iter().filter(|(_, reach)| *reach == Reach::Good).map(|(broker, _)| *broker);
+        self.met.entry(worker).or_default().extend(heard);
         self.hearings.insert(worker, (now, hearing));
-        found.map(|(_, since)| since)
     }
 
     /// The stores that a worker misses, and that it is time to ask witnesses about.
@@ -175,7 +174,7 @@ impl Health {
     }
 
     /// Suspects a worker that is still alone in missing a broker, and by its tally has been so for too long.
-    pub(super) fn suspect_by_tally(&self, now: Time, worker: WorkerId) -> Option<Suspicion> {
+    pub(super) fn suspect_by_tally(&self, now: Time, worker: WorkerId) -> Option<Finding> {
         let Brokers { missed_by_few, missed_by_many, .. } = &self.brokers;
         self.brokers.said_by(now, &self.policy, worker).find_map(|(broker, reach)| {
             let Reach::LostAloneFor(time) = reach else { return None };
@@ -183,11 +182,23 @@ impl Health {
             let heart =
                 self.heartbeats.get(worker).filter(|_| is_to_blame && time >= self.policy.last_resort_by_tally)?;
             let evidence = format!("it alone has missed {} for {} ms in all", describe(broker), time.as_millis());
-            Some(Suspicion::of(&heart.member, Fault::CutFromBroker, now, now, evidence))
+            Some(Stall::of(&heart.member, Fault::CutFromBroker, evidence).finding)
         })
     }
 
-    pub(super) fn suspect_brokers(&self, now: Time, assignment: &Assignment) -> impl Iterator<Item = Suspicion> {
+    /// The leader's own stalls may have ended every suspicion before it was due.
+    pub(super) fn judge_broker_tallies(&self, now: Time, record: &Record) -> Verdict {
+        let findings =
+            Vec::from_iter(self.assignment.members.iter().filter_map(|it| self.suspect_by_tally(now, it.id)));
+        let failed = Vec::from_iter(findings.iter().flat_map(|finding| finding.workers.iter().copied()));
+        match () {
+            () if failed.is_empty() => Verdict::Sound,
+            () if !survives(record, &failed) => Verdict::RollBack(findings),
+            () => self.heartbeats.wait_if_cut_off(now, &self.assignment, &failed).unwrap_or(Verdict::Replace(findings)),
+        }
+    }
+
+    pub(super) fn stalls_by_brokers(&self, now: Time) -> impl Iterator<Item = Stall> {
         self.brokers.cut_off.iter().filter_map(move |(&worker, &(broker, since))| {
             // A first connection needs a lookup, a handshake and a login, from a broker that all are calling at once.
             let has_met = self.brokers.met.get(&worker).is_some_and(|met| met.contains(&broker));
@@ -200,11 +211,12 @@ impl Health {
             );
             // A store that has just come back must have time to answer this worker's next greeting too.
             let wait = match broker {
-                Broker::Other(store) => self.policy.silence * store.slowness(),
-                Broker::Any | Broker::Numbered(_) => self.policy.witness_wait,
+                Broker::Other(store) => self.policy.silence * store.slowness() - self.policy.witness_wait,
+                Broker::Any | Broker::Numbered(_) => Duration::ZERO,
             };
             let due = earliest.max(self.brokers.witnessed_by(&self.policy, broker)) + wait;
-            Some(Suspicion::of(assignment.member(worker)?, Fault::CutFromBroker, since, due, evidence))
+            let member = self.assignment.member(worker).filter(|_| now >= due)?;
+            Some(Stall { blocking_since: Some(due), ..Stall::of(member, Fault::CutFromBroker, evidence) })
         })
     }
 }

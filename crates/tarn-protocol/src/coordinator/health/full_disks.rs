@@ -1,6 +1,6 @@
 //! Which workers hold the job up with a disk that is full or stuck, while the others have room to do without them.
 
-use super::{Fault, Health, Suspicion};
+use super::{Fault, Health, Stall};
 use crate::message::{Disk, LoadReport};
 use crate::{Assignment, Time, WorkerId};
 use std::collections::BTreeMap;
@@ -52,13 +52,13 @@ impl Disks {
 
 impl Health {
     /// If the rest have no room for all the job's copies, an eviction would only cost standbys and fill the next disk.
-    pub(super) fn suspect_full(&self, assignment: &Assignment) -> impl Iterator<Item = Suspicion> {
+    pub(super) fn stalls_by_full_disks(&self, now: Time) -> impl Iterator<Item = Stall> {
         let Disks(accounts) = &self.disks;
         accounts.iter().filter_map(move |(worker, account)| {
             let since = account.unusable_since.filter(|since| account.given_at > *since && account.was_dispensable)?;
             let (state_bytes, room_bytes) = self.disks.state_and_room_bytes();
             // One that holds nothing holds nothing up.
-            let has_roles = assignment.tasks.iter().any(|task| task.workers().any(|it| it == *worker));
+            let has_roles = self.assignment.tasks.iter().any(|task| task.workers().any(|it| it == *worker));
             if !has_roles || state_bytes >= room_bytes / (self.tolerate as u64 + 1) {
                 return None;
             }
@@ -70,7 +70,7 @@ impl Health {
             };
             let evidence =
                 format!("its disk is {trouble}; the job has {state_bytes} bytes, and others room for {room_bytes}");
-            Some(Suspicion::of(assignment.member(*worker)?, fault, since, due, evidence))
+            Some(Stall::of(self.assignment.member(*worker).filter(|_| now >= due)?, fault, evidence))
         })
     }
 }

@@ -4,7 +4,7 @@
 //! every worker sends heartbeats on time, hears both brokers and loses no time, and the control store answers.
 
 use super::*;
-use crate::message::{Broker, Reach};
+use crate::message::{Broker, DiskWait, LoopState, Reach};
 use crate::{Epoch, Placement, Progress, StandbySlot, TaskId, Tick};
 use Trouble::*;
 use std::ops::Range;
@@ -27,8 +27,11 @@ enum Trouble {
     Starved(u64, u16),
     /// It loses half of its time.
     Crowded(u64),
-    /// It gives no account of its time.
-    Stalls(u64),
+    Loop(u64, LoopState),
+    /// Its own input queues.
+    Late(u64),
+    AwaitsDisk(u64),
+    SlowDisk(u64),
     Behind,
     StoreSilent,
 }
@@ -59,17 +62,22 @@ fn observe(health: &mut Health, now: Time, from: &Member, troubles: &[Trouble]) 
     let reach = |broker| (Broker::Numbered(broker), if has(Lacks(me, broker)) { Reach::Lost } else { Reach::Good });
     let starved =
         troubles.iter().find_map(|it| if let Starved(who, got) = *it { (who == me).then_some(got) } else { None });
-    let (lost_percent, permille) = starved.map_or((if has(Crowded(me)) { 50 } else { 0 }, 190), |it| (75, it));
+    let (lost_percent, permille) = starved.map_or(if has(Crowded(me)) { (50, 100) } else { (0, 190) }, |it| (75, it));
     let effort = LoadReport {
         lost_percent,
         is_behind: has(Behind),
         tasks: vec![(TaskId(0), permille)],
         ..LoadReport::default()
     };
-    health.observe(now, from.id, Evidence::Heartbeat { from, is_deaf: has(Deaf(me)), has_work: true });
+    let write_millis = if has(SlowDisk(me)) { 300 } else { 5 };
+    let disk = DiskWait { holds_task_up: has(AwaitsDisk(me)), write_time: Some(Duration::from_millis(write_millis)) };
+    let event_loop = [LoopState::Busy, LoopState::Stuck].into_iter().find(|it| has(Loop(me, *it))).unwrap_or_default();
+    let mut report = Report { misses_leader: has(Deaf(me)), event_loop, disk, ..Report::default() };
+    report.standing.lag.queued_ms = if has(Late(me)) { 500 } else { 0 };
+    health.observe(now, from.id, Evidence::Heartbeat { from, report: &report, is_leader: true, has_work: true });
     health.observe(now, from.id, Evidence::Unreachable(&accused));
     health.observe(now, from.id, Evidence::StoreReach(StoreReach(vec![reach(0), reach(1)])));
-    if !has(Stalls(me)) {
+    if event_loop == LoopState::Turning {
         health.observe(now, from.id, Evidence::LoadReport(&effort));
     }
 }
@@ -86,6 +94,7 @@ fn first_verdict(config: &Config, record: &Record, timetable: &[(Range<u64>, Tro
             health.on_store_answer(now);
         }
         health.on_poll(now, Duration::from_millis(STEP_MILLIS));
+        health.weigh_stalls(now, record);
         let (what, findings) = match health.judge(now, record) {
             Verdict::Sound | Verdict::Wait => continue,
             Verdict::Replace(findings) => ("replace", findings),
@@ -125,7 +134,7 @@ fn resets_and_silences() {
         ("in overload", &[(0..EVER, Behind), (5000..EVER, Silent(2))], "replace Silent 2 at 5175"),
         ("both copies of a task", &[(0..EVER, Silent(2)), (0..EVER, Silent(3))], "roll back for Silent 2, Silent 3 at 475"),
         ("the leader is cut off", &all_but_one, "none"),
-        ("deafness", &[(0..EVER, Deaf(2))], "replace Deaf 2 at 500"),
+        ("deafness", &[(0..EVER, Deaf(2))], "replace Deaf 2 at 250"),
     ]);
     check(Config { adapts_silence: false, ..Config::default() }, true, &[
         ("a constant silence", &[(0..EVER, Silent(2))], "replace Silent 2 at 475"),
@@ -136,45 +145,54 @@ fn resets_and_silences() {
 #[rustfmt::skip]
 fn complaints() {
     let both = |time: Range<u64>, one, other| [(time.clone(), Complains(one, other)), (time, Complains(other, one))];
-    let brief = Vec::from_iter((0..40).map(|turn| (turn * 300..turn * 300 + 400, Complains(turn % 6, (turn + 3) % 6))));
+    let brief = Vec::from_iter((0..40).map(|turn| (turn * 100..turn * 100 + 125, Complains(turn % 6, (turn + 3) % 6))));
     check(Config::default(), true, &[
-        ("of each other", &both(0..EVER, 1, 4), "replace Unreachable 4 at 125"),
-        ("of one, by two", &[(0..EVER, Complains(0, 2)), (0..EVER, Complains(4, 2))], "replace Unreachable 2 at 500"),
-        ("of one, by one", &[(0..EVER, Complains(4, 2))], "replace Unreachable 2 at 750"),
-        ("of itself", &[(0..EVER, Complains(2, 2))], "replace Unreachable 2 at 750"),
-        ("of itself, and by another", &[(0..EVER, Complains(2, 2)), (0..EVER, Complains(4, 2))], "replace Unreachable 2 at 500"),
-        ("of two, by one", &[(0..EVER, Complains(4, 1)), (0..EVER, Complains(4, 2))], "replace Unreachable 4 at 750"),
+        ("of each other", &both(0..EVER, 1, 4), "replace Unreachable 4 at 250"),
+        ("of one, by two", &[(0..EVER, Complains(0, 2)), (0..EVER, Complains(4, 2))], "replace Unreachable 2 at 250"),
+        ("of one, by one", &[(0..EVER, Complains(4, 2))], "replace Unreachable 2 at 250"),
+        ("a stuck event loop", &[(0..EVER, Loop(2, LoopState::Stuck))], "replace Unreachable 2 at 250"),
+        ("of one that is in a long step", &[(0..EVER, Loop(2, LoopState::Busy)), (0..EVER, Complains(4, 2))], "none"),
+        ("of one that is stuck", &[(0..EVER, Loop(2, LoopState::Stuck)), (0..EVER, Complains(4, 2))], "replace Unreachable 2 at 250"),
+        ("of two, by one", &[(0..EVER, Complains(4, 1)), (0..EVER, Complains(4, 2))], "replace Unreachable 4 at 250"),
         ("always some, and none for long", &brief, "none"),
-        ("after one that was withdrawn", &[(0..400, Complains(0, 3)), (1000..EVER, Complains(4, 2))], "replace Unreachable 2 at 2000"),
-        ("beyond the ration", &[both(0..EVER, 0, 2), both(0..EVER, 3, 5)].concat(), "replace Unreachable 5 at 4125"),
+        ("after one that was withdrawn", &[(0..200, Complains(0, 3)), (1000..EVER, Complains(4, 2))], "replace Unreachable 2 at 1250"),
+        ("beyond the ration", &[both(0..EVER, 0, 2), both(0..EVER, 3, 5)].concat(), "replace Unreachable 5 at 4000"),
         ("the last of many to be withdrawn", &[both(0..2000, 0, 2), both(0..2100, 3, 5)].concat(), "none"),
-        ("with a backlog of their own making", &[(0..EVER, Behind), (0..EVER, Complains(4, 2))], "replace Unreachable 2 at 750"),
+        ("with a backlog of their own making", &[(0..EVER, Behind), (0..EVER, Complains(4, 2))], "replace Unreachable 2 at 250"),
     ]);
     check(Config::default(), false, &[
-        ("of a last copy", &both(0..EVER, 1, 4), "roll back for Unreachable 4 at 30125"),
-        ("of a last copy, by itself", &[(0..EVER, Complains(2, 2))], "none"),
+        ("of a last copy", &both(0..EVER, 1, 4), "roll back for Unreachable 4 at 30000"),
+        ("a last copy that is stuck", &[(0..EVER, Loop(2, LoopState::Stuck))], "none"),
         ("of a last copy, for a while", &both(0..20_000, 1, 4), "none"),
     ]);
 }
 
 #[test]
 #[rustfmt::skip]
-fn a_backlog_excuses_only_what_it_can_explain() {
-    let (behind, crowded, stalls) = ((0..EVER, Behind), (0..5000, Crowded(2)), (4500..EVER, Stalls(2)));
-    let (complaint, lack, deaf) = ((5000..EVER, Complains(4, 2)), (5000..EVER, Lacks(2, 0)), (5000..EVER, Deaf(2)));
-    let with = |troubles: &[&(Range<u64>, Trouble)]| Vec::from_iter(troubles.iter().copied().cloned());
+fn overload_doubles_the_price_of_a_takeover_and_excuses_nothing() {
+    let after_backlog = |trouble| [(0..EVER, Behind), (5000..EVER, trouble)];
     check(Config::default(), true, &[
-        ("a complaint", &with(&[&behind, &complaint]), "replace Unreachable 2 at 6000"),
-        ("of one that stalls", &with(&[&behind, &stalls, &complaint]), "replace Unreachable 2 at 6000"),
-        ("of one that is short of time", &with(&[&behind, &crowded, &complaint]), "replace Unreachable 2 at 6000"),
-        ("of one that is both", &with(&[&behind, &crowded, &stalls, &complaint]), "replace Unreachable 2 at 9750"),
-        ("the same with no backlog", &with(&[&crowded, &stalls, &complaint]), "replace Unreachable 2 at 5750"),
-        ("a lost broker", &with(&[&behind, &lack]), "replace CutFromBroker 2 at 5500"),
-        ("in one that is short of time", &with(&[&behind, &crowded, &lack]), "replace CutFromBroker 2 at 5500"),
-        ("in one that also stalls", &with(&[&behind, &crowded, &stalls, &lack]), "replace CutFromBroker 2 at 9250"),
-        ("deafness in one that is short of time", &with(&[&behind, &crowded, &deaf]), "replace Deaf 2 at 5750"),
-        ("in one that also stalls", &with(&[&behind, &crowded, &stalls, &deaf]), "replace Deaf 2 at 9500"),
+        ("a complaint", &after_backlog(Complains(4, 2)), "replace Unreachable 2 at 5525"),
+        ("a stuck event loop", &after_backlog(Loop(2, LoopState::Stuck)), "replace Unreachable 2 at 5525"),
+        ("a lost broker", &after_backlog(Lacks(2, 0)), "replace CutFromBroker 2 at 5525"),
+        ("deafness", &after_backlog(Deaf(2)), "replace Deaf 2 at 5525"),
+        ("starvation", &after_backlog(Starved(2, 100)), "replace Starved 2 at 5775"),
     ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn disks() {
+    let (waits, slow) = ((0..EVER, AwaitsDisk(2)), (0..EVER, SlowDisk(2)));
+    let shared = Vec::from_iter((0..WORKERS).map(|it| (0..EVER, SlowDisk(it))).chain([waits.clone()]));
+    let both = [waits, slow];
+    check(Config::default(), true, &[
+        ("a wait for a slow one", &both, "replace Starved 2 at 250"),
+        ("for a sound one", &both[..1], "none"),
+        ("for one that is slow for all", &shared, "none"),
+        ("a slow one that nothing waits for", &both[1..], "none"),
+    ]);
+    check(Config::default(), false, &[("a last copy", &both, "none")]);
 }
 
 #[test]
@@ -196,10 +214,12 @@ fn brokers() {
 fn starvation() {
     let half = [0, 2, 4].map(|worker| (0..EVER, Starved(worker, 50)));
     check(Config::default(), true, &[
-        ("one gets next to nothing", &[(0..EVER, Starved(2, 100))], "replace Starved 2 at 500"),
-        ("for a moment", &[(0..400, Starved(2, 100))], "none"),
+        ("one gets next to nothing", &[(0..EVER, Starved(2, 100))], "replace Starved 2 at 375"),
+        ("for a moment", &[(0..250, Starved(2, 100))], "none"),
         ("the busiest on a shared core", &[(0..EVER, Starved(2, 250))], "none"),
-        ("one that is alone in being busy", &[(0..EVER, Starved(2, 700))], "replace Starved 2 at 500"),
+        ("one that is alone in being busy", &[(0..EVER, Starved(2, 700))], "replace Starved 2 at 375"),
+        ("one that loses half", &[(0..EVER, Crowded(2))], "none"),
+        ("and so falls behind", &[(0..EVER, Crowded(2)), (0..EVER, Late(2))], "replace Starved 2 at 775"),
         ("half of them", &half, "none"),
     ]);
     check(Config::default(), false, &[("a last copy", &[(0..EVER, Starved(2, 100))], "none")]);
@@ -226,8 +246,8 @@ fn the_workers_of_one_host_are_one_suspect_and_one_that_only_complains_of_its_ho
         let timetable = Vec::from_iter(pairs.iter().map(|(accuser, accused)| (0..EVER, Complains(*accuser, *accused))));
         first_verdict(&Config::default(), &record, &timetable)
     };
-    assert_eq!(verdict(&[(0, 2), (1, 4)]), "replace Unreachable 2, Unreachable 4 at 500");
-    assert_eq!(verdict(&[(0, 2), (4, 2)]), "replace Unreachable 2 at 500");
-    assert_eq!(verdict(&[(2, 4), (4, 2)]), "replace Unreachable 4 at 125");
-    assert_eq!(verdict(&[(0, 2), (2, 4)]), "replace Unreachable 2 at 500");
+    assert_eq!(verdict(&[(0, 2), (1, 4)]), "replace Unreachable 2, Unreachable 4 at 250");
+    assert_eq!(verdict(&[(0, 2), (4, 2)]), "replace Unreachable 2 at 250");
+    assert_eq!(verdict(&[(2, 4), (4, 2)]), "replace Unreachable 4 at 250");
+    assert_eq!(verdict(&[(0, 2), (2, 4)]), "replace Unreachable 2 at 250");
 }

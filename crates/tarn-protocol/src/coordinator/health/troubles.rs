@@ -3,7 +3,7 @@
 //! The leader keeps telling the workers which such troubles stand, and they repeat their tallies of that time to whoever
 //! leads. A tally is no evidence. It only shortens the wait of a leader that has had the same trouble since its election.
 
-use super::{Health, Suspicion};
+use super::{Health, Stall};
 use crate::message::{Tallies, Trouble};
 use crate::{Time, WorkerId};
 use std::collections::BTreeMap;
@@ -26,11 +26,11 @@ pub(super) struct Troubles {
 }
 
 impl Troubles {
-    /// Has the workers count the oldest trouble of a suspicion that waits for the last resort.
-    pub fn count(&mut self, suspicion: &Suspicion) {
-        let Some(oldest) = suspicion.troubles.first() else { return };
+    /// Has the workers count the oldest trouble of a stall that waits for the last resort.
+    pub fn count(&mut self, stall: &Stall) {
+        let Some(oldest) = stall.troubles.first() else { return };
         let alike = self.counted.keys().filter(|it| discriminant(*it) == discriminant(oldest)).count();
-        if alike < COUNTED_MAX && !suspicion.troubles.iter().any(|it| self.counted.contains_key(it)) {
+        if alike < COUNTED_MAX && !stall.troubles.iter().any(|it| self.counted.contains_key(it)) {
             self.counted.insert(*oldest, BTreeMap::new());
         }
     }
@@ -69,7 +69,7 @@ impl Health {
     }
 
     /// Whether earlier leaders have waited for long enough. The suspect still gets as long from this one as a silent worker would.
-    pub(super) fn is_overdue_by_tally(&self, now: Time, suspicion: &Suspicion) -> bool {
+    pub(super) fn is_overdue_by_tally(&self, now: Time, due_at: Time, stall: &Stall) -> bool {
         let Troubles { counted, briefed_at, .. } = &self.troubles;
         let is_overdue = |trouble: &Trouble| {
             let tallies = counted.get(trouble).into_iter().flat_map(BTreeMap::values);
@@ -78,8 +78,8 @@ impl Health {
             let overdue = fresh.clone().filter(|(total, _)| *total >= self.policy.last_resort_by_tally);
             overdue.count() * 2 > fresh.count() && self.has_stood_since(now, *briefed_at, *trouble)
         };
-        now >= suspicion.due.max(*briefed_at) + self.policy.return_wait
-            && suspicion.troubles.iter().any(is_overdue)
+        now >= due_at.max(*briefed_at) + self.policy.return_wait
+            && stall.troubles.iter().any(is_overdue)
             && !self.heartbeats.is_in_minority(now, &self.assignment)
     }
 

@@ -52,8 +52,12 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) {
     for (task, placement) in next.placements() {
         counts[topology.locate(task).0.0][load.index(placement.primary)] += 1;
     }
+    // Partners are parted only if other tasks cannot make the totals even.
+    let mut vertices = Vec::from_iter(0..counts.len());
+    vertices.sort_by_key(|vertex| topology.tasks_of(VertexId(*vertex)).any(|task| topology.partner(task).is_some()));
     for totals_too in [false, true] {
-        for (vertex, counts) in counts.iter_mut().enumerate() {
+        for &vertex in &vertices {
+            let counts = &mut counts[vertex];
             loop {
                 let rank = |index: &usize| (counts[*index], load.primaries[*index]);
                 let trusted = (0..load.len()).filter(|index| load.is_trusted(*index));

@@ -391,7 +391,7 @@ impl OutputChannel {
     fn patience(&self, cx: &Cx) -> Duration {
         let config = cx.config();
         if self.is_undelivered() {
-            config.probe_after()
+            if cx.assignment().grid.relays { config.probe_after() } else { config.probe_neighbour_after() }
         } else if self.log.last_tick() > cx.shared.frontier {
             // While the frontier stands still nothing is consumed anywhere, which is no reason for a storm of probes.
             config.silence * 4

@@ -198,7 +198,7 @@ impl Standbys {
     }
 
     pub fn sweep(&mut self, cx: &mut Cx) {
-        let (now, patience) = (cx.now, cx.config().probe_after());
+        let (now, patience) = (cx.now, cx.config().probe_neighbour_after());
         let overdue = |flow: &mut Option<Outflow>, awaits_word: bool| {
             let flow = flow.as_mut()?;
             flow.probe_is_due(now, flow.acked < flow.sent || awaits_word, patience).then_some((flow.acked, flow.sent))

@@ -103,9 +103,8 @@ impl WorkerDriver {
 
     /// Whether the disks are keeping up with this task.
     fn may_step(&mut self, role: Role) -> bool {
-        let is_log_behind = self.archive.is_behind();
         let replica = self.replica(role);
-        replica.startup.is_running() && replica.offer_step(is_log_behind)
+        replica.startup.is_running() && replica.may_step()
     }
 
     /// Does a slice of a new primary's start.

@@ -33,6 +33,9 @@ impl EventLoop {
         let stranded_bytes = driver.replicas.values().map(|replica| replica.pending_changes.stranded_bytes()).sum();
         driver.lacks_room = process.disk_space.lacks_room(stranded_bytes);
         caught_up.into_iter().for_each(|role| worker.on_event(process.clock.now(), driver, Event::CaughtUp(role)));
+        let is_log_behind = driver.archive.is_behind();
+        let awaits_disk = driver.replicas.values().any(|it| it.awaits_disk(&process.disk_space, is_log_behind));
+        worker.on_disk_wait(process.disk_probe.describe(awaits_disk));
         let backpressure = driver.backpressure();
         driver.gauges.sample(started, worker, &driver.replicas, backpressure);
         if self.meter.elapsed() >= process.job.settings.silence / 2 {

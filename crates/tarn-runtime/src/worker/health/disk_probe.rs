@@ -3,32 +3,31 @@
 //! While the state fits in memory only background work waits for the disk, so one that has stopped would end all
 //! checkpoints and show in nothing else. The worker only says so: the leader knows whether others can take its place.
 //!
-//! A disk that also keeps a task from doing anything holds up output, so that is said far sooner. The leader believes it
-//! only while other workers' disks answer promptly, since all may have the same one.
+//! A disk that also keeps a task from doing anything holds up output. The leader blames it only if other workers' disks are
+//! far quicker, since all may have the same one. So while the job is late, every worker tries its disk at each review.
 
 use crate::threads;
 use parking_lot::Mutex;
 use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
-use std::{io, thread};
-use tarn_protocol::message::{Disk, LoadReport};
+use tarn_protocol::message::DiskWait;
 
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// A disk that is only busy can take many seconds over a sync.
 const PATIENCE_MIN: Duration = Duration::from_secs(20);
 const PATIENCE_SILENCES: u32 = 10;
-/// A task is held up once it has done nothing through so many reviews, which is two silences.
-const HELD_REVIEWS: u32 = 5;
 
 pub(crate) struct DiskProbe {
     wait: Arc<Mutex<Wait>>,
     silence: Duration,
     reviews_max: u32,
-    /// The same, if a task is held up. By then every worker that shares the disk has begun a write, and found it late.
-    held_reviews_max: u32,
+    /// Has the next write begin at once.
+    hurry: SyncSender<()>,
 }
 
 /// What has happened since a write last ended.
@@ -38,6 +37,8 @@ struct Wait {
     reviews: u32,
     write_began_at: Option<Instant>,
     has_held_up: bool,
+    /// When that write ended, and how long it had taken.
+    last_write: Option<(Instant, Duration)>,
 }
 
 impl DiskProbe {
@@ -54,37 +55,44 @@ impl DiskProbe {
     fn with(silence: Duration, write: impl Fn() + Send + 'static) -> io::Result<DiskProbe> {
         let wait = Arc::<Mutex<Wait>>::default();
         let shared = wait.clone();
+        let (hurry, hurried) = sync_channel(1);
         threads::spawn("disk-probe", move || {
             loop {
-                shared.lock().write_began_at = Some(Instant::now());
+                let began_at = *shared.lock().write_began_at.insert(Instant::now());
                 write();
-                *shared.lock() = Wait::default();
-                thread::sleep(WRITE_INTERVAL);
+                *shared.lock() = Wait { last_write: Some((Instant::now(), began_at.elapsed())), ..Wait::default() };
+                if hurried.recv_timeout(WRITE_INTERVAL) == Err(RecvTimeoutError::Disconnected) {
+                    return;
+                }
             }
         })?;
-        let reviews_in = |time: Duration| time.div_duration_f64(silence / 2) as u32;
-        let reviews_max = reviews_in(PATIENCE_MIN.max(silence * PATIENCE_SILENCES));
-        Ok(DiskProbe { wait, silence, reviews_max, held_reviews_max: reviews_in((WRITE_INTERVAL + silence) * 2) })
+        let reviews_max = PATIENCE_MIN.max(silence * PATIENCE_SILENCES).div_duration_f64(silence / 2) as u32;
+        Ok(DiskProbe { wait, silence, reviews_max, hurry })
     }
 
-    pub fn review(&self) {
+    pub fn review(&self, is_job_late: bool) {
         self.wait.lock().reviews += 1;
+        if is_job_late {
+            self.writer.unpark();
+        }
     }
 
     pub fn is_stuck(&self) -> bool {
         self.wait.lock().reviews > self.reviews_max
     }
 
-    /// Adds the `disk` to a worker's account. `held_reviews` is the longest that one of its tasks has been waiting for it.
-    pub fn complete(&self, mut effort: LoadReport, mut disk: Disk, held_reviews: u32, is_member: bool) -> LoadReport {
+    /// Whether a task has waited for the write that is under way, and that write has taken a silence.
+    pub fn has_held_task_up(&self) -> bool {
+        let wait = self.wait.lock();
+        wait.has_held_up && wait.write_began_at.is_some_and(|at| at.elapsed() >= self.silence)
+    }
+
+    /// What to tell the leader, given whether a task is now waiting for the disk.
+    pub fn describe(&self, holds_task_up: bool) -> DiskWait {
         let mut wait = self.wait.lock();
-        let is_late = wait.write_began_at.is_some_and(|at| at.elapsed() > self.silence);
-        if is_late && wait.reviews > self.held_reviews_max && held_reviews >= HELD_REVIEWS {
-            (effort.lost_percent, wait.has_held_up) = (LoadReport::HELD_BY_DISK, true);
-        }
-        // An evicted worker has no task left to be held up, and would be let in again.
-        disk.is_stuck |= wait.has_held_up && !is_member;
-        LoadReport { disk: (!is_late || disk.is_full || disk.is_stuck).then_some(disk), ..effort }
+        wait.has_held_up |= holds_task_up;
+        let last = wait.last_write.filter(|(ended_at, _)| ended_at.elapsed() < self.silence).map(|(_, time)| time);
+        DiskWait { holds_task_up, write_time: last.max(wait.write_began_at.map(|at| at.elapsed())) }
     }
 
     pub fn warning(&self) -> Option<String> {
@@ -96,14 +104,15 @@ impl DiskProbe {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::thread;
 
     #[test]
     fn a_disk_is_stuck_from_twenty_seconds_into_a_write_until_that_ends() {
         let (finish, finished) = std::sync::mpsc::channel();
         let probe = DiskProbe::with(Duration::from_millis(500), move || _ = finished.recv()).unwrap();
-        (0..80).for_each(|_| probe.review());
+        (0..80).for_each(|_| probe.review(false));
         assert!(!probe.is_stuck());
-        probe.review();
+        probe.review(false);
         assert!(probe.is_stuck());
         finish.send(()).unwrap();
         while probe.is_stuck() {
@@ -112,26 +121,20 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_that_holds_a_task_up_is_told_of_after_three_seconds_without_a_write() {
-        let (finish, finished) = std::sync::mpsc::channel::<()>();
-        let probe = DiskProbe::with(Duration::from_millis(500), move || _ = finished.recv()).unwrap();
-        let account = |held_reviews, is_member| {
-            let disk = Disk { capacity_bytes: 1, is_full: false, is_stuck: false };
-            let effort = probe.complete(LoadReport::default(), disk, held_reviews, is_member);
-            (effort.lost_percent, effort.disk.map(|disk| disk.is_stuck))
-        };
-        while account(0, true) != (0, None) {
+    fn a_write_that_holds_a_task_up_is_told_of_as_it_goes_on_and_keeps_the_worker_out_until_it_ends() {
+        let (silence, (finish, finished)) = (Duration::from_millis(50), std::sync::mpsc::channel::<()>());
+        let probe = DiskProbe::with(silence, move || _ = finished.recv()).unwrap();
+        while probe.describe(false).write_time < Some(silence) {
             thread::sleep(Duration::from_millis(10));
         }
-        (0..12).for_each(|_| probe.review());
-        assert_eq!(account(12, true), (0, None));
-        probe.review();
-        assert_eq!([account(4, true), account(0, false)], [(0, None); 2]);
-        assert_eq!(account(5, true), (LoadReport::HELD_BY_DISK, None));
-        assert_eq!(account(0, false), (0, Some(true)));
+        assert!(!probe.has_held_task_up());
+        assert_eq!([true, false].map(|is_held| probe.describe(is_held).holds_task_up), [true, false]);
+        assert!(probe.has_held_task_up());
         drop(finish);
-        while account(99, false) != (0, Some(false)) {
+        while probe.describe(false).write_time.is_none_or(|time| time >= silence) {
+            probe.review(true);
             thread::yield_now();
         }
+        assert!(!probe.has_held_task_up());
     }
 }

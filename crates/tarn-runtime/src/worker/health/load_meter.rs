@@ -85,7 +85,7 @@ impl Meter {
         let loss = period.saturating_sub(used + ended.idle).div_duration_f32(period);
         self.usual_loss = (ended.usual_loss * 3.0 + loss) / 4.0;
         LoadReport {
-            lost_percent: ((100.0 * loss) as u8).min(LoadReport::HELD_BY_DISK - 1),
+            lost_percent: (100.0 * loss) as u8,
             is_behind,
             tasks: stepping.into_iter().map(|(task, time)| (task, permille(time))).collect(),
             ..LoadReport::default()
@@ -109,10 +109,10 @@ mod tests {
 
     /// The period is so long that whatever the thread did in it rounds to nothing.
     #[test]
-    fn a_period_that_is_wholly_lost_does_not_read_as_a_wait_for_the_disk() {
+    fn a_period_that_is_wholly_lost_is_said_to_be() {
         let mut meter = Meter::start();
         meter.since -= Duration::from_secs(1 << 30);
         let effort = meter.take(Vec::new(), Waits { sampled_sleep: Duration::ZERO, for_rows: Duration::ZERO }, false);
-        assert_eq!(effort.lost_percent, 99);
+        assert_eq!(effort.lost_percent, 100);
     }
 }

@@ -51,9 +51,9 @@ impl Activity {
         LongRound::flag(false);
     }
 
-    /// Whether the event loop has stood still for a silence, while the process's other threads ran.
-    pub fn is_stuck(&self) -> bool {
-        self.still_samples.load(Relaxed) >= SAMPLES_PER_SILENCE
+    /// For how long the event loop has stood still, while the process's other threads ran.
+    pub fn standstill(&self, silence: Duration) -> Duration {
+        silence * self.still_samples.load(Relaxed) / SAMPLES_PER_SILENCE
     }
 
     /// Roughly how long stages have slept or blocked since this was last asked.

@@ -47,14 +47,16 @@ pub(crate) fn take(
         it.primary_stats().map(|stats| ((role.task, stats.size_bytes), (role.task, stats.footprint_bytes)))
     };
     let (sizes, footprints): (Vec<_>, _) = driver.replicas.iter().filter_map(size).unzip();
-    process.disk_probe.review();
-    let disk = process.disk_space.account(process.disk_probe.is_stuck());
-    process.counters.primary_bytes.set(sizes.iter().map(|(_, size_bytes)| size_bytes).sum());
-    let effort = LoadReport { sizes, footprints, ..meter.take(stepping, waits, is_behind) };
-    let is_log_behind = driver.archive.is_behind();
-    let held = driver.replicas.values_mut().map(|it| it.review_wait(&process.disk_space, is_log_behind)).max();
+    process.disk_probe.review(worker.is_job_late());
+    // An evicted worker has no task left to be held up, and would be let in again.
     let is_member = worker.record().assignment.member(process.me.id).is_some();
-    let effort = process.disk_probe.complete(effort, disk, held.unwrap_or(0), is_member);
+    let disk = Some(
+        process
+            .disk_space
+            .account(process.disk_probe.is_stuck() || !is_member && process.disk_probe.has_held_task_up()),
+    );
+    process.counters.primary_bytes.set(sizes.iter().map(|(_, size_bytes)| size_bytes).sum());
+    let effort = LoadReport { sizes, footprints, disk, ..meter.take(stepping, waits, is_behind) };
     driver.coordinators.mention(FromWorker::LoadReport(Box::new(effort)));
     if let Some(tallies) = worker.tallies(process.clock.now()) {
         driver.coordinators.mention(FromWorker::Tallies(tallies));

@@ -328,7 +328,8 @@ async fn send_reports(
             packets.extend_from_slice(&wire::encode(&FromWorker::ClockJumped(by_us)));
         }
         let (report, leader) = reports.borrow_and_update().clone();
-        let report = if process.activity.is_stuck() { report.while_stuck(process.me.id) } else { report };
+        let silence = process.job.settings.silence;
+        let report = report.after_standstill(process.activity.standstill(silence), silence);
         let was_orphaned = report.orphaned;
         let counters = (leader == to && counted_at.elapsed() >= COUNTERS_INTERVAL).then(|| {
             counted_at = Instant::now();

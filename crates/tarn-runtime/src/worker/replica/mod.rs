@@ -66,8 +66,6 @@ pub(crate) struct Replica {
     pub scrub: Arc<Scrub>,
     /// Whether this primary has yet to clear what queued up while it recovered.
     pub is_catching_up: bool,
-    /// How many reviews in a row have found it waiting for the disk, with nothing done in between.
-    pub held_reviews: u32,
     /// A restore or a copy, which ends when this is dropped.
     pub _loading_state: Option<BackgroundTask>,
 }
@@ -113,7 +111,6 @@ impl Replica {
             sink: None,
             scrub: Arc::default(),
             is_catching_up: false,
-            held_reviews: 0,
             _loading_state: None,
         }
     }
@@ -155,25 +152,19 @@ impl Replica {
                 > if self.is_joining { JOINING_OVERDUE_BYTES_MAX } else { OVERDUE_BYTES_MAX }
     }
 
-    /// Gives its `held_reviews`, this one included. A standby's wait counts only if it holds its primary back.
-    pub fn review_wait(&mut self, disk: &DiskSpace, is_log_behind: bool) -> u32 {
-        self.review_wait_as(self.startup.is_running(), disk, is_log_behind)
+    /// Whether its task can take no step until the disk has done more. A standby's wait counts only if it holds its primary back.
+    pub fn awaits_disk(&self, disk: &DiskSpace, is_log_behind: bool) -> bool {
+        self.awaits_disk_as(self.startup.is_running(), disk, is_log_behind)
     }
 
-    fn review_wait_as(&mut self, is_running: bool, disk: &DiskSpace, is_log_behind: bool) -> u32 {
+    fn awaits_disk_as(&self, is_running: bool, disk: &DiskSpace, is_log_behind: bool) -> bool {
         let is_congested = self.state.as_ref().is_some_and(State::is_congested);
-        let is_held = if is_running { is_congested || is_log_behind } else { is_congested && self.is_behind(disk) };
-        self.held_reviews = if is_held { self.held_reviews + 1 } else { 0 };
-        self.held_reviews
+        if is_running { is_congested || is_log_behind } else { is_congested && self.is_behind(disk) }
     }
 
-    /// Whether its state lets a primary step. If the sent log does too, its wait for the disk is over.
-    pub fn offer_step(&mut self, is_log_behind: bool) -> bool {
-        let may_step = self.state.as_ref().is_some_and(|state| !state.is_congested());
-        if may_step && !is_log_behind {
-            self.held_reviews = 0;
-        }
-        may_step
+    /// Whether its state lets a primary step.
+    pub fn may_step(&self) -> bool {
+        self.state.as_ref().is_some_and(|state| !state.is_congested())
     }
 
     /// Whether there are changes that could be applied now.
@@ -252,7 +243,6 @@ impl Replica {
     }
 
     fn apply_one(&mut self) {
-        self.held_reviews = 0;
         let state = self.state.as_mut().expect("changes are applied only once the state is here");
         let Some(chunk) = self.pending_changes.pop().unwrap_or_else(|error| die(error)) else { return };
         state.apply(&chunk).unwrap_or_else(|error| die(error));
@@ -283,28 +273,23 @@ mod tests {
     }
 
     #[test]
-    fn a_primary_waits_for_the_disk_from_when_its_state_or_the_sent_log_stops_it_until_it_could_step() {
+    fn a_primary_waits_for_the_disk_while_its_state_or_the_sent_log_stops_it() {
         let dir = tempfile::tempdir().unwrap();
-        let (disk, (mut replica, set_congested)) = (DiskSpace::new(dir.path()).unwrap(), with_congestion(dir.path()));
-        let review = |replica: &mut Replica, is_log_behind| replica.review_wait_as(true, &disk, is_log_behind);
-        assert_eq!([false, true, true, false, true].map(|is_behind| review(&mut replica, is_behind)), [0, 1, 2, 0, 1]);
-        assert_eq!((replica.offer_step(true), review(&mut replica, true)), (true, 2));
+        let (disk, (replica, set_congested)) = (DiskSpace::new(dir.path()).unwrap(), with_congestion(dir.path()));
+        let waits = || [false, true].map(|is_log_behind| replica.awaits_disk_as(true, &disk, is_log_behind));
+        assert_eq!((replica.may_step(), waits()), (true, [false, true]));
         set_congested(true);
-        assert_eq!((replica.offer_step(false), review(&mut replica, false)), (false, 3));
-
-        // A disk that is only slow lets it step between two reviews, each of which finds it congested.
+        assert_eq!((replica.may_step(), waits()), (false, [true, true]));
         set_congested(false);
-        assert!(replica.offer_step(false));
-        set_congested(true);
-        assert_eq!(review(&mut replica, false), 1);
+        assert_eq!((replica.may_step(), waits()), (true, [false, true]));
     }
 
     #[test]
-    fn a_standby_waits_for_the_disk_only_while_it_holds_its_primary_back_and_applies_nothing() {
+    fn a_standby_waits_for_the_disk_only_while_it_holds_its_primary_back() {
         let dir = tempfile::tempdir().unwrap();
         let (disk, (mut replica, set_congested)) = (DiskSpace::new(dir.path()).unwrap(), with_congestion(dir.path()));
         // The sent log is behind throughout, which is nothing to a standby.
-        let review = |replica: &mut Replica| replica.review_wait(&disk, true);
+        let waits = |replica: &Replica| replica.awaits_disk(&disk, true);
         let chunk = with_congestion(&dir.path().join("primary")).0.state.unwrap().cut(true).remove(0);
         let add_cut = |replica: &mut Replica| {
             replica.pending_changes.push(chunk.clone()).unwrap();
@@ -312,16 +297,14 @@ mod tests {
         };
         set_congested(true);
         while replica.pending_changes.overdue_bytes() <= OVERDUE_BYTES_MAX {
-            assert_eq!(review(&mut replica), 0);
+            assert!(!waits(&replica));
             add_cut(&mut replica);
         }
         add_cut(&mut replica);
-        assert_eq!([review(&mut replica), review(&mut replica)], [1, 2]);
-        replica.apply_one();
-        assert_eq!(review(&mut replica), 1);
+        assert!(waits(&replica));
 
         // It is as far behind, but not for want of the disk.
         set_congested(false);
-        assert_eq!(review(&mut replica), 0);
+        assert!(!waits(&replica));
     }
 }

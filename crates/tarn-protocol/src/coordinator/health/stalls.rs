@@ -1,0 +1,191 @@
+//! The one rule for a worker that the leader hears, and that holds the job up all the same.
+//!
+//! Each kind of evidence says for what share of the time a worker *stalls* the job. What exceeds the median worker's
+//! share adds to that worker's *debt*. Once the debt is as large as the *price* of a takeover, a takeover is the cheaper
+//! course, whatever the cause. The median cancels every cause that workers share, such as overload.
+
+use super::{Fault, Finding, Health, Verdict};
+use crate::coordinator::failover::takeover::{survives, tasks_relying_on};
+use crate::message::Trouble;
+use crate::{Member, Record, Safeguard, Time, WorkerId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// This share of the time is forgiven, and pays a debt off.
+const GRACE_PERCENT: u32 = 25;
+
+/// Evidence that some workers of one host hold the job up.
+pub(super) struct Stall {
+    pub finding: Finding,
+    pub host: String,
+    /// For what share of the time they do.
+    pub percent: u32,
+    /// If the job cannot go on at all, since when. Only such a stall is ever worth a task's last copy.
+    pub blocking_since: Option<Time>,
+    /// The evidence that other workers can keep a tally of, the oldest first.
+    pub troubles: Vec<Trouble>,
+}
+
+impl Stall {
+    pub fn of(member: &Member, fault: Fault, evidence: String) -> Stall {
+        let finding = Finding { workers: vec![member.id], fault, evidence, also_suspected: Vec::new() };
+        Stall { finding, host: member.host.clone(), percent: 100, blocking_since: None, troubles: Vec::new() }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Debts {
+    /// When the evidence was last weighed, and those stalls that then counted.
+    weighed_at: Time,
+    stalls: Vec<Stall>,
+    by_worker: BTreeMap<WorkerId, Debt>,
+    /// When the evidence was last in doubt, because there were too many suspects or the leader itself had stalled.
+    doubted_at: Time,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Debt {
+    owed: Duration,
+    /// When the worker came under suspicion.
+    since: Time,
+}
+
+impl Debts {
+    /// Stalls are of one assignment, and an evicted worker's debt is settled.
+    pub fn forget_unless(&mut self, is_member: impl Fn(WorkerId) -> bool) {
+        self.stalls.clear();
+        self.by_worker.retain(|worker, _| is_member(*worker));
+    }
+
+    fn of(&self, stall: &Stall) -> Debt {
+        stall.finding.workers.iter().map(|worker| self.by_worker[worker]).max().unwrap_or_default()
+    }
+}
+
+impl Health {
+    /// Charges the time since the last weighing to whoever is stalling. The leader calls it at each poll.
+    pub fn weigh_stalls(&mut self, now: Time, record: &Record) {
+        let elapsed = now - self.debts.weighed_at;
+        if elapsed < self.policy.heartbeat / 3 {
+            return;
+        }
+        if elapsed >= self.policy.least_silence {
+            self.debts = Debts { weighed_at: now, doubted_at: now, ..Debts::default() };
+            return;
+        }
+        let mut stalls = self.stalls_by_links(now, record);
+        stalls.extend(self.stalls_by_brokers(now).chain(self.stalls_by_full_disks(now)));
+        stalls.extend(self.stalls_by_own_word(now).chain(self.stalls_by_lost_time(now)));
+        let usual = self.usual_percent(&stalls);
+        stalls.retain(|stall| stall.percent > usual + GRACE_PERCENT || stall.blocking_since.is_some());
+        stalls.retain(|Stall { finding, .. }| {
+            finding.fault != Fault::Starved || self.is_protected(record, &finding.workers)
+        });
+
+        let (debts, percents) = (&mut self.debts, percents_by_worker(&stalls));
+        for (worker, percent) in &percents {
+            let debt = debts.by_worker.entry(*worker).or_insert(Debt { since: now, ..Debt::default() });
+            debt.owed += elapsed * percent.saturating_sub(usual) / 100;
+        }
+        debts.by_worker.retain(|worker, debt| {
+            debt.owed = debt.owed.saturating_sub(elapsed * GRACE_PERCENT / 100).min(self.policy.high_price);
+            !debt.owed.is_zero() || percents.contains_key(worker)
+        });
+        (debts.stalls, debts.weighed_at) = (stalls, now);
+    }
+
+    /// The median member's stall or lost time. Of few members, as many as are tolerated may all be at fault.
+    fn usual_percent(&self, stalls: &[Stall]) -> u32 {
+        if stalls.is_empty() || !self.policy.keeps(Safeguard::MedianWorker) {
+            return 0;
+        }
+        let stalled = percents_by_worker(stalls);
+        let of = |it: &Member| self.accounts.lost_percent(it.id).max(stalled.get(&it.id).copied().unwrap_or(0));
+        let mut percents = Vec::from_iter(self.assignment.members.iter().map(of));
+        let rank = (percents.len() / 2).min(percents.len().saturating_sub(self.policy.ration + 1));
+        *percents.select_nth_unstable(rank).1
+    }
+
+    /// What a takeover costs. It costs more where standbys have cold caches, or no time to catch up in.
+    fn price(&self, now: Time) -> Duration {
+        let is_dear = self.is_cold(now) || self.accounts.is_overloaded(now, &self.policy);
+        let price = if is_dear { self.policy.high_price } else { self.policy.price };
+        if self.policy.keeps(Safeguard::Price) { price } else { Duration::ZERO }
+    }
+
+    pub(super) fn judge_stalls(&mut self, now: Time, record: &Record) -> Verdict {
+        let (policy, price) = (&self.policy, self.price(now));
+        let (spare, last_copies): (Vec<&Stall>, Vec<_>) =
+            self.debts.stalls.iter().partition(|stall| survives(record, &stall.finding.workers));
+
+        // More suspects than failures are tolerated point to the load or the network, and evictions add to both. Such a
+        // trouble ends for one worker after another, and the last is not to blame.
+        let suspects = spare.iter().filter(|stall| self.debts.of(stall).owed >= price / 2).map(|stall| &stall.host);
+        if BTreeSet::from_iter(suspects).len() > policy.ration && policy.keeps(Safeguard::Ration) {
+            self.debts.doubted_at = now;
+        }
+        let is_sure = now >= self.debts.doubted_at + policy.witness_wait;
+        let mut due = Vec::from_iter(spare.iter().copied().filter(|it| is_sure && self.debts.of(it).owed >= price));
+        if !due.is_empty() && policy.keeps(Safeguard::Ration) && !self.can_spare(now, record, &workers_of(&due)) {
+            due.clear();
+        }
+        // Failing that, one host goes at a time, after a long wait.
+        if due.is_empty() {
+            let is_overdue = |stall: &&Stall| {
+                let Debt { owed, since } = self.debts.of(stall);
+                let since = if owed >= price { Some(since) } else { stall.blocking_since.map(|it| it.max(since)) };
+                since.is_some_and(|since| now >= since.max(self.hosts.last_failure_at) + policy.patience)
+            };
+            due.extend(spare.iter().copied().find(is_overdue));
+        }
+        if !due.is_empty() {
+            let replace = || Verdict::Replace(due.iter().map(|stall| self.explain(stall)).collect());
+            return self.heartbeats.wait_if_cut_off(now, &self.assignment, &workers_of(&due)).unwrap_or_else(replace);
+        }
+
+        let mut given_up = Vec::new();
+        for stall in last_copies {
+            let due_at = self.debts.of(stall).since + policy.witness_wait;
+            let Some(since) = stall.blocking_since.filter(|_| now >= due_at) else { continue };
+            let is_last_resort = now >= since + policy.last_resort
+                || self.is_overdue_by_tally(now, due_at, stall)
+                || !policy.keeps(Safeguard::LastCopy);
+            self.troubles.count(stall);
+            given_up.extend(is_last_resort.then(|| stall.finding.clone()));
+        }
+        // New standbys may be what ends a stall, so a suspicion holds up no plan.
+        if given_up.is_empty() { self.judge_broker_tallies(now, record) } else { Verdict::RollBack(given_up) }
+    }
+
+    /// Whether these workers' tasks have all their standbys, and could get them again. Slowness is never worth the
+    /// standbys that another failure has left.
+    fn is_protected(&self, record: &Record, workers: &[WorkerId]) -> bool {
+        record.assignment.members.len() > self.tolerate + 1
+            && tasks_relying_on(record, workers)
+                .all(|task| task.promotable(record.progress.cut).count() >= self.tolerate)
+    }
+
+    fn explain(&self, stall: &Stall) -> Finding {
+        let (Finding { evidence, .. }, owed_ms) = (&stall.finding, self.debts.of(stall).owed.as_millis());
+        Finding {
+            evidence: format!("{evidence}, which has cost the job {owed_ms} ms or more"),
+            ..stall.finding.clone()
+        }
+    }
+}
+
+fn workers_of(stalls: &[&Stall]) -> Vec<WorkerId> {
+    stalls.iter().flat_map(|stall| stall.finding.workers.iter().copied()).collect()
+}
+
+/// The worst of each worker's stalls.
+fn percents_by_worker(stalls: &[Stall]) -> BTreeMap<WorkerId, u32> {
+    let mut percents = BTreeMap::new();
+    for stall in stalls {
+        for worker in &stall.finding.workers {
+            let percent = percents.entry(*worker).or_default();
+            *percent = stall.percent.max(*percent);
+        }
+    }
+    percents
+}
