@@ -57,21 +57,34 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) {
     vertices.sort_by_key(|vertex| topology.tasks_of(VertexId(*vertex)).any(|task| topology.partner(task).is_some()));
     for totals_too in [false, true] {
         for &vertex in &vertices {
-            let counts = &mut counts[vertex];
             loop {
-                let rank = |index: &usize| (counts[*index], load.primaries[*index]);
+                let own = &counts[vertex];
+                let rank = |index: &usize| (own[*index], load.primaries[*index]);
                 let trusted = (0..load.len()).filter(|index| load.is_trusted(*index));
                 let (Some(from), Some(to)) = ((0..load.len()).max_by_key(rank), trusted.min_by_key(rank)) else {
                     return;
                 };
-                let evens_totals = counts[from] > counts[to] && load.primaries[from] >= load.primaries[to] + 2;
-                if counts[from] < counts[to] + 2 && !(totals_too && evens_totals) {
+                let evens_totals = own[from] > own[to] && load.primaries[from] >= load.primaries[to] + 2;
+                if own[from] < own[to] + 2 && !(totals_too && evens_totals) {
                     break;
                 }
                 let Some(task) = choose_task(next, load, topology.tasks_of(VertexId(vertex)), from, to) else { break };
-                send_primary(&mut next.tasks[task.index()], load.worker(to));
-                (counts[from], counts[to]) = (counts[from] - 1, counts[to] + 1);
-                load.move_primary(task, from, to);
+                let partner = load.partner_beside(task);
+                // The totals will be dealt again once a probation ends, and parted partners cannot always be joined.
+                if totals_too && partner.is_some() && !(0..load.len()).all(|index| load.is_trusted(index)) {
+                    break;
+                }
+                let is_as_uneven = |partner: &TaskId| {
+                    let counts = &counts[topology.locate(*partner).0.0];
+                    counts[from] >= counts[to] + 2
+                };
+                let follower = choose_task(next, load, partner.filter(is_as_uneven).into_iter(), from, to);
+                for task in [task].into_iter().chain(follower) {
+                    let counts = &mut counts[topology.locate(task).0.0];
+                    send_primary(&mut next.tasks[task.index()], load.worker(to));
+                    (counts[from], counts[to]) = (counts[from] - 1, counts[to] + 1);
+                    load.move_primary(task, from, to);
+                }
             }
         }
     }

@@ -31,11 +31,14 @@ pub(crate) fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &
     next.tasks.iter().any(|placement| placement.moving.is_some())
 }
 
-/// Plans to move sources' standbys, which have little state to copy, to their partners'. Returns whether it planned any.
+/// Plans to move sources' standbys, which have little state to copy, to their partners'. If one cannot move, a small partner's
+/// may. Returns whether it planned any.
 pub(crate) fn plan_standbys(next: &mut Assignment, topology: &Topology, load: &mut Load) -> bool {
     let mut planned = false;
-    for (source, partner) in topology.pairs() {
-        let (own, other) = (&next.tasks[source.index()], &next.tasks[partner.index()]);
+    let reversed =
+        Vec::from_iter(topology.pairs().filter(|(_, it)| !load.is_large(*it)).map(|(source, it)| (it, source)));
+    for (mover, partner) in topology.pairs().chain(reversed) {
+        let (own, other) = (&next.tasks[mover.index()], &next.tasks[partner.index()]);
         let lone_seats = |of: &Placement, beside: &Placement| -> Vec<usize> {
             let lone = of.standbys.iter().filter(|seat| beside.seat(seat.worker).is_none());
             lone.map(|seat| load.index(seat.worker)).collect()
@@ -45,7 +48,7 @@ pub(crate) fn plan_standbys(next: &mut Assignment, topology: &Topology, load: &m
             (0..load.len()).all(|i| after(to) < after(i) + STANDBY_SLACK && after(i) < after(from) + STANDBY_SLACK)
         };
         let from = lone_seats(own, other).into_iter().max_by_key(|from| load.standbys[*from]);
-        let Some(from) = from.filter(|_| own.primary == other.primary) else { continue };
+        let Some(from) = from.filter(|_| own.primary == other.primary && other.moving.is_none()) else { continue };
         let fits = |task: TaskId, from: usize, to: usize| {
             let placement = &next.tasks[task.index()];
             placement.moving.is_none()
@@ -58,11 +61,11 @@ pub(crate) fn plan_standbys(next: &mut Assignment, topology: &Topology, load: &m
             let mut seated = topology.tasks().filter(|task| next.tasks[task.index()].seat(load.worker(to)).is_some());
             seated.find(|task| topology.partner(*task).is_none() && fits(*task, to, from)).map(|task| (to, Some(task)))
         };
-        let places = || lone_seats(other, own).into_iter().filter(|to| fits(source, from, *to));
+        let places = || lone_seats(other, own).into_iter().filter(|to| fits(mover, from, *to));
         let alone = places().find(|to| stays_even(from, *to)).map(|to| (to, None));
         if let Some((to, exchanged)) = alone.or_else(|| places().find_map(exchange)) {
             let (from, to) = (load.worker(from), load.worker(to));
-            move_standby(next, load, source, from, to);
+            move_standby(next, load, mover, from, to);
             exchanged.into_iter().for_each(|task| move_standby(next, load, task, to, from));
             planned = true;
         }
