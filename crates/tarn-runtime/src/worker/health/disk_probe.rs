@@ -73,7 +73,7 @@ impl DiskProbe {
     pub fn review(&self, is_job_late: bool) {
         self.wait.lock().reviews += 1;
         if is_job_late {
-            self.writer.unpark();
+            let _ = self.hurry.try_send(());
         }
     }
 
