@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 /// How long a slowed worker runs at a time, and how long it is slowed for at most.
 const CRAWL_SLICE: Duration = Duration::from_millis(10);
-const CRAWL_MAX: Duration = Duration::from_secs(15);
+pub(super) const CRAWL_MAX: Duration = Duration::from_secs(15);
 
 /// What a fault did to the job.
 pub struct Aftermath {

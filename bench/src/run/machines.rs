@@ -1,11 +1,11 @@
 //! The common faults that only a cluster can have.
 
-use super::injuries::describe;
+use super::injuries::{CRAWL_MAX, describe};
 use super::{Aftermath, Run};
 use crate::rig::{Cut, Status, Worker};
 use anyhow::Result;
 use std::net::Ipv4Addr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// One beat of a stutter: how long the victim is held, and then for how long it runs.
 const STUTTER: [Duration; 2] = [Duration::from_millis(400), Duration::from_millis(100)];
@@ -122,15 +122,32 @@ impl Run {
 
     /// Makes something slow for `duration`, by letting it run for a tenth of a second in every half.
     pub fn stutter<T>(&mut self, what: &str, duration: Duration, hold_up: impl Fn() -> Result<T>) -> Result<Aftermath> {
-        self.strike(&format!("{what}, for {duration:?}"), |run| {
-            let began = std::time::Instant::now();
-            while began.elapsed() < duration {
-                let held = hold_up()?;
-                run.hold(STUTTER[0])?;
-                drop(held);
-                run.hold(STUTTER[1])?;
-            }
-            run.engine.status()
+        self.strike(&format!("{what}, for {duration:?}"), |run| run.stutter_while(duration, || true, hold_up))
+    }
+
+    /// Makes a worker's disk [stutter](Run::stutter) until others have its tasks. If it is never evicted the fault ends by
+    /// itself, and shows in the waits.
+    pub fn slow_disk_down(&mut self, victim: &Worker) -> Result<Aftermath> {
+        let cluster = self.engine.cluster()?;
+        let disk = &cluster.machine(&victim.name)?.disk;
+        self.strike(&format!("a slow disk to {}", describe(&[victim])), |run| {
+            run.stutter_while(CRAWL_MAX, || run.engine.watch().status.worker(&victim.name).is_ok(), || disk.stall())
         })
+    }
+
+    fn stutter_while<T>(
+        &self,
+        longest: Duration,
+        goes_on: impl Fn() -> bool,
+        hold_up: impl Fn() -> Result<T>,
+    ) -> Result<Status> {
+        let began = Instant::now();
+        while began.elapsed() < longest && goes_on() {
+            let held = hold_up()?;
+            self.hold(STUTTER[0])?;
+            drop(held);
+            self.hold(STUTTER[1])?;
+        }
+        self.engine.status()
     }
 }

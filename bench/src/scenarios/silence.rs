@@ -12,14 +12,26 @@ pub struct Flags {
     /// Only pause and slow workers down, which needs neither root nor network namespaces
     #[arg(long)]
     signals_only: bool,
+    /// Only make this part of each victim slow. A slow disk matters only if the state outgrows --memory
+    #[arg(long, value_name = "PART", conflicts_with = "signals_only")]
+    slow: Option<Part>,
     #[command(flatten)]
     setup: Setup,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Part {
+    /// It runs for a tenth of the time
+    Processor,
+    /// It takes writes for a tenth of a second in every half
+    Disk,
 }
 
 #[derive(Clone, Copy)]
 enum Kind {
     Paused,
     Crawling,
+    SlowDisk,
     CutOff(Direction),
     /// From one other worker alone, so that the coordinator still hears both.
     CutFromPeer,
@@ -34,10 +46,15 @@ const KINDS: [Kind; 6] = [
     Kind::CutFromPeer,
 ];
 
-pub fn run(Flags { signals_only, setup }: Flags) -> Result<bool> {
+pub fn run(Flags { signals_only, slow, setup }: Flags) -> Result<bool> {
     let mut setup = setup.at_full_size();
-    let _stores = (!signals_only).then(|| move_to_cluster(&mut setup)).transpose()?;
-    let kinds = if signals_only { &KINDS[..2] } else { &KINDS };
+    let (kinds, needs_cluster) = match slow {
+        Some(Part::Processor) => (&[Kind::Crawling][..], false),
+        Some(Part::Disk) => (&[Kind::SlowDisk][..], true),
+        None if signals_only => (&KINDS[..2], false),
+        None => (&KINDS[..], true),
+    };
+    let _stores = needs_cluster.then(|| move_to_cluster(&mut setup)).transpose()?;
     setup.perform(|setup| {
         Run::conduct("silence", &setup.options, |run| {
             let mut victims = Victims::of(run)?;
@@ -66,6 +83,7 @@ fn strike(run: &mut Run, kind: Kind, status: &Status, victim: &Worker) -> Result
     match kind {
         Kind::Paused => run.pause(victim),
         Kind::Crawling => run.slow_down(victim),
+        Kind::SlowDisk => run.slow_disk_down(victim),
         Kind::CutOff(direction) => run.cut_off(victim, direction, &run.engine.cluster()?.world()),
         Kind::CutFromPeer => {
             let peer = status.primaries().map(|(worker, _)| worker).find(|worker| worker.pid != victim.pid);
