@@ -182,6 +182,8 @@ pub(crate) enum FromWorker {
         offence: Offence,
     },
     Tallies(Tallies),
+    /// A stage ended an earlier worker in its folder, this long ago.
+    EarlierDeath(Box<crate::worker::DeathNote>, Duration),
 }
 
 /// What a worker has measured for those who watch the job: first how things stand, then what is new since the last.

@@ -386,30 +386,23 @@ impl Fused {
     }
 }
 
-/// Bugs that are still open, and that `docs/known-issues.md` lists.
-mod known_issues {
-    use super::*;
-
-    /// waits-42. A worker says why it ends only to the coordinators of that moment.
-    #[test]
-    #[should_panic(expected = "and the job goes on")]
-    fn a_stage_fails_the_job_though_no_coordinator_hears_of_one_of_its_two_deaths() {
-        let job = Fused::start();
-        let (knock, release) = (job.dir.path().join("knock"), job.dir.path().join("release"));
-        let coordinators = eventually("both coordinators are up", || {
-            let all = job.launcher.status_from_leader()["coordinators"].take();
-            Some([all[0]["pid"].as_u64()? as u32, all[1]["pid"].as_u64()? as u32])
-        });
-        job.send(&format!("knock and dawdle until {}; abort", release.display()), 0);
-        eventually("the stage is under way", || knock.exists().then_some(()));
-        // The launcher would replace coordinators that had been killed before the worker ended.
-        coordinators.iter().for_each(|pid| signal(*pid, Signal::STOP));
-        fs::write(release, "").unwrap();
-        wait_for_text(&job.dir.path().join("said"), "SIGABRT");
-        coordinators.iter().for_each(|pid| signal(*pid, Signal::KILL));
-        assert!(!job.fails_at(0));
-        assert!(job.fails_for("abort", 1), "the stage has cost two workers, and the job goes on");
-    }
+#[test]
+fn a_stage_fails_the_job_though_no_coordinator_hears_of_one_of_its_two_deaths() {
+    let job = Fused::start();
+    let (knock, release) = (job.dir.path().join("knock"), job.dir.path().join("release"));
+    let coordinators = eventually("both coordinators are up", || {
+        let all = job.launcher.status_from_leader()["coordinators"].take();
+        Some([all[0]["pid"].as_u64()? as u32, all[1]["pid"].as_u64()? as u32])
+    });
+    job.send(&format!("knock and dawdle until {}; abort", release.display()), 0);
+    eventually("the stage is under way", || knock.exists().then_some(()));
+    // The launcher would replace coordinators that had been killed before the worker ended.
+    coordinators.iter().for_each(|pid| signal(*pid, Signal::STOP));
+    fs::write(release, "").unwrap();
+    wait_for_text(&job.dir.path().join("said"), "SIGABRT");
+    coordinators.iter().for_each(|pid| signal(*pid, Signal::KILL));
+    assert!(!job.fails_at(0));
+    assert!(job.fails_for("abort", 1), "the stage has cost two workers, and the job goes on");
 }
 
 #[test]

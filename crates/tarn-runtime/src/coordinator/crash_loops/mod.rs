@@ -5,10 +5,11 @@
 //! panic. Were the leader to fail it alone, the death of the last stuck worker would look like an operator's restart.
 //!
 //! The leader [stores](stored_counts) what it has counted, for the next one. A worker's last words go to the spares
-//! too, since the leader may be gone.
+//! too, since the leader may be gone. And its successor repeats them, in case no coordinator heard or stored them.
 
 use crate::clock::Clock;
 use crate::net::{Ban, Offence};
+use crate::worker::{Circumstances, DeathNote};
 use rollbacks::{Relapses, Streak};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -18,7 +19,7 @@ use tarn_connectors::ControlStore;
 use tarn_protocol::{Assignment, Epoch, Member, Record, Tick, WorkerId};
 
 /// How long a first offence is held against a stage.
-const MEMORY: Duration = Duration::from_secs(600);
+pub(crate) const MEMORY: Duration = Duration::from_secs(600);
 /// Each is needed only for the moment in which its worker may go on to name a stage.
 const CRASHES_KEPT: usize = 4096;
 
@@ -33,6 +34,10 @@ pub(crate) struct Strike {
 }
 
 impl Strike {
+    pub fn new(worker: &Member, offence: Offence, thread: Option<String>) -> Strike {
+        Strike { worker: worker.id, worker_name: worker.name.clone(), offence, thread }
+    }
+
     fn cause(&self, stage: &str) -> String {
         match &self.thread {
             Some(thread) => format!("its thread \"{thread}\" {}, while stage \"{stage}\" was asleep", self.offence),
@@ -90,12 +95,25 @@ struct Term {
 }
 
 impl CrashLoops {
-    pub fn note(&mut self, Member { id, name, .. }: &Member, stage: String, offence: Offence) {
-        let strike = Strike { worker: *id, worker_name: name.clone(), offence, thread: self.crashed.remove(id) };
+    pub fn note(&mut self, worker: &Member, stage: String, offence: Offence) {
+        let strike = Strike::new(worker, offence, self.crashed.remove(&worker.id));
         // This warning says all that the thread's own did.
         self.thread.take_if(|_| strike.thread.is_some());
         tracing::warn!("{}", strike.warning(&stage));
         self.count(stage, Instant::now(), strike);
+    }
+
+    /// Takes a note that a worker keeps repeating. It counts only if the same code has run since, with no end of the job.
+    pub fn note_earlier(&mut self, note: DeathNote, age: Duration, assignment: &Assignment) {
+        let DeathNote { stage, strike, circumstances: Circumstances { instance, identity, rollback } } = note;
+        let is_of_this_run = instance == assignment.instance
+            && identity == assignment.identity
+            && (self.unbroken_since..=assignment.rollback).contains(&rollback);
+        let is_known =
+            self.ban.is_some() || self.suspects.get(&stage).is_some_and(|(_, it)| it.worker == strike.worker);
+        if let Some(at) = Instant::now().checked_sub(age).filter(|_| is_of_this_run && !is_known && age < MEMORY) {
+            self.count(stage, at, strike);
+        }
     }
 
     /// It may be one that has been counted already, or older than that.

@@ -243,3 +243,27 @@ async fn the_fifteenth_rollback_fails_the_job_though_each_is_under_a_new_coordin
         assert_eq!(leader_loop.fails(), count == 15, "at rollback {count}");
     }
 }
+
+#[test]
+fn a_death_that_only_a_note_tells_of_counts_once_and_only_in_its_own_run() {
+    type Change = fn(&mut Circumstances, &mut Duration);
+    let changes: [Change; 5] = [
+        |_, _| (),
+        |_, age| *age = MEMORY,
+        |it, _| it.instance += 1,
+        |it, _| it.identity.push('x'),
+        |it, _| it.rollback.0 -= 1,
+    ];
+    let fails = changes.map(|change| {
+        let mut leader_loop = CoordinatorLoop::first();
+        let assignment = leader_loop.record.assignment.clone();
+        let (mut circumstances, mut age) = (Circumstances::of(&assignment), Duration::from_secs(1));
+        change(&mut circumstances, &mut age);
+        let note =
+            DeathNote { stage: "score".into(), strike: Strike::new(&member(1), Offence::Crashed, None), circumstances };
+        (0..3).for_each(|_| leader_loop.crash_loops.note_earlier(note.clone(), age, &assignment));
+        assert!(!leader_loop.fails());
+        leader_loop.fails_after_one_more()
+    });
+    assert_eq!(fails, [true, false, false, false, false]);
+}

@@ -7,6 +7,7 @@
 //! and to learn how long stages sleep.
 
 use super::crash_report::{self, Culprit, SENDING_TIME};
+use crate::coordinator::crash_loops::Strike;
 use crate::net::{FromWorker, Offence};
 use crate::program::{LongRound, ServiceThread, StageMarker};
 use crate::retry;
@@ -64,13 +65,15 @@ impl Activity {
 
 /// Must be called on the event loop's thread.
 pub(crate) fn start(process: Arc<Process>, news: Sender<FromWorker>) -> Result<()> {
-    let (event_loop, last_words) = (gettid(), news.clone());
-    crash_report::catch(&process.lookups, move |culprit, offence| report(culprit, offence, event_loop, &last_words))?;
+    let (event_loop, last_words, dying) = (gettid(), news.clone(), process.clone());
+    crash_report::catch(&process.lookups, move |culprit, offence| {
+        report(&dying, culprit, offence, event_loop, &last_words)
+    })?;
     threads::spawn("watchdog", move || watch_rounds(&process, event_loop, &news))?;
     Ok(())
 }
 
-fn report(culprit: Culprit, offence: Offence, event_loop: Pid, news: &Sender<FromWorker>) {
+fn report(process: &Arc<Process>, culprit: Culprit, offence: Offence, event_loop: Pid, news: &Sender<FromWorker>) {
     let culprit = match culprit {
         // Any stage may be waiting for the interpreter's lock, so only the service's own is named.
         Culprit::Thread(thread) if StageMarker::server(ServiceThread::Interpreter) == Some(thread) => {
@@ -80,7 +83,7 @@ fn report(culprit: Culprit, offence: Offence, event_loop: Pid, news: &Sender<Fro
     };
     match culprit {
         Culprit::Stage(stage) => {
-            let _ = news.send(FromWorker::Lost { stage: stage.clone(), offence });
+            blame(process, news, &stage, offence, None);
             tracing::error!("stage \"{stage}\" {offence}");
         }
         Culprit::Thread(id) => {
@@ -90,13 +93,23 @@ fn report(culprit: Culprit, offence: Offence, event_loop: Pid, news: &Sender<Fro
             let is_interpreter = StageMarker::server(ServiceThread::Interpreter) == Some(id);
             match if is_own || is_interpreter { None } else { waiting_stage(event_loop) } {
                 Some(stage) => {
-                    let _ = news.send(FromWorker::Lost { stage: stage.clone(), offence });
+                    blame(process, news, &stage, offence, Some(thread.clone()));
                     tracing::error!("thread \"{thread}\" {offence}, while stage \"{stage}\" was asleep");
                 }
                 None => tracing::error!("thread \"{thread}\" {offence}"),
             }
         }
     }
+}
+
+/// Tells the coordinators and the next worker. The note has a thread of its own, since a disk that hangs must not keep the
+/// process alive.
+fn blame(process: &Arc<Process>, news: &Sender<FromWorker>, stage: &str, offence: Offence, thread: Option<String>) {
+    let (process, stage) = (process.clone(), stage.to_owned());
+    let _ = news.send(FromWorker::Lost { stage: stage.clone(), offence });
+    let _ = threads::spawn("death-note", move || {
+        process.death_notes.leave(stage, Strike::new(&process.me, offence, thread))
+    });
 }
 
 fn name_of(thread: Pid) -> String {
@@ -116,7 +129,7 @@ fn waiting_stage(event_loop: Pid) -> Option<String> {
 }
 
 /// Counts wake-ups rather than time, so that a pause of the whole process is not taken for being stuck.
-fn watch_rounds(process: &Process, event_loop: Pid, news: &Sender<FromWorker>) {
+fn watch_rounds(process: &Arc<Process>, event_loop: Pid, news: &Sender<FromWorker>) {
     let silence = process.job.settings.silence;
     let threads = [ServiceThread::Lookups, ServiceThread::Interpreter];
     let (mut rounds, mut services) = (Stall::default(), threads.map(|_| Stall::default()));
@@ -164,7 +177,7 @@ fn watch_rounds(process: &Process, event_loop: Pid, news: &Sender<FromWorker>) {
             }
         }
     };
-    let _ = news.send(FromWorker::Lost { stage: stage.clone(), offence });
+    blame(process, news, &stage, offence, None);
     sleep(SENDING_TIME);
     die(format_args!("stage \"{stage}\" {offence}"));
 }

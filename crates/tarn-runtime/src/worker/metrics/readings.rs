@@ -61,6 +61,10 @@ pub(crate) fn take(
     if let Some(tallies) = worker.tallies(process.clock.now()) {
         driver.coordinators.mention(FromWorker::Tallies(tallies));
     }
+    process.death_notes.follow(&worker.record().assignment);
+    if let Some((note, age)) = process.death_notes.recent() {
+        driver.coordinators.mention(FromWorker::EarlierDeath(note, age));
+    }
     driver.links.shrink_now_and_then();
     let states = driver.replicas.values().filter_map(|replica| replica.state.as_ref());
     let (stored_bytes, cached_bytes) =
