@@ -35,6 +35,11 @@ impl Links {
         self.doubted_beyond_relays.clear();
         let others = to_greet(assignment, me).filter(|worker| *worker != me);
         self.greeted = others.map(|worker| (worker, self.greeted.get(&worker) == Some(&true))).collect();
+        // An evicted worker dials all its links anew.
+        if assignment.member(me).is_none() {
+            self.heard_at.clear();
+            self.forgive_all();
+        }
         // A worker that was evicted may be back soon, and is then no stranger.
         if self.heard_at.len() > 2 * assignment.members.len() + 1 {
             self.heard_at.retain(|worker, _| assignment.member(*worker).is_some());

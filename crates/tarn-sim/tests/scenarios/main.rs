@@ -30,6 +30,7 @@ mod resuming;
 mod returning;
 mod rules;
 mod silences;
+mod stalls;
 mod stores;
 mod trades;
 mod troubles;

@@ -52,3 +52,16 @@ fn a_worker_that_is_only_late_keeps_its_place_if_its_standby_dies_meanwhile() {
     sim.finish();
     assert_eq!((sim.count(Moment::Alarm), sim.count(Moment::Rollback)), (1, 0));
 }
+
+#[test]
+fn a_silent_leader_is_replaced_nearly_as_soon_as_a_worker() {
+    for (millis, changes) in [(200, 0), (420, 1)] {
+        let mut sim = settled(packed(&[3, 3], 1, 3));
+        let leader = sim.leader();
+        sim.pause(leader);
+        assert_eq!(count_within(&mut sim, Moment::NewLeader, millis), changes);
+        sim.resume(leader);
+        sim.finish();
+        assert_eq!((sim.count(Moment::NewLeader), sim.count(Moment::Alarm)), (changes, 0));
+    }
+}

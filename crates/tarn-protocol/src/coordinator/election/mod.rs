@@ -114,8 +114,10 @@ impl Coordinator {
             return self.heard(now).next().is_some();
         }
         // For the sake of workers that hear none of them, coordinators would take the lead from each other for ever.
+        let (heartbeats, limit) = (&self.health.heartbeats, self.health.silence_limit(now));
         let would_follow = |(member, report): &(&Member, &Report)| {
-            report.orphaned && !self.health.heartbeats.is_out_of_earshot(member.id)
+            (report.orphaned || heartbeats.misses_leader_beyond(now, member.id, limit))
+                && !heartbeats.is_out_of_earshot(member.id)
         };
         let orphans = || self.heard(now).filter(would_follow).map(|(member, _)| member.id);
         let assignment = &self.record.assignment;

@@ -7,6 +7,7 @@ use crate::coordinator::failover::takeover;
 use crate::message::{LoopState, Trouble};
 use crate::{Assignment, Member, Record, Time, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 #[derive(Default)]
 pub(super) struct Complaints {
@@ -148,6 +149,7 @@ fn stall_by(now: Time, host: &str, Blame { workers, also_suspected }: Blame, lin
         },
         host: host.to_owned(),
         percent: 100,
+        uncharged: Duration::ZERO,
         blocking_since: Some(links[0].since),
         troubles: links.iter().map(|it| Trouble::Link { accuser: it.accuser.id, accused: it.accused.id }).collect(),
     }

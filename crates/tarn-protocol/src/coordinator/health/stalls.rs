@@ -20,6 +20,8 @@ pub(super) struct Stall {
     pub host: String,
     /// For what share of the time they do.
     pub percent: u32,
+    /// Evidence of a past period is charged over the next. This much of that is still to come.
+    pub uncharged: Duration,
     /// If the job cannot go on at all, since when. Only such a stall is ever worth a task's last copy.
     pub blocking_since: Option<Time>,
     /// The evidence that other workers can keep a tally of, the oldest first.
@@ -29,7 +31,14 @@ pub(super) struct Stall {
 impl Stall {
     pub fn of(member: &Member, fault: Fault, evidence: String) -> Stall {
         let finding = Finding { workers: vec![member.id], fault, evidence, also_suspected: Vec::new() };
-        Stall { finding, host: member.host.clone(), percent: 100, blocking_since: None, troubles: Vec::new() }
+        Stall {
+            finding,
+            host: member.host.clone(),
+            percent: 100,
+            uncharged: Duration::ZERO,
+            blocking_since: None,
+            troubles: Vec::new(),
+        }
     }
 }
 
@@ -38,6 +47,7 @@ pub(super) struct Debts {
     /// When the evidence was last weighed, and those stalls that then counted.
     weighed_at: Time,
     stalls: Vec<Stall>,
+    usual_percent: u32,
     by_worker: BTreeMap<WorkerId, Debt>,
     /// When the evidence was last in doubt, because there were too many suspects or the leader itself had stalled.
     doubted_at: Time,
@@ -51,14 +61,18 @@ struct Debt {
 }
 
 impl Debts {
-    /// Stalls are of one assignment, and an evicted worker's debt is settled.
-    pub fn forget_unless(&mut self, is_member: impl Fn(WorkerId) -> bool) {
+    /// Forgets the stalls, and the debts that are settled.
+    pub fn forget_unless(&mut self, still_owes: impl Fn(WorkerId) -> bool) {
         self.stalls.clear();
-        self.by_worker.retain(|worker, _| is_member(*worker));
+        self.by_worker.retain(|worker, _| still_owes(*worker));
     }
 
     fn of(&self, stall: &Stall) -> Debt {
-        stall.finding.workers.iter().map(|worker| self.by_worker[worker]).max().unwrap_or_default()
+        let debt = stall.finding.workers.iter().map(|worker| self.by_worker[worker]).max().unwrap_or_default();
+        Debt {
+            owed: debt.owed + charge(stall.percent, self.usual_percent, stall.uncharged).unwrap_or_default(),
+            ..debt
+        }
     }
 }
 
@@ -82,16 +96,20 @@ impl Health {
             finding.fault != Fault::Starved || self.is_protected(record, &finding.workers)
         });
 
-        let (debts, percents) = (&mut self.debts, percents_by_worker(&stalls));
-        for (worker, percent) in &percents {
-            let debt = debts.by_worker.entry(*worker).or_insert(Debt { since: now, ..Debt::default() });
-            debt.owed += elapsed * percent.saturating_sub(usual) / 100;
+        let (debts, mut percents) = (&mut self.debts, percents_by_worker(&stalls));
+        // The next complaint may show that a link's other end is to blame.
+        percents.extend(stalls.iter().flat_map(|it| it.finding.also_suspected.iter().map(|end| (*end, it.percent))));
+        for worker in percents.keys() {
+            debts.by_worker.entry(*worker).or_insert(Debt { since: now, ..Debt::default() });
         }
         debts.by_worker.retain(|worker, debt| {
-            debt.owed = debt.owed.saturating_sub(elapsed * GRACE_PERCENT / 100).min(self.policy.high_price);
+            debt.owed = match percents.get(worker).and_then(|percent| charge(*percent, usual, elapsed)) {
+                Some(charge) => (debt.owed + charge).min(self.policy.high_price),
+                None => debt.owed.saturating_sub(elapsed * GRACE_PERCENT / 100),
+            };
             !debt.owed.is_zero() || percents.contains_key(worker)
         });
-        (debts.stalls, debts.weighed_at) = (stalls, now);
+        (debts.stalls, debts.usual_percent, debts.weighed_at) = (stalls, usual, now);
     }
 
     /// The median member's stall or lost time. Of few members, as many as are tolerated may all be at fault.
@@ -172,6 +190,13 @@ impl Health {
             ..stall.finding.clone()
         }
     }
+}
+
+/// What a stall of so many per cent adds to a debt in this `time`, if it stands out from the `usual` one. Lost time is
+/// noisy, and is forgiven both the usual share and the grace. A whole stall is forgiven only the larger.
+fn charge(percent: u32, usual: u32, time: Duration) -> Option<Duration> {
+    let forgiven = if percent == 100 { usual.max(GRACE_PERCENT) } else { usual + GRACE_PERCENT };
+    (percent > usual + GRACE_PERCENT).then(|| time * (percent - forgiven) / 100)
 }
 
 fn workers_of(stalls: &[&Stall]) -> Vec<WorkerId> {

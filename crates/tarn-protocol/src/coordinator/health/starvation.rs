@@ -100,7 +100,9 @@ impl Health {
             let evidence = format!(
                 "it last lost {lost_percent}% of its time and used {used_permille}‰ of a core, where the average is {average}‰"
             );
-            Some(Stall { percent: lost_percent, ..Stall::of(self.assignment.member(worker)?, Fault::Starved, evidence) })
+            let uncharged = (account.given_at + self.policy.silence / 2).saturating_sub(now);
+            let member = self.assignment.member(worker)?;
+            Some(Stall { percent: lost_percent, uncharged, ..Stall::of(member, Fault::Starved, evidence) })
         })
     }
 }

@@ -77,7 +77,7 @@ fn observe(health: &mut Health, now: Time, from: &Member, troubles: &[Trouble]) 
     health.observe(now, from.id, Evidence::Heartbeat { from, report: &report, is_leader: true, has_work: true });
     health.observe(now, from.id, Evidence::Unreachable(&accused));
     health.observe(now, from.id, Evidence::StoreReach(StoreReach(vec![reach(0), reach(1)])));
-    if event_loop == LoopState::Turning {
+    if event_loop == LoopState::Turning && now.as_millis().is_multiple_of(250) {
         health.observe(now, from.id, Evidence::LoadReport(&effort));
     }
 }
@@ -176,7 +176,7 @@ fn overload_doubles_the_price_of_a_takeover_and_excuses_nothing() {
         ("a stuck event loop", &after_backlog(Loop(2, LoopState::Stuck)), "replace Unreachable 2 at 5525"),
         ("a lost broker", &after_backlog(Lacks(2, 0)), "replace CutFromBroker 2 at 5525"),
         ("deafness", &after_backlog(Deaf(2)), "replace Deaf 2 at 5525"),
-        ("starvation", &after_backlog(Starved(2, 100)), "replace Starved 2 at 5775"),
+        ("starvation", &after_backlog(Starved(2, 100)), "replace Starved 2 at 5750"),
     ]);
 }
 
@@ -214,12 +214,12 @@ fn brokers() {
 fn starvation() {
     let half = [0, 2, 4].map(|worker| (0..EVER, Starved(worker, 50)));
     check(Config::default(), true, &[
-        ("one gets next to nothing", &[(0..EVER, Starved(2, 100))], "replace Starved 2 at 375"),
+        ("one gets next to nothing", &[(0..EVER, Starved(2, 100))], "replace Starved 2 at 250"),
         ("for a moment", &[(0..250, Starved(2, 100))], "none"),
         ("the busiest on a shared core", &[(0..EVER, Starved(2, 250))], "none"),
-        ("one that is alone in being busy", &[(0..EVER, Starved(2, 700))], "replace Starved 2 at 375"),
+        ("one that is alone in being busy", &[(0..EVER, Starved(2, 700))], "replace Starved 2 at 250"),
         ("one that loses half", &[(0..EVER, Crowded(2))], "none"),
-        ("and so falls behind", &[(0..EVER, Crowded(2)), (0..EVER, Late(2))], "replace Starved 2 at 775"),
+        ("and so falls behind", &[(0..EVER, Crowded(2)), (0..EVER, Late(2))], "replace Starved 2 at 750"),
         ("half of them", &half, "none"),
     ]);
     check(Config::default(), false, &[("a last copy", &[(0..EVER, Starved(2, 100))], "none")]);
