@@ -50,6 +50,8 @@ fn check_each_fault(is_overloaded: bool) {
             }
             let victim = sim.primary(SOURCE);
             strike(&mut sim, victim);
+            // A link is tested only once something waits on it.
+            sim.feed(SOURCE);
             let mut times = (10..=limits_millis[usize::from(is_overloaded)]).step_by(10);
             let millis = times.find(|_| count_within(&mut sim, Moment::Alarm, 10) > 0);
             println!("{fault} lasted {millis:?} ms ({job}, overloaded: {is_overloaded})");

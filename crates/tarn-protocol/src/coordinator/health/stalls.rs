@@ -58,6 +58,8 @@ struct Debt {
     owed: Duration,
     /// When the worker came under suspicion.
     since: Time,
+    /// What it will owe if the next complaint shows that it, and not the other end of its broken link, is to blame.
+    deferred: Duration,
 }
 
 impl Debts {
@@ -96,18 +98,21 @@ impl Health {
             finding.fault != Fault::Starved || self.is_protected(record, &finding.workers)
         });
 
-        let (debts, mut percents) = (&mut self.debts, percents_by_worker(&stalls));
-        // The next complaint may show that a link's other end is to blame.
-        percents.extend(stalls.iter().flat_map(|it| it.finding.also_suspected.iter().map(|end| (*end, it.percent))));
-        for worker in percents.keys() {
+        let (debts, percents) = (&mut self.debts, percents_by_worker(&stalls));
+        let other_ends = BTreeSet::from_iter(stalls.iter().flat_map(|stall| &stall.finding.also_suspected).copied());
+        for worker in percents.keys().chain(&other_ends) {
             debts.by_worker.entry(*worker).or_insert(Debt { since: now, ..Debt::default() });
         }
         debts.by_worker.retain(|worker, debt| {
+            let deferred = std::mem::take(&mut debt.deferred);
             debt.owed = match percents.get(worker).and_then(|percent| charge(*percent, usual, elapsed)) {
-                Some(charge) => (debt.owed + charge).min(self.policy.high_price),
+                Some(charge) => (debt.owed + deferred + charge).min(self.policy.high_price),
                 None => debt.owed.saturating_sub(elapsed * GRACE_PERCENT / 100),
             };
-            !debt.owed.is_zero() || percents.contains_key(worker)
+            if other_ends.contains(worker) && !percents.contains_key(worker) {
+                debt.deferred = (deferred + charge(100, usual, elapsed).unwrap_or_default()).min(self.policy.price / 2);
+            }
+            !debt.owed.is_zero() || percents.contains_key(worker) || other_ends.contains(worker)
         });
         (debts.stalls, debts.usual_percent, debts.weighed_at) = (stalls, usual, now);
     }
@@ -150,7 +155,7 @@ impl Health {
         // Failing that, one host goes at a time, after a long wait.
         if due.is_empty() {
             let is_overdue = |stall: &&Stall| {
-                let Debt { owed, since } = self.debts.of(stall);
+                let Debt { owed, since, .. } = self.debts.of(stall);
                 let since = if owed >= price { Some(since) } else { stall.blocking_since.map(|it| it.max(since)) };
                 since.is_some_and(|since| now >= since.max(self.hosts.last_failure_at) + policy.patience)
             };
