@@ -1,5 +1,7 @@
 # Telling a failed host from a late one
 
+The guesses and their excuses have since given way to [one rule](one-rule.md), which also has the present wait for heartbeats. This page says why they were as they were.
+
 A missed failure stalls all output, because the frontier waits for every task. A false alarm is safe, but costs standbys, and so can
 turn the next real failure into a rollback. Both happened. On [200 machines](two-hundred-machines.md) nine sound workers were evicted in a
 minute. On 60 calm ones, one was evicted six seconds into a cold start. And [the audit](audit.md#the-fifth-audit) found two failures that were answered late, or never.

@@ -1,6 +1,8 @@
 # audit-65: a leader whose host has gone deaf goes on ticking, and holds its election up
 
-**Open.** It misses P3, by up to 0.3 s in these runs. Nothing is lost, no output is wrong, and the job does not roll back.
+**Fixed:** a leader that hears only a minority [withholds its ticks](../one-rule.md#the-leader). The test passes; the fault has not been repeated under BBR. The rest of this page is from before that.
+
+It missed P3, by up to 0.3 s in these runs. Nothing is lost, no output is wrong, and the job does not roll back.
 
 **Showed.** In [the check of the promises](../../bench/results/earlier-promises.md), in seed 41010. Three hosts each had a worker, and two of them a coordinator. The leader's host ceased to receive from the other two,
 though it could still send to them and reach the stores. The spare took the lead after 1.8 s, and an input waited 2.1 s. No process was short of a core just then.

@@ -1,5 +1,7 @@
 # protocol-6: during a backlog, one failure stopped output for five seconds
 
+**Fixed** by [one rule for stalls](../one-rule.md), and its test now passes. The rest of this page is from before that.
+
 **Showed.** A worker that was cut off from its peers or from Kafka cost 0.8 s in a calm job, and 4.7 to 5.4 s if input had been piling up.
 
 **Cause.** While any source was behind, every suspect got eight more silences, in case it was only overloaded.

@@ -1,6 +1,9 @@
 # waits-42: the deaths that should fail a job were counted only in the coordinators' memory
 
-**Open in part.** It was what was left of [waits-25](waits-25-last-resort-counts-afresh.md), and missed P36 and the guarantees' "Stages that misbehave". Nothing is lost, and no output is wrong.
+**Fixed,** where the worker's folder outlives it. A dying worker leaves a note there, and the next worker repeats that to the leader for ten minutes, by the file's own time. The note counts only for the same code, and only if the job has not ended since.
+That also covers a leader that dies before storing a count, and a restart of every process. The dying worker could have written to the control store instead, but it has only 200 ms, and the leader would have had to poll. The stale count of rollbacks, under Cost, is still possible. The rest of this page is from before that.
+
+It was what was left of [waits-25](waits-25-last-resort-counts-afresh.md), and missed P36 and the guarantees' "Stages that misbehave". Nothing is lost, and no output is wrong.
 
 **Showed.** With real processes. A stage aborts its worker, both coordinators are killed and come back, and the stage aborts another. The job went on, where the second death in ten minutes should fail it.
 And the count of 15 rollbacks that get a job nowhere started again with each new leader. So such a job failed later than is promised, and never if its coordinators kept dying too.

@@ -1,6 +1,8 @@
 # waits-43: new leaders put off the last resort for a broken link or a deaf worker
 
-**Fixed in part:** see the limits. It was what was left of [waits-25](waits-25-last-resort-counts-afresh.md), and missed P3, by which a job rolls back when its standbys cannot help. Nothing was lost, and no output was wrong.
+**Fixed:** coordinators [no longer trade the lead](../one-rule.md#the-leader) for workers that hear none of them. Some leader must still last for four seconds, on purpose. The rest of this page is from before that.
+
+It was what was left of [waits-25](waits-25-last-resort-counts-afresh.md), and missed P3, by which a job rolls back when its standbys cannot help. Nothing was lost, and no output was wrong.
 
 **Showed.** In the simulator. A worker with a task's only copy loses its peers, or hears no coordinator, and the leader is restarted every ten seconds. After 100 s the job had not rolled back.
 

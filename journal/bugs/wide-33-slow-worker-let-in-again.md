@@ -1,4 +1,6 @@
-# wide-33: a worker that was evicted as slow was let in again, and then held output up for seconds (partly fixed)
+# wide-33: a worker that was evicted as slow was let in again, and then held output up for seconds
+
+**Fixed** by [one rule for stalls](../one-rule.md), and its test now passes. The rest of this page is from before that.
 
 **Showed.** `slow-disk` passed, but with waits of up to 3.0 s long after the takeover. The worker with the slow disk was a member again after two seconds, and was then starved for 6.5 s
 before its second eviction. In a run with a minute's warm-up that took 3.0 s, and payments waited up to 2.01 s. Both times the eviction came within 5 ms of `protected again`.

@@ -1,4 +1,6 @@
-# wide-34: a disk that stops under a state that must spill held that task up for 30 s (partly fixed)
+# wide-34: a disk that stops under a state that must spill held that task up for 30 s
+
+**Fixed** by [one rule for stalls](../one-rule.md), and its test now passes. The rest of this page is from before that.
 
 **Showed.** In four runs of `slow-disk` out of five, and in all three with `--warm-up 60s`: while one worker's disk stood still, a quarter of the payments got no verdict, and the worst wait was 29 s. There was no takeover before the
 disk came back after 30 s. Where it was asked, the status said `running` and protected, with no warning, and that one task "waits for the disk 100% of the time". The case passes, since it bounds no wait.

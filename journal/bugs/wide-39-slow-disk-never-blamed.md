@@ -1,4 +1,6 @@
-# wide-39: a worker whose disk was slow, but never stopped for long, was not replaced (open)
+# wide-39: a worker whose disk was slow, but never stopped for long, was not replaced
+
+**Fixed** by [one rule for stalls](../one-rule.md), and its test now passes. The rest of this page is from before that.
 
 **Showed.** Once in [seven runs](../../bench/results/faults.md) of `slow-disk` at `a9ad27a`, with `--sink idempotent --seed 3756121500`, on four full cores. One worker's disk stood still for 400 ms in every 500, for 30 s, and nobody was evicted.
 The median wait stayed near a second, while some payments fell behind by most of a second in each second, up to 24.5 s. The job then caught up, and every answer was right. The case passes, since it bounds no wait.
