@@ -67,7 +67,6 @@ The rule first ran on real processes with its verdicts logged and not acted on. 
 In the earlier trial, which charged all lost time, sound workers passed 150 ms of debt in six runs of 22, and 300 ms in four. Lost time now counts only against a worker that gets less than the others, and only if somebody waits for it.
 These are about five minutes on one machine. The rule has not been a shadow on a fleet.
 
-@@REAL@@
 ## The leader
 
 **A leader that hears fewer than half of the members withholds its ticks,** so that workers turn to a spare. It does so for one second only. Otherwise the survivors of a real disaster would hear no leader, and would count as unfit for the rollback.
