@@ -1,15 +1,22 @@
 //! The HTTP server of workers, coordinators and the launcher, with bounds on what any client can make it hold.
 
-use crate::guard::guarded;
+use crate::gateway::{Gateway, PATH_PREFIX};
+use crate::guard::guard;
 use crate::settings::Security;
 use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::transport::listener::{self, Callers};
+use tarn_connectors::transport::{Https, Socket};
 use tokio::net::TcpListener;
 
 /// What a connection reads at a time, and so the most that a request's headers may take.
@@ -20,12 +27,26 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Serves `routes` to those whom `security` lets in, until the future is dropped.
 pub fn serve(listener: TcpListener, routes: Router, security: &Security) -> impl Future<Output = Infallible> + use<> {
-    let routes = TowerToHyperService::new(guarded(routes, security));
+    serve_callers(listener, routes, security, None, None)
+}
+
+/// The same, over TLS if there is `https`, and with the endpoints of any `gateway` beside the routes.
+pub fn serve_callers(
+    listener: TcpListener,
+    routes: Router,
+    security: &Security,
+    https: Option<Https>,
+    gateway: Option<Arc<Gateway>>,
+) -> impl Future<Output = Infallible> + use<> {
+    let site = Arc::new(Site { routes: TowerToHyperService::new(routes), security: security.clone(), gateway });
     listener::serve(listener, Callers::Clients, move |tcp, ticket| {
-        let routes = routes.clone();
-        let service = service_fn(move |mut request: hyper::Request<_>| {
+        if site.gateway.as_ref().is_some_and(|gateway| gateway.has_endpoints()) {
+            ticket.expect_crowd();
+        }
+        let (site, https) = (site.clone(), https.clone());
+        let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(ticket.clone());
-            routes.call(request)
+            site.clone().answer(request.map(Body::new))
         });
         async move {
             // Otherwise a followed stream's small chunks would wait for acknowledgements. Failing that is only slower.
@@ -33,8 +54,32 @@ pub fn serve(listener: TcpListener, routes: Router, security: &Security) -> impl
             let mut server = http1::Builder::new();
             server.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_BYTES_MAX);
             // Clients hang up all the time, and one that sent nonsense has been told so.
-            let _ = server.serve_connection(TokioIo::new(tcp), service).await;
+            let _ = match https {
+                Some(https) => server.serve_connection(TokioIo::new(https.accept(tcp).await?), service).await,
+                None => server.serve_connection(TokioIo::new(Socket::Plain(tcp)), service).await,
+            };
             Ok(())
         }
     })
+}
+
+/// What one port serves.
+struct Site {
+    routes: TowerToHyperService<Router>,
+    security: Security,
+    gateway: Option<Arc<Gateway>>,
+}
+
+impl Site {
+    async fn answer(self: Arc<Site>, request: Request) -> Result<Response, Infallible> {
+        Ok(guard(&self.security, request, |request| self.route(request)).await)
+    }
+
+    /// Endpoints skip the router, which would add several allocations to each request (see `journal/serving.md`).
+    async fn route(&self, request: Request) -> Response {
+        match self.gateway.as_ref().filter(|_| request.uri().path().starts_with(PATH_PREFIX)) {
+            Some(gateway) => gateway.serve(request).await,
+            None => self.routes.call(request).await.into_response(),
+        }
+    }
 }
