@@ -209,10 +209,11 @@ impl Stream {
         step: Duration,
         time_zone: Option<&str>,
         initial: Bound<'_, PyAny>,
-        fold: Function,
+        functions: (Function, Option<Function>),
     ) -> PyResult<WithLate> {
+        let (fold, merge) = functions;
         let windows = time_zone.into_iter().fold(tarn::Windows::sliding(length, step), tarn::Windows::time_zone);
-        crate::timed::window(self.keyed()?, name, windows, &initial, fold)
+        crate::timed::window(self.keyed()?, name, windows, &initial, fold, merge)
     }
 
     fn session_window(

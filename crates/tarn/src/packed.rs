@@ -25,7 +25,16 @@ impl Packed {
         self.ends.push(self.bytes.len());
     }
 
-    /// Adds the string that `write` appends, unless that fails or panics.
+    /// Adds the string that `write` appends.
+    #[inline]
+    pub fn push_with(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        let Ok(()) = self.try_push(|bytes| {
+            write(bytes);
+            Ok::<_, std::convert::Infallible>(())
+        });
+    }
+
+    /// The same, unless `write` fails or panics.
     #[inline]
     pub fn try_push<E>(&mut self, write: impl FnOnce(&mut Vec<u8>) -> Result<(), E>) -> Result<(), E> {
         self.bytes.truncate(self.start_of(self.len()));
