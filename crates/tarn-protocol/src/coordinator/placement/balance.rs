@@ -52,17 +52,22 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) {
     for (task, placement) in next.placements() {
         counts[topology.locate(task).0.0][load.index(placement.primary)] += 1;
     }
+    // Partners are parted only if other tasks cannot make the totals even.
+    let mut vertices = Vec::from_iter(0..counts.len());
+    vertices.sort_by_key(|vertex| topology.tasks_of(VertexId(*vertex)).any(|task| topology.partner(task).is_some()));
     for totals_too in [false, true] {
-        for (vertex, counts) in counts.iter_mut().enumerate() {
+        for &vertex in &vertices {
             loop {
-                let rank = |index: &usize| (counts[*index], load.primaries[*index]);
+                let siblings = &counts[vertex];
+                let rank = |index: &usize| (siblings[*index], load.primaries[*index]);
                 let trusted = (0..load.len()).filter(|index| load.is_trusted(*index));
                 let (Some(from), Some(to)) = ((0..load.len()).max_by_key(rank), trusted.min_by_key(rank)) else {
                     return;
                 };
                 let is_more_even = |to: &usize| {
-                    let evens_totals = counts[from] > counts[*to] && load.primaries[from] >= load.primaries[*to] + 2;
-                    counts[from] >= counts[*to] + 2 || totals_too && evens_totals
+                    let evens_totals =
+                        siblings[from] > siblings[*to] && load.primaries[from] >= load.primaries[*to] + 2;
+                    siblings[from] >= siblings[*to] + 2 || totals_too && evens_totals
                 };
                 if !is_more_even(&to) {
                     break;
@@ -76,9 +81,22 @@ fn plan_primaries(next: &mut Assignment, topology: &Topology, load: &mut Load) {
                 traders.sort_by_key(rank);
                 let choose = |to| Some((choose_task(next, load, tasks(), from, to)?, to));
                 let Some((task, to)) = [to].into_iter().chain(traders).find_map(choose) else { break };
-                send_primary(&mut next.tasks[task.index()], load.worker(to));
-                (counts[from], counts[to]) = (counts[from] - 1, counts[to] + 1);
-                load.move_primary(task, from, to);
+                let partner = load.partner_beside(task);
+                // The totals will be dealt again once a probation ends, and parted partners cannot always be joined.
+                if totals_too && partner.is_some() && !(0..load.len()).all(|index| load.is_trusted(index)) {
+                    break;
+                }
+                let is_as_uneven = |partner: &TaskId| {
+                    let counts = &counts[topology.locate(*partner).0.0];
+                    counts[from] >= counts[to] + 2
+                };
+                let follower = choose_task(next, load, partner.filter(is_as_uneven).into_iter(), from, to);
+                for task in [task].into_iter().chain(follower) {
+                    let counts = &mut counts[topology.locate(task).0.0];
+                    send_primary(&mut next.tasks[task.index()], load.worker(to));
+                    (counts[from], counts[to]) = (counts[from] - 1, counts[to] + 1);
+                    load.move_primary(task, from, to);
+                }
             }
         }
     }
