@@ -84,7 +84,9 @@ pub fn features(py: Python<'_>, stream: Keyed, stage: &str, given: Given) -> PyR
             ("quantile", Some(value)) => Feature::quantile(getter(value, number), rank),
             ("distinct", Some(value)) => Feature::distinct(getter(value, identity)),
             _ => {
-                return Err(PyValueError::new_err(format!("feature {name:?} has no value; give a field or a function")));
+                return Err(PyValueError::new_err(format!(
+                    "feature {name:?} has no value; give a field or a function"
+                )));
             }
         };
         let conditions = condition.map(|condition| getter(condition, |result| result.is_truthy()));

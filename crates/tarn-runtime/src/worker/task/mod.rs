@@ -4,6 +4,7 @@ pub(crate) mod partial_frames;
 pub(crate) mod sampling;
 mod small_frames;
 pub(crate) mod state_check;
+mod timing;
 
 use super::Process;
 use super::inbox::Call;
@@ -16,7 +17,7 @@ use super::source::{Positions, Read, Source};
 use crate::job::Instance;
 use crate::net::Ban;
 use crate::program::{
-    BroadcastCache, EventTime, Failure, KeyEncoding, PlannedVertex, Share, StageMarker, Stages, StepInput, StepOutput,
+    BroadcastCache, EventTime, Failure, KeyEncoding, PlannedVertex, StageMarker, Stages, StepInput, StepOutput,
     TaskSetting,
 };
 use crate::retry::warn_while_kept;
@@ -34,8 +35,10 @@ use tarn_connectors::{Limits, Written};
 use tarn_protocol::worker::{Backpressure, Changed, Offer, StepResult, Waits};
 use tarn_protocol::{Reliance, Repairs, Role, TaskId, Tick, VertexId, Watermark};
 use tarn_state::State;
+use timing::{LastWatermark, Timing};
 use xxhash_rust::xxh3::xxh3_64;
 
+const USUAL_DECISIONS_BYTES: usize = 32;
 const COPIED_BYTES_MAX: usize = 4 << 10;
 /// One record may give rise to millions. Its output is committed in frames of this size, which any store can take.
 const SINK_FRAME_BYTES: usize = 8 << 20;
@@ -89,15 +92,6 @@ impl<'a> InputDetail<'a> {
     }
 }
 
-/// More decisions, which follow the [`Decisions`] of a task that goes by event time.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Timing {
-    watermark: Watermark,
-    shares: Option<Vec<Share>>,
-    /// See [`Reliance::as_of`].
-    as_of: Option<Tick>,
-}
-
 /// What a task needs, beside its keyed state, to go on from a cut.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct TaskMeta {
@@ -141,6 +135,7 @@ pub(crate) struct TaskRunner {
     has_drawn_seed: bool,
     /// If it goes by event time, what its live steps were last told.
     timing: Option<(EventTime, Timing)>,
+    last_watermark: LastWatermark,
     pub is_live: bool,
     /// Whether the last step took about all that it was allowed, so that more is probably waiting.
     pub was_full: bool,
@@ -195,6 +190,7 @@ impl TaskRunner {
             process: process.clone(),
             vertex,
             timing: stages.event_time().map(|event_time| (event_time, Timing::default())),
+            last_watermark: LastWatermark::default(),
             stages,
             source,
             began: memo.began,
@@ -386,9 +382,11 @@ impl TaskRunner {
         };
         let (answers, limits) = (&self.stages.take_answers(), self.limits.choose(&self.process.output_limits));
         let choices = Decisions { elapsed_us, seed, reads, answers, detail, timers_bits, limits };
-        let encoded =
-            timing.map_or_else(|| postcard::to_stdvec(&choices), |timing| postcard::to_stdvec(&(&choices, timing)));
-        Some(encoded.expect("choices can always be encoded").into())
+        let mut encoded = postcard::to_extend(&choices, Vec::with_capacity(USUAL_DECISIONS_BYTES));
+        if let Some(timing) = timing.filter(|timing| self.last_watermark.must_log(timing)) {
+            encoded = encoded.and_then(|encoded| postcard::to_extend(&timing, encoded));
+        }
+        Some(encoded.expect("choices can always be encoded").into_boxed_slice().into())
     }
 
     /// Also says whether anything has changed, which is reason enough for a step.
@@ -418,7 +416,7 @@ impl TaskRunner {
     }
 
     pub fn relied(choices: &[u8]) -> Reliance {
-        let Timing { watermark, as_of, .. } = decode(choices).map(|(_, timing)| timing).unwrap_or_default();
+        let Timing { watermark, as_of, .. } = decode(choices).ok().and_then(|(_, timing)| timing).unwrap_or_default();
         Reliance { time_us: watermark.time_us, as_of }
     }
 
@@ -439,6 +437,7 @@ impl TaskRunner {
     ) -> Result<StepResult, String> {
         check_ban(&self.process, self.stage_names())?;
         let (Decisions { elapsed_us, seed, reads, answers, detail, timers_bits, limits }, timing) = decode(choices)?;
+        let timing = self.last_watermark.for_step(timing);
         let (part_bytes, logged) = (detail.part_bytes(), detail.logged());
         if self.is_live && logged.is_some() {
             self.process.counters.logged_input_bytes.add(choices.len());
@@ -586,6 +585,7 @@ impl TaskRunner {
     pub fn cut(&mut self, state: &mut State, wanted: bool) -> Result<Changed, String> {
         let memo = self.memo(state)?;
         self.limits.note_cut();
+        self.last_watermark.note_cut();
         let chunks = state.cut(wanted);
         Ok(Changed { chunks, memo })
     }
@@ -679,9 +679,9 @@ pub(crate) fn offsets_read(choices: &[u8]) -> Result<Vec<(u32, Range<u64>)>, Str
     Ok(decode(choices)?.0.reads.iter().map(Read::offsets).collect())
 }
 
-fn decode(choices: &[u8]) -> Result<(Decisions<'_>, Timing), String> {
+fn decode(choices: &[u8]) -> Result<(Decisions<'_>, Option<Timing>), String> {
     let decoded = postcard::take_from_bytes(choices).and_then(|(choices, rest)| {
-        Ok((choices, if rest.is_empty() { Timing::default() } else { postcard::from_bytes(rest)? }))
+        Ok((choices, if rest.is_empty() { None } else { Some(postcard::from_bytes(rest)?) }))
     });
     decoded.map_err(foreign)
 }
