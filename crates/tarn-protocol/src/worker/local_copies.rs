@@ -36,8 +36,8 @@ impl Worker {
 
     /// The tasks of which it has files, and no replica that is past needing them.
     pub(super) fn spare_copies(&self) -> Vec<TaskId> {
-        let tasks = BTreeSet::from_iter(self.local_copies().map(|(task, _)| task));
-        tasks.into_iter().filter(|task| !self.roles.0.get(task).is_some_and(has_state)).collect()
+        let is_spare = |task: &TaskId| !self.roles.0.get(task).is_some_and(has_state);
+        Vec::from_iter(BTreeSet::from_iter(self.local_copies().map(|(task, _)| task).filter(is_spare)))
     }
 
     fn local_copies(&self) -> impl Iterator<Item = (TaskId, Tick)> {

@@ -40,6 +40,8 @@ use tree::Tree;
 use troubles::Troubles;
 use turns::Turns;
 
+const MANY_ROLES: usize = 64;
+
 /// One worker's share of the protocol.
 pub struct Worker {
     shared: Shared,
@@ -311,6 +313,10 @@ impl Worker {
     /// A change of lag is news, so it is measured when there is a new tick to report anyway, or else once in a sweep.
     fn measure_lag(&mut self, now: Time, driver: &mut dyn Driver) {
         let (Shared { config, heard, .. }, (last_tick, last_at)) = (&self.shared, self.lag_measured);
+        // It asks every task's stages, so a worker with many roles measures it no more often than that.
+        if self.roles.0.len() > MANY_ROLES && now < last_at + config.sweep_interval() {
+            return;
+        }
         let tick =
             self.roles.primaries_mut().map(|it| it.reportable_tick(config).unwrap_or_default()).fold(*heard, Tick::min);
         if tick != last_tick || now >= last_at + config.sweep_interval() {

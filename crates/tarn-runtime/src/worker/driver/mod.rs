@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::message::{Body, Message, Piece, TaskMessage, ToStandby};
 use tarn_protocol::worker::{Backpressure, Driver};
-use tarn_protocol::{Assignment, Role, TaskId, Tick, TraceEvent, WorkerId};
+use tarn_protocol::{Assignment, Epoch, Role, TaskId, Tick, TraceEvent, WorkerId};
 use tarn_state::{SnapshotId, State};
 
 pub(crate) struct WorkerDriver {
@@ -76,7 +76,8 @@ impl WorkerDriver {
     }
 
     fn primary_of(&self, task: TaskId) -> Option<Role> {
-        self.replicas.keys().rfind(|role| role.task == task).copied()
+        let (role, _) = self.replicas.range(..=Role { task, since: Epoch(u32::MAX) }).next_back()?;
+        (role.task == task).then_some(*role)
     }
 
     fn snapshot_id(&self, role: Role, cut: Tick) -> SnapshotId {
