@@ -37,6 +37,8 @@ pub struct Setup {
     pub request_cost: Duration,
     /// The longest that a worker lets things pile up before a round.
     pub flush_interval: Duration,
+    /// How far off a worker says that its next steps are, which need not be true.
+    pub step_interval: Duration,
     /// The mean time between inputs, over all sources.
     pub input_interval: Duration,
     /// How often, in a thousand, a task's driver is not ready for a step.
@@ -132,6 +134,7 @@ impl Setup {
             request_cost: Duration::ZERO,
             flush_interval: MILLI,
             input_interval: MILLI * 5,
+            step_interval: Duration::ZERO,
             balk_permille: 0,
             leaves_files: false,
             costs_permille: Vec::new(),
@@ -179,6 +182,7 @@ impl Setup {
             processor: None,
             upload_time: MILLI * pick(rng, &[0, 30, 300]),
             restore_time: MILLI * [0, 0, 100, 500][(seed >> 8) as usize % 4],
+            step_interval: MILLI * [0, 0, 5, 20][(seed >> 2) as usize % 4],
             archive_frames: if seed.is_multiple_of(3) { 4 } else { usize::MAX },
         }
     }

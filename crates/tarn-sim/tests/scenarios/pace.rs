@@ -67,3 +67,17 @@ fn sinks_in_a_tree_do_not_wait_for_the_next_tick_to_hear_of_the_frontier() {
     assert!(median_commit_delay(&mut sim, 2000) < 50 * MS);
     sim.finish();
 }
+
+#[test]
+fn writing_the_ledger_ahead_of_a_tick_s_end_costs_at_most_one_more_write_however_wrong_the_forecast() {
+    let [usual, ahead] = [Duration::ZERO, 7 * MS].map(|step_interval| {
+        let mut sim = Sim::protected(Setup { step_interval, ..busy(4, 16) });
+        sim.take_traffic();
+        sim.run_for_millis(1000);
+        let requests = sim.take_traffic().requests;
+        sim.finish();
+        requests
+    });
+    // There are four workers and a hundred ticks.
+    assert!(usual < ahead && ahead <= usual + 400, "{usual} requests became {ahead}");
+}

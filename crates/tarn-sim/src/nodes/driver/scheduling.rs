@@ -12,7 +12,7 @@ impl Scheduling for SimDriver<'_> {
     }
 
     fn until_next_steps(&self) -> Duration {
-        Duration::from_millis(if self.world.setup.balk_permille > 0 { 5 } else { 0 })
+        self.world.setup.step_interval
     }
 
     fn has_time(&mut self) -> bool {
