@@ -213,7 +213,7 @@ impl EventLoop {
         driver.pacing.begin_steps(started, worker.leader_time(heard_until), is_recovering);
         driver.scheduler.begin_round(heard_until, worker);
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
-        let round = driver.pacing.end_steps(started, has_more);
+        let round = driver.pacing.end_steps(started, has_more, process.counters.records.get());
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
         let least = driver.pacing.take_turn_to_write(round, worker.awaits_standbys());
         let writes = driver.links.flush(least);

@@ -2,6 +2,7 @@
 
 mod pacer;
 pub(crate) mod step_budget;
+mod trickle;
 
 pub(crate) use pacer::Size;
 
@@ -10,9 +11,12 @@ use crate::job::Job;
 use pacer::{Intervals, Pacer};
 use std::time::{Duration, Instant};
 use step_budget::ROUND_TIME;
+use trickle::Trickle;
 
 /// A round that writes to more links than this is followed by a longer wait, which bounds a worker's packets a second.
 const WRITES_PER_FLUSH_INTERVAL: u32 = 10;
+/// How long a round lasts under a steady [`Trickle`]. `journal/light-workers.md` has the figures.
+const TRICKLE_FLUSH_INTERVALS: f32 = 1.5;
 /// A round that took no step and wrote to no more links than this, as when it only acknowledged, costs no wait.
 const FREE_WRITES: u32 = 2;
 
@@ -39,6 +43,8 @@ pub(crate) struct Pause {
 pub(crate) struct Pacing {
     pacer: Pacer,
     flush_interval: Duration,
+    /// Only in a job that goes through Kafka. Any other may have callers who wait for each answer.
+    trickle: Option<Trickle>,
     silence: Duration,
     /// When this round did.
     started: Instant,
@@ -62,6 +68,7 @@ impl Pacing {
             pacer: Pacer::new(now, intervals),
             started: now,
             flush_interval: settings.flush_interval,
+            trickle: settings.kafka.is_some().then(Trickle::default),
             silence: settings.silence,
             is_recovering: false,
             recovery_writes_from: now,
@@ -114,10 +121,12 @@ impl Pacing {
         self.has_backlog |= is_left;
     }
 
-    /// Ends the steps of the round that `started` then. `has_more` is a backlog that it has not been told of.
-    pub fn end_steps(&mut self, started: Instant, has_more: bool) -> Round {
+    /// Ends the steps of the round that `started` then. `has_more` is a backlog that it has not been told of,
+    /// and `records` is how many all steps so far have taken.
+    pub fn end_steps(&mut self, started: Instant, has_more: bool, records: u64) -> Round {
         let is_busy = has_more | std::mem::take(&mut self.has_backlog);
         let has_stepped = self.first_step_at.take().is_some();
+        self.trickle.iter_mut().for_each(|trickle| trickle.note_round(has_stepped, records));
         // A replay steps at any time, and must not keep putting off the live tasks' turn.
         if has_stepped && self.is_step_time {
             self.pacer.on_stepped(started, is_busy);
@@ -139,9 +148,11 @@ impl Pacing {
     /// `crowding` is the share of its core that the worker has lately lost.
     pub fn next_round(&self, round: Round, writes: u32, crowding: f32) -> (Instant, bool) {
         let is_paced = !round.is_busy && (round.has_stepped || writes > FREE_WRITES || self.pacer.has_period());
+        let is_trickling = self.trickle.as_ref().is_some_and(|trickle| trickle.is_steady) && !self.is_recovering;
+        let least = self.flush_interval.mul_f32(if is_trickling { TRICKLE_FLUSH_INTERVALS } else { 1.0 });
         let pace = match self.pacer.has_period() {
             true => self.pacer.pace,
-            false => (self.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(self.flush_interval),
+            false => (self.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(least),
         };
         // Short rounds would use up whatever the records leave of a shared core, and background work needs that.
         let pace = pace.max(pace.min(self.flush_interval) + self.flush_interval.mul_f32(crowding));
