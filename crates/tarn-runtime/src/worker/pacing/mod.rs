@@ -94,7 +94,12 @@ impl Pacing {
     pub fn until_next_steps(&self) -> Duration {
         let has_stepped = self.is_step_time && self.first_step_at.is_some();
         let next = if has_stepped { self.pacer.next_steps_after(self.started) } else { self.pacer.steps_from };
-        next.saturating_duration_since(self.started).max(self.flush_interval)
+        next.saturating_duration_since(self.started).max(self.round_time())
+    }
+
+    fn round_time(&self) -> Duration {
+        let is_trickling = self.trickle.as_ref().is_some_and(|trickle| trickle.is_steady) && !self.is_recovering;
+        self.flush_interval.mul_f32(if is_trickling { TRICKLE_FLUSH_INTERVALS } else { 1.0 })
     }
 
     /// Whether the next steps must wait for their period. A replay steps at any time.
@@ -148,11 +153,9 @@ impl Pacing {
     /// `crowding` is the share of its core that the worker has lately lost.
     pub fn next_round(&self, round: Round, writes: u32, crowding: f32) -> (Instant, bool) {
         let is_paced = !round.is_busy && (round.has_stepped || writes > FREE_WRITES || self.pacer.has_period());
-        let is_trickling = self.trickle.as_ref().is_some_and(|trickle| trickle.is_steady) && !self.is_recovering;
-        let least = self.flush_interval.mul_f32(if is_trickling { TRICKLE_FLUSH_INTERVALS } else { 1.0 });
         let pace = match self.pacer.has_period() {
             true => self.pacer.pace,
-            false => (self.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(least),
+            false => (self.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL).max(self.round_time()),
         };
         // Short rounds would use up whatever the records leave of a shared core, and background work needs that.
         let pace = pace.max(pace.min(self.flush_interval) + self.flush_interval.mul_f32(crowding));
