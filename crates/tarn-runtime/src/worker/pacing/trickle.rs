@@ -4,7 +4,7 @@
 
 /// Rounds are judged this many at a time.
 const ROUNDS: u32 = 64;
-const STEPPING_ROUNDS_MIN: u32 = ROUNDS * 7 / 8;
+const STEPPING_ROUNDS_MIN: u32 = ROUNDS * 2 / 3;
 /// A round's fixed cost is about that of this many records.
 const RECORDS_IN_A_ROUND_MAX: u64 = 200;
 
