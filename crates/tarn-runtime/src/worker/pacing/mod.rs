@@ -16,7 +16,7 @@ use trickle::Trickle;
 /// A round that writes to more links than this is followed by a longer wait, which bounds a worker's packets a second.
 const WRITES_PER_FLUSH_INTERVAL: u32 = 10;
 /// How long a round lasts under a steady [`Trickle`]. `journal/light-workers.md` has the figures.
-const TRICKLE_FLUSH_INTERVALS: f32 = 1.5;
+const TRICKLE_FLUSH_INTERVALS: f32 = 1.2;
 /// A round that took no step and wrote to no more links than this, as when it only acknowledged, costs no wait.
 const FREE_WRITES: u32 = 2;
 

@@ -93,9 +93,6 @@ impl Pacer {
             }
             period => period,
         };
-        if let Ok(us) = std::env::var("TRIAL_PERIOD_US") {
-            self.period = Duration::from_micros(us.parse().unwrap());
-        }
         let primaries = primaries.max(PRIMARIES_PER_FLUSH_INTERVAL) as u32;
         self.pace = (flush * primaries / PRIMARIES_PER_ROUND_INTERVAL).min(self.period / 4);
         self.has_relays = has_relays;
