@@ -78,6 +78,12 @@ impl Keys {
         (self.repeated_count, self.round_start) = (0, 0);
     }
 
+    /// How many mentions there are.
+    #[inline]
+    pub fn count(&self) -> usize {
+        self.spans.len()
+    }
+
     #[inline]
     pub fn add(&mut self, key: &[u8]) -> KeyId {
         let start = self.bytes.len();

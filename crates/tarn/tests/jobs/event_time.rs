@@ -154,6 +154,12 @@ proptest! {
 }
 
 #[test]
+fn an_interval_join_matches_a_batch_when_its_buckets_have_many_pages() -> Outcome {
+    let batch = |index: u64| (0..200).map(|number| Event(0, index * 100 + number * 37 % 110)).collect();
+    check_join(0, &Vec::from_iter((0..5).map(batch)), 150, 40)
+}
+
+#[test]
 fn a_quiet_source_holds_windows_open_until_it_is_idle_and_again_once_it_wakes() -> Outcome {
     let (job, watermarks) = (Job::new("test"), Watermarks::lagging(us(0)).idle_after(Duration::from_secs(5)));
     let relayed = keyed(&job, "quiet", watermarks).map("relay", |event, _| event).key_by(|event| event.0);
@@ -241,8 +247,15 @@ fn a_window_with_no_watermark_or_no_length_is_refused() {
 #[test]
 fn a_joins_great_bucket_goes_over_many_steps_and_matches_nothing_meanwhile() -> Outcome {
     let (job, watermarks) = (Job::new("test"), Watermarks::lagging(us(0)));
-    let (pairs, _) =
-        keyed(&job, "left", watermarks).interval_join("join", keyed(&job, "right", watermarks), us(5), us(5));
+    // Each of these fills a page, and so has a row of its own.
+    let enlarge = |Event(key, time_us), _: &mut tarn::Context<u8>| Window {
+        key,
+        start_us: 0,
+        end_us: time_us + 1,
+        value: " ".repeat(1024),
+    };
+    let large = keyed(&job, "left", watermarks).map("enlarge", enlarge);
+    let (pairs, _) = large.interval_join("join", keyed(&job, "right", watermarks), us(5), us(5));
     pairs.sink("out", Json);
     let mut run = TestRun::with_faults(job, 1, 0)?;
     send(&mut run, "left", [Event(0, 1); 10_000]);
