@@ -26,9 +26,9 @@ const PERIOD_IN_PHASE_MIN: Duration = Duration::from_millis(12);
 /// Under local finality it must hold a replicated write as well.
 const LEDGER_TIME: Duration = Duration::from_millis(10);
 
-/// Points in a period, as shares of it from its steps on: the end of a tick, the latest write to the relays, and the
-/// relays' own write.
+/// A tick ends this share of a period after the steps.
 const TICK_PHASE: f32 = 0.25;
+/// The latest write to the relays, and the relays' own write, as shares of what the ledger leaves of a period.
 const FIRST_HOP_PHASE: f32 = 0.55;
 const LAST_HOP_PHASE: f32 = 0.75;
 /// Each tick may move a worker's copy of the leader's clock, which must not bring the same point round again.
@@ -116,12 +116,18 @@ impl Pacer {
         self.leader_clock = leader_time.filter(|_| self.has_relays && self.has_period()).map(|time| (now, time));
     }
 
+    /// How long after the steps a write of this phase is due.
+    fn time_of(&self, phase: f32) -> Duration {
+        let for_ledger = LEDGER_TIME * (self.intervals.has_local_finality && self.leader_clock.is_some()).into();
+        for_ledger + self.period.saturating_sub(for_ledger).mul_f32(phase)
+    }
+
     /// If the worker is in phase, when it next comes to this point of a period.
-    fn next_at(&self, phase: f32, now: Instant) -> Option<Instant> {
+    fn next_at(&self, after_steps: Duration, now: Instant) -> Option<Instant> {
         let ((read_at, leader_time), from) = (self.leader_clock?, now + CLOCK_ERROR);
         // The tick interval is exact, whereas a period that divides it has been rounded.
         let since_tick = (leader_time + (from - read_at)).as_nanos() % self.period.max(self.intervals.tick).as_nanos();
-        let since_phase = since_tick + self.period.mul_f32(1.0 + TICK_PHASE - phase).as_nanos();
+        let since_phase = since_tick + self.period.mul_f32(1.0 + TICK_PHASE).saturating_sub(after_steps).as_nanos();
         Some(from + self.period - Duration::from_nanos((since_phase % self.period.as_nanos()) as u64))
     }
 
@@ -130,7 +136,7 @@ impl Pacer {
     }
 
     pub fn next_steps_after(&self, started: Instant) -> Instant {
-        self.next_at(0.0, started).unwrap_or(started + self.period)
+        self.next_at(Duration::ZERO, started).unwrap_or(started + self.period)
     }
 
     /// Notes a round with steps. In a backlog, the next follow at once.
@@ -139,7 +145,7 @@ impl Pacer {
         // A write that a slow standby has put off is not put off again.
         if !std::mem::replace(&mut self.has_stepped, true) {
             let phase = if self.leader_clock.is_some() { FIRST_HOP_PHASE } else { LAST_HOP_PHASE };
-            self.first_hops_from = started + self.period.mul_f32(phase);
+            self.first_hops_from = started + self.time_of(phase);
         }
     }
 
@@ -150,7 +156,7 @@ impl Pacer {
             (self.first_hops_from, self.has_stepped) = (now + self.period, false);
         }
         // A worker that had nothing to step on, or has a backlog, is out of phase.
-        let next_last_hops = self.next_at(LAST_HOP_PHASE, now);
+        let next_last_hops = self.next_at(self.time_of(LAST_HOP_PHASE), now);
         let are_all_due = match next_last_hops {
             Some(_) => now >= self.last_hops_from || are_first_hops_due && self.may_step(now),
             None => are_first_hops_due,
@@ -218,9 +224,11 @@ mod tests {
         assert!(writes_all(&mut pacer, now + 15 * MS, true));
     }
 
-    /// What a worker does whose first step is at `first_ms` by the leader's clock, from 60 ms on for two periods.
-    fn timetable(first_ms: u32, standby_answers_in_ms: u32) -> Vec<(u32, Option<Urgency>)> {
+    /// What a worker does whose first step is at `first_ms` by the leader's clock, from 60 ms on for a tick.
+    fn timetable(first_ms: u32, standby_answers_in_ms: u32, has_local_finality: bool) -> Vec<(u32, Option<Urgency>)> {
         let ((mut pacer, start), mut events, mut stepped_ms) = (with_links(55, true), Vec::new(), 0);
+        pacer.intervals.has_local_finality = has_local_finality;
+        pacer.resize(Size { links: 55, primaries: 6, has_relays: true });
         for ms in first_ms..92 {
             let leader_time = ms * MS + MS / 10;
             let now = start + leader_time;
@@ -237,15 +245,20 @@ mod tests {
     }
 
     #[test]
+    fn under_local_finality_frames_that_wait_for_a_slow_ledger_still_reach_their_relays_in_time() {
+        assert_eq!(timetable(0, 21, true), [(60, None), (81, Some(Urgency::FirstHop)), (87, Some(Urgency::LastHop))]);
+    }
+
+    #[test]
     fn workers_with_relays_fall_into_phase_and_step_just_before_each_tick_ends() {
         let (first, last) = (Some(Urgency::FirstHop), Some(Urgency::LastHop));
         for first_ms in 0..32 {
             assert_eq!(
-                timetable(first_ms, 3),
+                timetable(first_ms, 3, false),
                 [(60, None), (63, first), (72, last), (76, None), (79, first), (88, last)]
             );
             assert_eq!(
-                timetable(first_ms, 99),
+                timetable(first_ms, 99, false),
                 [(60, None), (69, first), (72, last), (76, None), (85, first), (88, last)]
             );
         }
