@@ -41,5 +41,5 @@ The wave's 15 ms and the thresholds in `pacing/ballot.rs` are estimates. Nothing
 
 ## Outcome
 
-None of this is in the product. It changes every wait, it gained about 1.2 times where 1.8 was wanted, and it has had no quiet timing and no run under faults.
-The code is `git diff a8243d2e 9f453232`. The ticks and reports on the event loop are the clearest gain, and can be taken alone.
+Waves are not in the product. That design changes every wait, it gained about 1.2 times where 1.8 was wanted, and it has had no quiet timing and no run under faults.
+The code is `git diff a8243d2e 9f453232`. Its ticks, prefaulting and touched tasks were later taken [one at a time](light-workers.md), and large jobs now step [in phase](in-phase.md).

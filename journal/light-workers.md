@@ -1,0 +1,59 @@
+# The fixed cost of a light worker
+
+**The problem.** At 4,200 payments a second for each worker, a payment cost 79 µs, where a hand-written model costs 13. The aim was 1.8 times the work for each core with no worse p99. [Waves](waves.md) had failed as one large change,
+so these are small ones. **They reach about 1.2 times, and the aim is missed.**
+
+## The round's length
+
+Four jobs ran side by side on a quiet EPYC VM, each with eight workers on six cores, through one broker. The commits took turns, three times. `683e3fe7` has all the changes below and the first changes to rows and cuts, but not the fused stages. Every verdict was right.
+
+```sh
+tarn-bench steady --dir /dev/shm --kafka BROKER --workers 8 --rate 33600 --warm-up 15s --seconds 12 --cpus 0-5
+```
+
+| commit | round, ms | payments for each core-second | median, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| `72ae7e51` | 1.3 | 10,761; 11,222; 12,424 | 25–27 | 52–55 |
+| | **2, its default** | 12,286; 12,874; 14,422 | 29–31 | 56–58 |
+| | 2.7 | 13,484; 14,225; 15,367 | 32–35 | 60–63 |
+| `683e3fe7` | 2 | 13,618; 15,456; 14,792 | 27–29 | 54–56 |
+| | 3 | 15,623; 17,236; 17,206 | 33–36 | 61–63 |
+| | 4 | 16,944; 18,850; 18,540 | 39–41 | 67–70 |
+| | steps every 5, and prompt answers between them (`fa0ce928`) | 12,462; 13,410; 13,391 | 30–31 | 59–61 |
+
+A millisecond of round buys about 12% and costs 6 to 7 ms of wait. So under a steady trickle through Kafka, **rounds last 2.4 ms** (`pacing/trickle.rs`). By interpolation that gives 1.22 times at the old p99; that length itself was not timed.
+Whoever prefers CPU to waits raises `flush-interval`.
+
+## The other changes
+
+These are single runs of the same job on four crowded cores, for one worker and one second. Trust the wake-ups more than the times.
+
+| change | thread | CPU, ms | wake-ups |
+| --- | --- | --- | --- |
+| The event loop reads ticks and writes reports. About 6 ms moved to it | heartbeats | 15.5 to 4.5 | 401 to 67 |
+| Prefaulting grows rare while memory is steady | bulk | 5.1 to 1.0 | 27 to 12 |
+| An earlier timer is always set, so a write's timeout wakes nobody | ledger | 6.9 to 6.8 | 198 to 112 |
+| The default sink is not asked to prepare its commits | stores | no clear change | 631 to 567 |
+
+The ledger is also written in a tick's last round, and not in the next tick's first. With [early frames](early-frames.md), that is the likely cause of the 2 to 3 ms by which p99 fell at rounds of 2 ms. The two were not separated.
+
+## Wrong guesses
+
+- **That rare steps with prompt answers would win the wait back cheaply.** The median came back, but rounds tripled, and it was the dearest of the new rows.
+- **That fewer wake-ups of the ledger's thread would save its time.** They nearly halved, and its CPU did not move.
+- **That moving the ticks was free of risk.** On a line that had ended, the heartbeats' loop could spin without yielding. It struck 20 of 800 workers at a leader's death, after the fault cases on few workers had passed.
+
+## What is left
+
+A payment costs about 65 µs, five times the model. The profile is flat, and is mostly cache misses: even the allocator's 8% is largely one load from a cold free list.
+
+| layer | share | why it stays |
+| --- | --- | --- |
+| Kafka's client | 25% | 340 requests a second, at about 170 µs each, of which a system call needs about 10. Two for each tick are a worker's least |
+| Records in stages, state and cuts | 23% | About twice their cost in a full step |
+| Links | 18% | Seven packets in a round, at 11 µs each in the kernel |
+| Choosing and passing on steps | 15% | Four or five steps in a round, of about ten records |
+| Lookups, ticks, reports, sleeping | 19% | |
+
+Having the event loop drive the stores' runtime was estimated at 7%, but input would wait a round longer, which costs about as much to win back. It was not built.
+A large gain needs hops that wait for no standby, and so frames that carry their producers' producers' decisions.
