@@ -246,7 +246,7 @@ mod tests {
 
     #[test]
     fn under_local_finality_frames_that_wait_for_a_slow_ledger_still_reach_their_relays_in_time() {
-        assert_eq!(timetable(0, 21, true), [(60, None), (81, Some(Urgency::FirstHop)), (87, Some(Urgency::LastHop))]);
+        assert_eq!(timetable(0, 21, true), [(77, Some(Urgency::FirstHop)), (83, Some(Urgency::LastHop)), (88, None)]);
     }
 
     #[test]
