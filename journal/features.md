@@ -63,4 +63,4 @@ This is not the hardware's limit. Scanning 170 buckets of packed integers would 
 
 - **That a record could be added first and the list compacted after.** A property test found a count of zero: a record two hours late had been merged into a bucket whose middle was outside its own minute.
 - **That sketches alone could take in buckets just after a late record,** so as to go on using their union. Each feature stayed within its bound, but the comparison with DuckDB failed, because a quantile covered other records than the count beside it. All features now take the same buckets.
-- **That Python's bytecode could stand for a feature's meaning.** It differs between versions of Python, so an upgrade of Python would have been refused. The names, constants and operators in it should not, though only 3.11 was run.
+- **That Python's bytecode could stand for a feature's meaning.** It differs between versions of Python, so an upgrade of Python would have been refused. Even the names, constants and operators in it differ, so they now [come from the source](bugs/features-meanings-differed-between-pythons.md).

@@ -1,51 +1,106 @@
 """What a feature's function takes from a record, in words that an upgrade can compare.
 
-The words are stored, so they must be the same under every version of Python. Bytecode is not, so they have only what
-the source itself spells out: attributes, global names, constants and operators, in no order.
+The words are stored, so they must be the same under every version of Python. Bytecode is not, so they come from the
+source: its fields, global names, constants and operators, in no order.
 """
 
-import dis
+import ast
 import enum
 import functools
+import inspect
+import linecache
 import operator
+import typing
 from collections.abc import Iterator
-from types import CodeType
+from types import CellType, CodeType, UnionType
+from typing import Any
 
 from tarn import _hints
 
-NAMES = {"LOAD_ATTR", "LOAD_METHOD", "LOAD_GLOBAL"}
-TESTS = {"IS_OP": ("is", "is not"), "CONTAINS_OP": ("in", "not in"), "UNARY_NOT": ("not", "not")}
-CONSTANTS = {"LOAD_CONST", "LOAD_SMALL_INT", "RETURN_CONST"}
 
-
-def of(getter: object) -> str:
+def of(getter: Any) -> str:
     if isinstance(getter, str):
         return getter
+    if isinstance(getter, tuple | UnionType):
+        return " | ".join(sorted(map(of, getter if isinstance(getter, tuple) else typing.get_args(getter))))
     if isinstance(getter, operator.attrgetter | operator.itemgetter):
-        return repr(getter)
+        return " ".join(map(str, getter.__reduce__()[1]))
     if isinstance(getter, functools.partial):
-        return " ".join([of(getter.func), *_of_constant((*getter.args, *getter.keywords.values()))])
-    if not isinstance(code := getattr(getter, "__code__", None), CodeType):
+        return " ".join([of(getter.func), *_of_arguments((*getter.args, *getter.keywords.values()))])
+    function = inspect.unwrap(getter)
+    if not isinstance(code := getattr(function, "__code__", None), CodeType):
         return _hints.name_of(getter) or type(getter).__name__
-    return "a function of " + " ".join(sorted(set(_of_constant(code))))
+    source = _find_source(code)
+    words = sorted(set(code.co_names if source is None else _of_function(function, source)))
+    # One that only takes a field means the same as that field's name.
+    return words[0] if len(words) == 1 else "a function of " + " ".join(words)
 
 
-def _of_constant(constant: object) -> Iterator[str]:
-    if isinstance(constant, tuple | frozenset):
-        yield from (word for part in constant for word in _of_constant(part))
-    elif type(constant) in (int, float, str, bytes) or isinstance(constant, enum.Enum):
-        yield repr(constant)
-    elif isinstance(constant, slice):
-        yield from _of_constant((constant.start, constant.stop, constant.step))
-    elif isinstance(constant, CodeType):
-        for it in dis.get_instructions(constant):
-            if it.opname in NAMES or it.opname == "COMPARE_OP":
-                yield it.argval
-            elif it.opname == "BINARY_OP" and it.argrepr != "[]":
-                yield it.argrepr
-            elif it.opname in TESTS:
-                yield TESTS[it.opname][bool(it.arg)]
-            elif it.opname == "KW_NAMES":
-                yield from _of_constant(constant.co_consts[it.arg or 0])
-            elif it.opname in CONSTANTS:
-                yield from _of_constant(it.argval)
+def _of_arguments(argument: object) -> Iterator[str]:
+    if isinstance(argument, tuple | frozenset):
+        words = [word for part in argument for word in _of_arguments(part)]
+        yield from words if isinstance(argument, tuple) else sorted(words)
+    elif isinstance(argument, enum.Enum):
+        yield argument.name
+    elif type(argument) in (bool, int, float, str, bytes):
+        yield ascii(argument)
+
+
+def _find_source(code: CodeType) -> ast.Lambda | ast.FunctionDef | None:
+    """Of the functions that start on its line, the innermost whose body has the most of its instructions."""
+    starts = [(line, column) for line, _, column, _ in code.co_positions() if line and column is not None]
+    found, most = None, 1
+    linecache.checkcache(code.co_filename)
+    for node in ast.walk(_parse("".join(linecache.getlines(code.co_filename)))):
+        if not isinstance(node, ast.Lambda | ast.FunctionDef):
+            continue
+        if [*getattr(node, "decorator_list", ()), node][0].lineno == code.co_firstlineno:
+            first, last = _body(node)[0], _body(node)[-1]
+            begin, end = (first.lineno, first.col_offset), (last.end_lineno, last.end_col_offset)
+            if (count := sum(begin <= start < end for start in starts)) >= most:
+                found, most = node, count
+    return found
+
+
+@functools.lru_cache(maxsize=1)
+def _parse(text: str) -> ast.Module:
+    return ast.parse(text)
+
+
+def _body(source: ast.Lambda | ast.FunctionDef) -> list[Any]:
+    if isinstance(source, ast.Lambda):
+        return [source.body]
+    return source.body[ast.get_docstring(source) is not None :] or source.body
+
+
+def _of_function(function: Any, source: ast.Lambda | ast.FunctionDef) -> Iterator[str]:
+    names = [it for it in ast.walk(source) if isinstance(it, ast.Name) and not isinstance(it.ctx, ast.Load)]
+    own = {it.id for it in names} | {it.arg for it in ast.walk(source) if isinstance(it, ast.arg)}
+    values = {name: value for name, value in function.__globals__.items() if name not in own}
+    values |= {name: it.default for name, it in inspect.signature(function).parameters.items()}
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        own.add(name)
+        values[name] = None if cell == CellType() else cell.cell_contents
+
+    nodes: list[ast.AST | None] = list(_body(source))
+    while nodes:
+        match node := nodes.pop():
+            # A number means the same whether or not it has a name. Any other value may be large, or a secret.
+            case ast.Name(name) if type(number := values.get(name)) in (int, float):
+                nodes.append(ast.parse(repr(number)))
+            case ast.Name(name) if name not in own:
+                yield name
+            case ast.Attribute(owner, field) | ast.Subscript(owner, ast.Constant(str(field))):
+                yield field
+                nodes.append(owner)
+            case ast.keyword(str(keyword), argument):
+                yield keyword
+                nodes.append(argument)
+            case ast.Constant(constant):
+                yield ascii(constant)
+            case ast.AnnAssign(value=assigned):
+                nodes.append(assigned)
+            case ast.boolop() | ast.cmpop() | ast.operator() | ast.unaryop():
+                yield type(node).__name__
+            case ast.AST():
+                nodes.extend(ast.iter_child_nodes(node))

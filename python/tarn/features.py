@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
+from types import UnionType
 from typing import Any, ClassVar, Generic, TypeVar
 
 from tarn import _meanings
@@ -33,8 +34,8 @@ class Featured(Record, Generic[T]):
 class Feature:
     """What all features have.
 
-    With `where`, a feature takes only the records of that class, or those for which that field or function is true. The
-    others are still answered. `over` gives it ranges of its own, in place of the stage's.
+    With `where`, a feature takes only the records of that class or union, or those for which that field or function is
+    true. The others are still answered. `over` gives it ranges of its own, in place of the stage's.
 
     An upgrade is refused if a feature keeps its name but not its meaning: its class, its fields, and the attributes,
     constants and operators in its functions. `meaning` says it in your own words, in place of the fields and functions.
@@ -42,7 +43,7 @@ class Feature:
 
     _kind: ClassVar[str]
     _: KW_ONLY
-    where: Getter | type | None = None
+    where: Getter | type | UnionType | tuple[type, ...] | None = None
     over: Ranges | None = None
     meaning: str | None = None
 
@@ -105,7 +106,10 @@ def _describe(
         if not isinstance(feature, Feature):
             raise PlanError(f'in stage "{stage}" {name!r} is {feature!r}; give a feature, such as tarn.Count()')
         value, where = getattr(feature, "value", None), feature.where
-        condition = (lambda record: isinstance(record, where)) if isinstance(where, type) else where
+        condition = (lambda it: isinstance(it, where)) if isinstance(where, type | UnionType | tuple) else where
+        for part in (value, condition):
+            if not (part is None or isinstance(part, str) or callable(part)):
+                raise PlanError(f'in stage "{stage}" feature {name!r} has {part!r}; give one field, or a function')
         ranges = over if feature.over is None else feature.over
         parts = [word + _meanings.of(part) for word, part in (("", value), ("where ", where)) if part is not None]
         return {

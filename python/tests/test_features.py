@@ -2,7 +2,9 @@
 
 import functools
 import math
+import operator
 import random
+from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
@@ -33,7 +35,7 @@ class Chargeback(tarn.Record):
     at: datetime
 
 
-def cards(features: dict[str, tarn.Feature], **options: Any) -> tarn.Job:
+def cards(features: Mapping[str, tarn.Feature], **options: Any) -> tarn.Job:
     job = tarn.Job("cards", dead_letters="failed")
     events = job.source("payments", Payment).union(job.source("chargebacks", Chargeback)).key_by("card")
     options.setdefault("over", ["1h"])
@@ -105,8 +107,58 @@ def test_a_function_has_the_same_words_under_every_python() -> None:
         """Its name, its variables and this line are no part of them."""
         return round(payment.cents / 100, ndigits=2) > 500 and payment["country"] not in ("DK", "SE")
 
-    assert _meanings.of(large) == "a function of 'DK' 'SE' 'country' 'ndigits' / 100 2 500 > cents not in round"
+    assert _meanings.of(large) == "a function of 'DK' 'SE' 100 2 500 And Div Gt NotIn cents country ndigits round"
+    assert _meanings.of(lambda it: any(not item.paid for item in it.items)) == "a function of Not any items paid"
     assert _meanings.of(lambda it: it.cents is None) != _meanings.of(lambda it: it.cents is not None)
+
+
+LIMIT = -500
+
+
+def test_a_function_that_is_only_tidied_keeps_its_meaning_and_any_other_does_not() -> None:
+    def above(limit: int) -> object:
+        return lambda it: it.cents > limit
+
+    @functools.cache
+    def named(payment: Any) -> object:
+        cents: int = payment.cents
+        return cents > LIMIT
+
+    groups: list[list[object]] = [
+        ["cents", lambda it: it.cents, lambda it: it["cents"], operator.attrgetter("cents")],
+        [lambda it: it.cents > -500, named, above(-500), lambda it, limit=-500: it.cents > limit],
+        [above(500)],
+        [lambda it: it.abroad and it.online],
+        [lambda it: it.abroad or it.online],
+        [lambda it: it.abroad is True],
+        [lambda it: it.abroad is False],
+        [lambda it: it.cents if it.abroad else 0],
+        [lambda it: it.cents if not it.abroad else 0],
+        [Payment | Chargeback, (Chargeback, Payment)],
+        [eval("lambda it: it.without_source")],
+    ]
+    meanings = [{_meanings.of(it) for it in group} for group in groups]
+    assert all(len(it) == 1 for it in meanings) and len(set.union(*meanings)) == len(groups), meanings
+
+
+def test_where_takes_several_classes(tarn_run: Start) -> None:
+    features = {"all": tarn.Count(where=Payment | Chargeback), "paid": tarn.Count(where=(Payment, int))}
+    run = tarn_run(functools.partial(cards, features))
+    run.send("chargebacks", Chargeback("a", datetime(2029, 1, 1, tzinfo=UTC)))
+    assert run.take("out") == [{"all_1h": 1, "paid_1h": 0}]
+
+
+def test_a_distinct_count_leaves_out_a_nan_of_any_class() -> None:
+    run = TestRun(cards({"kinds": tarn.Distinct(lambda it: [Decimal(1), Decimal("NaN"), pd.NaT][it.value])}))
+    run.send("payments", *(Payment("a", it) for it in range(3)))
+    assert run.take("out") == [{"kinds_1h": 1}] * 3
+
+
+def test_a_doubtful_range_and_a_value_that_is_no_field_are_refused() -> None:
+    with pytest.raises(tarn.PlanError, match='the range of "n_5M"'):
+        TestRun(cards({"n": tarn.Count()}, over=["5M"]))
+    with pytest.raises(tarn.PlanError, match="give one field, or a function"):
+        cards({"n": tarn.Distinct(("card", "value"))})  # type: ignore[arg-type]
 
 
 def events(count: int) -> list[dict[str, Any]]:

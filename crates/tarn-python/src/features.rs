@@ -66,9 +66,10 @@ fn number(value: &Bound<'_, PyAny>) -> PyResult<Option<Number>> {
     }
 }
 
-/// Values are the same if they are the same key. pandas has NaN for a missing value of any type.
+/// Values are the same if they are the same key. pandas has NaN for a missing value of any type. A NaN of any class
+/// differs from itself.
 fn identity(value: &Bound<'_, PyAny>) -> PyResult<Option<Bytes>> {
-    let is_missing = value.is_none() || value.cast::<PyFloat>().is_ok_and(|float| float.value().is_nan());
+    let is_missing = value.is_none() || value.ne(value).unwrap_or(false);
     (!is_missing).then(|| keys::encode(value).map(Bytes::from)).transpose()
 }
 

@@ -18,7 +18,9 @@ pub struct Range {
 
 impl From<&str> for Range {
     fn from(text: &str) -> Range {
-        Range { name: text.to_owned(), length_us: humantime::parse_duration(text).map_or(0, micros) }
+        // The parser takes "5M" for months, though its writer may well mean minutes.
+        let length = humantime::parse_duration(text).ok().filter(|_| !text.contains('M'));
+        Range { name: text.to_owned(), length_us: length.map_or(0, micros) }
     }
 }
 
