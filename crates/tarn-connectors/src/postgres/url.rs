@@ -6,7 +6,7 @@ use percent_encoding::percent_decode_str;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use tokio_postgres::Config;
-use tokio_postgres::config::SslMode;
+use tokio_postgres::config::{Host, SslMode};
 
 const OWN: [&str; 7] = ["sslmode", "sslrootcert", "sslcert", "sslkey", "passfile", "password_file", "keepalives_count"];
 /// They change nothing that Tarn does.
@@ -50,10 +50,17 @@ fn unreadable() -> Error {
 impl Url {
     /// Reads a URL or `key=value` pairs. `variable` gives the environment, for what those leave out.
     pub fn parse(text: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Url> {
-        let (head, separator, parameters) = match text.starts_with("postgres://") || text.starts_with("postgresql://") {
+        let is_url = text.starts_with("postgres://") || text.starts_with("postgresql://");
+        let (head, separator, parameters) = match is_url {
             true => split_url(text),
             false => ("", " ", split_pairs(text).ok_or_else(unreadable)?),
         };
+        // Errors quote the other values. In `user= password=secret`, the user is all the rest.
+        let others = parameters.iter().filter(|it| it.key != "password").map(|it| it.value.as_str());
+        if others.chain([head]).any(|value| value.contains("password=")) {
+            let why = "postgres has its password inside another value; look for an empty value or a wrong separator before it";
+            return Err(Error::Fatal(why.into()));
+        }
         let (mut own, mut rest) = (BTreeMap::new(), Vec::new());
         for Parameter { key, value, text } in &parameters {
             match key.as_str() {
@@ -62,11 +69,17 @@ impl Url {
                 key if REFUSED.contains(&key) => {
                     return Err(Error::Fatal(format!("postgres has {key}, which Tarn cannot honour; take it out")));
                 }
-                _ => rest.push(*text),
+                // The client library would take all before it for the user, and all after it for the host.
+                _ if is_url => rest.push(text.replace('@', "%40")),
+                _ => rest.push((*text).to_owned()),
             }
         }
         let config = format!("{head}{}", rest.join(separator)).parse::<Config>();
         let mut config = config.ok().filter(|config| !config.get_hosts().is_empty()).ok_or_else(unreadable)?;
+        // Such a name is the end of a password, which must not be sent to a name server.
+        if config.get_hosts().iter().any(|host| matches!(host, Host::Tcp(name) if name.contains('@'))) {
+            return Err(Error::Fatal("postgres has an @ in its user or password; write that as %40".into()));
+        }
         let given = |key: &str, name: &str| {
             own.get(key).map(|it| (*it).to_owned()).or_else(|| variable(name)).filter(|value| !value.is_empty())
         };
@@ -105,9 +118,14 @@ impl Url {
     }
 }
 
-/// What comes before the parameters, what is between them, and those. A password may have a question mark in it.
+/// What comes before the parameters, what is between them, and those. A password may have a question mark in it, and a
+/// parameter an at sign, as in `postgres://db/sales?user=me@corp`.
 fn split_url(url: &str) -> (&str, &str, Vec<Parameter<'_>>) {
-    let host = url.find('@').unwrap_or(0);
+    let is_in_parameter = |at: &usize| {
+        let marks = ["://", "/", "?", "="];
+        marks.into_iter().try_fold(&url[..*at], |rest, mark| Some(rest.split_once(mark)?.1)).is_some()
+    };
+    let host = url.find('@').filter(|at| !is_in_parameter(at)).unwrap_or(0);
     let (head, query) = url.split_at(url[host..].find('?').map_or(url.len(), |at| host + at + 1));
     let parameters = query.split('&').filter(|text| !text.is_empty()).map(|text| {
         let (key, value) = text.split_once('=').unwrap_or((text, ""));
@@ -168,6 +186,24 @@ mod tests {
             let refusal = Url::parse(&format!("host=db password=secret {ending}"), |_| None).err().unwrap().to_string();
             assert!(refusal.contains(expected) && !refusal.contains("secret"), "{refusal}");
         }
+    }
+
+    #[test]
+    fn a_password_that_has_slipped_into_another_value_is_refused() {
+        for start in ["host=db sslmode= ", "host=db user= ", "postgres://db/sales&", "postgres://db?user=me;"] {
+            let refusal = Url::parse(&format!("{start}password=secret"), |_| None).err().unwrap().to_string();
+            assert!(refusal.contains("inside another value") && !refusal.contains("secret"), "{refusal}");
+        }
+    }
+
+    #[test]
+    fn an_at_sign_never_makes_a_host_or_a_user_of_the_password() {
+        let config = |text| Url::parse(text, |_| None).map(|url| url.config);
+        let in_parameters = config("postgres://db:5432/sales?user=me@corp&password=a@b&sslmode=verify-full");
+        assert_eq!(in_parameters, config("postgres://me%40corp:a%40b@db:5432/sales?sslmode=require"));
+        assert_eq!(config("postgres://me:a/b=@db/sales").unwrap().get_password(), Some(&b"a/b="[..]));
+        let refusal = config("postgres://me:a@secret@db/sales").unwrap_err().to_string();
+        assert!(refusal.contains("%40") && !refusal.contains("secret"), "{refusal}");
     }
 
     #[test]
