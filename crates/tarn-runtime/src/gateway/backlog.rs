@@ -14,6 +14,10 @@ const SLOT: Duration = Duration::from_millis(100);
 const LATE_SLOTS_MIN: u32 = 12;
 /// And if one of the last this many had.
 const RECENT_SLOTS: u32 = 3;
+/// On a crowded machine, or behind a slow lookup, every answer may be late however few requests there are, and refusals
+/// would speed up none. So a queue of fewer than this many may be this much further behind.
+const SHORT_QUEUE: usize = 128;
+const SHORT_QUEUE_GRACE: Duration = Duration::from_secs(1);
 /// A request that is filtered out is never answered, so requests are forgotten at this age or this number.
 const AGE_MAX: Duration = Duration::from_secs(120);
 const REQUESTS_MAX: usize = 1 << 18;
@@ -37,7 +41,8 @@ impl Backlog {
     pub fn admit(&mut self, digest: Digest, deadline: Duration, now: Instant) -> bool {
         self.advance(now);
         self.forget(|came, count| now - came > AGE_MAX || count >= REQUESTS_MAX);
-        let is_behind = self.queue.front().is_some_and(|(came, _)| now - *came > deadline);
+        let wait_max = if self.unanswered.len() < SHORT_QUEUE { deadline + SHORT_QUEUE_GRACE } else { deadline };
+        let is_behind = self.queue.front().is_some_and(|(came, _)| now - *came > wait_max);
         // If the late answers have stopped, what is left in the queue may only have been filtered out.
         if is_behind
             && self.late_slots.trailing_zeros() < RECENT_SLOTS
@@ -113,6 +118,17 @@ mod tests {
     fn stalls_and_filters_cause_no_refusal() {
         assert_eq!(simulate(|ms| if ms % 4000 < 2000 { 0 } else { 10 }, |_| true).0, [0; 0]);
         assert_eq!(simulate(|_| 2, |ms| ms % 500 == 0).0, [0; 0]);
+    }
+
+    #[test]
+    fn a_few_requests_that_are_all_a_little_late_are_no_overload() {
+        let start = Instant::now();
+        let mut backlog = Backlog::new(start);
+        for turn in 0..2000 {
+            let now = start + Duration::from_millis(10 * turn);
+            assert!(backlog.admit(Digest(turn + 30, 0), DEADLINE, now), "{turn}");
+            backlog.note_answer(Digest(turn, 0), DEADLINE, now);
+        }
     }
 
     #[test]
