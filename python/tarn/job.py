@@ -137,7 +137,8 @@ class Job:
         every retry gets the same answer.
 
         A caller who has no committed answer by the `deadline` (1 s) gets the fields of `fallback`, with the id and
-        `"fallback": true`. No caller may stop the job, so unless it has `dead_letters`, they go to `JOB-failed`.
+        `"fallback": true`. No caller may stop the job, so unless it has `dead_letters`, the stages that requests reach
+        write theirs to `JOB-failed`.
         """
         format = self._formats["read", f"{name}-requests"] = Json(request)
         self._names.update(f"{name}-{stage}" for stage in ("read", "admit", "dispatch", "answer"))

@@ -46,7 +46,7 @@ pub trait Program: Send + Sync {
     /// A stream to which it writes timestamps of its own choosing, if there is any.
     fn timed_output(&self) -> Option<&str>;
 
-    /// Whether records that fail are set aside.
+    /// Whether rows that a table refuses are set aside.
     fn has_dead_letters(&self) -> bool;
 
     /// What its gateways serve.

@@ -46,6 +46,8 @@ pub(crate) struct Graph {
     pub outputs: Vec<String>,
     pub succession: Succession,
     pub dead_letters: Option<String>,
+    /// Whether the job has asked for those. If only an endpoint has, they are only for the stages that its requests reach.
+    pub asks_for_dead_letters: bool,
     pub key_encoding: Option<KeyEncoding>,
     pub load_order: LoadOrder,
     /// What was wrong with the description. Kept for later, so that describing a job needs no `?` after each stage.
@@ -266,8 +268,8 @@ impl Graph {
         self.succession.note_shape(stage, KEY, shape_of_key::<K>(&self.succession.samples));
     }
 
-    pub fn dead_letter_id(&self) -> Option<StreamId> {
-        let stream = self.dead_letters.as_ref()?;
+    pub fn dead_letter_id(&self, vertex: VertexId) -> Option<StreamId> {
+        let stream = self.dead_letters.as_ref().filter(|_| self.asks_for_dead_letters || self.gets_requests(vertex))?;
         self.outputs.iter().position(|output| output == stream).map(|index| index as StreamId)
     }
 
@@ -361,7 +363,8 @@ impl Program for Graph {
     }
 
     fn has_dead_letters(&self) -> bool {
-        self.dead_letters.is_some()
+        let mut tables = self.vertices.iter().enumerate().filter(|(_, vertex)| vertex.table.is_some());
+        tables.any(|(index, _)| self.dead_letter_id(VertexId(index)).is_some())
     }
 
     fn timed_output(&self) -> Option<&str> {

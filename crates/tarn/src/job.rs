@@ -114,7 +114,8 @@ impl Job {
     /// # Ok::<(), tarn::Error>(())
     /// ```
     pub fn dead_letters(&self, stream: &str) {
-        self.graph.borrow_mut().dead_letters = Some(stream.to_owned());
+        let graph = &mut *self.graph.borrow_mut();
+        (graph.dead_letters, graph.asks_for_dead_letters) = (Some(stream.to_owned()), true);
     }
 
     /// Chooses the bytes of the keys that sinks and dead letters write.

@@ -114,6 +114,22 @@ fn a_request_that_fails_or_is_filtered_out_gets_the_fallback_and_is_not_tried_ag
 }
 
 #[test]
+fn a_stage_that_no_request_reaches_has_dead_letters_only_if_the_job_asks_for_them() -> Outcome {
+    for stream in [None, Some("failed")] {
+        let job = visits();
+        job.source::<u64>("read", "entries", Json).sink("books", Json);
+        stream.into_iter().for_each(|stream| job.dead_letters(stream));
+        let mut run = TestRun::new(job, 2)?;
+        run.send("entries", None, b"nonsense");
+        match stream {
+            None => assert!(run.step().unwrap_err().to_string().contains("call Job::dead_letters")),
+            Some(stream) => assert_eq!(run.step().map(|()| run.written(stream))?, 1),
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn an_id_is_free_after_the_stated_time_and_its_state_goes() -> Outcome {
     let mut run = TestRun::new(visits(), 1)?;
     let first = visit(&mut run, 1, 2);
@@ -167,6 +183,21 @@ fn an_answer_that_comes_after_its_id_was_used_again_goes_to_nobody() -> Outcome 
         assert_eq!(visit(&mut run, 1, 3).status, 409);
         pass(&mut run, 40 * SECOND)?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_second_answer_is_not_kept_for_the_next_request_with_its_id() -> Outcome {
+    let job = Job::new("visits");
+    job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER)).reply("visit");
+    job.source::<Visit>("read", "afterthoughts", Json).reply("visit");
+    let mut run = TestRun::new(job, 2)?;
+    assert_eq!(visit(&mut run, 7, 2).body["page"], 2);
+    pass(&mut run, REMEMBER - 5 * SECOND)?;
+    run.send("afterthoughts", None, br#"{"id": 7, "page": 2}"#);
+    run.step()?;
+    pass(&mut run, 10 * SECOND)?;
+    assert_eq!(visit(&mut run, 7, 3).body["page"], 3);
     Ok(())
 }
 

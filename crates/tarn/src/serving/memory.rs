@@ -131,10 +131,9 @@ pub fn answer(Letter { id, event }: Letter, state: &mut Outcome, remember_us: u6
             state.answer = Some(json);
             Verdict::Answered
         }
-        // The id cannot have been admitted again yet, so this is a second answer to one request.
-        (Event::Answer(_), Some(request)) if cx.now_us() + GRACE_US.min(remember_us / 2) < request.until_us => {
-            return None;
-        }
+        // The id cannot have been admitted again yet, so this is a second answer to one request. If this clock is behind,
+        // a new request may lose its answer by this. Any allowance for that would give it the old request's answer.
+        (Event::Answer(_), Some(request)) if cx.now_us() <= request.until_us => return None,
         (Event::Answer(json), _) => {
             state.early_answer.get_or_insert(json);
             keep_until(cx.now_us() + remember_us + 2 * GRACE_US, &mut state.forget_at_us, cx);

@@ -24,6 +24,7 @@ use crate::operators::shuffle::Route;
 use crate::time::micros;
 use crate::{Job, Stream};
 use memory::{Event, Letter};
+use tarn_protocol::VertexId;
 use tarn_runtime::gateway::Served;
 use wire::{ExplainedJson, Replies, Requests};
 
@@ -41,7 +42,8 @@ impl Job {
     /// A request is a JSON object with an [id](Id). Each id comes through the stream once, however often it is sent, and
     /// every caller gets the same answer once that is committed. A request that is no `T` is refused, and never gets here.
     ///
-    /// No caller may stop the job. So unless it has [dead letters](Self::dead_letters), they go to `JOB-failed`.
+    /// No caller may stop the job. So unless it has [dead letters](Self::dead_letters), the stages that requests reach
+    /// write theirs to `JOB-failed`.
     ///
     /// ```
     /// # use serde::{Deserialize, Serialize};
@@ -165,6 +167,14 @@ impl<T: Data, K: 'static> Stream<T, K> {
 }
 
 impl Graph {
+    /// Whether the requests of any endpoint reach `vertex`.
+    pub fn gets_requests(&self, vertex: VertexId) -> bool {
+        let is_requests = |stream: &str| self.endpoints.iter().any(|it| self.real_name(&it.served.requests) == stream);
+        let mut sources =
+            self.vertices.iter().enumerate().filter(|(_, it)| it.source.as_deref().is_some_and(is_requests));
+        sources.any(|(source, _)| self.reaches(VertexId(source), vertex))
+    }
+
     /// Its endpoints, with the names that their streams have in this run.
     pub fn served(&self) -> Vec<Served> {
         let renamed = |Serving { served, .. }: &Serving| Served {

@@ -158,7 +158,7 @@ impl Task {
             loading: graph.loaded_before(wiring.setting.vertex),
             awaited_turn: 0,
             keeps_lineage: wiring.keeps_lineage(),
-            dead_letters: graph.dead_letter_id(),
+            dead_letters: graph.dead_letter_id(wiring.setting.vertex),
             event_time: wiring
                 .follows_event_time()
                 .then_some(EventTime { idle_after, is_loaded_first: vertex.turn.is_awaited }),
