@@ -22,7 +22,7 @@ export function showSummary({ status, history, chosen }) {
 
 function protection({ protected: isProtected, tolerate, job }) {
   if (job && tolerate === 0) return html("span.pill", { title: "Any failure means a rollback" }, "no standbys");
-  if (!isProtected) return html("span.pill.warn", { title: "Some task lacks a standby that is ready" }, "not protected");
+  if (!isProtected) return html("span.pill.warn", { title: "Some task lacks a standby that could take over" }, "not protected");
   return html("span.pill.good", `protected against the loss of ${counted(tolerate, "host")}`);
 }
 

@@ -75,6 +75,11 @@ impl Backoff {
         tokio::time::sleep(delay)
     }
 
+    /// Whether the failures have gone on for so long that the status warns of them.
+    pub(crate) fn is_warning(&self) -> bool {
+        self.trouble.is_some()
+    }
+
     /// Notes a success.
     pub fn reset(&mut self) {
         (self.delay, self.failing_since, self.trouble) = (Backoff::FIRST, None, None);

@@ -63,7 +63,9 @@ fn news(before: &Status, now: &Status) -> Vec<String> {
 fn condition(status: &Status) -> String {
     match status.state {
         JobState::Running if status.protected => "the job is running, and protected".into(),
-        JobState::Running => "the job is running, but not protected: some task has no standby ready".into(),
+        JobState::Running => {
+            "the job is running, but not protected: some task has no standby that could take over".into()
+        }
         JobState::Failed => format!("the job has failed: {}", status.error.as_deref().unwrap_or("see the logs")),
         state => format!("the job is {state}"),
     }

@@ -20,12 +20,19 @@ fn a_full_etcd_shows_in_the_status_and_the_job_goes_on_once_it_has_room() {
         let warnings: Vec<String> = serde_json::from_value(launcher.status()["warnings"].take()).unwrap();
         warnings.into_iter().find(|warning| warning.contains("cannot write the job's record"))
     };
+    let await_protection = || eventually("it is protected", || (launcher.status()["protected"] == true).then_some(()));
+    await_protection();
+    let [.., worker] = launcher.pids();
     alarm("ACTIVATE");
     let shown = eventually("the status warns", warning);
     assert!(shown.contains("database space exceeded") && shown.contains("docs/etcd.md"), "{shown}");
+    assert_eq!(launcher.status()["protected"], false);
+    signal(worker, Signal::KILL);
+    assert_eq!(launcher.await_state("recovering")["protected"], false);
 
     alarm("DEACTIVATE");
     eventually("the warning is over", || warning().is_none().then_some(()));
     launcher.send_numbers(10..20);
     launcher.assert_output(0..20);
+    await_protection();
 }

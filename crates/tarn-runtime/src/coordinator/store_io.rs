@@ -24,6 +24,11 @@ const FENCES_AT_ONCE: usize = 64;
 pub(crate) struct FailingSwaps(Mutex<Option<Backoff>>);
 
 impl FailingSwaps {
+    /// Whether they have failed for so long that the status warns of them.
+    pub fn have_lasted(&self) -> bool {
+        self.0.lock().as_ref().is_some_and(Backoff::is_warning)
+    }
+
     fn note(&self, swapped: &Result<bool, Error>) {
         const WHAT: &str = "write the job's record, so no cut completes and no failed worker is replaced";
         match swapped {

@@ -43,7 +43,7 @@ pub struct Status {
     pub warnings: Vec<String>,
     /// When the first certificate of the leader or a worker expires, if they have any.
     pub certificate_expiry_unix_seconds: Option<u64>,
-    /// Whether every task has all its standbys, ready to take over.
+    /// Whether every task has all its standbys, ready to take over, and the control store could record that.
     pub protected: bool,
     /// Whether every task has all its standbys, though some may still lack files. A takeover by one of those waits for a download.
     pub promotable: bool,

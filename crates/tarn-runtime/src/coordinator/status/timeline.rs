@@ -37,6 +37,11 @@ impl Timeline {
         self.proposal = (now, cause);
     }
 
+    /// Whether the latest proposal answers a failure.
+    pub fn proposes_recovery(&self) -> bool {
+        self.proposal.1.is_some()
+    }
+
     /// Begins an entry if the record that this leader has just stored gives any task a new primary.
     pub fn stored(&mut self, clock: &Clock, old: &Record, new: &Record) {
         if let Some(reason) = explain_failure(&new.progress).filter(|_| old.progress.halt.is_none()) {

@@ -33,7 +33,10 @@ impl CoordinatorLoop {
         // A handover costs no task a standby. But a new leader knows of no worker's health until the frontier has moved.
         let is_known_to_run =
             state == JobState::Running || state == JobState::Recovering && self.coordinator.frontier() > Tick::ZERO;
-        let promotable = is_known_to_run && record.is_protected(self.process.job.settings.tolerate as usize);
+        // No standby can take over until the record says so.
+        let promotable = is_known_to_run
+            && !self.process.failing_swaps.have_lasted()
+            && record.is_protected(self.process.job.settings.tolerate as usize);
         let outline = Status {
             state,
             protected: promotable && self.coordinator.workers_lacking_files().is_empty(),
@@ -103,6 +106,8 @@ impl CoordinatorLoop {
     }
 
     pub(crate) fn state(&self, record: &Record) -> JobState {
+        // A failed worker's tasks count as live until its eviction is stored.
+        let awaits_eviction = self.process.failing_swaps.have_lasted() && self.timeline.proposes_recovery();
         match () {
             () if record.progress.halt.is_some() => JobState::Failed,
             () if self.coordinator.is_restarting(self.process.clock.now()) => JobState::Starting,
@@ -112,7 +117,7 @@ impl CoordinatorLoop {
             () if matches!(record.progress.phase, JobPhase::Resuming { .. }) => JobState::RollingBack,
             () if record.progress.phase != JobPhase::Running => JobState::Stopping,
             () if self.coordinator.awaits_rollback(self.process.clock.now()) => JobState::RollingBack,
-            () if self.coordinator.all_are_live() => JobState::Running,
+            () if self.coordinator.all_are_live() && !awaits_eviction => JobState::Running,
             () if record.has_cut() && !record.assignment.tasks.is_empty() => JobState::Recovering,
             () if record.assignment.rollbacks == 0 => JobState::Starting,
             () => JobState::RollingBack,
