@@ -120,32 +120,44 @@ fn partitions(plan: &Plan, stream: Stream, place: usize) -> Vec<u32> {
 }
 
 fn check_verdicts(plan: &Plan, place: usize, shared: &Shared) -> Result<(Summary, FirstReading)> {
-    let (mut checker, mut reading) = (Checker::new(plan.terms()), FirstReading::default());
-    let see = |partition, offset, message: Message<'_>| {
-        let seen_us = shared.now_us();
-        match seen_us >= shared.reread_from_us.load(Relaxed) {
-            true => _ = reading.transcript.add(partition, message),
-            false => _ = reading.starts.insert(partition, offset + 1),
-        }
+    let mut checker = Checker::new(plan.terms());
+    let reading = read(plan, Stream::Verdicts, place, shared, |partition, message, seen_us| {
         let sent_us = checker.see(&shared.workload.read(), partition, message, seen_us);
         let wait_us = sent_us.map_or(0, |sent_us| seen_us.saturating_sub(sent_us));
         shared.waits.lock().at(seen_us - wait_us).record(wait_us);
         let mut progress = shared.progress.lock();
         progress.seen += 1;
         progress.partitions.entry(partition).or_default().record(wait_us);
-    };
-    let starts = Vec::from_iter(partitions(plan, Stream::Verdicts, place).into_iter().map(|partition| (partition, 0)));
-    plan.topics().read_many_from(Stream::Verdicts.name(), &starts, Some(&shared.stop), see)?;
+    })?;
     Ok((checker.finish(), reading))
 }
 
 fn read_rejects(plan: &Plan, place: usize, shared: &Shared) -> Result<(Answers, FirstReading)> {
-    let (mut answers, mut transcript) = (Answers::default(), Transcript::default());
-    let partitions = partitions(plan, Stream::Rejects, place);
-    plan.topics().read_many(Stream::Rejects.name(), &partitions, Some(&shared.stop), |partition, message| {
+    let mut answers = Answers::default();
+    let reading = read(plan, Stream::Rejects, place, shared, |_, message, _| {
         answers.add_reject(message);
-        transcript.add(partition, message);
         shared.progress.lock().seen += 1;
     })?;
-    Ok((answers, FirstReading { transcript, starts: BTreeMap::new() }))
+    Ok((answers, reading))
+}
+
+/// Shows `see` each message of this client's partitions, with the time, until the run is over.
+fn read(
+    plan: &Plan,
+    stream: Stream,
+    place: usize,
+    shared: &Shared,
+    mut see: impl FnMut(u32, Message<'_>, u64),
+) -> Result<FirstReading> {
+    let starts = Vec::from_iter(partitions(plan, stream, place).into_iter().map(|partition| (partition, 0)));
+    let mut reading = FirstReading::default();
+    plan.topics().read_many_from(stream.name(), &starts, Some(&shared.stop), |partition, offset, message| {
+        let seen_us = shared.now_us();
+        match seen_us >= shared.reread_from_us.load(Relaxed) {
+            true => _ = reading.transcript.add(partition, message),
+            false => _ = reading.starts.insert(partition, offset + 1),
+        }
+        see(partition, message, seen_us);
+    })?;
+    Ok(reading)
 }

@@ -82,7 +82,7 @@ pub struct Plan {
     /// Leave out rule 8, for a run whose output the brokers cannot keep
     #[arg(long)]
     pub no_reread: bool,
-    /// Check rule 8 only for the verdicts from this step on, counting from 1, where the brokers can keep no more
+    /// Check rule 8 only for the output from this step on, counting from 1, where the brokers can keep no more
     #[arg(long, value_name = "STEP", default_value = "1", conflicts_with = "no_reread")]
     pub reread_from: NonZeroUsize,
     /// Goes in front of the names of the job and its topics. Change it to run again on the same servers

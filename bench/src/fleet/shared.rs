@@ -15,7 +15,7 @@ pub struct Shared {
     pub stop: Stop,
     /// The waits since the last remark to the judge, by when their payments were due.
     pub waits: Mutex<Timeline>,
-    /// The verdicts that are seen from this time on are read again.
+    /// The output that is seen from this time on is read again.
     pub reread_from_us: AtomicU64,
     /// Added to this machine's clock, it gives the judge's.
     pub offset_us: i64,
