@@ -41,3 +41,9 @@ That burst comes just when the spare has to write its bid. At the start it was w
 
 With enough cores for etcd, 600 workers took 51 s to be protected, and 17 GB. A killed host and a killed leader caused no rollback, and every verdict was right.
 Each of the four brokers had 3,200 to 4,300 connections, so a worker had about six to each.
+
+With that change, 800 workers were protected after 71 s, in 21 GB. When their leader was killed, etcd had 560 requests in the next second, against 475 before. Each broker had 4,200 to 4,700 connections.
+**A thousand real workers did not finish starting.** We ended that run at 25,000 threads, because the machine allows 32,768 and had other work.
+
+**The run of 800 found a race that no small test had.** Twenty workers were evicted after the leader's death, and some of them twice. Their heartbeats' thread was spinning: a line that had ended no longer noted when a heartbeat was sent, so the loop never paused,
+and never read why the line had ended. It needs a heartbeat to fall due just as the line ends, which one worker in forty met.

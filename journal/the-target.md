@@ -1,10 +1,77 @@
-# The target, and other runs of builds that were dropped
+# The target
+
+The target is 2,500,000 payments a second on 600 workers, with no wait above two seconds through a fault. Until these runs, only [a build that was dropped](#earlier-builds-that-were-dropped) had held that rate, and it missed the two seconds in four faults of six.
+
+## Questions that one machine cannot answer
+
+On one machine a write to the ledger has one replica and no network, all processes stall together, and a cut-off is only a signal. These questions were written down before any cluster was borrowed.
+
+| run | size | question |
+| --- | --- | --- |
+| A | 60 workers on 20 machines, six brokers | Does an eviction after 250 ms keep every wait under 1.5 s through thirty faults? Does it evict sound workers? |
+| B | the same | What does local finality gain or cost when each shuffle waits for a replicated write? Do both rules keep every answer, rule 8 included, when the leader, a broker, or two neighbours at `tolerate` 2 fail? |
+| C | the same | Can a worker afford 59 links without relays, and does that shorten the wait? |
+| D | 600 workers on 200 machines | Does the job hold 2,500,000 payments a second for five minutes, and what do ten faults cost then? How many payments does one silent machine delay? |
+
+## Tenth scale
+
+Twenty EPYC VMs of four cores had three workers each, beside six brokers of four cores, at 250,000 payments a second. Traffic crossed software tunnels with a round trip of 2 ms.
+**The machines were disturbed.** Their hosts took 7 to 15% of the workers' time, and a fifth to three fifths of the worst machine's. The brokers lost 3 to 14%.
+
+In twenty runs every verdict was right and nothing rolled back. They took 62 core-hours. `bench/results/tenth-scale.jsonl` has the reports. The commit is `73ceaf80` unless a row names another.
+
+### A: thirty faults
+
+Under global finality, twelve cut-offs, twelve pauses and six power losses struck machines at random, about every ten seconds. **The worst wait was 1.37 s**, and no sound worker was evicted. In the 40 calm seconds afterwards the median was 198 ms and the p99 340.
+The power losses were silent too, since their resets came after the eviction.
+
+### B: local finality and global
+
+Rule 8 was checked in each of these four runs.
+
+| worst wait, s | local | global |
+| --- | --- | --- |
+| A machine is cut off, paused, loses power, is paused | 1.04, 0.98, 1.06, 1.03 | 1.02, 1.01, 1.05, 0.80 |
+| The share of payments that those delayed by 250 ms | 34, 28, 35, 30% | 100, 100, 100, 99% |
+| The leader loses power | 0.42, as without a fault | 0.83 |
+| Two neighbours at `tolerate` 2: cut off together twice, and killed once | 1.21, 1.27, 0.94 | 1.25 at most, with a cut-off of the leader too |
+| A broker is frozen for 8 s | **10.7** | **11.4** |
+
+The neighbours were the pairs of machines that shared the most tasks. The two kills of a pair were 0.1 and 0.2 s apart.
+
+- **Local finality narrows who waits, and shortens no worst wait.** From the eviction until the frontier moved took 340 to 410 ms, against 135 in the one global takeover whose timeline we have. The seals' stages pass from the sinks back to the sources.
+- **One local run had a wait of 3.06 s with no fault,** and one global run 1.74 s. In the first, a few per cent of payments fell further behind for seven seconds and then caught up, while the median stayed at 230 ms. One machine was losing half its time then. We take that for the cause, but traced nothing. It was not evicted.
+- **A frozen broker stops three quarters of the payments** under either rule, since their input or output has a replica there. Under local finality the rest waited 0.5 s at most during the freeze. Under global finality, the backlog afterwards got one sound worker evicted.
+
+### B and C: the calm waits
+
+Each figure is one run of 17 to 22 s. The two rules ran in turn.
+
+| median and p99, then the mean ledger write, in ms | local | global |
+| --- | --- | --- |
+| Defaults: a period of 10 ms | 198, 1,270; 13.6 | 201, 371; 10.3 |
+| The same again | 226, 434; 16.3 | 243, 733; 11.2 |
+| `tolerate` 2 | 226, 479; 12.7 | 256, 522; 13.4 |
+| A period of 22 ms and a tick of 30, as that build had at 600 workers | 279, 520; 15.8 | 255, 404; 10.9 |
+| No relays, and so a period of 24 ms | 196, 363; 13.2 | 218, 354; 11.9 |
+| No relays, at 11 ms | 242, 594; 21.2 | 264, 449; 15.3 |
+| [In phase](in-phase.md), `0da518e1` | 166, 320; 10.9 | 193, 367; 10.8 |
+| The same, with `--flush-interval 1ms` | 219, 602; 14.5 | 209, 387; 15.8 |
+| The same, with `--tick-interval 36ms` | 229, 713; 13.8 | 178, 340; 11.7 |
+
+Neither rule wins. Local finality had the lower median in six pairs of nine, and the higher p99 in six. The minute in which a run fell mattered more than the rule.
+
+**The replicated write is what holds local finality back.** A payment waits for four of them in a row, which is 44 to 85 ms, and the period must be long enough to hold one. An earlier trial wrote to three unreplicated partitions in 5 to 7 ms, and had medians of 113 to 176 ms on like machines. That ledger is not built.
+
+Sixty workers do as well without relays as with them. But they cannot afford a short period on 59 links: the packets rose from 4,300 to 6,600 a second, and the waits rose too. So `auto` stays at 40.
+
+## Earlier: builds that were dropped
 
 After `83b3822` a line of work aimed at the required scale: batches that grow after a fault, sending in step with ticks, detours round silent links, a cheaper
 change of leader, and a cheaper cache. It was not finished, and **it is not in this code**. Three fixes were kept from it (protocol-5, protocol-9 and kafka-20
 in [`bugs/`](bugs)). Its runs are recorded here because their misses are not known to be mended. Of the commits below, only `35d65e0`, `eb81f91` and `8a36e6d` are in this history.
 
-## 600 workers
+### 600 workers
 
 At `30cd136`, 600 workers on 200 machines carried 2,500,000 payments a second through 35 brokers, with 10 million cards. The median wait was 373 ms, and the p99 614.
 Six faults caused no rollback, and all 782 million verdicts were right. **Four of the six missed the two seconds.** It was run once: `bench/results/target.jsonl` and `target.log`.
@@ -21,12 +88,12 @@ Six faults caused no rollback, and all 782 million verdicts were right. **Four o
 The long waits came after output had resumed. Each sink sent its whole backlog at once, and the slowest broker was then full, while the workers' machines were 40% busy.
 That run had little state. Neither 8 TB nor 1,000 machines has ever been tried.
 
-## Thirty machines, with 4 GB a worker
+### Thirty machines, with 4 GB a worker
 
 A third of the state was in memory. Nine faults cost 1.0 to 1.6 s, and **one 2.76 s**: two links between sound machines went silent just after an eviction, and the leader would not
 evict another worker on a guess. Five sound workers were evicted in 13 minutes of faults, and protection took 2 to 41 s to return. In the run's last incident two workers were evicted, the job rolled back, and payments waited 11.9 s. The report is the last in `bench/results/large-state.jsonl`.
 
-## Eight workers on eight cores
+### Eight workers on eight cores
 
 These ran on quiet 32-core EPYC VMs, with ten faults each. Every verdict that was checked was right. The reports are in `bench/results/recovery-quiet-machine.jsonl`.
 
@@ -48,14 +115,3 @@ In each miss of the first two, output resumed within 0.6 s, and the job then fel
 - **`silence` outgrew its disks** of 4 GiB a worker. On one that was full, 2 GB were local copies of checkpoints, and no checkpoint completed that would have freed them. Its peak
   was not searched for, so the rate may have been well over 70% of it.
 - To put off checkpoints while standbys are missing did not help, and nor did closing idle connections to Kafka. Both were guesses.
-
-## Questions that one machine cannot answer
-
-On one machine a write to the ledger has one replica and no network, all processes stall together, and a cut-off is only a signal. These questions were written down before any cluster was borrowed.
-
-| run | size | question |
-| --- | --- | --- |
-| A | 60 workers on 20 machines, six brokers | Does an eviction after 250 ms keep every wait under 1.5 s through thirty faults? Does it evict sound workers? |
-| B | the same | What does local finality gain or cost when each shuffle waits for a replicated write? Do both rules keep every answer, rule 8 included, when the leader, a broker, or two neighbours at `tolerate` 2 fail? |
-| C | the same | Can a worker afford 59 links without relays, and does that shorten the wait? |
-| D | 600 workers on 200 machines | Does the job hold 2,500,000 payments a second for five minutes, and what do ten faults cost then? How many payments does one silent machine delay? |
