@@ -176,7 +176,7 @@ pub struct Settings {
     pub host: String,
 
     /// The label shared by hosts that may fail together; a task's standbys go to other zones
-    #[arg(long, value_name = "LABEL", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(id = "host_zone", long = "zone", value_name = "LABEL", value_parser = NonEmptyStringValueParser::new())]
     pub zone: Option<String>,
 
     /// Where to listen for the job's other processes; port 0 picks a free one
