@@ -67,6 +67,21 @@ The rule first ran on real processes with its verdicts logged and not acted on. 
 In the earlier trial, which charged all lost time, sound workers passed 150 ms of debt in six runs of 22, and 300 ms in four. Lost time now counts only against a worker that gets less than the others, and only if somebody waits for it.
 These are about five minutes on one machine. The rule has not been a shadow on a fleet.
 
+## With real processes
+
+One run each, on the same four cores, at a load of over 100 and far below the peak rate. So these show who is evicted, and little about speed. Every answer was right, nothing rolled back, and each fault of a worker cost one eviction.
+
+| fault | faults | worst wait |
+| --- | --- | --- |
+| paused, or cut off | 8 | 0.66 to 0.98 s |
+| cut from one peer | 2 | 0.92 and 1.22 s |
+| a tenth of its time | 2 | 0.99 and 1.15 s |
+| a disk that stops for 400 ms in 500, under four workers whose state spills | 3 | 0.99, 1.35 and 1.98 s |
+| the leader killed | 3 | 0.30 to 0.45 s |
+| the leader paused | 3 | 0.75 to 0.77 s |
+
+The cut links' debts still took 0.40 and 0.55 s, against 0.27 in the simulator, probably because the median worker lost much of its time. The paused leaders got the whole `silence`, probably because each spare had only just been restarted.
+
 ## The leader
 
 **A leader that hears fewer than half of the members withholds its ticks,** so that workers turn to a spare. It does so for one second only. Otherwise the survivors of a real disaster would hear no leader, and would count as unfit for the rollback.
