@@ -1,7 +1,7 @@
 # A password could be read as another part of PostgreSQL's URL
 
-**Showed.** `host=db sslmode= password=secret`, as an empty variable makes it, logged `postgres has sslmode "password=secret"`. By reading, the client library also takes all before a URL's first `@` for the login.
-So in `postgres://db:5432/sales?user=me@corp&password=secret`, which libpq accepts, the host's name had the password in it.
+**Showed.** `host=db sslmode= password=secret`, as an empty variable makes it, logged `postgres has sslmode "password=secret"`. The client library also takes all before a URL's first `@` for the login.
+So in `postgres://db:5432/sales?user=me@corp&password=secret`, which libpq accepts, the host's name had the password in it, and any `sslmode` after it.
 
 **Fix.** An `@` in a parameter is escaped before the library sees it. A host with an `@` is refused, and so is any other value that has `password=` in it. Neither refusal quotes anything.
 
