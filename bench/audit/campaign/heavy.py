@@ -16,7 +16,7 @@ from sieve import COMPACTED
 from tide import Tide
 from world import BINARIES, PYTHON_LOOM, sh, wait_for
 
-RATES = {"sieve": 10_000, "loom": 2_000, "tide": 1_500}
+RATES = {"sieve": 10_000, "loom": 2_000, "tide": 1_500, "till": 2_000}
 CONTROLLER_PORTS = "19095-19097"
 Settings = dict[str, Any]
 

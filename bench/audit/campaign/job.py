@@ -21,6 +21,7 @@ class Process:
         self.http = f"{node.address}:{7070 + index + 5 * (role == 'worker')}"
         port = 7100 + index + 5 * (role == "worker") if job.fixed_ports else 0
         own = ["--host", node.name, "--listen", f"{node.address}:{port}", "--dir", self.dir, "--http", self.http]
+        own += ["--zone", job.zones[node]] if node in job.zones else []
         self.command = [*node.enter, *job.program(job.level), role, *job.settings, "--parallelism", str(parallelism), "--insecure", *own, *more]
         self.popen, self.holds, self.due, self.may_retire, self.retired, self.was_killed = None, 0, 0, False, False, False
         self.was_terminated = False
@@ -76,11 +77,11 @@ class Cluster:
 
     binaries, consent_id = BINARIES, None
 
-    def __init__(self, folder, layout, program, settings, parallelism, fixed_ports, tell, renames=False, clocks=False):
+    def __init__(self, folder, layout, program, settings, parallelism, fixed_ports, tell, renames=False, clocks=False, zones={}):
         self.folder, self.layout, self.program, self.settings, self.parallelism = folder, layout, program, settings, parallelism
         self.fixed_ports, self.tell, self.lock, self.is_over = fixed_ports, tell, threading.RLock(), False
         self.exits, self.answers, self.failure, self.states, self.level = [], {}, None, [], 1
-        self.renames, self.clocks = renames, clocks
+        self.renames, self.clocks, self.zones = renames, clocks, zones
         self.processes = self.make(parallelism)
         self.urls = [it.http for it in self.coordinators()]
         background(self.supervise)

@@ -20,6 +20,7 @@ from motley import KafkaMotley
 from sieve import KafkaSieve
 from tables import Tables
 from tide import KafkaTide
+from till import KafkaTill
 
 PATIENCE, REFUSALS = 120, ("another copy of job", "the control store has lost")
 
@@ -45,6 +46,7 @@ def draw_settings(draw, options):
     if flags["relays"] == "always" or flags["report-tree"] == "always":
         it["doubled"] = draw.randint(0, it["hosts"] - 1)
     it |= dict(large=draw.choice([0.002, 0.002, 0.03]), switches=draw.random() < 0.4, renames=draw.random() < 0.3, clocks=draw.random() < 0.25, stretch=1, python=False, stripes=1)
+    it |= dict(dense=False, zones=False)
     flags |= {"cut-interval": "5s"} if draw.random() < 0.12 else {}
     fix_settings(it, flags, options)
     return it, flags
@@ -54,7 +56,8 @@ def fix_settings(it, flags, options):
     for name, value in (setting.split("=") for setting in options.set):
         (it if name in it else flags)[name] = value.split(",") if name == "groups" else json.loads(value) if name in it and name not in ("sink", "job") else value
     it["job"] = "loom" if it["python"] and it["job"] == "tide" else it["job"]
-    it["aborts"] &= it["job"] != "sieve"
+    it["aborts"] &= it["job"] not in ("sieve", "till")
+    it["dense"] &= it["job"] == "tide"
     it["tables"] &= it["job"] == "loom" and not options.launcher and not it["python"]
 
 
@@ -78,13 +81,14 @@ class Round:
         self.shown, self.healed_at, self.oracle.calls = [], None, []
         arguments = ["--oracle", f"{HUB}:7000", "--ballast-words", str(it["ballast"])] + ["--tables"] * it["tables"]
         arguments += ["--stripes", str(it["stripes"])] * (it["stripes"] > 1)
-        program = lambda level: [BINARIES / it["job"], "--prefix", self.prefix, *(arguments if it["job"] == "loom" else ["--level", str(level)])]
+        program = lambda level: [BINARIES / it["job"], "--prefix", self.prefix, *(arguments if it["job"] == "loom" else ["--level", str(level)] + ["--dense"] * it["dense"])]
         if it["python"]:
             program = lambda _: [*PYTHON_LOOM, "--prefix", self.prefix, "--oracle", f"{HUB}:7000"]
         if it["python"] and it["job"] != "loom":
             program = lambda _: [PYTHON_LOOM[0], HERE / f"{it['job']}_job.py", "--prefix", self.prefix]
         self.tables, self.lost, self.lasting, self.kinds, self.waits = None, [], ExitStack(), Counter(), []
         self.begin(it, flags, program, *surroundings)
+        self.load.is_dense = it["dense"]
         if it["job"] == "loom":
             background(self.ask_for_state)
 
@@ -101,7 +105,7 @@ class Round:
         layout += [(node, "coordinator", 0) for node in seats]
         self.nodes = list(dict.fromkeys(self.hosts + seats))
         self.disks = {node: Disk(self.folder / node.name) for node in self.nodes}
-        clients = {"loom": KafkaLoad, "tide": KafkaTide, "motley": KafkaMotley, "sieve": KafkaSieve}[it["job"]]
+        clients = {"loom": KafkaLoad, "tide": KafkaTide, "motley": KafkaMotley, "sieve": KafkaSieve, "till": KafkaTill}[it["job"]]
         for stream, settings in clients.TOPICS.items():
             stores.make_topics([self.prefix + stream], it["outputs"] or 3 if stream in clients.OUTPUTS else it["partitions"], settings)
         stores.make_topics([self.prefix + side for side in clients.INPUTS + clients.TABLES], it["partitions"])
@@ -112,7 +116,8 @@ class Round:
         words += ["--kafka-option", f"replication.factor={min(3, len(stores.brokers))}", "--kafka-option", f"sink={it['sink']}"]
         isolation = "read_committed" if it["sink"] == "transactional" or it["switches"] else "read_uncommitted"
         self.load = clients(stores.kafka, self.prefix, isolation, it["aborts"], self.seed, it["rate"], it["partitions"], it["large"])
-        self.job = Cluster(self.folder, layout, program, words, it["parallelism"], it["fixed_ports"], self.tell, it["renames"], it["clocks"])
+        zones = {node: f"zone-{index % 3}" for index, node in enumerate(self.nodes) if it["zones"]}
+        self.job = Cluster(self.folder, layout, program, words, it["parallelism"], it["fixed_ports"], self.tell, it["renames"], it["clocks"], zones)
 
     def tell(self, words):
         print(time.strftime("%T") + f".{time.time() % 1 * 1000 // 1:03.0f} {words}", file=self.diary)

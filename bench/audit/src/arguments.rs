@@ -1,4 +1,4 @@
-//! The arguments that Tide and Motley share.
+//! The arguments that the jobs in `bin/` share.
 
 use tarn::Job;
 
