@@ -63,6 +63,14 @@ pub(crate) async fn run_on<T: Send + 'static>(runtime: &Handle, work: impl Futur
     outcome.await.expect("a background task that fails ends the process")
 }
 
+/// Starts blocking `work` on a runtime of low priority, without waiting for any of its threads.
+///
+/// `spawn_blocking` holds a lock while it starts or wakes a thread. On a busy machine, a thread of low priority that loses its
+/// core then keeps that lock for long enough to have a worker evicted. So the event loop leaves the call to the runtime.
+pub(crate) fn hand_off(runtime: &Handle, work: impl FnOnce() + Send + 'static) {
+    runtime.spawn(async { drop(tokio::task::spawn_blocking(work)) });
+}
+
 /// Whoever waits for work that has panicked would otherwise wait for ever, in a process that looks healthy.
 pub(crate) fn dying_on_panic(work: impl Future<Output = ()>) -> impl Future<Output = ()> {
     AssertUnwindSafe(work).catch_unwind().map(|outcome| outcome.unwrap_or_else(|_| die("a background task panicked")))
@@ -116,4 +124,24 @@ pub(crate) fn die(reason: impl Display) -> ! {
 pub(crate) fn exit(reason: &str) -> ! {
     tracing::info!("exiting: {reason}");
     signal_hook::low_level::exit(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Tokio names a new thread while it holds the lock of its pool.
+    #[test]
+    fn whoever_hands_work_off_does_not_take_the_lock_of_the_pool() {
+        let ((named, namers), (done, is_done)) = (mpsc::channel(), mpsc::channel());
+        let name = move || {
+            named.send(std::thread::current().id()).unwrap();
+            "low".to_owned()
+        };
+        let runtime = Builder::new_multi_thread().worker_threads(1).thread_name_fn(name).build().unwrap();
+        assert_eq!(namers.recv().unwrap(), std::thread::current().id());
+        hand_off(runtime.handle(), move || done.send(()).unwrap());
+        is_done.recv().unwrap();
+        assert_ne!(namers.recv().unwrap(), std::thread::current().id());
+    }
 }

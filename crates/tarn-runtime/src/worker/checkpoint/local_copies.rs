@@ -178,13 +178,13 @@ impl LocalCopies {
             let unneeded = Vec::from_iter(self.kept.lock().extract_if(.., |id, _| !is_needed(id)).map(|(_, it)| it.0));
             self.has_news.fetch_or(!unneeded.is_empty(), Relaxed);
             let local = self.clone();
-            bulk.spawn_blocking(move || local.tidy(unneeded));
+            threads::hand_off(bulk, move || local.tidy(unneeded));
         }
         if record.has_cut()
             && let Some(last) = self.checked_at.lock().take()
         {
             let (local, slack) = (self.clone(), pool.slack().clone());
-            bulk.spawn_blocking(move || slack.run(Chore::Compaction, || local.check_in_use(last)));
+            threads::hand_off(bulk, move || slack.run(Chore::Compaction, || local.check_in_use(last)));
         }
     }
 
