@@ -96,7 +96,9 @@ class KafkaTill(KafkaLoad):
             connection.request("POST", f"/serve/{self.prefix}till", text.encode(), headers)
             response = connection.getresponse()
             body = response.read()
-            outcome = response.getheader("Tarn-Fallback", "answered" if response.status == 200 else str(response.status))
+            outcome = response.getheader(
+                "Tarn-Fallback", "answered" if response.status == 200 else str(response.status)
+            )
         except AWAY:
             connection.close()
             outcome, body = "broken", b""
@@ -157,7 +159,9 @@ class KafkaTill(KafkaLoad):
                 "a repeated letter": (calls, scored, failed + failed[-1:]),
             }
             self.spoiled = len(spoiled)
-            yield from (f"checker: it misses {name}" for name, it in spoiled.items() if not any(compare(self.sales, *it)))
+            yield from (
+                f"checker: it misses {name}" for name, it in spoiled.items() if not any(compare(self.sales, *it))
+            )
 
     def close(self) -> None:
         super().close()
