@@ -22,7 +22,7 @@ pub fn append(packed: &mut Vec<u8>, message: Message<'_>) {
     let is_plain = !is_tombstone && headers.encoded().is_empty() && timestamp_ms.is_none();
     packed.extend_from_slice(&key.map_or(NULL, |key| key.len() as u32).to_le_bytes());
     packed.extend_from_slice(&(if is_plain { value.len() as u32 } else { EXTENDED }).to_le_bytes());
-    packed.extend_from_slice(key.unwrap_or_default());
+    append_any(packed, key.unwrap_or_default());
     if is_plain {
         return packed.extend_from_slice(value);
     }
@@ -30,7 +30,15 @@ pub fn append(packed: &mut Vec<u8>, message: Message<'_>) {
     packed.extend_from_slice(&message.nullable_value().map_or(NULL, |value| value.len() as u32).to_le_bytes());
     packed.extend_from_slice(&(headers.encoded().len() as u32).to_le_bytes());
     packed.extend_from_slice(message.nullable_value().unwrap_or_default());
-    packed.extend_from_slice(headers.encoded());
+    append_any(packed, headers.encoded());
+}
+
+/// The C library copies even no bytes with a masked load, which is slow from an empty slice's dangling pointer.
+#[inline]
+fn append_any(packed: &mut Vec<u8>, bytes: &[u8]) {
+    if !bytes.is_empty() {
+        packed.extend_from_slice(bytes);
+    }
 }
 
 /// Takes the first message off `packed`. Gives `None`, and leaves `packed` alone, if no whole one is there.

@@ -3,7 +3,7 @@
 pub(crate) use tarn_protocol::varint::{put as put_number, take as take_number};
 
 /// Appends `field` after its length.
-#[inline]
+#[inline(always)]
 pub(crate) fn put_field(field: &[u8], bytes: &mut Vec<u8>) {
     put_number(field.len() as u64, bytes);
     append(field, bytes);

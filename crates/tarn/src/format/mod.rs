@@ -115,7 +115,7 @@ impl Draft {
     pub fn set_key(&mut self, key: Option<&[u8]>) {
         self.has_key = key.is_some();
         self.key.clear();
-        self.key.extend_from_slice(key.unwrap_or_default());
+        crate::encoding::append(key.unwrap_or_default(), &mut self.key);
     }
 
     /// The value, to append to.

@@ -86,7 +86,7 @@ impl BatchBuilder {
         put_varint(bytes, timestamp_delta);
         put_varint(bytes, offset_delta);
         put_varint(bytes, key_length);
-        bytes.extend_from_slice(key);
+        message.key.into_iter().for_each(|key| bytes.extend_from_slice(key));
         put_varint(bytes, value_length);
         bytes.extend_from_slice(value);
         self.last = LastRecord { length_at, fields_at, header_count_at: bytes.len(), header_count };

@@ -415,7 +415,10 @@ impl Source {
     }
 
     fn fetched_messages(&self, reads: &[Read]) -> Vec<Fetched<'_>> {
-        let mut messages = Vec::new();
+        // A compacted topic has far more offsets than messages.
+        const RESERVED_MAX: u64 = 8192;
+        let mut messages =
+            Vec::with_capacity(reads.iter().map(|read| read.length).sum::<u64>().min(RESERVED_MAX) as usize);
         for read in reads {
             let within =
                 self.partitions[&read.partition].unread().take_while(|(at, ..)| *at < read.start + read.length);
