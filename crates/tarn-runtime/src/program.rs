@@ -3,6 +3,10 @@
 //! A task advances in steps. Everything that a step may depend on is in its [`StepInput`] or its [`State`], so the
 //! same call serves a live step and its replay, and the stages cannot tell which it is.
 
+mod stages;
+
+pub use stages::{Asking, Framing, Inheriting, Restoring, Stages, Timekeeping};
+
 pub use crate::forebears::Forebear;
 use crate::query::{LocateError, Located, Query, RowReader, Shown};
 use crate::shape::{Shape, unconfirmed};
@@ -17,7 +21,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tarn_connectors::{Limits, Message, StartingOffsets, StreamId, Table, TokenProvider};
-use tarn_protocol::{Topology, Vertex, VertexId, Watermark, Watermarks};
+use tarn_protocol::{Topology, Vertex, VertexId, Watermark};
 use tarn_state::State;
 
 /// A job, ready to run.
@@ -61,7 +65,7 @@ pub trait Program: Send + Sync {
     /// Finds a stage that has keyed state, and reads one of its keys from JSON.
     fn locate(&self, stage: &str, key: &serde_json::value::RawValue) -> Result<Located, LocateError>;
 
-    /// Shows what a stage keeps for a key. `memo` is what [`Stages::cut`] gave when the rows were as they are.
+    /// Shows what a stage keeps for a key. `memo` is what [`Restoring::cut`] gave when the rows were as they are.
     fn show(&self, query: &Query, memo: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure>;
 
     /// Called once when a worker starts, inside the Tokio runtime, so that service clients can connect early.
@@ -249,7 +253,7 @@ pub struct TaskSetting {
     pub index: u32,
     /// Where lookups run.
     pub runtime: tokio::runtime::Handle,
-    /// Call this, from any thread, when [`Stages::has_answers`] becomes true, or a registry has answered. It is cheap.
+    /// Call this, from any thread, when [`Asking::has_answers`] becomes true, or a registry has answered. It is cheap.
     pub wake: Arc<dyn Fn() + Send + Sync>,
 }
 
@@ -271,132 +275,13 @@ pub trait BroadcastCache: Any {
     fn into_garbage(self: Box<Self>) -> Box<dyn Iterator<Item = ()>>;
 }
 
-/// One primary's user code, with its timers and its unanswered lookups. It stays on the thread that made it.
-///
-/// The runtime calls `restore`, then `load_slice` until all is loaded, then `run` for each step of the inherited log, then
-/// `go_live`, and from then on `run` and `cut` as it pleases. After an error it calls nothing more.
-pub trait Stages {
-    /// Picks up from a cut: `memo` is what [`cut`](Stages::cut) gave, or empty when the job is new.
-    fn restore(&mut self, memo: &[u8], state: &mut State) -> Result<(), Failure>;
-
-    /// Decodes a little more of what its stages keep in memory, so that the worker can attend to its peers in between.
-    /// Returns whether all is loaded. A task that was restored from nothing has nothing to load.
-    fn load_slice(&mut self, state: &mut State) -> Result<bool, Failure>;
-
-    /// Straight after `restore`: takes over a mirror that has followed to the same cut, and then has nothing to load.
-    fn use_mirror(&mut self, mirror: Box<dyn BroadcastCache>);
-
-    /// Gives up what it keeps decoded, if anything. It is the last call.
-    fn take_mirror(&mut self) -> Option<Box<dyn BroadcastCache>>;
-
-    /// Whether it can [`adopt`](Stages::adopt) the state of a stopped job's task that left this memo.
-    fn can_adopt(&self, former: &Plan, memo: &[u8]) -> bool;
-
-    /// In place of `restore`: makes the state of the task that it replaces its own. That reads and writes next to no rows,
-    /// unless the vertex `is_rescaled`. Then it removes the keys that now belong to other tasks.
-    fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure>;
-
-    /// Adds to `state` its share of what one task of a stopped job left. The runtime calls it off the worker's loop, on
-    /// stages that have adopted a state or been restored from nothing, and keeps of those only what their next cut gives.
-    fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure>;
-
-    /// Shows `put` each row of one task of a stopped job that other tasks of this vertex would inherit, until it answers
-    /// false. A row comes with the index of its heir, or with none if all need it.
-    fn deal(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure>;
-
-    /// As [`inherit`](Stages::inherit), from rows that another task has [dealt](Stages::deal). Each of `sections` is some
-    /// rows, after whether they are for all. Those are put in the legacy's state, which starts empty.
-    fn inherit_dealt(
-        &mut self,
-        legacy: Legacy<'_>,
-        sections: &mut dyn Iterator<Item = (bool, bytes::Bytes)>,
-        state: &mut State,
-    ) -> Result<(), Failure>;
-
-    /// Whether any record waits for the answer to a lookup.
-    fn awaits_answers(&self) -> bool;
-
-    /// The clock of the step that made the earliest of the calls that are unanswered.
-    fn earliest_call_us(&self) -> Option<u64>;
-
-    /// Whether it, or any task after it, goes by event time. The answer never changes.
-    fn event_time(&self) -> Option<EventTime>;
-
-    /// The watermark of its output as of its last step, or `None` if no later task ever waits for one.
-    fn watermark(&self) -> Option<Watermark>;
-
-    /// How far its stages have come in event time, for the status. It is empty if they do not go by event time.
-    fn event_progress(&self) -> EventProgress;
-
-    /// For a source, the partitions that have had no message since they were [idle](Share::is_idle).
-    fn dormant_partitions(&self) -> BTreeSet<u32>;
-
-    /// Replay is over: start the lookups that are still unanswered. Until now no service may be called.
-    /// `now_us` is what a step's clock would read.
-    fn go_live(&mut self, now_us: u64);
-
-    /// Whether it can take a live step at all. False while a sink waits for a schema registry.
-    fn can_step(&self) -> bool;
-
-    /// Why it cannot, if that is because the registry refuses a sink's schema.
-    fn refusal(&self) -> Option<String>;
-
-    /// Whether it is a source whose live steps may take only the messages that it [can decode](Stages::can_decode).
-    fn screens_messages(&self) -> bool;
-
-    /// Whether its format has what it needs in order to decode or reject a message. If not, it starts to fetch that, and
-    /// the message's partition must wait. Call it before `take_answers`, which gives the step what has been fetched.
-    fn can_decode(&mut self, message: Message<'_>) -> bool;
-
-    /// Whether it can take more records. False while too many wait for lookups, which pushes back.
-    fn has_room(&self) -> bool;
-
-    /// For a source that [goes by event time](Stages::event_time): what it may read, given every vertex's watermark. The
-    /// answer only guides decisions, so a replay does not ask.
-    fn pace(&mut self, all: &Watermarks) -> Pace;
-
-    /// The memory that its timers take, beside their rows in state.
-    fn timer_bytes(&self) -> usize;
-
-    /// The earliest clock reading at which a step would fire a timer.
-    fn next_timer_us(&self) -> Option<u64>;
-
-    /// No timer may fire until [`Watermarks::loaded`] has reached this, since what it has inherited must wait for a table
-    /// as its sources do. It is 0 from the first step that may fire any.
-    fn awaited_turn(&self) -> u8;
-
-    /// Whether some lookup has been answered, or has timed out, since the last `take_answers`.
-    fn has_answers(&self) -> bool;
-
-    /// Those answers, compactly encoded for the decision log; empty if there are none. The next step is given them.
-    fn take_answers(&mut self) -> Vec<u8>;
-
-    /// The keys of the rows that a step would probably resolve for this frame of [`StepInput::frames`]. Those that
-    /// are not in the frame itself are kept in `made`, which starts empty.
-    fn keys_of<'a>(&self, from: VertexId, frame: &'a [u8], made: &'a mut Vec<Vec<u8>>) -> Vec<&'a [u8]>;
-
-    /// The frame with its records in the order in which a step processes them, unless they are so already.
-    fn sorted(&self, from: VertexId, frame: &[u8]) -> Option<Vec<u8>>;
-
-    /// The length of the fewest whole records, at the start of what is left of a [sorted](Stages::sorted) frame, that
-    /// have `least_bytes`. Those records are a frame too, and so is the rest.
-    fn part_bytes(&self, from: VertexId, rest: &[u8], least_bytes: usize) -> usize;
-
-    /// Takes one step. Given the same state and input, it must write the same bytes to `output`.
-    fn run(&mut self, input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure>;
-
-    /// Rule 5: puts into `state` whatever belongs there and is not yet, and returns the rest of what it would need in
-    /// order to go on from here. That memo is sent whole at every cut, so it should hold only what is in flight.
-    fn cut(&mut self, state: &mut State) -> Result<Vec<u8>, Failure>;
-}
-
 /// One task of a stopped job, as it was at the stopping point.
 pub struct Legacy<'a> {
     /// That job's version.
     pub version: u32,
     /// What [`Program::heirs`] gave.
     pub heirs: &'a BTreeSet<String>,
-    /// What the task's last [`cut`](Stages::cut) gave.
+    /// What the task's last [`cut`](Restoring::cut) gave.
     pub memo: &'a [u8],
     /// Its rows.
     pub state: &'a mut State,
@@ -466,14 +351,14 @@ pub struct StepInput<'a> {
     /// A key for random bytes that nobody may guess. It is the same throughout an incarnation's own steps, so what is
     /// made from it must also depend on random words.
     pub secret: [u8; 32],
-    /// What [`Stages::take_answers`] gave.
+    /// What [`Asking::take_answers`] gave.
     pub answers: &'a [u8],
     /// For a source, tells its present place in its stream from any that it has given up, which had the same offsets.
     pub origin: u64,
     /// For a source, the messages to process, in order.
     pub messages: &'a [Fetched<'a>],
     /// For any other task, the frames to process, in order, each with the vertex that sent it. A frame is what
-    /// one step of one upstream task put in its channel to this task, or a [part](Stages::part_bytes) of that.
+    /// one step of one upstream task put in its channel to this task, or a [part](Framing::part_bytes) of that.
     pub frames: &'a [(VertexId, &'a [u8])],
     /// For a source that goes by event time: all its partitions, when they are first known and whenever they change.
     pub shares: Option<&'a [Share]>,

@@ -21,7 +21,7 @@ pub(crate) struct Roles {
     /// If it is a [`Receiver`].
     pub inflow: Option<Box<dyn Inflow>>,
     pub reading: Option<Shared<dyn Reading>>,
-    pub asking: Option<Shared<dyn Asking>>,
+    pub asking: Option<Shared<dyn Calling>>,
 }
 
 impl<O: Operator + 'static> From<O> for Roles {
@@ -45,7 +45,7 @@ impl Roles {
         Roles { reading: Some(shared.clone()), ..Roles::plain(shared) }
     }
 
-    pub fn lookup<T: Data>(input: Reader<T>, operator: impl Operator + Receiver<T> + Asking + 'static) -> Roles {
+    pub fn lookup<T: Data>(input: Reader<T>, operator: impl Operator + Receiver<T> + Calling + 'static) -> Roles {
         let shared = Rc::new(RefCell::new(operator));
         Roles { inflow: Some(inflow(input, shared.clone())), asking: Some(shared.clone()), ..Roles::plain(shared) }
     }
@@ -62,7 +62,7 @@ pub(crate) trait Reading {
 }
 
 /// A lookup's dealings with its service.
-pub(crate) trait Asking {
+pub(crate) trait Calling {
     fn go_live(&mut self, now_us: u64);
 
     fn has_room(&self) -> bool;

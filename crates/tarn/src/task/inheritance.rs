@@ -13,7 +13,7 @@ use bytes::Bytes;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_connectors::partition_of;
-use tarn_runtime::program::{Failure, Legacy, Plan, Stages};
+use tarn_runtime::program::{Failure, Inheriting, Legacy, Plan};
 use tarn_state::{Row, State};
 
 /// The new state gets to flush and evict after this many rows.
@@ -61,15 +61,42 @@ impl<'a> Filling<'a> {
     }
 }
 
+impl Inheriting for Task {
+    fn can_adopt(&self, former: &Plan, memo: &[u8]) -> bool {
+        self.may_adopt(former, memo)
+    }
+
+    fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
+        self.in_interpreter(Occasion::Upgrade, |task| task.adopt_state(legacy, is_rescaled))
+    }
+
+    fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
+        self.in_interpreter(Occasion::Upgrade, |task| task.take_share(legacy, state))
+    }
+
+    fn deal(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure> {
+        self.deal_rows(legacy, put)
+    }
+
+    fn inherit_dealt(
+        &mut self,
+        legacy: Legacy<'_>,
+        sections: &mut dyn Iterator<Item = (bool, bytes::Bytes)>,
+        state: &mut State,
+    ) -> Result<(), Failure> {
+        self.take_dealt(legacy, sections, state)
+    }
+}
+
 impl Task {
     /// Whether it can do without rewriting every row.
-    pub(super) fn may_adopt(&self, former: &Plan, memo: &[u8]) -> bool {
+    fn may_adopt(&self, former: &Plan, memo: &[u8]) -> bool {
         // Each stage needs one more slot at most, and so do the schemas.
         let has_room = |memo: Memo| memo.slots.has_room_for(self.stage_count + 1);
         !self.succession.rewrites_state_of(former) && postcard::from_bytes(memo).is_ok_and(has_room)
     }
 
-    pub(super) fn adopt_state(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
+    fn adopt_state(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
         let Legacy { version, heirs: names, memo, state } = legacy;
         let Memo { mut slots, parts, keeps_lineage: had_lineage, portion: former_portion, awaited_turn, .. } =
             self.open_memo(memo, version, names)?;
@@ -106,7 +133,7 @@ impl Task {
         heirs.check_values(&self.succession, version, state)
     }
 
-    pub(super) fn take_share(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
+    fn take_share(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
         let Legacy { version, heirs: names, memo, state: left } = legacy;
         let Memo { slots, parts, keeps_lineage: had_lineage, portion: former_portion, awaited_turn, .. } =
             self.open_memo(memo, version, names)?;
@@ -149,11 +176,7 @@ impl Task {
         })
     }
 
-    pub(super) fn deal_rows(
-        &self,
-        legacy: Legacy<'_>,
-        put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool,
-    ) -> Result<(), Failure> {
+    fn deal_rows(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure> {
         let (heirs, mut row) =
             (Heirs::of(self, legacy.heirs, &self.slots_in(legacy.memo)?, legacy.version), Vec::new());
         legacy.state.scan_while(|key, slot, value| {
@@ -169,7 +192,7 @@ impl Task {
         })
     }
 
-    pub(super) fn take_dealt(
+    fn take_dealt(
         &mut self,
         legacy: Legacy<'_>,
         sections: &mut dyn Iterator<Item = (bool, Bytes)>,

@@ -1,11 +1,13 @@
 //! One primary's operators, as the runtime sees them.
 
+mod asking;
 mod inheritance;
 mod mirror;
 mod rounds;
 mod slots;
 #[cfg(test)]
 mod tests;
+mod timekeeping;
 #[cfg(test)]
 pub(crate) mod workbench;
 
@@ -21,7 +23,7 @@ use crate::interpreter::{Interpreter, Occasion, within};
 use crate::lineage::Lineage;
 use crate::loading::LoadedBefore;
 use crate::message_keys::MessageKeys;
-use crate::operators::roles::{Asking, Reading, Roles, Shared};
+use crate::operators::roles::{Calling, Reading, Roles, Shared};
 use crate::operators::shuffle::Entry;
 use crate::operators::{Operator, Portion, Restore};
 use crate::rows::{Rows, Watch};
@@ -32,15 +34,14 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::SeedableRng;
 use rounds::Circuit;
 use serde::{Deserialize, Serialize};
-use std::cell::{Ref, RefCell, RefMut};
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::{OnceCell, Ref, RefCell, RefMut};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::StreamId;
-use tarn_protocol::{VertexId, Watermark, Watermarks};
+use tarn_protocol::{VertexId, Watermark};
 use tarn_runtime::program::{
-    BroadcastCache, EventProgress, EventTime, Failure, Legacy, Pace, Plan, Program, StageMarker, Stages, StepInput,
-    StepOutput,
+    BroadcastCache, EventTime, Failure, Framing, Program, Restoring, StageMarker, Stages, StepInput, StepOutput,
 };
 use tarn_state::State;
 
@@ -52,7 +53,7 @@ pub(crate) struct Task {
     entry: Option<Shared<Entry>>,
     source: Option<Shared<dyn Reading>>,
     /// Each with its place among the members.
-    lookups: Vec<(usize, Shared<dyn Asking>)>,
+    lookups: Vec<(usize, Shared<dyn Calling>)>,
     /// How much of each stage's witness a step gives.
     witness_bytes: usize,
     slots: Slots,
@@ -65,8 +66,10 @@ pub(crate) struct Task {
     portion: Portion,
     succession: Succession,
     loading: LoadedBefore,
-    /// After a reshaping, see [`Stages::awaited_turn`].
+    /// After a reshaping, see [`awaited_turn`](tarn_runtime::program::Timekeeping::awaited_turn).
     awaited_turn: u8,
+    /// Until anything may have changed a timer. The runtime asks for it several times in each of its rounds.
+    next_timer_us: OnceCell<Option<u64>>,
     keeps_lineage: bool,
     dead_letters: Option<StreamId>,
     event_time: Option<EventTime>,
@@ -157,6 +160,7 @@ impl Task {
             succession: graph.succession.clone(),
             loading: graph.loaded_before(wiring.setting.vertex),
             awaited_turn: 0,
+            next_timer_us: OnceCell::new(),
             keeps_lineage: wiring.keeps_lineage(),
             dead_letters: graph.dead_letter_id(),
             event_time: wiring
@@ -174,7 +178,7 @@ impl Task {
         self.members.iter().map(|member| member.operator.borrow())
     }
 
-    fn lookups(&self) -> impl Iterator<Item = RefMut<'_, dyn Asking + 'static>> {
+    fn lookups(&self) -> impl Iterator<Item = RefMut<'_, dyn Calling + 'static>> {
         self.lookups.iter().map(|(_, lookup)| lookup.borrow_mut())
     }
 
@@ -210,171 +214,6 @@ impl Member {
 }
 
 impl Stages for Task {
-    fn restore(&mut self, memo: &[u8], state: &mut State) -> Result<(), Failure> {
-        let Memo { mut slots, mut parts, late_records, awaited_turn, .. } = match memo {
-            [] => Memo::default(),
-            _ => blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))?,
-        };
-        let succession = &self.succession;
-        for (stage, mut operator) in Member::stages(&mut self.members) {
-            let memo = parts.remove(stage).unwrap_or_default();
-            blame(stage, || operator.restore(Restore { stage, memo: &memo, slots: &mut slots, succession }))?;
-        }
-        self.with_schemas(|schemas| schemas.restore(&mut slots, state))?;
-        (self.slots, self.awaited_turn) = (slots, awaited_turn);
-        for member in self.members.iter_mut().filter(|member| member.is_stage()) {
-            member.late_records = late_records.get(member.label.stage()).copied().unwrap_or(0);
-        }
-        let Some((stage, _)) = parts.pop_first() else { return Ok(()) };
-        let reason = "it has timers or lookups outstanding, but is no longer in the job; put it back".to_owned();
-        Err(Failure::Stage { stage, reason })
-    }
-
-    fn load_slice(&mut self, state: &mut State) -> Result<bool, Failure> {
-        for (stage, mut operator) in Member::stages(&mut self.members) {
-            if !blame(stage, || operator.load_slice(state))? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    fn use_mirror(&mut self, mirror: Box<dyn BroadcastCache>) {
-        let mut replicas = Replicas::of(mirror);
-        for (stage, mut operator) in Member::stages(&mut self.members) {
-            replicas.remove(stage).into_iter().for_each(|replica| operator.use_replica(replica));
-        }
-    }
-
-    fn take_mirror(&mut self) -> Option<Box<dyn BroadcastCache>> {
-        let stages = Member::stages(&mut self.members);
-        Replicas::mirror_of(
-            stages.filter_map(|(stage, mut operator)| Some((stage.to_owned(), operator.take_replica()?))),
-        )
-    }
-
-    fn can_adopt(&self, former: &Plan, memo: &[u8]) -> bool {
-        self.may_adopt(former, memo)
-    }
-
-    fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
-        self.in_interpreter(Occasion::Upgrade, |task| task.adopt_state(legacy, is_rescaled))
-    }
-
-    fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
-        self.in_interpreter(Occasion::Upgrade, |task| task.take_share(legacy, state))
-    }
-
-    fn deal(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure> {
-        self.deal_rows(legacy, put)
-    }
-
-    fn inherit_dealt(
-        &mut self,
-        legacy: Legacy<'_>,
-        sections: &mut dyn Iterator<Item = (bool, bytes::Bytes)>,
-        state: &mut State,
-    ) -> Result<(), Failure> {
-        self.take_dealt(legacy, sections, state)
-    }
-
-    fn awaits_answers(&self) -> bool {
-        self.lookups().any(|lookup| lookup.awaits_answers())
-    }
-
-    fn earliest_call_us(&self) -> Option<u64> {
-        self.lookups().filter_map(|lookup| lookup.earliest_call_us()).min()
-    }
-
-    fn event_time(&self) -> Option<EventTime> {
-        self.event_time
-    }
-
-    fn watermark(&self) -> Option<Watermark> {
-        self.watermark
-    }
-
-    fn event_progress(&self) -> EventProgress {
-        let stages = self.members.iter().filter(|member| member.is_stage() && self.event_time.is_some());
-        EventProgress {
-            stages: stages.map(|member| (member.watermark, member.late_records)).collect(),
-            partitions: self.source.as_ref().map(|source| source.borrow().partition_watermarks()).unwrap_or_default(),
-        }
-    }
-
-    fn dormant_partitions(&self) -> BTreeSet<u32> {
-        self.source.as_ref().map(|source| source.borrow().dormant_partitions()).unwrap_or_default()
-    }
-
-    fn go_live(&mut self, now_us: u64) {
-        self.lookups().for_each(|mut lookup| lookup.go_live(now_us));
-        self.schemas.iter_mut().for_each(Schemas::go_live);
-    }
-
-    fn can_step(&self) -> bool {
-        self.schemas.as_ref().is_none_or(Schemas::can_step)
-    }
-
-    fn refusal(&self) -> Option<String> {
-        self.schemas.as_ref()?.refusal()
-    }
-
-    fn screens_messages(&self) -> bool {
-        self.schemas.as_ref().is_some_and(Schemas::screens_messages)
-    }
-
-    fn can_decode(&mut self, message: tarn_connectors::Message<'_>) -> bool {
-        self.schemas.as_mut().is_none_or(|schemas| schemas.can_decode(message))
-    }
-
-    fn has_room(&self) -> bool {
-        self.lookups().all(|lookup| lookup.has_room())
-    }
-
-    fn pace(&mut self, all: &Watermarks) -> Pace {
-        self.source.as_ref().map(|source| source.borrow_mut().pace(all)).unwrap_or_default()
-    }
-
-    fn timer_bytes(&self) -> usize {
-        self.operators().map(|operator| operator.timer_bytes()).sum()
-    }
-
-    fn next_timer_us(&self) -> Option<u64> {
-        self.operators().filter_map(|operator| operator.next_timer_us()).min()
-    }
-
-    fn awaited_turn(&self) -> u8 {
-        self.awaited_turn
-    }
-
-    fn has_answers(&self) -> bool {
-        self.lookups().any(|lookup| lookup.has_answers())
-    }
-
-    fn take_answers(&mut self) -> Vec<u8> {
-        let mut answers = Vec::new();
-        if self.has_answers() || self.schemas.as_ref().is_some_and(Schemas::has_answers) {
-            self.schemas.iter_mut().for_each(|schemas| schemas.take_answers(&mut answers));
-            self.lookups().for_each(|mut lookup| lookup.take_answers(&mut answers));
-        }
-        answers
-    }
-
-    fn keys_of<'a>(&self, from: VertexId, frame: &'a [u8], made: &'a mut Vec<Vec<u8>>) -> Vec<&'a [u8]> {
-        let mut keys = self.entry.as_ref().map_or(Vec::new(), |entry| entry.borrow().keys_of(from, frame));
-        self.operators().for_each(|operator| operator.guess_rows(&keys, made));
-        keys.extend(made.iter().map(Vec::as_slice));
-        keys
-    }
-
-    fn sorted(&self, from: VertexId, frame: &[u8]) -> Option<Vec<u8>> {
-        self.entry.as_ref()?.borrow().sorted(from, frame)
-    }
-
-    fn part_bytes(&self, from: VertexId, rest: &[u8], least_bytes: usize) -> usize {
-        self.entry.as_ref().map_or(rest.len(), |entry| entry.borrow().part_bytes(from, rest, least_bytes))
-    }
-
     fn run(&mut self, mut input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure> {
         if self.interpreter.is_some() {
             let occasion = Occasion::Step { clock_us: input.clock_us, secret: input.secret };
@@ -384,6 +223,7 @@ impl Stages for Task {
         if input.timers_max != Some(0) {
             self.awaited_turn = 0;
         }
+        self.next_timer_us.take();
         self.keys.clear();
         output.witnesses.clear();
         output.kept.clear();
@@ -436,8 +276,55 @@ impl Stages for Task {
         output.witnesses.resize(output.witnesses.len().max(self.stage_count), 0);
         Ok(())
     }
+}
+
+impl Restoring for Task {
+    fn restore(&mut self, memo: &[u8], state: &mut State) -> Result<(), Failure> {
+        let Memo { mut slots, mut parts, late_records, awaited_turn, .. } = match memo {
+            [] => Memo::default(),
+            _ => blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))?,
+        };
+        let succession = &self.succession;
+        for (stage, mut operator) in Member::stages(&mut self.members) {
+            let memo = parts.remove(stage).unwrap_or_default();
+            blame(stage, || operator.restore(Restore { stage, memo: &memo, slots: &mut slots, succession }))?;
+        }
+        self.with_schemas(|schemas| schemas.restore(&mut slots, state))?;
+        (self.slots, self.awaited_turn) = (slots, awaited_turn);
+        for member in self.members.iter_mut().filter(|member| member.is_stage()) {
+            member.late_records = late_records.get(member.label.stage()).copied().unwrap_or(0);
+        }
+        let Some((stage, _)) = parts.pop_first() else { return Ok(()) };
+        let reason = "it has timers or lookups outstanding, but is no longer in the job; put it back".to_owned();
+        Err(Failure::Stage { stage, reason })
+    }
+
+    fn load_slice(&mut self, state: &mut State) -> Result<bool, Failure> {
+        self.next_timer_us.take();
+        for (stage, mut operator) in Member::stages(&mut self.members) {
+            if !blame(stage, || operator.load_slice(state))? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn use_mirror(&mut self, mirror: Box<dyn BroadcastCache>) {
+        let mut replicas = Replicas::of(mirror);
+        for (stage, mut operator) in Member::stages(&mut self.members) {
+            replicas.remove(stage).into_iter().for_each(|replica| operator.use_replica(replica));
+        }
+    }
+
+    fn take_mirror(&mut self) -> Option<Box<dyn BroadcastCache>> {
+        let stages = Member::stages(&mut self.members);
+        Replicas::mirror_of(
+            stages.filter_map(|(stage, mut operator)| Some((stage.to_owned(), operator.take_replica()?))),
+        )
+    }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>, Failure> {
+        self.next_timer_us.take();
         self.with_schemas(|schemas| schemas.cut(state))?;
         let mut memo = Memo { slots: self.slots.clone(), keeps_lineage: self.keeps_lineage, ..Memo::default() };
         (memo.portion, memo.awaited_turn) = (self.portion, self.awaited_turn);
@@ -452,6 +339,23 @@ impl Stages for Task {
             }
         }
         blame(self.first_stage(), || Ok(postcard::to_stdvec(&memo)?))
+    }
+}
+
+impl Framing for Task {
+    fn keys_of<'a>(&self, from: VertexId, frame: &'a [u8], made: &'a mut Vec<Vec<u8>>) -> Vec<&'a [u8]> {
+        let mut keys = self.entry.as_ref().map_or(Vec::new(), |entry| entry.borrow().keys_of(from, frame));
+        self.operators().for_each(|operator| operator.guess_rows(&keys, made));
+        keys.extend(made.iter().map(Vec::as_slice));
+        keys
+    }
+
+    fn sorted(&self, from: VertexId, frame: &[u8]) -> Option<Vec<u8>> {
+        self.entry.as_ref()?.borrow().sorted(from, frame)
+    }
+
+    fn part_bytes(&self, from: VertexId, rest: &[u8], least_bytes: usize) -> usize {
+        self.entry.as_ref().map_or(rest.len(), |entry| entry.borrow().part_bytes(from, rest, least_bytes))
     }
 }
 

@@ -136,7 +136,7 @@ pub(crate) struct TaskRunner {
     seed: u64,
     secret: [u8; 32],
     last_step: LastStep,
-    /// See [`Stages::awaited_turn`].
+    /// See [`crate::program::Timekeeping::awaited_turn`].
     awaits_loading: bool,
     has_drawn_seed: bool,
     /// If it goes by event time, what its live steps were last told.
@@ -218,7 +218,7 @@ impl TaskRunner {
         })
     }
 
-    /// See [`Stages::use_mirror`].
+    /// See [`crate::program::Restoring::use_mirror`].
     pub fn use_mirror(&mut self, mirror: Box<dyn BroadcastCache>) {
         self.stages.use_mirror(mirror);
     }
@@ -663,8 +663,16 @@ fn take_frame(buffer: &mut Vec<u8>) -> Bytes {
         buffer.clear();
         return frame;
     }
-    let filled = std::mem::replace(buffer, Vec::with_capacity(next_bytes));
-    if filled.capacity() <= size_bytes + size_bytes / 4 { filled.into() } else { Bytes::copy_from_slice(&filled) }
+    if buffer.capacity() <= size_bytes + size_bytes / 4 {
+        return std::mem::replace(buffer, Vec::with_capacity(next_bytes)).into();
+    }
+    // The next frame may well be larger, and would have to be copied again in order to grow a new buffer.
+    let frame = Bytes::copy_from_slice(buffer);
+    buffer.clear();
+    if buffer.capacity() > 4 * next_bytes {
+        *buffer = Vec::with_capacity(next_bytes);
+    }
+    frame
 }
 
 pub(crate) fn setting_of(process: &Arc<Process>, instance: &Instance, role: Role) -> TaskSetting {

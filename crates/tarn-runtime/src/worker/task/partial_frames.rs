@@ -10,7 +10,7 @@ pub(crate) type Begun = BTreeMap<TaskId, usize>;
 
 pub(crate) struct Parts {
     pub begun: Begun,
-    /// Those frames as [sorted](Stages::sorted), so that it is done once for each.
+    /// Those frames as [sorted](crate::program::Framing::sorted), so that it is done once for each.
     sorted: BTreeMap<TaskId, Bytes>,
 }
 

@@ -1,0 +1,53 @@
+//! A task's lookups and its schema registry, as the runtime sees them.
+
+use super::Task;
+use crate::format::Schemas;
+use tarn_runtime::program::Asking;
+
+impl Asking for Task {
+    fn go_live(&mut self, now_us: u64) {
+        self.lookups().for_each(|mut lookup| lookup.go_live(now_us));
+        self.schemas.iter_mut().for_each(Schemas::go_live);
+    }
+
+    fn has_room(&self) -> bool {
+        self.lookups().all(|lookup| lookup.has_room())
+    }
+
+    fn awaits_answers(&self) -> bool {
+        self.lookups().any(|lookup| lookup.awaits_answers())
+    }
+
+    fn earliest_call_us(&self) -> Option<u64> {
+        self.lookups().filter_map(|lookup| lookup.earliest_call_us()).min()
+    }
+
+    fn has_answers(&self) -> bool {
+        self.lookups().any(|lookup| lookup.has_answers())
+    }
+
+    fn take_answers(&mut self) -> Vec<u8> {
+        let mut answers = Vec::new();
+        if self.has_answers() || self.schemas.as_ref().is_some_and(Schemas::has_answers) {
+            self.schemas.iter_mut().for_each(|schemas| schemas.take_answers(&mut answers));
+            self.lookups().for_each(|mut lookup| lookup.take_answers(&mut answers));
+        }
+        answers
+    }
+
+    fn can_step(&self) -> bool {
+        self.schemas.as_ref().is_none_or(Schemas::can_step)
+    }
+
+    fn refusal(&self) -> Option<String> {
+        self.schemas.as_ref()?.refusal()
+    }
+
+    fn screens_messages(&self) -> bool {
+        self.schemas.as_ref().is_some_and(Schemas::screens_messages)
+    }
+
+    fn can_decode(&mut self, message: tarn_connectors::Message<'_>) -> bool {
+        self.schemas.as_mut().is_none_or(|schemas| schemas.can_decode(message))
+    }
+}

@@ -1,0 +1,45 @@
+//! A task's timers and watermarks, as the runtime sees them.
+
+use super::Task;
+use std::collections::BTreeSet;
+use tarn_protocol::{Watermark, Watermarks};
+use tarn_runtime::program::{EventProgress, EventTime, Pace, Timekeeping};
+
+impl Timekeeping for Task {
+    fn event_time(&self) -> Option<EventTime> {
+        self.event_time
+    }
+
+    fn watermark(&self) -> Option<Watermark> {
+        self.watermark
+    }
+
+    fn event_progress(&self) -> EventProgress {
+        let stages = self.members.iter().filter(|member| member.is_stage() && self.event_time.is_some());
+        EventProgress {
+            stages: stages.map(|member| (member.watermark, member.late_records)).collect(),
+            partitions: self.source.as_ref().map(|source| source.borrow().partition_watermarks()).unwrap_or_default(),
+        }
+    }
+
+    fn dormant_partitions(&self) -> BTreeSet<u32> {
+        self.source.as_ref().map(|source| source.borrow().dormant_partitions()).unwrap_or_default()
+    }
+
+    fn pace(&mut self, all: &Watermarks) -> Pace {
+        self.next_timer_us.take();
+        self.source.as_ref().map(|source| source.borrow_mut().pace(all)).unwrap_or_default()
+    }
+
+    fn timer_bytes(&self) -> usize {
+        self.operators().map(|operator| operator.timer_bytes()).sum()
+    }
+
+    fn next_timer_us(&self) -> Option<u64> {
+        *self.next_timer_us.get_or_init(|| self.operators().filter_map(|operator| operator.next_timer_us()).min())
+    }
+
+    fn awaited_turn(&self) -> u8 {
+        self.awaited_turn
+    }
+}
