@@ -235,7 +235,9 @@ def timed() -> tarn.Job:
     refunds = job.source("refunds", Sale, time=lambda sale: sale.at_us, lag=100 * us).key_by("shop")
     windows, late = sales.window(20 * us, fold, every=10 * us, name="sliding")
     windows.map(lambda it: (it.start_us, it.value.cents)).sink("sliding", timed=True)
-    panes, _ = sales.window(30 * us, lambda n, _: n + 1, every=10 * us, merge=lambda a, b: a + b, initial=int, name="panes")
+    panes, _ = sales.window(
+        30 * us, lambda n, _: n + 1, every=10 * us, merge=lambda a, b: a + b, initial=int, name="panes"
+    )
     panes.map(lambda it: (it.end_us, it.value), name="shorten").sink("panes")
     late.sink("late")
     sessions, _ = sales.session_window(10 * us, lambda n, _: n + 1, lambda a, b: a + b, initial=int, name="sessions")
