@@ -13,6 +13,8 @@ pub struct Setup {
     pub topology: Topology,
     /// The host of each worker.
     pub hosts: Vec<usize>,
+    /// How many zones the hosts are dealt into, in turn. With 0, workers name no zone.
+    pub zones: usize,
     /// How many coordinators there are.
     pub coordinators: usize,
     /// Whether they are on the first workers' hosts, one on each.
@@ -37,6 +39,8 @@ pub struct Setup {
     pub request_cost: Duration,
     /// The longest that a worker lets things pile up before a round.
     pub flush_interval: Duration,
+    /// How far off a worker says that its next steps are, which need not be true.
+    pub step_interval: Duration,
     /// The mean time between inputs, over all sources.
     pub input_interval: Duration,
     /// How often, in a thousand, a task's driver is not ready for a step.
@@ -113,6 +117,7 @@ impl Setup {
             seed: 0,
             topology,
             hosts: (0..workers).collect(),
+            zones: 0,
             coordinators: 2,
             coordinators_share_hosts: false,
             config: Config {
@@ -132,6 +137,7 @@ impl Setup {
             request_cost: Duration::ZERO,
             flush_interval: MILLI,
             input_interval: MILLI * 5,
+            step_interval: Duration::ZERO,
             balk_permille: 0,
             leaves_files: false,
             costs_permille: Vec::new(),
@@ -161,6 +167,7 @@ impl Setup {
             config: draw_config(rng, tolerate, hosts.len()),
             global_version: Some(2),
             hosts,
+            zones: 0,
             coordinators: pick(rng, &[1, 2, 2, 2, 3]),
             fencing: pick(
                 rng,
@@ -179,8 +186,21 @@ impl Setup {
             processor: None,
             upload_time: MILLI * pick(rng, &[0, 30, 300]),
             restore_time: MILLI * [0, 0, 100, 500][(seed >> 8) as usize % 4],
+            step_interval: MILLI * [0, 0, 5, 20][(seed >> 2) as usize % 4],
             archive_frames: if seed.is_multiple_of(3) { 4 } else { usize::MAX },
         }
+    }
+
+    /// Adds a few hosts, and deals all into two or three zones.
+    pub(crate) fn draw_zones(&mut self, rng: &mut Rng) {
+        let first = self.host_count();
+        self.hosts.extend(first..first + rng.usize(2..=3));
+        (self.zones, self.config.workers) = (rng.usize(2..=3), self.hosts.len());
+    }
+
+    /// The zone of the worker in `slot`.
+    pub(crate) fn zone_of(&self, slot: usize) -> Option<usize> {
+        self.hosts[slot].checked_rem(self.zones)
     }
 
     pub(crate) fn config_of(&self, version: u64) -> Config {

@@ -28,6 +28,14 @@ fn so_they_do_under_local_finality() {
 }
 
 #[test]
+fn so_they_do_in_zones() {
+    for local in [false, true] {
+        let trial = Trial { zoned: true, local, ..Trial::default() };
+        assert_eq!(trial.run_all(0..300).failures.first_key_value(), None, "replay it as {trial:?}");
+    }
+}
+
+#[test]
 fn watermarks_arrive_and_never_overtake_a_record() {
     let summary = Trial { event_time: true, ..Trial::default() }.run_all(0..2000);
     assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED --event-time`");
@@ -55,12 +63,6 @@ fn watermarks_hold_through_whatever_an_operator_does() {
 fn the_leader_evicts_nobody_who_is_only_late_and_soon_replaces_whoever_has_failed() {
     let summary = Trial { drilled: true, ..Trial::default() }.run_all(0..500);
     assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED --drilled`");
-}
-
-/// This drill once began its stall before the backlog was old enough to excuse it.
-#[test]
-fn a_cold_backlog_is_a_second_old_before_the_drill_stalls_its_worker() {
-    assert_eq!(Trial { drilled: true, ..Trial::default() }.run(917_002_891).failure, None);
 }
 
 /// The one seed in a million that once gave wrong output: a sink committed from a replay that nobody had checked yet.

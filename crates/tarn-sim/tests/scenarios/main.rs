@@ -30,10 +30,12 @@ mod resuming;
 mod returning;
 mod rules;
 mod silences;
+mod stalls;
 mod stores;
 mod trades;
 mod troubles;
 mod waits;
+mod zones;
 
 use std::time::Duration;
 use tarn_protocol::message::{Body, Order, ToStandby};
