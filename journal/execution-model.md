@@ -1,5 +1,7 @@
 # How a task runs its stages
 
+Since this was written, most stages have been [fused](fused-stages.md). Batches remain at forks, unions and windows.
+
 **The problem.** The whole engine should spend about 4 µs on a Kestrel payment, which leaves about 1 µs for twelve
 stages written as ordinary closures over serde types. And a step must give the same bytes on a standby that was
 restored a moment ago as on a primary that has run for hours.

@@ -142,7 +142,7 @@ pub struct SavedTask {
     pub input: Input,
     /// The clock reading of its last step.
     pub clock_us: u64,
-    /// What [`crate::program::Restoring::cut`](crate::program::Restoring::cut) gave.
+    /// What [`Restoring::cut`](crate::program::Restoring::cut) gave.
     pub memo: Bytes,
 }
 

@@ -49,7 +49,7 @@ pub(super) struct Exchange {
     name: String,
 }
 
-/// Some rows, as [`crate::program::Inheriting::deal`](crate::program::Inheriting::deal) gave them.
+/// Some rows, as [`Inheriting::deal`](crate::program::Inheriting::deal) gave them.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Section {
     /// The index of the heir that they are for, unless they are for all.
