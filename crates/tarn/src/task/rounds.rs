@@ -61,9 +61,13 @@ impl Circuit {
     }
 
     /// Called once it has all its members. None is fused if some run in rounds, since the others must not see those.
+    ///
+    /// Nor is the output of a stage with event-time timers. Only a batch ranks what those give behind the step's records.
     pub fn connect(&self, members: &[Member]) {
-        for (station, member) in members.iter().enumerate() {
-            member.inflow.iter().for_each(|inflow| inflow.connect(station, self.repeated.is_empty()));
+        for (station, (member, place)) in members.iter().zip(&self.places).enumerate() {
+            let follows_timers = self.places.iter().any(|it| it.order == Order::Fires && place.reads(&it.outputs));
+            let may_fuse = self.repeated.is_empty() && !follows_timers;
+            member.inflow.iter().for_each(|inflow| inflow.connect(station, may_fuse));
         }
     }
 

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::time::Duration;
 use tarn::format::Json;
 use tarn::testing::TestRun;
-use tarn::{DeadLetter, Job, Timed, Watermarks};
+use tarn::{DeadLetter, Job, Stream, Timed, Watermarks};
 
 #[derive(Serialize, Deserialize)]
 struct Number(u64);
@@ -101,19 +101,37 @@ fn a_stages_random_words_do_not_depend_on_the_other_stages() -> Outcome {
     Ok(())
 }
 
-#[test]
-fn what_a_timer_gives_at_a_steps_end_stays_behind_its_records_across_two_edges() -> Outcome {
-    let job = Job::new("test");
-    let numbers = job.timed_source::<Number>("read", "in", Json, Watermarks::lagging(Duration::ZERO)).key_by(|_| ());
-    let timed = numbers.clone().process_with_timers(
+/// Passes each number on, and gives a zero two microseconds after it.
+fn with_timers(numbers: Stream<Number, ()>) -> Stream<u64, ()> {
+    numbers.process_with_timers(
         "timed",
         |number, (): &mut (), cx| {
             cx.set_event_timer_at_us(number.0 + 2);
             Some(number.0)
         },
         |(), _| Some(0),
-    );
+    )
+}
+
+#[test]
+fn what_a_timer_gives_at_a_steps_end_stays_behind_its_records_across_two_edges() -> Outcome {
+    let job = Job::new("test");
+    let numbers = job.timed_source::<Number>("read", "in", Json, Watermarks::lagging(Duration::ZERO)).key_by(|_| ());
+    let timed = with_timers(numbers.clone());
     timed.union(numbers.flat_map("none", |_, _| None)).key_by(|_| ()).sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    send(&mut run, "in", [1, 2, 3]);
+    run.step()?;
+    assert_eq!(take::<u64>(&mut run, "out"), [1, 2, 3, 0]);
+    Ok(())
+}
+
+#[test]
+fn what_a_timer_gives_stays_behind_the_record_that_set_it_though_a_filter_drops_that() -> Outcome {
+    let job = Job::new("test");
+    let numbers = job.timed_source::<Number>("read", "in", Json, Watermarks::lagging(Duration::ZERO)).key_by(|_| ());
+    let zeros = with_timers(numbers.clone()).filter("zeros", |number, _| *number == 0);
+    numbers.map("plain", |number, _| number.0).union(zeros).sink("out", Json);
     let mut run = TestRun::new(job, 1)?;
     send(&mut run, "in", [1, 2, 3]);
     run.step()?;
