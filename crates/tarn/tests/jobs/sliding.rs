@@ -116,6 +116,46 @@ fn panes_are_merged_in_the_order_of_time_and_a_few_times_for_each_window() -> Ou
 }
 
 #[test]
+fn a_merge_function_that_is_added_keeps_the_order_of_what_open_windows_have() -> Outcome {
+    for middle in 20..28 {
+        let mut run = TestRun::new(job(8, 2, false), 1)?;
+        send(&mut run, "in", (0..middle).map(|time| Event(0, time, false)));
+        run.step()?;
+        let mut run = run.restart_as(job(8, 2, true), 1)?;
+        send(&mut run, "in", (middle..60).map(|time| Event(0, time, false)));
+        run.end_input();
+        run.step()?;
+        let expected = (2..68u64).step_by(2).map(|end| ((0, end), Vec::from_iter(end.saturating_sub(8)..end.min(60))));
+        assert_eq!(take_windows(&mut run), Vec::from_iter(expected));
+    }
+    Ok(())
+}
+
+#[test]
+fn windows_that_end_together_as_the_clocks_go_forward_come_in_the_order_of_their_starts() -> Outcome {
+    /// In Copenhagen, on 30 March 2025.
+    const JUMP_US: u64 = 1_743_296_400_000_000;
+    const MINUTE_US: u64 = 60_000_000;
+    for length in [70, 80, 90] {
+        let job = Job::new("test");
+        let windows = Windows::sliding(Duration::from_mins(length), Duration::from_mins(10));
+        let (counts, _) = job
+            .timed_source::<Event>("read", "in", Json, Watermarks::lagging(Duration::ZERO))
+            .key_by(|event| event.0)
+            .window("count", windows.time_zone("Europe/Copenhagen"), |count: &mut u64, _| *count += 1);
+        counts.map("start", |window, _| window.start_us).sink("out", Json);
+        let mut run = TestRun::new(job, 1)?;
+        send(&mut run, "in", [Event(0, JUMP_US - 1, false)]);
+        run.end_input();
+        run.step()?;
+        let starts_us = (1..=length / 10).rev().map(|steps| JUMP_US - steps * 10 * MINUTE_US);
+        assert_eq!(take::<u64>(&mut run, "out"), Vec::from_iter(starts_us));
+        assert_eq!(run.rows()?, 0);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_record_that_fails_in_its_last_window_counts_in_none_and_spares_the_others_of_its_key() -> Outcome {
     let mut run = TestRun::with_faults(job(4, 1, false), 1, 0)?;
     send(&mut run, "in", [Event(0, 8, false), Event(0, 5, true), Event(0, 9, false)]);

@@ -1,8 +1,10 @@
 //! The open windows of one key within one *block* of consecutive windows, as one row holds them.
 //!
 //! A row is a list of *spans*, each of which is a range of the block's windows and a value. Without a merge function spans do
-//! not overlap, and the windows of one have had the same records. With one, a window's value is the merge of the spans that
-//! it is in, in their order.
+//! not overlap, and the windows of one have had the same records. With one they are *panes*, and a window's value is the
+//! merge of those that it is in, in their order.
+//!
+//! A block that was begun without a merge function never gets panes, since nothing says where its values would come among them.
 //!
 //! Each value lies in the row after its length, and is decoded only if it is needed.
 
@@ -13,11 +15,15 @@ use std::ops::{Range, RangeInclusive};
 /// A row is written whole, so this bounds what one record costs when many windows overlap.
 pub(super) const BLOCK_WINDOWS_MAX: u64 = 64;
 
+/// In a row, it is set in the number of a pane's first window.
+const PANE_BIT: u8 = 1 << 7;
+
 pub(crate) type Merge<A> = dyn Fn(&mut A, A) + Send + Sync;
 
 pub(super) struct Block<A> {
     /// In the order of their last windows.
     spans: Vec<Span<A>>,
+    has_panes: bool,
     /// The encoded values.
     bytes: Vec<u8>,
     keeper: Keeper<A>,
@@ -41,11 +47,16 @@ enum Value<A> {
 #[inline]
 pub(crate) fn take_span<'a>(row: &mut &'a [u8]) -> Result<(RangeInclusive<u8>, &'a [u8])> {
     match (row.split_off(..2), take_field(row)) {
-        (Some(&[first, last]), Some(value)) if first <= last && u64::from(last) < BLOCK_WINDOWS_MAX => {
-            Ok((first..=last, value))
+        (Some(&[first, last]), Some(value)) if first & !PANE_BIT <= last && u64::from(last) < BLOCK_WINDOWS_MAX => {
+            Ok((first & !PANE_BIT..=last, value))
         }
         _ => Err(damaged()),
     }
+}
+
+#[inline]
+pub(super) fn has_panes(row: &[u8]) -> bool {
+    row.first().is_some_and(|first| first & PANE_BIT != 0)
 }
 
 pub(super) fn damaged() -> Fault {
@@ -54,7 +65,7 @@ pub(super) fn damaged() -> Fault {
 
 impl<A: Data + Default> Block<A> {
     pub fn new() -> Self {
-        Block { spans: Vec::new(), bytes: Vec::new(), keeper: Keeper::new(), fingerprint: 0 }
+        Block { spans: Vec::new(), has_panes: false, bytes: Vec::new(), keeper: Keeper::new(), fingerprint: 0 }
     }
 
     /// Becomes the block that `row` holds.
@@ -62,7 +73,7 @@ impl<A: Data + Default> Block<A> {
         self.spans.clear();
         self.bytes.clear();
         append(row, &mut self.bytes);
-        self.fingerprint = 0;
+        (self.has_panes, self.fingerprint) = (has_panes(row), 0);
         let mut rest = row;
         while !rest.is_empty() {
             let (windows, value) = take_span(&mut rest)?;
@@ -82,9 +93,10 @@ impl<A: Data + Default> Block<A> {
     /// Replaces `row` with its own, and gives a fingerprint of the values that have changed.
     pub fn write(&mut self, row: &mut Vec<u8>) -> Result<u64> {
         row.clear();
+        let pane_bit = if self.has_panes { PANE_BIT } else { 0 };
         for index in 0..self.spans.len() {
             let place = self.encode(index)?;
-            row.extend([self.spans[index].first, self.spans[index].last]);
+            row.extend([self.spans[index].first | pane_bit, self.spans[index].last]);
             put_field(&self.bytes[place], row);
         }
         Ok(std::mem::take(&mut self.fingerprint))
@@ -135,10 +147,16 @@ impl<A: Data + Default> Block<A> {
         Ok(())
     }
 
-    /// The value of the *pane* for the records that are in just these `windows`.
+    #[inline]
+    pub fn takes_panes(&self) -> bool {
+        self.has_panes || self.spans.is_empty()
+    }
+
+    /// The value of the pane for the records that are in just these `windows`.
     #[inline]
     pub fn pane(&mut self, windows: RangeInclusive<u8>) -> Result<&mut A> {
         let (first, last) = windows.into_inner();
+        self.has_panes = true;
         let after = self.spans.iter().rposition(|span| (span.last, span.first) <= (last, first));
         let own = after.filter(|index| (self.spans[*index].first, self.spans[*index].last) == (first, last));
         let index = own.unwrap_or_else(|| {

@@ -3,7 +3,7 @@
 //! Savepoints, and stored formats up to 21, have a row and a timer for each window, as [tumbling windows](super::super::windows)
 //! do. Such *single* rows stay as they are until their block is first used, and then all move into it.
 
-use super::block::{BLOCK_WINDOWS_MAX, damaged, take_span};
+use super::block::{BLOCK_WINDOWS_MAX, damaged, has_panes, take_span};
 use crate::fault::Result;
 use crate::windowed::Windows;
 use std::ops::RangeInclusive;
@@ -37,6 +37,14 @@ impl Layout {
     #[inline]
     pub fn end_us(self, block_us: u64, window: u8) -> u64 {
         block_us.saturating_add(u64::from(window) * self.windows.step_us)
+    }
+
+    /// The end of the last window before a block, if a time zone's clock jumps from there to `end_us`. Then both windows
+    /// close at one instant, and their timers may fire in either order.
+    #[inline]
+    pub fn simultaneous_end_before(self, block_us: u64, end_us: u64) -> Option<u64> {
+        let clock = self.windows.clock();
+        block_us.checked_sub(self.windows.step_us).filter(|last_us| clock.time_of(*last_us) == clock.time_of(end_us))
     }
 
     /// The blocks of the windows with these ends, each with the numbers of those windows.
@@ -80,12 +88,12 @@ pub(super) fn single_value(row: &[u8]) -> Result<&[u8]> {
 /// The end of each window in a row, and what its single row would hold. There are none such if panes have yet to be merged.
 pub(crate) fn as_singles(step_us: u64, suffix: [u8; 8], mut row: &[u8]) -> Result<Option<Vec<Single>>> {
     let Some(block_us) = block_in(suffix) else { return Ok(Some(vec![(u64::from_be_bytes(suffix), row.to_vec())])) };
-    let (mut singles, mut free_from) = (Vec::new(), 0);
+    if has_panes(row) {
+        return Ok(None);
+    }
+    let mut singles = Vec::new();
     while !row.is_empty() {
         let (windows, value) = take_span(&mut row)?;
-        if *windows.start() < std::mem::replace(&mut free_from, windows.end() + 1) {
-            return Ok(None);
-        }
         singles.extend(windows.map(|window| (block_us + u64::from(window) * step_us, [&[1], value].concat())));
     }
     Ok(Some(singles))

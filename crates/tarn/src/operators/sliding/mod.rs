@@ -113,9 +113,9 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> S
                     }
                     (self.fold)(value, record);
                 };
-                match self.merge {
-                    Some(_) => fold(self.block.pane(windows.clone())?),
-                    None => self.block.fold_into_each(windows.clone(), fold)?,
+                match self.merge.is_some() && self.block.takes_panes() {
+                    true => fold(self.block.pane(windows.clone())?),
+                    false => self.block.fold_into_each(windows.clone(), fold)?,
                 }
                 if let Some(before) = sample.transpose()? {
                     let (fold, record) = (self.fold.clone(), record.clone());
@@ -162,8 +162,13 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> S
 
     /// A block may have more timers than the one that it needs. Those find nothing to close.
     fn close_through(&mut self, step: &mut Step<'_>, key: &[u8], row: Row, end_us: u64) -> Result<()> {
-        let (layout, mut output) = (self.store.layout, self.pipes.output.write());
+        let layout = self.store.layout;
         let (block_us, last_due) = layout.locate(end_us);
+        if let Some(earlier_us) = layout.simultaneous_end_before(block_us, end_us) {
+            let row = step.rows.resolve(&[key, &layout::suffix(layout.locate(earlier_us).0)].concat())?;
+            self.close_through(step, key, row, earlier_us)?;
+        }
+        let mut output = self.pipes.output.write();
         let timer_window = self.store.read(&mut step.rows, key, block_us, row, &mut self.block)?;
         let mut first_open = timer_window.or_else(|| self.block.first_open());
         while let Some(window) = first_open.filter(|window| *window <= last_due) {

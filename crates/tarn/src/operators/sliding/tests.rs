@@ -117,7 +117,7 @@ fn open_windows_are_shown_and_go_on_from_a_savepoint() {
         let open = [(120, 2), (130, 3), (140, 3), (150, 1), (160, 1)];
         assert_eq!(subject.shown(), open);
         let (mut heir, window_count) = subject.through_savepoint(has_merge);
-        assert_eq!((heir.shown(), window_count), (open.to_vec(), if has_merge { 1 } else { 5 }));
+        assert_eq!((heir.shown(), window_count), (open.to_vec(), if has_merge { 0 } else { 5 }));
         assert_eq!(heir.step(&[115], 130), [(120, 3), (130, 4)]);
         assert_eq!(heir.shown(), [(140, 4), (150, 2), (160, 1)]);
         assert_eq!(heir.step(&[], 1000), [(140, 4), (150, 2), (160, 1)]);
