@@ -362,7 +362,8 @@ async fn send_heartbeats(process: &Process, outbox: &Outbox, to: CoordinatorId, 
         });
         line.send(|| {
             let report = outbox.report.lock().clone();
-            let report = if process.activity.is_stuck() { report.while_stuck(process.me.id) } else { report };
+            let silence = process.job.settings.silence;
+            let report = report.after_standstill(process.activity.standstill(silence), silence);
             let rest = counters.into_iter().flatten().chain(mentioned.take());
             jump.into_iter().chain([FromWorker::Report(report)]).chain(rest)
         });
