@@ -243,7 +243,13 @@ fn machines_import_a_share_each_and_the_job_starts_once_all_have() {
         ByHand(command(kind, name).stderr(log).spawn().unwrap())
     });
     wait_for_text(&shared.path().join("a.log"), "waiting for `import-share --share 1`");
+    // A repeat that fails may have replaced some of the share's tasks, so the share is awaited again.
+    fs::create_dir(shared.path().join("broken")).unwrap();
+    fs::write(shared.path().join("broken/import-0"), "").unwrap();
+    assert!(outcome(&mut command("import-share --share 0", "broken"), "").unwrap_err().contains("temporary folder"));
     assert!(import(1).unwrap().contains("share 1 is imported"));
+    wait_for_text(&shared.path().join("a.log"), "waiting for `import-share --share 0`");
+    assert!(import(0).unwrap().contains("share 0 is imported"));
     send(&kafka, "in", 500..600);
     assert_counts_in(&kafka, "shadow", 500..600);
     assert!(import(0).unwrap().contains("there is nothing to import"));

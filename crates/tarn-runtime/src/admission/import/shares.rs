@@ -2,6 +2,8 @@
 //!
 //! Each machine writes its own tasks of one stopping point, and then leaves a receipt in the control store. A coordinator
 //! stores the job's record once every receipt is there, so that one swap is still the whole change.
+//!
+//! A share may be run again, with other files. Its receipt is withdrawn first, so that no job starts from half of each run.
 
 use super::{Draft, is_finished, read_record, sources, write_once};
 use crate::job::Job;
@@ -9,26 +11,45 @@ use crate::refusal::Refusal;
 use crate::retry::persist;
 use crate::savepoint::ImportShare;
 use anyhow::{Context, Result, ensure};
+use std::time::Duration;
+use tarn_connectors::ControlStore;
 use tarn_protocol::{Record, Tick, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// What all machines that import the same state into the same job agree on.
 struct Attempt {
-    /// Begins the names of its subrecords.
-    name: String,
     tick: Tick,
+    /// By share.
+    receipts: Vec<Receipt>,
 }
+
+/// How many rows one share's files had for each share. It is empty unless that share's last run has ended well.
+struct Receipt(Box<dyn ControlStore>);
 
 impl Attempt {
     async fn join(job: &Job, record: &Record, draft: &Draft, count: u32) -> Result<Attempt> {
         let terms = (draft.instance.id, record.version, serde_json::to_string(&draft.former.plan)?, count);
         let name = format!("imports/shares/{:016x}", xxh3_64(&wire::encode(&terms)));
         let word = write_once(&*job.control.subrecord(&format!("{name}/tick")), rand::random()).await?;
-        Ok(Attempt { name, tick: draft.tick(word) })
+        let receipts = (0..count).map(|number| Receipt(job.control.subrecord(&format!("{name}/{number}"))));
+        Ok(Attempt { tick: draft.tick(word), receipts: receipts.collect() })
+    }
+}
+
+impl Receipt {
+    async fn read(&self) -> Result<Vec<u64>> {
+        let stored = persist("reach the control store", || self.0.read()).await.map_err(Refusal)?;
+        Ok(if stored.version == 0 { Vec::new() } else { wire::decode(&stored.progress)? })
     }
 
-    fn receipt_name(&self, number: u32) -> String {
-        format!("{}/{number}", self.name)
+    async fn write(&self, rows: &[u64]) -> Result<()> {
+        let swap = || async { self.0.swap(self.0.read().await?.version, None, wire::encode(&rows)).await };
+        while !persist("reach the control store", swap).await.map_err(Refusal)? {}
+        Ok(())
+    }
+
+    async fn withdraw(&self) -> Result<()> {
+        self.write(&[]).await
     }
 }
 
@@ -49,27 +70,54 @@ pub(crate) async fn write(job: &Job, number: u32) -> Result<String> {
     }
     let draft = Draft::new(job, &record).await?;
     let attempt = Attempt::join(job, &record, &draft, count).await?;
+    let receipt = &attempt.receipts[number as usize];
+    receipt.withdraw().await?;
+    check_still_awaited(job, &record, number).await?;
     let rows = draft.write(job, attempt.tick, ImportShare { number, count }).await?;
-    let receipt = job.control.subrecord(&attempt.receipt_name(number));
-    let leave = || async { receipt.swap(receipt.read().await?.version, None, wire::encode(&rows)).await };
-    while !persist("reach the control store", leave).await.map_err(Refusal)? {}
+    check_still_awaited(job, &record, number).await?;
+    receipt.write(&rows).await?;
     Ok(format!("share {number} is imported, with {} rows", rows[number as usize]))
+}
+
+async fn check_still_awaited(job: &Job, record: &Record, number: u32) -> Result<()> {
+    ensure!(
+        read_record(job).await?.version == record.version,
+        "the job has run while share {number} was being imported, so it may not have the rows of this run. If another run \
+         of this share had the same files, nothing is wrong. Otherwise end the job, and import every share again"
+    );
+    Ok(())
 }
 
 /// Waits until every share has been written. Gives their stopping point.
 pub(super) async fn await_all(job: &Job, record: &Record, draft: &Draft, count: u32) -> Result<Tick> {
-    let (attempt, mut rows) = (Attempt::join(job, record, draft, count).await?, Vec::new());
-    for number in 0..count {
+    let attempt = Attempt::join(job, record, draft, count).await?;
+    accept(&attempt.receipts, job.settings.silence).await.map(|()| attempt.tick)
+}
+
+/// Waits until all the receipts are there at once, and checks them.
+async fn accept(receipts: &[Receipt], poll_interval: Duration) -> Result<()> {
+    let mut rows = Vec::new();
+    while let Some(receipt) = receipts.get(rows.len()) {
+        let (number, found) = (rows.len(), receipt.read().await?);
+        if !found.is_empty() {
+            rows.push(found);
+            continue;
+        }
         tracing::info!("waiting for `import-share --share {number}`, with the same code and settings as this process");
-        let receipt = job.control.subrecord(&attempt.receipt_name(number));
-        rows.push(loop {
-            match persist("reach the control store", || receipt.read()).await.map_err(Refusal)? {
-                stored if stored.version > 0 => break wire::decode(&stored.progress)?,
-                _ => tokio::time::sleep(job.settings.silence).await,
-            }
-        });
+        while receipt.read().await?.is_empty() {
+            tokio::time::sleep(poll_interval).await;
+        }
+        // An earlier one may have been withdrawn meanwhile.
+        rows.clear();
     }
-    check_none_left_out(&rows).map(|()| attempt.tick)
+    let outcome = check_none_left_out(&rows);
+    if outcome.is_err() {
+        // Otherwise the first share to be mended could take away the only proof that another lacks rows.
+        for receipt in receipts {
+            receipt.withdraw().await?;
+        }
+    }
+    outcome
 }
 
 /// `rows[reader][owner]` is how many of the owner's rows were in the reader's files. A reader skips the rows of other shares,
@@ -83,7 +131,7 @@ fn check_none_left_out(rows: &[Vec<u64>]) -> Result<()> {
                 skipped == imported,
                 "the files of share {reader} have {skipped} rows that belong to share {owner}, but share {owner} imported \
                  {imported}. Nothing has been changed. Give each share either all the files or only its own keys, and import \
-                 the shares again"
+                 every share again"
             );
         }
     }
@@ -93,6 +141,27 @@ fn check_none_left_out(rows: &[Vec<u64>]) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tarn_connectors::local::{ControlClient, Limits, Store, serve};
+    use tarn_connectors::transport::Transport;
+
+    #[tokio::test]
+    async fn after_a_refusal_one_mended_share_does_not_let_in_another_that_lacks_rows() {
+        let (dir, listener) =
+            (tempfile::tempdir().unwrap(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let control = ControlClient::new(listener.local_addr().unwrap(), Transport::PLAIN, "job");
+        let limits = Limits { partitions: 1, backlog_messages: 1, disk_reserve_bytes: 0, queue_bytes: 1 << 20 };
+        tokio::spawn(serve(listener, Transport::PLAIN, Store::open(dir.path(), limits).unwrap()));
+        let (receipts, interval) = (["0", "1"].map(|name| Receipt(control.subrecord(name))), Duration::from_millis(10));
+        receipts[0].write(&[5, 4]).await.unwrap();
+        receipts[1].write(&[0, 3]).await.unwrap();
+        assert!(accept(&receipts, interval).await.unwrap_err().to_string().contains("import every share again"));
+
+        receipts[0].write(&[5, 0]).await.unwrap();
+        let early = tokio::time::timeout(interval * 30, accept(&receipts, interval)).await;
+        assert!(early.is_err(), "the job would start with three of the second share's seven rows");
+        receipts[1].write(&[0, 7]).await.unwrap();
+        accept(&receipts, interval).await.unwrap();
+    }
 
     #[test]
     fn shares_may_read_all_files_or_their_own_keys_but_no_arbitrary_part() {
