@@ -57,3 +57,30 @@ fn decisions_are_not_carried_to_a_consumer_in_their_producers_zone() {
     sim.finish();
     assert_eq!(sim.count(Moment::Rollback), 0);
 }
+
+/// In a long chain each worker has few peers, so the hosts with most broken links are on both sides.
+#[test]
+fn a_cut_between_zones_that_the_leader_still_hears_costs_one_of_them_and_no_rollback() {
+    for seed in [13, 17, 37, 41] {
+        let setup = Setup { seed, zones: 2, input_interval: Duration::from_millis(50), ..packed(&[1; 8], 1, 8) };
+        let (mut sim, zone) = (settled(setup), zone_mates(Node::Worker(0), 2, 8));
+        sim.lose(move |Packet { from, to, .. }| {
+            from.is_worker() && to.is_worker() && zone.contains(from) != zone.contains(to)
+        });
+        let stall = longest_stall_millis(&mut sim, 30_000, Sim::committed);
+        sim.finish();
+        assert!(
+            stall <= 5000 && sim.count(Moment::Rollback) == 0,
+            "output stood still for {stall} ms with seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn two_hosts_that_are_cut_from_another_zone_do_not_take_a_zone_with_them() {
+    let (mut sim, victims, others) = (in_zones(2, 10, 1), [0, 2].map(Node::Worker), zone_mates(Node::Worker(1), 2, 10));
+    sim.lose(move |packet| victims.contains(&packet.from) && others.contains(&packet.to));
+    sim.run_until_next(Moment::Takeover);
+    assert_eq!(sim.record().assignment.members.len(), 9);
+    sim.finish();
+}

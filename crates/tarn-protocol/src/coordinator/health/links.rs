@@ -69,6 +69,9 @@ impl Health {
     /// Suspects the host that is on most broken links, then the same among the links that are left, and so on.
     pub(super) fn stalls_by_links(&self, now: Time, record: &Record) -> Vec<Stall> {
         let (mut complaints, mut stalls) = (self.standing_complaints(now, record), Vec::new());
+        if let Some(stall) = self.stall_by_zone(now, record, &complaints) {
+            return vec![stall];
+        }
         // More suspects than the ration would change nothing, and finding them is costly.
         while !complaints.is_empty() && stalls.len() <= self.policy.ration {
             let tied =
@@ -86,6 +89,24 @@ impl Health {
             complaints.retain(|complaint| !complaint.touches(host));
         }
         stalls
+    }
+
+    /// Suspects a whole zone if its broken links to other zones would cost at least half as many hosts anyway. If hosts went
+    /// one at a time, some might go on each side of the cut, and leave last copies on both.
+    fn stall_by_zone(&self, now: Time, record: &Record, complaints: &[Complaint]) -> Option<Stall> {
+        let zones = BTreeSet::from_iter(complaints.iter().flat_map(Complaint::ends).filter_map(|it| it.zone.as_ref()));
+        let suspects = zones.into_iter().filter_map(|zone| {
+            let is_inside = |member: &Member| member.zone.as_ref() == Some(zone);
+            let links = complaints.iter().copied().filter(|it| is_inside(it.accuser) != is_inside(it.accused));
+            let (links, members) = (Vec::from_iter(links), record.assignment.members.iter().filter(|it| is_inside(it)));
+            let (cost, hosts) = (count_disjoint(&links), BTreeSet::from_iter(members.clone().map(|it| &it.host)));
+            let workers = Vec::from_iter(members.map(|member| member.id));
+            (cost > self.policy.ration && cost * 2 >= hosts.len() && takeover::survives(record, &workers))
+                .then_some((zone, workers, links))
+        });
+        let (zone, workers, links) =
+            suspects.max_by_key(|(_, workers, links)| (links.len(), self.rank_eviction(record, workers)))?;
+        Some(stall_by(now, zone, Blame { also_suspected: workers.iter().copied().collect(), workers }, &links))
     }
 
     /// A worker that is out of touch, or whose event loop stands still, explains its links by itself, and must take no
@@ -153,6 +174,18 @@ fn stall_by(now: Time, host: &str, Blame { workers, also_suspected }: Blame, lin
         blocking_since: Some(links[0].since),
         troubles: links.iter().map(|it| Trouble::Link { accuser: it.accuser.id, accused: it.accused.id }).collect(),
     }
+}
+
+/// Counts links of which no two share a host. At least so many hosts must go to be rid of all the `links`.
+fn count_disjoint(links: &[Complaint]) -> usize {
+    let (mut taken, mut count) = (BTreeSet::new(), 0);
+    for hosts in links.iter().map(|link| link.ends().map(|end| &end.host)) {
+        if !hosts.iter().any(|host| taken.contains(host)) {
+            taken.extend(hosts);
+            count += 1;
+        }
+    }
+    count
 }
 
 /// The items that come most often, in order.
