@@ -285,8 +285,27 @@ pub enum LoopState {
 pub struct DiskWait {
     /// Some task can take no step until this disk has done more.
     pub holds_task_up: bool,
-    /// How long a small write has just taken, or has taken so far. `None` if none has been tried within a silence.
+    /// How long a small write has just taken, or has taken so far. `None` if that says nothing of the disk as it is now.
     pub write_time: Option<Duration>,
+}
+
+impl DiskWait {
+    /// Takes how long ago the `last` write ended and how long it took, and how long the next has been `under_way`.
+    ///
+    /// A quick write speaks against a worker that waits for the same disk. So it must cease to count before that wait has
+    /// cost a takeover, and a write that has only just begun does not count as quick.
+    pub fn new(
+        holds_task_up: bool,
+        last: Option<(Duration, Duration)>,
+        under_way: Option<Duration>,
+        silence: Duration,
+    ) -> DiskWait {
+        let last = last.filter(|(age, _)| *age < silence * 3 / 5).map(|(_, time)| time);
+        DiskWait {
+            holds_task_up,
+            write_time: last.max(under_way.filter(|time| last.is_some() || *time >= silence / 4)),
+        }
+    }
 }
 
 /// The tasks whose state as of one cut is on a worker's own disk (rule 9).

@@ -26,6 +26,8 @@ pub(crate) struct Process {
     pub is_congested: bool,
     /// When a worker began a write to its disk that has not ended.
     pub disk_stopped_at: Option<Time>,
+    /// When a worker's last write ended, if it has not been trying its disk all the time.
+    pub disk_idle_since: Option<Time>,
     /// What a worker says of its disk.
     pub disk: Option<Disk>,
     /// Of the job's code. Processes of different versions refuse each other.
@@ -53,6 +55,7 @@ impl Process {
             is_starved,
             is_congested,
             disk_stopped_at: None,
+            disk_idle_since: None,
             disk: None,
             version,
             inbox: Vec::new(),

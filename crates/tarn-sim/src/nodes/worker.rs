@@ -178,8 +178,10 @@ impl WorkerNode {
         driver.local.retain(|(checkpoint, task), _| machine.needs_local_copy(instance, *checkpoint, *task));
         let local = Event::LocalCopies(describe(driver.local, instance));
         machine.on_event(now, &mut driver, local);
-        let write_time = self.process.disk_stopped_at.map_or(WRITE_TIME, |at| driver.world.now - at);
-        machine.on_disk_wait(DiskWait { holds_task_up: self.process.is_congested, write_time: Some(write_time) });
+        let Process { is_congested, disk_stopped_at, disk_idle_since, .. } = self.process;
+        let [idle, under_way] = [disk_idle_since, disk_stopped_at].map(|at| Some(driver.world.now - at?));
+        let last = (idle.or(under_way).unwrap_or_default(), WRITE_TIME);
+        machine.on_disk_wait(DiskWait::new(is_congested, Some(last), under_way, driver.world.setup.config.silence));
         let busy = machine.poll(now, &mut driver);
         if let Some(costs) = driver.world.setup.processor {
             self.processor.end_round(now, costs, machine, driver.records);

@@ -9,6 +9,7 @@ mod disks;
 mod early_frames;
 mod elections;
 mod evictions;
+mod false_alarms;
 mod fencing;
 mod found;
 mod interrupted_restores;

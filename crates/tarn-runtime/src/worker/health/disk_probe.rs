@@ -91,8 +91,8 @@ impl DiskProbe {
     pub fn describe(&self, holds_task_up: bool) -> DiskWait {
         let mut wait = self.wait.lock();
         wait.has_held_up |= holds_task_up;
-        let last = wait.last_write.filter(|(ended_at, _)| ended_at.elapsed() < self.silence).map(|(_, time)| time);
-        DiskWait { holds_task_up, write_time: last.max(wait.write_began_at.map(|at| at.elapsed())) }
+        let last = wait.last_write.map(|(ended_at, time)| (ended_at.elapsed(), time));
+        DiskWait::new(holds_task_up, last, wait.write_began_at.map(|at| at.elapsed()), self.silence)
     }
 
     pub fn warning(&self) -> Option<String> {
