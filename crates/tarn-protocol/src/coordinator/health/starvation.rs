@@ -1,6 +1,6 @@
 //! Which workers are not being given the time to work, and whether the job has too much of it.
 
-use super::{Fault, Health, Policy, Stall};
+use super::{Fault, Health, Policy, Stall, median};
 use crate::coordinator::placement::overwork;
 use crate::message::LoadReport;
 use crate::{Assignment, Time, WorkerId};
@@ -15,6 +15,9 @@ const STARVED_PERCENT: u32 = 70;
 const FAIR_PERMILLE: u32 = 150;
 /// and about what the average worker uses.
 const FAIR_PERCENT_OF_AVERAGE: Range<u32> = 80..200;
+/// If the median worker loses this share of its time, all are on crowded cores. Whoever has most work then loses most,
+/// however little of a core it gets, and its standbys would lose as much.
+const CROWDED_PERCENT: u32 = 10;
 
 /// Each member's latest account of its time.
 #[derive(Default)]
@@ -88,8 +91,11 @@ impl Health {
     /// Workers whose standbys would do their work better.
     pub(super) fn stalls_by_lost_time(&self, now: Time) -> impl Iterator<Item = Stall> {
         let average = self.accounts.average_permille();
+        let is_crowded = median(self.accounts.0.values().map(|it| it.lost_percent)) >= CROWDED_PERCENT;
+        let fair_permille = (average * FAIR_PERCENT_OF_AVERAGE.start / 100).max(1);
         self.accounts.0.iter().filter_map(move |(&worker, account @ &Account { lost_percent, used_permille, .. })| {
             let is_slow = match account.uses(FAIR_PERCENT_OF_AVERAGE.start, average) {
+                _ if is_crowded && used_permille >= fair_permille => false,
                 true => account.is_overworked(average) && !overwork::can_relieve(&self.assignment, worker),
                 false => lost_percent >= STARVED_PERCENT || self.heartbeats.get(worker)?.has_late_input,
             };

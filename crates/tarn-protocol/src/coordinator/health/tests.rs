@@ -27,6 +27,8 @@ enum Trouble {
     Starved(u64, u16),
     /// It loses half of its time.
     Crowded(u64),
+    /// The others lose 15% of their time, and use only 20.
+    AllCrowded,
     Loop(u64, LoopState),
     /// Its own input queues.
     Late(u64),
@@ -62,7 +64,8 @@ fn observe(health: &mut Health, now: Time, from: &Member, troubles: &[Trouble]) 
     let reach = |broker| (Broker::Numbered(broker), if has(Lacks(me, broker)) { Reach::Lost } else { Reach::Good });
     let starved =
         troubles.iter().find_map(|it| if let Starved(who, got) = *it { (who == me).then_some(got) } else { None });
-    let (lost_percent, permille) = starved.map_or(if has(Crowded(me)) { (50, 100) } else { (0, 190) }, |it| (75, it));
+    let usual = if has(AllCrowded) { (15, 20) } else { (0, 190) };
+    let (lost_percent, permille) = starved.map_or(if has(Crowded(me)) { (50, 100) } else { usual }, |it| (75, it));
     let effort = LoadReport {
         lost_percent,
         is_behind: has(Behind),
@@ -218,6 +221,8 @@ fn starvation() {
         ("for a moment", &[(0..250, Starved(2, 100))], "none"),
         ("the busiest on a shared core", &[(0..EVER, Starved(2, 250))], "none"),
         ("one that is alone in being busy", &[(0..EVER, Starved(2, 700))], "replace Starved 2 at 250"),
+        ("the busiest on crowded cores", &[(0..EVER, AllCrowded), (0..EVER, Starved(2, 80))], "none"),
+        ("one that gets least of them", &[(0..EVER, AllCrowded), (0..EVER, Starved(2, 5))], "replace Starved 2 at 500"),
         ("one that loses half", &[(0..EVER, Crowded(2))], "none"),
         ("and so falls behind", &[(0..EVER, Crowded(2)), (0..EVER, Late(2))], "replace Starved 2 at 750"),
         ("half of them", &half, "none"),
