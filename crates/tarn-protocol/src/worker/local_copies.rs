@@ -34,6 +34,11 @@ impl Worker {
             }
     }
 
+    /// Whether it has a primary or a standby of the task.
+    pub fn has_role_in(&self, task: TaskId) -> bool {
+        self.roles.0.contains_key(&task)
+    }
+
     /// The tasks of which it has files, and no replica that is past needing them.
     pub(super) fn spare_copies(&self) -> Vec<TaskId> {
         let is_spare = |task: &TaskId| !self.roles.0.get(task).is_some_and(has_state);

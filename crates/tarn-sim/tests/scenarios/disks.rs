@@ -52,6 +52,28 @@ fn a_standby_that_fits_nowhere_waits_until_there_is_room() {
 }
 
 #[test]
+fn a_rollback_puts_a_lost_task_on_a_disk_that_can_hold_it() {
+    for roomy in 0..2 {
+        let mut sim = four_workers();
+        sim.run_until(|sim| sim.record().progress.checkpoints > 1);
+        let victims = [sim.primary(SOURCE), sim.standbys(SOURCE)[0]];
+        let mut survivors = Vec::from_iter((0..4).map(|task| sim.primary(TaskId(task))));
+        survivors.retain(|worker| !victims.contains(worker));
+        // The other survivor has room for one copy, and keeps what it has since no other disk has room for more.
+        victims.into_iter().chain([survivors[roomy]]).for_each(|worker| sim.set_disk(worker, 4 * GB, false));
+        sim.run_for_millis(1000);
+        sim.set_disk(survivors[1 - roomy], 3 * GB, false);
+        sim.run_for_millis(1000);
+        victims.into_iter().for_each(|victim| sim.crash(victim));
+        sim.set_disk(survivors[roomy], 100 * GB, false);
+        sim.run_until(|sim| sim.record().assignment.rollbacks == 1);
+        assert_eq!(sim.primary(SOURCE), survivors[roomy]);
+        sim.set_disk(survivors[1 - roomy], 100 * GB, false);
+        sim.finish();
+    }
+}
+
+#[test]
 fn a_worker_whose_disk_is_full_is_replaced_only_if_the_others_have_room() {
     for (others_bytes, takeovers) in [(100 * GB, 1), (4 * GB, 0)] {
         let mut sim = four_workers();

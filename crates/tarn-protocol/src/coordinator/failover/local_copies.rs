@@ -3,6 +3,7 @@
 //! Safety does not depend on it: a worker that turns out to have no sound copy downloads one.
 
 use crate::coordinator::Coordinator;
+use crate::coordinator::placement::task_load::TaskLoads;
 use crate::{Assignment, JobPhase, Member, Record, TaskId, Tick, Topology, WorkerId};
 use std::collections::BTreeMap;
 
@@ -55,9 +56,17 @@ impl Holders {
     ///
     /// Primaries' own copies come first, as far as they are evenly spread. Any other copy is better than a download, up to
     /// twice a fair share, which is what a worker's primaries and standbys come to. A task that has no copy stays where an
-    /// unfinished rollback may have been downloading it, or else goes where there is most room.
-    pub fn place(&self, old: &Record, next: &mut Assignment, topology: &Topology, runners: &[Member]) {
-        let (mut deal, mut tasks) = (Deal::new(topology, runners.len()), Vec::new());
+    /// unfinished rollback may have been downloading it, or else goes where there is most room. A worker whose disk
+    /// could not hold it beside its other primaries is the last choice.
+    pub fn place(
+        &self,
+        old: &Record,
+        next: &mut Assignment,
+        topology: &Topology,
+        loads: &TaskLoads,
+        runners: &[Member],
+    ) {
+        let (mut deal, mut tasks) = (Deal::new(topology, loads, runners.len()), Vec::new());
         let index_of = |worker: WorkerId| runners.binary_search_by_key(&worker, |runner| runner.id).ok();
         for (task, placement) in next.placements() {
             match placement.incarnation == next.epoch {
@@ -82,7 +91,9 @@ impl Holders {
                 let (Member { id, name, .. }, share) = (&runners[*index], deal.share_with(task, *index));
                 let has_copy = self.of(task).iter().any(|(holder, _)| holder == id);
                 let distance = (!has_copy, !has_copy && downloader != Some(name));
-                (share == Share::Excessive, distance, share, deal.crowding(task, *index))
+                let held_bytes = deal.held_bytes[*index] + deal.footprint_bytes(task);
+                let overflows = !has_copy && loads.disks.get(id).is_some_and(|disk| held_bytes > disk.room_bytes());
+                (overflows, share == Share::Excessive, distance, share, deal.crowding(task, *index))
             };
             deal.give(task, (0..runners.len()).min_by_key(cost).expect("a rollback has a worker"));
         }
@@ -95,6 +106,9 @@ impl Holders {
 /// The primaries that have been dealt so far. Workers go by their places among the runners.
 struct Deal<'a> {
     topology: &'a Topology,
+    loads: &'a TaskLoads,
+    /// The footprints of each worker's primaries.
+    held_bytes: Vec<u64>,
     homes: Vec<Option<usize>>,
     totals: Vec<usize>,
     /// For each vertex, how many of its tasks each worker has.
@@ -110,13 +124,25 @@ enum Share {
     Excessive,
 }
 
-impl Deal<'_> {
-    fn new(topology: &Topology, workers: usize) -> Deal<'_> {
+impl<'a> Deal<'a> {
+    fn new(topology: &'a Topology, loads: &'a TaskLoads, workers: usize) -> Deal<'a> {
         let (homes, totals) = (vec![None; topology.task_count()], vec![0; workers]);
-        Deal { topology, homes, siblings: vec![totals.clone(); topology.vertices().len()], totals }
+        Deal {
+            topology,
+            loads,
+            held_bytes: vec![0; workers],
+            homes,
+            siblings: vec![totals.clone(); topology.vertices().len()],
+            totals,
+        }
+    }
+
+    fn footprint_bytes(&self, task: TaskId) -> u64 {
+        self.loads.footprints_bytes.get(task.index()).copied().unwrap_or(0)
     }
 
     fn give(&mut self, task: TaskId, worker: usize) {
+        self.held_bytes[worker] += self.footprint_bytes(task);
         self.homes[task.index()] = Some(worker);
         self.totals[worker] += 1;
         self.siblings[self.topology.locate(task).0.0][worker] += 1;

@@ -157,7 +157,7 @@ impl Coordinator {
         let holders = self.holders(&runners);
         let may_be_downloading = self.record.is_restoring() && progress.checkpoint != Tick::ZERO;
         if !holders.is_empty() || may_be_downloading {
-            holders.place(&self.record, &mut next, &self.topology, &runners);
+            holders.place(&self.record, &mut next, &self.topology, &self.placer.loads, &runners);
         }
         if self.record.assignment.tasks.is_empty() {
             ledger_groups::form(&mut next);

@@ -58,7 +58,7 @@ impl Coordinator {
         }
         let (mut next, runners) = (self.next_assignment(), self.choose_runners(&survivors));
         takeover::restore_again(&mut next, &failed);
-        self.holders(&runners).place(&self.record, &mut next, &self.topology, &runners);
+        self.holders(&runners).place(&self.record, &mut next, &self.topology, &self.placer.loads, &runners);
         let cause = format!("{} during a restore, so others restore its tasks again", self.describe(findings));
         Some(Change { assignment: Some(next.into()), progress: progress.clone(), cause: Some(cause) })
     }

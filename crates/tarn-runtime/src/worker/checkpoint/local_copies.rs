@@ -168,12 +168,14 @@ impl LocalCopies {
     }
 
     /// Has `bulk` remove what is no longer needed, and check what is in use once no rollback is waiting for the disk.
-    pub fn review(self: &Arc<Self>, worker: &Worker, is_disk_short: bool, pool: &Pool, bulk: &Handle) {
+    pub fn review(self: &Arc<Self>, worker: &Worker, spare_bytes: Option<u64>, pool: &Pool, bulk: &Handle) {
         let record = worker.record();
         if !self.is_tidying.swap(true, Relaxed) {
+            let crowded_out = self.crowded_out(spare_bytes.unwrap_or(0), |task| worker.has_role_in(task));
             let is_needed = |id: &SnapshotId| {
                 worker.needs_local_copy(id.instance, id.tick, id.task)
-                    && !(is_disk_short && id.tick < record.progress.checkpoint)
+                    && !(spare_bytes.is_none() && id.tick < record.progress.checkpoint)
+                    && !crowded_out.contains(&id.task)
             };
             let unneeded = Vec::from_iter(self.kept.lock().extract_if(.., |id, _| !is_needed(id)).map(|(_, it)| it.0));
             self.has_news.fetch_or(!unneeded.is_empty(), Relaxed);
@@ -186,6 +188,17 @@ impl LocalCopies {
             let (local, slack) = (self.clone(), pool.slack().clone());
             bulk.spawn_blocking(move || slack.run(Chore::Compaction, || local.check_in_use(last)));
         }
+    }
+
+    /// The tasks whose copies must go, so that restores have room for their downloads. In a rollback, a worker still has its
+    /// former standbys' files. Those only spare a copy later, whereas the whole job waits for a restore.
+    fn crowded_out(&self, spare_bytes: u64, has_role: impl Fn(TaskId) -> bool) -> Vec<TaskId> {
+        let kept = self.kept.lock();
+        let restoring =
+            kept.values().filter(|(copy, is_whole)| !is_whole && copy.is_primarys && has_role(copy.id.task));
+        let coming = restoring.flat_map(|(copy, _)| copy.snapshot.view().missing());
+        let lacks_room = coming.map(|file| file.info().size_bytes).sum::<u64>() > spare_bytes;
+        kept.keys().map(|id| id.task).filter(|task| lacks_room && !has_role(*task)).collect()
     }
 
     fn tidy(&self, unneeded: Vec<LocalCopy>) {
@@ -224,4 +237,35 @@ fn check(file: &Segment) -> Result<()> {
 
 fn paths_in(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    fn snapshot_in(folder: &Folder) -> Snapshot {
+        let (mut state, mut rows) = (State::new(&Pool::new(1 << 30).unwrap(), folder), Vec::new());
+        state.resolve(&[b"key"], &mut rows).unwrap();
+        state.set(rows[0], 0, &[1; 1000]);
+        let pending = state.snapshot();
+        state.settle().unwrap();
+        pending.ready().now_or_never().unwrap().unwrap()
+    }
+
+    #[test]
+    fn a_former_standbys_files_give_way_only_to_a_restore_that_lacks_room() {
+        let dir = tempfile::tempdir().unwrap();
+        let (local, [own, former, lost]) = (LocalCopies::find(dir.path().join("worker")), [0, 1, 2].map(TaskId));
+        let id = |task| SnapshotId { task, ..SnapshotId::default() };
+        local.keep(id(own), true, &snapshot_in(&local.folder));
+        local.keep(id(former), false, &snapshot_in(&local.folder));
+        let crowded_out = |spare_bytes| local.crowded_out(spare_bytes, |task| task != former);
+        assert_eq!(crowded_out(0), []);
+
+        let stored = snapshot_in(&Folder::new(dir.path().join("store")));
+        local.keep(id(lost), true, &Snapshot::open(&local.folder, &stored.list()).unwrap());
+        assert_eq!(crowded_out(stored.size_bytes()), []);
+        assert_eq!(crowded_out(stored.size_bytes() - 1), [former]);
+    }
 }

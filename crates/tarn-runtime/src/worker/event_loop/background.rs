@@ -42,7 +42,7 @@ impl EventLoop {
             readings::take(process, worker, driver, &mut self.meter, headroom);
             self.process.local.review(
                 &self.worker,
-                self.process.disk_space.is_short(),
+                self.process.disk_space.spare_bytes(),
                 &self.process.pool,
                 &self.process.bulk,
             );

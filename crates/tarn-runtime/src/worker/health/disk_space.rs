@@ -55,8 +55,13 @@ impl DiskSpace {
         RESERVE_BYTES_MIN + self.merging_bytes.load(Relaxed) + self.unwritten_bytes.load(Relaxed)
     }
 
+    /// How much more could be written before space is short. `None` if it is already.
+    pub fn spare_bytes(&self) -> Option<u64> {
+        self.free_bytes.load(Relaxed).checked_sub(2 * self.reserve_bytes())
+    }
+
     pub fn is_short(&self) -> bool {
-        self.free_bytes.load(Relaxed) < 2 * self.reserve_bytes()
+        self.spare_bytes().is_none()
     }
 
     /// If something else has taken the reserve too, waiting cannot help. The worker's next write then fails and ends
