@@ -46,6 +46,7 @@ Not built: smaller files for runs would free memory too, but each costs a checkp
 - **A rollback filled three disks in turn.** The two emptied machines came back after the rollback had begun, so the lost task went to a worker that still had its former standby's 10 GB. That worker exited, and so did the next two.
   The rehearsals had missed this, because there the machines came back within the second that a rollback waits. With a delay of three seconds, a tenth of the size failed in the same way.
   Now a worker drops the copies that it has no role for when a restore lacks room, and the leader avoids a disk that could not hold the task even then.
+  At a tenth of the size, that took the same fault from three rollbacks and about 10 s to one rollback and 5.4 s (one run each).
 - **The download is the rest of a rollback:** 47 of its 51 s. It already fetches eight ranges at once, and copies between workers were no faster, so the tunnels are the likely limit. Forty seconds would need about 280 MB a second (computed).
 - **A start and a new standby probably wait for the small task, and not the large one.** Each `score` task has 4.7 million small rows, which fit in memory. So they are copied whole and loaded before the replica counts.
   Opening such a state cold, and refilling it beside the steps, is the likely remedy. It was not tried, and the 8.5 s were not profiled. A lost machine's four seconds of absence count too, since no other disk had room for its standbys.
