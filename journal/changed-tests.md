@@ -316,3 +316,46 @@ The second reader found `time_units.rs`, `test_formats.py`, `seeds.rs`, `returni
   Its assertions and its load are the same, and twelve runs side by side then took 47 to 57 s.
 - `savepoints_that_releases_have_taken_go_on` failed once, and lacked just the answers that a watermark releases. It joins a new run's output to the state in a fixture, and that run had stopped before its watermark moved.
   It now waits until it has the output that the fixture's run had. Its checks are the same. A second reader found it as strict.
+
+### One rule for stalls
+
+[The rule](one-rule.md) evicts sooner on purpose, so tests that demanded the old patience had to change. Every scenario still ends by checking that all input had its effect once.
+
+| test | was | is | second reader |
+| --- | --- | --- | --- |
+| `waits`: `a_worker_that_hangs_for_a_second_…`, now `…_for_a_silence_…` | No alarm for 1,100 ms | None for 500 ms. The last copy's 40 s are unchanged | none |
+| `waits`: `…_just_as_it_misses_the_ticks_keeps_its_place`, now `…_is_evicted_once` | No alarm | The same fault: exactly one, no rollback, and a stall of 1.5 s at most | none |
+| `waits`: `workers_that_a_backlog_holds_up_for_ever_longer_…` | No alarm | The same faults: none for 400 ms, at most one for each longer hang, none after a hang ends, seven at most, and no rollback | none |
+| `waits`: `so_does_one_whose_first_long_stall_…`, now `one_whose_…_is_evicted_once` | No alarm | The same faults: exactly one, no rollback, and 1.5 s at most. A new case of 700 ms has none | none |
+| `waits`: `a_cold_backlog_excuses_a_stall_…`, now `a_stall_in_a_cold_backlog_costs_one_eviction_…` | None in an old backlog, and 2 s in a young one | In both: exactly one, no rollback, and 1.5 s at most | none |
+| `corners`: `in_overload_a_worker_that_is_late_…` | None in 3 s, and one later | None in 0.9 s, one by 1.5 s, no other, and no rollback | none |
+| `links`: `a_worker_that_is_complained_of_but_…`, now `a_link_that_only_one_end_…` | None for 840 ms | In a cold job none for 600 ms and one for 840; in a warm one none for 350 and one for 600 | none |
+| `disks`: `a_worker_whose_stopped_disk_…` | A stall of 1,000 to 3,500 ms | One of 300 to 1,000 ms | none |
+| `disks`: `nobody_is_replaced_for_being_the_only_one_that_a_shared_disk_holds_up` | The others find the disk stopped 1,000 ms later | They found it 250 ms later | **Loosened.** At 1,000 ms the rule evicted a sound worker |
+| `evictions`: `only_that_worker_is_evicted_as_slow_…`, now `a_slow_worker_is_evicted_…_only_if_its_own_tasks_are` | Went by the whole job's protection | Exact counts at `tolerate` 1 and 2, and no rollback | none |
+| `memory`: `assert_replay_waits` | Assumed that producers read their ledger within 200 ms, which depends on a drawn page size | Waits for the queue to fill, and then has the same 200 ms and bounds | none |
+| The drill `one_complaint` | None for 800 to 1,200 ms | None for 300 to 650 ms, and exactly one for 950 to 1,200 | none |
+| The drills `ever_later_answers`, `ever_later_heartbeats` and `cold_backlog`, now `crowded_cores` | Tested the safeguards `SecondWitness`, `ColdBacklog` and `FollowSuspicions`, with the drill above. Those are gone | Six stalls of 500 to 650 ms; all heartbeats are late before one is; all are starved before the same hang. `Price` and `MedianWorker` are the new safeguards | none |
+| `seeds.rs`: `a_cold_backlog_is_a_second_old_…` | | Removed with its drill | none |
+| `health/tests.rs` | Three rows had 400 ms of trouble | They have 125, 200 and 250 ms. All times follow the new rule, and accounts come every 250 ms. `a_backlog_excuses_only_…` became `overload_doubles_the_price_…` | none |
+| Five unit tests in `replica/mod.rs`, `disk_probe.rs` and `load_meter.rs` | Tested `held_reviews` and `HELD_BY_DISK`, which are gone | Test `awaits_disk` and `DiskWait` | none |
+| `stalls.rs`, which is new | Missed its 600 ms twice. Once the rule was mended | For the other miss, it feeds the source as the fault begins, since sparse input left the link unused. Its limits are as first written | none |
+
+The tests of protocol-6, wide-33, wide-34, wide-39, audit-65, waits-42, waits-43 and state-48 now pass, and left the known issues with their assertions unchanged.
+
+### Fused stages, downloads, features and endpoints
+
+| test | what changed, and why | second reader |
+| --- | --- | --- |
+| The fault case `lazy-copies` | It waits for `promotable`, which is computed as `protected` was, so its faults strike at the same moments. Its workload and assertions are the same. But its last wait is now met by new standbys alone, since [a rollback no longer starts before its files have come](lazy-copies.md#why-a-task-no-longer-runs-without-its-files) | none |
+| `test_a_source_that_had_not_begun_…` | With `latest` it expects the right output, where it expected a refusal, since a savepoint now has those offsets. A new case with `earliest` expects that refusal | none |
+| `graphs`: `branches_keep_their_order_or_fail_…` | A `split` halves the records, since a fused `filter` no longer uses ranks up. The same assertions | As strict |
+| `event_time`: `a_joins_great_bucket_…` | Its records have 1 KB, so that 10,000 are still 10,000 rows. The same assertions | As strict |
+| `the_heads_of_a_queued_records_buckets_…`, now `the_rows_of_…` | It expects one row to be made, and none to be unforeseen, where it expected two and two | As strict |
+| `a_self_describing_wrapper_leaves_no_trace`; the fuzzer `http_headers` | Only a call | As strict |
+| `the_same_records_always_give_the_same_bytes`, of features | It compares with a pinned hash and not with the fixture, since busy keys now use sketches sooner. The fixture is still opened | As strict |
+| `open_windows_are_shown_and_go_on_from_a_savepoint` | With a merge function it expects no row in the table `windows`, where it expected one. That row was a bug | none |
+| `test_a_function_has_the_same_words_under_every_python` | It expects the words of the syntax tree, which are the old ones and `And`, and has one more case | none |
+| `etcd`: `a_full_etcd_shows_…`; `test_the_stages_that_go_by_event_time`; the fuzzer `legacies` | Each gains a fault, an assertion or stages, and loses nothing | none |
+| The pacer's three tests; `a_log_needs_each_frame_…`; `two_workers_that_complain_of_each_other_…`; `any_messages_are_read_back_…`; the fuzzer `segments` | New signatures, with the same assertions | none |
+| The simulator's seeds | They also have rounds without steps, and wrong forecasts of the next step. So each seed plays another run than before | none |
