@@ -162,7 +162,7 @@ impl Task {
             awaited_turn: 0,
             next_timer_us: OnceCell::new(),
             keeps_lineage: wiring.keeps_lineage(),
-            dead_letters: graph.dead_letter_id(),
+            dead_letters: graph.dead_letter_id(wiring.setting.vertex),
             event_time: wiring
                 .follows_event_time()
                 .then_some(EventTime { idle_after, is_loaded_first: vertex.turn.is_awaited }),
