@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from load import KafkaLoad
-from world import AWAY, BINARIES, background
+from world import AWAY, BINARIES, background, sh
 
 CALLERS, PORTS, MODULUS = 48, (7201, 7202), 1 << 50
 Record = dict[str, Any]
@@ -54,6 +54,15 @@ def compare(sales: dict[int, Record], calls: list[Call], scored: list[bytes], fa
             yield f"missing request: {identity} was {outcome}, but never scored"
 
 
+def cut_and_kill(gateway: subprocess.Popen[bytes], group: int, seconds: float) -> None:
+    """A gateway dies with requests that Kafka lacks only if its last packets were lost. Its `group` marks them."""
+    rule = f"type filter hook output priority 0; meta skgid {group} ip daddr != 127.0.0.1 drop;"
+    sh(f"nft 'add table ip gateway{group} {{ chain it {{ {rule} }}; }}'")
+    time.sleep(seconds)
+    gateway.kill()
+    sh(f"nft delete table ip gateway{group}")
+
+
 class KafkaTill(KafkaLoad):
     """One request in five is never retried, so a fallback that says `stored` is all that vouches for it."""
 
@@ -77,7 +86,7 @@ class KafkaTill(KafkaLoad):
         command = [str(BINARIES / "till"), "--prefix", self.prefix, "gateway", "--http", f"127.0.0.1:{port}"]
         command += ["--kafka", str(self.common["bootstrap.servers"]), "--insecure"]
         while self.reading:
-            with subprocess.Popen(command, stderr=subprocess.DEVNULL) as gateway:
+            with subprocess.Popen(command, stderr=subprocess.DEVNULL, group=port) as gateway:
                 while self.reading and (not self.sending or draw.random() > 0.05):
                     time.sleep(1)
                     if self.sending and draw.random() < 0.05:
@@ -86,7 +95,7 @@ class KafkaTill(KafkaLoad):
                         gateway.send_signal(signal.SIGCONT)
                 if gateway.poll() is not None:
                     self.calls.append((-1, False, f"a gateway that exited with {gateway.returncode}", b""))
-                gateway.kill()
+                cut_and_kill(gateway, port, draw.choice([0, 1]))
 
     def call(self, connections: Connections, draw: random.Random, identity: int, is_changed: bool = False) -> None:
         fields = list((self.sales[identity] | ({"more": 1} if is_changed else {})).items())
