@@ -13,6 +13,8 @@ On one machine a write to the ledger has one replica and no network, all process
 | C | the same | Can a worker afford 59 links without relays, and does that shorten the wait? |
 | D | 600 workers on 200 machines | Does the job hold 2,500,000 payments a second for five minutes, and what do ten faults cost then? How many payments does one silent machine delay? |
 
+One more was added when D had ended, before its machines were given back: does global finality have shorter calm waits at that size?
+
 ## Tenth scale
 
 Twenty EPYC VMs of four cores had three workers each, beside six brokers of four cores, at 250,000 payments a second. Traffic crossed software tunnels with a round trip of 2 ms.
