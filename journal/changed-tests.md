@@ -323,39 +323,41 @@ The second reader found `time_units.rs`, `test_formats.py`, `seeds.rs`, `returni
 
 | test | was | is | second reader |
 | --- | --- | --- | --- |
-| `waits`: `a_worker_that_hangs_for_a_second_…`, now `…_for_a_silence_…` | No alarm for 1,100 ms | None for 500 ms. The last copy's 40 s are unchanged | none |
-| `waits`: `…_just_as_it_misses_the_ticks_keeps_its_place`, now `…_is_evicted_once` | No alarm | The same fault: exactly one, no rollback, and a stall of 1.5 s at most | none |
-| `waits`: `workers_that_a_backlog_holds_up_for_ever_longer_…` | No alarm | The same faults: none for 400 ms, at most one for each longer hang, none after a hang ends, seven at most, and no rollback | none |
-| `waits`: `so_does_one_whose_first_long_stall_…`, now `one_whose_…_is_evicted_once` | No alarm | The same faults: exactly one, no rollback, and 1.5 s at most. A new case of 700 ms has none | none |
-| `waits`: `a_cold_backlog_excuses_a_stall_…`, now `a_stall_in_a_cold_backlog_costs_one_eviction_…` | None in an old backlog, and 2 s in a young one | In both: exactly one, no rollback, and 1.5 s at most | none |
-| `corners`: `in_overload_a_worker_that_is_late_…` | None in 3 s, and one later | None in 0.9 s, one by 1.5 s, no other, and no rollback | none |
-| `links`: `a_worker_that_is_complained_of_but_…`, now `a_link_that_only_one_end_…` | None for 840 ms | In a cold job none for 600 ms and one for 840; in a warm one none for 350 and one for 600 | none |
-| `disks`: `a_worker_whose_stopped_disk_…` | A stall of 1,000 to 3,500 ms | One of 300 to 1,000 ms | none |
-| `disks`: `nobody_is_replaced_for_being_the_only_one_that_a_shared_disk_holds_up` | The others find the disk stopped 1,000 ms later | They found it 250 ms later | **Loosened.** At 1,000 ms the rule evicted a sound worker |
-| `evictions`: `only_that_worker_is_evicted_as_slow_…`, now `a_slow_worker_is_evicted_…_only_if_its_own_tasks_are` | Went by the whole job's protection | Exact counts at `tolerate` 1 and 2, and no rollback | none |
-| `memory`: `assert_replay_waits` | Assumed that producers read their ledger within 200 ms, which depends on a drawn page size | Waits for the queue to fill, and then has the same 200 ms and bounds | none |
-| The drill `one_complaint` | None for 800 to 1,200 ms | None for 300 to 650 ms, and exactly one for 950 to 1,200 | none |
-| The drills `ever_later_answers`, `ever_later_heartbeats` and `cold_backlog`, now `crowded_cores` | Tested the safeguards `SecondWitness`, `ColdBacklog` and `FollowSuspicions`, with the drill above. Those are gone | Six stalls of 500 to 650 ms; all heartbeats are late before one is; all are starved before the same hang. `Price` and `MedianWorker` are the new safeguards | none |
-| `seeds.rs`: `a_cold_backlog_is_a_second_old_…` | | Removed with its drill | none |
-| `health/tests.rs` | Three rows had 400 ms of trouble | They have 125, 200 and 250 ms. All times follow the new rule, and accounts come every 250 ms. `a_backlog_excuses_only_…` became `overload_doubles_the_price_…` | none |
-| Five unit tests in `replica/mod.rs`, `disk_probe.rs` and `load_meter.rs` | Tested `held_reviews` and `HELD_BY_DISK`, which are gone | Test `awaits_disk` and `DiskWait` | none |
-| `stalls.rs`, which is new | Missed its 600 ms twice. Once the rule was mended | For the other miss, it feeds the source as the fault begins, since sparse input left the link unused. Its limits are as first written | none |
+| `waits`: `a_worker_that_hangs_for_a_second_…`, now `…_for_a_silence_…` | No alarm for 1,100 ms | None for 500 ms. The last copy's 40 s are unchanged | **The old workload had been dropped.** It is back in `false_alarms.rs`, with one eviction at most and no rollback |
+| `waits`: `…_just_as_it_misses_the_ticks_keeps_its_place`, now `…_is_evicted_once` | No alarm | The same fault: exactly one, no rollback, and a stall of 1.5 s at most | Accepted as the new policy: the same faults, with evictions bounded |
+| `waits`: `workers_that_a_backlog_holds_up_for_ever_longer_…` | No alarm | The same faults: none for 400 ms, at most one for each longer hang, none after a hang ends, seven at most, and no rollback | Accepted as the new policy: the same faults, with evictions bounded |
+| `waits`: `so_does_one_whose_first_long_stall_…`, now `one_whose_…_is_evicted_once` | No alarm | The same faults: exactly one, no rollback, and 1.5 s at most. A new case of 700 ms has none | Accepted as the new policy: the same faults, with evictions bounded |
+| `waits`: `a_cold_backlog_excuses_a_stall_…`, now `a_stall_in_a_cold_backlog_costs_one_eviction_…` | None in an old backlog, and 2 s in a young one | In both: exactly one, no rollback, and 1.5 s at most | Accepted as the new policy: the same faults, with evictions bounded |
+| `corners`: `in_overload_a_worker_that_is_late_…` | None in 3 s, and one later | None in 0.9 s, one by 1.5 s, no other, and no rollback | Accepted as the new policy: the same faults, with evictions bounded |
+| `links`: `a_worker_that_is_complained_of_but_…`, now `a_link_that_only_one_end_…` | None for 840 ms | In a cold job none for 600 ms and one for 840; in a warm one none for 350 and one for 600 | Accepted as the new policy: the same faults, with evictions bounded |
+| `disks`: `a_worker_whose_stopped_disk_…` | A stall of 1,000 to 3,500 ms | One of 300 to 1,000 ms | The upper bound is stricter |
+| `disks`: `nobody_is_replaced_for_being_the_only_one_that_a_shared_disk_holds_up` | The others find the disk stopped 1,000 ms later | They found it 250 ms later | **Loosened, and that hid [a bug](bugs/stale-writes-as-witnesses.md),** which is fixed. The 1,000 ms are back in `false_alarms.rs` |
+| `evictions`: `only_that_worker_is_evicted_as_slow_…`, now `a_slow_worker_is_evicted_…_only_if_its_own_tasks_are` | Went by the whole job's protection | Exact counts at `tolerate` 1 and 2, and no rollback | Accepted: protection now goes by task, and the counts are exact |
+| `memory`: `assert_replay_waits` | Assumed that producers read their ledger within 200 ms, which depends on a drawn page size | Waits for the queue to fill, and then has the same 200 ms and bounds | As strict on memory. It drops an incidental deadline for filling the queue |
+| The drill `one_complaint` | None for 800 to 1,200 ms | None for 300 to 650 ms, and exactly one for 950 to 1,200 | Accepted: both sides are pinned |
+| The drills `ever_later_answers`, `ever_later_heartbeats` and `cold_backlog`, now `crowded_cores` | Tested the safeguards `SecondWitness`, `ColdBacklog` and `FollowSuspicions`, with the drill above. Those are gone | Six stalls of 500 to 650 ms; all heartbeats are late before one is; all are starved before the same hang. `Price` and `MedianWorker` are the new safeguards | **The first two got easier workloads.** The old delays are back in `false_alarms.rs`, with two evictions at most and no rollback. The third is another test, but `waits.rs` bounds the old case |
+| `seeds.rs`: `a_cold_backlog_is_a_second_old_…` | | Removed with its drill | Right |
+| `health/tests.rs` | Three rows had 400 ms of trouble | They have 125, 200 and 250 ms. All times follow the new rule, and accounts come every 250 ms. `a_backlog_excuses_only_…` became `overload_doubles_the_price_…` | **The guard for crowded cores had been lost,** which was [a bug](bugs/busiest-worker-evicted-on-crowded-cores.md), and has two rows now. `false_alarms.rs` bounds 400 ms of starvation. The row of rotating complaints has no exact heir |
+| Five unit tests in `replica/mod.rs`, `disk_probe.rs` and `load_meter.rs` | Tested `held_reviews` and `HELD_BY_DISK`, which are gone | Test `awaits_disk` and `DiskWait` | Accepted: they follow deleted code |
+| `stalls.rs`, which is new | Missed its 600 ms twice. Once the rule was mended | For the other miss, it feeds the source as the fault begins, since sparse input left the link unused. Its limits are as first written | Accepted. It does not bound a link on which nothing waits |
 
-The tests of protocol-6, wide-33, wide-34, wide-39, audit-65, waits-42, waits-43 and state-48 now pass, and left the known issues with their assertions unchanged.
+The tests of protocol-6, wide-33, wide-34, wide-39, audit-65, waits-42, waits-43 and state-48 now pass, and left the known issues with their assertions unchanged, as the second reader confirmed.
 
 ### Fused stages, downloads, features and endpoints
 
 | test | what changed, and why | second reader |
 | --- | --- | --- |
-| The fault case `lazy-copies` | It waits for `promotable`, which is computed as `protected` was, so its faults strike at the same moments. Its workload and assertions are the same. But its last wait is now met by new standbys alone, since [a rollback no longer starts before its files have come](lazy-copies.md#why-a-task-no-longer-runs-without-its-files) | none |
+| The fault case `lazy-copies` | It waits for `promotable`, which is computed as `protected` was, so its faults strike at the same moments. Its workload and assertions are the same. But its last wait is now met by new standbys alone, since [a rollback no longer starts before its files have come](lazy-copies.md#why-a-task-no-longer-runs-without-its-files) | Accepted, by reading |
 | `test_a_source_that_had_not_begun_…` | With `latest` it expects the right output, where it expected a refusal, since a savepoint now has those offsets. A new case with `earliest` expects that refusal | none |
 | `graphs`: `branches_keep_their_order_or_fail_…` | A `split` halves the records, since a fused `filter` no longer uses ranks up. The same assertions | As strict |
 | `event_time`: `a_joins_great_bucket_…` | Its records have 1 KB, so that 10,000 are still 10,000 rows. The same assertions | As strict |
 | `the_heads_of_a_queued_records_buckets_…`, now `the_rows_of_…` | It expects one row to be made, and none to be unforeseen, where it expected two and two | As strict |
 | `a_self_describing_wrapper_leaves_no_trace`; the fuzzer `http_headers` | Only a call | As strict |
 | `the_same_records_always_give_the_same_bytes`, of features | It compares with a pinned hash and not with the fixture, since busy keys now use sketches sooner. The fixture is still opened | As strict |
-| `open_windows_are_shown_and_go_on_from_a_savepoint` | With a merge function it expects no row in the table `windows`, where it expected one. That row was a bug | none |
-| `test_a_function_has_the_same_words_under_every_python` | It expects the words of the syntax tree, which are the old ones and `And`, and has one more case | none |
+| `open_windows_are_shown_and_go_on_from_a_savepoint` | With a merge function it expects no row in the table `windows`, where it expected one. That row was a bug | As strict: the windows' values are asserted as before |
+| `test_a_function_has_the_same_words_under_every_python` | It expects the words of the syntax tree, which are the old ones and `And`, and has one more case | Stricter |
 | `etcd`: `a_full_etcd_shows_…`; `test_the_stages_that_go_by_event_time`; the fuzzer `legacies` | Each gains a fault, an assertion or stages, and loses nothing | none |
-| The pacer's three tests; `a_log_needs_each_frame_…`; `two_workers_that_complain_of_each_other_…`; `any_messages_are_read_back_…`; the fuzzer `segments` | New signatures, with the same assertions | none |
+| The pacer's three tests; `a_log_needs_each_frame_…`; `two_workers_that_complain_of_each_other_…`; `any_messages_are_read_back_…`; the fuzzer `segments` | New signatures, with the same assertions | The pacer's have the same assertions. For the others, none |
 | The simulator's seeds | They also have rounds without steps, and wrong forecasts of the next step. So each seed plays another run than before | none |
+| The simulator's `check_spread` | It skips jobs with zones | Only new setups are exempt |
+| The command's test of shared imports | One more step, for [stale receipts](bugs/stale-receipts-of-a-shared-import.md) | none |

@@ -51,7 +51,7 @@ Not built: smaller files for runs would free memory too, but each costs a checkp
 - **A start and a new standby probably wait for the small task, and not the large one.** Each `score` task has 4.7 million small rows, which fit in memory. So they are copied whole and loaded before the replica counts.
   Opening such a state cold, and refilling it beside the steps, is the likely remedy. It was not tried, and the 8.5 s were not profiled. A lost machine's four seconds of absence count too, since no other disk had room for its standbys.
 - **A cold cache costs a takeover little.** Standbys had replayed within 66 to 241 ms of the leader's decision.
-- **The leader's memory reached 1.2 GB** in the last minute, against 92 MB before the faults. The cause was not looked for.
+- **The leader's memory reached 1.2 GB** in the last minute, against 92 MB before the faults. The cause was not traced. Our guess, by reading only, is that the leader reads whole parts side by side to inspect and prune a checkpoint. A part holds the frames in flight, which are many in a backlog.
 
 ## Doubling by adoption was not built
 
