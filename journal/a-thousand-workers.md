@@ -16,7 +16,8 @@ The simulator ran a chain of four vertices with three workers to a host, under l
 | the grid within it, kB | 0.6 | 6.3 | 10.5 |
 | epochs until the job is protected again, and until the host has its tasks back | 3, 8 | 3, 8 | 3, 8 |
 
-The leader's messages grow in proportion to the workers, and the epochs do not grow at all. On separate machines a fault and the return took 9 to 14 epochs, since a machine's workers come back one by one. We left both as they are.
+The leader's messages grow in proportion to the workers, and the epochs do not grow at all. On separate machines a fault and the return took 9 to 17 epochs, since a machine's workers come back one by one. We left both as they are.
+At [the target](the-target.md#d-600-workers) the leader used half a core, and the one broker that we looked at had 2,600 connections.
 
 **Each amendment repeated the grid.** At 1,000 workers the leader had to send 10 MB before a takeover could begin. An amendment now has only the cells that changed, and the loss of a worker that has no tasks takes under 200 bytes.
 

@@ -140,4 +140,4 @@ The broker's CPU was not counted, and a write to it is far quicker than a replic
 
 ## Why it is off
 
-It has passed fewer than a million seeds. It has not run on separate machines, where each shuffle pays for a replicated write. Nor has it run with relays, which put more workers on a record's way, except in the simulator.
+It has passed fewer than a million seeds. On separate machines, where each shuffle pays for a replicated write, it [tied with the frontier on 20 and won on 200](the-target.md#which-finality).

@@ -2,6 +2,8 @@
 
 The target is 2,500,000 payments a second on 600 workers, with no wait above two seconds through a fault. Until these runs, only [a build that was dropped](#earlier-builds-that-were-dropped) had held that rate, and it missed the two seconds in four faults of six.
 
+**This code held the rate with every answer right and no rollback, and missed the waits.** Three faults of ten cost more than two seconds, and the worst 5.0.
+
 ## Questions that one machine cannot answer
 
 On one machine a write to the ledger has one replica and no network, all processes stall together, and a cut-off is only a signal. These questions were written down before any cluster was borrowed.
@@ -66,6 +68,77 @@ Neither rule wins. Local finality had the lower median in six pairs of nine, and
 **The replicated write is what holds local finality back.** A payment waits for four of them in a row, which is 44 to 85 ms, and the period must be long enough to hold one. An earlier trial wrote to three unreplicated partitions in 5 to 7 ms, and had medians of 113 to 176 ms on like machines. That ledger is not built.
 
 Sixty workers do as well without relays as with them. But they cannot afford a short period on 59 links: the packets rose from 4,300 to 6,600 a second, and the waits rose too. So `auto` stays at 40.
+
+### A again, with the build for D
+
+The cadence and the rule for evictions had changed by `a228dc74`. So ten faults were to be struck at tenth scale first, under local finality. **Neither of two tries passed whole.** They took 25 core-hours, and `bench/results/tenth-scale.log` has both.
+
+| try | verdicts | waits |
+| --- | --- | --- |
+| First | All 33.5 million right, with rule 8 from second 80 on, and no rollback | **Failed.** Two faults cost 1.18 and 0.93 s. From second 106 the waits rose to **20 s**, and the judge ended the load |
+| Second: the same plan on other machines | **Unchecked.** The machines were given back before the report, at the limit of the budget | Ten faults cost 1.49 s at most, with no rollback and no false alarm |
+
+The cause of the first is not proven. It points to one broker: the clients' own appends took up to 14 s, while ledger writes took 18 ms and the job's requests fell. One broker lost a third of its time. Payments with no replica on the first broker waited 5 s, against 13 to 20.
+We went on to D because one try had shown the answers and the other the waits.
+
+## D: 600 workers
+
+This is one run of `a228dc74`, with `--finality local` and otherwise the defaults, at parallelism 512 with the wide workload. It had 200 VMs of four cores with three workers each, 30 brokers of four cores, 13 clients' machines of eight, and five for MinIO. The state was only 6 GB.
+**The machines were sorted first,** by the time that their hosts took in a trial of eight seconds. The calmest 32 became coordinators and brokers, and the worst ten got no worker. Even so, workers lost 6% of their time, and one machine 37%.
+
+The reports are in `bench/results/target.jsonl`, and the judge's lines in `target.log`. The last step's `kafka_per_second` there is about twice too high: the judge took any counter that fell for a new process's. With the comparison below it took 300 core-hours.
+
+| | the dropped build | bar | D | |
+| --- | --- | --- | --- | --- |
+| 2,500,000 a second | 180 s | 300 s | 300 s with ten checkpoints, and 130 s more with faults | met |
+| Verdicts | 782 million, right | | 1,133 million, right | met |
+| Rollbacks | 0 | 0 | 0 | met |
+| Brokers | 35 | 30 | 30 | met |
+| Recovery bytes for each payload byte | 0.11 | 0.2 | 0.135 | met |
+| Median and p99 wait | 373 and 614 ms | 200 and 350 | 369 and 745 | **missed** |
+| Worst wait over the faults | 3.0 s | 1.5 | 5.0 | **missed** |
+| Payments that one silent machine delays | all | 10% | 7 to 25% | **missed** in six faults of eight |
+
+Rule 8 was checked only for the last 130 s, which had all the faults. The whole output would have taken 25 GB of each broker's 24.
+
+| second | fault | worst wait, s | payments delayed by 250 ms |
+| --- | --- | --- | --- |
+| | none: the median of the 300 calm seconds | 1.22 | 5% |
+| 343 | power loss | 1.61 | 9% |
+| 357 | cut off | 1.69 | 7% |
+| 368 | pause | 1.69 | 13% |
+| 383 | **the leader is cut off** | **5.01** | 99% |
+| 395 | power loss | 1.99 | 25% |
+| 408 | cut off | 1.80 | 11% |
+| 420 | pause | **2.40** | 21% |
+| 432 | the leader's power | 1.49 | 9% |
+| 445 | cut off | 1.73 | 12% |
+| 457 | power loss | **2.09** | 12% |
+
+Each row is of the payments that were due from the second before the fault until two seconds after it.
+
+### Why the waits missed
+
+- **Kafka was slow at this load.** The brokers' machines were 72% busy, and half of that was outside Kafka's process. A ledger write took 27 ms, against 11 to 16 at tenth scale, and 17 on the dropped build's 35 brokers. In a usual second, some client's append took 400 ms.
+  A write of 27 ms does not fit a period of 30, so we take it that most shuffles took two periods. No payment was traced. We had chosen 30 brokers to meet that bar, and had expected about 20 ms.
+- **Sound workers were evicted: 45, of which 18 in the calm five minutes.** Those 18 were on four machines whose hosts took 33 to 63% of their time in bursts. Other workers' complaints added up to the 200 ms that the leader allows. The job was protected for 93% of the calm time,
+  and the worst calm wait was 2.17 s. The dropped build evicted nobody in 180 s. This run cannot say whether those evictions shortened any wait.
+- **The leader's cut-off spread over the machines gradually.** The leader heard 518 of 600 workers and still reached etcd, so it evicted nine sound ones. The spare led only 1.6 s later. Nearly all output stopped meanwhile, although local finality needs no leader in a settled epoch.
+  The backlog then took four seconds to pass. At tenth scale the same fault delayed nobody.
+- **A takeover takes 400 to 600 ms after the eviction,** of which 200 to 400 pass until the new primaries have their 512 consumers' answers.
+
+### Which finality
+
+After D, the same machines ran 2,500,000 a second for 30 s under global finality, with no fault. Every verdict was right.
+
+| 600 workers, one run each | local, 300 s | global, 30 s |
+| --- | --- | --- |
+| Median, p99 and worst wait, ms | 369, 745, 2,165 | 733, 1,581, 3,441 |
+| Sound workers evicted | 18 | 24 |
+| A worker's packets a second | 4,800 | 8,100 |
+
+Each of those evictions stopped all output, so the two effects cannot be told apart. Still, local finality won clearly on 200 machines, and tied on 20. Nothing between was run, so the advice to use it from about 100 is a guess.
+It is not the default at any size, since it has not passed a million seeds. The simulator runs 42 of those a core-second, so that would take 6.6 core-hours.
 
 ## Earlier: builds that were dropped
 

@@ -9,8 +9,8 @@ const INTERVAL_US: u64 = SECOND_US / 2;
 /// The sums of the workers' `kafka_*` counters over time. They include workers that have since left.
 #[derive(Default)]
 pub struct Requests {
-    /// By worker and counter.
-    last: HashMap<(String, String), u64>,
+    /// The highest reading, by worker, process and counter.
+    highest: HashMap<(String, u32, String), u64>,
     sums: Vec<(u64, BTreeMap<String, u64>)>,
 }
 
@@ -22,9 +22,10 @@ impl Requests {
         };
         for worker in &status.workers {
             for (name, &count) in worker.counters.iter().filter(|(name, _)| name.starts_with("kafka_")) {
-                let before = self.last.insert((worker.name.clone(), name.clone()), count).unwrap_or(0);
-                // A counter that fell is a new process's.
-                *sums.entry(name.clone()).or_default() += count.checked_sub(before).unwrap_or(count);
+                // A coordinator that leads again shows old readings at first.
+                let highest = self.highest.entry((worker.name.clone(), worker.pid, name.clone())).or_default();
+                *sums.entry(name.clone()).or_default() += count.saturating_sub(*highest);
+                *highest = count.max(*highest);
             }
         }
         self.sums.push((now_us, sums));

@@ -56,8 +56,8 @@ pub struct Settings {
     pub carry: Carry,
 
     // With `local`, a silent worker delays only the records that pass through its tasks. It is off by default because every
-    // shuffle then waits for a write to the ledger, and because it has not yet run on separate machines. Turn it on where
-    // there are so many machines that one is often stalled (see `journal/local-finality.md`).
+    // shuffle then waits for a write to the ledger, and because it has passed fewer than a million seeds. Turn it on from
+    // about 100 machines: on 200 it halved the waits, and on 20 it tied (see `journal/the-target.md`).
     /// What must be durable before output is committed; only a stopped job can change it
     #[arg(long, value_name = "RULE", default_value = "global")]
     pub finality: Finality,

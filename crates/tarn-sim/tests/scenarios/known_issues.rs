@@ -79,3 +79,18 @@ fn records_hardly_wait_for_new_standbys() {
     let [with, without] = background::waits_for_new_standbys(0);
     assert!(with * 2 < without, "records waited {with:?}, and {without:?} with no shares");
 }
+
+/// The cut reaches one worker after another, and the control store last. The spare hears every worker throughout.
+#[test]
+#[should_panic(expected = "a sound worker was evicted")]
+fn a_leader_that_is_cut_off_gradually_evicts_no_sound_worker() {
+    let mut sim = settled(packed(&[12, 12], 1, 12));
+    let leader = sim.leader();
+    for worker in workers(&sim) {
+        sim.lose(move |&Packet { from, to, .. }| [from, to] == [leader, worker] || [from, to] == [worker, leader]);
+        sim.run_for_millis(80);
+    }
+    sim.lose(move |&Packet { from, to, .. }| from == leader || to == leader);
+    sim.run_for_millis(3000);
+    assert_eq!(sim.count(Moment::Takeover), 0, "a sound worker was evicted");
+}
