@@ -360,4 +360,6 @@ The tests of protocol-6, wide-33, wide-34, wide-39, audit-65, waits-42, waits-43
 | The pacer's three tests; `a_log_needs_each_frame_…`; `two_workers_that_complain_of_each_other_…`; `any_messages_are_read_back_…`; the fuzzer `segments` | New signatures, with the same assertions | The pacer's have the same assertions. For the others, none |
 | The simulator's seeds | They also have rounds without steps, and wrong forecasts of the next step. So each seed plays another run than before | none |
 | The simulator's `check_spread` | It skips jobs with zones | Only new setups are exempt |
+| `tarn-bench fleet --run` | A machine that is started again keeps that run's files, so a power loss there is no longer a lost disk too | none |
+| The simulator's `take_tolerable_hosts` | It shares its ending with the new regime for zones, with the same draws in the same order | none |
 | The command's test of shared imports | One more step, for [stale receipts](bugs/stale-receipts-of-a-shared-import.md) | none |
