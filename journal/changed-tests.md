@@ -363,4 +363,5 @@ The tests of protocol-6, wide-33, wide-34, wide-39, audit-65, waits-42, waits-43
 | `tarn-bench fleet --run` | A machine that is started again keeps that run's files, so a power loss there is no longer a lost disk too | none |
 | The simulator's `take_tolerable_hosts` | It shares its ending with the new regime for zones, with the same draws in the same order | none |
 | `what_a_timer_gives_at_a_steps_end_…` | Its stage moved to a shared function. The same assertions | none |
+| The campaign's Till and Tide | Half of Till's gateways are cut off before they die, since [a safeguard's removal went unnoticed](audit-of-serving.md#does-the-check-notice). Tide gains a dense form | none |
 | The command's test of shared imports | One more step, for [stale receipts](bugs/stale-receipts-of-a-shared-import.md) | none |
