@@ -1,7 +1,11 @@
 # waits-42: the deaths that should fail a job were counted only in the coordinators' memory
 
 **Fixed,** where the worker's folder outlives it. A dying worker leaves a note there, and the next worker repeats that to the leader for ten minutes, by the file's own time. The note counts only for the same code, and only if the job has not ended since.
-That also covers a leader that dies before storing a count, and a restart of every process. The dying worker could have written to the control store instead, but it has only 200 ms, and the leader would have had to poll. The stale count of rollbacks, under Cost, is still possible. The rest of this page is from before that.
+That also covers a leader that dies before storing a count, and a restart of every process. The dying worker could have written to the control store instead, but it has only 200 ms, and the leader would have had to poll. The stale count of rollbacks, under Cost, is still possible.
+
+At first a worker noted which run of the job it was in only at its reviews, four times a second. One that died sooner left a note that counted for nothing. The test passed on a crowded machine, and failed ten times of ten on a quicker one. That is now noted with each assignment.
+
+The rest of this page is from before the note.
 
 It was what was left of [waits-25](waits-25-last-resort-counts-afresh.md), and missed P36 and the guarantees' "Stages that misbehave". Nothing is lost, and no output is wrong.
 

@@ -192,6 +192,7 @@ impl EventLoop {
         ensure!(is_same, "the control store now holds another run of this job");
         if record.assignment.epoch > self.driver.assignment.epoch {
             self.driver.assignment = record.assignment.clone();
+            self.process.death_notes.follow(&record.assignment);
         }
         self.driver.links.follow(&record.assignment);
         let mut fetch_interval = self.driver.pacing.resize(self.driver.links.size());

@@ -61,7 +61,6 @@ pub(crate) fn take(
     if let Some(tallies) = worker.tallies(process.clock.now()) {
         driver.coordinators.mention(FromWorker::Tallies(tallies));
     }
-    process.death_notes.follow(&worker.record().assignment);
     if let Some((note, age)) = process.death_notes.recent() {
         driver.coordinators.mention(FromWorker::EarlierDeath(note, age));
     }
