@@ -17,3 +17,6 @@ some partitions. The others are taken for younger ones, and are read from their 
 **The fix** is the first option after all. For each task that has read nothing, the leader adds the recorded offsets of its partitions. That is one rule
 for a whole source and for a part of one. The refusal stays only where nothing is recorded. The test,
 `test_a_source_that_had_not_begun_keeps_its_starting_offsets_or_must_be_told_them`, holds back all of a source's tasks. No test holds back just one.
+
+**A second reading** found that the record could be written between two tasks' looks at it, so the leader now looks until two answers agree. That race has no test.
+It also found that these offsets have no earlier message by which to tell another Kafka's stream from the original. That is open.

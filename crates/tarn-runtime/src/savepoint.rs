@@ -51,7 +51,7 @@ pub struct Origin {
 }
 
 /// How far a source, or one of its tasks, has read.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Input {
     /// See [`StepInput::origin`](crate::program::StepInput::origin).
     pub generation: u32,

@@ -73,28 +73,41 @@ pub(crate) async fn pin(process: &Process, record: &Record) -> Result<Pinned> {
 async fn unread_starts(process: &Process, record: &Record, plan: &Plan) -> Result<BTreeMap<String, Input>> {
     let (mut known, checkpoint) = (process.savepoints.starts.lock().await, record.progress.checkpoint);
     if known.0 != checkpoint {
-        let (instance, topology) = (&process.job.instance_of(&record.assignment)?, plan.topology());
-        let looks = Vec::from_iter(topology.tasks().filter_map(|task| {
-            let (vertex, index) = topology.locate(task);
-            let source = &plan.vertices[vertex.0];
-            source.source.is_some().then_some(async move {
-                // The command reports a part that is damaged.
-                let Some(part) = sound_part(instance, task, checkpoint).await? else { return Ok(None) };
-                let memo: TaskMeta = postcard::from_bytes(&memo_of_part(&part).map_err(|why| anyhow!(why))?)?;
-                anyhow::Ok(match memo.positions.is_empty() {
-                    true => Some((source, Starting::positions(&process.job, instance, source, index, memo).await?)),
-                    false => None,
-                })
-            })
-        }));
-        let found: Vec<_> = stream::iter(looks).buffered(CALLS_AT_ONCE).try_collect().await?;
-        let mut inputs = BTreeMap::<String, Input>::new();
-        for (source, starts) in found.into_iter().flatten() {
-            inputs.entry(source.stages[0].clone()).or_default().partitions.extend(starts);
+        let mut inputs = look_up_starts(process, record, plan).await?;
+        // A source's record may have been written between two of its tasks' looks. It never changes after that.
+        loop {
+            let again = look_up_starts(process, record, plan).await?;
+            if std::mem::replace(&mut inputs, again) == inputs {
+                break;
+            }
         }
         *known = (checkpoint, inputs);
     }
     Ok(known.1.clone())
+}
+
+async fn look_up_starts(process: &Process, record: &Record, plan: &Plan) -> Result<BTreeMap<String, Input>> {
+    let checkpoint = record.progress.checkpoint;
+    let (instance, topology) = (&process.job.instance_of(&record.assignment)?, plan.topology());
+    let looks = Vec::from_iter(topology.tasks().filter_map(|task| {
+        let (vertex, index) = topology.locate(task);
+        let source = &plan.vertices[vertex.0];
+        source.source.is_some().then_some(async move {
+            // The command reports a part that is damaged.
+            let Some(part) = sound_part(instance, task, checkpoint).await? else { return Ok(None) };
+            let memo: TaskMeta = postcard::from_bytes(&memo_of_part(&part).map_err(|why| anyhow!(why))?)?;
+            anyhow::Ok(match memo.positions.is_empty() {
+                true => Some((source, Starting::positions(&process.job, instance, source, index, memo).await?)),
+                false => None,
+            })
+        })
+    }));
+    let found: Vec<_> = stream::iter(looks).buffered(CALLS_AT_ONCE).try_collect().await?;
+    let mut inputs = BTreeMap::<String, Input>::new();
+    for (source, starts) in found.into_iter().flatten() {
+        inputs.entry(source.stages[0].clone()).or_default().partitions.extend(starts);
+    }
+    Ok(inputs)
 }
 
 impl CoordinatorLoop {
