@@ -46,7 +46,16 @@ No cards were loaded first. The backlog never ran out, and the waits are mostly 
 | | 3 | 1,023,065 | 128,496 | 3.5, 5.2, 5.7 | 0.3% | 1 | 10.6 |
 
 A core-second does 0.86 times as much by the medians, and 0.94 and 0.85 times in the two quiet pairs.
-Checkpoints are counted over the whole run. Whether the new commit's one fell in the measured 12 s was not recorded, so these runs do not show that [checkpoints explain the loss](rows.md#the-regression-was-checkpoints-and-noise).
+Checkpoints are counted over the whole run. Whether the new commit's one fell in the measured 12 s was not recorded, so these runs do not show that [checkpoints explain the loss](rows.md#checkpoints-may-explain-the-regression).
+
+On another VM the same case then ran with `--checkpoint-interval 1h`, so with no checkpoint, against the later `fdc99c9c`. At most 0.1% was stolen, and every verdict was right.
+
+| for each core-second | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| `72ae7e51` | 106,105 | 135,192 | 141,367 |
+| `fdc99c9c` | 146,808 | 139,032 | 126,414 |
+
+The medians differ by 1.03 times, which is inside the old range. So checkpoints may explain the loss, but the rewritten rows and stages show no gain even without them.
 
 ## Steady and light
 
@@ -133,4 +142,4 @@ Every verdict was right, but for the starred run, which was cut short unchecked.
 | | payments for each core-second | 47,621; 47,760; 46,674 | \*; 52,678; 51,503 |
 
 Over twelve crashes, the median worst wait fell from 567 to 327 ms, and the median time until protection from 6.3 to 2.8 s.
-A core-second did 5% fewer payments in `crash` and 9% fewer in `neighbours`. The cause was [looked for later](rows.md#the-regression-was-checkpoints-and-noise).
+A core-second did 5% fewer payments in `crash` and 9% fewer in `neighbours`. The cause was [looked for later](rows.md#checkpoints-may-explain-the-regression).

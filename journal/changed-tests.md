@@ -348,7 +348,7 @@ The tests of protocol-6, wide-33, wide-34, wide-39, audit-65, waits-42, waits-43
 | test | what changed, and why | second reader |
 | --- | --- | --- |
 | The fault case `lazy-copies` | It waits for `promotable`, which is computed as `protected` was, so its faults strike at the same moments. Its workload and assertions are the same. But its last wait is now met by new standbys alone, since [a rollback no longer starts before its files have come](lazy-copies.md#why-a-task-no-longer-runs-without-its-files) | Accepted, by reading |
-| `test_a_source_that_had_not_begun_…` | With `latest` it expects the right output, where it expected a refusal, since a savepoint now has those offsets. A new case with `earliest` expects that refusal | none |
+| `test_a_source_that_had_not_begun_…` | With `latest` it expects the right output, where it expected a refusal, since a savepoint now has those offsets. A new case with `earliest` expects that refusal | As strict. A repeat after its third output could go unseen |
 | `graphs`: `branches_keep_their_order_or_fail_…` | A `split` halves the records, since a fused `filter` no longer uses ranks up. The same assertions | As strict |
 | `event_time`: `a_joins_great_bucket_…` | Its records have 1 KB, so that 10,000 are still 10,000 rows. The same assertions | As strict |
 | `the_heads_of_a_queued_records_buckets_…`, now `the_rows_of_…` | It expects one row to be made, and none to be unforeseen, where it expected two and two | As strict |
@@ -356,12 +356,12 @@ The tests of protocol-6, wide-33, wide-34, wide-39, audit-65, waits-42, waits-43
 | `the_same_records_always_give_the_same_bytes`, of features | It compares with a pinned hash and not with the fixture, since busy keys now use sketches sooner. The fixture is still opened | As strict |
 | `open_windows_are_shown_and_go_on_from_a_savepoint` | With a merge function it expects no row in the table `windows`, where it expected one. That row was a bug | As strict: the windows' values are asserted as before |
 | `test_a_function_has_the_same_words_under_every_python` | It expects the words of the syntax tree, which are the old ones and `And`, and has one more case | Stricter |
-| `etcd`: `a_full_etcd_shows_…`; `test_the_stages_that_go_by_event_time`; the fuzzer `legacies` | Each gains a fault, an assertion or stages, and loses nothing | none |
+| `etcd`: `a_full_etcd_shows_…`; `test_the_stages_that_go_by_event_time`; the fuzzer `legacies` | Each gains a fault, an assertion or stages, and loses nothing | Stricter, though the etcd test no longer goes on without a kill |
 | The pacer's three tests; `a_log_needs_each_frame_…`; `two_workers_that_complain_of_each_other_…`; `any_messages_are_read_back_…`; the fuzzer `segments` | New signatures, with the same assertions | The pacer's have the same assertions. For the others, none |
-| The simulator's seeds | They also have rounds without steps, and wrong forecasts of the next step. So each seed plays another run than before | none |
+| The simulator's seeds | They also have rounds without steps, and wrong forecasts of the next step. So each seed plays another run than before | As strict. A pinned seed may now play another run |
 | The simulator's `check_spread` | It skips jobs with zones | Only new setups are exempt |
-| `tarn-bench fleet --run` | A machine that is started again keeps that run's files, so a power loss there is no longer a lost disk too | none |
-| The simulator's `take_tolerable_hosts` | It shares its ending with the new regime for zones, with the same draws in the same order | none |
-| `what_a_timer_gives_at_a_steps_end_…` | Its stage moved to a shared function. The same assertions | none |
-| The campaign's Till and Tide | Half of Till's gateways are cut off before they die, since [a safeguard's removal went unnoticed](audit-of-serving.md#does-the-check-notice). Tide gains a dense form | none |
-| The command's test of shared imports | One more step, for [stale receipts](bugs/stale-receipts-of-a-shared-import.md) | none |
+| `tarn-bench fleet --run` | A machine that is started again keeps that run's files, so a power loss there is no longer a lost disk too | The same checks, but **an easier fault**. Delete the folder to lose a disk |
+| The simulator's `take_tolerable_hosts` | It shares its ending with the new regime for zones, with the same draws in the same order | As strict |
+| `what_a_timer_gives_at_a_steps_end_…` | Its stage moved to a shared function. The same assertions | As strict |
+| The campaign's Till and Tide | Half of Till's gateways are cut off before they die, since [a safeguard's removal went unnoticed](audit-of-serving.md#does-the-check-notice). Tide gains a dense form | Stricter |
+| The command's test of shared imports | One more step, for [stale receipts](bugs/stale-receipts-of-a-shared-import.md) | Stricter |

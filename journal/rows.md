@@ -8,7 +8,7 @@ The new store then [seemed to have made a payment dearer](against-72ae7e51.md).
 All figures here are from two cores of a very crowded 32-core EPYC VM, with no hardware counters. Jobs were built incrementally, which inlines less than a release does. Builds ran side by side on the same cores.
 Even so, one build's cost for a payment varied by more than any of these gains, so Kestrel's figures are shares of profiles. Every Kestrel run was checked and right. The other jobs' output was not checked. Nothing was timed on a quiet machine.
 
-## The regression was checkpoints, and noise
+## Checkpoints may explain the regression
 
 `72ae7e51` and `bd17b06e` ran at once, at 30,000 payments a second, which was all that they could do there, with a checkpoint due every 10 s. These are samples from one profile of 20 s, without the clearing of fresh pages.
 
