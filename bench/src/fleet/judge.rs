@@ -60,7 +60,11 @@ impl Judge {
             topics.delete_every_topic()?;
         }
         for stream in Stream::ALL {
-            topics.create_topics(&[stream.name()], plan.partitions_of(stream)).context("try another --prefix")?;
+            let created = match plan.replicas_in_ring {
+                true => topics.create_topic_in_ring(stream.name(), plan.partitions_of(stream)),
+                false => topics.create_topics(&[stream.name()], plan.partitions_of(stream)),
+            };
+            created.context("try another --prefix")?;
         }
         let address = plan.judge_address()?;
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;

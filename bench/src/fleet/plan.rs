@@ -79,6 +79,9 @@ pub struct Plan {
     /// Lines for the brokers' properties
     #[arg(long, value_name = "KEY=VALUE", num_args = 1..)]
     pub kafka_set: Vec<String>,
+    /// Have each partition followed by the two brokers after its leader, and not by those that Kafka would choose
+    #[arg(long)]
+    pub replicas_in_ring: bool,
     /// Leave out rule 8, for a run whose output the brokers cannot keep
     #[arg(long)]
     pub no_reread: bool,

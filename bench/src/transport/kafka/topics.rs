@@ -22,17 +22,31 @@ impl Kafka {
     }
 
     /// The same, with these of Kafka's settings.
-    #[tokio::main(flavor = "current_thread")]
-    pub async fn create_topics_with(&self, streams: &[&str], partitions: u32, settings: &[(&str, &str)]) -> Result<()> {
-        let admin: AdminClient<DefaultClientContext> = self.config().create()?;
+    pub fn create_topics_with(&self, streams: &[&str], partitions: u32, settings: &[(&str, &str)]) -> Result<()> {
         let brokers = self.brokers()?;
         for topic in streams.iter().map(|stream| self.topic(stream)) {
             let new = NewTopic::new(&topic, partitions as i32, TopicReplication::Fixed(brokers.min(3) as i32));
-            let new = settings.iter().fold(new, |new, (key, value)| new.set(key, value));
-            let options = AdminOptions::new().operation_timeout(Some(REQUEST_TIMEOUT));
-            for outcome in admin.create_topics([&new], &options).await? {
-                outcome.map_err(|(topic, code)| anyhow!("cannot create topic {topic}: {code}"))?;
-            }
+            self.create(settings.iter().fold(new, |new, (key, value)| new.set(key, value)))?;
+        }
+        Ok(())
+    }
+
+    /// Creates a stream's topic so that each partition is followed by the two brokers after its leader. Their ids must
+    /// count from 1.
+    pub fn create_topic_in_ring(&self, stream: &str, partitions: u32) -> Result<()> {
+        let (brokers, partitions) = (self.brokers()? as i32, partitions as i32);
+        let replicas_from = |first| Vec::from_iter((first..first + brokers.min(3)).map(|place| place % brokers + 1));
+        let replicas = Vec::from_iter((0..partitions).map(replicas_from));
+        let replicas = Vec::from_iter(replicas.iter().map(Vec::as_slice));
+        self.create(NewTopic::new(&self.topic(stream), partitions, TopicReplication::Variable(&replicas)))
+    }
+
+    #[tokio::main(flavor = "current_thread")]
+    async fn create(&self, new: NewTopic<'_>) -> Result<()> {
+        let admin: AdminClient<DefaultClientContext> = self.config().create()?;
+        let options = AdminOptions::new().operation_timeout(Some(REQUEST_TIMEOUT));
+        for outcome in admin.create_topics([&new], &options).await? {
+            outcome.map_err(|(topic, code)| anyhow!("cannot create topic {topic}: {code}"))?;
         }
         Ok(())
     }
