@@ -27,6 +27,10 @@ pub enum Message {
     ProgressReport(Epoch, ProgressReport),
     /// The sender has been asked to leave, and no leader has recorded that.
     Leaving,
+    /// The receiver's letters are of an epoch whose assignment the leader has not given the sender.
+    AskForRecord,
+    /// The answer: the latest record that the sender has read.
+    Record(Box<Record>),
 }
 
 /// The way from one worker to another.

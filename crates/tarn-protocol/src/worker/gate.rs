@@ -3,10 +3,14 @@
 //! A letter waits until the worker has read the assignment of its epoch. By then the worker knows of every
 //! incarnation that the letter could be about, so fencing is one comparison: a role that was appointed after the letter
 //! was written is not the one that wrote it, nor the one that it was meant for.
+//!
+//! A leader may fail when it has told only some workers of an assignment. The others would then hold every letter of
+//! those, even the ones that they only relay. So a worker whose letters have waited asks a sender for its record.
 
 use crate::message::{Body, TaskMessage};
-use crate::{Assignment, Epoch, TaskId, WorkerId};
+use crate::{Assignment, Epoch, TaskId, Time, WorkerId};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// Credit bounds what well-behaved peers can send meanwhile. Letters beyond this are lost, and sent again.
 const HELD_LETTERS_MAX: usize = 1 << 14;
@@ -15,17 +19,26 @@ const HELD_LETTERS_MAX: usize = 1 << 14;
 #[derive(Default)]
 pub(super) struct Gate {
     held: VecDeque<(WorkerId, TaskMessage)>,
+    /// When the first was held, or a sender was last asked for its record.
+    waiting_since: Option<Time>,
 }
 
 impl Gate {
-    pub fn hold(&mut self, sender: WorkerId, task_message: TaskMessage) {
+    pub fn hold(&mut self, now: Time, sender: WorkerId, task_message: TaskMessage) {
+        self.waiting_since.get_or_insert(now);
         if self.held.len() < HELD_LETTERS_MAX {
             self.held.push_back((sender, task_message));
         }
     }
 
     pub fn release(&mut self) -> VecDeque<(WorkerId, TaskMessage)> {
-        std::mem::take(&mut self.held)
+        std::mem::take(self).held
+    }
+
+    /// Whom to ask for the record, each time that letters have waited for `patience`.
+    pub fn take_sender_to_ask(&mut self, now: Time, patience: Duration) -> Option<WorkerId> {
+        *self.waiting_since.as_mut().filter(|since| now >= **since + patience)? = now;
+        self.held.back().map(|(sender, _)| *sender)
     }
 }
 

@@ -246,7 +246,17 @@ impl Worker {
             Message::Beat(beat) => self.on_beat(now, driver, *beat),
             Message::ProgressReport(epoch, standing) => self.tree.on_standing(sender, epoch, standing),
             Message::Leaving => self.on_leaving(sender),
+            Message::AskForRecord => driver.send(sender, Message::Record(Box::new(self.record().clone()))),
+            Message::Record(record) if self.takes_from_peer(&record) => self.adopt(now, driver, *record),
+            Message::Record(_) => {}
         }
+    }
+
+    /// Whether it would follow this record if another worker sent it. Only the leader tells of a rollback, which cannot
+    /// end without one anyway.
+    pub fn takes_from_peer(&self, record: &Record) -> bool {
+        let own = self.record();
+        own.has_cut() && record.assignment.rollback == own.assignment.rollback && record.descends_from(own.claim())
     }
 
     /// Takes the end of some slow work.
@@ -490,7 +500,7 @@ impl Worker {
         let Shared { me, config, record: Record { assignment, .. }, .. } = &self.shared;
         if task_message.epoch > assignment.epoch {
             driver.mark(task_message.to, TraceEvent::HeldForEpoch);
-            return self.gate.hold(sender, task_message);
+            return self.gate.hold(now, sender, task_message);
         }
         let writer_stands = gate::writer_stands(assignment, sender, &task_message) || !config.keeps(Safeguard::Fence);
         if !writer_stands || !gate::reader_stands(assignment, *me, &task_message) {
@@ -529,6 +539,11 @@ impl Worker {
         }
         (self.swept_at, self.post.probes) = (now, 0);
         self.tell_of_departure(now, driver);
+        if self.record().has_cut()
+            && let Some(sender) = self.gate.take_sender_to_ask(now, self.shared.config.probe_neighbour_after())
+        {
+            driver.send(sender, Message::AskForRecord);
+        }
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         self.roles.primaries_mut().for_each(|primary| primary.sweep(cx));
         self.post.links.ping(now, driver, &self.shared.record.assignment, self.shared.me);

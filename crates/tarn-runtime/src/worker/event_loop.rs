@@ -29,9 +29,9 @@ use anyhow::{Result, ensure};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
-use tarn_protocol::message::Order;
+use tarn_protocol::message::{Message, Order};
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Record, Time, Worker};
+use tarn_protocol::{Record, Time, Worker, WorkerId};
 
 struct EventLoop {
     process: Arc<Process>,
@@ -95,13 +95,11 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
             event_loop.take(note).unwrap_or_else(|error| die(error));
         }
         for (peer, message) in event_loop.driver.intake.take_kept_messages() {
-            event_loop.worker.on_message(now, &mut event_loop.driver, peer, message);
+            event_loop.deliver(now, peer, message);
         }
         for event in &events {
             event_loop.driver.links.on_ready(event, &mut messages);
-            messages
-                .drain(..)
-                .for_each(|(peer, message)| event_loop.worker.on_message(now, &mut event_loop.driver, peer, message));
+            messages.drain(..).for_each(|(peer, message)| event_loop.deliver(now, peer, message));
         }
         let pause = event_loop.finish(started, now);
         if event_loop.is_exiting && event_loop.worker.may_exit(now) {
@@ -115,6 +113,15 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
 }
 
 impl EventLoop {
+    fn deliver(&mut self, now: Time, peer: WorkerId, message: Message) {
+        if let Message::Record(record) = &message
+            && self.worker.takes_from_peer(record)
+        {
+            self.prepare_for(record).unwrap_or_else(|error| die(error));
+        }
+        self.worker.on_message(now, &mut self.driver, peer, message);
+    }
+
     fn take(&mut self, note: Note) -> Result<()> {
         if let Note::Order(Order::Assign(record))
         | Note::Done(Event::OwnerRead(_, record) | Event::ReadAfterSeal(_, record)) = &note

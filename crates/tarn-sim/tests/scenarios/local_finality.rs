@@ -105,6 +105,20 @@ fn output_goes_on_without_any_coordinator() {
 }
 
 #[test]
+fn output_goes_on_when_the_last_leader_has_told_only_some_workers_of_a_takeover() {
+    let mut sim = chain_and_bystander(None);
+    let sink = sim.primary(SINK);
+    sim.lose(move |packet| packet.to == sink && is_assignment(packet));
+    sim.crash(sim.primary(MIDDLE));
+    sim.run_until_task(MIDDLE, TraceEvent::Promoted);
+    sim.living().into_iter().filter(|node| node.is_coordinator()).for_each(|coordinator| sim.crash(coordinator));
+    sim.run_for_millis(200);
+    go_idle(&mut sim);
+    assert!(sim.has_committed_all_input());
+    sim.finish();
+}
+
+#[test]
 fn rule_2_a_frame_waits_for_the_ledger() {
     needs(Safeguard::FrameAfterLedger, FailureKind::Halted, |sim| {
         hold_appends_of(sim, sim.primary(MIDDLE));

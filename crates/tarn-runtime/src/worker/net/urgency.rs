@@ -31,6 +31,6 @@ pub(super) fn marks_awaited_link(message: &Message) -> bool {
     match message {
         Message::Task(task_message) => matches!(task_message.body, Body::ToStandby(_) | Body::FromStandby(_)),
         Message::Beat(_) | Message::ProgressReport(..) => true,
-        Message::Ping(_) | Message::Pong(_) | Message::Leaving => false,
+        Message::Ping(_) | Message::Pong(_) | Message::Leaving | Message::AskForRecord | Message::Record(_) => false,
     }
 }
