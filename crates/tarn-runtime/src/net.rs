@@ -210,6 +210,8 @@ pub(crate) struct Readings {
 pub(crate) enum Phase {
     Gathered,
     Replayed,
+    /// Only under local finality.
+    Sealed,
     FirstCommit,
     CaughtUp,
 }

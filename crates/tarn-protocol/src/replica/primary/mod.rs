@@ -246,9 +246,13 @@ impl Primary {
         Ok(busy)
     }
 
-    /// Whether it needs no poll between its steps until it is told something. Debts are settled by another task's news.
+    /// Whether it needs no poll between its steps until it is told something. Debts are settled by another task's news,
+    /// and a seal moves on by one stage in each poll.
     fn awaits_only_news(&self) -> bool {
-        self.is_live() && self.debts.free_end() == u64::MAX && self.sink.as_ref().is_none_or(|sink| !sink.is_preparing)
+        self.is_live()
+            && self.seal.allows_steps()
+            && self.debts.free_end() == u64::MAX
+            && self.sink.as_ref().is_none_or(|sink| !sink.is_preparing)
     }
 
     fn pass_on(&mut self, cx: &mut Cx) -> Result<(), String> {

@@ -90,6 +90,7 @@ impl Timeline {
         match phase {
             Phase::Gathered => entry.note(now, "gathered"),
             Phase::Replayed => entry.note(now, "replayed"),
+            Phase::Sealed => entry.note(now, "sealed"),
             // A task that is seldom busy says these whenever it first is, which tells nothing of the recovery.
             Phase::FirstCommit if entry.has("first commit") => {}
             Phase::FirstCommit => entry.note(now, "first commit"),

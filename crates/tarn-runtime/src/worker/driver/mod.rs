@@ -204,6 +204,7 @@ impl Driver for WorkerDriver {
             TraceEvent::CheckFailed => return tracing::warn!("task {task} lost decisions that a consumer relies on"),
             TraceEvent::Settled => Phase::Gathered,
             TraceEvent::WentLive => Phase::Replayed,
+            TraceEvent::SealEstablished => Phase::Sealed,
             TraceEvent::FirstCommit => Phase::FirstCommit,
             _ => return,
         };

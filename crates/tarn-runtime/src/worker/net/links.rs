@@ -6,7 +6,7 @@
 
 use super::connection::{Connection, Ended};
 use super::sockets;
-use super::urgency::{Urgency, is_awaited, marks_awaited_link};
+use super::urgency::{Urgency, is_awaited, marks_awaited_link, serves_recovery};
 use crate::net::{self, Purpose};
 use crate::retry::Backoff;
 use crate::threads::BackgroundTask;
@@ -24,7 +24,7 @@ use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::link_codec::LinkCodec;
 use tarn_protocol::message::Message;
 use tarn_protocol::wire::OpenPacket;
-use tarn_protocol::{Assignment, WorkerId};
+use tarn_protocol::{Assignment, Epoch, WorkerId};
 
 const PACKET_BYTES: usize = 64 << 10;
 const SCRATCH_BYTES: usize = 256 << 10;
@@ -41,6 +41,8 @@ pub(crate) struct Links {
     process: Arc<Process>,
     poll: Poll,
     assignment: Arc<Assignment>,
+    /// The frontier's. A primary that was appointed later may still be recovering.
+    pub final_epoch: Epoch,
     /// The members to which a link is kept ready. Others, such as standbys, are dialed when they are first needed.
     neighbours: BTreeSet<WorkerId>,
     /// Those that relay this worker's letters.
@@ -78,6 +80,7 @@ impl Links {
             process,
             poll,
             assignment: Arc::default(),
+            final_epoch: Epoch::default(),
             neighbours: BTreeSet::new(),
             relays: BTreeSet::new(),
             primaries: 0,
@@ -153,6 +156,8 @@ impl Links {
         let before = link.outgoing.len();
         if is_awaited(&message) || before >= PACKET_BYTES {
             link.urgency = Urgency::Awaited;
+        } else if link.urgency < Urgency::Recovery && serves_recovery(&message, &self.assignment, self.final_epoch) {
+            link.urgency = Urgency::Recovery;
         } else if is_own && link.urgency == Urgency::LastHop && self.relays.contains(&peer) {
             link.urgency = Urgency::FirstHop;
         }

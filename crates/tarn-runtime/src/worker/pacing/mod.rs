@@ -20,8 +20,9 @@ const TRICKLE_FLUSH_INTERVALS: f32 = 1.2;
 /// A round that took no step and wrote to no more links than this, as when it only acknowledged, costs no wait.
 const FREE_WRITES: u32 = 2;
 
-/// All output waits for a takeover, which takes several round trips through relays. Meanwhile links are written this often.
-const RECOVERY_FLUSH_INTERVALS: u32 = 3;
+/// A takeover takes a dozen trips through relays, one after another. So its letters wait for no period, and for no more
+/// than this however many links they are on.
+const RECOVERY_FLUSH_INTERVALS_MAX: u32 = 3;
 
 /// What a round's steps came to.
 #[derive(Clone, Copy)]
@@ -142,11 +143,15 @@ impl Pacing {
     /// How urgent a link must be for the round to write to it.
     pub fn take_turn_to_write(&mut self, round: Round, awaits_standbys: bool) -> Urgency {
         let least = self.pacer.take_turn_to_write(round.started, awaits_standbys);
-        if self.is_recovering && round.started >= self.recovery_writes_from {
-            self.recovery_writes_from = round.started + self.flush_interval * RECOVERY_FLUSH_INTERVALS;
-            return Urgency::LastHop;
+        if round.started >= self.recovery_writes_from { least.min(Urgency::Recovery) } else { least }
+    }
+
+    /// Notes that the round wrote to so many links that were at `least` so urgent.
+    pub fn note_writes(&mut self, round: Round, least: Urgency, writes: u32) {
+        if least == Urgency::Recovery {
+            let pause = self.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL;
+            self.recovery_writes_from = round.started + pause.min(self.flush_interval * RECOVERY_FLUSH_INTERVALS_MAX);
         }
-        least
     }
 
     /// When the round after one that wrote to so many links is due, and whether it must not start sooner.
@@ -168,7 +173,7 @@ impl Pacing {
         // A timer that is overdue belongs to a task that is pushed back, and must not make the loop spin.
         let until_timer = until_timer.unwrap_or(Duration::MAX).max(Duration::from_millis(1));
         let latest = Instant::now() + until_timer.min(self.silence / 8);
-        let write = (self.is_recovering && has_unwritten).then_some(self.recovery_writes_from);
+        let write = Some(self.recovery_writes_from).filter(|from| has_unwritten && *from > round.started);
         self.pacer.next_due(round.started, has_unwritten).into_iter().chain(write).fold(latest, Instant::min)
     }
 }
