@@ -2,7 +2,7 @@
 
 use crate::Result;
 use async_trait::async_trait;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tarn_protocol::Epoch;
 use tarn_protocol::message::StoreReach;
 
@@ -26,6 +26,9 @@ pub trait Brokers: Send + Sync {
 
     /// Sets the least time between small fetches.
     fn set_fetch_interval(&self, interval: Duration);
+
+    /// Has small fetches made at `next` and at whole periods from it, until an interval is set again.
+    fn set_fetch_times(&self, next: Instant, period: Duration);
 
     /// Says that the job has given up whatever output was lost before this epoch. Call it before any sink is opened.
     fn set_last_waiver(&self, epoch: Epoch);

@@ -180,6 +180,10 @@ impl crate::Brokers for Kafka {
         Kafka::set_fetch_interval(self, interval);
     }
 
+    fn set_fetch_times(&self, next: std::time::Instant, period: Duration) {
+        self.client.set_fetch_times(next.into(), period);
+    }
+
     fn set_last_waiver(&self, epoch: Epoch) {
         *self.last_waiver.lock() = epoch;
     }

@@ -220,6 +220,11 @@ impl EventLoop {
         let is_recovering = worker.frontier().epoch < worker.record().assignment.epoch;
         driver.links.final_epoch = worker.frontier().epoch;
         driver.pacing.begin_steps(started, worker.leader_time(heard_until), is_recovering);
+        if let Some((next, period)) = driver.pacing.fetch_times()
+            && let Some(kafka) = driver.instance.as_ref().and_then(|instance| instance.stores.kafka.as_ref())
+        {
+            kafka.set_fetch_times(next, period);
+        }
         driver.scheduler.begin_round(heard_until, worker);
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         let round = driver.pacing.end_steps(started, has_more, process.counters.records.get());

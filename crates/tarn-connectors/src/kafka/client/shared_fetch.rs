@@ -34,7 +34,33 @@ type Answer = Attempt<PartitionData>;
 #[derive(Default)]
 pub struct SharedFetches {
     brokers: Mutex<HashMap<Arc<str>, Gathering>>,
-    interval_min: Mutex<Duration>,
+    schedule: Mutex<Schedule>,
+}
+
+/// When one broker's shared fetches may go.
+#[derive(Clone, Copy, Default)]
+struct Schedule {
+    interval: Duration,
+    /// If the readers take their input at set times, fetches go only at whole intervals from this.
+    phase: Option<Instant>,
+}
+
+impl Schedule {
+    /// For a fetch whose readers are `gathered_at` then, while writes take `latency`.
+    fn due(self, gathered_at: Instant, last_sent_at: Option<Instant>, latency: Duration) -> Instant {
+        let Some(last_sent_at) = last_sent_at else { return gathered_at };
+        let Some(phase) = self.phase else {
+            return gathered_at.max(last_sent_at + latency.min(INTERVAL_MAX).max(self.interval));
+        };
+        let within_interval = |time: Duration| Duration::from_nanos_u128(time.as_nanos() % self.interval.as_nanos());
+        let until_next = match phase.checked_duration_since(last_sent_at) {
+            Some(ahead) => within_interval(ahead),
+            None => self.interval - within_interval(last_sent_at - phase),
+        };
+        // The phase may have moved a little since the last fetch, which must not bring the same time round again.
+        let skipped = if until_next < self.interval / 4 { self.interval } else { Duration::ZERO };
+        gathered_at.max(last_sent_at + until_next + skipped)
+    }
 }
 
 #[derive(Default)]
@@ -48,7 +74,13 @@ struct Gathering {
 impl Client {
     /// Keeps one broker's shared fetches this far apart, however quick the brokers are.
     pub fn set_fetch_interval(&self, least: Duration) {
-        *self.shared_fetches.interval_min.lock() = least;
+        *self.shared_fetches.schedule.lock() = Schedule { interval: least, phase: None };
+    }
+
+    /// Has them go at `next`, and at whole periods from it. One that has missed its time goes at once.
+    pub fn set_fetch_times(&self, next: Instant, period: Duration) {
+        assert!(!period.is_zero(), "set times have a period");
+        *self.shared_fetches.schedule.lock() = Schedule { interval: period, phase: Some(next) };
     }
 
     /// Joins the leader's next shared fetch, unless another reader of the same partition has.
@@ -64,9 +96,8 @@ impl Client {
             return None;
         }
         if gathering.waiting.is_empty() {
-            let interval = self.latency().mean.min(INTERVAL_MAX).max(*self.shared_fetches.interval_min.lock());
-            let gathered_at = Instant::now() + GATHERING_TIME;
-            let due = gathering.sent_at.map_or(gathered_at, |sent_at| gathered_at.max(sent_at + interval));
+            let schedule = *self.shared_fetches.schedule.lock();
+            let due = schedule.due(Instant::now() + GATHERING_TIME, gathering.sent_at, self.latency().mean);
             tokio::spawn(self.clone().fetch_for_all(route.broker.clone(), due));
         }
         let (sender, answer) = oneshot::channel();
@@ -171,5 +202,20 @@ impl Session {
     fn next(self, id: i32) -> Option<Session> {
         let epoch = self.epoch.checked_add(1).unwrap_or(1);
         (id != 0).then_some(Session { id, epoch, ..self })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fetches_at_set_times_go_once_in_a_period_and_a_late_one_goes_at_once() {
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        let schedule = Schedule { interval: ms(30), phase: Some(start + ms(100)) };
+        // When the last was sent, when the readers are back, and when the next is due.
+        for [sent, gathered, due] in [[70, 75, 100], [69, 75, 100], [161, 165, 190], [130, 170, 170], [170, 175, 190]] {
+            assert_eq!(schedule.due(start + ms(gathered), Some(start + ms(sent)), ms(5)), start + ms(due), "{sent}");
+        }
     }
 }

@@ -91,6 +91,12 @@ impl Pacing {
         (self.started, self.is_step_time) = (started, self.pacer.may_step(started));
     }
 
+    /// In a round that may step, if the worker is in phase: when input should next be fetched, and how often after that.
+    pub fn fetch_times(&self) -> Option<(Instant, Duration)> {
+        let next = self.is_step_time.then(|| self.pacer.next_fetch_after(self.started))??;
+        Some((next, self.pacer.period))
+    }
+
     /// From this round's start, if there is no backlog.
     pub fn until_next_steps(&self) -> Duration {
         let has_stepped = self.is_step_time && self.first_step_at.is_some();

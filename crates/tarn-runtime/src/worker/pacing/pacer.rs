@@ -7,6 +7,9 @@
 //! Where there are relays, a frame would wait for its relay's period and then for its consumer's. So there all workers
 //! keep *in phase* by the leader's clock: they step, write to their relays, and then relay, all within one period. Each
 //! tick ends just after a step. `journal/in-phase.md` has the figures.
+//!
+//! Under local finality a frame also waits for the ledger, whose time varies far more than a standby's. So frames that are
+//! released late are written at once, and relays write a second time just before the next steps.
 
 use crate::worker::net::urgency::Urgency;
 use std::time::{Duration, Instant};
@@ -31,6 +34,10 @@ const TICK_PHASE: f32 = 0.25;
 /// The latest write to the relays, and the relays' own write, as shares of what the ledger leaves of a period.
 const FIRST_HOP_PHASE: f32 = 0.55;
 const LAST_HOP_PHASE: f32 = 0.75;
+/// The relays' second write comes this long before the steps, which is about what one hop takes.
+const HOP_TIME: Duration = Duration::from_millis(2);
+/// Input is fetched this long before the steps, which is more than most fetches take.
+const FETCH_TIME: Duration = Duration::from_millis(10);
 /// Each tick may move a worker's copy of the leader's clock, which must not bring the same point round again.
 const CLOCK_ERROR: Duration = Duration::from_millis(3);
 
@@ -65,6 +72,9 @@ pub(super) struct Pacer {
     last_hops_from: Instant,
     /// Whether it has stepped since it last wrote its frames.
     has_stepped: bool,
+    /// Whether that write left frames behind that may yet be in time for the next steps.
+    has_late_frames: bool,
+    late_hops_from: Option<Instant>,
 }
 
 impl Pacer {
@@ -79,6 +89,8 @@ impl Pacer {
             first_hops_from: now,
             last_hops_from: now,
             has_stepped: false,
+            has_late_frames: false,
+            late_hops_from: None,
         }
     }
 
@@ -116,9 +128,13 @@ impl Pacer {
         self.leader_clock = leader_time.filter(|_| self.has_relays && self.has_period()).map(|time| (now, time));
     }
 
+    fn is_in_phase_with_ledger(&self) -> bool {
+        self.intervals.has_local_finality && self.leader_clock.is_some()
+    }
+
     /// How long after the steps a write of this phase is due.
     fn time_of(&self, phase: f32) -> Duration {
-        let for_ledger = LEDGER_TIME * (self.intervals.has_local_finality && self.leader_clock.is_some()).into();
+        let for_ledger = LEDGER_TIME * self.is_in_phase_with_ledger().into();
         for_ledger + self.period.saturating_sub(for_ledger).mul_f32(phase)
     }
 
@@ -139,6 +155,11 @@ impl Pacer {
         self.next_at(Duration::ZERO, started).unwrap_or(started + self.period)
     }
 
+    /// If the worker is in phase, when it should next fetch input. One fetch then serves a whole period.
+    pub fn next_fetch_after(&self, now: Instant) -> Option<Instant> {
+        self.next_at(self.period.saturating_sub(FETCH_TIME), now)
+    }
+
     /// Notes a round with steps. In a backlog, the next follow at once.
     pub fn on_stepped(&mut self, started: Instant, has_backlog: bool) {
         self.steps_from = if has_backlog { started } else { self.next_steps_after(started) };
@@ -151,18 +172,23 @@ impl Pacer {
 
     /// How urgent a link must be for this round to write to it.
     pub fn take_turn_to_write(&mut self, now: Instant, awaits_standbys: bool) -> Urgency {
-        let are_first_hops_due = now >= self.first_hops_from || self.has_stepped && !awaits_standbys;
+        let are_first_hops_due =
+            now >= self.first_hops_from || (self.has_stepped || self.has_late_frames) && !awaits_standbys;
         if are_first_hops_due {
             (self.first_hops_from, self.has_stepped) = (now + self.period, false);
+            self.has_late_frames = awaits_standbys && self.is_in_phase_with_ledger();
         }
         // A worker that had nothing to step on, or has a backlog, is out of phase.
         let next_last_hops = self.next_at(self.time_of(LAST_HOP_PHASE), now);
+        let are_late_hops_due = self.late_hops_from.take_if(|from| now >= *from).is_some();
         let are_all_due = match next_last_hops {
-            Some(_) => now >= self.last_hops_from || are_first_hops_due && self.may_step(now),
+            Some(_) => now >= self.last_hops_from || are_late_hops_due || are_first_hops_due && self.may_step(now),
             None => are_first_hops_due,
         };
         if now >= self.last_hops_from {
             self.last_hops_from = next_last_hops.unwrap_or(now);
+            let before_steps = self.steps_from.checked_sub(HOP_TIME);
+            self.late_hops_from = before_steps.filter(|from| *from > now && self.is_in_phase_with_ledger());
         }
         match (are_all_due || !self.has_period(), are_first_hops_due) {
             (true, _) => Urgency::LastHop,
@@ -177,7 +203,10 @@ impl Pacer {
         // Between its steps a worker sleeps through the letters that it is to relay.
         let last_hops =
             (self.leader_clock.is_some() && (has_unwritten || steps.is_some())).then_some(self.last_hops_from);
-        [steps, has_unwritten.then_some(self.first_hops_from), last_hops].into_iter().flatten().min()
+        [steps, has_unwritten.then_some(self.first_hops_from), last_hops, self.late_hops_from]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }
 
@@ -246,7 +275,24 @@ mod tests {
 
     #[test]
     fn under_local_finality_frames_that_wait_for_a_slow_ledger_still_reach_their_relays_in_time() {
-        assert_eq!(timetable(0, 21, true), [(77, Some(Urgency::FirstHop)), (83, Some(Urgency::LastHop)), (88, None)]);
+        let (first, last) = (Some(Urgency::FirstHop), Some(Urgency::LastHop));
+        assert_eq!(timetable(0, 21, true), [(77, first), (83, last), (86, last), (88, None)]);
+    }
+
+    #[test]
+    fn frames_that_the_ledger_releases_after_the_relays_have_written_are_still_relayed_before_the_next_steps() {
+        let (first, last) = (Some(Urgency::FirstHop), Some(Urgency::LastHop));
+        assert_eq!(timetable(0, 28, true), [(79, first), (83, last), (84, first), (86, last), (88, None)]);
+    }
+
+    #[test]
+    fn only_a_worker_in_phase_fetches_at_a_set_time_before_its_steps() {
+        let leads = [true, false].map(|has_relays| {
+            let (mut pacer, now) = with_links(55, has_relays);
+            pacer.follow_clock(now, Some(12 * MS));
+            pacer.next_fetch_after(now).map(|fetch| pacer.next_steps_after(now) - fetch)
+        });
+        assert_eq!(leads, [Some(FETCH_TIME), None]);
     }
 
     #[test]
