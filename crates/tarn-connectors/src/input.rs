@@ -34,6 +34,18 @@ pub trait Input: Send + Sync {
     /// What the stream holds now, for a job that may have lost its place in it.
     async fn extent(&self, stream: &str) -> Result<Extent>;
 
+    /// What tells the stream that the job reads from any other of its name, if the store has such a thing.
+    async fn identity(&self, _stream: &str) -> Result<Option<String>> {
+        Ok(None)
+    }
+
+    /// Whether the last message that was read before `at` is there now. Unlike [`continuity`](Input::continuity), this
+    /// makes no allowance for one that has been removed, or for a position that has none.
+    async fn has_last_read(&self, stream: &str, partition: u32, at: InputPosition) -> Result<bool> {
+        let Some(witness) = at.landmark.witness else { return Ok(false) };
+        Ok(self.landmark_before(stream, partition, witness.offset + 1).await?.witness == Some(witness))
+    }
+
     /// Starts reading a partition at `offset`.
     fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader>;
 

@@ -25,7 +25,7 @@ pub struct Pinned {
     pub has_stopped: bool,
     /// See [`Assignment::generation`](tarn_protocol::Assignment::generation).
     pub generation: Epoch,
-    /// The job and the checkpoint. Its inputs are only those that the checkpoint lacks, and it has no time.
+    /// The job and the checkpoint. Its inputs have only what the checkpoint lacks, and it has no time.
     pub origin: Origin,
 }
 
@@ -57,6 +57,8 @@ pub struct Input {
     pub generation: u32,
     /// By number.
     pub partitions: BTreeMap<u32, InputPosition>,
+    /// The [identity](tarn_connectors::Input::identity) of the stream that those are positions in, if it is known.
+    pub stream_id: Option<String>,
 }
 
 /// What a job that is about to start asks of the command.
@@ -150,7 +152,7 @@ impl SavedTask {
     /// Reads a task's part of a checkpoint. The task's secret is left behind.
     pub fn of_part(part: &[u8]) -> Result<SavedTask> {
         let meta: TaskMeta = postcard::from_bytes(&memo_of_part(part).map_err(|why| anyhow!(why))?)?;
-        let input = Input { generation: meta.began.origin().try_into()?, partitions: meta.positions };
+        let input = Input { generation: meta.began.origin().try_into()?, partitions: meta.positions, stream_id: None };
         Ok(SavedTask { input, clock_us: meta.clock_us, memo: meta.stages })
     }
 

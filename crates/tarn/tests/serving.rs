@@ -237,3 +237,21 @@ fn mistakes_in_an_endpoint_are_named() {
         assert!(error.contains(words), "{words}: {error}");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the caller got an answer to the id's former request")]
+    fn a_second_answer_after_the_id_was_forgotten_is_not_given_to_its_next_request() {
+        let job = Job::new("visits");
+        job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER)).reply("visit");
+        job.source::<Visit>("read", "afterthoughts", Json).reply("visit");
+        let mut run = TestRun::new(job, 2).unwrap();
+        assert_eq!(visit(&mut run, 7, 2).body["page"], 2);
+        pass(&mut run, REMEMBER + 5 * SECOND).unwrap();
+        run.send("afterthoughts", None, br#"{"id": 7, "page": 2}"#);
+        run.step().unwrap();
+        assert_eq!(visit(&mut run, 7, 3).body["page"], 3, "the caller got an answer to the id's former request");
+    }
+}

@@ -74,11 +74,7 @@ impl Copier {
     }
 
     fn delete_from(&self, topic: &str, offsets: &[u64]) {
-        let (file, topic) = (self.dir.path().join("offsets.json"), format!("{}-{topic}", self.name));
-        let entry = |(partition, offset)| json!({"topic": topic, "partition": partition, "offset": offset});
-        let entries = Vec::from_iter(offsets.iter().enumerate().map(entry));
-        fs::write(&file, json!({"partitions": entries}).to_string()).unwrap();
-        tool("DeleteRecordsCommand", &format!("--offset-json-file {}", file.display()));
+        KAFKA.delete_records(&format!("{}-{topic}", self.name), offsets);
     }
 
     /// The committed messages of one of its topics, each in kcat's `format`.

@@ -215,6 +215,27 @@ fn a_shadow_on_a_cluster_starts_from_a_bucket_and_leaves_the_original_alone() {
 }
 
 #[test]
+fn an_offset_whose_message_retention_has_removed_holds_only_in_the_same_topic() {
+    let (kafka, dirs) = (Broker::with_topic("in", 1), [(); 3].map(|()| TempDir::new().unwrap()));
+    kafka.create_topic("other", 1);
+    let on_kafka = format!("--kafka {}", kafka.0.endpoints);
+    let original = start(&dirs[0], &on_kafka, "");
+    send(&kafka, "in", 0..100);
+    send(&kafka, "other", 100..250);
+    original.await_state("running");
+    assert_counts_in(&kafka, "out", 0..100);
+    let from = format!("{on_kafka} --from {}", save(&original, &dirs[0], "savepoint"));
+    ["in", "other"].iter().for_each(|topic| kafka.0.delete_records(topic, &[100]));
+
+    let moved = format!("{from} --job-name moved --stream out=moved --stream in=other");
+    assert_refused(&mut tally(&dirs[1], &moved, ""), "it may be another topic");
+    let shadow = start(&dirs[2], &format!("{from} --job-name shadow --stream out=shadow"), "");
+    shadow.await_state("running");
+    send(&kafka, "in", 100..150);
+    assert_counts_in(&kafka, "shadow", 100..150);
+}
+
+#[test]
 fn machines_import_a_share_each_and_the_job_starts_once_all_have() {
     let (kafka, etcd) = (Broker::with_topic("in", 3), Servers::start("etcd", &[]));
     kafka.create_topic("shadow", 1);

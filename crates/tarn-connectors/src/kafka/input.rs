@@ -75,6 +75,14 @@ impl Input for Kafka {
         Ok(Extent { offsets, is_replaced })
     }
 
+    async fn identity(&self, stream: &str) -> Result<Option<String>> {
+        let id = match self.pins.peek().await?.get(&(self.job.instance, stream.to_owned())) {
+            Some(pin) => pin.topic().id,
+            None => self.client.describe(&Topic::named(stream)).await?.map(|layout| layout.id),
+        };
+        Ok(id.map(|id| id.to_string()))
+    }
+
     fn read(&self, stream: &str, partition: u32, offset: u64) -> Box<dyn Reader> {
         self.read_on(stream, partition, InputPosition::starting_at(offset))
     }

@@ -27,6 +27,16 @@ pub struct Servers {
 }
 
 impl Servers {
+    /// Has Kafka delete a topic's messages before these offsets, one for each partition.
+    pub fn delete_records(&self, topic: &str, offsets: &[u64]) {
+        let entry = |(partition, offset)| serde_json::json!({"topic": topic, "partition": partition, "offset": offset});
+        let (file, entries) =
+            (tempfile::NamedTempFile::new().unwrap(), Vec::from_iter(offsets.iter().enumerate().map(entry)));
+        std::fs::write(&file, serde_json::json!({"partitions": entries}).to_string()).unwrap();
+        let path = file.path().to_str().unwrap();
+        script(&["tool", "DeleteRecordsCommand", "--bootstrap-server", &self.endpoints, "--offset-json-file", path]);
+    }
+
     /// An address has room for three members.
     pub fn start_six(kind: &str, options: &[&str]) -> Servers {
         let addresses = [unused_address(), unused_address()].map(|address| format!("{address},{address},{address}"));

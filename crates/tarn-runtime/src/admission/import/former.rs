@@ -12,7 +12,7 @@ use crate::savepoint::{Input, Origin};
 use crate::settings::StartAt;
 use anyhow::{Result, anyhow, bail};
 use std::collections::{BTreeMap, BTreeSet};
-use tarn_connectors::Continuity;
+use tarn_connectors::{Continuity, Extent};
 use tarn_protocol::{Record, Vertex};
 
 pub(super) struct Former {
@@ -82,10 +82,14 @@ pub(super) async fn make_up(
     for (stage, stream, saved) in shared.into_iter().filter(|(stage, ..)| heirs.contains(*stage)) {
         // The embedded log notes nothing by which to tell its messages from those of another folder.
         let is_other_log = instance.stores.kafka.is_none() && origin.is_some_and(|it| it.instance != instance.id);
-        let doubt = match is_other_log && job.settings.start.start_of(stream).is_none() {
+        let is_vouched_for = job.settings.start.start_of(stream).is_some();
+        let doubt = match is_other_log && !is_vouched_for {
             true => Some("it is in another folder than the job that the savepoint was taken of".to_owned()),
             false => {
-                persist("look at the job's input", || find_break(instance, stream, saved)).await.map_err(Refusal)?
+                let is_trusted = is_vouched_for || instance.stores.kafka.is_none();
+                persist("look at the job's input", || find_break(instance, stream, saved, is_trusted))
+                    .await
+                    .map_err(Refusal)?
             }
         };
         if let Some(why) = doubt {
@@ -105,9 +109,18 @@ fn has_never_run(record: &Record) -> bool {
 }
 
 /// Why a source could not go on in `stream` from the `saved` positions, if it could not.
-async fn find_break(instance: &Instance, stream: &str, saved: &Input) -> tarn_connectors::Result<Option<String>> {
+///
+/// In the very stream that was saved, or one that `is_trusted` to be like it, it goes on unless something shows a break. In any
+/// other, an offset proves nothing, so each partition must show the last message that was read.
+async fn find_break(
+    instance: &Instance,
+    stream: &str,
+    saved: &Input,
+    is_trusted: bool,
+) -> tarn_connectors::Result<Option<String>> {
     let input = &instance.stores.input;
-    let held = input.extent(stream).await?.offsets;
+    let Extent { offsets: held, is_replaced } = input.extent(stream).await?;
+    let is_same = !is_replaced && saved.stream_id.is_some() && input.identity(stream).await? == saved.stream_id;
     for (&partition, &at) in &saved.partitions {
         let offset = at.offset;
         return Ok(Some(match held.get(partition as usize) {
@@ -116,6 +129,12 @@ async fn find_break(instance: &Instance, stream: &str, saved: &Input) -> tarn_co
                 format!("partition {partition} ends at {}, before offset {offset}", held.end)
             }
             Some(held) if offset < held.start => format!("partition {partition} no longer has offset {offset}"),
+            _ if !is_same && !is_trusted && offset > 0 && !input.has_last_read(stream, partition, at).await? => {
+                format!(
+                    "it may be another topic, and nothing shows that partition {partition} has the same messages before offset \
+                 {offset} (if you know that it has, give --start-at {stream}=saved)"
+                )
+            }
             _ => match input.continuity(stream, partition, at).await? {
                 Continuity::Unbroken | Continuity::UnreadableUntil(_) => continue,
                 _ => format!("partition {partition} has other messages before offset {offset}"),

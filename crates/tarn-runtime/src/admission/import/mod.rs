@@ -4,6 +4,7 @@
 //! and that one swap is the whole change. What follows is the reshaping that any other version of a job would do.
 
 mod former;
+mod lease;
 mod outputs;
 pub(crate) mod shares;
 

@@ -4,7 +4,9 @@
 //! stores the job's record once every receipt is there, so that one swap is still the whole change.
 //!
 //! A share may be run again, with other files. Its receipt is withdrawn first, so that no job starts from half of each run.
+//! For the same reason a lease lets only one run at a time write it.
 
+use super::lease::Lease;
 use super::{Draft, is_finished, read_record, sources, write_once};
 use crate::job::Job;
 use crate::refusal::Refusal;
@@ -16,8 +18,13 @@ use tarn_connectors::ControlStore;
 use tarn_protocol::{Record, Tick, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// How long a share waits for a run of it that has died.
+const LEASE_TERM: Duration = Duration::from_secs(10);
+
 /// What all machines that import the same state into the same job agree on.
 struct Attempt {
+    /// Of its records in the control store.
+    name: String,
     tick: Tick,
     /// By share.
     receipts: Vec<Receipt>,
@@ -32,7 +39,7 @@ impl Attempt {
         let name = format!("imports/shares/{:016x}", xxh3_64(&wire::encode(&terms)));
         let word = write_once(&*job.control.subrecord(&format!("{name}/tick")), rand::random()).await?;
         let receipts = (0..count).map(|number| Receipt(job.control.subrecord(&format!("{name}/{number}"))));
-        Ok(Attempt { tick: draft.tick(word), receipts: receipts.collect() })
+        Ok(Attempt { tick: draft.tick(word), receipts: receipts.collect(), name })
     }
 }
 
@@ -71,12 +78,20 @@ pub(crate) async fn write(job: &Job, number: u32) -> Result<String> {
     let draft = Draft::new(job, &record).await?;
     let attempt = Attempt::join(job, &record, &draft, count).await?;
     let receipt = &attempt.receipts[number as usize];
-    receipt.withdraw().await?;
-    check_still_awaited(job, &record, number).await?;
-    let rows = draft.write(job, attempt.tick, ImportShare { number, count }).await?;
-    check_still_awaited(job, &record, number).await?;
-    receipt.write(&rows).await?;
-    Ok(format!("share {number} is imported, with {} rows", rows[number as usize]))
+    let lease = Lease {
+        record: job.control.subrecord(&format!("{}/lease-{number}", attempt.name)),
+        term: LEASE_TERM,
+        subject: format!("share {number}"),
+    };
+    let work = async {
+        receipt.withdraw().await?;
+        check_still_awaited(job, &record, number).await?;
+        let rows = draft.write(job, attempt.tick, ImportShare { number, count }).await?;
+        check_still_awaited(job, &record, number).await?;
+        receipt.write(&rows).await?;
+        Ok(format!("share {number} is imported, with {} rows", rows[number as usize]))
+    };
+    lease.hold(work).await
 }
 
 async fn check_still_awaited(job: &Job, record: &Record, number: u32) -> Result<()> {
@@ -139,18 +154,23 @@ fn check_none_left_out(rows: &[Vec<u64>]) -> Result<()> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use tarn_connectors::local::{ControlClient, Limits, Store, serve};
     use tarn_connectors::transport::Transport;
 
-    #[tokio::test]
-    async fn after_a_refusal_one_mended_share_does_not_let_in_another_that_lacks_rows() {
+    pub async fn control_store() -> (ControlClient, tempfile::TempDir) {
         let (dir, listener) =
             (tempfile::tempdir().unwrap(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
         let control = ControlClient::new(listener.local_addr().unwrap(), Transport::PLAIN, "job");
         let limits = Limits { partitions: 1, backlog_messages: 1, disk_reserve_bytes: 0, queue_bytes: 1 << 20 };
         tokio::spawn(serve(listener, Transport::PLAIN, Store::open(dir.path(), limits).unwrap()));
+        (control, dir)
+    }
+
+    #[tokio::test]
+    async fn after_a_refusal_one_mended_share_does_not_let_in_another_that_lacks_rows() {
+        let (control, _dir) = control_store().await;
         let (receipts, interval) = (["0", "1"].map(|name| Receipt(control.subrecord(name))), Duration::from_millis(10));
         receipts[0].write(&[5, 4]).await.unwrap();
         receipts[1].write(&[0, 3]).await.unwrap();

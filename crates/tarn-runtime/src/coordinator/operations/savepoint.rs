@@ -70,6 +70,7 @@ pub(crate) async fn pin(process: &Process, record: &Record) -> Result<Pinned> {
 }
 
 /// Where the tasks of sources that had read nothing by the last checkpoint are to begin. Only the control store knows that.
+/// Every source also gets the identity of its stream.
 async fn unread_starts(process: &Process, record: &Record, plan: &Plan) -> Result<BTreeMap<String, Input>> {
     let (mut known, checkpoint) = (process.savepoints.starts.lock().await, record.progress.checkpoint);
     if known.0 != checkpoint {
@@ -80,6 +81,10 @@ async fn unread_starts(process: &Process, record: &Record, plan: &Plan) -> Resul
             if std::mem::replace(&mut inputs, again) == inputs {
                 break;
             }
+        }
+        let instance = process.job.instance_of(&record.assignment)?;
+        for (stage, stream) in plan.vertices.iter().filter_map(|it| Some((&it.stages[0], it.source.as_ref()?))) {
+            inputs.entry(stage.clone()).or_default().stream_id = instance.stores.input.identity(stream).await?;
         }
         *known = (checkpoint, inputs);
     }
