@@ -151,3 +151,47 @@ fn a_leaders_host_that_goes_deaf_costs_under_two_seconds_though_its_ticks_still_
     let stall = stall_millis(2000);
     assert!(stall <= 2000, "output stood still for {stall} ms");
 }
+
+/// The cut reaches one worker after another, and the control store last. The spare hears every worker throughout.
+#[test]
+fn a_leader_that_is_cut_off_gradually_evicts_no_sound_worker() {
+    let mut sim = settled(packed(&[12, 12], 1, 12));
+    let leader = sim.leader();
+    for worker in workers(&sim) {
+        sim.lose(move |&Packet { from, to, .. }| [from, to] == [leader, worker] || [from, to] == [worker, leader]);
+        sim.run_for_millis(80);
+    }
+    sim.lose(move |&Packet { from, to, .. }| from == leader || to == leader);
+    sim.run_for_millis(3000);
+    assert_eq!(sim.count(Moment::Takeover), 0, "a sound worker was evicted");
+}
+
+/// At 600 workers such a cut took two seconds to reach them all.
+#[test]
+fn its_spare_leads_long_before_most_workers_have_lost_it() {
+    for step_millis in [20, 50, 80] {
+        let mut sim = settled(packed(&[12, 12], 1, 24));
+        let (leader, mut led_millis) = (sim.leader(), 0);
+        for worker in workers(&sim) {
+            sim.lose(move |&Packet { from, to, .. }| [from, to] == [leader, worker] || [from, to] == [worker, leader]);
+            sim.run_for_millis(step_millis);
+            led_millis += if sim.leader() == leader { step_millis } else { 0 };
+        }
+        sim.run_for_millis(3000);
+        assert!(led_millis <= 450, "it led for {led_millis} ms");
+        assert_eq!((sim.count(Moment::NewLeader), sim.count(Moment::Alarm)), (1, 0));
+        sim.finish();
+    }
+}
+
+#[test]
+fn hosts_that_really_fail_one_after_another_are_waited_for_no_longer_than_a_second() {
+    let mut sim = settled(Setup::chain(&[16], 1));
+    let victims = Vec::from_iter((0..14).map(|task| sim.primary(TaskId(task))));
+    for victim in &victims {
+        sim.vanish(*victim);
+        sim.run_for_millis(75);
+    }
+    assert_ne!(sim.primary(SOURCE), victims[0]);
+    sim.finish();
+}

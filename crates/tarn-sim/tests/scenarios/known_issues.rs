@@ -20,35 +20,6 @@ fn a_host_that_fails_together_with_etcds_leader_costs_under_two_seconds() {
     assert!(has_resumed, "output stood still for the whole election");
 }
 
-/// How long output stands still if so many of one zone's two workers hear the leader, but cannot reach some other nodes.
-fn stall_millis_if_cut_off(count: usize, is_out_of_reach: fn(Node) -> bool) -> u64 {
-    let mut sim = settled(Setup { zones: 3, ..packed(&[3, 6], 1, 6) });
-    let is_inside = move |node| [Node::Worker(0), Node::Worker(3)][..count].contains(&node);
-    sim.lose(move |packet| is_inside(packet.from) && !is_inside(packet.to) && is_out_of_reach(packet.to));
-    let stall = longest_stall_millis(&mut sim, 5000, Sim::committed);
-    sim.finish();
-    stall
-}
-
-/// zones-1. Hosts that are still heard are evicted promptly only if they are no more than `tolerate`. The ration and the
-/// blame for broken links could count zones instead.
-#[test]
-#[should_panic(expected = "output stood still")]
-fn a_zone_that_is_cut_from_the_other_workers_costs_under_two_seconds() {
-    assert!(stall_millis_if_cut_off(1, Node::is_worker) <= 2000, "even one host costs too much");
-    let stall = stall_millis_if_cut_off(2, Node::is_worker);
-    assert!(stall <= 2000, "output stood still for {stall} ms");
-}
-
-/// zones-1. A store that more hosts miss than `tolerate` is taken to be away for all, even if they are all in one zone.
-#[test]
-#[should_panic(expected = "output stood still")]
-fn so_does_one_that_is_cut_from_the_stores() {
-    assert!(stall_millis_if_cut_off(1, Node::is_store) <= 2000, "even one host costs too much");
-    let stall = stall_millis_if_cut_off(2, Node::is_store);
-    assert!(stall <= 2000, "output stood still for {stall} ms");
-}
-
 /// protocol-11. A consumer's successor that has missed the last ticks acknowledges less than its predecessor had, and a new leader knows
 /// no frontier to tell it. The producer's replay cannot wait for one, since the frontier waits for that replay.
 #[test]
@@ -78,19 +49,4 @@ fn a_replay_keeps_to_its_limit_though_the_frontier_was_lost_with_the_leader() {
 fn records_hardly_wait_for_new_standbys() {
     let [with, without] = background::waits_for_new_standbys(0);
     assert!(with * 2 < without, "records waited {with:?}, and {without:?} with no shares");
-}
-
-/// The cut reaches one worker after another, and the control store last. The spare hears every worker throughout.
-#[test]
-#[should_panic(expected = "a sound worker was evicted")]
-fn a_leader_that_is_cut_off_gradually_evicts_no_sound_worker() {
-    let mut sim = settled(packed(&[12, 12], 1, 12));
-    let leader = sim.leader();
-    for worker in workers(&sim) {
-        sim.lose(move |&Packet { from, to, .. }| [from, to] == [leader, worker] || [from, to] == [worker, leader]);
-        sim.run_for_millis(80);
-    }
-    sim.lose(move |&Packet { from, to, .. }| from == leader || to == leader);
-    sim.run_for_millis(3000);
-    assert_eq!(sim.count(Moment::Takeover), 0, "a sound worker was evicted");
 }

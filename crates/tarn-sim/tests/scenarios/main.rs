@@ -21,6 +21,7 @@ mod local;
 mod local_finality;
 mod long_logs;
 mod memory;
+mod noise;
 mod operations;
 mod pace;
 mod pairs;

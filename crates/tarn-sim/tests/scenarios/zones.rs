@@ -84,3 +84,50 @@ fn two_hosts_that_are_cut_from_another_zone_do_not_take_a_zone_with_them() {
     assert_eq!(sim.record().assignment.members.len(), 9);
     sim.finish();
 }
+
+/// How long output stands still if so many of one zone's two workers hear the leader, but cannot reach some other nodes.
+fn stall_millis_if_cut_off(count: usize, is_out_of_reach: fn(Node) -> bool) -> u64 {
+    let mut sim = settled(Setup { zones: 3, ..packed(&[3, 6], 1, 6) });
+    let is_inside = move |node| [Node::Worker(0), Node::Worker(3)][..count].contains(&node);
+    sim.lose(move |packet| is_inside(packet.from) && !is_inside(packet.to) && is_out_of_reach(packet.to));
+    let stall = longest_stall_millis(&mut sim, 5000, Sim::committed);
+    sim.finish();
+    stall
+}
+
+/// zones-1.
+#[test]
+fn a_zone_that_is_cut_from_the_other_workers_costs_under_two_seconds() {
+    assert!(stall_millis_if_cut_off(1, Node::is_worker) <= 2000, "even one host costs too much");
+    let stall = stall_millis_if_cut_off(2, Node::is_worker);
+    assert!(stall <= 2000, "output stood still for {stall} ms");
+}
+
+/// zones-1.
+#[test]
+fn so_does_one_that_is_cut_from_the_stores() {
+    assert!(stall_millis_if_cut_off(1, Node::is_store) <= 2000, "even one host costs too much");
+    let stall = stall_millis_if_cut_off(2, Node::is_store);
+    assert!(stall <= 2000, "output stood still for {stall} ms");
+}
+
+#[test]
+fn so_does_half_of_the_job_and_a_brief_cut_costs_no_zone() {
+    for (seed, is_out_of_reach) in (0..4).zip([Node::is_worker, Node::is_store].into_iter().cycle()) {
+        let (mut sim, zone) =
+            (settled(Setup { seed, zones: 2, ..packed(&[8, 8], 1, 8) }), zone_mates(Node::Worker(0), 2, 8));
+        let is_cut = move |it: &Packet| zone.contains(&it.from) && !zone.contains(&it.to) && is_out_of_reach(it.to);
+        let brief = sim.hold(is_cut.clone());
+        sim.run_for_millis(900);
+        sim.lift(brief);
+        sim.run_for_millis(5000);
+        assert_eq!(sim.count(Moment::Alarm), 0, "seed {seed}");
+        sim.lose(is_cut);
+        let stall = longest_stall_millis(&mut sim, 5000, Sim::committed);
+        sim.finish();
+        assert!(
+            stall <= 2000 && sim.count(Moment::Rollback) == 0,
+            "output stood still for {stall} ms with seed {seed}"
+        );
+    }
+}

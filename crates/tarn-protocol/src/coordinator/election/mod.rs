@@ -14,6 +14,7 @@ use super::failover::takeover;
 use super::{Change, Coordinator};
 use crate::message::Report;
 use crate::{Member, Placement, Safeguard, Time, WorkerId};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// In silences: how often a leader that hears any worker writes the record, even with nothing to say; and for how long
@@ -126,7 +127,17 @@ impl Coordinator {
             return orphaned_members * 2 > assignment.members.len();
         }
         let connected = assignment.members.iter().filter(|it| !self.health.heartbeats.was_reset(it.id)).count();
-        orphans().count() > connected - orphaned_members
+        orphans().count() > connected - orphaned_members || self.outdoes_leader_at_hearing(now)
+    }
+
+    /// Whether the leader has lost more hosts than are tolerated, and this spare none. A new leader costs less than their
+    /// eviction would. And a leader that is being cut off goes at once, and not only when it has lost most workers.
+    fn outdoes_leader_at_hearing(&self, now: Time) -> bool {
+        let (heartbeats, limit) = (&self.health.heartbeats, self.health.silence_limit(now));
+        let is_lost = |id| heartbeats.misses_leader_beyond(now, id, limit) && !heartbeats.is_out_of_earshot(id);
+        let lost = self.record.assignment.members.iter().filter(|member| is_lost(member.id));
+        BTreeSet::from_iter(lost.map(|member| &member.host)).len() > self.health.policy.ration
+            && self.hears_every_member(now)
     }
 
     /// Whether most of the workers that this spare hears also hear the present leader.

@@ -96,7 +96,8 @@ impl Brokers {
         self.missed_by_many.retain(|_, at| now < *at + policy.aftermath);
         self.review_absences(now, policy);
         let hosts = |workers: &mut dyn Iterator<Item = WorkerId>| {
-            BTreeSet::from_iter(workers.filter_map(|worker| Some(&assignment.member(worker)?.host))).len()
+            let members = Vec::from_iter(workers.filter_map(|worker| assignment.member(worker)));
+            if failed_zone(policy, assignment, &members).is_some() { 1 } else { count_hosts(&members) }
         };
         let missed = BTreeSet::from_iter(self.with_reach(Reach::Lost).map(|(_, broker)| broker));
         let heard =
@@ -120,7 +121,9 @@ impl Brokers {
             self.absences.get(broker).is_none_or(|absence| absence.found_again_by.contains(worker))
         });
         let since = |worker| self.cut_off.get(&worker).map_or(now, |(_, since)| *since);
-        let cut_off = BTreeMap::from_iter(unexcused.map(|(worker, broker)| (worker, (broker, since(worker)))));
+        // Brokers come first in a hearing. A store that is missed later must not make their stall wait for its witnesses.
+        let mut cut_off = BTreeMap::new();
+        unexcused.for_each(|(worker, broker)| _ = cut_off.entry(worker).or_insert((broker, since(worker))));
         // Hosts that each lack another broker point to the network, and evicting them all would only force a rollback.
         self.cut_off = if hosts(&mut cut_off.keys().copied()) > policy.ration { BTreeMap::new() } else { cut_off };
     }
@@ -149,7 +152,7 @@ impl Brokers {
 
 impl Health {
     /// Who should now greet which of the stores that `worker` misses. They are of enough other hosts to show that more
-    /// have lost it than are tolerated, and no more, since the store may be struggling.
+    /// have lost it than are tolerated, and no more, since the store may be struggling. Other zones come first.
     pub fn witnesses_for<'a>(
         &mut self,
         now: Time,
@@ -160,9 +163,11 @@ impl Health {
         if stores.is_empty() {
             return Vec::new();
         }
-        hosts.extend(self.heartbeats.get(worker).map(|heart| &heart.member.host));
+        let asker = self.heartbeats.get(worker).map(|heart| &heart.member);
+        hosts.extend(asker.map(|asker| &asker.host));
         let able = candidates.filter(|it| self.heartbeats.is_heard(now, it.id) && !self.brokers.is_cut_off(it.id));
-        let witnesses = able.filter(|it| hosts.insert(&it.host)).take(self.policy.ration + 1);
+        let (near, far): (Vec<_>, Vec<_>) = able.partition(|it| asker.is_some_and(|asker| asker.zone == it.zone));
+        let witnesses = far.into_iter().chain(near).filter(|it| hosts.insert(&it.host)).take(self.policy.ration + 1);
         witnesses.flat_map(|witness| stores.iter().map(|store| (witness.id, *store))).collect()
     }
 
@@ -198,7 +203,16 @@ impl Health {
         }
     }
 
-    pub(super) fn stalls_by_brokers(&self, now: Time) -> impl Iterator<Item = Stall> {
+    pub(super) fn stalls_by_brokers(&self, now: Time) -> Vec<Stall> {
+        let mut stalls = Vec::from_iter(self.stalls_of_cut_off_workers(now));
+        let members = Vec::from_iter(stalls.iter().filter_map(|it| self.assignment.member(it.finding.workers[0])));
+        let Some(zone) = failed_zone(&self.policy, &self.assignment, &members) else { return stalls };
+        let mut stall = Stall { host: zone.clone(), is_zone: true, ..stalls.swap_remove(0) };
+        stall.finding.workers = members.iter().map(|member| member.id).collect();
+        vec![stall]
+    }
+
+    fn stalls_of_cut_off_workers(&self, now: Time) -> impl Iterator<Item = Stall> {
         self.brokers.cut_off.iter().filter_map(move |(&worker, &(broker, since))| {
             // A first connection needs a lookup, a handshake and a login, from a broker that all are calling at once.
             let has_met = self.brokers.met.get(&worker).is_some_and(|met| met.contains(&broker));
@@ -219,6 +233,20 @@ impl Health {
             Some(Stall { blocking_since: Some(due), ..Stall::of(member, Fault::CutFromBroker, evidence) })
         })
     }
+}
+
+/// The zone that all these members are in, if they are of more hosts than are tolerated and every task has a copy elsewhere.
+/// They then count as one host, as they do in placement.
+fn failed_zone<'a>(policy: &Policy, assignment: &Assignment, members: &[&'a Member]) -> Option<&'a String> {
+    let zone = members.first()?.zone.as_ref()?;
+    let is_inside = |member: &Member| member.zone.as_ref() == Some(zone);
+    let is_dispensable =
+        || assignment.tasks.iter().all(|task| task.workers().any(|it| !assignment.member(it).is_some_and(is_inside)));
+    (members.iter().all(|it| is_inside(it)) && count_hosts(members) > policy.ration && is_dispensable()).then_some(zone)
+}
+
+fn count_hosts(members: &[&Member]) -> usize {
+    BTreeSet::from_iter(members.iter().map(|member| &member.host)).len()
 }
 
 fn describe(broker: Broker) -> String {

@@ -3,6 +3,7 @@
 use super::Policy;
 use crate::{Assignment, Epoch, Member, Time, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 #[derive(Default)]
 pub(super) struct Hosts {
@@ -28,6 +29,8 @@ struct Host {
     troubled_at: Time,
     /// It has failed, and no worker of it has joined since.
     is_away: bool,
+    /// The least probation that its next return brings. What stalled a worker that is still alive may well do so again.
+    least_probation: Duration,
     probation_until: Time,
 }
 
@@ -45,9 +48,9 @@ impl Hosts {
         for joined in new.members.iter().filter(|member| old.member(member.id).is_none()) {
             let Some(host) = self.hosts.get_mut(&joined.host).filter(|host| host.is_away) else { continue };
             host.is_away = false;
-            if let Some(doublings) = host.failures.checked_sub(2) {
-                host.probation_until = now + policy.doubled(policy.patience, doublings);
-            }
+            let doubled = |first, from| host.failures.checked_sub(from).map(|times| policy.doubled(first, times));
+            let probation = doubled(policy.patience, 2).max(doubled(host.least_probation, 1));
+            (host.probation_until, host.least_probation) = (now + probation.unwrap_or_default(), Duration::ZERO);
         }
     }
 
@@ -64,6 +67,13 @@ impl Hosts {
         }
         let is_recovering = is_restoring || self.recovering.is_some() && !is_protected;
         self.recovering = is_recovering.then_some((now, is_restoring));
+    }
+
+    /// Notes that a worker has spoken after its eviction.
+    pub fn on_survival(&mut self, policy: &Policy, host: &str) {
+        if let Some(host) = self.hosts.get_mut(host).filter(|host| host.is_away) {
+            host.least_probation = host.least_probation.max(policy.return_wait);
+        }
     }
 
     pub fn suspect(&mut self, now: Time, host: &str) {
@@ -86,6 +96,7 @@ impl Hosts {
         self.forget(now, policy);
         let (_, failures) = self.past(host);
         self.barred_until.insert(worker, now + policy.doubled(policy.return_wait, failures));
+        self.record_of(now, host).least_probation = policy.aftermath;
     }
 
     pub fn is_barred(&self, now: Time, worker: WorkerId) -> bool {

@@ -106,7 +106,8 @@ impl Health {
         });
         let (zone, workers, links) =
             suspects.max_by_key(|(_, workers, links)| (links.len(), self.rank_eviction(record, workers)))?;
-        Some(stall_by(now, zone, Blame { also_suspected: workers.iter().copied().collect(), workers }, &links))
+        let blame = Blame { also_suspected: workers.iter().copied().collect(), workers };
+        Some(Stall { is_zone: true, ..stall_by(now, zone, blame, &links) })
     }
 
     /// A worker that is out of touch, or whose event loop stands still, explains its links by itself, and must take no
@@ -169,6 +170,7 @@ fn stall_by(now: Time, host: &str, Blame { workers, also_suspected }: Blame, lin
             also_suspected: Vec::from_iter(also_suspected),
         },
         host: host.to_owned(),
+        is_zone: false,
         percent: 100,
         uncharged: Duration::ZERO,
         blocking_since: Some(links[0].since),

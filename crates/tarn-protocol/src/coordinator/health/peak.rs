@@ -23,6 +23,12 @@ impl Peak {
     }
 }
 
+/// The longest delay that two hosts have had. One noisy host says nothing about the others.
+pub(super) fn second_worst_host<'a>(delays: impl Iterator<Item = (&'a String, Duration)> + Clone) -> Duration {
+    let worst = delays.clone().max_by_key(|(_, delay)| *delay).map(|(host, _)| host);
+    delays.filter(|(host, _)| Some(*host) != worst).map(|(_, delay)| delay).max().unwrap_or_default()
+}
+
 fn number_of(now: Time, period: Duration) -> u128 {
     now.as_nanos() / period.as_nanos().max(1)
 }

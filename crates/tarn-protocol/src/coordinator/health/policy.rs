@@ -5,7 +5,7 @@ use std::time::Duration;
 
 #[derive(Clone)]
 pub(in crate::coordinator) struct Policy {
-    /// The setting itself: the longest that heartbeats are waited for.
+    /// The setting itself: the longest that heartbeats are waited for, unless evictions have been in vain.
     pub silence: Duration,
     /// The shortest that they are waited for. It is four heartbeats, so that one lost packet is no failure.
     pub least_silence: Duration,
@@ -13,9 +13,11 @@ pub(in crate::coordinator) struct Policy {
     pub adapts_silence: bool,
     /// The time between heartbeats.
     pub heartbeat: Duration,
-    /// What a takeover costs the job in waiting, as a rule and at worst.
+    /// The least waiting that a takeover is worth: as a rule, and in a job that is cold or overloaded.
     pub price: Duration,
     pub high_price: Duration,
+    /// The most. A stall that never ends must still be over within four silences.
+    pub top_price: Duration,
     /// A disk that takes less than this over a write is never called slow.
     pub slow_write: Duration,
     /// How long other workers get to confirm or contradict what one has said.
@@ -52,6 +54,7 @@ impl Policy {
             heartbeat: config.heartbeat_interval(),
             price: silence * 2 / 5,
             high_price: silence * 4 / 5,
+            top_price: silence * 8 / 5,
             slow_write: silence / 4,
             witness_wait: silence / 2,
             settling: silence * 2,

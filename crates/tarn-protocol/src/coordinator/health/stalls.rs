@@ -2,7 +2,7 @@
 //!
 //! Each kind of evidence says for what share of the time a worker *stalls* the job. What exceeds the median worker's
 //! share adds to that worker's *debt*. Once the debt is as large as the *price* of a takeover, a takeover is the cheaper
-//! course, whatever the cause. The median cancels every cause that workers share, such as overload.
+//! course, whatever the cause (`price.rs`). The median cancels every cause that workers share, such as overload.
 
 use super::{Fault, Finding, Health, Verdict};
 use crate::coordinator::failover::takeover::{survives, tasks_relying_on};
@@ -12,12 +12,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// This share of the time is forgiven, and pays a debt off.
-const GRACE_PERCENT: u32 = 25;
+pub(super) const GRACE_PERCENT: u32 = 25;
 
-/// Evidence that some workers of one host hold the job up.
+/// Evidence that some workers of one host, or of one zone, hold the job up.
 pub(super) struct Stall {
     pub finding: Finding,
+    /// The name of that host or zone.
     pub host: String,
+    pub is_zone: bool,
     /// For what share of the time they do.
     pub percent: u32,
     /// Evidence of a past period is charged over the next. This much of that is still to come.
@@ -34,6 +36,7 @@ impl Stall {
         Stall {
             finding,
             host: member.host.clone(),
+            is_zone: false,
             percent: 100,
             uncharged: Duration::ZERO,
             blocking_since: None,
@@ -69,6 +72,11 @@ impl Debts {
         self.by_worker.retain(|worker, _| still_owes(*worker));
     }
 
+    /// The most that any of these workers has been charged.
+    pub fn owed_by(&self, workers: &[WorkerId]) -> Duration {
+        workers.iter().filter_map(|worker| Some(self.by_worker.get(worker)?.owed)).max().unwrap_or_default()
+    }
+
     fn of(&self, stall: &Stall) -> Debt {
         let debt = stall.finding.workers.iter().map(|worker| self.by_worker[worker]).max().unwrap_or_default();
         Debt {
@@ -90,7 +98,7 @@ impl Health {
             return;
         }
         let mut stalls = self.stalls_by_links(now, record);
-        stalls.extend(self.stalls_by_brokers(now).chain(self.stalls_by_full_disks(now)));
+        stalls.extend(self.stalls_by_brokers(now).into_iter().chain(self.stalls_by_full_disks(now)));
         stalls.extend(self.stalls_by_own_word(now).chain(self.stalls_by_lost_time(now)));
         let usual = self.usual_percent(&stalls);
         stalls.retain(|stall| stall.percent > usual + GRACE_PERCENT || stall.blocking_since.is_some());
@@ -98,7 +106,11 @@ impl Health {
             finding.fault != Fault::Starved || self.is_protected(record, &finding.workers)
         });
 
-        let (debts, percents) = (&mut self.debts, percents_by_worker(&stalls));
+        let (percents, owed_max) = (percents_by_worker(&stalls), self.price(now).max(self.policy.high_price));
+        for ended in self.debts.stalls.iter().filter(|last| !stalls.iter().any(|stall| stall.host == last.host)) {
+            self.price.on_stall_ended(now, &self.policy, &ended.host, self.debts.owed_by(&ended.finding.workers));
+        }
+        let debts = &mut self.debts;
         let other_ends = BTreeSet::from_iter(stalls.iter().flat_map(|stall| &stall.finding.also_suspected).copied());
         for worker in percents.keys().chain(&other_ends) {
             debts.by_worker.entry(*worker).or_insert(Debt { since: now, ..Debt::default() });
@@ -106,7 +118,7 @@ impl Health {
         debts.by_worker.retain(|worker, debt| {
             let deferred = std::mem::take(&mut debt.deferred);
             debt.owed = match percents.get(worker).and_then(|percent| charge(*percent, usual, elapsed)) {
-                Some(charge) => (debt.owed + deferred + charge).min(self.policy.high_price),
+                Some(charge) => (debt.owed + deferred + charge).min(owed_max),
                 None => debt.owed.saturating_sub(elapsed * GRACE_PERCENT / 100),
             };
             if other_ends.contains(worker) && !percents.contains_key(worker) {
@@ -117,22 +129,29 @@ impl Health {
         (debts.stalls, debts.usual_percent, debts.weighed_at) = (stalls, usual, now);
     }
 
-    /// The median member's stall or lost time. Of few members, as many as are tolerated may all be at fault.
+    /// The median member's stall or lost time. Of few members, as many as are tolerated may all be at fault, and so may a zone.
     fn usual_percent(&self, stalls: &[Stall]) -> u32 {
         if stalls.is_empty() || !self.policy.keeps(Safeguard::MedianWorker) {
             return 0;
         }
         let stalled = percents_by_worker(stalls);
         let of = |it: &Member| self.accounts.lost_percent(it.id).max(stalled.get(&it.id).copied().unwrap_or(0));
-        let mut percents = Vec::from_iter(self.assignment.members.iter().map(of));
+        let zone = stalls.iter().find(|stall| stall.is_zone).map(|stall| &stall.host);
+        let others = self.assignment.members.iter().filter(|member| zone.is_none() || member.zone.as_ref() != zone);
+        let mut percents = Vec::from_iter(others.map(of));
         let rank = (percents.len() / 2).min(percents.len().saturating_sub(self.policy.ration + 1));
         *percents.select_nth_unstable(rank).1
     }
 
-    /// What a takeover costs. It costs more where standbys have cold caches, or no time to catch up in.
-    fn price(&self, now: Time) -> Duration {
+    /// What a takeover costs. It costs more where standbys have cold caches, or no time to catch up in, and most for a zone.
+    pub(super) fn price(&self, now: Time) -> Duration {
         let is_dear = self.is_cold(now) || self.accounts.is_overloaded(now, &self.policy);
-        let price = if is_dear { self.policy.high_price } else { self.policy.price };
+        let least = match () {
+            () if self.debts.stalls.iter().any(|stall| stall.is_zone) => self.policy.top_price,
+            () if is_dear => self.policy.high_price,
+            () => self.policy.price,
+        };
+        let price = self.price.of_stall(now, &self.policy).clamp(least, self.policy.top_price);
         if self.policy.keeps(Safeguard::Price) { price } else { Duration::ZERO }
     }
 
@@ -143,13 +162,15 @@ impl Health {
 
         // More suspects than failures are tolerated point to the load or the network, and evictions add to both. Such a
         // trouble ends for one worker after another, and the last is not to blame.
-        let suspects = spare.iter().filter(|stall| self.debts.of(stall).owed >= price / 2).map(|stall| &stall.host);
+        let suspicious = price.min(policy.high_price) / 2;
+        let suspects = spare.iter().filter(|stall| self.debts.of(stall).owed >= suspicious).map(|stall| &stall.host);
         if BTreeSet::from_iter(suspects).len() > policy.ration && policy.keeps(Safeguard::Ration) {
             self.debts.doubted_at = now;
         }
         let is_sure = now >= self.debts.doubted_at + policy.witness_wait;
         let mut due = Vec::from_iter(spare.iter().copied().filter(|it| is_sure && self.debts.of(it).owed >= price));
-        if !due.is_empty() && policy.keeps(Safeguard::Ration) && !self.can_spare(now, record, &workers_of(&due)) {
+        let zone = due.iter().find(|stall| stall.is_zone).map(|stall| &stall.host);
+        if !due.is_empty() && policy.keeps(Safeguard::Ration) && !self.can_spare(now, record, &workers_of(&due), zone) {
             due.clear();
         }
         // Failing that, one host goes at a time, after a long wait.

@@ -27,6 +27,10 @@ enum Trouble {
     Starved(u64, u16),
     /// It loses half of its time.
     Crowded(u64),
+    /// It loses half of its time, and uses as much as the others.
+    Robbed(u64),
+    /// Its input has queued for a second at the origin, and that changes by so many milliseconds in each second.
+    Queues(u64, i64),
     /// The others lose 15% of their time, and use only 20.
     AllCrowded,
     Loop(u64, LoopState),
@@ -65,6 +69,7 @@ fn observe(health: &mut Health, now: Time, from: &Member, troubles: &[Trouble]) 
     let starved =
         troubles.iter().find_map(|it| if let Starved(who, got) = *it { (who == me).then_some(got) } else { None });
     let usual = if has(AllCrowded) { (15, 20) } else { (0, 190) };
+    let usual = if has(Robbed(me)) { (50, usual.1) } else { usual };
     let (lost_percent, permille) = starved.map_or(if has(Crowded(me)) { (50, 100) } else { usual }, |it| (75, it));
     let effort = LoadReport {
         lost_percent,
@@ -76,7 +81,10 @@ fn observe(health: &mut Health, now: Time, from: &Member, troubles: &[Trouble]) 
     let disk = DiskWait { holds_task_up: has(AwaitsDisk(me)), write_time: Some(Duration::from_millis(write_millis)) };
     let event_loop = [LoopState::Busy, LoopState::Stuck].into_iter().find(|it| has(Loop(me, *it))).unwrap_or_default();
     let mut report = Report { misses_leader: has(Deaf(me)), event_loop, disk, ..Report::default() };
-    report.standing.lag.queued_ms = if has(Late(me)) { 500 } else { 0 };
+    let growth =
+        troubles.iter().find_map(|it| if let Queues(who, by) = *it { (who == me).then_some(by) } else { None });
+    let queued_ms = growth.map(|by| (1000 + by * (now.as_millis() as i64 - ORIGIN_MILLIS as i64) / 1000).max(0) as u32);
+    report.standing.lag.queued_ms = queued_ms.unwrap_or(if has(Late(me)) { 500 } else { 0 });
     health.observe(now, from.id, Evidence::Heartbeat { from, report: &report, is_leader: true, has_work: true });
     health.observe(now, from.id, Evidence::Unreachable(&accused));
     health.observe(now, from.id, Evidence::StoreReach(StoreReach(vec![reach(0), reach(1)])));
@@ -225,6 +233,9 @@ fn starvation() {
         ("one that gets least of them", &[(0..EVER, AllCrowded), (0..EVER, Starved(2, 5))], "replace Starved 2 at 500"),
         ("one that loses half", &[(0..EVER, Crowded(2))], "none"),
         ("and so falls behind", &[(0..EVER, Crowded(2)), (0..EVER, Late(2))], "replace Starved 2 at 750"),
+        ("though it uses its share", &[(0..EVER, Robbed(2)), (0..EVER, Queues(2, 200))], "replace Starved 2 at 500"),
+        ("but is catching up", &[(0..EVER, Robbed(2)), (0..EVER, Queues(2, -200))], "none"),
+        ("as its heirs would", &[(0..EVER, AllCrowded), (0..EVER, Robbed(2)), (0..EVER, Queues(2, 200))], "none"),
         ("half of them", &half, "none"),
     ]);
     check(Config::default(), false, &[("a last copy", &[(0..EVER, Starved(2, 100))], "none")]);
