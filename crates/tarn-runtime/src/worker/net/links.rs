@@ -5,11 +5,10 @@
 //! connections. It reads both and writes to one.
 
 use super::connection::{Connection, Ended};
+use super::dialer::Dialer;
 use super::sockets;
 use super::urgency::{Urgency, is_awaited, marks_awaited_link, serves_recovery};
 use crate::net::{self, Purpose};
-use crate::retry::Backoff;
-use crate::threads::BackgroundTask;
 use crate::worker::Process;
 use crate::worker::inbox::Note;
 use crate::worker::pacing::Size;
@@ -65,7 +64,7 @@ struct Link {
     accepted: Option<Token>,
     dialed: Option<Token>,
     writing: Option<Token>,
-    dialing: Option<BackgroundTask>,
+    dialer: Option<Dialer>,
     outgoing: Vec<u8>,
     written: usize,
     packet: Option<(OpenPacket, LinkCodec)>,
@@ -216,7 +215,7 @@ impl Links {
         let (socket, token) = (stream.tcp().as_raw_fd(), Token(self.next_token));
         self.next_token += 1;
         let link = self.links.entry(peer).or_default();
-        link.dialing = None;
+        link.dialer.iter_mut().for_each(Dialer::wind_down);
         if let Some(replaced) = if dialed { link.dialed } else { link.accepted } {
             self.close(replaced, Ended::Closed);
         }
@@ -226,7 +225,7 @@ impl Links {
         self.connections.insert(token, (peer, Connection::new(stream)));
         let link = self.links.entry(peer).or_default();
         *(if dialed { &mut link.dialed } else { &mut link.accepted }) = Some(token);
-        link.dialing = None;
+        link.dialer.iter_mut().for_each(Dialer::wind_down);
         self.mark_dirty(peer);
     }
 
@@ -316,15 +315,14 @@ impl Links {
         let address = self.address(peer).map(str::to_owned);
         let is_second = self.process.me.id > peer && self.neighbours.contains(&peer);
         let link = self.links.entry(peer).or_default();
-        if link.accepted.is_some() || link.dialed.is_some() || link.dialing.is_some() {
+        if link.accepted.is_some() || link.dialed.is_some() || link.dialer.as_ref().is_some_and(Dialer::is_wanted) {
             return;
         }
         match address {
             Some(address) => {
-                link.dialing = Some(BackgroundTask::start(
-                    &self.process.stores,
-                    dial(self.process.clone(), peer, address, is_second),
-                ))
+                let (process, delay) = (self.process.clone(), SECOND_DIALER_DELAY * is_second.into());
+                let attempt = move || dial(process.clone(), peer, address.clone());
+                link.dialer = Some(Dialer::start(&self.process.stores, delay, attempt));
             }
             None => drop(self.links.remove(&peer)),
         }
@@ -351,18 +349,9 @@ impl Link {
     }
 }
 
-async fn dial(process: Arc<Process>, peer: WorkerId, address: String, is_second: bool) {
-    if is_second {
-        tokio::time::sleep(SECOND_DIALER_DELAY).await;
-    }
-    let mut backoff = Backoff::new("link to a worker");
-    loop {
-        let dialed = net::dial(&process.job, &address, Purpose::Link { to: peer, from: process.me.id }).await;
-        match dialed.map_err(anyhow::Error::from).and_then(|stream| hand_over(&process, peer, stream, true)) {
-            Ok(()) => return,
-            Err(error) => backoff.wait(error).await,
-        }
-    }
+async fn dial(process: Arc<Process>, peer: WorkerId, address: String) -> anyhow::Result<()> {
+    let stream = net::dial(&process.job, &address, Purpose::Link { to: peer, from: process.me.id }).await?;
+    hand_over(&process, peer, stream, true)
 }
 
 /// Gives a connection that has been greeted to the thread that runs the rounds.

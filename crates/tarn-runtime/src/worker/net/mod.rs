@@ -3,6 +3,7 @@
 pub(crate) mod connection;
 mod control_line;
 pub(crate) mod coordinator_client;
+mod dialer;
 pub(crate) mod links;
 pub(crate) mod listener;
 mod orders;
