@@ -43,6 +43,17 @@ class Context:
         """The same reading, in UTC."""
         return from_micros(self.now_us())
 
+    def count(self, name: str, amount: int = 1) -> None:
+        """Adds to this stage's counter of that name, which the status, the metrics and the console show.
+
+        A takeover or a rollback counts nothing twice. A count stands even if the function goes on to raise. A stage may
+        have 64 counters, with names of up to 100 bytes, and anything beyond that is counted as `(other)`.
+        """
+        try:
+            _native.count(name, amount)
+        except OverflowError:
+            raise ValueError(f"counter {name!r} cannot rise by {amount}; give a number from 0 to 2**64 - 1") from None
+
     @property
     def key(self) -> Any:
         """The key of the record, or of the timer."""

@@ -163,6 +163,10 @@ class TestRun:
         """Refreshes every standby, so that a crash replays only the steps after this."""
         self._run.cut()
 
+    def counter(self, stage: str, name: str) -> int:
+        """What a stage has counted under this name with `Context.count`, over all its tasks."""
+        return self._run.counter(stage, name)
+
     def rows(self) -> int:
         """How many rows all state has. A test can tell by this that a job lets go of its state."""
         return self._run.rows()

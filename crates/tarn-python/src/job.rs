@@ -50,6 +50,10 @@ impl Interpreter for CPython {
         python(|py| parse(py).map_err(|error| error.to_string()))
     }
 
+    fn spell_key(&self, key: &[u8]) -> Option<String> {
+        keys::spell(key)
+    }
+
     fn message_key<'a>(&self, key: &'a [u8], encoding: KeyEncoding, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
         keys::in_message(key, encoding, buffer)
     }

@@ -31,7 +31,7 @@ mod _native {
     use crate::{
         classes::blank_struct,
         collections::{Collection, broadcast_get, broadcast_keys},
-        context::{key, now_us, random_word, secret, set_timer, suspend_checks, timer, watermark_us},
+        context::{count, key, now_us, random_word, secret, set_timer, suspend_checks, timer, watermark_us},
         formats::{Format, Registry},
         job::{Job, PlanError},
         key_samples::StatusWarning,

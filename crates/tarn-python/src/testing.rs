@@ -79,6 +79,10 @@ impl TestRun {
         Ok(self.run()?.written(stream))
     }
 
+    fn counter(&mut self, stage: &str, name: &str) -> PyResult<u64> {
+        Ok(self.run()?.counter(stage, name))
+    }
+
     fn now_us(&mut self) -> PyResult<u64> {
         Ok(self.run()?.now_us())
     }

@@ -19,10 +19,14 @@ use tarn_connectors::transport::listener::Ticket;
 /// They say only yes or no, and what calls them often cannot send a token.
 const PROBES: [&str; 2] = ["/healthz", "/readyz"];
 
+/// Marks a `GET` whose caller may see state, and so may be told of keys.
+#[derive(Clone, Copy)]
+pub struct MaySeeKeys(());
+
 /// Gives the request to `route`, unless it is turned away.
 pub(crate) async fn guard<F: Future<Output = Response>>(
     security: &Security,
-    request: Request,
+    mut request: Request,
     route: impl FnOnce(Request) -> F,
 ) -> Response {
     let is_probe = request.method().is_safe() && PROBES.contains(&request.uri().path());
@@ -32,6 +36,9 @@ pub(crate) async fn guard<F: Future<Output = Response>>(
         Err(_) => ([(header::CONNECTION, "close")], route(request).await).into_response(),
         Ok(()) => {
             request.extensions().get().inspect(|ticket| Ticket::trust(ticket));
+            if request.method().is_safe() && admit(security, &Method::POST, "/state", request.headers()).is_ok() {
+                request.extensions_mut().insert(MaySeeKeys(()));
+            }
             route(request).await
         }
     };

@@ -19,6 +19,8 @@ use tarn_connectors::transport::Https;
 use tarn_connectors::transport::listener::{self, Callers};
 use tokio::net::TcpListener;
 
+pub use crate::guard::MaySeeKeys;
+
 /// What a connection reads at a time, and so the most that a request's headers may take.
 const BUFFER_BYTES_MAX: usize = 64 << 10;
 /// From one answer to the end of the next request's headers. It is longer than clients commonly keep an idle

@@ -161,6 +161,7 @@ pub(crate) enum FromWorker {
     StoreReach(StoreReach),
     Counters(BTreeMap<String, u64>),
     Readings(Box<Readings>),
+    Stages(std::sync::Arc<crate::status::StageReport>),
     /// All that it has been retrying for a while.
     Warnings(Vec<String>),
     /// A primary of this incarnation has come this far.

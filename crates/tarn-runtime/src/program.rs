@@ -3,9 +3,11 @@
 //! A task advances in steps. Everything that a step may depend on is in its [`StepInput`] or its [`State`], so the
 //! same call serves a live step and its replay, and the stages cannot tell which it is.
 
+mod figures;
 mod stages;
 
-pub use stages::{Asking, Framing, Inheriting, Restoring, Stages, Timekeeping};
+pub use figures::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
+pub use stages::{Asking, Counting, Framing, Inheriting, Restoring, Stages, Timekeeping};
 
 pub use crate::forebears::Forebear;
 use crate::query::{LocateError, Located, Query, RowReader, Shown};
@@ -64,6 +66,9 @@ pub trait Program: Send + Sync {
 
     /// Finds a stage that has keyed state, and reads one of its keys from JSON.
     fn locate(&self, stage: &str, key: &serde_json::value::RawValue) -> Result<Located, LocateError>;
+
+    /// One of the stored keys with which records come to a vertex, as `tarn state` would be given it.
+    fn spell_key(&self, vertex: VertexId, key: &[u8]) -> Option<String>;
 
     /// Shows what a stage keeps for a key. `memo` is what [`Restoring::cut`] gave when the rows were as they are.
     fn show(&self, query: &Query, memo: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure>;
@@ -435,8 +440,6 @@ pub struct StepOutput {
     pub earliest_answered_us: Option<u64>,
     /// The most timers that any one stage fired.
     pub timers: usize,
-    /// How many records the running stage has found late. The stages empty it as each one ends.
-    pub late_records: u64,
     /// The partition and offset of a record that was too far ahead of the clock to move the watermark, if there was one.
     pub far_future: Option<(u32, u64)>,
     /// What the checks of a [sampled](StepInput::is_sampled) step found, and any type that showed a hash order.
@@ -490,7 +493,7 @@ impl std::fmt::Display for Unrepeatable {
 }
 
 /// Shows a worker's other threads which stage is running, so that one which hangs or aborts can be named.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StageMarker(usize);
 
 /// A place in `MARKED`, counted from 1, or 0 between steps.
@@ -538,8 +541,13 @@ impl StageMarker {
         RUNNING.load(Relaxed) > 0
     }
 
+    /// That of the running stage. Between steps it has no name.
+    pub(crate) fn current() -> StageMarker {
+        StageMarker(RUNNING.load(Relaxed))
+    }
+
     pub(crate) fn running() -> Option<String> {
-        StageMarker(RUNNING.load(Relaxed)).name()
+        StageMarker::current().name()
     }
 
     /// Marks one poll of a call to its stage's service.

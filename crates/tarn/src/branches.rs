@@ -29,7 +29,7 @@ impl Paths {
     fn of<T>(&self, feed: &Feed<T>) -> BTreeSet<Path> {
         let begin = |key_of| Path { origin: (feed.port.number, key_of), vertices: Vec::new(), lookups: [].into() };
         match &feed.route {
-            Route::NewKey(key_of, _) => [begin(Arc::as_ptr(key_of).addr())].into(),
+            Route::NewKey(key_of, ..) => [begin(Arc::as_ptr(key_of).addr())].into(),
             Route::Broadcast => [].into(),
             Route::Forward | Route::SameKey => self.0.get(&feed.port.number).cloned().unwrap_or([begin(0)].into()),
         }

@@ -1,6 +1,7 @@
 //! A stage's one door to time and chance. What comes through it is logged, and is the same in a replay.
 
 use crate::collections::Store;
+use crate::counters::Counters;
 use crate::encoding::{Data, decode_key};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::RngCore;
@@ -13,13 +14,19 @@ pub struct Context<'a, K> {
     clock_us: u64,
     random: &'a mut Xoshiro256PlusPlus,
     pub(crate) key: &'a [u8],
+    counters: &'a Counters,
     key_type: PhantomData<fn() -> K>,
 }
 
 impl<'a, K> Context<'a, K> {
     #[inline]
-    pub(crate) fn new(clock_us: u64, random: &'a mut Xoshiro256PlusPlus, key: &'a [u8]) -> Self {
-        Context { clock_us, random, key, key_type: PhantomData }
+    pub(crate) fn new(
+        clock_us: u64,
+        random: &'a mut Xoshiro256PlusPlus,
+        key: &'a [u8],
+        counters: &'a Counters,
+    ) -> Self {
+        Context { clock_us, random, key, counters, key_type: PhantomData }
     }
 
     /// The time, in microseconds since 1970. The clock is read once for each batch of records.
@@ -37,6 +44,39 @@ impl<'a, K> Context<'a, K> {
     #[inline]
     pub fn random(&mut self) -> u64 {
         self.random.next_u64()
+    }
+
+    /// Adds one to this stage's counter of that name, which the status, the metrics and the console show.
+    ///
+    /// A takeover or a rollback counts nothing twice. A count stands even if the call goes on to fail. A stage may have 64
+    /// counters, with names of up to 100 bytes, and anything beyond that is counted as `(other)`.
+    ///
+    /// ```
+    /// # use tarn::{Job, format::Json, testing::TestRun};
+    /// let job = Job::new("limits");
+    /// job.source::<u64>("read", "cents", Json)
+    ///     .map("decide", |cents, cx| {
+    ///         cx.count(if cents > 1000 { "declined" } else { "approved" });
+    ///         cents <= 1000
+    ///     })
+    ///     .sink("decisions", Json);
+    ///
+    /// let mut run = TestRun::new(job, 1)?;
+    /// run.send("cents", None, b"2500");
+    /// run.step()?;
+    /// run.crash()?;
+    /// assert_eq!(run.counter("decide", "declined"), 1);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    #[inline]
+    pub fn count(&self, name: &str) {
+        self.count_by(name, 1);
+    }
+
+    /// Like [`count`](Self::count), but adds `amount`.
+    #[inline]
+    pub fn count_by(&self, name: &str, amount: u64) {
+        self.counters.add(name, amount);
     }
 }
 

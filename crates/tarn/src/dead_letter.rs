@@ -241,32 +241,8 @@ impl Step<'_> {
                 }
             }
         }
-        self.station.letter_count.update(|count| count + 1);
+        self.station.counters.add_dead_letter(self.stage());
         Ok(())
-    }
-}
-
-/// Warns of a stage's dead letters in one task, since a job that sets every record aside looks healthy otherwise.
-///
-/// It warns of the first, the tenth, the hundredth and so on. The count is not state: it includes replayed letters, and
-/// starts again when the task moves.
-#[derive(Default)]
-pub(crate) struct LetterWarnings {
-    count: u64,
-}
-
-impl LetterWarnings {
-    #[inline]
-    pub fn add(&mut self, stage: &str, count: u64) {
-        if count == 0 {
-            return;
-        }
-        let magnitude = (self.count + count).ilog10();
-        if self.count.checked_ilog10() != Some(magnitude) {
-            let least = 10u64.pow(magnitude);
-            tracing::warn!("stage {stage:?} has failed on {least} or more records in one task; see its dead letters");
-        }
-        self.count += count;
     }
 }
 

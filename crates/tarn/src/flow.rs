@@ -75,9 +75,14 @@ impl<T: Data> Feed<T> {
         graph.ports.link(&self, arrival.port);
         let Feed { port: departure, route, stage } = self;
         match &route {
-            Route::NewKey(_, form) => graph.vertices[vertex.0].key_form = form.clone(),
-            Route::SameKey => graph.vertices[vertex.0].key_form = graph.vertices[from.0].key_form.clone(),
-            Route::Forward | Route::Broadcast => {}
+            Route::NewKey(_, form, spell) => {
+                (graph.vertices[vertex.0].key_form, graph.vertices[vertex.0].spell_key) = (form.clone(), Some(*spell));
+            }
+            Route::SameKey => {
+                graph.vertices[vertex.0].key_form = graph.vertices[from.0].key_form.clone();
+                graph.vertices[vertex.0].spell_key = graph.vertices[from.0].spell_key;
+            }
+            Route::Forward | Route::Broadcast => graph.vertices[vertex.0].has_unkeyed_input = true,
         }
         let records = shape_with::<T>(&graph.succession.samples);
         let (port, edges) = (arrival.port, &mut graph.vertices[vertex.0].edges_in);

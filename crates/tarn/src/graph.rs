@@ -89,6 +89,9 @@ pub(crate) struct Vertex {
     pub table: Option<Table>,
     /// That of the keys with which records come to it.
     pub key_form: KeyForm,
+    /// If any come with keys, how people write those.
+    pub spell_key: Option<crate::queryable::SpellKey>,
+    pub has_unkeyed_input: bool,
     pub has_lookup: bool,
     /// For a timed source.
     pub watermarks: Option<Watermarks>,
@@ -385,6 +388,11 @@ impl Program for Graph {
 
     fn locate(&self, stage: &str, key: &serde_json::value::RawValue) -> Result<Located, LocateError> {
         self.locate_key(stage, key)
+    }
+
+    fn spell_key(&self, vertex: VertexId, key: &[u8]) -> Option<String> {
+        let spell = self.vertices[vertex.0].spell_key?;
+        crate::fault::catch(|| Ok(self.interpreter.as_ref().map_or_else(|| spell(key), |it| it.spell_key(key)))).ok()?
     }
 
     fn show(&self, query: &Query, memo: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure> {

@@ -24,6 +24,9 @@ pub trait Interpreter: Send + Sync + 'static {
     /// For `tarn state`: the bytes of the key that was given as JSON, and the key as it was understood.
     fn parse_key(&self, stage: &str, given: &RawValue) -> Result<(Vec<u8>, Box<RawValue>), String>;
 
+    /// The opposite, for the status: a stored key as a person would give it to `tarn state`.
+    fn spell_key(&self, key: &[u8]) -> Option<String>;
+
     /// What a message has for this key: the key itself, what this has put in `buffer`, or `None` for null.
     fn message_key<'a>(&self, key: &'a [u8], encoding: KeyEncoding, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]>;
 

@@ -119,6 +119,11 @@ impl Keys {
         &self.bytes[self.spans[key.0 as usize].clone()]
     }
 
+    /// The key of the mention at this place.
+    pub fn bytes_at(&self, index: usize) -> &[u8] {
+        self.bytes(KeyId(index as u32))
+    }
+
     /// Finds the rows of all keys added since the last call, together, so that their cache misses overlap.
     pub fn resolve(&mut self, rows: &mut Rows<'_>) -> Result<()> {
         let new_spans = &self.spans[self.mentions.len()..];

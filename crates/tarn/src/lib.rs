@@ -47,6 +47,7 @@ mod branches;
 mod changelog;
 pub mod collections;
 mod context;
+mod counters;
 mod dead_letter;
 mod defaults;
 mod encoding;

@@ -28,7 +28,7 @@ impl Ports {
     /// The records of `feed`, or what comes of them, go on to `port`.
     pub fn link<T: Data, U>(&mut self, feed: &Feed<T>, port: Port<U>) {
         let key_of = match feed.route.clone() {
-            Route::NewKey(key_of, _) => Some(any_key_of(key_of)),
+            Route::NewKey(key_of, ..) => Some(any_key_of(key_of)),
             _ => None,
         };
         self.links.push(Link { from: feed.port.number, to: port.number, key_of });

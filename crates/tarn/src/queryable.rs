@@ -4,7 +4,7 @@
 //! [`Inspection`], reads the key's rows through that, and adds fields to a JSON object. No operator is made for this.
 
 use crate::collections::chain;
-use crate::encoding::{Data, decode, encode, encode_key};
+use crate::encoding::{Data, decode, decode_key, encode, encode_key};
 use crate::fault::{Fault, Result, blame};
 use crate::graph::Graph;
 use crate::migration::Migration;
@@ -154,6 +154,18 @@ fn parse_key<K: Data>(given: &RawValue) -> ParsedKey {
     let mut bytes = Vec::new();
     encode_key(&key, &mut bytes).map_err(|_| "it cannot be encoded")?;
     Ok((bytes, json(&key)))
+}
+
+/// Gives a stored key as `tarn state` takes it.
+pub(crate) type SpellKey = fn(&[u8]) -> Option<String>;
+
+/// Text, and bytes that are text, are as they are. Any other key is JSON.
+pub(crate) fn spell_key<K: Data>(stored: &[u8]) -> Option<String> {
+    if let Some(text) = str::from_utf8(stored).ok().filter(|_| crate::encoding::is_plain_key::<K>()) {
+        return Some(text.to_owned());
+    }
+    let json = json(&decode_key::<K>(stored).ok()?);
+    Some(serde_json::from_str(json.get()).unwrap_or_else(|_| json.get().to_owned()))
 }
 
 impl Graph {

@@ -8,6 +8,7 @@
 //! A call must take its record [afresh](crate::encoding::afresh) in each run, since a clone keeps the order of its hash maps.
 
 use crate::context::Context;
+use crate::counters::Counters;
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{quietly, take_type_in_hash_order};
 use crate::fault::Result;
@@ -82,6 +83,8 @@ pub(crate) struct Sandbox<'a> {
     random: Xoshiro256PlusPlus,
     key: &'a [u8],
     rows: Rows<'a>,
+    /// What a trial counts is thrown away.
+    counters: Counters,
     hashes: Hashes,
 }
 
@@ -97,7 +100,7 @@ impl Sandbox<'_> {
     }
 
     pub fn context_and_rows<K>(&mut self) -> (Context<'_, K>, Rows<'_>) {
-        (Context::new(self.clock_us, &mut self.random, self.key), self.rows.reborrow())
+        (Context::new(self.clock_us, &mut self.random, self.key, &self.counters), self.rows.reborrow())
     }
 
     pub fn emit<T: Serialize>(&mut self, records: impl IntoIterator<Item = T>) {
@@ -121,7 +124,8 @@ impl Trial {
     fn run(&mut self, rows: &mut Rows<'_>) -> Result<Option<Hashes>> {
         let (clock_us, random, key) = (self.clock_us, self.random.clone(), &self.key[..]);
         let outcome = rows.try_out(&mut self.rows, |rows| {
-            let mut sandbox = Sandbox { clock_us, random, key, rows, hashes: Hashes::default() };
+            let mut sandbox =
+                Sandbox { clock_us, random, key, rows, counters: Counters::default(), hashes: Hashes::default() };
             quietly(|| (self.call)(&mut sandbox)).map(|()| sandbox.hashes)
         })?;
         Ok(outcome.map(|(hashes, written)| Hashes { state: hashes.state ^ written, ..hashes }))

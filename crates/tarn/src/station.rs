@@ -3,6 +3,7 @@
 //! [Fused](crate::fusion) operators take turns on every record, so whatever is counted or blamed by stage goes to the
 //! station of the operator that is running.
 
+use crate::counters::Counters;
 use crate::gaps::Notifier;
 use crate::spot_check::Quota;
 use crate::step::Step;
@@ -22,13 +23,12 @@ pub(crate) struct Station {
     pub quota: Cell<Quota>,
     /// Its [`kept`](tarn_runtime::program::StepOutput::kept) so far in this step.
     pub kept: Cell<u32>,
-    /// How many dead letters it has made in this step.
-    pub letter_count: Cell<u64>,
+    pub counters: Counters,
 }
 
 impl Station {
     pub fn new(index: usize, stage: &str, notifier: Notifier) -> Station {
-        let (quota, kept, letter_count) = Default::default();
+        let (quota, kept, counters) = Default::default();
         Station {
             index,
             stage: stage.to_owned(),
@@ -37,7 +37,7 @@ impl Station {
             notifier,
             quota,
             kept,
-            letter_count,
+            counters,
         }
     }
 }

@@ -93,11 +93,16 @@ impl Step<'_> {
 
     /// Counts a record that came too late for the running stage, for the status and the metrics.
     pub fn count_late(&mut self) {
-        self.output.late_records += 1;
+        self.station.counters.late_records.update(|count| count + 1);
     }
 
     #[inline]
     pub fn context<K>(&mut self, key: KeyId) -> Context<'_, K> {
-        Context::new(self.input.clock_us, &mut self.randoms[self.station.index], self.keys.bytes(key))
+        Context::new(
+            self.input.clock_us,
+            &mut self.randoms[self.station.index],
+            self.keys.bytes(key),
+            &self.station.counters,
+        )
     }
 }

@@ -8,11 +8,13 @@ use bytesize::ByteSize;
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
 use tarn_runtime::status::{
-    PartitionName, Recovery, StageTime, Status, TaskProgress, TaskRole, VertexStatus, WaiverStatus, WorkerStatus,
+    EndpointStatus, HotKey, PartitionName, Recovery, StageStatus, StageTime, Status, TaskProgress, TaskRole,
+    VertexStatus, WaiverStatus, WorkerStatus,
 };
 
 const RECOVERIES_SHOWN: usize = 5;
 const TASKS_SHOWN: usize = 20;
+const BUSY_PERCENT_SHOWN: u8 = 5;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -34,7 +36,15 @@ pub async fn run(options: Options) -> Result<()> {
 }
 
 fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
-    writeln!(out, "{}, {}", status.state, if status.protected { "protected" } else { "not protected" })?;
+    let protection = match status {
+        Status { protected: true, .. } => "protected",
+        Status { promotable: true, .. } => "not protected until its standbys have all their files",
+        _ => "not protected",
+    };
+    match &status.troubles()[..] {
+        [] => writeln!(out, "{}, {protection}", status.state)?,
+        troubles => writeln!(out, "{}, {protection}, but with {}", status.state, troubles.join(" and "))?,
+    }
     if let Some(error) = &status.error {
         writeln!(out, "error: {error}")?;
     }
@@ -52,7 +62,18 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
     writeln!(out, "a tick every {interval_ms} ms, final {finality_ms} ms after it ends\n")?;
 
     if !status.vertices.is_empty() {
-        status.vertices.iter().try_for_each(|vertex| print_vertex(out, vertex))?;
+        for (id, vertex) in status.vertices.iter().enumerate() {
+            print_vertex(out, vertex)?;
+            status.stages.iter().filter(|stage| stage.vertex == id).try_for_each(|stage| print_stage(out, stage))?;
+            print_hot_keys(out, &vertex.hot_keys)?;
+        }
+        for EndpointStatus { name, requests, fallbacks, overloaded, .. } in &status.endpoints {
+            let (requests, fallbacks) = (counted(*requests, "request"), counted(*fallbacks, "fallback"));
+            writeln!(
+                out,
+                "/serve/{name}: {requests} in the last minute, {fallbacks}, {overloaded} refused for overload"
+            )?;
+        }
         writeln!(out)?;
     }
 
@@ -72,10 +93,11 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
             () => "",
         };
         let disk = describe_disk(worker).unwrap_or_default();
+        let zone = worker.zone.as_ref().map_or(String::new(), |zone| format!(", zone {zone}"));
         let WorkerStatus { name, pid, busy_percent, .. } = worker;
         writeln!(
             out,
-            "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{joining}{note}{disk}"
+            "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{joining}{zone}{note}{disk}"
         )?;
     }
     for WaiverStatus { at_unix_ms, error, checkpoint, losses } in &status.waivers {
@@ -140,6 +162,32 @@ fn print_vertex(out: &mut impl Write, vertex: &VertexStatus) -> io::Result<()> {
         Some(PartitionName { stream, partition }) => writeln!(out, "  held back by partition {partition} of {stream}"),
         None => Ok(()),
     }
+}
+
+/// Says nothing of a stage that is hardly busy and has counted nothing. Late records are shown with the watermark.
+fn print_stage(out: &mut impl Write, StageStatus { stage, busy_percent, total, .. }: &StageStatus) -> io::Result<()> {
+    let mut parts = Vec::from_iter((*busy_percent >= BUSY_PERCENT_SHOWN).then(|| format!("{busy_percent}% busy")));
+    if let Some(total) = total {
+        parts.extend((total.dead_letters > 0).then(|| counted(total.dead_letters, "dead letter")));
+        parts.extend(total.counters.iter().map(|(name, count)| format!("{} {count}", printable(name))));
+    }
+    if parts.is_empty() { Ok(()) } else { writeln!(out, "  {stage}: {}", parts.join(", ")) }
+}
+
+fn print_hot_keys(out: &mut impl Write, hot_keys: &[HotKey]) -> io::Result<()> {
+    let describe = |HotKey { key, percent, task, .. }: &HotKey| {
+        let key = key.as_deref().map_or("not shown".into(), |key| format!("'{}'", printable(key)));
+        format!("{key} ({percent}%, task {task})")
+    };
+    match Vec::from_iter(hot_keys.iter().map(describe)).join(", ") {
+        all if all.is_empty() => Ok(()),
+        all => writeln!(out, "  hottest keys: {all}"),
+    }
+}
+
+/// Keys and counters' names come from records, which must not be able to give a terminal commands.
+fn printable(text: &str) -> String {
+    text.chars().map(|it| if it.is_control() { it.escape_default().to_string() } else { it.to_string() }).collect()
 }
 
 fn timestamp(unix_ms: u64) -> humantime::Rfc3339Timestamp {

@@ -98,9 +98,14 @@ async fn serve(listener: TcpListener, api: Api, security: Security) -> Infallibl
     tarn_runtime::http::serve_callers(listener, router, &security, None, Some(gateway)).await
 }
 
-async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
+async fn status(
+    State(api): State<Arc<Api>>,
+    may: Option<axum::Extension<tarn_runtime::http::MaySeeKeys>>,
+) -> Json<Status> {
     let refused_commits = api.kafka.is_none().then(|| api.store.refused_commits());
-    Json(Status { refused_commits, kill_button: api.kill_button, ..api.leader.status().await })
+    let mut status = api.leader.status().await.for_caller(may.map(|it| it.0));
+    status.add_untold(&api.gateway);
+    Json(Status { refused_commits, kill_button: api.kill_button, ..status })
 }
 
 /// The body comes only when the job has ended. It then waits in the caller's own socket, for however long that stalls.

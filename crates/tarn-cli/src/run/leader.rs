@@ -150,6 +150,7 @@ impl Leader {
         Status {
             state,
             protected: false,
+            promotable: false,
             settled: false,
             workers,
             warnings,

@@ -9,6 +9,7 @@ mod certificates;
 mod checkpoints;
 mod clocks;
 mod compaction;
+mod counting;
 mod etcd;
 mod features;
 mod floods;

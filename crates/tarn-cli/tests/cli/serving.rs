@@ -22,7 +22,7 @@ fn post(url: &str, options: &[&str], body: &str) -> (u16, Value) {
     (status.parse().unwrap(), body.parse().unwrap_or_default())
 }
 
-fn visit_with(url: &str, options: &[&str], id: u32, page: &str) -> (u16, Value) {
+pub fn visit_with(url: &str, options: &[&str], id: u32, page: &str) -> (u16, Value) {
     post(&format!("{url}/serve/visit"), options, &json!({"id": id, "page": page}).to_string())
 }
 
@@ -33,9 +33,9 @@ fn visit(url: &str, id: u32) -> Value {
     answer
 }
 
-struct Gateway {
+pub struct Gateway {
     process: ByHand,
-    url: String,
+    pub url: String,
     _reservation: tokio::net::TcpSocket,
 }
 
@@ -48,7 +48,7 @@ impl Gateway {
         Gateway { process, url: format!("http://{address}"), _reservation }
     }
 
-    fn beside(dir: &TempDir, flags: &str) -> Gateway {
+    pub fn beside(dir: &TempDir, flags: &str) -> Gateway {
         Gateway::start(&format!("--local {} {flags}", fs::read_to_string(dir.path().join("local")).unwrap()))
     }
 }

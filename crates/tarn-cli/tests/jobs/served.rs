@@ -28,6 +28,7 @@ fn main() -> std::process::ExitCode {
         job.serve::<Visit>(endpoint("visit").fallback(json!({"count": 0})))
             .key_by(|visit| visit.page.clone())
             .map_with_state("count", |Visit { id, page }, count: &mut u64, cx| {
+                cx.count(if *count == 0 { "first" } else { "later" });
                 assert_ne!(page, "poison");
                 if page == "slow" {
                     std::thread::sleep(Duration::from_millis(5));

@@ -51,6 +51,7 @@ pub(crate) struct Line {
 pub(crate) struct Measures {
     pub counters: Arc<BTreeMap<String, u64>>,
     pub readings: Arc<Readings>,
+    pub stages: Arc<crate::status::StageReport>,
 }
 
 impl Line {

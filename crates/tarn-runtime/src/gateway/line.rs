@@ -2,16 +2,16 @@
 
 use super::Served;
 use super::backlog::Backlog;
-use super::messages::{Digest, Identity, Label, REPLY_HEADER, Verdict};
+use super::messages::{Digest, Identity, Label, MISSED_HEADER, Missed, REPLY_HEADER, Verdict};
 use crate::retry::{Backoff, persist};
-use crate::status::Delays;
+use crate::status::{Delays, RECENT};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
-use tarn_connectors::{Batch, Error, Exchange, Message, Reader};
+use tarn_connectors::{Batch, Error, Exchange, Headers, Message, Reader};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::task::JoinSet;
 
@@ -51,6 +51,15 @@ struct Traffic {
     /// The deadline of the latest request, by which answers count as late.
     deadline: Duration,
     tally: Tally,
+    /// What the job has yet to be told, and when that last grew.
+    missed: Option<(Missed, Instant)>,
+}
+
+impl Traffic {
+    /// The job would take old news for recent, so it is not told of that.
+    fn untold(&self) -> Option<Missed> {
+        self.missed.filter(|(_, at)| at.elapsed() < RECENT).map(|(missed, _)| missed)
+    }
 }
 
 pub struct Request {
@@ -104,7 +113,16 @@ impl Line {
             job: job.to_owned(),
             requests: served.requests.clone(),
             replies: served.replies.clone(),
-            traffic: Mutex::new(Traffic { unsent, are_stored, callers, numbers_given, backlog, deadline, tally }),
+            traffic: Mutex::new(Traffic {
+                unsent,
+                are_stored,
+                callers,
+                numbers_given,
+                backlog,
+                deadline,
+                tally,
+                missed: None,
+            }),
             has_unsent: Notify::new(),
             is_following: watch::Sender::new(false),
         });
@@ -138,9 +156,20 @@ impl Line {
     }
 
     pub fn count(&self, outcome: &'static str, took: Duration) {
-        let tally = &mut self.shared.traffic.lock().tally;
-        *tally.outcomes.entry(outcome).or_default() += 1;
-        tally.delays.record(took);
+        let traffic = &mut *self.shared.traffic.lock();
+        *traffic.tally.outcomes.entry(outcome).or_default() += 1;
+        traffic.tally.delays.record(took);
+        let mut missed = traffic.untold().unwrap_or_default();
+        match outcome {
+            "fallback" => missed.fallbacks += 1,
+            "overloaded" => missed.overloaded += 1,
+            _ => return,
+        }
+        traffic.missed = Some((missed, Instant::now()));
+    }
+
+    pub fn untold(&self) -> Option<Missed> {
+        self.shared.traffic.lock().untold()
     }
 
     pub fn tally(&self) -> Tally {
@@ -156,15 +185,21 @@ impl Shared {
         loop {
             self.has_unsent.notified().await;
             let pause = tokio::time::sleep(APPEND_INTERVAL);
+            let mut headers = Vec::new();
             let (requests, are_stored) = {
                 let traffic = &mut *self.traffic.lock();
+                if let Some(missed) = traffic.untold() {
+                    Headers::append(&mut headers, MISSED_HEADER, Some(missed.to_string().as_bytes()));
+                }
+                traffic.missed = None;
                 (std::mem::take(&mut traffic.unsent), std::mem::take(&mut traffic.are_stored))
             };
             let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed().ok().map(|time| time.as_millis() as u64);
-            let messages = Vec::from_iter(requests.iter().map(|Request { identity, body, .. }| Message {
+            let mut messages = Vec::from_iter(requests.iter().map(|Request { identity, body, .. }| Message {
                 timestamp_ms,
                 ..Message::new(Some(identity.id.as_bytes()), body)
             }));
+            messages.first_mut().into_iter().for_each(|first| first.headers = Headers::from_encoded(&headers));
             match persist("append requests", || self.exchange.send(&self.requests, &messages)).await {
                 Ok(()) => are_stored.store(true, Relaxed),
                 Err(why) => {

@@ -13,6 +13,8 @@ use tarn_connectors::without_byte_order_mark;
 
 /// The header of a reply. Its value is a [`Label`].
 pub const REPLY_HEADER: &str = "tarn-reply";
+/// A header that some requests have. Its value is a [`Missed`].
+pub const MISSED_HEADER: &str = "tarn-missed";
 
 const ID_BYTES_MAX: usize = 1024;
 const DEPTH_MAX: usize = 64;
@@ -152,6 +154,34 @@ impl Verdict {
     }
 }
 
+/// The callers who have gone without the job's answer since their gateway last said so.
+///
+/// The gateway says it in a [header](MISSED_HEADER) of its next request, as the two numbers with a space between.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Missed {
+    /// Those who got the fallback.
+    pub fallbacks: u64,
+    /// Those who were refused for overload.
+    pub overloaded: u64,
+}
+
+impl Missed {
+    /// The names under which the job counts the two.
+    pub const COUNTERS: [&str; 2] = ["fallbacks", "overloaded"];
+
+    /// Reads a header's value.
+    pub fn parse(value: &[u8]) -> Option<Missed> {
+        let (fallbacks, overloaded) = str::from_utf8(value).ok()?.split_once(' ')?;
+        Some(Missed { fallbacks: fallbacks.parse().ok()?, overloaded: overloaded.parse().ok()? })
+    }
+}
+
+impl std::fmt::Display for Missed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} {}", self.fallbacks, self.overloaded)
+    }
+}
+
 /// The value of a reply's [header](REPLY_HEADER): the digest in hexadecimal, the verdict and the job, with spaces between.
 #[derive(Debug, PartialEq)]
 pub struct Label<'a> {
@@ -237,5 +267,6 @@ mod tests {
             .examples([r#"{"id":"a\n","b":[1.5,{"c":null}]}"#])
             .run(|it| Identity::of(it, "id").is_ok());
         Fuzz::new("labels of replies").examples(["0123abcd answered job"]).run(|it| Label::parse(it).is_some());
+        Fuzz::new("what gateways have missed").examples(["12 0"]).run(|it| Missed::parse(it).is_some());
     }
 }

@@ -50,6 +50,11 @@ pub struct Served {
 }
 
 impl Served {
+    /// The stage that tells new requests from retries. It also counts what gateways say was [missed](messages::Missed).
+    pub fn admitting_stage(&self) -> String {
+        format!("{}-admit", self.name)
+    }
+
     /// The body of the fallback, for the request whose id has this JSON.
     pub fn fallback_for(&self, id: &str) -> serde_json::Value {
         let mut fields = self.fallback.clone();
@@ -122,6 +127,11 @@ impl Gateway {
     /// Whether it has found the streams of all its endpoints.
     pub fn is_ready(&self) -> bool {
         self.endpoints.read().values().flat_map(|endpoint| &endpoint.line).all(|line| line.is_ready())
+    }
+
+    /// What it has yet to tell the job of one endpoint's callers.
+    pub(crate) fn untold(&self, endpoint: &str) -> messages::Missed {
+        self.endpoints.read().get(endpoint).and_then(|it| it.line.as_ref().ok()?.untold()).unwrap_or_default()
     }
 
     /// How each endpoint's requests have ended.

@@ -1,7 +1,7 @@
 //! `GET /metrics`: the status again, in Prometheus's text format.
 
 use crate::gateway::{Gateway, Tally};
-use crate::status::{Delays, JobState, PartitionName, PartitionStatus, Status, TaskRole, TaskStatus};
+use crate::status::{Counts, Delays, JobState, PartitionName, PartitionStatus, Status, TaskRole, TaskStatus};
 use crate::worker::metrics::counters::{GAUGES, TOTALS};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
@@ -46,6 +46,7 @@ fn job_page(status: &Status) -> Page {
     page.tasks(status);
     page.input(status);
     page.event_time(status);
+    page.stages(status);
     page.workers(status);
     page
 }
@@ -82,6 +83,12 @@ impl Page {
             self.sample(&[("state", &word_for(state))], u8::from(state == status.state));
         }
         self.gauge("job_protected", "Whether every task has all its standbys.", u8::from(status.protected));
+        self.gauge(
+            "job_promotable",
+            "The same, though some standbys may still lack files.",
+            u8::from(status.promotable),
+        );
+        self.gauge("job_warnings", "How many warnings the status has.", status.warnings.len());
         self.gauge("job_epoch", "The assignment's epoch.", status.epoch);
         self.gauge("workers", "The workers that are members of the job.", status.workers.len());
     }
@@ -243,13 +250,33 @@ impl Page {
             "The watermark of the stage's output, or 0 until it has one.",
         );
         stages().for_each(|it| self.sample(&[("stage", &it.stage)], seconds(it.watermark_us.unwrap_or(0))));
-        self.begin("late_records_total", "counter", "Records that came too late for the stage.");
-        stages().for_each(|it| self.sample(&[("stage", &it.stage)], it.late_records));
         self.begin("watermark_held_back", "gauge", "1 for the partition that holds back the vertex's watermark.");
         for vertex in &status.vertices {
             let Some((name, held_back_by)) = vertex.stages.first().zip(vertex.held_back_by.as_ref()) else { continue };
             let PartitionName { stream, partition } = held_back_by;
             self.sample(&[("vertex", name), ("stream", stream), ("partition", &partition.to_string())], 1);
+        }
+    }
+
+    /// No label names a key, since the read token may scrape.
+    fn stages(&mut self, status: &Status) {
+        let totals = || status.stages.iter().filter_map(|it| Some((&it.stage, it.total.as_ref()?)));
+        let mut by_stage = |name, help, count: fn(&Counts) -> u64| {
+            self.begin(name, "counter", help);
+            totals().for_each(|(stage, total)| self.sample(&[("stage", stage)], count(total)));
+        };
+        by_stage("stage_records_total", "Records that the stage's vertex has taken in.", |it| it.records);
+        by_stage("dead_letters_total", "Records that the stage has failed on, and set aside.", |it| it.dead_letters);
+        by_stage("late_records_total", "Records that came too late for the stage.", |it| it.late_records);
+        self.begin("stage_counter_total", "counter", "What the stage's own code has counted.");
+        for (stage, total) in totals() {
+            total.counters.iter().for_each(|(name, count)| self.sample(&[("stage", stage), ("name", name)], count));
+        }
+        self.begin("stage_busy_ratio", "gauge", "The largest share of any worker's time that the stage takes.");
+        status.stages.iter().for_each(|it| self.sample(&[("stage", &it.stage)], ratio(it.busy_percent)));
+        self.begin("hottest_key_ratio", "gauge", "The share of the vertex's records that have its commonest key.");
+        for (name, hot) in status.vertices.iter().filter_map(|it| it.stages.first().zip(it.hot_keys.first())) {
+            self.sample(&[("vertex", name)], hot.percent / 100.0);
         }
     }
 

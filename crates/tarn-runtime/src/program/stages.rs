@@ -1,6 +1,8 @@
 //! What the runtime may ask of one task's code, with a trait for each concern.
 
-use super::{BroadcastCache, EventProgress, EventTime, Failure, Legacy, Pace, Plan, StepInput, StepOutput};
+use super::{
+    BroadcastCache, EventProgress, EventTime, Failure, Figures, FrequentKey, Legacy, Pace, Plan, StepInput, StepOutput,
+};
 use std::collections::BTreeSet;
 use tarn_connectors::Message;
 use tarn_protocol::{VertexId, Watermark, Watermarks};
@@ -10,7 +12,7 @@ use tarn_state::State;
 ///
 /// The runtime calls `restore`, then `load_slice` until all is loaded, then `run` for each step of the inherited log, then
 /// `go_live`, and from then on `run` and `cut` as it pleases. After an error it calls nothing more.
-pub trait Stages: Restoring + Inheriting + Asking + Timekeeping + Framing {
+pub trait Stages: Restoring + Inheriting + Asking + Timekeeping + Framing + Counting {
     /// Takes one step. Given the same state and input, it must write the same bytes to `output`.
     fn run(&mut self, input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure>;
 }
@@ -138,4 +140,13 @@ pub trait Framing {
     /// The length of the fewest whole records, at the start of what is left of a [sorted](Framing::sorted) frame, that
     /// have `least_bytes`. Those records are a frame too, and so is the rest.
     fn part_bytes(&self, from: VertexId, rest: &[u8], least_bytes: usize) -> usize;
+}
+
+/// What a task counts for those who watch the job.
+pub trait Counting {
+    /// What it has counted since the job was last reshaped. Each cut has these, so a replay counts nothing twice.
+    fn figures(&self) -> Figures;
+
+    /// The keys that most of its recent records had, commonest first. `now_us` is what a step's clock would read.
+    fn frequent_keys(&self, now_us: u64) -> Vec<FrequentKey>;
 }

@@ -3,7 +3,7 @@
 //! A full queue pushes back on everything upstream of it, so the cause is at the downstream end of the pushback: a
 //! task that waits for something other than its consumers, or else the consumer that they wait for.
 
-use super::{Load, Status, TaskStatus, WorkerStatus};
+use super::{HotKey, Load, Status, TaskStatus, WorkerStatus};
 use serde::{Deserialize, Serialize};
 use tarn_protocol::worker::Backpressure;
 
@@ -12,6 +12,8 @@ const PUSHED_BACK_PERCENT_MIN: u8 = 30;
 const BUSY_PERCENT_MIN: u8 = 90;
 /// A task with this many times its vertex's average rate probably has a hot key.
 const SKEW_MIN: f64 = 1.8;
+/// A key is to blame if it has this share of such a task's records, or of any worker's time.
+const HOT_PERCENT_MIN: u32 = 30;
 
 /// What limits a job.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,13 +98,25 @@ impl Primary<'_> {
     fn overworked(&self, status: &Status) -> Bottleneck {
         let (vertex, WorkerStatus { name, busy_percent, .. }) = (&status.vertices[self.task.vertex], self.worker);
         let average = vertex.load.records_per_second as f64 / f64::from(vertex.parallelism);
-        let remedy = match self.load.records_per_second as f64 / average {
-            skew if skew >= SKEW_MIN => {
-                format!("Its task {} gets {skew:.1} times its share of records, so look for a hot key", self.task.index)
+        let (skew, index) = (self.load.records_per_second as f64 / average, self.task.index);
+        // A task that cannot keep up takes in no more records than the others, so its rate shows no skew.
+        let weight_percent = if skew >= SKEW_MIN { 100 } else { u32::from(self.load.busy_percent) };
+        let is_to_blame =
+            |hot: &&HotKey| hot.task == index && u32::from(hot.task_percent) * weight_percent >= 100 * HOT_PERCENT_MIN;
+        let remedy = match vertex.hot_keys.iter().find(is_to_blame) {
+            Some(HotKey { task_percent, .. }) => format!(
+                "One hot key has {task_percent}% of the records of its task {index}, and workers cannot share a key, so \
+                 split the key or speed up the stage"
+            ),
+            None if skew >= SKEW_MIN => {
+                format!("Its task {index} gets {skew:.1} times its share of records, so look for a hot key")
             }
-            _ => "Add workers or cores".to_owned(),
+            None => "Add workers or cores".to_owned(),
         };
-        self.blame(format!("is the largest load on {name}, which is {busy_percent}% busy. {remedy}."))
+        let stages = status.stages.iter().filter(|it| it.vertex == self.task.vertex && it.busy_percent > 0);
+        let busiest = stages.max_by_key(|it| it.busy_percent).filter(|_| vertex.stages.len() > 1);
+        let busiest = busiest.map_or(String::new(), |it| format!(" Its busiest stage is “{}”.", it.stage));
+        self.blame(format!("is the largest load on {name}, which is {busy_percent}% busy.{busiest} {remedy}."))
     }
 
     fn starved(&self, producer: Primary) -> Bottleneck {

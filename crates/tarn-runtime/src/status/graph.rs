@@ -1,6 +1,6 @@
 //! The job's graph, and how hard each part of it is working.
 
-use super::{PartitionName, PartitionStatus, StageTime};
+use super::{HotKey, PartitionName, PartitionStatus, StageTime};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tarn_protocol::worker::Backpressure;
@@ -35,6 +35,8 @@ pub struct VertexStatus {
     pub event_time: Vec<StageTime>,
     /// Of the partitions that feed it and are not idle, the one with the lowest watermark.
     pub held_back_by: Option<PartitionName>,
+    /// The keys that most of its records have lately had, commonest first.
+    pub hot_keys: Vec<HotKey>,
 }
 
 /// What a job's description says of a vertex beyond its plan.

@@ -2,20 +2,27 @@
 
 mod bottleneck;
 mod delays;
+mod endpoints;
 mod graph;
 mod history;
+mod hot_keys;
 mod positions;
 mod progress;
 mod queues;
+mod stages;
 
 pub use bottleneck::Bottleneck;
 pub use delays::Delays;
+pub use endpoints::EndpointStatus;
 pub use graph::{Load, Outline, Output, VertexStatus};
 pub use history::{Checkpoint, CommitDelay, Excerpt, History, LoggedError};
+pub use hot_keys::HotKey;
 pub use positions::{PartitionName, PartitionStatus, StageTime};
 pub(crate) use positions::{PartitionPosition, QUIET_AFTER, TaskPosition, find_slowest_partitions, stalled_watermarks};
 pub use progress::{Progress, TaskProgress, Work};
 pub(crate) use queues::{Queue, count_queued};
+pub use stages::{Counts, StageStatus};
+pub(crate) use stages::{RECENT, ShownTotals, StageReport, TaskCounts, TaskReport};
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -38,8 +45,8 @@ pub struct Status {
     pub error: Option<String>,
     /// The latest times that an operator had it go on with `tarn recover`, and so not exactly once, oldest first.
     pub waivers: Vec<WaiverStatus>,
-    /// What its processes have been retrying for a while, such as a store that is away; certificates to renew; and
-    /// quiet partitions that hold back a watermark.
+    /// What its processes have been retrying for a while, such as a store that is away; certificates to renew;
+    /// quiet partitions that hold back a watermark; and dead letters, late records and fallbacks.
     pub warnings: Vec<String>,
     /// When the first certificate of the leader or a worker expires, if they have any.
     pub certificate_expiry_unix_seconds: Option<u64>,
@@ -65,6 +72,16 @@ pub struct Status {
     pub last_checkpoint: Option<Checkpoint>,
     /// The job's graph, each vertex after its upstreams.
     pub vertices: Vec<VertexStatus>,
+    /// Its stages, in the same order, with what they have counted.
+    pub stages: Vec<StageStatus>,
+    /// How many records its sources have read. Like the next two, it is a sum of the stages' [totals](StageStatus::total).
+    pub records_read: Option<u64>,
+    /// How many records its stages have failed on, and set aside.
+    pub dead_letters: Option<u64>,
+    /// How often a record has come too late for a stage.
+    pub late_records: Option<u64>,
+    /// What it serves.
+    pub endpoints: Vec<EndpointStatus>,
     /// What limits the job, if anything but its input does.
     pub bottleneck: Option<Bottleneck>,
     /// The restores, replays and copies that are under way.
@@ -98,6 +115,18 @@ pub struct Status {
     /// Whether the launcher kills a worker when asked to.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub kill_button: bool,
+}
+
+impl Status {
+    /// A word or two for each way in which records have lately gone without their results. The warnings say more.
+    pub fn troubles(&self) -> Vec<&'static str> {
+        let all = [
+            ("dead letters", self.stages.iter().any(|stage| stage.last_minute.dead_letters > 0)),
+            ("late records", self.stages.iter().any(StageStatus::is_often_too_late)),
+            ("unanswered requests", self.endpoints.iter().any(EndpointStatus::is_missing_answers)),
+        ];
+        all.into_iter().filter_map(|(words, has)| has.then_some(words)).collect()
+    }
 }
 
 /// What a job is doing.

@@ -70,7 +70,7 @@ where
         }
         for (tags, records) in tags.chunks(length).zip(records.chunks(length)) {
             step.keep_alive();
-            let started = Instant::now();
+            let (counted, started) = (step.station.counters.own.borrow().clone(), Instant::now());
             match catch(|| call(map, size, records, &mut step.context(first.key))) {
                 Ok(results) => {
                     self.fixed_cost = Some(started.elapsed().min(self.fixed_cost.unwrap_or(Duration::MAX)));
@@ -78,6 +78,8 @@ where
                 }
                 Err(fault) if fault.record_reason().is_none() => return Err(fault),
                 Err(_) => {
+                    // Each record is about to be counted again.
+                    step.station.counters.own.replace(counted);
                     step.attempt_borrowed(tags.iter().copied().zip(records), &mut (), |step, (), tag, record| {
                         output.extend(tag, call(map, size, std::slice::from_ref(record), &mut step.context(tag.key))?);
                         Ok(())

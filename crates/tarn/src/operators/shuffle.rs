@@ -43,7 +43,7 @@ pub(crate) enum Route<T> {
     /// That of the key which it has.
     SameKey,
     /// That of a new key.
-    NewKey(KeyOf<T>, KeyForm),
+    NewKey(KeyOf<T>, KeyForm, crate::queryable::SpellKey),
     /// Every task.
     Broadcast,
 }
@@ -189,7 +189,7 @@ impl<T: Data> Receiver<T> for Exit<T> {
         let record = record.get();
         step.attempt_lent(tag.key, record, |step| {
             if step.wants_spot_check()
-                && let Route::NewKey(key_of, _) = &self.route
+                && let Route::NewKey(key_of, ..) = &self.route
             {
                 let (key_of, record) = (key_of.clone(), record.clone());
                 step.spot_check(tag.key, move |sandbox| {
@@ -206,7 +206,7 @@ impl<T: Data> Receiver<T> for Exit<T> {
             let tag = Tag { rank: tag.rank.raised(step.rank_offset), ..tag };
             let key = match &self.route {
                 Route::Forward | Route::SameKey => step.keys.bytes(tag.key),
-                Route::NewKey(key_of, _) => {
+                Route::NewKey(key_of, ..) => {
                     key_of(record, &mut self.key)?;
                     &self.key
                 }

@@ -85,8 +85,12 @@ impl<K, S: Data + Default> Memory<K, S> {
     ) -> Result<(&'a mut S, TimerContext<'a, K>)> {
         let watermark_us = self.watermark_us(step, tag);
         let value = self.values.open(&step.rows, step.keys.resolved(tag.key))?;
-        let context =
-            Context::new(step.input.clock_us, &mut step.randoms[step.station.index], step.keys.bytes(tag.key));
+        let context = Context::new(
+            step.input.clock_us,
+            &mut step.randoms[step.station.index],
+            step.keys.bytes(tag.key),
+            &step.station.counters,
+        );
         let store = Store {
             rows: step.rows.reborrow(),
             slot: self.slot,

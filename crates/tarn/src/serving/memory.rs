@@ -6,7 +6,7 @@
 
 use crate::{Either, Timer, TimerContext};
 use serde::{Deserialize, Serialize};
-use tarn_runtime::gateway::messages::{Digest, Verdict, error_json};
+use tarn_runtime::gateway::messages::{Digest, Missed, Verdict, error_json};
 
 /// How much longer each stage remembers than the one before it, for requests on their way and for clocks that differ.
 const GRACE_US: u64 = 10_000_000;
@@ -21,6 +21,8 @@ pub struct Request<T> {
     pub digest: Digest,
     /// By the gateway's clock.
     pub sent_us: u64,
+    /// What its gateway says of earlier callers.
+    pub missed: Option<Missed>,
     /// Or why the body is no `T`.
     pub record: Result<T, String>,
 }
@@ -80,7 +82,7 @@ pub struct Outcome {
 }
 
 pub fn admit<T>(
-    Request { id, digest, sent_us, record }: Request<T>,
+    Request { id, digest, sent_us, record, .. }: Request<T>,
     state: &mut Admission,
     remember_us: u64,
     cx: Cx,

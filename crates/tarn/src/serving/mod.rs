@@ -26,6 +26,7 @@ use crate::{Job, Stream};
 use memory::{Event, Letter};
 use tarn_protocol::VertexId;
 use tarn_runtime::gateway::Served;
+use tarn_runtime::gateway::messages::Missed;
 use wire::{ExplainedJson, Replies, Requests};
 
 /// An endpoint of a job that is being described.
@@ -95,8 +96,16 @@ impl Job {
             .source(&format!("{name}-read"), &served.requests, Requests { id_field, reading, writing })
             .key_by(|request| request.id.clone())
             .process_with_timers(
-                &format!("{name}-admit"),
-                move |request, seen, cx| memory::admit(request, seen, remember_us, cx),
+                &served.admitting_stage(),
+                move |request, seen, cx| {
+                    if let Some(Missed { fallbacks, overloaded }) = request.missed {
+                        Missed::COUNTERS
+                            .iter()
+                            .zip([fallbacks, overloaded])
+                            .for_each(|(name, count)| cx.count_by(name, count));
+                    }
+                    memory::admit(request, seen, remember_us, cx)
+                },
                 move |seen, cx| memory::forget_request(seen, remember_us, cx),
             )
             .split(&format!("{name}-dispatch"), |either, _| either);

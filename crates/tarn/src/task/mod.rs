@@ -1,7 +1,9 @@
 //! One primary's operators, as the runtime sees them.
 
 mod asking;
+mod counting;
 mod inheritance;
+mod key_sample;
 mod mirror;
 mod rounds;
 mod slots;
@@ -14,7 +16,6 @@ pub(crate) mod workbench;
 pub(crate) use mirror::Replicas;
 pub(crate) use slots::Slots;
 
-use crate::dead_letter::LetterWarnings;
 use crate::fault::{Result, blame, catch};
 use crate::format::Schemas;
 use crate::fusion::Inflow;
@@ -30,6 +31,7 @@ use crate::rows::{Rows, Watch};
 use crate::spot_check::SpotChecks;
 use crate::step::{Keys, Step};
 use crate::succession::Succession;
+use key_sample::KeySample;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::SeedableRng;
 use rounds::Circuit;
@@ -41,7 +43,8 @@ use std::sync::Arc;
 use tarn_connectors::StreamId;
 use tarn_protocol::{VertexId, Watermark};
 use tarn_runtime::program::{
-    BroadcastCache, EventTime, Failure, Framing, Program, Restoring, StageMarker, Stages, StepInput, StepOutput,
+    BroadcastCache, Counting, EventTime, Failure, Figures, Framing, Program, Restoring, StageMarker, Stages, StepInput,
+    StepOutput,
 };
 use tarn_state::State;
 
@@ -75,6 +78,10 @@ pub(crate) struct Task {
     event_time: Option<EventTime>,
     /// That of its output, if a later vertex waits for it.
     watermark: Option<Watermark>,
+    /// How many records it has taken in since the job was reshaped.
+    records: u64,
+    /// If they come with keys.
+    key_sample: Option<KeySample>,
     watch: Watch,
     checks: SpotChecks,
     /// If one of its formats uses a schema registry.
@@ -89,8 +96,6 @@ struct Member {
     inflow: Option<Box<dyn Inflow>>,
     /// That of its output after the last step.
     watermark: Watermark,
-    late_records: u64,
-    letters: LetterWarnings,
     /// For a stage, its [`StepOutput::witnesses`] so far in this step.
     witness: u64,
 }
@@ -102,8 +107,8 @@ pub(crate) struct Memo {
     pub parts: BTreeMap<String, bytes::Bytes>,
     /// Whether its timers have lineages, which depends on the stages after it.
     pub keeps_lineage: bool,
-    /// For each stage that has had any. They are kept here so that a replay counts none twice.
-    late_records: BTreeMap<String, u64>,
+    /// They are kept here so that a replay counts nothing twice. A reshaping drops them.
+    figures: Figures,
     pub portion: Portion,
     awaited_turn: u8,
     /// See [`Succession::defaults`].
@@ -122,8 +127,8 @@ impl Task {
         let stages = wiring.setting.plan.vertices[wiring.setting.vertex.0].stages.clone();
         let (mut members, mut circuit, mut source, mut lookups) = (Vec::new(), Circuit::default(), None, Vec::new());
         let mut add = |label: Label, Roles { operator, inflow, reading, asking }, wiring: &mut Wiring<'_>| {
-            let (watermark, late_records, letters, witness) = Default::default();
-            let member = Member { label, operator, inflow, watermark, late_records, letters, witness };
+            let (watermark, witness) = Default::default();
+            let member = Member { label, operator, inflow, watermark, witness };
             circuit.add(&member, wiring);
             source = reading.or(source.take());
             lookups.extend(asking.map(|lookup| (members.len(), lookup)));
@@ -167,6 +172,8 @@ impl Task {
                 .follows_event_time()
                 .then_some(EventTime { idle_after, is_loaded_first: vertex.turn.is_awaited }),
             watermark: is_awaited.then(Watermark::default),
+            records: 0,
+            key_sample: vertex.spell_key.map(|_| KeySample::new(salt, vertex.has_unkeyed_input)),
             watch: Watch::default(),
             checks: SpotChecks::new(graph.interpreter.clone(), graph.is_scrutinized),
             interpreter: graph.interpreter.clone(),
@@ -258,6 +265,9 @@ impl Stages for Task {
             }
             step.enter(&stations[0]);
             self.entry.iter().try_for_each(|entry| entry.borrow_mut().unpack_frames(&mut step))?;
+            if let Some(sample) = &mut self.key_sample {
+                sample.take(input.clock_us, step.keys.count(), |index| step.keys.bytes_at(index));
+            }
             for (station, lookup) in &self.lookups {
                 step.enter(&stations[*station]);
                 lookup.borrow_mut().read_answers(&mut step)?;
@@ -265,6 +275,7 @@ impl Stages for Task {
             self.circuit.run(&mut self.members, &mut step)
         });
         outcome.map_err(|fault| fault.in_stage(step.stage()))?;
+        self.records += output.records;
         self.watermark =
             self.watermark.and_then(|_| self.members.iter().map(|member| member.watermark).reduce(Watermark::lower));
         for (member, station) in self.members.iter_mut().zip(stations).filter(|(member, _)| member.is_stage()) {
@@ -280,7 +291,7 @@ impl Stages for Task {
 
 impl Restoring for Task {
     fn restore(&mut self, memo: &[u8], state: &mut State) -> Result<(), Failure> {
-        let Memo { mut slots, mut parts, late_records, awaited_turn, .. } = match memo {
+        let Memo { mut slots, mut parts, figures, awaited_turn, .. } = match memo {
             [] => Memo::default(),
             _ => blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))?,
         };
@@ -291,9 +302,7 @@ impl Restoring for Task {
         }
         self.with_schemas(|schemas| schemas.restore(&mut slots, state))?;
         (self.slots, self.awaited_turn) = (slots, awaited_turn);
-        for member in self.members.iter_mut().filter(|member| member.is_stage()) {
-            member.late_records = late_records.get(member.label.stage()).copied().unwrap_or(0);
-        }
+        self.restore_figures(&figures);
         let Some((stage, _)) = parts.pop_first() else { return Ok(()) };
         let reason = "it has timers or lookups outstanding, but is no longer in the job; put it back".to_owned();
         Err(Failure::Stage { stage, reason })
@@ -330,8 +339,7 @@ impl Restoring for Task {
         (memo.portion, memo.awaited_turn) = (self.portion, self.awaited_turn);
         let default = |stage: &str| Some((stage.to_owned(), self.succession.defaults.get(stage)?.description.clone()));
         memo.defaults.extend(self.stage_names().filter_map(default));
-        let with_late = self.members.iter().filter(|member| member.late_records > 0);
-        memo.late_records.extend(with_late.map(|member| (member.label.stage().to_owned(), member.late_records)));
+        memo.figures = self.figures();
         for (stage, mut operator) in Member::stages(&mut self.members) {
             let part = blame(stage, || operator.cut(state))?;
             if !part.is_empty() {

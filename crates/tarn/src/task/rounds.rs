@@ -151,8 +151,6 @@ impl Circuit {
             outputs.iter().for_each(|pipe| pipe.close());
             member.watermark = step.watermark;
             outputs.iter().for_each(|pipe| pipe.watermark().set(step.watermark));
-            member.late_records += std::mem::take(&mut step.output.late_records);
-            member.letters.add(&station.stage, station.letter_count.take());
         }
         Ok(())
     }

@@ -15,9 +15,13 @@ impl Timekeeping for Task {
     }
 
     fn event_progress(&self) -> EventProgress {
-        let stages = self.members.iter().filter(|member| member.is_stage() && self.event_time.is_some());
+        let stages = self
+            .members
+            .iter()
+            .zip(&self.circuit.stations)
+            .filter(|(member, _)| member.is_stage() && self.event_time.is_some());
         EventProgress {
-            stages: stages.map(|member| (member.watermark, member.late_records)).collect(),
+            stages: stages.map(|(member, station)| (member.watermark, station.counters.late_records.get())).collect(),
             partitions: self.source.as_ref().map(|source| source.borrow().partition_watermarks()).unwrap_or_default(),
         }
     }

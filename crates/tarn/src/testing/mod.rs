@@ -166,6 +166,12 @@ impl TestRun {
         self.clock_us
     }
 
+    /// What a stage has [counted](crate::Context::count) under this name, over all its tasks.
+    pub fn counter(&self, stage: &str, name: &str) -> u64 {
+        let figure = tarn_runtime::program::Figure::Counter(stage, name);
+        self.tasks.iter().map(|task| task.stages().figures().get(figure)).fold(0, u64::saturating_add)
+    }
+
     /// Takes the watermark to the end of time, so that the next step closes every window.
     pub fn end_input(&mut self) {
         self.input_has_ended = true;

@@ -1,6 +1,7 @@
 //! Small jobs on the public API, run through cuts and crashes. Every crash demands the same state and output of its replay.
 
 mod collections;
+mod counters;
 mod dead_letters;
 mod encoding;
 mod event_time;

@@ -5,6 +5,7 @@ use crate::coordinator::operations::admin::{Outcome, Request};
 use crate::coordinator::operations::recover::{self, Case};
 use crate::coordinator::operations::{query, savepoint};
 use crate::coordinator::{Note, Process, Reply};
+use crate::http::MaySeeKeys;
 use crate::monitor::{self, console, metrics};
 use crate::retry;
 use crate::settings::Settings;
@@ -14,7 +15,7 @@ use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde_json::json;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -83,8 +84,11 @@ async fn ask<T>(process: &Process, note: impl FnOnce(Reply<T>) -> Note) -> Resul
     })
 }
 
-async fn status(State(process): State<Arc<Process>>) -> Result<Json<Status>, Spare> {
-    Ok(Json(ask(&process, Note::View).await?.status(&process)))
+async fn status(
+    State(process): State<Arc<Process>>,
+    may: Option<Extension<MaySeeKeys>>,
+) -> Result<Json<Status>, Spare> {
+    Ok(Json(ask(&process, Note::View).await?.status(&process).for_caller(may.map(|it| it.0))))
 }
 
 async fn history(State(process): State<Arc<Process>>) -> Result<Json<History>, Spare> {

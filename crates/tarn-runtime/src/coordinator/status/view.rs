@@ -6,8 +6,8 @@ use crate::coordinator::{CoordinatorLoop, Process};
 use crate::program::PlannedVertex;
 use crate::retry;
 use crate::status::{
-    Bottleneck, CoordinatorStatus, JobState, Progress, Status, TaskProgress, TaskRole, TaskStatus, VertexStatus,
-    WaiverStatus, WorkerStatus, count_queued, find_slowest_partitions, stalled_watermarks,
+    Bottleneck, CoordinatorStatus, JobState, Progress, Status, TaskCounts, TaskProgress, TaskRole, TaskStatus,
+    VertexStatus, WaiverStatus, WorkerStatus, count_queued, find_slowest_partitions, stalled_watermarks,
 };
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -144,7 +144,7 @@ impl View {
         count_queued(&mut vertices, queues.map(|(task, queue)| (topology.locate(*task).0.0, *queue)));
         self.outline.warnings.extend(stalled_watermarks(&vertices));
         let task_progress = self.task_progress(process);
-        let status = Status {
+        let mut status = Status {
             job: process.job.plan.name.clone(),
             logic: process.job.identity.logic_id(),
             release: process.job.identity.release,
@@ -155,9 +155,32 @@ impl View {
             task_progress,
             workers,
             coordinators: coordinators(process),
-            ..self.outline
+            ..std::mem::take(&mut self.outline)
         };
+        self.add_counts(process, &mut status);
         Status { bottleneck: Bottleneck::of(&status).filter(|_| is_running), ..status }
+    }
+
+    fn add_counts(&self, process: &Process, status: &mut Status) {
+        let (assignment, mut shown) = (&self.record.assignment, process.shown_totals.lock());
+        let tasks = Vec::from_iter(assignment.placements().map(|(task, placement)| {
+            let ((vertex, index), measures) =
+                (process.job.topology.locate(task), self.measures.get(&placement.primary));
+            let report = measures.and_then(|it| it.stages.tasks.get(&task));
+            let queue = measures.and_then(|it| it.readings.queues.iter().find(|(own, _)| *own == task));
+            let is_behind = queue.is_some_and(|(_, queue)| queue.is_behind());
+            TaskCounts {
+                vertex: vertex.0,
+                index,
+                report,
+                total: shown.advance(assignment.reshaped, task, report),
+                is_behind,
+            }
+        }));
+        drop(shown);
+        status.add_stages(&tasks, self.measures.values().flat_map(|it| &it.stages.busy_percents));
+        status.add_hot_keys(&tasks, |vertex, key| process.job.program.spell_key(VertexId(vertex), key));
+        status.add_endpoints(process.job.program.endpoints());
     }
 
     fn task_progress(&self, process: &Process) -> Vec<TaskProgress> {
@@ -191,7 +214,7 @@ impl View {
     fn workers(&self, process: &Process) -> Vec<WorkerStatus> {
         let Record { assignment, progress, .. } = &self.record;
         let describe = |member: &Member| {
-            let Measures { counters, readings } = self.measures.get(&member.id).cloned().unwrap_or_default();
+            let Measures { counters, readings, .. } = self.measures.get(&member.id).cloned().unwrap_or_default();
             let (counters, busy_percent) = (BTreeMap::clone(&counters), readings.busy_percent);
             let leaving = assignment.leaving.contains(&member.id);
             let Member { name, host, zone, pid, .. } = member.clone();

@@ -4,7 +4,7 @@
 //! before it goes, which stops the job if the same stage does it again (`coordinator/crash_loops/mod.rs`).
 //!
 //! It also samples the event loop, to tell a step when its round is long, to tell the heartbeats when it stands still,
-//! and to learn how long stages sleep.
+//! and to learn how long stages run and sleep.
 
 use super::crash_report::{self, Culprit, SENDING_TIME};
 use crate::coordinator::crash_loops::Strike;
@@ -14,8 +14,10 @@ use crate::retry;
 use crate::threads::{self, die};
 use crate::worker::Process;
 use anyhow::Result;
+use parking_lot::Mutex;
 use rustix::thread::{Pid, gettid};
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::thread::sleep;
@@ -42,6 +44,8 @@ pub(crate) struct Activity {
     still_samples: AtomicU32,
     /// The time that the samples stand for which found the thread asleep in a stage.
     asleep_us: AtomicU64,
+    /// The time that the samples stand for which found it in each stage, until the gauges take that.
+    pub stage_times: Mutex<BTreeMap<StageMarker, Duration>>,
     /// The end of a failed job's last member would look like an operator's restart.
     pub has_job_failed: AtomicBool,
 }
@@ -213,6 +217,7 @@ fn sample(activity: &Activity, event_loop: Pid, interval: Duration) {
     activity.still_samples.store(if is_still { activity.still_samples.load(Relaxed) + 1 } else { 0 }, Relaxed);
     if StageMarker::is_any_running() {
         LongRound::flag(is_still);
+        *activity.stage_times.lock().entry(StageMarker::current()).or_default() += started.elapsed();
         if is_in_state(event_loop, ASLEEP) {
             activity.asleep_us.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
         }

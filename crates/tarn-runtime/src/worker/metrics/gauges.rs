@@ -3,6 +3,7 @@
 //! Nothing here is done for each record. Pushback is sampled, and the rest is counted for each step or commit.
 
 use super::forecasts::Forecasts;
+use super::stages::StageGauges;
 use crate::logs;
 use crate::net::Readings;
 use crate::status::{Delays, Load, Queue, Work};
@@ -68,6 +69,7 @@ pub(crate) struct Gauges {
     forecasts: Forecasts,
     pub commit_delays: Delays,
     pub latencies: Delays,
+    pub stages: StageGauges,
 }
 
 #[derive(Default)]
@@ -84,7 +86,16 @@ struct TaskGauge {
 impl Gauges {
     pub fn start() -> Gauges {
         let (now, (tasks, forecasts, commit_delays, latencies)) = (Instant::now(), Default::default());
-        Gauges { read_at: now, sampled_at: now, busy: 0.0, tasks, forecasts, commit_delays, latencies }
+        Gauges {
+            read_at: now,
+            sampled_at: now,
+            busy: 0.0,
+            tasks,
+            forecasts,
+            commit_delays,
+            latencies,
+            stages: StageGauges::start(),
+        }
     }
 
     /// Now and then, notes which primaries are pushed back, and takes them to have been so since the last time.

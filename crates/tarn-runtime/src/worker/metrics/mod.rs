@@ -5,3 +5,4 @@ pub(crate) mod forecasts;
 pub(crate) mod gauges;
 pub(crate) mod http;
 pub(crate) mod readings;
+pub(crate) mod stages;

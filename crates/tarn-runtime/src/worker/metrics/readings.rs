@@ -7,6 +7,7 @@ use crate::worker::health::load_meter::{Meter, Waits};
 use crate::worker::replica::Replica;
 use crate::worker::schedule::memory_limit::{Headroom, resident_bytes};
 use crate::worker::task::TaskRunner;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tarn_connectors::certificates::first_expiry_unix_seconds;
@@ -23,6 +24,10 @@ pub(crate) fn take(
 ) {
     let readings = driver.gauges.read(process, worker, &driver.replicas, meter.busy());
     driver.coordinators.mention(FromWorker::Readings(Box::new(readings)));
+    let workers = worker.record().assignment.members.len() as u32;
+    if let Some(report) = driver.gauges.stages.read(process, &driver.replicas, workers) {
+        driver.coordinators.mention(FromWorker::Stages(Arc::new(report)));
+    }
     process.health.lock().note(process, worker.record());
     process.counters.state_reads.set(process.pool.store_reads());
     let spent_ms = |chore| process.pool.slack().spent(chore).as_millis() as u64;

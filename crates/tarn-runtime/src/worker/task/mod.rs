@@ -17,8 +17,8 @@ use super::source::{Positions, Read, Source};
 use crate::job::Instance;
 use crate::net::Ban;
 use crate::program::{
-    BroadcastCache, EventTime, Failure, KeyEncoding, PlannedVertex, StageMarker, Stages, StepInput, StepOutput,
-    TaskSetting,
+    BroadcastCache, Counting, EventTime, Failure, Figures, KeyEncoding, PlannedVertex, StageMarker, Stages, StepInput,
+    StepOutput, TaskSetting,
 };
 use crate::retry::warn_while_kept;
 use crate::status::TaskPosition;
@@ -146,6 +146,8 @@ pub(crate) struct TaskRunner {
     /// How many records its steps have taken in, and their size.
     pub records: u64,
     pub taken_bytes: u64,
+    /// What its stages had counted by the cut that it started from.
+    pub first_figures: Figures,
     replaying: Duration,
     sampling: Sampling,
     /// When it warned of a record from the far future, and the warning.
@@ -191,6 +193,7 @@ impl TaskRunner {
             vertex,
             timing: stages.event_time().map(|event_time| (event_time, Timing::default())),
             last_watermark: LastWatermark::default(),
+            first_figures: stages.figures(),
             stages,
             source,
             began: memo.began,
@@ -283,6 +286,10 @@ impl TaskRunner {
 
     pub fn watermark(&self) -> Option<Watermark> {
         self.stages.watermark()
+    }
+
+    pub fn counting(&self) -> &dyn Counting {
+        &*self.stages
     }
 
     /// How far it has come in its input and in event time, if it is live and has either.
