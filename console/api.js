@@ -3,7 +3,7 @@
 import { byId } from "./dom.js";
 
 // The page's address, less any name and password in it, which `fetch` would refuse.
-const BASE = location.origin + location.pathname;
+export const BASE = location.origin + location.pathname;
 const PATIENCE_MS = 15_000;
 const TOKEN_KEY = "tarn-token";
 
@@ -12,34 +12,47 @@ export class Refusal extends Error {
   constructor(status, { error, leader }) {
     super(error ?? `the answer was ${status}`);
     this.leader = leader;
+    this.wantsToken = [401, 403].includes(status);
   }
 }
 
-export const get = async (path) => (await request("GET", path)).json();
-export const post = (path, body) => request("POST", path, body);
+/** For the page's own polling, which must never open a dialog that nobody asked for. */
+export const get = async (path) => (await send("GET", path, undefined, sessionStorage.getItem(TOKEN_KEY))).json();
+export const post = (path, body) => insist("POST", path, body);
+export const signIn = () => insist("GET", "status");
 
-async function request(method, path, body) {
-  for (;;) {
-    const token = sessionStorage.getItem(TOKEN_KEY);
-    // With a token of our own, the browser must not answer a refusal by asking for a password.
-    const proof = token ? { headers: { Authorization: `Bearer ${token}` }, credentials: "omit" } : {};
-    const response = await fetch(new URL(path, BASE), { method, body, ...proof, signal: AbortSignal.timeout(PATIENCE_MS) });
-    if (response.ok) return response;
-    const refusal = new Refusal(response.status, await response.json().catch(() => ({})));
-    if (![401, 403].includes(response.status) || !(await askForToken(refusal.message))) throw refusal;
+async function send(method, path, body, token) {
+  // With a token of our own, the browser must not answer a refusal by asking for a password.
+  const proof = token ? { headers: { Authorization: basic(token) }, credentials: "omit" } : {};
+  const response = await fetch(new URL(path, BASE), { method, body, ...proof, signal: AbortSignal.timeout(PATIENCE_MS) });
+  if (!response.ok) throw new Refusal(response.status, await response.json().catch(() => ({})));
+  return response;
+}
+
+/** Unlike a bearer token, this can hold any character that may be typed. */
+const basic = (token) => `Basic ${btoa(String.fromCharCode(...new TextEncoder().encode(`:${token}`)))}`;
+
+/** Asks for tokens until one is enough, or the person gives up. Only a token that has worked replaces the one in use. */
+async function insist(method, path, body) {
+  for (let token = sessionStorage.getItem(TOKEN_KEY); ; ) {
+    try {
+      const response = await send(method, path, body, token);
+      if (token) sessionStorage.setItem(TOKEN_KEY, token);
+      return response;
+    } catch (error) {
+      token = error.wantsToken && (await askForToken(error.message));
+      if (!token) throw error;
+    }
   }
 }
 
-/** Says whether one was given. */
+/** Gives nothing after Escape or Cancel, whatever has been typed. */
 async function askForToken(reason) {
   const dialog = byId("token");
   const [words, input] = dialog.querySelectorAll("p, input");
-  if (!dialog.open) {
-    [words.textContent, input.value] = [`It says: ${reason}.`, ""];
-    dialog.showModal();
-  }
+  [words.textContent, input.value, dialog.returnValue] = [`It says: ${reason}.`, "", ""];
+  byId("cancel").onclick = () => dialog.close();
+  dialog.showModal();
   await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
-  const token = input.value.trim();
-  if (token) sessionStorage.setItem(TOKEN_KEY, token);
-  return token !== "";
+  return dialog.returnValue === "given" && input.value.trim();
 }

@@ -10,6 +10,8 @@ export const timeOfDay = (unixMs) => new Date(unixMs).toLocaleTimeString("en-GB"
 /** In UTC, since the records of a job may be from anywhere. No date is later than the year 9999. */
 export const eventTime = (us) => new Date(Math.min(us / 1000, 253_402_300_799_000)).toISOString().slice(0, 19).replace("T", " ");
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
+/** Rounded up, so that a few never look like none. */
+export const share = (part, all) => `${Math.ceil((1000 * part) / Math.max(all, part, 1)) / 10}%`;
 
 export function bytes(count) {
   const power = Math.min(Math.floor(Math.log2(Math.max(count, 1)) / 10), BYTE_UNITS.length - 1);

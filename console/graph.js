@@ -4,8 +4,11 @@
 import { aside, byId, html, meter, show, table } from "./dom.js";
 import { counted, eventTime, short, sum, whole } from "./format.js";
 import { arrange, arrow, drawLayers } from "./layout.js";
+import { failedStage, keyName } from "./stages.js";
 
 const TASKS_SHOWN = 12;
+/** A task with this many times its share of the records is worth a mention, unless they are so few that it may be chance. */
+const [NOTABLE_SKEW, NOTABLE_RATE] = [1.8, 50];
 /** Less pushback than this is not worth a colour. */
 const NOTABLE_PERCENT = 10;
 /** The least widths, gaps included. A graph that would not fit across the page runs down it. */
@@ -15,7 +18,7 @@ export function showGraph({ status, chosen }) {
   const { layers, paths } = arrange(nodesOf(status.vertices));
   const isDown = (layers.length - 2) * VERTEX_PIXELS + STREAMS_PIXELS > byId("graph").parentElement.clientWidth;
   const branches = status.vertices.map((vertex, id) => arrange(chainsOf(vertex, id)));
-  const draw = (node) => (node.vertex ? box(node, branches[node.index], status.bottleneck, chosen) : stream(node));
+  const draw = (node) => (node.vertex ? box(node, branches[node.index], status, chosen) : stream(node));
   byId("vertices").className = isDown ? "down" : "across";
   byId("vertices").style.setProperty("--layers", layers.length);
   show(byId("vertices"), drawLayers(layers, draw));
@@ -28,14 +31,17 @@ export function showGraph({ status, chosen }) {
     paths.map((path) => arrow(path, frame, isDown, isHeld(path) && "held")),
     branches.map(({ paths }) => paths.map((path) => arrow(path, frame, true, "branch"))),
   );
-  show(byId("tasks"), chosen.vertex && tasks(status, Number(chosen.vertex)));
+  show(byId("tasks"), chosen.vertex && tasks(status, Number(chosen.vertex), chosen.tasks === chosen.vertex));
 
   byId("bottleneck").className = status.bottleneck ? "notice warn" : "aside";
   show(byId("bottleneck"), verdict(status));
 }
 
-function verdict({ bottleneck, state }) {
-  if (bottleneck) return [html("b", "Bottleneck: "), bottleneck.words];
+function verdict({ bottleneck, state, vertices, error }) {
+  const hot = vertices[bottleneck?.vertex]?.hot_keys[0];
+  const key = hot && hot.key !== null && [" The hottest key is ", keyName(hot), `, with ${hot.percent}% of the vertex's records.`];
+  if (bottleneck) return [html("b", "Bottleneck: "), bottleneck.words, key];
+  if (error) return "No task is running.";
   return state === "running" ? "No bottleneck: nothing is held up, and every worker has time to spare." : "Not every task is live.";
 }
 
@@ -77,15 +83,18 @@ function chainsOf({ stages, stage_inputs }, vertex) {
   return chains;
 }
 
-function box({ id, index, vertex }, { layers }, bottleneck, chosen) {
+function box({ id, index, vertex }, { layers }, status, chosen) {
   const { parallelism, load, lag, queued, event_time, awaits_watermark } = vertex;
-  const chain = ({ id, stages }) => html("span.stages", { id }, stages.map((stage) => html("span", stage)));
+  const [failed, skew] = [failedStage(status), skewOf(tasksOf(status, index))];
+  const deadLetters = sum(status.stages, (it) => (it.vertex === index && it.total?.dead_letters) || 0);
+  const mark = vertex.stages.includes(failed) ? "broken" : status.bottleneck?.vertex === index && "limiting";
+  const chain = ({ id, stages }) => html("span.stages", { id }, stages.map((stage) => html("span", { is: stage === failed && "failed" }, stage)));
   const fact = (name, value, kind) => html("span.gauge", name, html("span.fact", { is: kind }, value));
   const late = sum(event_time, (stage) => stage.late_records);
   const watermarkUs = Math.min(...event_time.map((stage) => stage.watermark_us ?? 0));
   return html(
     "button.vertex",
-    { id, "data-vertex": index, "aria-pressed": chosen.vertex === String(index), is: bottleneck?.vertex === index && "limiting" },
+    { id, "data-vertex": index, "aria-pressed": chosen.vertex === String(index), is: mark },
     html("span", { is: layers.flat().length > 1 && "branches" }, drawLayers(layers, chain)),
     html("b", short(load.records_per_second), html("small", " records/s")),
     fact("tasks", whole(parallelism)),
@@ -94,12 +103,14 @@ function box({ id, index, vertex }, { layers }, bottleneck, chosen) {
     vertex.source && fact("lag", lag === null ? "–" : whole(lag)),
     queued > 0 && fact("queued", whole(queued)),
     awaits_watermark && event_time.length > 0 && fact("watermark", watermarkUs ? eventTime(watermarkUs).slice(-8) : "none yet"),
+    skew && fact("skew", `${skew.times}×`, "cause"),
+    deadLetters > 0 && fact("dead letters", whole(deadLetters), "cause"),
     late > 0 && fact("late records", whole(late), "cause"),
     load.pushed_back_percent >= NOTABLE_PERCENT && html("small.cause", `waits for ${load.pushed_back_by}`),
   );
 }
 
-function tasks({ workers }, vertex) {
+function tasksOf({ workers }, vertex) {
   const byIndex = new Map();
   for (const { name, tasks } of workers) {
     for (const { index, role, load } of tasks.filter((task) => task.vertex === vertex)) {
@@ -108,18 +119,38 @@ function tasks({ workers }, vertex) {
       else byIndex.get(index).standbys.push(role === "standby" ? name : `${name} (${role})`);
     }
   }
-  const effort = ({ load }) => (load ? load.busy_percent + load.pushed_back_percent : Infinity);
-  const all = [...byIndex.values()].sort((a, b) => a.index - b.index);
-  const shown = all.length > TASKS_SHOWN ? all.toSorted((a, b) => effort(b) - effort(a)).slice(0, TASKS_SHOWN) : all;
+  return [...byIndex.values()].sort((a, b) => a.index - b.index);
+}
+
+const rateOf = (task) => task.load?.records_per_second ?? 0;
+
+/** The task with the most records, if it has far more than its share. */
+function skewOf(tasks) {
+  if (tasks.length === 0 || tasks.some((task) => !task.load)) return null;
+  const top = tasks.reduce((top, task) => (rateOf(task) > rateOf(top) ? task : top));
+  const times = (rateOf(top) * tasks.length) / sum(tasks, rateOf);
+  return times >= NOTABLE_SKEW && rateOf(top) >= NOTABLE_RATE ? { index: top.index, times: times.toFixed(1) } : null;
+}
+
+function tasks(status, vertex, areAllWanted) {
+  const all = tasksOf(status, vertex);
+  // Small percentages are mostly noise, so below a tenth the rate decides.
+  const effort = ({ load }) => (load ? Math.floor((load.busy_percent + load.pushed_back_percent) / NOTABLE_PERCENT) : Number.MAX_VALUE);
+  const [areMany, skew] = [all.length > TASKS_SHOWN, skewOf(all)];
+  if (areMany) all.sort((a, b) => effort(b) - effort(a) || rateOf(b) - rateOf(a));
   const columns = {
     Task: (task) => task.index,
     Primary: (task) => task.primary,
     Standbys: (task) => task.standbys.join(", ") || "none",
-    "#Records/s": ({ load }) => (load ? whole(load.records_per_second) : "starting"),
+    "#Records/s": ({ load }) => (load ? whole(load.records_per_second) : status.error ? "stopped" : "starting"),
     Busy: ({ load }) => load && meter(load.busy_percent),
     "Pushed back": ({ load }) => load && meter(load.pushed_back_percent, "warn"),
     "Waits for": ({ load }) => load?.pushed_back_by ?? "–",
   };
-  const isCut = shown.length < all.length;
-  return [table(columns, shown), isCut && aside(`The ${TASKS_SHOWN} of ${whole(all.length)} that have least time to spare.`)];
+  const toggle = html("button.plain", { "data-tasks": vertex, "aria-expanded": areAllWanted }, areAllWanted ? "Show fewer" : "Show all");
+  return [
+    skew && aside(`Task ${skew.index} takes ${skew.times} times its share of the records.`),
+    table(columns, areAllWanted ? all : all.slice(0, TASKS_SHOWN)),
+    areMany && aside([areAllWanted ? "The busiest come first. " : `The busiest ${TASKS_SHOWN} of ${whole(all.length)}. `, toggle]),
+  ];
 }

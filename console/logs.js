@@ -3,15 +3,21 @@
 import { aside, byId, html, show, table } from "./dom.js";
 import { bytes, duration, timeOfDay, whole } from "./format.js";
 
-export function showLogs({ history }) {
-  show(byId("checkpoints"), checkpoints(history.checkpoints.toReversed()));
+export function showLogs({ history, status }) {
+  show(byId("checkpoints"), savepoint(status, history), checkpoints(history.checkpoints.toReversed(), status));
   show(byId("errors"), history.errors.length > 0 ? history.errors.toReversed().map(error) : aside("None has been logged."));
   if (byId("output").matches(":hover")) return;
-  show(byId("output"), history.output.length > 0 ? history.output.toReversed().map(message) : aside("None under this leader."));
+  show(byId("output"), history.output.length > 0 ? history.output.toReversed().map(message) : aside("This leader has seen none yet."));
 }
 
-function checkpoints(newestFirst) {
-  if (newestFirst.length === 0) return aside("None under this leader.");
+function savepoint({ savepoint }, { now_unix_ms }) {
+  if (!savepoint) return null;
+  const ended = () => `tarn savepoint last read a checkpoint at ${timeOfDay(now_unix_ms - savepoint.read_ms_ago).slice(0, 5)}.`;
+  return aside(savepoint.pinned ? "A savepoint is being taken, or just was, so no checkpoint is removed." : ended());
+}
+
+function checkpoints(newestFirst, { checkpoints, checkpoint }) {
+  if (newestFirst.length === 0) return aside(checkpoints > 0 ? `The last is ${checkpoint}, from before this leader.` : "None yet.");
   const unfinished = (checkpoint) => html("span.tag", checkpoint === newestFirst[0] ? "under way" : "given up");
   const columns = {
     Began: (checkpoint) => timeOfDay(checkpoint.at_unix_ms),
@@ -26,6 +32,6 @@ function error({ at_unix_ms, process, message, count }) {
   return html("p.verbatim", html("small", when), message);
 }
 
-function message({ stream, key, value }) {
-  return html("p", { title: value }, html("span.tag", stream), key !== null && html("span.key", key), value);
+function message({ at_unix_ms, stream, key, value }) {
+  return html("p", html("time", timeOfDay(at_unix_ms)), html("span.tag", stream), key !== null && html("span.key", key), html("span.value", value));
 }

@@ -1,13 +1,15 @@
 // The console: it asks for the status and the history every second, and draws them. `docs/monitoring.md` has both.
 
-import { get, post } from "./api.js";
+import { get, post, signIn } from "./api.js";
 import { showChart } from "./chart.js";
 import { byId } from "./dom.js";
+import { staleness } from "./freshness.js";
 import { showGraph } from "./graph.js";
 import { showInput } from "./input.js";
 import { showLogs } from "./logs.js";
 import { showRecoveries } from "./recoveries.js";
-import { askForState, showStateForm } from "./state.js";
+import { showStages } from "./stages.js";
+import { askForState, forgetAnswer, showStateForm } from "./state.js";
 import { showNotices, showSummary } from "./summary.js";
 import { showWorkers } from "./workers.js";
 
@@ -15,20 +17,28 @@ const INTERVAL_MS = 1000;
 /** A large job's status is a megabyte or more, and is asked for less often. */
 const INTERVAL_MS_PER_WORKER = 4;
 const THEME_KEY = "tarn-theme";
-const PARTS = [showSummary, showGraph, showInput, showStateForm, showChart, showRecoveries, showWorkers, showLogs];
+const PARTS = [showSummary, showGraph, showStages, showInput, showStateForm, showChart, showRecoveries, showWorkers, showLogs];
 
-/** All that the page is drawn from. `chosen` has the vertex, the worker, the recovery, the waivers and the progress that were clicked. */
+/** All that the page is drawn from. `chosen` has whatever was clicked, such as a vertex or a worker. */
 const view = {
   status: null,
   history: { now_unix_ms: Date.now(), latencies: [], commit_delays: [], checkpoints: [], errors: [], output: [] },
   chosen: {},
   trouble: null,
+  /** When the request that is under way was sent, when the last status came, and when the last came that a leader gave. */
+  askedAtMs: null,
+  answeredAtMs: null,
+  ledAtMs: null,
+  stale: null,
+  /** Why the last press of the button failed, until a recovery or the job's return makes that old news. */
   killTrouble: null,
+  isKilling: false,
 };
 
 function draw() {
+  view.stale = staleness(view);
   showNotices(view);
-  document.body.classList.toggle("stale", view.trouble !== null);
+  document.body.classList.toggle("stale", view.stale !== null);
   if (!view.status) return;
   document.querySelector("main").hidden = false;
   for (const showPart of PARTS) showPart(view);
@@ -36,10 +46,14 @@ function draw() {
 
 async function refresh() {
   try {
-    view.status = await get("status");
+    view.askedAtMs = Date.now();
+    const status = await get("status");
+    const failures = (it) => it?.takeovers + it?.rollbacks;
+    if (view.trouble || failures(status) !== failures(view.status)) view.killTrouble = null;
+    [view.status, view.trouble, view.askedAtMs, view.answeredAtMs] = [status, null, null, Date.now()];
+    if (status.coordinators.some((it) => it.leader)) view.ledAtMs = view.answeredAtMs;
     // Between two leaders the launcher has a status and no history.
     view.history = await get("history").catch(() => view.history);
-    view.trouble = null;
     if (!view.status.workers.some((worker) => worker.name === view.chosen.worker)) delete view.chosen.worker;
   } catch (error) {
     view.trouble = error;
@@ -51,18 +65,22 @@ async function refresh() {
 async function kill() {
   const runners = view.status.workers.filter((worker) => worker.tasks.some((task) => task.role === "primary"));
   const name = view.chosen.worker ?? runners[Math.floor(Math.random() * runners.length)].name;
-  byId("kill").disabled = true;
+  view.isKilling = byId("kill").disabled = true;
   try {
     await post(`workers/${encodeURIComponent(name)}/kill`);
     [view.killTrouble, view.chosen] = [null, { vertex: view.chosen.vertex }];
   } catch (error) {
     view.killTrouble = `Cannot kill ${name}: ${error.message}.`;
   }
+  view.isKilling = false;
+  draw();
 }
 
 function choose(event) {
-  const target = event.target.closest("[data-vertex], [data-worker], [data-recovery], [data-waivers], [data-progress]");
-  if (!target) return;
+  if (event.target.id === "sign-in") return signIn().then(refresh, draw);
+  if (event.target.id === "dismiss") view.killTrouble = null;
+  const target = event.target.closest("[data-vertex], [data-worker], [data-recovery], [data-waivers], [data-progress], [data-tasks]");
+  if (!target) return draw();
   const [[kind, value]] = Object.entries(target.dataset);
   view.chosen[kind] = view.chosen[kind] === value ? undefined : value;
   draw();
@@ -79,8 +97,11 @@ document.documentElement.dataset.theme = localStorage.getItem(THEME_KEY) ?? "";
 byId("theme").addEventListener("click", switchTheme);
 byId("kill").addEventListener("click", kill);
 byId("query").addEventListener("submit", askForState);
+byId("query").addEventListener("input", forgetAnswer);
 addEventListener("click", choose);
 addEventListener("resize", draw);
+// A request that hangs draws nothing.
+setInterval(() => view.askedAtMs && !view.stale && draw(), INTERVAL_MS / 2);
 
 for (;;) {
   if (!document.hidden) await refresh().catch(reportError);

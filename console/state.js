@@ -12,15 +12,24 @@ export function showStateForm({ status: { vertices } }) {
   show(byId("query").elements.stage, stages.map((stage) => html("option", { value: stage }, stage)));
 }
 
+export const forgetAnswer = () => show(byId("answer"));
+
 export async function askForState(event) {
   event.preventDefault();
   const { stage, key, ask } = event.target.elements;
   ask.disabled = true;
   try {
     const response = await post("state", JSON.stringify({ stage: stage.value, key: key.value }));
-    const { state, truncated, cut, worker, role } = JSON.parse(await response.text(), keepDigits);
-    const origin = `As of cut ${cut}, from the ${role} on ${worker} at ${timeOfDay(Date.now())}.`;
-    show(byId("answer"), aside(`${origin}${truncated ? " There may be more; see tarn state --limit." : ""}`), html("pre", indent(state)));
+    const answer = JSON.parse(await response.text(), keepDigits);
+    const { state, truncated, cut, worker, role } = answer;
+    const whose = [html("b", answer.stage), " for ", html("code", JSON.stringify(answer.key))];
+    show(
+      byId("answer"),
+      aside([whose, `, as of cut ${cut}, from the ${role} on ${worker} at ${timeOfDay(Date.now())}.`]),
+      html("pre", indent(state)),
+      state.value === null && aside("No value is stored: either the stage has never had this key, or its value is the default, such as 0."),
+      truncated && aside("There may be more; see tarn state --limit."),
+    );
   } catch (error) {
     show(byId("answer"), html("p.notice.warn", `No answer: ${error.message}.`));
   }

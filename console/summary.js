@@ -1,58 +1,74 @@
-// The top of the page: the job's condition, whatever needs attention, and six figures.
+// The top of the page: the job's condition, whatever needs attention, and the main figures.
 
-import { Refusal } from "./api.js";
+import { BASE, Refusal } from "./api.js";
 import { bar, byId, html, show } from "./dom.js";
-import { bytes, counted, duration, short, sum, whole } from "./format.js";
+import { bytes, counted, duration, short, sum, timeOfDay, whole } from "./format.js";
 
 const TONES = { running: "good", failed: "bad", stopped: "calm", cancelled: "calm" };
 /** A latency older than this is no longer the present one. */
 const FRESH_MS = 5000;
+const NOTABLE_LAG_MS = 2000;
 const TASKS_SHOWN = 6;
+/** For this long a recovery is told of at the top of the page. */
+const NEWS_MS = 60_000;
 
-export function showSummary({ status, history, chosen }) {
+export function showSummary({ status, history, chosen, stale, isKilling }) {
   const state = status.state.replace("-", " ");
-  document.title = `${status.job || "Tarn"}: ${state}`;
-  const pill = html("span.pill", { is: TONES[status.state] ?? "warn" }, state);
-  show(byId("condition"), html("h1", html("span", "Tarn"), status.job), pill, protection(status));
-  show(byId("figures"), input(status), lag(status), delay(history), workers(status), checkpoint(status, history), recoveries(status));
+  const since = stale && `${stale.words} since ${timeOfDay(stale.sinceMs)}`;
+  document.title = `${status.job || "Tarn"}: ${since || [state, ...status.troubles].join(", ")}`;
+  const troubles = status.troubles.map((words) => html("span.pill.warn", words));
+  const pills = stale ? html("span.pill.bad", since) : [html("span.pill", { is: TONES[status.state] ?? "warn" }, state), protection(status), troubles];
+  show(byId("name"), html("span", "Tarn"), status.job);
+  show(byId("condition"), pills);
+  show(byId("figures"), [input, lag, delay, deadLetters, workers, checkpoint, recoveries].map((draw) => draw(status, history)));
 
-  const textContent = `Kill ${chosen.worker ?? "a worker"}`;
-  Object.assign(byId("kill"), { hidden: !status.kill_button, disabled: !status.protected, textContent });
+  const [textContent, disabled] = [`Kill ${chosen.worker ?? "a worker"}`, !status.protected || stale !== null || isKilling];
+  Object.assign(byId("kill"), { hidden: !status.kill_button, disabled, textContent });
 }
 
-function protection({ protected: isProtected, tolerate, job }) {
+function protection({ protected: isProtected, promotable, tolerate, job }) {
   if (job && tolerate === 0) return html("span.pill", { title: "Any failure means a rollback" }, "no standbys");
-  if (!isProtected) return html("span.pill.warn", { title: "Some task lacks a standby that could take over" }, "not protected");
-  return html("span.pill.good", `protected against the loss of ${counted(tolerate, "host")}`);
+  if (isProtected) return html("span.pill.good", `protected against the loss of ${counted(tolerate, "host")}`);
+  if (promotable) return html("span.pill.warn", { title: "A takeover may have to wait for a download" }, "promotable, but standbys lack files");
+  return html("span.pill.warn", { title: "Some task lacks a standby that could take over" }, "not protected");
 }
 
-const figure = (name, value, note) => html("div.figure", html("h2", name), html("b", value), html("small", note));
+const figure = (name, value, note, tone) => html("div.figure", { is: tone }, html("h2", name), html("b", value), html("small", note));
 
-function input({ vertices }) {
+function input({ vertices, workers }) {
+  const isUnheard = ({ vertex, role, load }) => vertices[vertex].source && role === "primary" && !load;
+  if (workers.some((worker) => worker.tasks.some(isUnheard))) return figure("Input", "–", "not every source is live");
   const rate = sum(vertices.filter((vertex) => vertex.source), (vertex) => vertex.load.records_per_second);
   return figure("Input", `${short(rate)}/s`, `records, into ${counted(sum(vertices, (it) => it.parallelism), "task")}`);
 }
 
-function lag({ vertices, lag_ms }) {
-  const sources = vertices.filter((vertex) => vertex.source);
-  const total = sum(sources, (source) => source.lag ?? 0);
-  return figure("Lag", duration(lag_ms), total > 0 ? `about ${short(total)} records wait` : "of the oldest uncommitted input");
+function deadLetters({ dead_letters, stages }) {
+  const recent = sum(stages, (it) => it.last_minute.dead_letters);
+  const note = `${recent > 0 ? short(recent) : "none"} in the last minute`;
+  return figure("Dead letters", dead_letters === null ? "–" : short(dead_letters), note, recent > 0 && "warn");
 }
 
-function delay({ latencies, commit_delays, now_unix_ms }) {
+function lag({ vertices, lag_ms, error }) {
+  if (error) return figure("Lag", "–", "nothing is being read");
+  const sources = vertices.filter((vertex) => vertex.source);
+  const total = sum(sources, (source) => source.lag ?? 0);
+  return figure("Lag", duration(lag_ms), total > 0 ? `about ${short(total)} records wait` : "of the oldest input", lag_ms >= NOTABLE_LAG_MS && "warn");
+}
+
+function delay(_, { latencies, commit_delays, now_unix_ms }) {
   const [last, commit] = [latencies.at(-1), commit_delays.at(-1)];
   if (!last || now_unix_ms - last.at_unix_ms > FRESH_MS) return figure("Latency", "–", "no recent commits");
-  return figure("Latency", duration(last.p99_ms), `at p99; ${duration(commit.p99_ms)} to commit`);
+  return figure("Latency", duration(last.p99_ms), `p99; commit ${duration(commit.p99_ms)}`);
 }
 
 function workers({ workers }) {
   const busiest = Math.max(0, ...workers.map((worker) => worker.busy_percent));
-  const hosts = new Set(workers.map((worker) => worker.host)).size;
-  return figure("Workers", whole(workers.length), `on ${counted(hosts, "host")}; busiest ${busiest}%`);
+  const [hosts, zones] = ["host", "zone"].map((place) => new Set(workers.flatMap((worker) => worker[place] ?? [])).size);
+  return figure("Workers", whole(workers.length), `${counted(hosts, "host")}${zones ? `, ${counted(zones, "zone")}` : ""}; busiest ${busiest}%`);
 }
 
 function checkpoint({ last_checkpoint: last, checkpoints }, { now_unix_ms }) {
-  if (!last) return figure("Last checkpoint", "–", checkpoints ? "none under this leader" : "none yet");
+  if (!last) return figure("Last checkpoint", "–", checkpoints ? `${whole(checkpoints)} under earlier leaders` : "none yet");
   const age = duration(Math.max(1000, Math.round((now_unix_ms - last.at_unix_ms) / 1000) * 1000));
   return figure("Last checkpoint", `${age} ago`, `${bytes(last.size_bytes)} in ${duration(last.duration_ms)}`);
 }
@@ -61,15 +77,36 @@ function recoveries({ takeovers, rollbacks, handovers }) {
   return figure("Takeovers", whole(takeovers), `${counted(rollbacks, "rollback")}, ${counted(handovers, "handover")}`);
 }
 
-export function showNotices({ status, chosen, trouble, killTrouble }) {
+export function showNotices({ status, history, chosen, stale, trouble, killTrouble }) {
   show(
     byId("notices"),
     trouble && html("p.notice.warn", explain(trouble)),
-    killTrouble && html("p.notice.warn", killTrouble),
-    status?.error && html("p.notice.bad.verbatim", html("b", "The job has stopped: "), status.error),
+    stale && html("p.notice.bad", html("b", "Out of date: "), `the figures below are as of ${timeOfDay(stale.sinceMs)}.`),
+    killTrouble && html("p.notice.warn", killTrouble, " ", html("button.plain", { id: "dismiss" }, "Dismiss")),
+    status?.error && html("p.notice.bad.verbatim", html("b", "The job has stopped: "), withCommands(status.error)),
+    status && !stale && !status.error && latestRecovery(status, history),
     status?.warnings.map((warning) => html("p.notice.warn", html("b", "Warning: "), warning)),
     status?.progress.map((all) => progress(all, status, chosen.progress === all.work)),
     status?.waivers.length > 0 && waivers(status.waivers, chosen.waivers),
+  );
+}
+
+/** Makes the command in an error fit to paste. */
+function withCommands(error) {
+  const command = () => html("code.command", `tarn recover --url ${BASE.replace(/\/$/, "")}`);
+  return error.split("`tarn recover`").map((words, index) => [index > 0 && command(), words]);
+}
+
+function latestRecovery({ recoveries }, { now_unix_ms }) {
+  const latest = recoveries.findLast((it) => it.kind !== "handover" && now_unix_ms - it.at_unix_ms < NEWS_MS);
+  if (!latest) return null;
+  const [live, safe] = ["frontier moving", "protected again"].map((event) => latest.timeline.find((it) => it.event === event));
+  return html(
+    "p.notice.news",
+    html("b", `${latest.kind === "rollback" ? "Rollback" : "Takeover"} at ${timeOfDay(latest.at_unix_ms)}: `),
+    `${latest.cause}. `,
+    live ? [`${counted(latest.tasks, "task")} ran again `, html("b", duration(live.ms)), " after that was noticed"] : "The job is recovering",
+    safe ? `, and the job was protected again after ${duration(safe.ms)}.` : ".",
   );
 }
 
@@ -92,6 +129,7 @@ function waivers(all, isOpen) {
 
 function explain(error) {
   if (!(error instanceof Refusal)) return "The job does not answer. Trying again.";
+  if (error.wantsToken) return [`The job says: ${error.message}. `, html("button.plain", { id: "sign-in" }, "Give a token")];
   if (!error.leader) return `The job says: ${error.message}.`;
   const link = html("a", { href: `${location.protocol}//${error.leader}/` }, error.leader);
   return ["This coordinator is a spare. The leader is at ", link, "."];

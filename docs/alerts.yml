@@ -42,6 +42,40 @@ groups:
         annotations:
           summary: "{{ $labels.job }} keeps losing workers. The console's recoveries name them."
 
+      - alert: TarnManyDeadLetters
+        expr: sum by (job, stage) (rate(tarn_dead_letters_total[2m])) / sum by (job, stage) (rate(tarn_stage_records_total[2m])) > 0.01
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.stage }} of {{ $labels.job }} fails on {{ $value | humanizePercentage }} of its records. The dead letters say why."
+
+      - alert: TarnDeadLetters
+        expr: sum by (job, stage) (increase(tarn_dead_letters_total[1h])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.stage }} of {{ $labels.job }} has set {{ $value | humanize }} records aside in the last hour."
+
+      - alert: TarnLateRecords
+        expr: sum by (job, stage) (rate(tarn_late_records_total[5m])) / sum by (job, stage) (rate(tarn_stage_records_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the records come too late for {{ $labels.stage }} of {{ $labels.job }}."
+
+      - alert: TarnUnansweredRequests
+        expr: max by (job) (tarn_unanswered_requests_ratio) > 0.02
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the callers of an endpoint of {{ $labels.job }} get the fallback or are refused."
+
+      - alert: TarnWarnings
+        expr: max by (job) (tarn_job_warnings) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} has had warnings for half an hour. `tarn status` shows them."
+
       - alert: TarnCheckpointsStalled
         expr: delta((max by (job) (tarn_checkpoints_total))[15m:30s]) == 0
         for: 15m

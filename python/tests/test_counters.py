@@ -1,17 +1,23 @@
 """Stages' own counters."""
 
+import json
+from pathlib import Path
+from typing import Any
+
 import tarn
+from support import JOBS, Launcher, wait_for
 from tarn.testing import TestRun
 
 
 def test_faults_count_nothing_twice() -> None:
-    def add(cents: int, total: int, cx: tarn.Context) -> tuple[int, int]:
+    def add(cents: int, seen: list[int], cx: tarn.Context) -> int:
         cx.count("payments")
         cx.count("cents", cents)
-        return total + cents, total + cents
+        seen.append(cents)
+        return sum(seen)
 
     job = tarn.Job("counting")
-    job.source("in", int).key_by(lambda cents: cents % 3).map_with_state(add, default=0).sink("out")
+    job.source("in", int).key_by(lambda cents: cents % 3).process(add, state=list).sink("out")
     run = TestRun(job, parallelism=2, seed=1)
     for cents in range(20):
         run.send("in", cents)
@@ -42,3 +48,17 @@ def test_a_counter_cannot_fall() -> None:
     run = TestRun(job, seed=1)
     run.send("in", -5)
     assert "cannot rise by -5" in str(run.take("failed"))
+
+
+def test_the_status_has_counters_keys_and_errors_as_python_writes_them(tmp_path: Path) -> None:
+    def hot_keys() -> Any:
+        job.send("in", *[4] * 10)
+        return job.status()["vertices"][1]["hot_keys"]
+
+    with Launcher(tmp_path, JOBS / "counted.py") as job:
+        job.await_protection()
+        job.send("in", 3, 4)
+        wait_for(lambda: (job.status()["stages"][1]["total"] or {}).get("counters") == {"people": 7})
+        assert json.loads(wait_for(hot_keys)[0]["key"]) == ["table", 4]
+        job.send("in", 0)
+        assert "tarn.Job(..., dead_letters=STREAM)" in wait_for(lambda: job.status()["error"])

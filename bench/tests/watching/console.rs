@@ -1,15 +1,17 @@
 //! The console, in Chromium. Each test leaves pictures in `target/tmp`; `docs/console.png` is one of them.
 
 use crate::browser::Browser;
-use crate::{ONE_AT_A_TIME, agent, binaries, with_job};
+use crate::launcher::{ADMIN, Launcher, READER};
+use crate::{agent, with_job};
 use anyhow::{Result, ensure};
+use serde_json::json;
 use std::fs;
-use std::io::Write;
-use std::process::{Command, Stdio};
 use tarn_bench::patience::wait_for;
-use tarn_bench::rig::Group;
 use tarn_bench::risk::Mood;
 use tarn_bench::run::Run;
+
+/// As WebDriver writes that key.
+const ESCAPE: char = '\u{e00c}';
 
 fn visit(run: &Run, preparation: &str) -> Result<Browser> {
     let browser = Browser::start()?;
@@ -18,7 +20,7 @@ fn visit(run: &Run, preparation: &str) -> Result<Browser> {
     Ok(browser)
 }
 
-fn ensure_sound(browser: &Browser) -> Result<()> {
+pub fn ensure_sound(browser: &Browser) -> Result<()> {
     let complaints = browser.complaints()?;
     ensure!(complaints.is_empty(), "Chromium complained: {complaints:?}");
     let overflow = browser.evaluate("document.documentElement.scrollWidth - document.documentElement.clientWidth")?;
@@ -48,6 +50,9 @@ fn it_shows_a_running_job_and_the_recovery_that_its_button_causes() {
         browser.await_text("#kill", "Kill a worker")?;
         browser.await_text("#recoveries", "worker-2")?;
         browser.await_text(".timeline", "protected again")?;
+        browser.await_text(".news", "ran again")?;
+        let bottom = browser.evaluate("document.querySelector('.news').getBoundingClientRect().bottom + scrollY")?;
+        ensure!(bottom.as_f64() < Some(800.0), "the takeover is told of {bottom} pixels down");
         run.engine.await_well()?;
         run.hold(run.options.engine.checkpoint_interval * 2)?;
         ensure!(browser.count("#chart .mark.takeover")? > 0, "the chart does not mark the takeover");
@@ -118,57 +123,62 @@ fn no_worker_can_be_killed_without_the_flag() {
 
 #[test]
 fn a_reader_sees_a_locked_job_and_is_asked_for_the_admin_token_to_kill_a_worker() -> Result<()> {
-    let (reader, admin) = ("the-token-that-only-reads", "the-token-that-does-anything");
-    let (_turn, dir) = (ONE_AT_A_TIME.lock(), tempfile::tempdir()?);
-    let mut command = Command::new(binaries().join("tarn"));
-    command.args(["run", "--workers=3", "--http=127.0.0.1:0", "--kill-button", "--dir"]).arg(dir.path());
-    command.arg("--").arg(binaries().join("totals")).envs([("TARN_READ_TOKEN", reader), ("TARN_ADMIN_TOKEN", admin)]);
-    let _launcher = Group::spawn(command.stdout(Stdio::null()))?;
-    let url = wait_for("its address", || Ok(fs::read_to_string(dir.path().join("url")).ok()))?;
-
+    let tokens = [("TARN_READ_TOKEN", READER), ("TARN_ADMIN_TOKEN", ADMIN)];
+    let job = Launcher::start("--workers=3 --silence=2s --kill-button", &["totals"], &tokens)?;
     let browser = Browser::start()?;
     // This is remembered, as if it had been typed into the browser's own dialog.
-    browser.open(&url.trim().replace("//", &format!("//anyone:{reader}@")))?;
+    browser.open(&job.url.replace("//", &format!("//anyone:{READER}@")))?;
     browser.await_text("#condition", "protected against")?;
     browser.open("about:blank")?;
-    browser.open(url.trim())?;
+    browser.open(&job.url)?;
     browser.await_text("#condition", "protected against")?;
-    browser.click("#kill")?;
-    browser.await_text("#token", "use the admin token")?;
+    let await_keys = |words| {
+        wait_for(&format!("the hottest key to be {words}"), || {
+            job.send("sales", vec![json!({"shop": "quay", "cents": 1}); 20])?;
+            Ok(browser.text("#keys td")?.contains(words).then_some(()))
+        })
+    };
+    let press_kill = || browser.click("#kill").and_then(|()| browser.await_text("#token", "use the admin token"));
+
+    press_kill()?;
+    browser.type_in("#token input", &format!("{ADMIN}{ESCAPE}"))?;
+    browser.await_text("#notices", "Cannot kill worker-")?;
+    browser.click("#dismiss")?;
+    ensure!(!browser.text("#notices")?.contains("Cannot kill"), "the error cannot be dismissed");
+
+    press_kill()?;
+    browser.type_in("#token input", "пароль\n")?;
+    browser.await_text("#token", "needs a valid token")?;
+    browser.click("#cancel")?;
+    browser.await_text("#notices", "needs a valid token")?;
+    await_keys("not shown")?;
+
+    press_kill()?;
     browser.photograph("token")?;
     browser.type_in("#token input", "a-guess\n")?;
     browser.await_text("#token", "needs a valid token")?;
-    browser.type_in("#token input", &format!("{admin}\n"))?;
+    browser.type_in("#token input", &format!("{ADMIN}\n"))?;
     browser.await_text("#recoveries", "died")?;
+    ensure!(!browser.text("#notices")?.contains("Cannot kill"), "an old error stays");
+    await_keys("quay")?;
     ensure_sound(&browser)
 }
 
 #[test]
 fn it_draws_branches_names_an_empty_partition_and_shows_state_and_waivers() -> Result<()> {
-    let (_turn, dir) = (ONE_AT_A_TIME.lock(), tempfile::tempdir()?);
-    let mut command = Command::new(binaries().join("tarn"));
-    command
-        .args(["run", "--workers=3", "--parallelism=2", "--silence=2s", "--http=127.0.0.1:0", "--dir"])
-        .arg(dir.path());
-    let marker = dir.path().join("broken");
-    command.arg("--").arg(binaries().join("examples/visits")).arg("--fail-while").arg(&marker);
-    let _launcher = Group::spawn(command.stdout(Stdio::null()))?;
-    let url = wait_for("its address", || Ok(fs::read_to_string(dir.path().join("url")).ok()))?;
-    let tarn = |words: &[&str], input: String| {
-        let mut command = Command::new(binaries().join("tarn"));
-        let mut child = command.args(words).env("TARN_URL", url.trim()).stdin(Stdio::piped()).spawn()?;
-        child.stdin.take().expect("it is piped").write_all(input.as_bytes())?;
-        ensure!(child.wait()?.success(), "tarn {words:?} failed");
-        Ok(())
-    };
-    let visit = |keys: std::ops::Range<u64>, user: u64, second: u64| {
-        let value = serde_json::json!({ "user": user, "page": "home", "second": 1_800_000_000 + second });
-        tarn(&["send", "visits"], keys.map(|key| format!("{{\"key\": {key}, \"value\": {value}}}\n")).collect())
+    let dir = tempfile::tempdir()?;
+    let marker = dir.path().join("broken").display().to_string();
+    let job = Launcher::start(
+        "--workers=3 --parallelism=2 --silence=2s",
+        &["examples/visits", "--fail-while", &marker],
+        &[],
+    )?;
+    let visit = |count: usize, user: u64, second: u64| {
+        job.send("visits", vec![json!({ "user": user, "page": "home", "second": 1_800_000_000 + second }); count])
     };
 
-    let browser = Browser::start()?;
-    browser.open(url.trim())?;
-    visit(0..1, u64::MAX, 0)?;
+    let browser = job.visit()?;
+    visit(1, u64::MAX, 0)?;
     browser.await_text("#notices", "Watermarks::idle_after")?;
     browser.await_text("#partitions", "quiet")?;
     let top = |id: &str| browser.evaluate(&format!("document.getElementById('{id}').getBoundingClientRect().top"));
@@ -179,19 +189,17 @@ fn it_draws_branches_names_an_empty_partition_and_shows_state_and_waivers() -> R
     ensure!(browser.count(".stream")? == 5 && browser.count("#edges .branch")? == 2);
     browser.photograph("stalled")?;
 
-    visit(0..32, 1, 600)?;
+    visit(32, 1, 600)?;
     browser.await_text("#stages", "2027-01-15 08:10:00")?;
-    visit(0..3, 1, 0)?;
+    visit(3, 1, 0)?;
     browser.await_text("#vertex-1", "late records")?;
     browser.type_in("#query input", "nobody\n")?;
     browser.await_text("#answer", "is keyed by u64")?;
     browser.evaluate("document.querySelector('#query input').value = ''")?;
     browser.type_in("#query input", &format!("{}\n", u64::MAX))?;
     browser.await_text("#answer", "from the standby")?;
-    let asked = Command::new(binaries().join("tarn"))
-        .args(["state", "profile", &u64::MAX.to_string(), "--url", url.trim()])
-        .output()?;
-    let draw = serde_json::from_slice::<serde_json::Value>(&asked.stdout)?["state"]["value"]["draw"].to_string();
+    let asked: serde_json::Value = job.tarn(&["state", "profile", &u64::MAX.to_string()], "")?.parse()?;
+    let draw = asked["state"]["value"]["draw"].to_string();
     ensure!(browser.text("#answer")?.contains(&draw), "{draw} has been rounded");
     browser.photograph("branches")?;
     browser.resize(420, 900)?;
@@ -201,11 +209,15 @@ fn it_draws_branches_names_an_empty_partition_and_shows_state_and_waivers() -> R
     browser.resize(1360, 900)?;
 
     fs::write(&marker, "")?;
-    visit(0..1, 1, 600)?;
+    visit(1, 1, 600)?;
     browser.await_text("#notices", "The job has stopped")?;
+    ensure!(browser.text(".command")? == format!("tarn recover --url {}", job.url), "the command cannot be pasted");
+    ensure!(browser.text(".vertex.broken .failed")? == "profile", "the stage that failed is not marked");
+    browser.click(".vertex.broken")?;
+    browser.await_text("#tasks", "stopped")?;
     browser.photograph("failed")?;
     fs::remove_file(&marker)?;
-    tarn(&["recover", "--yes"], String::new())?;
+    job.tarn(&["recover", "--yes"], "")?;
     browser.await_text(".waivers", "Not exactly once")?;
     browser.await_text("#condition", "protected against")?;
     browser.click(".waivers button")?;

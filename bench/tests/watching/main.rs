@@ -4,7 +4,9 @@
 
 mod browser;
 mod console;
+mod launcher;
 mod probes;
+mod troubles;
 
 use anyhow::{Result, ensure};
 use clap::Parser;

@@ -50,6 +50,17 @@ impl Interpreter for CPython {
         python(|py| parse(py).map_err(|error| error.to_string()))
     }
 
+    fn names(&self) -> &'static [(&'static str, &'static str)] {
+        &[
+            ("call Job::dead_letters", "give tarn.Job(..., dead_letters=STREAM)"),
+            ("Watermarks::idle_after", "source(..., idle_after=TIME)"),
+            ("Watermarks::ahead_at_most", "source(..., ahead_at_most=TIME)"),
+            ("Job::version", "tarn.Job(..., version=N)"),
+            ("Job::migrate", "job.migrate"),
+            ("Job::discard", "job.discard"),
+        ]
+    }
+
     fn spell_key(&self, key: &[u8]) -> Option<String> {
         keys::spell(key)
     }

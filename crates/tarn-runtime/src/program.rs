@@ -61,6 +61,9 @@ pub trait Program: Send + Sync {
     /// What makes tokens for Kafka, if the job's code does.
     fn kafka_token_provider(&self) -> Option<TokenProvider>;
 
+    /// Puts the names that the job's language has in place of any of Rust's API that a message mentions.
+    fn reword(&self, message: &mut String);
+
     /// What the status says of a vertex beyond its plan.
     fn outline(&self, vertex: VertexId) -> Outline;
 

@@ -390,6 +390,12 @@ impl Program for Graph {
         self.locate_key(stage, key)
     }
 
+    fn reword(&self, message: &mut String) {
+        for (in_rust, own) in self.interpreter.iter().flat_map(|it| it.names()) {
+            *message = message.replace(in_rust, own);
+        }
+    }
+
     fn spell_key(&self, vertex: VertexId, key: &[u8]) -> Option<String> {
         let spell = self.vertices[vertex.0].spell_key?;
         crate::fault::catch(|| Ok(self.interpreter.as_ref().map_or_else(|| spell(key), |it| it.spell_key(key)))).ok()?

@@ -30,6 +30,9 @@ pub trait Interpreter: Send + Sync + 'static {
     /// What a message has for this key: the key itself, what this has put in `buffer`, or `None` for null.
     fn message_key<'a>(&self, key: &'a [u8], encoding: KeyEncoding, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]>;
 
+    /// For the status: each name of Rust's API that the engine's messages mention, with what this language has for it.
+    fn names(&self) -> &'static [(&'static str, &'static str)];
+
     /// For savepoints: what the job's code says of the types of its keys and values.
     fn type_hints(&self) -> serde_json::Value;
 

@@ -41,7 +41,7 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
         Status { promotable: true, .. } => "not protected until its standbys have all their files",
         _ => "not protected",
     };
-    match &status.troubles()[..] {
+    match &status.troubles[..] {
         [] => writeln!(out, "{}, {protection}", status.state)?,
         troubles => writeln!(out, "{}, {protection}, but with {}", status.state, troubles.join(" and "))?,
     }

@@ -128,14 +128,23 @@ impl Ticket {
         };
         let outcome = tokio::select! {
             biased;
-            () = evicted.notified() => Err("others need its room: its address has the most connections, or it takes no answer".into()),
-            outcome = handling => outcome.map_err(|error| format!("{error:#}")),
-            () = overdue => Err(format!("it did not identify itself within {STRANGER_TIMEOUT:?}")),
+            () = evicted.notified() => Err(anyhow::anyhow!("others need its room: its address has the most connections, or it takes no answer")),
+            outcome = handling => outcome,
+            () = overdue => Err(anyhow::anyhow!("it did not identify itself within {STRANGER_TIMEOUT:?}")),
         };
-        if let Err(why) = outcome {
-            port.lock().warn(format_args!("dropped a connection from {from}: {why}"));
+        match outcome {
+            Err(why) if is_hang_up(&why) => tracing::debug!("{from} has hung up: {why:#}"),
+            Err(why) => port.lock().warn(format_args!("dropped a connection from {from}: {why:#}")),
+            Ok(()) => {}
         }
     }
+}
+
+/// Callers of a sound job hang up all the time, as when a task moves while it is being copied.
+fn is_hang_up(error: &anyhow::Error) -> bool {
+    use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    let mut kinds = error.chain().filter_map(|cause| cause.downcast_ref().map(std::io::Error::kind));
+    kinds.any(|kind| matches!(kind, BrokenPipe | ConnectionReset | UnexpectedEof))
 }
 
 impl Drop for Place {

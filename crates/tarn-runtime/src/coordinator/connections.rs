@@ -51,6 +51,8 @@ pub(crate) struct Line {
 pub(crate) struct Measures {
     pub counters: Arc<BTreeMap<String, u64>>,
     pub readings: Arc<Readings>,
+    /// When those came.
+    pub read_at: Option<tarn_protocol::Time>,
     pub stages: Arc<crate::status::StageReport>,
 }
 

@@ -272,6 +272,12 @@ impl Page {
         for (stage, total) in totals() {
             total.counters.iter().for_each(|(name, count)| self.sample(&[("stage", stage), ("name", name)], count));
         }
+        let worst = status.endpoints.iter().map(|it| it.missed_share()).fold(0.0, f64::max);
+        self.gauge(
+            "unanswered_requests_ratio",
+            "The worst endpoint's share of fallbacks and refusals in the last minute.",
+            worst,
+        );
         self.begin("stage_busy_ratio", "gauge", "The largest share of any worker's time that the stage takes.");
         status.stages.iter().for_each(|it| self.sample(&[("stage", &it.stage)], ratio(it.busy_percent)));
         self.begin("hottest_key_ratio", "gauge", "The share of the vertex's records that have its commonest key.");

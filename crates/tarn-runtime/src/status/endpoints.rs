@@ -9,7 +9,7 @@ use crate::gateway::{Gateway, Served};
 use serde::{Deserialize, Serialize};
 
 /// A takeover costs a busy endpoint far less than this share of a minute's answers.
-const MISSED_PERCENT_MIN: u64 = 2;
+const MISSED_SHARE_MIN: f64 = 0.02;
 
 /// One endpoint, over the last minute.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,8 +29,12 @@ pub struct EndpointStatus {
 
 impl EndpointStatus {
     /// Whether so many of its callers go without the job's answer that the status warns of it.
-    pub fn is_missing_answers(&self) -> bool {
-        self.missed() > 0 && self.missed() >= self.callers() / 100 * MISSED_PERCENT_MIN
+    pub(super) fn is_missing_answers(&self) -> bool {
+        self.missed_share() >= MISSED_SHARE_MIN
+    }
+
+    pub(crate) fn missed_share(&self) -> f64 {
+        self.missed() as f64 / self.callers().max(self.missed()).max(1) as f64
     }
 
     fn missed(&self) -> u64 {
@@ -65,6 +69,7 @@ impl Status {
             self.endpoints.push(EndpointStatus { name: served.name, deadline_ms, requests, fallbacks, overloaded });
         }
         self.warnings.extend(self.endpoints.iter().filter_map(EndpointStatus::warning));
+        self.find_troubles();
     }
 
     /// Adds what a gateway has yet to tell the job, for want of a next request.
@@ -76,5 +81,6 @@ impl Status {
             endpoint.overloaded = endpoint.overloaded.saturating_add(overloaded);
             self.warnings.extend(endpoint.warning());
         }
+        self.find_troubles();
     }
 }

@@ -61,6 +61,8 @@ pub struct LoggedError {
 /// A committed message, as text and cut short.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Excerpt {
+    /// When the leader heard of it, which is up to half a `silence` after it was committed.
+    pub at_unix_ms: u64,
     /// The stream that it is in.
     pub stream: String,
     /// Its key.

@@ -48,6 +48,8 @@ pub struct Status {
     /// What its processes have been retrying for a while, such as a store that is away; certificates to renew;
     /// quiet partitions that hold back a watermark; and dead letters, late records and fallbacks.
     pub warnings: Vec<String>,
+    /// Two words for each way in which records have lately gone without their results. The warnings say more.
+    pub troubles: Vec<String>,
     /// When the first certificate of the leader or a worker expires, if they have any.
     pub certificate_expiry_unix_seconds: Option<u64>,
     /// Whether every task has all its standbys, ready to take over, and the control store could record that.
@@ -68,7 +70,11 @@ pub struct Status {
     pub epoch: u32,
     /// How many checkpoints have completed.
     pub checkpoints: u64,
-    /// The last of them, if it began under this leader.
+    /// The name of the last, by which `tarn recover` knows it.
+    pub checkpoint: String,
+    /// What this leader has seen of `tarn savepoint`, if anything.
+    pub savepoint: Option<SavepointStatus>,
+    /// The last checkpoint, if it began under this leader.
     pub last_checkpoint: Option<Checkpoint>,
     /// The job's graph, each vertex after its upstreams.
     pub vertices: Vec<VertexStatus>,
@@ -118,14 +124,13 @@ pub struct Status {
 }
 
 impl Status {
-    /// A word or two for each way in which records have lately gone without their results. The warnings say more.
-    pub fn troubles(&self) -> Vec<&'static str> {
+    fn find_troubles(&mut self) {
         let all = [
             ("dead letters", self.stages.iter().any(|stage| stage.last_minute.dead_letters > 0)),
             ("late records", self.stages.iter().any(StageStatus::is_often_too_late)),
             ("unanswered requests", self.endpoints.iter().any(EndpointStatus::is_missing_answers)),
         ];
-        all.into_iter().filter_map(|(words, has)| has.then_some(words)).collect()
+        self.troubles = all.into_iter().filter(|(_, has)| *has).map(|(words, _)| words.to_owned()).collect();
     }
 }
 
@@ -172,6 +177,9 @@ pub struct WorkerStatus {
     /// Whether its tasks are being moved away, at its own request or an operator's.
     #[serde(default)]
     pub leaving: bool,
+    /// How old its figures are, if newer ones are overdue, and otherwise 0.
+    #[serde(default)]
+    pub silent_ms: u64,
     /// Its primaries and standbys.
     pub tasks: Vec<TaskStatus>,
     /// Totals and gauges, by name.
@@ -213,6 +221,15 @@ pub enum TaskRole {
     Standby,
     /// Is copying its state, to become a standby.
     Joining,
+}
+
+/// The leader's part in savepoints. The command does the export, so only it knows how that ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavepointStatus {
+    /// How long ago the command last said that it was reading a checkpoint.
+    pub read_ms_ago: u64,
+    /// Whether checkpoints are still being kept for it.
+    pub pinned: bool,
 }
 
 /// One coordinator.

@@ -160,7 +160,7 @@ fn sum<'a>(mut stages: impl Iterator<Item = &'a StageStatus>, count: fn(&Counts)
 
 impl StageStatus {
     /// Whether so many of its records have lately come too late that the status warns of it.
-    pub fn is_often_too_late(&self) -> bool {
+    pub(super) fn is_often_too_late(&self) -> bool {
         let Counts { records, late_records, .. } = self.last_minute;
         late_records > 0 && late_records >= records / 100 * LATE_PERCENT_MIN
     }

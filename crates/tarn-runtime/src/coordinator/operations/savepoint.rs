@@ -9,7 +9,7 @@ use crate::job::plan_of;
 use crate::net::InputHold;
 use crate::program::Plan;
 use crate::savepoint::{Input, Origin, Pinned};
-use crate::status::Answer;
+use crate::status::{Answer, SavepointStatus};
 use crate::worker::{Starting, TaskMeta};
 use anyhow::{Result, anyhow};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -35,6 +35,11 @@ pub(crate) struct Savepoints {
 impl Savepoints {
     pub fn are_being_read(&self) -> bool {
         self.pinned_at.lock().is_some_and(|at| at.elapsed() < PIN_TIME)
+    }
+
+    pub fn status(&self) -> Option<SavepointStatus> {
+        let age = self.pinned_at.lock().map(|at| at.elapsed())?;
+        Some(SavepointStatus { read_ms_ago: age.as_millis() as u64, pinned: age < PIN_TIME })
     }
 }
 

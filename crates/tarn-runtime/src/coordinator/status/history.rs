@@ -3,7 +3,7 @@
 use crate::clock::Clock;
 use crate::logs;
 use crate::net::Readings;
-use crate::status::{Checkpoint, CommitDelay, Delays, History, LoggedError};
+use crate::status::{Checkpoint, CommitDelay, Delays, Excerpt, History, LoggedError};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tarn_protocol::{Coordinator, Tick, Time};
@@ -39,7 +39,9 @@ impl RecentHistory {
             }
         }
         readings.errors.drain(..).for_each(|message| self.note_error(clock, worker, message));
-        readings.output.drain(..).for_each(|excerpt| push(&mut self.history.output, excerpt, EXCERPTS_KEPT));
+        for excerpt in readings.output.drain(..) {
+            push(&mut self.history.output, Excerpt { at_unix_ms: clock.unix_us() / 1000, ..excerpt }, EXCERPTS_KEPT);
+        }
     }
 
     /// Called at every tick.

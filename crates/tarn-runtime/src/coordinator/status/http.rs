@@ -92,7 +92,9 @@ async fn status(
 }
 
 async fn history(State(process): State<Arc<Process>>) -> Result<Json<History>, Spare> {
-    Ok(Json(ask(&process, Note::History).await?))
+    let mut history = ask(&process, Note::History).await?;
+    history.errors.iter_mut().for_each(|error| process.job.program.reword(&mut error.message));
+    Ok(Json(history))
 }
 
 /// A POST, so that it needs the admin token, and so that keys stay out of URLs and the logs of proxies.

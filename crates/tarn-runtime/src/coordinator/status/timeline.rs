@@ -108,8 +108,11 @@ impl Timeline {
             if !std::mem::replace(&mut entry.is_flowing, true) {
                 entry.note(now, "frontier moving");
             }
+            entry.is_protected = is_protected;
+            if tolerate == 0 {
+                continue;
+            }
             if is_protected {
-                entry.is_protected = true;
                 entry.note(now, "protected again");
                 tracing::info!("protected again, {:.0?} after epoch {} began", now - entry.began_at, entry.epoch);
             } else if is_promotable && !entry.has("promotable") {

@@ -11,11 +11,14 @@ use crate::status::{
 };
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use tarn_connectors::certificates;
 use tarn_protocol::coordinator::Overload;
 use tarn_protocol::{Epoch, JobPhase, Member, Record, TaskId, Tick, VertexId, WorkerId};
 
 const WARNINGS_MAX: usize = 16;
+/// A worker's readings are overdue when they are this much older than a silence.
+const READINGS_SLACK: Duration = Duration::from_secs(2);
 
 pub(crate) struct View {
     /// The parts of the status that do not grow with the job.
@@ -50,6 +53,8 @@ impl CoordinatorLoop {
             handovers: assignment.handovers,
             epoch: assignment.epoch.0,
             checkpoints: progress.checkpoints,
+            checkpoint: progress.checkpoint.to_string(),
+            savepoint: self.process.savepoints.status(),
             last_checkpoint: self.recent.last_complete_checkpoint(),
             commit_delays: self.recent.all_delays.clone(),
             latencies: self.recent.all_latencies.clone(),
@@ -158,6 +163,7 @@ impl View {
             ..std::mem::take(&mut self.outline)
         };
         self.add_counts(process, &mut status);
+        status.error.iter_mut().chain(&mut status.warnings).for_each(|words| process.job.program.reword(words));
         Status { bottleneck: Bottleneck::of(&status).filter(|_| is_running), ..status }
     }
 
@@ -214,11 +220,18 @@ impl View {
     fn workers(&self, process: &Process) -> Vec<WorkerStatus> {
         let Record { assignment, progress, .. } = &self.record;
         let describe = |member: &Member| {
-            let Measures { counters, readings, .. } = self.measures.get(&member.id).cloned().unwrap_or_default();
+            let Measures { counters, readings, read_at, .. } =
+                self.measures.get(&member.id).cloned().unwrap_or_default();
             let (counters, busy_percent) = (BTreeMap::clone(&counters), readings.busy_percent);
             let leaving = assignment.leaving.contains(&member.id);
+            let age = read_at.map_or(Duration::ZERO, |at| process.clock.now() - at);
+            let silent_ms =
+                if age > process.job.settings.silence + READINGS_SLACK { age.as_millis() as u64 } else { 0 };
             let Member { name, host, zone, pid, .. } = member.clone();
-            (member.id, WorkerStatus { name, host, zone, pid, busy_percent, leaving, tasks: Vec::new(), counters })
+            (
+                member.id,
+                WorkerStatus { name, host, zone, pid, busy_percent, leaving, silent_ms, tasks: Vec::new(), counters },
+            )
         };
         let mut workers: BTreeMap<WorkerId, WorkerStatus> = assignment.members.iter().map(describe).collect();
         for (task, placement) in assignment.placements() {

@@ -77,6 +77,8 @@ struct TaskGauge {
     /// Its count of records at the last readings, and how long it has waited since.
     records: u64,
     waited: BTreeMap<Backpressure, Duration>,
+    /// How long it has been measured.
+    age: Duration,
     /// The averages. Times are shares, from 0 to 1.
     records_per_second: f64,
     busy: f64,
@@ -129,7 +131,7 @@ impl Gauges {
         busy: f64,
     ) -> Readings {
         let period = std::mem::replace(&mut self.read_at, Instant::now()).elapsed();
-        smooth(&mut self.busy, busy, period);
+        smooth(&mut self.busy, busy, period.div_duration_f64(SMOOTHING));
         self.tasks.retain(|role, _| replicas.contains_key(role));
         let running = replicas.iter().filter_map(|(role, replica)| Some((role, replica.startup.running()?)));
         let tasks = running.map(|(role, running)| {
@@ -169,12 +171,15 @@ impl Gauges {
 
 impl TaskGauge {
     fn read(&mut self, period: Duration, records: u64, stepping: Duration) -> Load {
+        // A new primary has no past. An average that began at zero would show too little for seconds after each takeover.
+        self.age += period;
+        let weight = period.div_duration_f64(self.age.min(SMOOTHING));
         let new_records = records - std::mem::replace(&mut self.records, records);
-        smooth(&mut self.records_per_second, new_records as f64 / period.as_secs_f64(), period);
-        smooth(&mut self.busy, stepping.div_duration_f64(period), period);
+        smooth(&mut self.records_per_second, new_records as f64 / period.as_secs_f64(), weight);
+        smooth(&mut self.busy, stepping.div_duration_f64(period), weight);
         self.waited.keys().for_each(|cause| _ = self.waiting.entry(*cause).or_default());
         for (cause, share) in &mut self.waiting {
-            smooth(share, self.waited.remove(cause).unwrap_or_default().div_duration_f64(period), period);
+            smooth(share, self.waited.remove(cause).unwrap_or_default().div_duration_f64(period), weight);
         }
         let pushed_back_percent = percent(self.waiting.values().sum());
         let longest = self.waiting.iter().max_by(|a, b| a.1.total_cmp(b.1)).filter(|_| pushed_back_percent > 0);
@@ -187,10 +192,24 @@ impl TaskGauge {
     }
 }
 
-fn smooth(average: &mut f64, latest: f64, period: Duration) {
-    *average += (latest - *average) * period.div_duration_f64(SMOOTHING).min(1.0);
+fn smooth(average: &mut f64, latest: f64, weight: f64) {
+    *average += (latest - *average) * weight.min(1.0);
 }
 
 fn percent(share: f64) -> u8 {
     (100.0 * share.min(1.0)).round() as u8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_primary_shows_its_whole_rate_from_the_first() {
+        let mut gauge = TaskGauge::default();
+        for reading in 1..20 {
+            let load = gauge.read(Duration::from_millis(125), 250 * reading, Duration::from_millis(25));
+            assert_eq!((load.records_per_second, load.busy_percent), (2000, 20));
+        }
+    }
 }

@@ -8,7 +8,7 @@ use tarn_connectors::Written;
 
 /// How many all of a job's workers pick together, for each of their readings.
 const PICKED_BY_JOB: usize = 16;
-const SHOWN_BYTES_MAX: usize = 256;
+const SHOWN_BYTES_MAX: usize = 2048;
 
 /// This worker's share, from the latest of `frames`, oldest first.
 pub(crate) fn of(frames: &VecDeque<Bytes>, plan: &Plan, workers: usize) -> Vec<Excerpt> {
@@ -18,6 +18,7 @@ pub(crate) fn of(frames: &VecDeque<Bytes>, plan: &Plan, workers: usize) -> Vec<E
     for mut frame in frames.iter().rev().map(|frame| &frame[..]) {
         let messages = std::iter::from_fn(|| Written::take(&mut frame)).take(share - picked.len());
         let excerpts = messages.map(|Written { stream, message }| Excerpt {
+            at_unix_ms: 0,
             stream: plan.destination(stream).unwrap_or_default().to_owned(),
             key: message.key.map(text_of),
             value: text_of(message.value),
@@ -53,6 +54,6 @@ mod tests {
         assert_eq!(text_of(br#"{"shop":"quay"}"#), r#"{"shop":"quay"}"#);
         assert_eq!(text_of([7u64, 500].map(u64::to_le_bytes).as_flattened()), "7 500");
         assert_eq!(text_of(&[0, 1, 255]), "0001ff");
-        assert_eq!(text_of("€".repeat(100).as_bytes()), "€".repeat(85) + "…");
+        assert_eq!(text_of("€".repeat(1000).as_bytes()), "€".repeat(682) + "…");
     }
 }

@@ -1,0 +1,17 @@
+// Puts markup in every name and message that a job or its operator chooses, and adds what a small job does not have.
+
+const realFetch = fetch;
+const MARKUP = "<img id=injected src=x>";
+
+function embellish(status) {
+  status.workers.forEach((worker, number) => (worker.zone = `zone-${number}`));
+  const recoveries = [{ kind: "takeover", cause: "worker-1 died", tasks: 1, at_unix_ms: Date.now(), timeline: [] }];
+  const [bottleneck, savepoint] = [{ vertex: 2, words: "worker-1 is busy." }, { read_ms_ago: 0, pinned: true }];
+  return { ...status, recoveries, bottleneck, savepoint, protected: false, promotable: true };
+}
+
+fetch = async (url, options) => {
+  const real = await (await realFetch(url, options)).json();
+  const text = JSON.stringify(url.pathname === "/status" ? embellish(real) : real);
+  return new Response(text.replace(/\b(served|visit|count|poison|first|worker-\d|zone-\d|coordinator-\d)\b/g, `$&${MARKUP}`));
+};
