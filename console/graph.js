@@ -148,9 +148,9 @@ function tasks(status, vertex, areAllWanted) {
     "Waits for": ({ load }) => load?.pushed_back_by ?? "–",
   };
   const toggle = html("button.plain", { "data-tasks": vertex, "aria-expanded": areAllWanted }, areAllWanted ? "Show fewer" : "Show all");
-  return [
-    skew && aside(`Task ${skew.index} takes ${skew.times} times its share of the records.`),
-    table(columns, areAllWanted ? all : all.slice(0, TASKS_SHOWN)),
-    areMany && aside([areAllWanted ? "The busiest come first. " : `The busiest ${TASKS_SHOWN} of ${whole(all.length)}. `, toggle]),
+  const notes = [
+    skew && `Task ${skew.index} takes ${skew.times} times its share of the records. `,
+    areMany && [areAllWanted ? "The busiest come first. " : `These are the busiest ${TASKS_SHOWN} of ${whole(all.length)}. `, toggle],
   ];
+  return [aside(notes), html("div.scroll", table(columns, areAllWanted ? all : all.slice(0, TASKS_SHOWN)))];
 }

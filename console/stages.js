@@ -36,9 +36,10 @@ function counts(status) {
     ...(status.vertices.some((vertex) => vertex.awaits_watermark) && { "#Late records": figure("late_records") }),
     ...(status.stages.some((it) => counters(it).length > 0) && { Counters: (it) => html("span.counters", counters(it)) }),
   };
-  // The list scrolls, so stages in trouble come first.
+  // The list scrolls, so stages in trouble come first, and then the busy ones.
   const trouble = ({ stage, last_minute }) => 4 * (stage === failed) + 2 * (last_minute.dead_letters > 0) + (last_minute.late_records > 0);
-  return table(columns, status.stages.toSorted((a, b) => trouble(b) - trouble(a)));
+  const tenths = ({ busy_percent }) => Math.floor(busy_percent / 10);
+  return table(columns, status.stages.toSorted((a, b) => trouble(b) - trouble(a) || tenths(b) - tenths(a)));
 }
 
 export const keyName = ({ key }) => (key === null ? html("small", "not shown") : html("code.key", { title: key }, key || '""'));

@@ -39,12 +39,12 @@ function input({ vertices, workers }) {
   const isUnheard = ({ vertex, role, load }) => vertices[vertex].source && role === "primary" && !load;
   if (workers.some((worker) => worker.tasks.some(isUnheard))) return figure("Input", "–", "not every source is live");
   const rate = sum(vertices.filter((vertex) => vertex.source), (vertex) => vertex.load.records_per_second);
-  return figure("Input", `${short(rate)}/s`, `records, into ${counted(sum(vertices, (it) => it.parallelism), "task")}`);
+  return figure("Input", `${short(rate)}/s`, `records; ${counted(sum(vertices, (it) => it.parallelism), "task")}`);
 }
 
 function deadLetters({ dead_letters, stages }) {
   const recent = sum(stages, (it) => it.last_minute.dead_letters);
-  const note = `${recent > 0 ? short(recent) : "none"} in the last minute`;
+  const note = `last minute: ${short(recent)}`;
   return figure("Dead letters", dead_letters === null ? "–" : short(dead_letters), note, recent > 0 && "warn");
 }
 
@@ -74,7 +74,7 @@ function checkpoint({ last_checkpoint: last, checkpoints }, { now_unix_ms }) {
 }
 
 function recoveries({ takeovers, rollbacks, handovers }) {
-  return figure("Takeovers", whole(takeovers), `${counted(rollbacks, "rollback")}, ${counted(handovers, "handover")}`);
+  return figure("Takeovers", whole(takeovers), [counted(rollbacks, "rollback"), handovers > 0 && `, ${counted(handovers, "handover")}`]);
 }
 
 export function showNotices({ status, history, chosen, stale, trouble, killTrouble }) {

@@ -29,7 +29,7 @@ function enlarge(status) {
 
 function mischief(history) {
   const error = { at_unix_ms: history.now_unix_ms, process: "worker-412", message: MARKUP, count: 600 };
-  return { ...history, errors: [error], output: [...history.output, { stream: "verdicts", key: MARKUP, value: MARKUP }] };
+  return { ...history, errors: [error], output: [...history.output, { at_unix_ms: history.now_unix_ms, stream: "verdicts", key: MARKUP, value: MARKUP }] };
 }
 
 fetch = async (url, options) => {

@@ -43,10 +43,10 @@ impl Launcher {
     pub fn tarn(&self, words: &[&str], input: &str) -> Result<String> {
         let mut command = Command::new(binaries().join("tarn"));
         command.args(words).envs([("TARN_URL", &self.url[..]), ("TARN_TOKEN", ADMIN)]);
-        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
         child.stdin.take().expect("it is piped").write_all(input.as_bytes())?;
         let output = child.wait_with_output()?;
-        ensure!(output.status.success(), "tarn {words:?} failed");
+        ensure!(output.status.success(), "tarn {words:?} failed: {}", String::from_utf8_lossy(&output.stderr));
         Ok(String::from_utf8(output.stdout)?)
     }
 

@@ -109,7 +109,7 @@ mod tests {
         for step in 100 * seconds.start..100 * seconds.end {
             let key_at = |index| match (step as usize * rate / 100 + index) % others.len() {
                 number if number % 5 < 2 => hot,
-                number => &others[number],
+                number => &others[number][..],
             };
             sample.take(step * 10_000, rate / 100, key_at);
         }
