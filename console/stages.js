@@ -3,7 +3,7 @@
 import { aside, byId, html, meter, show, table } from "./dom.js";
 import { duration, share, whole } from "./format.js";
 
-const KEYS_SHOWN = 7;
+const KEYS_SHOWN = 5;
 
 /** The stage that a failed job's error names first, if it names any. */
 export function failedStage({ error, stages }) {

@@ -212,7 +212,7 @@ fn it_draws_branches_names_an_empty_partition_and_shows_state_and_waivers() -> R
     visit(1, 1, 600)?;
     browser.await_text("#notices", "The job has stopped")?;
     ensure!(browser.text(".command")? == format!("tarn recover --url {}", job.url), "the command cannot be pasted");
-    ensure!(browser.text(".vertex.broken .failed")? == "profile", "the stage that failed is not marked");
+    ensure!(browser.text(".vertex.broken .failed")? == "check", "the stage that failed is not marked");
     browser.click(".vertex.broken")?;
     browser.await_text("#tasks", "stopped")?;
     browser.photograph("failed")?;

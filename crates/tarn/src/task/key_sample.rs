@@ -107,7 +107,7 @@ mod tests {
     fn feed(sample: &mut KeySample, seconds: std::ops::Range<u64>, rate: usize, hot: &[u8]) {
         let others = Vec::from_iter((0..100_000u32).map(u32::to_le_bytes));
         for step in 100 * seconds.start..100 * seconds.end {
-            let key_at = |index| match (step as usize * rate / 100 + index) % others.len() {
+            let key_at = |index: usize| match (step as usize * rate / 100 + index) % others.len() {
                 number if number % 5 < 2 => hot,
                 number => &others[number][..],
             };
