@@ -3,9 +3,12 @@
 //! A job that has stalled, as in a takeover, answers nothing and then everything at once, and its callers are best served
 //! by the fallback. An overloaded job answers all the time, but late, and each request that it is given makes all later
 //! ones later. So requests are refused only while late answers keep coming, and the job's queue is past the deadline.
+//! Once that queue has been worked off, a [`Throttle`] keeps it short for as long as the overload lasts.
 
 use super::messages::Digest;
+use super::throttle::Throttle;
 use std::collections::{HashMap, VecDeque};
+use std::mem::take;
 use std::time::{Duration, Instant};
 
 /// Late answers are noted for each of the last 32 slots of this length.
@@ -14,6 +17,9 @@ const SLOT: Duration = Duration::from_millis(100);
 const LATE_SLOTS_MIN: u32 = 12;
 /// And if one of the last this many had.
 const RECENT_SLOTS: u32 = 3;
+/// Those few are enough if each also took in this many times what it answered. A recovery answers more than it takes in,
+/// and a flood soon makes a queue that lasts many seconds.
+const FLOOD_RATIO: usize = 3;
 /// On a crowded machine, or behind a slow lookup, every answer may be late however few requests there are, and refusals
 /// would speed up none. So a queue of fewer than this many may be this much further behind.
 const SHORT_QUEUE: usize = 128;
@@ -29,12 +35,26 @@ pub struct Backlog {
     unanswered: HashMap<Digest, Instant>,
     /// A bit for each slot that had a late answer. The lowest is for the slot that began at `slot_start`.
     late_slots: u32,
+    /// The same for the late slots that were flooded.
+    flooded_slots: u32,
     slot_start: Instant,
+    admitted_in_slot: usize,
+    answered_in_slot: usize,
+    throttle: Option<Throttle>,
 }
 
 impl Backlog {
     pub fn new(now: Instant) -> Backlog {
-        Backlog { queue: VecDeque::new(), unanswered: HashMap::new(), late_slots: 0, slot_start: now }
+        Backlog {
+            queue: VecDeque::new(),
+            unanswered: HashMap::new(),
+            late_slots: 0,
+            flooded_slots: 0,
+            admitted_in_slot: 0,
+            answered_in_slot: 0,
+            throttle: None,
+            slot_start: now,
+        }
     }
 
     /// Notes a request, unless it should be refused.
@@ -42,15 +62,19 @@ impl Backlog {
         self.advance(now);
         self.forget(|came, count| now - came > AGE_MAX || count >= REQUESTS_MAX);
         let wait_max = if self.unanswered.len() < SHORT_QUEUE { deadline + SHORT_QUEUE_GRACE } else { deadline };
-        let is_behind = self.queue.front().is_some_and(|(came, _)| now - *came > wait_max);
         // If the late answers have stopped, what is left in the queue may only have been filtered out.
-        if is_behind
-            && self.late_slots.trailing_zeros() < RECENT_SLOTS
-            && self.late_slots.count_ones() >= LATE_SLOTS_MIN
-        {
+        let oldest = self.queue.front().filter(|_| self.late_slots.trailing_zeros() < RECENT_SLOTS);
+        let behind = oldest.map_or(Duration::ZERO, |(came, _)| now - *came);
+        let is_flooded = (self.flooded_slots >> 1).trailing_ones() >= RECENT_SLOTS;
+        if behind > wait_max && (is_flooded || self.late_slots.count_ones() >= LATE_SLOTS_MIN) {
+            self.throttle.get_or_insert_with(|| Throttle::new(now));
+        }
+        self.throttle.take_if(|throttle| throttle.has_ended(deadline, now));
+        if self.throttle.as_mut().is_some_and(|throttle| !throttle.admit(digest, behind > deadline, deadline, now)) {
             return false;
         }
         self.unanswered.entry(digest).or_insert_with(|| {
+            self.admitted_in_slot += 1;
             self.queue.push_back((now, digest));
             now
         });
@@ -59,8 +83,11 @@ impl Backlog {
 
     /// Notes an answer from the job's stages. Earlier requests that are still unanswered may have been filtered out.
     pub fn note_answer(&mut self, digest: Digest, deadline: Duration, now: Instant) {
-        let Some(answered_came) = self.unanswered.remove(&digest) else { return };
+        self.throttle.iter_mut().for_each(|throttle| throttle.note_answer(digest, deadline, now));
         self.advance(now);
+        // Other gateways' answers count too, since a request of this one that was overtaken has been forgotten.
+        self.answered_in_slot += 1;
+        let Some(answered_came) = self.unanswered.remove(&digest) else { return };
         self.late_slots |= u32::from(now - answered_came > deadline);
         self.forget(|came, _| came < answered_came);
     }
@@ -68,6 +95,7 @@ impl Backlog {
     /// Notes a reply that has not passed through the job's stages, and so says nothing of their queue.
     pub fn note_shortcut(&mut self, digest: Digest) {
         self.unanswered.remove(&digest);
+        self.throttle.iter_mut().for_each(|throttle| throttle.note_shortcut(digest));
     }
 
     /// Drops from the front what has had a reply, and what `is_past`, given when it came and the queue's length.
@@ -85,6 +113,11 @@ impl Backlog {
 
     fn advance(&mut self, now: Instant) {
         let slots = (now - self.slot_start).div_duration_f64(SLOT) as u32;
+        if slots == 0 {
+            return;
+        }
+        let was_flooded = take(&mut self.admitted_in_slot) > FLOOD_RATIO * take(&mut self.answered_in_slot);
+        self.flooded_slots = (self.flooded_slots | self.late_slots & u32::from(was_flooded)).unbounded_shl(slots);
         self.late_slots = self.late_slots.unbounded_shl(slots);
         self.slot_start += SLOT * slots;
     }
@@ -136,5 +169,43 @@ mod tests {
         let (refusals, longest_ms) = simulate(|ms| if ms < 15_000 { 1 } else { 4 }, |_| true);
         assert!(longest_ms <= 250, "{longest_ms}");
         assert!((14_000..16_000).contains(&refusals.len()) && refusals.last() < Some(&15_200), "{}", refusals.len());
+    }
+
+    /// Offers `load` times what four tasks can do, for 30 s. Each answer then takes 30 ms to be committed, and one
+    /// request in ten has none. Gives the timely and the late answers to the last 15 s, and the late ones before that.
+    fn flood(load: u64, capacity_per_second: u64) -> [u64; 3] {
+        let (start, mut random) = (Instant::now(), (0u64..).map(|it| xxhash_rust::xxh3::xxh3_64(&it.to_le_bytes())));
+        let (mut backlog, mut tasks) = (Backlog::new(start), [const { VecDeque::<Digest>::new() }; 4]);
+        let (mut commits, mut counts) = (VecDeque::<(u64, Digest)>::new(), [0; 3]);
+        for ms in 0..30_000 {
+            let (now, due) = (start + Duration::from_millis(ms), |rate| (ms + 1) * rate / 1000 - ms * rate / 1000);
+            for draw in random.by_ref().take(due(load * capacity_per_second) as usize) {
+                if backlog.admit(Digest(ms, draw), DEADLINE, now) {
+                    tasks[draw as usize % 4].push_back(Digest(ms, draw));
+                }
+            }
+            for task in &mut tasks {
+                let done = task.drain(..task.len().min(due(capacity_per_second / 4) as usize));
+                commits.extend(done.filter(|digest| digest.1 / 4 % 10 > 0).map(|digest| (ms + 30, digest)));
+            }
+            while let Some((_, digest)) = commits.pop_front_if(|(at, _)| *at <= ms) {
+                backlog.note_answer(digest, DEADLINE, now);
+                match (digest.0 >= 15_000, ms - digest.0 > 100) {
+                    (true, is_late) => counts[usize::from(is_late)] += 1,
+                    (false, is_late) => counts[2] += u64::from(is_late),
+                }
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn at_any_overload_the_job_stays_busy_and_nearly_all_that_it_admits_is_answered_in_time() {
+        for (load, capacity) in [2, 4, 15].into_iter().flat_map(|load| [400, 2000, 8000].map(|it| (load, it))) {
+            let counts @ [timely, late, late_at_first] = flood(load, capacity);
+            println!("{load} times {capacity} a second: {counts:?}");
+            let possible = 15 * capacity * 9 / 10;
+            assert!(timely > possible * 3 / 4 && late < timely / 10 && late_at_first < 7 * capacity);
+        }
     }
 }

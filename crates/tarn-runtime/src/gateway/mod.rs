@@ -9,6 +9,7 @@ mod handler;
 mod line;
 pub mod messages;
 mod process;
+mod throttle;
 
 pub use handler::DEADLINE_MAX;
 pub(crate) use line::Tally;
