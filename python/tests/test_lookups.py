@@ -48,6 +48,19 @@ def test_async_calls_are_retried_under_one_id_and_leave_in_order(tarn_run: Start
     assert len(attempts) == count, "a replay made a call"
 
 
+async def hang(_: int) -> None:
+    await asyncio.sleep(600)
+
+
+def test_faults_do_not_keep_lookups_from_timing_out(tarn_run: Start) -> None:
+    job = tarn.Job("hanging")
+    job.source("in", int).key_by(str).lookup(hang, ask=int, finish=lambda _, it: str(it), timeout=0.3).sink("out")
+    run = tarn_run(job)
+    run.send("in", *range(8))
+    run.step_until("out", 8)
+    assert run.take("out") == [str(tarn.TIMED_OUT)] * 8
+
+
 class Names(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         body = json.dumps(7 if "odd" in self.path else f"{self.path} {self.headers['x-team']}").encode()

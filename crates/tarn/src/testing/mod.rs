@@ -197,7 +197,7 @@ impl TestRun {
     }
 
     fn step_once(&mut self) -> Result<(), Error> {
-        if self.injects_fault() {
+        if self.injects_loss() {
             self.roll_back()?;
         }
         let mut written = &self.step_all()?[..];
@@ -215,7 +215,7 @@ impl TestRun {
         if self.injects_fault() {
             self.cut()?;
         }
-        if self.injects_fault() {
+        if self.injects_loss() {
             self.crash()?;
         }
         Ok(())
@@ -223,6 +223,11 @@ impl TestRun {
 
     fn injects_fault(&mut self) -> bool {
         self.has_faults && self.seeds.next_u64().is_multiple_of(FAULT_ODDS)
+    }
+
+    /// A new primary begins its waits anew, by the real clock. So each wait is struck only once, or none would time out.
+    fn injects_loss(&mut self) -> bool {
+        self.injects_fault() && !self.tasks.iter().any(|task| task.is_waiting_again)
     }
 
     /// Gives what the sinks wrote.

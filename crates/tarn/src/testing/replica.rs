@@ -27,6 +27,10 @@ pub(super) struct Replicated {
     /// The logs that cuts have ended, if it is recording.
     earlier: Option<Vec<Span>>,
     has_stepped: bool,
+    /// Whether its last step was put off until a schema registry has answered.
+    awaits_schema: bool,
+    /// Whether a crash has begun a wait anew, for that or for a lookup, and no answer has come since.
+    pub is_waiting_again: bool,
     /// That of its last step.
     clock_us: u64,
 }
@@ -101,6 +105,8 @@ impl Replicated {
             log: Vec::new(),
             earlier: None,
             has_stepped: false,
+            awaits_schema: false,
+            is_waiting_again: false,
             clock_us: 0,
         })
     }
@@ -142,7 +148,8 @@ impl Replicated {
         let stages = &mut self.primary.stages;
         let mut messages =
             inbox.messages.iter().map(|(_, stored)| packed::take(&mut &stored[..]).expect("it was packed"));
-        if !stages.can_step() || !messages.all(|message| stages.can_decode(message)) {
+        self.awaits_schema = !stages.can_step() || !messages.all(|message| stages.can_decode(message));
+        if self.awaits_schema {
             return Ok(None);
         }
         let ((share, watermark), awaits_loading) = (self.primary.told, inbox.awaits_loading);
@@ -155,6 +162,7 @@ impl Replicated {
         let has_news = stages.event_time().is_some() && self.primary.told != (share, watermark);
         inbox.share.take_if(|_| !has_news);
         let answers = stages.take_answers();
+        self.is_waiting_again &= stages.awaits_answers() && answers.is_empty();
         let timer_is_due = !awaits_loading && stages.next_timer_us().is_some_and(|due_us| due_us <= clock_us);
         if !inbox.has_records() && !has_news && answers.is_empty() && !timer_is_due {
             return Ok(None);
@@ -236,6 +244,7 @@ impl Replicated {
     pub fn crash(&mut self) -> Result<(), Error> {
         self.primary = self.replay()?;
         self.primary.stages.go_live(self.clock_us);
+        self.is_waiting_again = self.awaits_schema || self.primary.stages.awaits_answers();
         Ok(())
     }
 

@@ -178,3 +178,17 @@ fn a_protobuf_sink_refuses_a_hash_map_whose_order_no_replay_could_repeat() -> Ou
     }
     Ok(sound.build().map(drop)?)
 }
+
+#[test]
+fn faults_do_not_keep_a_denied_id_waiting() -> Outcome {
+    let (_server, registry) = serve(&[])?;
+    let job = Job::new("test");
+    job.dead_letters("failed");
+    let avro = Avro::new(&registry.unknown_id_timeout(Duration::from_millis(1)), r#""long""#)?;
+    job.source::<i64>("read", "in", avro).sink("out", Json);
+    let mut run = TestRun::with_faults(job, 2, 0)?;
+    run.send("in", None, b"\0\0\0\0\x07\x02");
+    run.step_until(|run| run.written("failed") == 1)?;
+    assert!(take::<DeadLetter>(&mut run, "failed")[0].reason.contains("no schema with id 7"));
+    Ok(())
+}
