@@ -224,6 +224,34 @@ fn a_new_project_is_the_template_under_its_own_name_and_the_template_runs() {
 }
 
 #[test]
+fn a_new_project_names_no_path_outside_itself() {
+    let parent = TempDir::new().unwrap();
+    let new = |words: &str| outcome(tarn(&format!("new {words}")).current_dir(&parent), "");
+    let read = |file: &str| fs::read_to_string(parent.path().join(file)).unwrap();
+    new("copied").unwrap();
+    assert!(read("copied/Cargo.toml").contains(r#"tarn = { path = "vendor/tarn/crates/tarn","#));
+    assert!(read("copied/Dockerfile").contains("--path vendor/tarn/crates/tarn-cli"));
+    assert_eq!(read("copied/vendor/tarn/crates/tarn-cli/Cargo.toml"), include_str!("../../Cargo.toml"));
+
+    new("cloned --git file:///srv/tarn --rev v1").unwrap();
+    assert!(read("cloned/Cargo.toml").contains(r#"tarn = { git = "file:///srv/tarn", rev = "v1","#));
+    assert!(read("cloned/Dockerfile").contains(r#"tarn-cli --git "file:///srv/tarn" --rev "v1""#));
+    assert!(!parent.path().join("cloned/vendor").exists());
+
+    fs::write(parent.path().join("tarn-1.whl"), "a wheel").unwrap();
+    new("scripted --python --wheel tarn-1.whl").unwrap();
+    assert_eq!(read("scripted/vendor/tarn-1.whl"), "a wheel");
+    assert!(read("scripted/Dockerfile").contains("vendor/*.whl"));
+
+    let mistakes =
+        [("--tarn .", "--git"), ("--git host:tarn.git", "whole URL"), ("--python --wheel tarn-2.whl", "no wheel")];
+    for (mistake, remedy) in mistakes {
+        assert_refused(tarn(&format!("new refused {mistake}")).current_dir(&parent), remedy);
+        assert!(!parent.path().join("refused").exists());
+    }
+}
+
+#[test]
 #[ignore = "compiling would starve the other tests, so `make test` runs it by itself"]
 fn a_new_project_builds_passes_its_test_and_runs() {
     let parent = TempDir::new().unwrap();
