@@ -55,6 +55,12 @@ fn the_advertised_port_defaults_to_the_bound_one() {
     assert_eq!(advertised("--advertise rack-7"), "rack-7:9");
     assert_eq!(advertised("--advertise rack-7:80"), "rack-7:80");
     assert_eq!(advertised("--advertise [fd00::7]"), "[fd00::7]:9");
+    assert_eq!(advertised("--advertise fd00::7:80"), "[fd00::7:80]:9");
+}
+
+#[test]
+fn an_empty_zone_is_no_zone() {
+    assert_eq!(resolve("--zone=", "").unwrap().zone, None);
 }
 
 #[test]

@@ -97,8 +97,8 @@ fn match_words(
     let binary = words.first().map_or("JOB-BINARY".into(), |binary| binary.to_string_lossy());
     let advice = format!("This is a Tarn job. To run it on this machine:\n\n  tarn run -- {binary} [job's arguments]");
     let is_own = |flag: &str| own.get_arguments().any(|argument| argument.get_long() == Some(flag));
-    // A job's own `--zone` is likely to be a time zone.
-    let yields = |flag: &&str| Start::YIELDING_FLAGS.contains(flag) || *flag == "zone";
+    // A job's own `--zone` is likely to be a time zone, and its `--rollout` a share of the traffic.
+    let yields = |flag: &&str| Start::YIELDING_FLAGS.contains(flag) || ["zone", "rollout"].contains(flag);
     let give_way = |setting: Arg| match setting.get_long().filter(|it| yields(it) && is_own(it)) {
         Some(flag) => setting.clone().long(format!("tarn-{flag}")),
         None => setting,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tarn_runtime::settings::{Given, machine_memory_bytes};
 
 /// These differ between the job's processes, so only the launcher can set them.
-const OURS: [&str; 10] = [
+const OURS: [&str; 11] = [
     "name",
     "host",
     "zone",
@@ -18,6 +18,7 @@ const OURS: [&str; 10] = [
     "http-is-reserved",
     "launcher",
     "upgrade",
+    "rollout",
 ];
 
 const WORKERS_MAX: u32 = 8;

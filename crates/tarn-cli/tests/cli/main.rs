@@ -36,6 +36,7 @@ mod releases;
 mod rescaling;
 mod restores;
 mod resuming;
+mod rollouts;
 mod rows;
 mod saved;
 mod savepoints;

@@ -311,11 +311,11 @@ impl Cluster {
         Cluster { _paused: paused, launcher, variables, port, _reservation, folders, _dir: dir }
     }
 
-    fn log(&self, name: &str) -> PathBuf {
+    pub fn log(&self, name: &str) -> PathBuf {
         self.folders.path().join(format!("{name}.log"))
     }
 
-    fn start(&self, binary: &Path, name: &str, words: &str) -> ByHand {
+    pub fn start(&self, binary: &Path, name: &str, words: &str) -> ByHand {
         let mut command = Command::new(binary);
         command.envs(self.variables.split('\0').filter_map(|variable| variable.split_once('=')));
         command.envs([("TARN_NAME", name), ("TARN_HOST", name)]).env("TARN_DIR", self.folders.path().join(name));

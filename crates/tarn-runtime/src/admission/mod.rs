@@ -8,6 +8,7 @@ pub(crate) mod home;
 mod identity;
 pub(crate) mod import;
 mod probe;
+pub(crate) mod rollout;
 mod stores;
 pub(crate) mod upgrade;
 mod witnesses;
@@ -58,17 +59,11 @@ pub(crate) async fn check_worker(job: &Job, me: &Member) -> Result<(), Refusal> 
 /// Refuses a coordinator that conflicts with a live job, has a live coordinator's name, or has other stores.
 pub(crate) async fn check_coordinator(job: &Job, me: &Notice) -> Result<(), Refusal> {
     let (record, notices) = (read_record(job).await?, read_notices(job).await?);
-    let endpoint = |notice: &Notice| (notice.id.0, notice.address.clone());
     if conflict(job, &record).is_some() {
-        let workers = record.assignment.members.iter().map(|member| (member.id.0, member.address.clone()));
-        // One that was started with this one has a notice as soon as it is let in, but leads only once it has workers.
-        let strangers = notices.iter().filter(|notice| job.identity.conflict_with(&notice.identity).is_some());
         // The job's addresses may mean nothing here, as under a `tarn run` on another machine. Its record still moves.
         let standstill = if record.progress.has_ended() { 0 } else { STANDSTILL_SILENCES };
-        let (survivor, ()) = tokio::join!(
-            find_survivor(job, strangers.map(endpoint).chain(workers).collect()),
-            sleep(job.settings.silence * standstill)
-        );
+        let (survivor, ()) =
+            tokio::join!(find_stranger(job, &record, &notices), sleep(job.settings.silence * standstill));
         // Another coordinator that was started with this one may have taken the lead by now.
         let later = read_record(job).await?;
         if let Some(refusal) = conflict(job, &later).filter(|_| survivor.is_some() || later.version > record.version) {
@@ -85,6 +80,18 @@ pub(crate) async fn check_coordinator(job: &Job, me: &Notice) -> Result<(), Refu
 pub(crate) async fn answers(job: &Job, id: u64, address: &str) -> bool {
     let dialed = timeout(job.settings.silence, net::dial(job, address, Purpose::Ping { to: id })).await;
     matches!(dialed, Ok(Ok(_) | Err(DialError::Incompatible(_))))
+}
+
+fn endpoint(notice: &Notice) -> (u64, String) {
+    (notice.id.0, notice.address.clone())
+}
+
+/// The address of any live process of the other job that wrote `record`.
+async fn find_stranger(job: &Job, record: &Record, notices: &[Notice]) -> Option<String> {
+    let workers = record.assignment.members.iter().map(|member| (member.id.0, member.address.clone()));
+    // One that was started with this one has a notice as soon as it is let in, but leads only once it has workers.
+    let strangers = notices.iter().filter(|notice| job.identity.conflict_with(&notice.identity).is_some());
+    find_survivor(job, strangers.map(endpoint).chain(workers).collect()).await
 }
 
 /// The address of any of these `processes` that is up, and stays up. One that has died costs only a refused connection.

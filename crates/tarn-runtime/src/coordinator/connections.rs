@@ -97,7 +97,7 @@ pub(crate) async fn serve(process: Arc<Process>, listener: TcpListener) {
     listener::serve(listener, Callers::Peers, handle).await;
 }
 
-async fn attend(process: &Process, number: u64, tcp: TcpStream, ticket: Ticket) -> Result<()> {
+async fn attend(process: &Arc<Process>, number: u64, tcp: TcpStream, ticket: Ticket) -> Result<()> {
     let is_for_me = |purpose: &Purpose| match purpose {
         Purpose::Control { to, .. }
         | Purpose::StoreCheck { to, .. }

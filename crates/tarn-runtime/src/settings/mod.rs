@@ -100,6 +100,12 @@ pub struct Settings {
     #[arg(value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
     pub upgrade: bool,
 
+    /// Like --upgrade, but take over as soon as the new processes are ready, with no `tarn upgrade`
+    #[arg(id = "is_rollout", long = "rollout", value_name = "BOOL", action = clap::ArgAction::Set)]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true", hide_default_value = true)]
+    #[arg(value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true, default_value = "false")]
+    pub rollout: bool,
+
     /// A worker's memory budget; by default a share of the machine's
     #[arg(long = "memory", value_name = "SIZE", value_parser = values::size, default_value = "1GiB")]
     #[arg(hide_default_value = true)]
@@ -176,7 +182,7 @@ pub struct Settings {
     pub host: String,
 
     /// The label shared by hosts that may fail together; a task's standbys go to other zones
-    #[arg(id = "host_zone", long = "zone", value_name = "LABEL", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(id = "host_zone", long = "zone", value_name = "LABEL")]
     pub zone: Option<String>,
 
     /// Where to listen for the job's other processes; port 0 picks a free one
@@ -320,6 +326,9 @@ impl Settings {
             "start-at is set, but neither from nor import is; a new source starts where the job's code says"
         );
         self.check_security()?;
+        self.upgrade |= self.rollout;
+        // Kubernetes gives an empty variable for a label that the node lacks.
+        self.zone.take_if(|zone| zone.is_empty());
         // A checkpoint is a cut too.
         self.cut_interval = self.cut_interval.min(self.checkpoint_interval);
         Ok(self)

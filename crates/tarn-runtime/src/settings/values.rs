@@ -2,7 +2,7 @@
 
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use std::fmt;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -81,6 +81,9 @@ impl FromStr for Advertised {
 
     fn from_str(text: &str) -> Result<Advertised, Self::Err> {
         const FORM: &str = "write a host, or a host and a port, such as rack-7, 10.0.0.7:7100 or [fd00::7]";
+        if text.parse::<Ipv6Addr>().is_ok() {
+            return Ok(Advertised { host: format!("[{text}]"), port: None });
+        }
         let (host, port) = match text.rsplit_once(':') {
             Some((host, port)) if !text.ends_with(']') => (host, Some(port.parse().map_err(|_| FORM)?)),
             _ => (text, None),

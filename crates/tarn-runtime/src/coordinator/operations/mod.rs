@@ -6,5 +6,6 @@ pub(crate) mod losses;
 pub(crate) mod query;
 pub(crate) mod recover;
 pub(crate) mod resuming;
+mod rollout;
 pub(crate) mod savepoint;
 pub(crate) mod upgrade;

@@ -9,6 +9,7 @@ use crate::status::Answer;
 use axum::http::StatusCode;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::Socket;
 use tarn_protocol::coordinator::Ending;
@@ -52,27 +53,30 @@ impl Successors {
     /// Who is still missing, if anyone is.
     fn missing(&self) -> Option<String> {
         let waiting = self.waiting.lock();
-        let Some(coordinator) = waiting.values().find(|successor| !successor.is_worker) else {
+        let Some(coordinator) = waiting.values().rfind(|successor| !successor.is_worker) else {
             return Some("waiting for a coordinator of the new version; start it with --upgrade".into());
         };
-        let workers = BTreeSet::from_iter(waiting.values().filter(|it| it.is_worker).map(|it| &it.name)).len();
+        let workers = waiting.values().filter(|it| it.is_worker && it.rollout == coordinator.rollout);
+        let workers = BTreeSet::from_iter(workers.map(|it| &it.name)).len();
         let wanted = coordinator.workers as usize;
         (workers < wanted).then(|| format!("waiting for the new version's workers: {workers} of {wanted} are ready"))
     }
 }
 
 /// Counts a successor for as long as it stays connected. To hang up tells it that the job has stopped.
-pub(crate) async fn attend(process: &Process, number: u64, successor: Successor, mut stream: Socket) {
+pub(crate) async fn attend(process: &Arc<Process>, number: u64, successor: Successor, mut stream: Socket) {
     let who = (successor.is_worker, successor.name.clone());
     if let Some(why) = successor.refusal {
         process.successors.refused.lock().insert(who, (why, Instant::now()));
         return;
     }
     process.successors.refused.lock().remove(&who);
+    let asks_for_upgrade = successor.rollout.is_some() && !successor.is_worker;
     process.successors.waiting.lock().insert(number, successor);
     let mut led = process.led.subscribe();
     tokio::select! {
         _ = stream.read_u8() => {}
+        _ = super::rollout::keep_asking(process), if asks_for_upgrade => {}
         _ = led.wait_for(|led| led.as_ref().is_some_and(|record| record.progress.awaits_successor())) => {}
     }
     process.successors.waiting.lock().remove(&number);

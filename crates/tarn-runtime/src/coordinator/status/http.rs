@@ -118,7 +118,7 @@ async fn readyz(State(process): State<Arc<Process>>) -> Response {
 }
 
 /// Every route that changes anything.
-fn admin_routes() -> Router<Arc<Process>> {
+pub(crate) fn admin_routes() -> Router<Arc<Process>> {
     let drain = async |State(process), Path(name)| administer(process, Request::Drain(name)).await;
     Router::new()
         .route("/checkpoint", post(checkpoint))
