@@ -12,7 +12,7 @@ FINALITY ?= global
 # The cluster cases need root, and fail without it unless SKIP_CLUSTER=1 is given.
 FAULTS := target/release/tarn-bench faults $(if $(filter 1,$(SKIP_CLUSTER)),--skip-cluster)
 
-.PHONY: wheel test-python build test quick lint lint-rust demo bench faults audit fuzz pin sim known-issues
+.PHONY: test-kubernetes wheel test-python build test quick lint lint-rust demo bench faults audit fuzz pin sim known-issues
 .NOTPARALLEL:
 
 # Leaves tarn, kestrel and tarn-bench in target/release.
@@ -42,6 +42,13 @@ test-python: wheel
 	scripts/servers install kafka kcat postgres registry
 	scripts/python lint
 	scripts/python test
+
+# Takes a job through faults and upgrades on four real nodes, which needs root, cgroup v1 and micromamba. FAMILY=ipv6 gives
+# pods IPv6 addresses.
+test-kubernetes: wheel
+	scripts/servers install kubernetes etcd kafka s3
+	scripts/check-chart
+	scripts/python run deploy/tests/with-cluster python deploy/tests/survive.py
 
 lint: lint-rust
 	scripts/python lint

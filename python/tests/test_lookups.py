@@ -52,10 +52,14 @@ async def hang(_: int) -> None:
     await asyncio.sleep(600)
 
 
-def test_faults_do_not_keep_lookups_from_timing_out(tarn_run: Start) -> None:
+def hanging() -> tarn.Job:
     job = tarn.Job("hanging")
     job.source("in", int).key_by(str).lookup(hang, ask=int, finish=lambda _, it: str(it), timeout=0.3).sink("out")
-    run = tarn_run(job)
+    return job
+
+
+def test_faults_do_not_keep_lookups_from_timing_out(tarn_run: Start) -> None:
+    run = tarn_run(hanging)
     run.send("in", *range(8))
     run.step_until("out", 8)
     assert run.take("out") == [str(tarn.TIMED_OUT)] * 8

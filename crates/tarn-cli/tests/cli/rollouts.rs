@@ -12,7 +12,7 @@ fn a_rollout_takes_over_once_all_its_workers_wait_and_restarted_old_processes_do
     let start = |name, words| cluster.start(&binary, name, &format!("{words} --rollout"));
     let abandoned = start("abandoned", "--note abandoned worker");
     let _first = start("three", "--note new worker");
-    ["abandoned", "three"].iter().for_each(|name| _ = wait_for_text(&cluster.log(name), "it could go on"));
+    ["abandoned", "three"].iter().for_each(|name| wait_for_text(&cluster.log(name), "it could go on"));
     let _coordinator = start("successor", "--note new coordinator");
     wait_for_text(&cluster.log("leader"), "1 of 2 are ready");
     cluster.pass(1000..1500);
