@@ -26,7 +26,8 @@ pub enum Figure<'a> {
 impl<'a> Figure<'a> {
     fn name(self) -> String {
         match self {
-            Figure::Records => "records".to_owned(),
+            // Every cut of every task has this one.
+            Figure::Records => String::new(),
             Figure::DeadLetters(stage) => format!("dead {stage}"),
             Figure::LateRecords(stage) => format!("late {stage}"),
             Figure::Counter(stage, name) => format!("own {stage}\0{name}"),
@@ -35,7 +36,7 @@ impl<'a> Figure<'a> {
 
     fn named(name: &'a str) -> Option<Figure<'a>> {
         match name.split_once(' ').unwrap_or((name, "")) {
-            ("records", "") => Some(Figure::Records),
+            ("", "") => Some(Figure::Records),
             ("dead", stage) => Some(Figure::DeadLetters(stage)),
             ("late", stage) => Some(Figure::LateRecords(stage)),
             ("own", rest) => rest.split_once('\0').map(|(stage, name)| Figure::Counter(stage, name)),
@@ -94,12 +95,12 @@ mod tests {
     #[test]
     fn no_name_makes_one_figure_look_like_another() {
         let all = [
+            Figure::Records,
             Figure::DeadLetters(""),
             Figure::DeadLetters("late a"),
             Figure::LateRecords("records"),
             Figure::Counter("a", "b\0c d"),
             Figure::Counter("a b", ""),
-            Figure::Records,
         ];
         let counts = Vec::from_iter(all.into_iter().zip(1..));
         assert_eq!(Vec::from_iter(Figures::from_iter(counts.clone()).iter()), counts);
