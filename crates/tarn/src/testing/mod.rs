@@ -166,6 +166,12 @@ impl TestRun {
         self.clock_us
     }
 
+    /// What a stage has [counted](crate::Context::count) under this name, over all its tasks.
+    pub fn counter(&self, stage: &str, name: &str) -> u64 {
+        let figure = tarn_runtime::program::Figure::Counter(stage, name);
+        self.tasks.iter().map(|task| task.stages().figures().get(figure)).fold(0, u64::saturating_add)
+    }
+
     /// Takes the watermark to the end of time, so that the next step closes every window.
     pub fn end_input(&mut self) {
         self.input_has_ended = true;
@@ -197,7 +203,7 @@ impl TestRun {
     }
 
     fn step_once(&mut self) -> Result<(), Error> {
-        if self.injects_fault() {
+        if self.injects_loss() {
             self.roll_back()?;
         }
         let mut written = &self.step_all()?[..];
@@ -215,7 +221,7 @@ impl TestRun {
         if self.injects_fault() {
             self.cut()?;
         }
-        if self.injects_fault() {
+        if self.injects_loss() {
             self.crash()?;
         }
         Ok(())
@@ -223,6 +229,11 @@ impl TestRun {
 
     fn injects_fault(&mut self) -> bool {
         self.has_faults && self.seeds.next_u64().is_multiple_of(FAULT_ODDS)
+    }
+
+    /// A new primary begins its waits anew, by the real clock. So each wait is struck only once, or none would time out.
+    fn injects_loss(&mut self) -> bool {
+        self.injects_fault() && !self.tasks.iter().any(|task| task.is_waiting_again)
     }
 
     /// Gives what the sinks wrote.
