@@ -44,3 +44,23 @@ Each second of `r-both`, Tarn made 12,200 requests, of which 4,800 were writes t
 
 **So the brokers' CPU now hardly depends on how many requests Tarn makes**, and the aim of halving it was missed. What is left must be mostly the payments' bytes, their
 replication and the clients' requests. The brokers were not profiled, so its parts are not known.
+
+## At the target
+
+At [600 workers](the-target.md#d-600-workers), thirty brokers were 72% busy. Tarn made 83,000 requests a second.
+
+| kind | for each worker and second | what was done |
+| --- | --- | --- |
+| Ledger | 72: one write in each period, to two sides | Kept. [Hedging](ledger-on-two-partitions.md) saves requests only while the brokers are quick, and lengthens the slow writes |
+| Fetches | 28, but up to twice that from quicker brokers | A worker in phase fetches once in a period, 10 ms before its steps |
+| Output | 23 | Kept: it is under one for each period |
+| Bookmarks | 6 | Kept. One a second would save 4% of the requests, and put about 0.7 MB a second more in each sink's cuts (computed) |
+| Signs of life, and other | 7 | Kept |
+| Offsets and metadata | 1.6 | Kept |
+
+So a worker's own requests could hardly be cut. **The larger part was never counted: the brokers' requests to each other.** With Kafka's placement, each of thirty brokers follows nearly all the others, so nearly every batch costs two fetches of its own.
+Six brokers have five fetchers each, and those carry many batches at once. That would explain why their CPU never followed the rate. Tarn's ledger already gives a leader's partitions the same two followers.
+The fleet can now place `payments` and `verdicts` so too, with `--replicas-in-ring`.
+
+**The ledger of three sides was not started.** It would save a round trip in each write. But it needs a repair for a lost side, a read that knows which sides are whole, and a way out where brokers forbid unreplicated topics.
+Those could not be made safe in the time before this release.

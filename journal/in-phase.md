@@ -56,3 +56,17 @@ The ledger has since been given more of a period under local finality, which has
 
 A payment costs about 150 µs at this width, against 13 for a hand-written model of a light worker. A step has about twelve records, and finds its task's memory cold. With 48 primaries the profile had 24% in steps, 14% in choosing and passing them on, 15% in links and messages,
 9% in cuts, 6% in reports and upkeep, and 19% on other threads. No function has more than 7%. The next large gain needs fewer tasks on a worker, such as one task for each vertex with many groups of keys.
+
+## A ledger write that misses its period
+
+At [600 workers](the-target.md#why-the-waits-missed) under local finality, a write took 27 ms on average. A frame had to be released 21 ms into a period of 30, or it took two.
+These times are computed, for writes that are log-normal with that mean and a σ of 0.5. No scheme can get below about 31 ms.
+
+| option | a shuffle, ms | verdict |
+| --- | --- | --- |
+| As it was | 50 | |
+| The leader stretches the period to 40 ms | 53 | A quarter fewer requests, but no gain unless writes vary little |
+| A period of 15 ms, or a second step for late frames | 39 | Twice the ledger's requests, just when the brokers are slow |
+| **Late frames are written at once, and relays write again 2 ms before the steps** | 44 | Chosen. A write now has about 26 ms. It costs packets only when one is late |
+
+A write that takes longer than that still costs the whole next period.

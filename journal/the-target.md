@@ -17,6 +17,13 @@ On one machine a write to the ledger has one replica and no network, all process
 
 One more was added when D had ended, before its machines were given back: does global finality have shorter calm waits at that size?
 
+These were written down before the last two runs, after [takeovers](a-wide-takeover.md), [evictions](false-evictions.md) and [the brokers' load](fewer-requests.md#at-the-target) had been worked on.
+
+| run | size | question |
+| --- | --- | --- |
+| A, last | 60 workers on 20 machines | Is every verdict right through ten faults, the leader's cut-off among them? Are takeovers shorter with a real network and replicated writes? One crowded machine varies more than the gain |
+| D, last | 600 workers on 200 machines | Are sound workers still evicted, and does the leader's cut-off still stop the output? Neither happened on 20 machines. Does a write fit its period when the brokers have room, and what are the waits then? |
+
 ## Tenth scale
 
 Twenty EPYC VMs of four cores had three workers each, beside six brokers of four cores, at 250,000 payments a second. Traffic crossed software tunnels with a round trip of 2 ms.
