@@ -364,7 +364,7 @@ def test_a_changed_class_is_refused_until_its_state_is_migrated(tmp_path: Path) 
         job.tarn("stop")
     script.write_text(script.read_text().replace("recent", "amounts").replace('"cards"', '"cards", version=1'))
     with Launcher(tmp_path, script) as job:
-        wait_for(lambda: "Job::migrate" in job.log.read_text() + str(job.status().get("error")))
+        wait_for(lambda: "job.migrate" in job.log.read_text() + str(job.status().get("error")))
     old = "class OldCard(tarn.State):\n    recent: list[int] = []\n"
     migration = 'job.migrate("judge", lambda old: Card(old.recent), since=1)\n'
     script.write_text(script.read_text().replace("job.main()", f"{old}{migration}job.main()"))

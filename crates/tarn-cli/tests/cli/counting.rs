@@ -151,3 +151,18 @@ fn everyone_is_told_of_the_busy_stage_but_only_the_admin_of_the_hot_key() {
         metrics.contains("tarn_hottest_key_ratio{vertex=\"count\"} 1\n")
     });
 }
+
+/// The other task takes in records as they come, and so has the higher rate.
+#[test]
+fn a_hot_key_is_blamed_though_its_task_is_too_busy_to_show_any_skew() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut command(&dir, ""));
+    let mut ids = 0..;
+    eventually("the hot key is blamed", || {
+        let page = |id: u64| if id.is_multiple_of(2) { "slow".to_owned() } else { id.to_string() };
+        let line = |id| format!("{}\n", json!({"key": id, "value": {"id": id, "page": page(id)}}));
+        outcome(&mut launcher.tarn("send visit-requests"), &ids.by_ref().take(200).map(line).collect::<String>())
+            .unwrap();
+        launcher.status()["bottleneck"]["words"].as_str()?.contains("One hot key has").then_some(())
+    });
+}
