@@ -48,6 +48,7 @@ pub const CASES: &[Case] = &[
     long("power-all", roles::power_all, "after a power cut to every machine, what readers saw still stands"),
     long("power-all-in-place", roles::power_all_in_place, "after such a cut, no state is downloaded or copied"),
     long("neighbours-1", overlaps::neighbours_1, "two neighbours cause a rollback only if something was lost"),
+    long("neighbours-unread", overlaps::neighbours_unread, "a standby that was held up keeps all that it had been sent"),
     long("neighbours-waiting", overlaps::neighbours_waiting, "with pessimistic carry, only a last standby can be lost"),
     long("neighbours-2", overlaps::neighbours_2, "where two failures are tolerated, two never cause a rollback"),
     long("zone-loss", zones::run, "a whole zone is killed, loses power or is cut off with the leader, and nothing rolls back"),

@@ -6,7 +6,7 @@ use crate::faults::local::await_copies;
 use crate::rig::sandbox::{KAFKA, S3};
 use crate::rig::{Cut, Signal, Status, Worker};
 use crate::run::{Aftermath, Options, Report, Run};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use std::time::Duration;
 
 /// One stage of each task on a payment's way.
@@ -94,6 +94,37 @@ pub fn neighbours_1(name: &str, options: Options) -> Result<Report> {
             expect_rollback_if_and_only_if(aftermath, lost_every_copy || lost_decisions)
         })
     })
+}
+
+/// The standby wakes to find both its primary's last steps and the assignment that replaces that primary. Cuts are rare, so
+/// that their pieces do not fill its socket meanwhile.
+pub fn neighbours_unread(name: &str, options: Options) -> Result<Report> {
+    conduct(
+        name,
+        with_flags(one_role_each(options), &["--silence=3s", "--detection=constant", "--cut-interval=5s"]),
+        &[],
+        |run, _| {
+            for [first, second] in ROAD.array_windows() {
+                let status = run.engine.await_settled()?;
+                let (holders, consumer) = (status.holders_of(first)?, status.holders_of(second)?[0]);
+                let (victims, standby) = ([holders[0], consumer], holders[1]);
+                if hold_every_copy(&status, &victims) {
+                    continue;
+                }
+                let aftermath =
+                    run.strike(&format!("SIGKILL to {first:?} and {second:?}, with a standby paused"), |run| {
+                        run.engine.signal(standby.pid, Signal::SIGSTOP)?;
+                        run.hold(BLINK)?;
+                        run.engine.kill(&victims)?;
+                        let noticed = run.engine.await_dismissal(&victims)?;
+                        run.engine.signal(standby.pid, Signal::SIGCONT)?;
+                        Ok(noticed)
+                    })?;
+                return expect_no_rollback(&aftermath);
+            }
+            bail!("each pair of neighbours holds every copy of some task")
+        },
+    )
 }
 
 /// No frame leaves before its decisions are on a standby, so none can be lost with a neighbour.

@@ -119,6 +119,12 @@ impl EventLoop {
         if let Note::Order(Order::Assign(record))
         | Note::Done(Event::OwnerRead(_, record) | Event::ReadAfterSeal(_, record)) = &note
         {
+            // A standby that has been held up may not have read its primary's last steps, and the record would fence them.
+            if record.assignment.takeovers > self.worker.record().assignment.takeovers {
+                for (peer, message) in self.driver.intake.take_last_words(&mut self.driver.links, &record.assignment) {
+                    self.worker.on_message(self.process.clock.now(), &mut self.driver, peer, message);
+                }
+            }
             self.prepare_for(record)?;
         }
         let EventLoop { worker, driver, .. } = self;

@@ -8,8 +8,8 @@ use super::inbox::Note;
 use super::net::links::Links;
 use super::net::urgency::Urgency;
 use std::sync::mpsc::Receiver;
-use tarn_protocol::WorkerId;
 use tarn_protocol::message::{Message, Path};
+use tarn_protocol::{Assignment, WorkerId};
 
 /// What is kept needs no bound of its own: frames have credit, and ticks and probes come a hundred times a second.
 pub(crate) struct Intake {
@@ -30,6 +30,15 @@ impl Intake {
 
     pub fn take_kept_messages(&mut self) -> Vec<(WorkerId, Message)> {
         std::mem::take(&mut self.kept_messages)
+    }
+
+    /// The unread messages between tasks that have come from workers which `next` drops. Others are kept for their turn.
+    pub fn take_last_words(&mut self, links: &mut Links, next: &Assignment) -> Vec<(WorkerId, Message)> {
+        self.kept_messages.extend(links.read_all());
+        let is_last = |(peer, message): &mut (WorkerId, Message)| {
+            matches!(message, Message::Task(_)) && next.member(*peer).is_none()
+        };
+        self.kept_messages.extract_if(.., is_last).collect()
     }
 
     /// If so, the next round must not wait for an event.

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::link_codec::LinkCodec;
-use tarn_protocol::message::Message;
+use tarn_protocol::message::{Body, Message, TaskMessage, ToStandby};
 use tarn_protocol::wire::OpenPacket;
 use tarn_protocol::{Assignment, WorkerId};
 
@@ -51,6 +51,9 @@ pub(crate) struct Links {
     next_token: usize,
     /// The links that have something to write.
     dirty: Vec<WorkerId>,
+    /// Those of them that have steps for a standby. They are written first, so that a kill between two writes does not leave
+    /// a consumer with the only copy of a decision.
+    with_steps: Vec<WorkerId>,
     scratch: Box<[u8]>,
     shrunk_at: Instant,
     /// Whether a socket has been full in this round, at either end.
@@ -85,6 +88,7 @@ impl Links {
             connections: HashMap::new(),
             next_token: 0,
             dirty: Vec::new(),
+            with_steps: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
             shrunk_at: Instant::now(),
             is_streaming: false,
@@ -137,6 +141,9 @@ impl Links {
 
     /// Queues a message, and returns its size.
     pub fn send(&mut self, peer: WorkerId, message: Message) -> usize {
+        if matches!(message, Message::Task(TaskMessage { body: Body::ToStandby(ToStandby::Steps { .. }), .. })) {
+            self.with_steps.push(peer);
+        }
         self.queue(peer, message, true)
     }
 
@@ -172,8 +179,9 @@ impl Links {
     /// Writes what the sockets will take, on the links that are at `least` so urgent. Returns how many it wrote to.
     pub fn flush(&mut self, least: Urgency) -> u32 {
         let (mut writes, mut later) = (0, Vec::new());
+        self.dirty.append(&mut self.with_steps);
         while let Some(peer) = self.dirty.pop() {
-            let Some(link) = self.links.get_mut(&peer) else { continue };
+            let Some(link) = self.links.get_mut(&peer).filter(|link| link.dirty) else { continue };
             if link.urgency < least {
                 later.push(peer);
                 continue;
