@@ -151,9 +151,10 @@ impl Coordinator {
         changed |= have_files && drain::advance(&mut next, &self.topology, &self.placer.loads, tolerate, cut);
         let is_protected =
             have_files && next.tasks.iter().all(|task| task.promotable(cut).count() == task.standbys.len());
-        if !changed && is_protected && self.record.is_protected(tolerate) {
-            changed = overwork::plan(&mut next, &self.health.overworked());
+        if !changed && have_files {
+            changed = overwork::plan(&mut next, &self.health.overworked(), cut);
         }
+        // Balancing copies state, and would take that time from the standbys that are missing.
         let may_balance = !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2;
         if may_balance {
             self.placer.displaced.forget_expired(now);

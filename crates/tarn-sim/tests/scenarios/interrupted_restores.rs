@@ -293,3 +293,15 @@ fn it_is_evicted_if_it_is_as_slow_with_its_share() {
     assert_eq!(count_within(&mut sim, Moment::Alarm, 3500), 1);
     sim.finish();
 }
+
+#[test]
+fn a_busy_worker_hands_over_the_tasks_that_are_protected_while_others_are_not() {
+    let (mut sim, busy) = with_one_worker_doing_everything();
+    sim.hold(|packet| packet.fetches_snapshot());
+    sim.crash(sim.standbys(SOURCE)[0]);
+    sim.set_starved(busy, true);
+    sim.run_for_millis(4000);
+    assert!(tasks_of(&sim, busy).len() < 12 && !sim.is_protected());
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
+}

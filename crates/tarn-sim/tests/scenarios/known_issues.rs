@@ -50,3 +50,15 @@ fn records_hardly_wait_for_new_standbys() {
     let [with, without] = background::waits_for_new_standbys(0);
     assert!(with * 2 < without, "records waited {with:?}, and {without:?} with no shares");
 }
+
+/// A new leader takes no tally's word for a fault until it has seen that fault itself, for three seconds.
+#[test]
+#[should_panic(expected = "the job waits")]
+fn a_last_copy_that_is_cut_off_is_given_up_though_the_leader_changes_every_two_seconds() {
+    let mut sim = Sim::protected(chain(0));
+    let victim = sim.primary(SINK);
+    cut_from_workers(&mut sim, victim);
+    let is_given_up = last_resort::rolls_back(&mut sim, 2000, last_resort::replace_leader);
+    sim.finish();
+    assert!(is_given_up, "the job waits for as long as leaders change");
+}

@@ -57,10 +57,11 @@ impl Health {
     }
 
     /// A disk that has not just been tried may have stopped as well. And workers that share a disk find it sound again
-    /// some seconds apart, so one that has only just done so is no witness.
+    /// some seconds apart, so one that has only just done so is no witness. Nor is one whose event loop stands still,
+    /// since its heartbeats repeat an old report.
     fn usual_write_time(&self, now: Time) -> Duration {
         let of = |member: &Member| {
-            let heart = self.heartbeats.get(member.id)?;
+            let heart = self.heartbeats.get(member.id).filter(|heart| heart.event_loop == LoopState::Turning)?;
             heart.disk.write_time.filter(|_| heart.disk_stopped_at.is_none_or(|at| now >= at + self.policy.aftermath))
         };
         median(self.assignment.members.iter().map(|member| of(member).unwrap_or(Duration::MAX)))

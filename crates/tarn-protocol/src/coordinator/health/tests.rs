@@ -197,10 +197,12 @@ fn disks() {
     let (waits, slow) = ((0..EVER, AwaitsDisk(2)), (0..EVER, SlowDisk(2)));
     let shared = Vec::from_iter((0..WORKERS).map(|it| (0..EVER, SlowDisk(it))).chain([waits.clone()]));
     let both = [waits, slow];
+    let stale = Vec::from_iter([0, 1, 3].map(|it| (0..EVER, Loop(it, LoopState::Busy))).into_iter().chain(both.clone()));
     check(Config::default(), true, &[
         ("a wait for a slow one", &both, "replace Starved 2 at 250"),
         ("for a sound one", &both[..1], "none"),
         ("for one that is slow for all", &shared, "none"),
+        ("beside workers that repeat old reports", &stale, "none"),
         ("a slow one that nothing waits for", &both[1..], "none"),
     ]);
     check(Config::default(), false, &[("a last copy", &both, "none")]);

@@ -1,10 +1,10 @@
 //! Relieves a worker that is short of time because it has more than its share of primaries.
 //!
 //! Evicting it would leave all its tasks without standbys, and the next failure would roll the job back. So it first
-//! trades places with those standbys, which copies nothing and leaves the job protected. That waits for no probation and
-//! for no worker that is expected back. It is evicted only if it is still far too slow afterwards.
+//! trades places with those standbys, which copies nothing and leaves the job protected. That waits for no probation,
+//! for no worker that is expected back, and for no other task's standbys. It is evicted only if it is still far too slow afterwards.
 
-use crate::{Assignment, Move, Placement, WorkerId};
+use crate::{Assignment, Move, Placement, Tick, WorkerId};
 use std::collections::BTreeMap;
 
 /// Whether a worker is handing a primary over, or has one that it could.
@@ -15,12 +15,13 @@ pub(crate) fn can_relieve(assignment: &Assignment, worker: WorkerId) -> bool {
 }
 
 /// Plans the trades that bring each of the `overworked` down to its standbys' level. Returns whether it planned any.
-pub(crate) fn plan(next: &mut Assignment, overworked: &[WorkerId]) -> bool {
+pub(crate) fn plan(next: &mut Assignment, overworked: &[WorkerId], cut: Tick) -> bool {
     if overworked.is_empty() {
         return false;
     }
     let (mut counts, mut planned) = (count_primaries(next), false);
-    for placement in next.tasks.iter_mut().filter(|placement| overworked.contains(&placement.primary)) {
+    let is_ready = |placement: &Placement| placement.promotable(cut).count() == placement.standbys.len();
+    for placement in next.tasks.iter_mut().filter(|it| overworked.contains(&it.primary) && is_ready(it)) {
         let Some(heir) = choose_heir(placement, &counts) else { continue };
         counts.entry(placement.primary).and_modify(|count| *count -= 1);
         counts.entry(heir).and_modify(|count| *count += 1);
