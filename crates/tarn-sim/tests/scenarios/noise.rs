@@ -155,3 +155,18 @@ fn a_worker_that_comes_straight_back_waits_for_primaries_and_longer_if_it_was_he
         sim.finish();
     }
 }
+
+/// Each host loses its peers a moment before it falls silent, as when a cut spreads.
+#[test]
+fn real_faults_are_not_taken_for_noise() {
+    let mut sim = fleet(0, false);
+    for host in [0, 2, 4, 6] {
+        workers_of(host).into_iter().for_each(|victim| cut_from_workers(&mut sim, victim));
+        sim.run_for_millis(350);
+        workers_of(host).into_iter().for_each(|victim| sim.vanish(victim));
+        sim.run_for_millis(9000);
+    }
+    assert!(millis_until_evicted(&mut sim, 8, |sim, victim| sim.set_hung(victim, true)) <= 850);
+    workers_of(8).into_iter().for_each(|victim| sim.set_hung(victim, false));
+    sim.finish();
+}

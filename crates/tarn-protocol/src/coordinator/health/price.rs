@@ -26,6 +26,8 @@ pub(super) struct Price {
 /// One host's recent stalls.
 #[derive(Default)]
 struct PastStalls {
+    /// When one last seemed to end, and its debt. The evidence of a real fault may lapse for a moment, or turn into silence.
+    unconfirmed: (Time, Duration),
     /// The largest debts with which they have ended.
     by_themselves: Peak,
     by_eviction: Peak,
@@ -51,18 +53,19 @@ impl Price {
         if self.lags.back().is_none_or(|(at, _)| now >= *at + policy.heartbeat) {
             self.lags.retain(|(at, _)| now < *at + policy.return_wait);
             self.lags.push_back((now, lag));
-            let is_clean =
-                |it: &PastStalls| it.largest(now, policy).max(it.silences.get(now, policy.last_resort)).is_zero();
-            self.hosts.retain(|_, past| !is_clean(past));
+            self.hosts.retain(|_, past| past.review(now, policy));
         }
     }
 
-    pub fn on_stall_ended(&mut self, now: Time, policy: &Policy, host: &str, owed: Duration) {
-        self.hosts.entry(host.to_owned()).or_default().by_themselves.note(now, policy.last_resort, owed);
+    pub fn on_stall_ended(&mut self, now: Time, host: &str, owed: Duration) {
+        let past = self.hosts.entry(host.to_owned()).or_default();
+        past.unconfirmed = (now, owed.max(past.unconfirmed.1));
     }
 
     pub fn on_eviction(&mut self, now: Time, policy: &Policy, host: &str, owed: Duration) {
-        self.hosts.entry(host.to_owned()).or_default().by_eviction.note(now, policy.patience, owed);
+        let past = self.hosts.entry(host.to_owned()).or_default();
+        past.unconfirmed = Default::default();
+        past.by_eviction.note(now, policy.patience, owed);
     }
 
     pub fn on_silence_ended(&mut self, now: Time, policy: &Policy, host: &str, length: Duration) {
@@ -89,6 +92,14 @@ impl Price {
 }
 
 impl PastStalls {
+    /// Confirms the end of a stall if that is due. Returns whether anything is left to remember.
+    fn review(&mut self, now: Time, policy: &Policy) -> bool {
+        if now >= self.unconfirmed.0 + policy.settling {
+            self.by_themselves.note(now, policy.last_resort, std::mem::take(&mut self.unconfirmed.1));
+        }
+        !(self.unconfirmed.1 + self.largest(now, policy) + self.silences.get(now, policy.last_resort)).is_zero()
+    }
+
     /// An eviction is remembered only briefly. If the next stall follows as soon as that, evictions are not helping.
     fn largest(&self, now: Time, policy: &Policy) -> Duration {
         self.by_themselves.get(now, policy.last_resort).max(self.by_eviction.get(now, policy.patience))

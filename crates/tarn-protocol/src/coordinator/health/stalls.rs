@@ -108,7 +108,7 @@ impl Health {
 
         let (percents, owed_max) = (percents_by_worker(&stalls), self.price(now).max(self.policy.high_price));
         for ended in self.debts.stalls.iter().filter(|last| !stalls.iter().any(|stall| stall.host == last.host)) {
-            self.price.on_stall_ended(now, &self.policy, &ended.host, self.debts.owed_by(&ended.finding.workers));
+            self.price.on_stall_ended(now, &ended.host, self.debts.owed_by(&ended.finding.workers));
         }
         let debts = &mut self.debts;
         let other_ends = BTreeSet::from_iter(stalls.iter().flat_map(|stall| &stall.finding.also_suspected).copied());
