@@ -51,6 +51,9 @@ pub(crate) struct Line {
 pub(crate) struct Measures {
     pub counters: Arc<BTreeMap<String, u64>>,
     pub readings: Arc<Readings>,
+    /// When those came.
+    pub read_at: Option<tarn_protocol::Time>,
+    pub stages: Arc<crate::status::StageReport>,
 }
 
 impl Line {
@@ -97,7 +100,7 @@ pub(crate) async fn serve(process: Arc<Process>, listener: TcpListener) {
     listener::serve(listener, Callers::Peers, handle).await;
 }
 
-async fn attend(process: &Process, number: u64, tcp: TcpStream, ticket: Ticket) -> Result<()> {
+async fn attend(process: &Arc<Process>, number: u64, tcp: TcpStream, ticket: Ticket) -> Result<()> {
     let is_for_me = |purpose: &Purpose| match purpose {
         Purpose::Control { to, .. }
         | Purpose::StoreCheck { to, .. }
