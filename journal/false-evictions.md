@@ -28,12 +28,12 @@ In the *near* job a crash costs under 100 ms. Rebuilding standbys is free in bot
 
 | bursts on all twelve hosts | job | evictions before | after | p99 wait before, ms | after | worst before | after |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Links stall for 100 to 900 ms | distant | 49 | 8 | 970 | 886 | 2,424 | 1,699 |
-| | near | 34 | 10 | 502 | 582 | 747 | 785 |
-| Links stall for 650 to 700 ms | distant | 94 | 8 | 1,072 | 962 | 2,134 | 1,510 |
+| Links stall for 100 to 900 ms | distant | 49 | 9 | 970 | 886 | 2,424 | 1,699 |
+| | near | 34 | 11 | 502 | 582 | 747 | 785 |
+| Links stall for 650 to 700 ms | distant | 94 | 9 | 1,072 | 964 | 2,134 | 1,510 |
 | | near | 136 | 9 | 603 | 664 | 745 | 725 |
-| Event loops hang for 200 to 1,400 ms | distant | 106 | 14 | 1,428 | 1,391 | 2,319 | **2,906** |
-| | near | 97 | 22 | 824 | **1,025** | 1,277 | 1,266 |
+| Event loops hang for 200 to 1,400 ms | distant | 106 | 12 | 1,428 | 1,388 | 2,319 | **2,464** |
+| | near | 97 | 25 | 824 | **983** | 1,277 | 1,233 |
 | Machines pause for 50 to 800 ms | distant | 56 | 26 | 986 | 953 | 2,404 | 1,850 |
 | | near | 66 | 22 | 460 | 555 | 650 | 811 |
 
@@ -75,7 +75,14 @@ A spare used to wait until most workers missed the leader, which took 2 s at the
 
 A cut that takes over 125 ms from one host to the next looks like separate failures, and still costs the first host its place.
 
+## What stays
+
+- **`brokers.rs`** gathers evidence for the one rule. Nothing else can tell a worker that has lost a broker from a broker that is away.
+- **The workers' tallies** carry a last copy's half minute across leaders. The record could hold that count, but would then count outages too, which `scenarios/troubles.rs` forbids.
+- **Balancing waits until the whole job is protected,** since its copies would take time from the missing standbys. At the target that was 93% of the calm time. The moves that cannot wait, which relieve an heir or an overworked worker, ask task by task.
+
 ## Wrong guesses
 
 - **That `silence` could stay the upper bound.** With pauses of up to 800 ms, everything else together took 56 evictions only to 50.
+- **That a stall whose evidence lapses has ended.** A host whose links fail just before it falls silent looks the same, so real faults raised the price (`real_faults_are_not_taken_for_noise`). A stall must now stay away for a second, with no eviction.
 - **That a zone needed only to be counted as one host.** A zone that had lost its stores still cost 2.14 s. Each worker's stall named the last store that it missed, and began again with that store's inquiry.

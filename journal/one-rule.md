@@ -27,7 +27,7 @@ A job's first ten seconds of work keep the whole `silence`, since its heartbeats
 ## The rule
 
 Each kind of evidence says for what share of the time a worker *stalls* the job. What exceeds the median worker's share by a quarter adds to that worker's *debt*, and otherwise a quarter of the time pays the debt off.
-At 200 ms of debt the worker is replaced. The price is 400 ms in a job that is cold or overloaded, where an heir is slow to catch up.
+At 200 ms of debt the worker is replaced. The price is 400 ms in a job that is cold or overloaded, where an heir is slow to catch up. Those prices evicted sound workers, and [are now only the least](false-evictions.md).
 
 | evidence | share |
 | --- | --- |

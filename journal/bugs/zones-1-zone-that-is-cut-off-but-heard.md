@@ -16,9 +16,8 @@ That cost is the number of broken links of which no two share a host. Counting t
 
 **Tests.** `a_cut_between_zones_that_the_leader_still_hears_costs_one_of_them_and_no_rollback` has four of the seeds that rolled back. `two_hosts_that_are_cut_from_another_zone_do_not_take_a_zone_with_them` guards the other side.
 
-**Still open.** Both have a test in `tarn-sim/tests/scenarios/known_issues.rs`.
-
-- The ration still counts hosts, so the zone goes after four seconds and not within two.
-- A store that a whole zone cannot reach is taken to be away for all. Nobody is evicted, and output waits until the fault ends.
+**Second fix.** The ration still counted hosts, so the zone went after four seconds. And a store that a whole zone could not reach was taken to be away for all, so nobody went.
+Both now count the zone as one host, if every task has a copy elsewhere. A zone is left out of the median, since it may be half of the job, and goes only at [the top price](../false-evictions.md).
+In the simulator either cut costs under two seconds, and one of 0.9 s costs no eviction. The last three tests of `scenarios/zones.rs` show that. Neither cut was tried with real processes.
 
 **Also seen.** A zone that could send but received nothing went one host at a time, and not at all in 50 s if it had most of the workers. Under TCP such a zone should soon fall silent, which costs half a second. That was not tried with real processes.
