@@ -105,7 +105,7 @@ class Job:
         name: str,
         version: int,
         dead_letters: str | None,
-        parse_key: Callable[[str, str], tuple[object, str]],
+        parsers: tuple[Callable[[str, str], tuple[object, str]], Callable[[str, str | None, bool, str], object]],
         check_default: Callable[[str, int, bytes], str | None],
         type_hints: Callable[[], str],
     ) -> None: ...

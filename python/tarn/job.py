@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, Literal, NoReturn, TypeVar
 
 import msgspec
-from tarn import _ambient, _classes, _columns, _hints, _json, _native, _process, _sources, _vetting
+from tarn import _ambient, _classes, _columns, _editing, _hints, _json, _native, _process, _sources, _vetting
 from tarn._initial import Initial, Migration
 from tarn._time import Duration, Time, to_micros, to_timedelta
 from tarn.context import CONTEXT
@@ -59,6 +59,8 @@ class Job:
         self._key_types: dict[str, Any] = {}
         # For each stage, the hint of what it keeps, and the value that this starts with.
         self._value_types: dict[str, tuple[Any, object]] = {}
+        # For each broadcast state, the hints of its keys and of its values.
+        self._broadcast_types: dict[str, tuple[Any, Any]] = {}
         self._initial_states: dict[str, Initial] = {}
         self._default_versions: dict[str, int] = {}
         self._migrations: list[tuple[str, Migration]] = []
@@ -261,7 +263,8 @@ class Job:
         if mistakes := [it for stage, function in self._functions for it in _vetting.mistakes(stage, function)]:
             raise _native.PlanError(f'job "{self.name}" cannot run: {"; and ".join(mistakes)}')
         hints = functools.partial(_columns.describe, self._key_types, self._value_types)
-        job = _native.Job(self.name, self.version, self.dead_letters, self._parse_key, self._check_default, hints)
+        parsers = self._parse_key, self._parse_value
+        job = _native.Job(self.name, self.version, self.dead_letters, parsers, self._check_default, hints)
         made: list[Any] = []
         for call in self._calls:
             made.append(call(job, made))
@@ -309,7 +312,7 @@ class Job:
 
     def _parse_key(self, stage: str, given: str) -> tuple[object, str]:
         """A shell has only text. So unless the key is known to be text, text that is JSON is read as JSON."""
-        key, key_type = json.loads(given), self._key_types.get(stage, Any)
+        key, key_type = json.loads(given), self._key_types.get(stage, self._broadcast_types.get(stage, [Any])[0])
         if isinstance(key, str) and key_type is not str:
             with contextlib.suppress(ValueError):
                 key = json.loads(key)
@@ -318,6 +321,14 @@ class Job:
         else:
             key = msgspec.convert(key, tuple if key_type is Any and isinstance(key, list) else key_type)
         return key, _json.shown(key)
+
+    def _parse_value(self, stage: str, collection: str | None, is_map_key: bool, given: str) -> object:
+        """See `Interpreter::parse_value`."""
+        if collection is not None:
+            return _editing.parse(given, _editing.element_type(collection, is_map_key))
+        if stage in self._broadcast_types:
+            return _editing.parse(given, self._broadcast_types[stage][1])
+        return _editing.parse_state(given, *self._value_types[stage])
 
 
 def main(

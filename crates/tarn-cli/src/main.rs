@@ -23,8 +23,10 @@ enum Command {
     Run(run::Options),
     /// Show a running job's state, workers and recoveries
     Status(commands::status::Options),
-    /// Print what a stage keeps for a key, as of the last complete cut, as JSON
+    /// Print what a stage keeps for a key, as of the last complete cut, as JSON; or correct it, with `state set`
     State(commands::state::Options),
+    /// Remove keys from a running job's state, and from its workers' disks and its checkpoints
+    Erase(commands::edit::Erase),
     /// Append JSON lines from standard input to a stream
     Send(commands::send::Options),
     /// Print a stream's committed messages as JSON lines
@@ -62,6 +64,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
             Command::Run(options) => run::run(options).await,
             Command::Status(options) => commands::status::run(options).await,
             Command::State(options) => commands::state::run(options).await,
+            Command::Erase(options) => commands::edit::erase(options).await,
             Command::Send(options) => commands::send::run(options).await,
             Command::Tail(options) => commands::tail::run(options).await,
             Command::Savepoint(options) => commands::savepoint::run(options).await,

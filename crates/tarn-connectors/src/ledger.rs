@@ -43,4 +43,9 @@ pub trait Ledger: Send + Sync {
 
     /// Lets go of the entries that were there when `mark` was taken, and of no later one.
     async fn trim(&self, mark: &LedgerMark) -> Result<()>;
+
+    /// Takes the trimmed entries off the store's disk now, if the store can be told to. Kafka cannot.
+    async fn purge(&self) -> Result<()> {
+        Ok(())
+    }
 }

@@ -14,7 +14,7 @@ use std::ffi::{OsStr, OsString};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
-use tarn::interpreter::{Interpreter, Occasion, fail_job};
+use tarn::interpreter::{Interpreter, Occasion, Place, fail_job};
 use tarn::{Endpoint, KeyEncoding, OAuthToken, Watermarks};
 use tarn_runtime::{Arguments, Command, REFUSED_EXIT_CODE};
 
@@ -30,6 +30,8 @@ struct CommandLine {
 struct CPython {
     /// Gives the key, and its JSON, for a stage's name and the JSON that an operator gave.
     parse_key: Py<PyAny>,
+    /// Gives the value for a stage's name, a collection's label or `None`, whether it is a map's key, and its JSON.
+    parse_value: Py<PyAny>,
     /// Gives the refusal of [`Interpreter::check_default`], if there is one.
     check_default: Py<PyAny>,
     /// Gives [`Interpreter::type_hints`] as JSON.
@@ -48,6 +50,19 @@ impl Interpreter for CPython {
             Ok((keys::encode(&key)?, RawValue::from_string(json).map_err(invalid)?))
         };
         python(|py| parse(py).map_err(|error| error.to_string()))
+    }
+
+    fn parse_value(&self, stage: &str, place: Place<'_>, given: &RawValue) -> Result<Vec<u8>, String> {
+        let (label, is_key) = match place {
+            Place::Value => (None, false),
+            Place::Element(label) => (Some(label), false),
+            Place::MapKey(label) => (Some(label), true),
+        };
+        let parse = |py: Python<'_>| {
+            let value = self.parse_value.bind(py).call1((stage, label, is_key, given.get()))?;
+            if is_key { crate::codec::encode_key(&value, Vec::new()) } else { crate::codec::encode(&value) }
+        };
+        python(|py| parse(py).map_err(|error| error.value(py).to_string()))
     }
 
     fn message_key<'a>(&self, key: &'a [u8], encoding: KeyEncoding, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
@@ -94,13 +109,14 @@ impl Job {
         name: &str,
         version: u32,
         dead_letters: Option<&str>,
-        parse_key: Py<PyAny>,
+        parsers: (Py<PyAny>, Py<PyAny>),
         check_default: Py<PyAny>,
         type_hints: Py<PyAny>,
     ) -> Job {
         Class::forget_ids();
         let job = tarn::Job::new(name);
-        job.interpreter(CPython { parse_key, check_default, type_hints });
+        let (parse_key, parse_value) = parsers;
+        job.interpreter(CPython { parse_key, parse_value, check_default, type_hints });
         job.version(version);
         dead_letters.into_iter().for_each(|stream| job.dead_letters(stream));
         Job(job)

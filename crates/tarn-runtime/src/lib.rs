@@ -7,6 +7,7 @@ mod clock;
 mod command;
 mod coordinator;
 mod custody;
+pub mod edit;
 mod forebears;
 #[cfg(test)]
 mod fuzz;

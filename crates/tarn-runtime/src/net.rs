@@ -70,6 +70,8 @@ pub(crate) enum Purpose {
     Dismissal { to: u64, identity: Identity },
     /// A spare asks the leader of a rollback to say when the stores of this instance have answered it.
     Comparison { to: CoordinatorId, instance: u64 },
+    /// The leader sees an edit through.
+    Edit { to: WorkerId },
 }
 
 impl Purpose {

@@ -7,6 +7,7 @@ mod stages;
 
 pub use stages::{Asking, Framing, Inheriting, Restoring, Stages, Timekeeping};
 
+use crate::edit::{EditError, EditRequest, Prepared};
 pub use crate::forebears::Forebear;
 use crate::query::{LocateError, Located, Query, RowReader, Shown};
 use crate::shape::{Shape, unconfirmed};
@@ -67,6 +68,9 @@ pub trait Program: Send + Sync {
 
     /// Shows what a stage keeps for a key. `memo` is what [`Restoring::cut`] gave when the rows were as they are.
     fn show(&self, query: &Query, memo: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure>;
+
+    /// Checks an operator's request against the job's types, and gives what it would change in each stage.
+    fn prepare_edit(&self, request: &EditRequest) -> Result<Vec<Prepared>, EditError>;
 
     /// Called once when a worker starts, inside the Tokio runtime, so that service clients can connect early.
     fn warm_up(&self);

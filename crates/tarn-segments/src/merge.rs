@@ -35,6 +35,11 @@ impl Merge {
         sizes_in(&self.view.runs[self.plan.runs.clone()], self.plan.hashes).total_bytes()
     }
 
+    /// How many hashes it covers, if it is a fold. Each fold starts where the last one ended.
+    pub fn folded_hashes(&self) -> Option<u128> {
+        self.plan.is_fold().then(|| u128::from(self.plan.hashes.last - self.plan.hashes.first) + 1)
+    }
+
     /// Does about as much work as copying `size_bytes`. True if there is more to do. Blocks.
     pub fn step(&mut self, size_bytes: usize) -> Result<bool> {
         if let Some(failure) = &self.failure {

@@ -126,6 +126,11 @@ impl Store {
         self.start_merge(policy::next)
     }
 
+    /// The next fold, whether or not one is due, unless a merge is under way. It touches no disk.
+    pub fn next_fold(&self) -> Option<Merge> {
+        self.start_merge(|view, budget| Some(policy::fold(view, budget)))
+    }
+
     fn start_merge(&self, choose: impl Fn(&View, &Budget) -> Option<Plan>) -> Option<Merge> {
         let mut shared = self.0.lock();
         if !shared.is_loaded || std::mem::replace(&mut shared.is_merging, true) {
@@ -150,9 +155,7 @@ impl Store {
     pub fn fold_all(&self) -> Result<()> {
         self.load()?;
         while self.view().runs.len() > 1 {
-            self.start_merge(|view, budget| Some(policy::fold(view, budget)))
-                .expect("no merge is under way")
-                .commit()?;
+            self.next_fold().expect("no merge is under way").commit()?;
         }
         Ok(())
     }

@@ -67,6 +67,7 @@ pub use slack::{Slack, Turn, pace};
 pub use snapshot::{Fetch, LocalCopy, PendingSnapshot, Snapshot, SnapshotId};
 pub use spool::Spool;
 pub use state::{Mark, Peek, State, Stats};
+pub use store::Purge;
 pub use tarn_protocol::background::Chore;
 pub use tarn_segments::{FileInfo, Folder, List, Name, Remote, Segment, View};
 pub use threads::IDLE_THREAD_TIME_MAX;

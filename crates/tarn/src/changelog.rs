@@ -3,6 +3,7 @@
 //! A table's entries are spread over the tasks by key. Broadcast state is whole in every task.
 
 use crate::context::StateContext;
+use crate::editing::Editor;
 use crate::encoding::{Data, afresh, may_have_hash_table};
 use crate::flow::{Feed, Flow};
 use crate::graph::Vertex;
@@ -79,6 +80,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         let table = table.key_by(|(key, _)| key.clone());
         let both = self.meet(name, table);
         both.note_keyed_values::<Option<V>>(name);
+        both.graph.borrow_mut().editor(name).allow_value::<V>();
         let join = Arc::new(join);
         both.add_stage(name, move |input, output, wiring| JoinTable::new(input, output, join.clone(), wiring))
     }
@@ -121,6 +123,12 @@ impl<T: Data, K: Data> Stream<T, K> {
         self.graph.borrow_mut().note_state(&broadcast.name, BROADCAST);
         self.graph.borrow_mut().note_type::<(B, V)>(&broadcast.name, STATE);
         self.graph.borrow_mut().replicas.insert(broadcast.name.clone(), empty_replica::<B, V>);
+        self.graph
+            .borrow_mut()
+            .editors
+            .entry(broadcast.name.clone())
+            .or_insert_with(Editor::new::<B>)
+            .allow_value::<V>();
         let takes_copy = AtomicBool::new(false);
         self.meet(&broadcast.name, broadcast.changes)
             .add_stage(&broadcast.name, |input, output, wiring| BroadcastState::new(input, output, wiring))

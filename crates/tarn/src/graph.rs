@@ -1,6 +1,7 @@
 //! A job as its description leaves it: vertices, each with the recipes for its tasks' operators.
 
 use crate::branches::Paths;
+use crate::editing::Editor;
 use crate::encoding::{Data, Finding, UNEVEN, finding, shape_of_key, shape_with};
 use crate::format::Schemas;
 use crate::gaps::Gaps;
@@ -26,6 +27,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::{StartingOffsets, StreamId, Table, TokenProvider};
 use tarn_protocol::VertexId;
+use tarn_runtime::edit::{EditError, EditRequest, Prepared};
 use tarn_runtime::program::{BroadcastCache, Failure, Plan, PlannedVertex, Program, Stages, TaskSetting};
 use tarn_runtime::query::{LocateError, Located, Query, RowReader, Shown};
 use tarn_runtime::shape::Shape;
@@ -67,6 +69,8 @@ pub(crate) struct Graph {
     pub is_scrutinized: bool,
     /// For each stage whose state can be asked for, how it is shown.
     pub views: BTreeMap<String, View>,
+    /// For each stage that has keys, how an edit of its state is read.
+    pub editors: BTreeMap<String, Editor>,
     /// For each stage that keeps broadcast state, what makes a standby's copy.
     pub replicas: BTreeMap<String, fn() -> Box<dyn AnyReplica>>,
     /// The stages that may have collections, each with the timers that it may set.
@@ -265,6 +269,7 @@ impl Graph {
 
     /// The same for the keys that it keeps them by.
     pub fn note_key<K: Data>(&mut self, stage: &str) {
+        self.editors.insert(stage.to_owned(), Editor::new::<K>());
         self.succession.note_shape(stage, KEY, shape_of_key::<K>(&self.succession.samples));
     }
 
@@ -385,6 +390,10 @@ impl Program for Graph {
 
     fn locate(&self, stage: &str, key: &serde_json::value::RawValue) -> Result<Located, LocateError> {
         self.locate_key(stage, key)
+    }
+
+    fn prepare_edit(&self, request: &EditRequest) -> Result<Vec<Prepared>, EditError> {
+        self.prepare(request)
     }
 
     fn show(&self, query: &Query, memo: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure> {

@@ -24,6 +24,9 @@ pub trait Interpreter: Send + Sync + 'static {
     /// For `tarn state`: the bytes of the key that was given as JSON, and the key as it was understood.
     fn parse_key(&self, stage: &str, given: &RawValue) -> Result<(Vec<u8>, Box<RawValue>), String>;
 
+    /// For `tarn state set`: the bytes of a value that was given as JSON, which must be of the type that the stage has there.
+    fn parse_value(&self, stage: &str, place: Place<'_>, given: &RawValue) -> Result<Vec<u8>, String>;
+
     /// What a message has for this key: the key itself, what this has put in `buffer`, or `None` for null.
     fn message_key<'a>(&self, key: &'a [u8], encoding: KeyEncoding, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]>;
 
@@ -39,6 +42,17 @@ pub trait Interpreter: Send + Sync + 'static {
     /// In an upgrade from `version`, which [described](Job::describe_default) the default of `stage` as `former`: fails
     /// if the keys that had that default, and so were not stored, would get other values unasked.
     fn check_default(&self, stage: &str, version: u32, former: &[u8]) -> Result<(), String>;
+}
+
+/// Where a stage keeps a value. A collection goes by its kind and its name, as in `list recent`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place<'a> {
+    /// As a key's state, or in a window, a table or broadcast state.
+    Value,
+    /// As an element of a collection.
+    Element(&'a str),
+    /// As a key of a map.
+    MapKey(&'a str),
 }
 
 /// Why a task is about to call the job's code.

@@ -126,6 +126,10 @@ impl<T: Data, K: Data> Stream<T, K> {
         let vertex = self.flow.place(&mut graph).port.vertex;
         let is_timed = graph.has_timed_source(vertex);
         graph.vertices[vertex.0].reads_watermark |= is_timed;
+        graph.editor(name).allow_value::<S>();
+        if has_timers {
+            graph.editor(name).allow_timers(is_timed);
+        }
         drop(graph);
         let functions = Arc::new((on_record, on_timer));
         let clocks = Clocks { processing_time: has_timers, event_time: has_timers && is_timed };
@@ -228,6 +232,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     pub fn reorder(self, name: &str, first: u64, number_of: impl Fn(&T) -> u64 + Send + Sync + 'static) -> Self {
         self.graph.borrow_mut().note_state(name, crate::succession::WAITING_THEIR_TURN);
         self.graph.borrow_mut().note_key::<K>(name);
+        self.graph.borrow_mut().editor(name).allow_turn();
         self.graph.borrow_mut().note_type::<T>(name, WAITING);
         self.show_state(name, move |it| reorder::show::<T>(it, first));
         let (id, number_of) = (self.graph.borrow().gaps.reorder_count(), Arc::new(number_of));

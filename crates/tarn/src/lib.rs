@@ -49,6 +49,7 @@ pub mod collections;
 mod context;
 mod dead_letter;
 mod defaults;
+mod editing;
 mod encoding;
 mod fault;
 pub mod features;

@@ -24,7 +24,7 @@ const PROBES_MAX: usize = 4096;
 pub(crate) type Json = Box<RawValue>;
 
 /// A key as tasks encode it and as JSON, or why it is none.
-type ParsedKey = Result<(Vec<u8>, Json), String>;
+pub(crate) type ParsedKey = Result<(Vec<u8>, Json), String>;
 
 type Show = Box<dyn Fn(&mut Inspection<'_>) -> Result<()> + Send + Sync>;
 
@@ -143,7 +143,7 @@ impl<T: Data, K: Data> Stream<T, K> {
 }
 
 /// A shell has only text. So a string that is no key itself is read as JSON, or for a key of bytes as those bytes.
-fn parse_key<K: Data>(given: &RawValue) -> ParsedKey {
+pub(crate) fn parse_key<K: Data>(given: &RawValue) -> ParsedKey {
     let from_text = |text: String| match serde_json::from_str(&text) {
         Err(_) if TypeId::of::<K>() == TypeId::of::<Vec<u8>>() => serde_json::from_value(text.into_bytes().into()),
         parsed => parsed,

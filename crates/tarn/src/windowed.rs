@@ -252,10 +252,15 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
             Some(layout) => sliding::show(it, layout, its_merge.as_deref()),
             None => windows::show::<A>(it, windows),
         });
-        self.add_timed_stage(name, windows.mistake(), move |pipes| match layout {
+        let results = self.add_timed_stage(name, windows.mistake(), move |pipes| match layout {
             Some(layout) => Roles::from(SlidingWindows::new(pipes, layout, fold.clone(), merge.clone())),
             None => Roles::from(FixedWindows::new(pipes, windows, fold.clone())),
-        })
+        });
+        // No window of panes has a value of its own.
+        if panes.is_empty() {
+            results.0.graph.borrow_mut().editor(name).allow_window::<A>();
+        }
+        results
     }
 
     /// Like [`window`](Self::window), for *sessions*: runs of a key's records that are each less than `gap` after the
@@ -275,7 +280,9 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         self.show_state(name, sessions::show::<A>);
         let (gap_us, functions) = (micros(gap), Arc::new((fold, merge)));
         let mistake = (gap_us == 0).then(|| "the sessions' gap is 0, so raise it".to_owned());
-        self.add_timed_stage(name, mistake, move |pipes| Sessions::new(pipes, gap_us, functions.clone()))
+        let results = self.add_timed_stage(name, mistake, move |pipes| Sessions::new(pipes, gap_us, functions.clone()));
+        results.0.graph.borrow_mut().editor(name).allow_window::<A>();
+        results
     }
 
     /// Pairs each record with every one of `other` that has the same key and happened from `before` earlier to `after`

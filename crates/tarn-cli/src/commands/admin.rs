@@ -4,6 +4,7 @@
 use crate::client::{Client, Failure, Target, escape};
 use crate::run::Order;
 use anyhow::{Context, Result, bail, ensure};
+use axum::body::Bytes;
 use axum::http::{Method, StatusCode};
 use futures::FutureExt;
 use std::ffi::OsString;
@@ -151,13 +152,23 @@ async fn hear_of_end(client: Client, url: String) -> Option<JobState> {
 /// While nobody answers, `last_word` may know the outcome.
 pub async fn repeat_until_done(
     target: &Target,
+    path: String,
+    last_word: impl FnMut() -> Option<Result<&'static str>>,
+) -> Result<Answer> {
+    repeat_with_body(target, path, Bytes::new(), last_word).await
+}
+
+/// The same for a request that has a body.
+pub async fn repeat_with_body(
+    target: &Target,
     mut path: String,
+    body: Bytes,
     mut last_word: impl FnMut() -> Option<Result<&'static str>>,
 ) -> Result<Answer> {
     let (client, started) = (target.client()?, Instant::now());
     let (mut last_answer, mut failing_since, mut told, mut told_at) = (None, Some(started), String::new(), started);
     loop {
-        let news = match client.ask_leader::<Answer>(Method::POST, &target.url, &path).await {
+        let news = match client.tell_leader::<Answer>(Method::POST, &target.url, &path, body.clone()).await {
             Ok(answer) if answer.done => return Ok(answer),
             Ok(Answer { message, again, .. }) => {
                 (last_answer, failing_since, path) = (Some(message.clone()), None, again.unwrap_or(path));

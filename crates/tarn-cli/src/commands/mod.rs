@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod certs;
+pub mod edit;
 pub mod import;
 pub mod new;
 pub mod savepoint;

@@ -2,6 +2,7 @@
 
 use super::{Api, Problem};
 use crate::commands::counted;
+use axum::body::Bytes;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{OriginalUri, Path, State};
 use axum::http::StatusCode;
@@ -21,6 +22,8 @@ pub fn routes() -> Router<Arc<Api>> {
     Router::new()
         .route("/scale/{workers}", post(scale))
         .route("/checkpoint", post(pass_on))
+        .route("/state/set", post(pass_on_with_body))
+        .route("/erase", post(pass_on_with_body))
         .route("/savepoint/pin", post(pin))
         .route("/savepoint/hold/{milliseconds}/{takes_answers}", post(pass_on))
         .route("/stop", post(end))
@@ -32,8 +35,12 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/drain/{worker}", post(drain))
 }
 
-async fn pass_on(State(api): State<Arc<Api>>, OriginalUri(uri): OriginalUri) -> Outcome {
-    respond(api.leader.post(uri.path_and_query().map_or("", |path| path.as_str()), Default::default()).await?)
+async fn pass_on(api: State<Arc<Api>>, uri: OriginalUri) -> Outcome {
+    pass_on_with_body(api, uri, Bytes::new()).await
+}
+
+async fn pass_on_with_body(State(api): State<Arc<Api>>, OriginalUri(uri): OriginalUri, body: Bytes) -> Outcome {
+    respond(api.leader.post(uri.path_and_query().map_or("", |path| path.as_str()), body).await?)
 }
 
 async fn pin(State(api): State<Arc<Api>>, OriginalUri(uri): OriginalUri) -> Result<Json<serde_json::Value>, Problem> {

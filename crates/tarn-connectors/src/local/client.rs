@@ -306,6 +306,10 @@ impl Ledger for Client {
         };
         call!(self.ledger, Request::LedgerTrim { instance: self.job.instance, tasks: self.job.tasks, mark })
     }
+
+    async fn purge(&self) -> Result<()> {
+        call!(self.ledger, Request::LedgerPurge)
+    }
 }
 
 /// A job's control store. It has a connection of its own, and in the launcher a database of its own.

@@ -127,6 +127,7 @@ async fn answer(store: &Store, request: Request) -> Result<Reply> {
         }
         Request::LedgerMark => store.mark_ledger().await.map(Reply::Mark),
         Request::LedgerTrim { instance, tasks, mark } => store.trim_ledger(instance, tasks, mark).await.map(done),
+        Request::LedgerPurge => store.purge_ledger().await.map(done),
         Request::ControlRead { job } => store.control(move |control| control.read(&job)).await.map(Reply::Stored),
         Request::ControlSwap { job, version, assignment, progress } => {
             store.control(move |control| control.swap(&job, version, assignment, progress)).await.map(Reply::Swapped)

@@ -53,6 +53,7 @@ pub enum Request {
     Resume { stream: String, generation: Epoch, offsets: Vec<(u32, u64)> },
     Extent { stream: String },
     Append { stream: String, packed: Bytes },
+    LedgerPurge,
 }
 
 /// The answer to a call that succeeded.

@@ -108,7 +108,7 @@ async fn attend(process: &Process, number: u64, tcp: TcpStream, ticket: Ticket) 
         | Purpose::Probe { to, .. }
         | Purpose::ClaimCheck { to, .. }
         | Purpose::Dismissal { to, .. } => *to == process.me.id.0,
-        Purpose::Link { .. } | Purpose::Snapshot { .. } | Purpose::Query { .. } => false,
+        Purpose::Link { .. } | Purpose::Snapshot { .. } | Purpose::Query { .. } | Purpose::Edit { .. } => false,
     };
     let compare_clocks = async |stream: &mut Socket| {
         ticket.trust();

@@ -165,16 +165,19 @@ pub(crate) async fn tidy(
     {
         return process.tidying_warnings.replace([format!("cannot tidy until the next checkpoint: {error}")]);
     }
+    let mut is_trimmed = mark.is_some();
     if let Some(mark) = mark
         && let Err(error) = instance.stores.ledger.trim(&LedgerMark(mark)).await
     {
         tracing::warn!("cannot trim the ledger until the next checkpoint: {error}");
+        is_trimmed = false;
     }
-    let mut warnings = Vec::new();
-    if !process.savepoints.are_being_read()
-        && let Err(error) = instance.checkpoints.prune(checkpoint, job.topology.task_count() as u32).await
-    {
+    let (mut warnings, is_pinned) = (Vec::new(), process.savepoints.are_being_read());
+    if !is_pinned && let Err(error) = instance.checkpoints.prune(checkpoint, job.topology.task_count() as u32).await {
         warnings.push(format!("cannot remove old checkpoints until the next one: {error}"));
+    }
+    if is_trimmed && !is_pinned && warnings.is_empty() {
+        process.tidied.send_replace(checkpoint);
     }
     if let Some(backups) = Backups::of(&instance)
         && let Err(error) = backups.prune().await

@@ -1,6 +1,7 @@
 //! What the runtime may ask of one task's code, with a trait for each concern.
 
 use super::{BroadcastCache, EventProgress, EventTime, Failure, Legacy, Pace, Plan, StepInput, StepOutput};
+use crate::edit::Change;
 use std::collections::BTreeSet;
 use tarn_connectors::Message;
 use tarn_protocol::{VertexId, Watermark, Watermarks};
@@ -13,6 +14,16 @@ use tarn_state::State;
 pub trait Stages: Restoring + Inheriting + Asking + Timekeeping + Framing {
     /// Takes one step. Given the same state and input, it must write the same bytes to `output`.
     fn run(&mut self, input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure>;
+
+    /// Makes an operator's change, as the first part of the step that is run next. Gives whether the stage had anything for it
+    /// to change. It calls `keep_alive` now and then, since it may have to look through all of the stage's timers.
+    fn edit(
+        &mut self,
+        change: &Change,
+        clock_us: u64,
+        state: &mut State,
+        keep_alive: &dyn Fn(),
+    ) -> Result<bool, Failure>;
 }
 
 /// A task's way to a cut, and back from one.

@@ -143,6 +143,7 @@ impl EventLoop {
                 }
             }
             Note::Borrow(borrower) => self.queries.waiting.push(borrower),
+            Note::Visit(visit) => visit(worker.record(), &mut driver.replicas),
             Note::Done(event) => worker.on_event(now, driver, event),
             Note::Halt(role, reason) => worker.halt(role, reason),
             Note::Dismissed => self.is_dismissed = true,

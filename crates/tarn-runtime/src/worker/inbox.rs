@@ -33,6 +33,8 @@ pub(crate) enum Note {
     LedgerScanned(Role, Box<LedgerPages>),
     /// A query wants to read a task's state.
     Borrow(super::replica::queries::Borrower),
+    /// An edit wants a look at the replicas.
+    Visit(super::replica::errands::Visit),
     Done(Event),
     /// This primary cannot go on, and no other could.
     Halt(Role, String),

@@ -6,6 +6,7 @@ mod fuzz;
 mod new_rows;
 mod open;
 mod peek;
+mod purge;
 mod refill;
 mod scan;
 mod standby;

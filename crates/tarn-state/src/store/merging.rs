@@ -28,7 +28,9 @@ impl Shared {
     fn next_merge(&self, changing: &mut Changing) -> Option<Merge> {
         // Files that are still on their way would have to be read from the object store, which may be away.
         let is_time = || self.is_awaited() || self.segments.view().has_all_files();
-        let merge = (self.may_merge() && is_time()).then(|| self.segments.next_merge()).flatten();
+        let for_purge = || changing.purges.need_folds().then(|| self.segments.next_fold())?;
+        let merge = (self.may_merge() && is_time()).then(|| self.segments.next_merge().or_else(for_purge)).flatten();
+        changing.purges.note_plan();
         changing.is_merging = merge.is_some();
         merge.inspect(|_| changing.merged_pieces = self.written().pieces)
     }
@@ -65,7 +67,9 @@ impl Shared {
         // A commit drops empty runs, so the pieces that came during the merge can no longer be counted off either.
         changing.merged_pieces = self.written().pieces;
         self.pool.count_compacted(merge.outputs().iter().map(|file| file.info().size_bytes).sum());
+        let folded_hashes = merge.folded_hashes();
         merge.commit()?;
+        changing.purges.note_commit(folded_hashes);
         self.publish(|_| ())
     }
 

@@ -1,8 +1,10 @@
 //! A state's files, which [`tarn_segments`] keeps. They are written in the background, one job at a time and in order.
 
 mod merging;
+mod purges;
 mod reading;
 
+pub use purges::Purge;
 pub(crate) use reading::Reading;
 
 use crate::backlog::Piece;
@@ -33,6 +35,8 @@ pub(crate) enum Job {
     Follow(Mark, Snapshot),
     /// Make a snapshot of all that has been written.
     Snapshot(Promise),
+    /// Fold until every file has been replaced.
+    Purge(Purge),
 }
 
 impl Job {
@@ -80,6 +84,7 @@ struct Changing {
     /// The pieces before this may have been merged with older runs, and can no longer be told from those.
     merged_pieces: u64,
     is_merging: bool,
+    purges: purges::Purges,
 }
 
 #[derive(Default)]
@@ -242,14 +247,17 @@ impl Shared {
             }
             Job::Clear => {
                 self.segments.clear();
+                changing.purges.note_clear();
                 self.publish(|_| ())?;
             }
+            Job::Purge(purge) => changing.purges.add(purge),
             Job::Load => {
                 self.segments.load()?;
                 self.publish(|written| written.loads += 1)?;
             }
             Job::Unload => {
                 self.segments.unload();
+                changing.purges.restart();
                 self.publish(|_| ())?;
             }
             Job::Write { batch, progress } => {
@@ -275,6 +283,7 @@ impl Shared {
                 let own_runs = before.pieces.saturating_sub(mark.pieces) as usize;
                 let view = snapshot.view().unloaded().with_newest_runs_of(&self.segments.view(), own_runs);
                 self.segments.switch(view)?;
+                changing.purges.restart();
                 self.publish(|written| (written.followed, written.pieces) = (mark, before.pieces.max(mark.pieces)))?;
             }
         }

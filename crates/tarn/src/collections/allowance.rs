@@ -13,6 +13,7 @@ pub(crate) struct Allowance(u64);
 
 impl Allowance {
     pub const BOUNDLESS: Allowance = Allowance(u64::MAX);
+    pub const STEP: Allowance = Allowance(STEP_ENTRIES);
 
     pub fn after_writing(step: &Step<'_>, entries: usize) -> Allowance {
         // A step may have tens of thousands of rounds.

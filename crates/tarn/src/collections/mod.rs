@@ -37,6 +37,7 @@ pub(crate) mod chain;
 mod handles;
 mod purges;
 mod queryable;
+mod setting;
 
 pub(crate) use catalog::Catalog;
 pub use handles::{List, Map, Value};

@@ -35,6 +35,7 @@ impl<C> Declared<C> {
 impl<V: Data> Collection for ValueState<V> {
     fn show_in<T: Data, K: Data>(self, stream: &Stream<T, K>, stage: &str) {
         self.add_to_plan(stream, stage);
+        self.allow_in(stream.graph.borrow_mut().editor(stage));
         stream.show_state(stage, move |it| {
             let name = chain_name(it.slot, it.key, &[b"value ", self.name.as_bytes()]);
             let (_, values) = it.chain(&name, 1, |_, value| decode_element::<V>(value))?;
@@ -47,6 +48,7 @@ impl<V: Data> Collection for ValueState<V> {
 impl<V: Data> Collection for ListState<V> {
     fn show_in<T: Data, K: Data>(self, stream: &Stream<T, K>, stage: &str) {
         self.add_to_plan(stream, stage);
+        self.allow_in(stream.graph.borrow_mut().editor(stage));
         stream.show_state(stage, move |it| {
             let name = chain_name(it.slot, it.key, &[b"list ", self.name.as_bytes()]);
             let (length, elements) = it.chain(&name, it.limit, |_, value| Ok(json(&decode_element::<V>(value)?)))?;
@@ -59,6 +61,7 @@ impl<V: Data> Collection for ListState<V> {
 impl<J: Data, V: Data> Collection for MapState<J, V> {
     fn show_in<T: Data, K: Data>(self, stream: &Stream<T, K>, stage: &str) {
         self.add_to_plan(stream, stage);
+        self.allow_in(stream.graph.borrow_mut().editor(stage));
         stream.show_state(stage, move |it| {
             let name = chain_name(it.slot, it.key, &[b"map ", self.name.as_bytes()]);
             let entry = |key: &[u8], value: &[u8]| Ok(json(&(decode_element::<J>(key)?, decode_element::<V>(value)?)));
@@ -70,7 +73,7 @@ impl<J: Data, V: Data> Collection for MapState<J, V> {
 }
 
 impl<T: Data, K: Data> Stream<T, K> {
-    /// Has `tarn state` show a collection of the stage that makes this stream. A stage's own value, its windows and
+    /// Has `tarn state` show and set a collection of the stage that makes this stream. A stage's own value, its windows and
     /// the records that it holds back are shown without this.
     ///
     /// It also puts the collection's type in the plan, so that an upgrade which changes that is refused at once. Otherwise

@@ -93,6 +93,7 @@ impl<T: Data, K: Data> Stream<T, K> {
                 None
             },
         );
+        answered.graph.borrow_mut().editor(name).parts.clear();
         SKETCHES.add_to_plan(&answered, name);
         answered.show_state(name, move |it| show(&schema, it));
         answered

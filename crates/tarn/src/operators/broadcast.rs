@@ -8,7 +8,8 @@ use super::stamps::{Winner, Winners};
 use super::timers::{Purpose, Timers};
 use super::versions::Version;
 use super::{Bequest, ENGINE_SLOT, Operator, Restore};
-use crate::encoding::{Data, decode, encode, encode_key, fingerprint};
+use crate::editing::{Editing, Setting};
+use crate::encoding::{Data, decode, decode_key, encode, encode_key, fingerprint};
 use crate::fault::{Fault, Result};
 use crate::graph::Wiring;
 use crate::pipe::{Pipe, Reader};
@@ -281,6 +282,22 @@ impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
             }
         }
         self.winners.purge(step, count)
+    }
+
+    fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        let count = self.copy.keys.len();
+        it.keys.iter().try_for_each(|key| decode_key(key).map(|key| self.copy.remove(&key)))?;
+        it.has_changed = self.copy.keys.len() < count;
+        self.winners.erase(it)
+    }
+
+    fn set(&mut self, it: &mut Editing<'_>, key: &[u8], setting: &Setting) -> Result<()> {
+        match setting.value() {
+            Some(value) => self.copy.insert(decode_key(key)?, decode(value)?),
+            None => self.copy.remove(&decode_key(key)?),
+        }
+        it.has_changed = true;
+        Ok(())
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {

@@ -9,6 +9,7 @@
 use super::timers::{Purpose, Timers};
 use super::{Bequest, ENGINE_SLOT};
 use crate::collections::chain::{self, chain_name};
+use crate::editing::Editing;
 use crate::fault::Result;
 use crate::gaps::Suspects;
 use crate::graph::Graph;
@@ -174,6 +175,18 @@ impl Losses {
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         let memo = (self.heard, self.timers.cut(state)?, self.hold.as_ref());
         Ok(if memo == Default::default() { Vec::new() } else { postcard::to_stdvec(&memo)? })
+    }
+
+    pub fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        let keys = it.keys;
+        // An overdue record's timer starts with its key.
+        let is_own = |timer: &[u8]| postcard::from_bytes::<&[u8]>(timer).is_ok_and(|key| keys.contains(key));
+        for timer in self.timers.remove(it, &is_own)? {
+            if let (Some(hold), Some(read_us)) = (&mut self.hold, postcard::from_bytes::<Overdue>(&timer)?.held_us) {
+                hold.remove(read_us);
+            }
+        }
+        keys.iter().try_for_each(|key| it.take(&chain_name(self.slot, key, &[LABEL]), ENGINE_SLOT).map(drop))
     }
 
     pub fn restore(&mut self, slot: u8, memo: &[u8]) -> Result<()> {

@@ -36,6 +36,7 @@ mod versions;
 pub(crate) mod windows;
 
 use crate::collections::chain;
+use crate::editing::{Editing, Setting};
 use crate::fault::Result;
 use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
@@ -90,6 +91,16 @@ pub(crate) trait Operator {
     /// Takes its share of what a namesake in a stopped job had beside rows. It has been restored from nothing.
     fn inherit(&mut self, _from: Bequest<'_>) -> Result<()> {
         Ok(())
+    }
+
+    /// Removes all that it has for some keys, so that no row is left with their bytes after the next cut.
+    fn erase(&mut self, _it: &mut Editing<'_>) -> Result<()> {
+        unreachable!("only a stage that keeps state is edited")
+    }
+
+    /// Gives a key what the stage's [editor](crate::editing::Editor) has read.
+    fn set(&mut self, _it: &mut Editing<'_>, _key: &[u8], _setting: &Setting) -> Result<()> {
+        unreachable!("its editor has nothing to set")
     }
 
     /// The key that one of the rows in its slot belongs to.

@@ -6,10 +6,13 @@
 //!
 //! It does not wait for the records that Tarn has taken out of its stream. [`Losses`] knows of those.
 
+mod editing;
+
 use super::losses::{Losses, Overdue};
 use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Restore};
 use crate::collections::chain::chain_name;
+use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, Keeper, decode, encode};
 use crate::fault::{Result, catch};
 use crate::fusion::{Held, Receiver};
@@ -39,6 +42,8 @@ pub(crate) struct Reorder<T, F> {
     lines: Lines<T>,
     /// Records that have left their line, until that has been put back.
     released: Vec<(Tag, Box<T>)>,
+    /// Those whose turn an edit has brought, with their keys, until the same step emits them.
+    freed: Vec<(KeyBytes, Lineage, Box<T>)>,
 }
 
 struct Lines<T> {
@@ -87,7 +92,7 @@ impl<T: Data, F> Reorder<T, F> {
     pub fn new(output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, graph: &Graph, id: usize) -> Self {
         let ((slot, shelves, decoded, decoded_bytes, buffer), losses) = (Default::default(), Losses::new(graph, id));
         let lines = Lines { first, slot, shelves, losses, decoded, decoded_bytes, keeper: Keeper::new(), buffer };
-        Reorder { output, number_of, lines, released: Vec::new() }
+        Reorder { output, number_of, lines, released: Vec::new(), freed: Vec::new() }
     }
 }
 
@@ -139,6 +144,10 @@ fn emit_released<T: Data>(step: &mut Step<'_>, released: &mut Vec<(Tag, Box<T>)>
 }
 
 impl<T: Data, F> Operator for Reorder<T, F> {
+    fn begin(&mut self, step: &mut Step<'_>) -> Result<()> {
+        if self.freed.is_empty() { Ok(()) } else { self.emit_freed(step) }
+    }
+
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let lines = &mut self.lines;
         lines.losses.take_notices(step)?;
@@ -166,6 +175,14 @@ impl<T: Data, F> Operator for Reorder<T, F> {
 
     fn check_entry(&self, row_key: &[u8], shelf: &[u8]) -> Result<()> {
         if Losses::has_row(row_key) { Ok(()) } else { Slot::check_record::<Vec<(Lineage, T)>>(shelf) }
+    }
+
+    fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        self.lines.erase(it)
+    }
+
+    fn set(&mut self, it: &mut Editing<'_>, key: &[u8], setting: &Setting) -> Result<()> {
+        self.set_turn(it, key, decode(setting.value().unwrap_or_default())?)
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {

@@ -9,6 +9,7 @@ use super::timers::{Purpose, Timers};
 use super::values::Slot;
 use super::{Bequest, Operator, Order, Pipes, Restore};
 use crate::collections::allowance::Allowance;
+use crate::editing::Editing;
 use crate::encoding::{Data, decode, decode_over, encode_checked};
 use crate::fault::{Result, catch};
 use crate::fusion::Held;
@@ -243,6 +244,16 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
         })?;
         let allowance = Allowance::after_writing(step, released_count);
         self.queues.purge(step, self.sorter.deadlines.passed_us(), allowance)
+    }
+
+    fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        for key in it.keys {
+            let Some(head) = it.take(&row_key(key, HEAD), self.queues.slot)? else { continue };
+            let Head::<A> { first, next, .. } = decode(&head)?;
+            (first..next).try_for_each(|number| it.put_value(&row_key(key, value_suffix(number)), None))?;
+        }
+        self.queues.purges.remove_keys(it)?;
+        self.sorter.erase(it)
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {

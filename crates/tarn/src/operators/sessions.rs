@@ -4,7 +4,8 @@ use super::deadlines::Deadlines;
 use super::values::Values;
 use super::windows::OpenWindow;
 use super::{Bequest, Operator, Order, Pipes, Restore};
-use crate::encoding::{Data, afresh, decode, decode_key};
+use crate::editing::{Editing, Setting};
+use crate::encoding::{Data, afresh, decode, decode_key, encode};
 use crate::fault::Result;
 use crate::lineage::Lineage;
 use crate::pipe::{Rank, Tag};
@@ -110,6 +111,21 @@ where
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let record_count = self.fold_records(step)?;
         self.close_sessions(step, record_count)
+    }
+
+    fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        self.deadlines.timers.remove_keys(it)?;
+        it.clear_values()
+    }
+
+    fn set(&mut self, it: &mut Editing<'_>, key: &[u8], setting: &Setting) -> Result<()> {
+        let ((start_us, value), row) = (setting.window(), it.state.resolve_one(key)?);
+        let mut open: Vec<Session<A>> = it.state.get(row, it.slot()).map_or(Ok(Vec::new()), decode)?;
+        let Some(session) = open.iter_mut().find(|session| session.start_us == start_us) else { return Ok(()) };
+        session.value = decode(value)?;
+        let mut bytes = Vec::new();
+        encode(&open, &mut bytes)?;
+        it.put_value(key, Some(&bytes))
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {

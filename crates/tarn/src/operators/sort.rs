@@ -8,6 +8,7 @@
 use super::deadlines::Deadlines;
 use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Order, Pipes, Restore};
+use crate::editing::Editing;
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{Data, afresh, decode, encode_checked};
 use crate::fault::{Fault, Result, catch};
@@ -229,6 +230,19 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         Slot::check_record::<(T, E)>(postcard::take_from_bytes::<Header>(value)?.1)
     }
 
+    /// Drops the records that wait.
+    pub fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        let keys = it.keys;
+        let is_own = |timer: &[u8]| key_and_time(timer).is_ok_and(|(key, _)| keys.contains(key));
+        for timer in self.deadlines.timers.remove(it, &is_own)? {
+            let ((key, time_us), mut number) = (key_and_time(&timer)?, 0);
+            while it.take(&row_key(key, (time_us, number)), self.slot)?.is_some() {
+                number += 1;
+            }
+        }
+        Ok(())
+    }
+
     pub fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         (self.deadlines, self.slot) = Deadlines::restore(from)?;
         Ok(())
@@ -266,6 +280,10 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
             catch(|| records.try_for_each(|(tag, record, _)| self.pipes.output.emit(step, tag, &mut Held::new(record))))
                 .map_err(|fault| step.stop_at(fault))
         })
+    }
+
+    fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        self.sorter.erase(it)
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {

@@ -8,6 +8,7 @@
 
 use super::ENGINE_SLOT;
 use super::timers::{Purpose, Timers};
+use crate::editing::Editing;
 use crate::fault::Result;
 use crate::graph::Wiring;
 use crate::lineage::Lineage;
@@ -165,6 +166,11 @@ impl Winners {
 
     pub fn next_timer_us(&self) -> Option<u64> {
         self.purges.next_us().filter(|_| self.is_loaded || self.loaded_at == 0)
+    }
+
+    pub fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        self.purges.remove_keys(it)?;
+        it.keys.iter().try_for_each(|key| it.take(&(self.row_key)(self.slot, key), ENGINE_SLOT).map(drop))
     }
 
     pub fn restore(&mut self, slot: u8, purges: &[u8]) -> Result<()> {

@@ -1,11 +1,14 @@
 //! A stage with a value for each key, and collections and timers.
 
+mod editing;
+
 use super::deadlines::Deadlines;
 use super::timers::{Purpose, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Order, Restore};
 use crate::collections::{Catalog, Purges, Store, catalog, chain};
 use crate::context::{Context, StateContext, Timer, TimerContext};
+use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, afresh, decode, fingerprint};
 use crate::fault::{Fault, Result};
 use crate::fusion::{Held, Receiver};
@@ -297,6 +300,14 @@ where
         memory.deadlines.iter_mut().for_each(|deadlines| deadlines.wait_or_hold_back(step, round_end_us.is_some()));
         memory.values.end_step(&mut step.rows)?;
         memory.purges.end_step(step)
+    }
+
+    fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        self.memory.erase(it)
+    }
+
+    fn set(&mut self, it: &mut Editing<'_>, key: &[u8], setting: &Setting) -> Result<()> {
+        self.memory.set(it, key, setting)
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {

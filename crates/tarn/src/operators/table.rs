@@ -5,6 +5,7 @@ use super::timers::{Purpose, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Restore};
 use crate::collections::chain::chain_name;
+use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, afresh, decode};
 use crate::fault::Result;
 use crate::graph::Wiring;
@@ -71,6 +72,15 @@ impl<T: Data, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'static> Op
         })?;
         values.end_step(&mut step.rows)?;
         self.winners.purge(step, count)
+    }
+
+    fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        self.winners.erase(it)?;
+        it.clear_values()
+    }
+
+    fn set(&mut self, it: &mut Editing<'_>, key: &[u8], setting: &Setting) -> Result<()> {
+        it.set_value(key, setting)
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {

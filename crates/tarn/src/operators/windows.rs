@@ -7,6 +7,7 @@
 use super::deadlines::Deadlines;
 use super::values::Values;
 use super::{Bequest, Operator, Order, Pipes, Restore};
+use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, afresh, decode, decode_key};
 use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
@@ -113,6 +114,21 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
         rows.extend(guesses.take(keys.len().max(GUESSES_MAX)));
     }
 
+    fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        let keys = it.keys;
+        let row_keys = self.deadlines.timers.remove(it, &|row_key| keys.contains(key_of_row(row_key)))?;
+        row_keys.iter().try_for_each(|row_key| it.put_value(row_key, None))
+    }
+
+    fn set(&mut self, it: &mut Editing<'_>, key: &[u8], setting: &Setting) -> Result<()> {
+        let (start_us, value) = setting.window();
+        let Some(end_us) = end_of(self.windows, start_us) else { return Ok(()) };
+        let row_key = [key, &end_us.to_be_bytes()].concat();
+        let was_open = it.take(&row_key, it.slot())?.is_some();
+        // The row holds an `Option`.
+        it.put_value(&row_key, was_open.then_some(&[&[1], value].concat()))
+    }
+
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let (deadlines, slot) = Deadlines::restore(from)?;
         (self.deadlines, self.values) = (deadlines, Values::new(slot)?);
@@ -201,6 +217,12 @@ pub(crate) fn show<A: Data>(it: &mut Inspection<'_>, windows: Windows) -> Result
     }
     it.add_list("windows", open);
     Ok(())
+}
+
+/// The end of the window that is shown with this start, if any is.
+pub(super) fn end_of(windows: Windows, start_us: u64) -> Option<u64> {
+    let ends_us = windows.ends_around(start_us.min(crate::time::MICROS_MAX));
+    windows.each_end(ends_us).filter(|end_us| windows.bounds(*end_us)[0] == start_us).last()
 }
 
 pub(super) fn key_of_row(row_key: &[u8]) -> &[u8] {

@@ -161,7 +161,9 @@ impl Disassembly {
             };
         }
         let slot_after = |prefix| row_key.strip_prefix(prefix).and_then(<[u8]>::first).copied();
-        if slot_after(timers::ROW_PREFIX).is_some_and(|slot| owner_of(slot).is_none_or(|owner| owner.is_process)) {
+        if row_key == tarn_runtime::edit::ROW
+            || slot_after(timers::ROW_PREFIX).is_some_and(|slot| owner_of(slot).is_none_or(|owner| owner.is_process))
+        {
             return Ok(());
         }
         if let Some(table) = broadcast::slot_of_entry(row_key).and_then(|slot| owner_of(slot)?.values) {
@@ -249,6 +251,11 @@ impl Owner {
             self.encoded.with_context(|| format!("the plan does not say what keys stage {:?} has", self.stage))?;
         visit(table, &[key, &cell(&label), &bytes_cell(rest), &bytes_cell(value)])
     }
+}
+
+/// What the chains are named with of the collection whose elements have the shape that is called `what`.
+pub(crate) fn label_of_collection(what: &str) -> Option<String> {
+    collection_of(what)?.label()
 }
 
 /// The collection whose elements have the shape that is called `what`.

@@ -8,6 +8,7 @@ mod disassembly;
 
 pub use assembly::{Assembly, Conflict};
 pub use disassembly::Disassembly;
+pub(crate) use disassembly::label_of_collection;
 
 use crate::collections::catalog::Layout;
 use crate::collections::{List, Map, Value};

@@ -40,6 +40,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::StreamId;
 use tarn_protocol::{VertexId, Watermark};
+use tarn_runtime::edit::Change;
 use tarn_runtime::program::{
     BroadcastCache, EventTime, Failure, Framing, Program, Restoring, StageMarker, Stages, StepInput, StepOutput,
 };
@@ -214,6 +215,19 @@ impl Member {
 }
 
 impl Stages for Task {
+    fn edit(
+        &mut self,
+        change: &Change,
+        clock_us: u64,
+        state: &mut State,
+        keep_alive: &dyn Fn(),
+    ) -> Result<bool, Failure> {
+        self.next_timer_us.take();
+        let own = Member::stages(&mut self.members).find(|(stage, _)| *stage == change.stage);
+        let (stage, mut operator) = own.expect("an edit goes to a task of its stage");
+        blame(stage, || crate::editing::make(&mut *operator, (change, &self.slots), clock_us, state, keep_alive))
+    }
+
     fn run(&mut self, mut input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure> {
         if self.interpreter.is_some() {
             let occasion = Occasion::Step { clock_us: input.clock_us, secret: input.secret };

@@ -88,6 +88,18 @@ impl Database {
         witness.advance().map_err(|error| failed(&error))
     }
 
+    /// Takes what has been deleted from `family` out of every file.
+    pub fn compact(&self, family: &ColumnFamily) -> Result<()> {
+        // All families share one log, which goes only once each has been flushed.
+        let tables = self.rocks.cf_handle(TABLES).expect("it was opened with the database");
+        let flushed = self.rocks.flush_cfs_opt(&[tables, self.messages(), self.ledger()], &Default::default());
+        flushed.map_err(|error| Error::Unavailable(format!("the store cannot flush its log: {error}")))?;
+        let mut options = rocksdb::CompactOptions::default();
+        options.set_bottommost_level_compaction(rocksdb::BottommostLevelCompaction::Force);
+        self.rocks.compact_range_cf_opt(family, None::<&[u8]>, None::<&[u8]>, &options);
+        Ok(())
+    }
+
     /// How much more the disk can take.
     pub fn free_bytes(&self) -> Option<u64> {
         let disk = rustix::fs::statvfs(&self.dir).ok()?;

@@ -57,6 +57,11 @@ impl Store {
         });
         trim.await
     }
+
+    pub(crate) async fn purge_ledger(&self) -> Result<()> {
+        let database = self.0.database.clone();
+        blocking(move || database.compact(database.ledger())).await
+    }
 }
 
 fn end(tables: &Tables) -> u64 {

@@ -1,8 +1,10 @@
-//! What operators ask of the leader: stops, upgrades, savepoints, recovery from a failure, and queries of state.
+//! What operators ask of the leader: stops, upgrades, savepoints, recovery from a failure, and queries and edits of state.
 
 pub(crate) mod admin;
 pub(crate) mod damage;
+pub(crate) mod edit;
 pub(crate) mod losses;
+mod purge;
 pub(crate) mod query;
 pub(crate) mod recover;
 pub(crate) mod resuming;

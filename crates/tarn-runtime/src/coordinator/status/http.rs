@@ -3,8 +3,9 @@
 use crate::coordinator::fencing::input_check;
 use crate::coordinator::operations::admin::{Outcome, Request};
 use crate::coordinator::operations::recover::{self, Case};
-use crate::coordinator::operations::{query, savepoint};
+use crate::coordinator::operations::{edit, query, savepoint};
 use crate::coordinator::{Note, Process, Reply};
+use crate::edit::EditRequest;
 use crate::monitor::{self, console, metrics};
 use crate::retry;
 use crate::settings::Settings;
@@ -122,6 +123,8 @@ fn admin_routes() -> Router<Arc<Process>> {
     let drain = async |State(process), Path(name)| administer(process, Request::Drain(name)).await;
     Router::new()
         .route("/checkpoint", post(checkpoint))
+        .route("/state/set", post(|process, query, body| edit(process, query, body, EditRequest::Set)))
+        .route("/erase", post(|process, query, body| edit(process, query, body, EditRequest::Erase)))
         .route("/savepoint/pin", post(pin))
         .route("/savepoint/hold/{milliseconds}/{takes_answers}", post(hold))
         .route("/stop", post(stop))
@@ -131,6 +134,19 @@ fn admin_routes() -> Router<Arc<Process>> {
         .route("/drain/{worker}", post(drain))
         .route("/recover", post(async |State(process)| recover(process, None).await))
         .route("/recover/{consent}", post(consent))
+}
+
+async fn edit<T: serde::de::DeserializeOwned>(
+    State(process): State<Arc<Process>>,
+    RawQuery(query): RawQuery,
+    body: Bytes,
+    request: fn(T) -> EditRequest,
+) -> Result<Response, Spare> {
+    ask(&process, Note::Leads).await?;
+    Ok(match serde_json::from_slice(tarn_connectors::without_byte_order_mark(&body)).map(request) {
+        Ok(request) => respond(edit::answer(&process, request, query.as_deref())),
+        Err(error) => problem(StatusCode::BAD_REQUEST, format!("the body does not describe an edit: {error}")),
+    })
 }
 
 async fn consent(State(process): State<Arc<Process>>, Path(id): Path<String>) -> Response {

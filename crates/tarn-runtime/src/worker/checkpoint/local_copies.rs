@@ -116,6 +116,16 @@ impl LocalCopies {
         self.keep(id, is_primarys, snapshot).sync().unwrap_or_else(|error| die(error));
     }
 
+    /// Discards those from before `checkpoint`, whatever they might spare. Gives the task and the files of each other. Blocks.
+    pub fn keep_only_from(&self, checkpoint: tarn_protocol::Tick) -> Vec<(TaskId, Vec<Name>)> {
+        let older = Vec::from_iter(self.kept.lock().extract_if(.., |id, _| id.tick < checkpoint));
+        self.has_news.fetch_or(!older.is_empty(), Relaxed);
+        older.into_iter().for_each(|(_, (copy, _))| copy.discard());
+        self.folder.remove_released().unwrap_or_else(|error| die(Error::from(error)));
+        let files = |copy: &LocalCopy| copy.snapshot.list().files().iter().map(|file| file.name).collect();
+        self.kept.lock().values().map(|(copy, _)| (copy.id.task, files(copy))).collect()
+    }
+
     /// The task's latest snapshot.
     pub fn latest(&self, task: TaskId) -> Option<Snapshot> {
         self.kept.lock().values().rfind(|(copy, _)| copy.id.task == task).map(|(copy, _)| copy.snapshot.clone())

@@ -6,7 +6,7 @@ use crate::net::{self, Purpose};
 use crate::worker::Process;
 use crate::worker::checkpoint::snapshot_copy;
 use crate::worker::inbox::Note;
-use crate::worker::replica::queries;
+use crate::worker::replica::{errands, queries};
 use anyhow::Result;
 use std::sync::Arc;
 use tarn_connectors::transport::listener::{self, Callers, Ticket};
@@ -18,7 +18,9 @@ pub(crate) async fn serve(process: Arc<Process>, listener: TcpListener) {
 
 async fn receive(process: Arc<Process>, tcp: TcpStream, ticket: Ticket) -> Result<()> {
     let is_for_me = |purpose: &Purpose| match purpose {
-        Purpose::Link { to, .. } | Purpose::Snapshot { to, .. } | Purpose::Query { to } => *to == process.me.id,
+        Purpose::Link { to, .. } | Purpose::Snapshot { to, .. } | Purpose::Query { to } | Purpose::Edit { to } => {
+            *to == process.me.id
+        }
         Purpose::Ping { to }
         | Purpose::Probe { to, .. }
         | Purpose::ClaimCheck { to, .. }
@@ -35,6 +37,7 @@ async fn receive(process: Arc<Process>, tcp: TcpStream, ticket: Ticket) -> Resul
         Purpose::Link { from, .. } => links::hand_over(&process, from, stream, false),
         Purpose::Snapshot { id, is_new, .. } => snapshot_copy::serve(process, stream, id, is_new).await,
         Purpose::Query { .. } => queries::serve(process, stream).await,
+        Purpose::Edit { .. } => errands::serve(process, stream).await,
         Purpose::Probe { name, .. } => answer_probe(&process.job, &name, stream).await,
         Purpose::ClaimCheck { store, at_least, .. } => answer_claim_check(&process.job, store, at_least, stream).await,
         Purpose::Dismissal { .. } => {

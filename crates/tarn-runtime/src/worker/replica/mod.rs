@@ -1,6 +1,7 @@
 //! All that a worker holds for one role. Dropping it frees the lot and ends its background tasks.
 
 pub(crate) mod broadcast_cache;
+pub(crate) mod errands;
 pub(crate) mod pending_changes;
 pub(crate) mod queries;
 mod startup;

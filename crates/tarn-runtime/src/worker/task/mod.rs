@@ -1,5 +1,6 @@
 //! A primary's code at work: making a step's decisions, and running the stages on them.
 
+pub(crate) mod edits;
 pub(crate) mod partial_frames;
 pub(crate) mod sampling;
 mod small_frames;
@@ -14,6 +15,7 @@ use super::sink::limits::LoggedLimits;
 use super::source::logged_input::LoggedRead;
 use super::source::starting_offsets::{Began, Starting};
 use super::source::{Positions, Read, Source};
+use crate::edit::EditId;
 use crate::job::Instance;
 use crate::net::Ban;
 use crate::program::{
@@ -80,6 +82,8 @@ enum InputDetail<'a> {
     PartOfFrame(usize),
     /// The messages of each of its reads.
     Messages(#[serde(borrow)] Vec<LoggedRead<'a>>),
+    /// The edit that it makes before anything else, and its own tick.
+    Edit(EditId, Tick),
 }
 
 impl<'a> InputDetail<'a> {
@@ -151,6 +155,7 @@ pub(crate) struct TaskRunner {
     /// When it warned of a record from the far future, and the warning.
     far_future: Option<(Instant, Arc<str>)>,
     state_check: StateCheck,
+    pub edits: edits::Edits,
 }
 
 impl TaskRunner {
@@ -211,6 +216,7 @@ impl TaskRunner {
             sampling: Sampling::new(),
             far_future: None,
             state_check: StateCheck::of(job),
+            edits: Default::default(),
         })
     }
 
@@ -361,7 +367,8 @@ impl TaskRunner {
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);
         let (timing, is_news) = self.choose_timing(watermark, as_of, &reads).unzip();
-        if !has_frames && is_news != Some(true) && reads.is_empty() && !timer_due && !self.stages.has_answers() {
+        let has_work = has_frames || is_news == Some(true) || !reads.is_empty() || timer_due;
+        if !has_work && !self.stages.has_answers() && !self.edits.want_step() {
             return None;
         }
         let elapsed_us = clock_us.wrapping_sub(self.clock_us).cast_signed();
@@ -378,7 +385,8 @@ impl TaskRunner {
         };
         let detail = match self.source.as_ref().and_then(|source| source.log(&reads)) {
             Some(logged) => InputDetail::Messages(logged),
-            None => part_bytes.map_or(InputDetail::None, InputDetail::PartOfFrame),
+            None if let Some(part_bytes) = part_bytes => InputDetail::PartOfFrame(part_bytes),
+            None => self.edits.choose(offer.tick).map_or(InputDetail::None, |id| InputDetail::Edit(id, offer.tick)),
         };
         let (answers, limits) = (&self.stages.take_answers(), self.limits.choose(&self.process.output_limits));
         let choices = Decisions { elapsed_us, seed, reads, answers, detail, timers_bits, limits };
@@ -442,8 +450,17 @@ impl TaskRunner {
         if self.is_live && logged.is_some() {
             self.process.counters.logged_input_bytes.add(choices.len());
         }
-        let (started, reads_before) = (Instant::now(), state.reads());
         self.clock_us = self.clock_us.wrapping_add_signed(elapsed_us);
+        if let InputDetail::Edit(id, tick) = detail {
+            let keep_alive = || {
+                self.process.activity.note_progress();
+                answer_pings();
+            };
+            self.edits.make((id, tick), state, |it, state| self.stages.edit(it, self.clock_us, state, &keep_alive))?;
+        } else if self.edits.want_step() {
+            self.edits.stage(state)?;
+        }
+        let (started, reads_before) = (Instant::now(), state.reads());
         (self.seed, self.secret) =
             seed.map_or((self.seed.wrapping_add(1), self.secret), |(seed, secret)| (u64::from_le_bytes(seed), secret));
         assert!(

@@ -14,6 +14,7 @@ use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Pipes, Restore};
 use crate::collections::allowance::Allowance;
 use crate::collections::chain::{self, Chain, NEVER, chain_name, put_chain_name};
+use crate::editing::Editing;
 use crate::encoding::{Data, Keeper, decode};
 use crate::fault::Result;
 use crate::lineage::Lineage;
@@ -230,6 +231,13 @@ impl<L: Data + Timed, R: Data + Timed> Operator for IntervalJoin<L, R> {
         for bucket in *left.start().min(right.start())..=*left.end().max(right.end()) {
             rows.extend(keys.iter().map(|key| self.buckets.name(key, BOTH, bucket)));
         }
+    }
+
+    fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        for name in self.buckets.deadlines.timers.remove_chains(it)? {
+            if is_open_page(&name) { it.take(&name, ENGINE_SLOT).map(drop)? } else { it.clear_chain(&name)? }
+        }
+        Ok(())
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {

@@ -106,6 +106,10 @@ impl<A: Data + Default> Block<A> {
         self.spans.iter().map(|span| span.first).min()
     }
 
+    pub fn has(&self, window: u8) -> bool {
+        self.spans.iter().any(|span| (span.first..=span.last).contains(&window))
+    }
+
     /// Has `fold` change the value of each of `windows`, once for all that share one.
     #[inline]
     pub fn fold_into_each(&mut self, windows: RangeInclusive<u8>, mut fold: impl FnMut(&mut A)) -> Result<()> {

@@ -14,8 +14,9 @@ mod tests;
 pub(crate) use query::show;
 
 use super::values::Slot;
-use super::windows::{key_of_row, take_timely};
+use super::windows::{end_of, key_of_row, take_timely};
 use super::{Bequest, Operator, Order, Pipes, Restore};
+use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, afresh, decode, decode_key, encode};
 use crate::fault::{Result, catch};
 use crate::lineage::Lineage;
@@ -234,6 +235,27 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
         {
             rows.extend(keys.iter().map(|key| [key, &layout::suffix(block_us)[..]].concat()));
         }
+    }
+
+    fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        self.store.erase(it)
+    }
+
+    fn set(&mut self, it: &mut Editing<'_>, key: &[u8], setting: &Setting) -> Result<()> {
+        let (layout, (start_us, value)) = (self.store.layout, setting.window());
+        let Some((block_us, window)) = end_of(layout.windows, start_us).map(|end_us| layout.locate(end_us)) else {
+            return Ok(());
+        };
+        let mut rows = it.rows();
+        let row = rows.resolve(&[key, &layout::suffix(block_us)].concat())?;
+        self.store.read(&mut rows, key, block_us, row, &mut self.block)?;
+        let (is_open, new) = (self.block.has(window), decode::<A>(value)?);
+        if is_open {
+            self.block.fold_into_each(window..=window, |old| *old = new.clone())?;
+        }
+        self.store.write(&mut rows, row, &mut self.block)?;
+        it.has_changed = is_open;
+        Ok(())
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {

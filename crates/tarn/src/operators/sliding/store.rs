@@ -2,6 +2,7 @@
 
 use super::block::{Block, damaged};
 use super::layout::{self, Layout};
+use crate::editing::Editing;
 use crate::encoding::{Data, append};
 use crate::fault::Result;
 use crate::operators::deadlines::Deadlines;
@@ -92,6 +93,16 @@ impl Store {
             names.push([key, &layout::suffix(self.layout.locate(u64::from_be_bytes(*end_us)).0)]);
         })?;
         if is_damaged { Err(damaged()) } else { Ok((names, ends_us)) }
+    }
+
+    pub fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        let keys = it.keys;
+        for single in self.deadlines.timers.remove(it, &|timer| keys.contains(key_of_row(timer)))? {
+            let (key, end_us) = single.split_last_chunk().ok_or_else(damaged)?;
+            it.put_value(&[key, &layout::suffix(self.layout.locate(u64::from_be_bytes(*end_us)).0)].concat(), None)?;
+            it.put_value(&single, None)?;
+        }
+        Ok(())
     }
 
     pub fn restore(&mut self, from: Restore<'_>) -> Result<()> {

@@ -13,6 +13,8 @@
 //!
 //! Time is only an argument here, so the same structure follows a watermark for windows.
 
+mod removal;
+
 use super::ENGINE_SLOT;
 use crate::encoding::{put_field, take_field};
 use crate::fault::{Fault, Result};

@@ -1,0 +1,72 @@
+//! `tarn state set` and `tarn erase`.
+
+use super::admin::repeat_with_body;
+use crate::client::Target;
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde_json::value::{RawValue, to_raw_value};
+use std::io::{self, Write};
+use std::path::PathBuf;
+use tarn_runtime::edit::{EraseRequest, SetRequest};
+
+/// Which part of a key's state to set, if not its value.
+#[derive(clap::Args)]
+#[group(multiple = false, requires = "value")]
+pub struct Part {
+    /// Set this queryable collection: to a value or null, a list's elements, or a map's [key, value] pairs
+    #[arg(long, value_name = "NAME")]
+    collection: Option<String>,
+    /// Set the open window or session that has this start_us
+    #[arg(long, value_name = "START_US")]
+    window: Option<u64>,
+    /// Replace the key's timers, as in '{"processing_us": [1893456000000000], "event_us": []}'
+    #[arg(long)]
+    timers: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Erase {
+    /// A key: text as it is, and any other type as JSON. Repeat it to erase several for the price of one
+    #[arg(long = "key", value_name = "KEY", allow_negative_numbers = true, required_unless_present = "keys_from")]
+    keys: Vec<String>,
+    /// A file with a key on each line
+    #[arg(long, value_name = "FILE")]
+    keys_from: Option<PathBuf>,
+    /// The stages to erase them from, with commas between
+    #[arg(long, alias = "stage", value_name = "STAGES", value_delimiter = ',', required_unless_present = "all_stages")]
+    stages: Vec<String>,
+    /// Erase each from every stage whose keys are of its type, whatever they stand for
+    #[arg(long, conflicts_with = "stages")]
+    all_stages: bool,
+    /// Do not rewrite the job's files, which keep the keys until a later erasure does
+    #[arg(long)]
+    state_only: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn set(
+    [stage, key, value]: [String; 3],
+    Part { collection, window, timers }: Part,
+    target: Target,
+) -> Result<()> {
+    let text = if value == "-" { io::read_to_string(io::stdin())? } else { value };
+    let value = RawValue::from_string(text.trim_start_matches('\u{feff}').to_owned())
+        .context(r#"the value is not JSON, in which text needs quotes, as in '"gold"'"#)?;
+    let request = SetRequest { stage, key: to_raw_value(&key)?, value, collection, window, timers };
+    see_through(&target, "/admin/state/set", &request).await
+}
+
+pub async fn erase(Erase { mut keys, keys_from, stages, all_stages, state_only, target }: Erase) -> Result<()> {
+    if let Some(path) = keys_from {
+        let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        keys.extend(text.trim_start_matches('\u{feff}').lines().filter(|line| !line.is_empty()).map(str::to_owned));
+    }
+    let keys = keys.iter().map(to_raw_value).collect::<Result<_, _>>()?;
+    see_through(&target, "/admin/erase", &EraseRequest { keys, stages, all_stages, state_only }).await
+}
+
+async fn see_through(target: &Target, path: &str, request: &impl Serialize) -> Result<()> {
+    let answer = repeat_with_body(target, path.into(), serde_json::to_vec(request)?.into(), || None).await?;
+    Ok(writeln!(io::stdout(), "{}", answer.message)?)
+}

@@ -1,0 +1,238 @@
+//! The leader's part in an [edit](crate::edit): it asks the primaries until each has made it and a checkpoint has it.
+//!
+//! The leader stores nothing. The first request changes nothing and gets a *ticket*, which names the edit. Whoever leads when
+//! the ticket is shown asks the tasks how far they have come, and goes on from there.
+
+use super::admin::{Outcome, done};
+use crate::coordinator::{Note, Process, Reply};
+use crate::edit::{Change, Edit, EditError, EditId, EditRequest, EraseRequest, Errand, Prepared, Standing};
+use crate::net::{self, Purpose};
+use crate::status::Answer;
+use axum::http::StatusCode;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tarn_connectors::partition_of;
+use tarn_protocol::{Member, Record, Role, TaskId, Tick};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const ASK_INTERVAL: Duration = Duration::from_millis(50);
+/// A worker that is paused takes connections and says nothing.
+const WORKER_PATIENCE: Duration = Duration::from_secs(3);
+/// How long an outcome is kept. After that the tasks' receipts give it again.
+const OUTCOME_KEPT: Duration = Duration::from_secs(60);
+/// Each task keeps its part of a request in one row.
+const REQUEST_BYTES_MAX: usize = 1 << 20;
+
+pub(super) type Refusal = (StatusCode, String);
+
+/// The latest news of each edit that this coordinator is seeing through.
+#[derive(Default)]
+pub(crate) struct Edits(Mutex<BTreeMap<EditId, Outcome>>);
+
+/// One edit on its way.
+pub(super) struct Course {
+    pub process: Arc<Process>,
+    pub id: EditId,
+}
+
+/// Says how far the edit with the ticket in `query` has come, and sets it going if it is not.
+pub(crate) fn answer(process: &Arc<Process>, request: EditRequest, query: Option<&str>) -> Outcome {
+    let text = serde_json::to_vec(&request).expect("it came as JSON");
+    if text.len() > REQUEST_BYTES_MAX {
+        let why = format!("the edit has {} bytes, and may have {REQUEST_BYTES_MAX} at most; split it", text.len());
+        return Err((StatusCode::PAYLOAD_TOO_LARGE, why));
+    }
+    let prepare = || {
+        process.job.program.prepare_edit(&request).map_err(|error| match error {
+            EditError::Unknown(_) => (StatusCode::NOT_FOUND, error.to_string()),
+            EditError::Invalid(_) => (StatusCode::BAD_REQUEST, error.to_string()),
+        })
+    };
+    let Some(query) = query else {
+        let (prepared, record) = (prepare()?, process.led.borrow().clone().ok_or_else(deposed)?);
+        if record.progress.has_ended() {
+            let why = "the job has stopped or failed, so nothing was changed; run it again first";
+            return Err((StatusCode::CONFLICT, why.into()));
+        }
+        let id = EditId { run: run_of(&record), cut: record.progress.cut, nonce: rand::random() };
+        Course { process: process.clone(), id }.check_size(&prepared)?;
+        let path = if let EditRequest::Set(_) = request { "state/set" } else { "erase" };
+        let again = Some(format!("/admin/{path}?ticket={:x}_{}_{:x}", id.run, id.cut, id.nonce));
+        return Ok(Answer { done: false, message: "the edit fits the job".into(), again });
+    };
+    let unknown = || (StatusCode::BAD_REQUEST, format!("{query:?} is not from an earlier answer; leave it out"));
+    let ticket = parse_ticket(query).ok_or_else(unknown)?;
+    // A ticket that is shown with another body must not be told that this one is done.
+    let id = EditId { nonce: xxh3_64_with_seed(&text, ticket.nonce), ..ticket };
+    let mut edits = process.edits.0.lock();
+    if let Some(news) = edits.get(&id) {
+        return news.clone();
+    }
+    let prepared = prepare()?;
+    tokio::spawn(Course { process: process.clone(), id }.see_through(request, prepared));
+    edits.entry(id).or_insert(super::admin::under_way("handing the edit to the tasks")).clone()
+}
+
+fn parse_ticket(query: &str) -> Option<EditId> {
+    let [run, cut, nonce] = Vec::from_iter(query.strip_prefix("ticket=")?.split('_'))[..] else { return None };
+    let [run, nonce] = [run, nonce].map(|digits| u64::from_str_radix(digits, 16).ok());
+    Some(EditId { run: run?, cut: Tick::parse(cut)?, nonce: nonce? })
+}
+
+fn run_of(record: &Record) -> u64 {
+    xxh3_64_with_seed(&record.assignment.generation().0.to_le_bytes(), record.assignment.instance)
+}
+
+fn deposed() -> Refusal {
+    (StatusCode::SERVICE_UNAVAILABLE, "this coordinator no longer leads; ask again".into())
+}
+
+fn in_doubt(why: &str) -> Refusal {
+    let remedy = "so the edit may or may not have been made; look with `tarn state`, and run the command again";
+    (StatusCode::CONFLICT, format!("{why}, {remedy}"))
+}
+
+/// Each worker that runs any of `tasks`, with those primaries.
+pub(super) fn primaries(record: &Record, tasks: impl Iterator<Item = TaskId>) -> Option<Vec<(&Member, Vec<Role>)>> {
+    let mut by_worker = BTreeMap::<_, Vec<Role>>::new();
+    for task in tasks {
+        let placement = record.assignment.tasks.get(task.index())?;
+        by_worker.entry(placement.primary).or_default().push(Role { task, since: placement.incarnation });
+    }
+    by_worker.into_iter().map(|(worker, roles)| Some((record.assignment.member(worker)?, roles))).collect()
+}
+
+impl Course {
+    async fn see_through(self, request: EditRequest, prepared: Vec<Prepared>) {
+        let outcome = self.carry_out(request, prepared).await;
+        if !matches!(outcome, Err((StatusCode::SERVICE_UNAVAILABLE, _))) {
+            self.process.edits.0.lock().insert(self.id, outcome);
+            sleep(OUTCOME_KEPT).await;
+        }
+        self.process.edits.0.lock().remove(&self.id);
+    }
+
+    async fn carry_out(&self, request: EditRequest, prepared: Vec<Prepared>) -> Outcome {
+        let workers = self.ask_loop(Note::Workers).await?;
+        let found = self.make(&self.by_task(&prepared)).await?;
+        let stages = prepared.iter().map(|it| &it.change.stage);
+        // No key and no value, since nothing erases a log.
+        tracing::info!("an operator has edited the state of {:?}", Vec::from_iter(stages));
+        let EditRequest::Erase(EraseRequest { state_only, .. }) = request else {
+            let Prepared { words, .. } = &prepared[0];
+            let closed = format!("nothing was changed: it cannot set {words}, since the key has no such window open");
+            return if found.is_empty() {
+                Err((StatusCode::CONFLICT, closed))
+            } else {
+                done(format!("done: set {words}"))
+            };
+        };
+        let mut by_outcome = BTreeMap::<_, Vec<_>>::new();
+        for Prepared { change: Change { stage, .. }, words, .. } in &prepared {
+            by_outcome.entry((!found.contains(stage), words)).or_default().push(stage);
+        }
+        let mut news = Vec::from_iter(by_outcome.iter().map(|((had_nothing, keys), stages)| match had_nothing {
+            false => format!("erased {keys} from {stages:?}"),
+            true => format!("found no state for {keys} in {stages:?}"),
+        }));
+        news.push(match state_only {
+            true => "the files keep old rows until an erasure rewrites them".to_owned(),
+            false => self.purge(workers.into_iter().map(|worker| worker.name).collect()).await?,
+        });
+        done(format!("done: {}", news.join("; ")))
+    }
+
+    fn by_task(&self, prepared: &[Prepared]) -> BTreeMap<TaskId, Edit> {
+        let job = &self.process.job;
+        let edit_of = |task| {
+            let (vertex, index) = job.topology.locate(task);
+            let parallelism = job.plan.vertices[vertex.0].shape.parallelism;
+            let own_part = |Prepared { is_broadcast, change, .. }: &Prepared| {
+                let is_own = |key: &&Vec<u8>| *is_broadcast || partition_of(key, parallelism) == index;
+                let keys = BTreeSet::from_iter(change.keys.iter().filter(is_own).cloned());
+                let Change { stage, action, is_erasure, .. } = (!keys.is_empty()).then_some(change)?;
+                Some(Change { stage: stage.clone(), keys, action: action.clone(), is_erasure: *is_erasure })
+            };
+            let changes = Vec::from_iter(prepared.iter().filter(|it| it.vertex == vertex).filter_map(own_part));
+            (!changes.is_empty()).then_some((task, Edit { id: self.id, changes }))
+        };
+        job.topology.tasks().filter_map(edit_of).collect()
+    }
+
+    /// Keys are repeated for each stage, so a task's part may be larger than the request.
+    fn check_size(&self, prepared: &[Prepared]) -> Result<(), Refusal> {
+        let is_too_large = |edit: &Edit| tarn_protocol::wire::encode(edit).len() > net::CONTROL_BYTES_MAX / 2;
+        match self.by_task(prepared).values().any(is_too_large) {
+            true => Err((StatusCode::PAYLOAD_TOO_LARGE, "the edit is too large for one task; split it".into())),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns once a complete checkpoint has every task's edit. Gives the stages that had anything to change.
+    async fn make(&self, edits: &BTreeMap<TaskId, Edit>) -> Result<BTreeSet<String>, Refusal> {
+        let (mut left, mut found) = (BTreeSet::from_iter(edits.keys().copied()), BTreeSet::new());
+        while !left.is_empty() {
+            let (record, mut asked) = (self.next_record().await?, Vec::new());
+            for (worker, roles) in primaries(&record, left.iter().copied()).unwrap_or_default() {
+                asked.extend(roles.into_iter().map(|role| async move {
+                    (role.task, self.ask(worker, Errand::Make(role, edits[&role.task].clone())).await)
+                }));
+            }
+            let mut wanted = None;
+            for (task, standing) in join_all(asked).await {
+                match standing {
+                    None | Some(Standing::Waiting) => {}
+                    // The primary that a record names descends from that record's checkpoint, which therefore has this step.
+                    Some(Standing::Made(tick, had)) if tick < record.progress.checkpoint => {
+                        let changes = edits[&task].changes.iter().zip(had);
+                        found.extend(changes.filter(|(_, had)| *had).map(|(change, _)| change.stage.clone()));
+                        left.remove(&task);
+                    }
+                    Some(Standing::Staged(tick) | Standing::Made(tick, _)) => wanted = wanted.max(Some(tick)),
+                    Some(Standing::Forgotten) => return Err(in_doubt("a task has had too many edits since this one")),
+                }
+            }
+            if wanted.is_some_and(|tick| tick >= record.progress.checkpoint) {
+                self.tell("saving the edit in a checkpoint");
+                self.ask_loop(|reply| Note::WantCheckpoint(wanted, reply)).await?;
+            }
+        }
+        Ok(found)
+    }
+
+    pub fn tell(&self, news: impl Into<String>) {
+        self.process.edits.0.lock().insert(self.id, super::admin::under_way(news));
+    }
+
+    /// The record a moment from now, if the edit can still go on.
+    pub async fn next_record(&self) -> Result<Record, Refusal> {
+        sleep(ASK_INTERVAL).await;
+        match self.process.led.borrow().clone().ok_or_else(deposed)? {
+            record if record.progress.has_ended() => Err(in_doubt("the job has stopped or failed")),
+            record if run_of(&record) != self.id.run => Err(in_doubt("the job has been upgraded or recovered")),
+            record => Ok(record),
+        }
+    }
+
+    pub async fn ask_loop<T>(&self, note: impl FnOnce(Reply<T>) -> Note) -> Result<T, Refusal> {
+        let (reply, answer) = oneshot::channel();
+        let _ = self.process.notes.send(note(reply)).await;
+        answer.await.ok().and_then(Result::ok).ok_or_else(deposed)
+    }
+
+    /// The worker's answer, unless it gives none in time.
+    pub async fn ask<T: DeserializeOwned>(&self, worker: &Member, errand: Errand) -> Option<T> {
+        let exchange = async {
+            let mut stream = net::dial(&self.process.job, &worker.address, Purpose::Edit { to: worker.id }).await?;
+            net::write(&mut stream, &errand).await?;
+            net::read(&mut stream, net::CONTROL_BYTES_MAX).await
+        };
+        timeout(WORKER_PATIENCE, exchange).await.ok()?.ok()
+    }
+}

@@ -1,0 +1,184 @@
+//! What `tarn state set` and `tarn erase` do inside a task.
+//!
+//! The leader turns a request into an [`Action`] for each stage (`prepare.rs`), which is where anything may be refused. The
+//! stage's operator then carries it out through an [`Editing`], and that depends only on the state, as any step does.
+
+mod prepare;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use prepare::{Editor, Parser, Part};
+
+use crate::collections::allowance::Allowance;
+use crate::collections::chain::Chain;
+use crate::fault::Result;
+use crate::operators::Operator;
+use crate::rows::{Rows, Watch};
+use crate::task::Slots;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use tarn_runtime::edit::Change;
+use tarn_state::State;
+
+/// It pauses after this many rows.
+const ROWS_PER_PAUSE: usize = 1024;
+
+#[derive(Serialize, Deserialize)]
+enum Action {
+    /// With the labels of the collections that the job declares. A task knows only those that it has opened.
+    Erase(BTreeSet<String>),
+    Set(Setting),
+}
+
+/// Something that a key is to have. Values are encoded as the stage stores them.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Setting {
+    /// `None` stands for what a new key has.
+    Value(Option<Vec<u8>>),
+    /// Each element comes with its id, unless it is a list's.
+    Collection {
+        label: String,
+        elements: Vec<(Option<Vec<u8>>, Vec<u8>)>,
+        time_to_live_us: Option<u64>,
+    },
+    Timers(NewTimers),
+    Window {
+        start_us: u64,
+        value: Vec<u8>,
+    },
+}
+
+/// When timers are due, by each clock.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct NewTimers {
+    pub processing_us: Vec<u64>,
+    pub event_us: Vec<u64>,
+}
+
+/// One stage's state while some of its keys are edited. No handle of a row outlives any of its calls.
+pub(crate) struct Editing<'a> {
+    pub keys: &'a BTreeSet<Vec<u8>>,
+    pub state: &'a mut State,
+    pub clock_us: u64,
+    /// See [`Action::Erase`].
+    pub collections: BTreeSet<String>,
+    /// Whether anything has been removed or set.
+    pub has_changed: bool,
+    /// The stage's slots, oldest first.
+    slots: Vec<u8>,
+    keep_alive: &'a dyn Fn(),
+    watch: Watch,
+    row_count: usize,
+}
+
+/// See [`Stages::edit`](tarn_runtime::program::Stages::edit).
+pub(crate) fn make(
+    operator: &mut dyn Operator,
+    (change, slots): (&Change, &Slots),
+    clock_us: u64,
+    state: &mut State,
+    keep_alive: &dyn Fn(),
+) -> Result<bool> {
+    let (keys, slots) = (&change.keys, slots.of(&change.stage).map(|(slot, _)| slot).collect());
+    let (collections, has_changed, watch, row_count) = Default::default();
+    let mut it = Editing { keys, state, clock_us, collections, has_changed, slots, keep_alive, watch, row_count };
+    match postcard::from_bytes(&change.action)? {
+        Action::Erase(collections) => {
+            it.collections = collections;
+            operator.erase(&mut it)?;
+        }
+        Action::Set(setting) => keys.iter().try_for_each(|key| operator.set(&mut it, key, &setting))?,
+    }
+    it.state.end_step();
+    Ok(it.has_changed)
+}
+
+impl Editing<'_> {
+    /// The slot that the stage's chains are named after, and that has its rows unless it has been migrated.
+    pub fn slot(&self) -> u8 {
+        self.slots[0]
+    }
+
+    pub fn rows(&mut self) -> Rows<'_> {
+        Rows::new(self.state, &mut self.watch)
+    }
+
+    /// Lets the state evict rows, and shows the worker's peers that it is alive.
+    pub fn pause(&mut self) -> Result<()> {
+        (self.keep_alive)();
+        self.state.end_step();
+        Ok(self.state.maintain().map(drop)?)
+    }
+
+    /// Shows `visit` the key and the slot of every value in the task.
+    pub fn scan(&mut self, visit: &mut dyn FnMut(&[u8], u8)) -> Result<()> {
+        self.state.scan(|row_key, slot, _| {
+            visit(row_key, slot);
+            self.row_count += 1;
+            self.row_count.is_multiple_of(ROWS_PER_PAUSE).then(self.keep_alive);
+            Ok(())
+        })
+    }
+
+    /// Clears one slot of a row, and gives what it held.
+    pub fn take(&mut self, row_key: &[u8], slot: u8) -> Result<Option<Vec<u8>>> {
+        self.row_count += 1;
+        if self.row_count.is_multiple_of(ROWS_PER_PAUSE) {
+            self.pause()?;
+        }
+        let row = self.state.resolve_one(row_key)?;
+        let value = self.state.get(row, slot).map(<[u8]>::to_vec);
+        self.state.clear(row, slot);
+        self.has_changed |= value.is_some();
+        Ok(value)
+    }
+
+    /// Replaces the stage's value in a row, whichever version of the job wrote it.
+    pub fn put_value(&mut self, row_key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        self.slots.clone().into_iter().try_for_each(|slot| self.take(row_key, slot).map(drop))?;
+        if let Some((value, newest)) = value.zip(self.slots.last()) {
+            let row = self.state.resolve_one(row_key)?;
+            self.state.set(row, *newest, value);
+            self.has_changed = true;
+        }
+        Ok(())
+    }
+
+    /// Removes the stage's value from each key's own row.
+    pub fn clear_values(&mut self) -> Result<()> {
+        self.keys.iter().try_for_each(|key| self.put_value(key, None))
+    }
+
+    /// Carries out a [`Setting::Value`] on the key's own row.
+    pub fn set_value(&mut self, key: &[u8], setting: &Setting) -> Result<()> {
+        self.has_changed = true;
+        self.put_value(key, setting.value())
+    }
+
+    pub fn clear_chain(&mut self, name: &[u8]) -> Result<()> {
+        loop {
+            let mut chain = Chain::open(self.rows(), name.to_vec())?;
+            if chain.len() == 0 {
+                return Ok(());
+            }
+            chain.trim(&mut { Allowance::STEP })?;
+            self.has_changed = true;
+            self.pause()?;
+        }
+    }
+}
+
+impl Setting {
+    /// For a stage that has only a value to set.
+    pub fn value(&self) -> Option<&[u8]> {
+        let Setting::Value(value) = self else { unreachable!("the leader sends a stage only what its editor takes") };
+        value.as_deref()
+    }
+
+    /// The start and the value, for a stage that has only windows to set.
+    pub fn window(&self) -> (u64, &[u8]) {
+        let Setting::Window { start_us, value } = self else { unreachable!("its editor takes only windows") };
+        (*start_us, value)
+    }
+}

@@ -1,0 +1,68 @@
+//! Erasing and setting a key's value, collections and timers.
+
+use super::Memory;
+use crate::collections::chain::{Chain, NEVER, chain_name};
+use crate::editing::{Editing, NewTimers, Setting};
+use crate::fault::Result;
+use crate::lineage::Lineage;
+use crate::operators::timers::Timers;
+use crate::stored::label_of_collection;
+
+impl<K, S> Memory<K, S> {
+    pub(super) fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        let mut labels = std::mem::take(&mut it.collections);
+        labels.extend(self.catalog.entries.iter().filter_map(|entry| label_of_collection(&entry.part)));
+        for key in it.keys {
+            labels.iter().try_for_each(|label| it.clear_chain(&chain_name(self.slot, key, &[label.as_bytes()])))?;
+        }
+        self.purges.timers.remove_chains(it)?;
+        self.remove_timers(it)?;
+        it.clear_values()
+    }
+
+    pub(super) fn set(&mut self, it: &mut Editing<'_>, key: &[u8], setting: &Setting) -> Result<()> {
+        it.has_changed = true;
+        match setting {
+            Setting::Collection { label, elements, time_to_live_us } => {
+                let name = chain_name(self.slot, key, &[label.as_bytes()]);
+                let expires_us = time_to_live_us.map_or(NEVER, |time_us| it.clock_us.saturating_add(time_us));
+                it.clear_chain(&name)?;
+                let mut chain = Chain::open(it.rows(), name)?;
+                for (id, value) in elements {
+                    match id {
+                        Some(id) => chain.insert(id, value, expires_us)?,
+                        None => chain.push(value, expires_us)?,
+                    }
+                }
+                self.purges.note_write(&mut chain, expires_us)
+            }
+            Setting::Timers(NewTimers { processing_us, event_us }) => {
+                self.remove_timers(it)?;
+                let (lineage_bytes, mut lineage) = (self.lineage_bytes(), Lineage::of_window(key, it.clock_us));
+                for (timers, times_us) in self.both_timers().zip([processing_us, event_us]) {
+                    for due_us in times_us {
+                        lineage = lineage.child(*due_us);
+                        timers.set(*due_us, &[&lineage.0.to_le_bytes()[..lineage_bytes], key].concat());
+                    }
+                }
+                Ok(())
+            }
+            Setting::Value(_) | Setting::Window { .. } => it.set_value(key, setting),
+        }
+    }
+
+    fn remove_timers(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        let (keys, lineage_bytes) = (it.keys, self.lineage_bytes());
+        let is_own = |timer: &[u8]| timer.get(lineage_bytes..).is_some_and(|key| keys.contains(key));
+        self.both_timers().try_for_each(|timers| timers.remove(it, &is_own).map(drop))
+    }
+
+    /// Those by the clock, and then any by the watermark.
+    fn both_timers(&mut self) -> impl Iterator<Item = &mut Timers> {
+        [&mut self.timers].into_iter().chain(self.deadlines.as_mut().map(|deadlines| &mut deadlines.timers))
+    }
+
+    fn lineage_bytes(&self) -> usize {
+        if self.keeps_lineage { size_of::<Lineage>() } else { 0 }
+    }
+}

@@ -1,0 +1,59 @@
+//! Taking some keys' timers out, for an edit. Nothing finds a timer by its key, so this looks through them all.
+
+use super::{Run, Timers};
+use crate::editing::Editing;
+use crate::fault::Result;
+use std::cmp::Reverse;
+
+/// About a millisecond's search.
+const RUNS_PER_PAUSE: usize = 64;
+
+impl Timers {
+    /// Removes the timers that are `unwanted`, and gives them in no set order. The others keep their turns.
+    ///
+    /// A run keeps the bytes of the timers that have fired, so one in which an unwanted timer has fired is replaced too.
+    pub fn remove(&mut self, it: &mut Editing<'_>, unwanted: &dyn Fn(&[u8]) -> bool) -> Result<Vec<Vec<u8>>> {
+        while let Some(first) = self.next_unread() {
+            self.read(first, it.state)?;
+            it.pause()?;
+        }
+        self.close();
+        let mut removed = Vec::new();
+        self.strays.retain(|Reverse((_, timer))| unwanted(timer).then(|| removed.push(timer.to_vec())).is_none());
+        let mut turns = Vec::new();
+        for (count, (turn, run)) in (1..).zip(self.changed.iter().chain(&self.stored)) {
+            let mut timers = std::iter::successors(Run::first_of(&run.bytes), |(.., rest)| Run::first_of(rest));
+            turns.extend(timers.any(|(_, timer, _)| unwanted(timer)).then_some(*turn));
+            if count % RUNS_PER_PAUSE == 0 {
+                it.pause()?;
+            }
+        }
+        for turn in turns {
+            let old = self.take_run(turn).expect("it has just been seen");
+            let (mut left, mut bytes) = (&old.bytes[old.fired_bytes..], Vec::with_capacity(old.left_bytes()));
+            while let Some((_, timer, rest)) = Run::first_of(left) {
+                match unwanted(timer) {
+                    true => removed.push(timer.to_vec()),
+                    false => bytes.extend_from_slice(&left[..left.len() - rest.len()]),
+                }
+                left = rest;
+            }
+            self.spent.extend(old.stored.map(|(number, _)| number));
+            self.shelve(Run { bytes, ..Run::default() });
+        }
+        it.has_changed |= !removed.is_empty();
+        Ok(removed)
+    }
+
+    /// The same where each timer is a key and nothing more.
+    pub fn remove_keys(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        let keys = it.keys;
+        self.remove(it, &|key| keys.contains(key)).map(drop)
+    }
+
+    /// The same where each timer is the name of a chain.
+    pub fn remove_chains(&mut self, it: &mut Editing<'_>) -> Result<Vec<Vec<u8>>> {
+        let keys = it.keys;
+        self.remove(it, &|name| crate::collections::chain::owner_of(name).is_some_and(|(_, key)| keys.contains(key)))
+    }
+}

@@ -1,0 +1,96 @@
+"""Reads the JSON that `tarn state set` gives, as the type that the job's hints have for it."""
+
+import collections
+import dataclasses
+import json
+import typing
+from typing import Any
+
+import msgspec
+from tarn import _hints, context
+
+
+def element_type(label: str, is_map_key: bool) -> Any:
+    declared = context._declared.get(label.replace(" ", "-", 1))
+    hints = typing.get_args(getattr(declared, "__orig_class__", None))
+    return hints[0 if is_map_key else -1] if hints else Any
+
+
+def parse_state(given: str, hint: Any, initial: object) -> object:
+    """Where the hint says less than the value that the state starts with, it goes by that value."""
+    if initial is not None and type(initial) is not typing.get_origin(hint) and not typing.is_typeddict(hint):
+        hint = int | float if hint is Any and type(initial) is int else float if hint is float else type(initial)
+    value = parse(given, hint)
+    if hint is dict and isinstance(initial, dict):
+        for name, start in initial.items():
+            if name not in value:
+                raise ValueError(f"it lacks the field `{name}`; give the whole value")
+            if start is not None:
+                value[name] = parse(json.dumps(value[name]), int | float if type(start) is int else type(start))
+    return _like(initial, value)
+
+
+def parse(given: str, hint: Any) -> Any:
+    value = msgspec.json.decode(given, type=hint, dec_hook=_container)
+    _check_fields(json.loads(given), value, "$")
+    return value
+
+
+def _container(hint: Any, plain: Any) -> object:
+    """Makes the containers that Tarn stores and msgspec does not know."""
+    cls, parts = typing.get_origin(hint) or hint, typing.get_args(hint)
+    sequence: Any = list
+    mapping: Any = dict
+    if cls is collections.deque:
+        return cls(parse(json.dumps(plain), sequence[parts or Any]))
+    if cls in (collections.Counter, collections.OrderedDict):
+        parts = (*(parts or [Any]), int) if cls is collections.Counter else parts or (Any, Any)
+        return cls(parse(json.dumps(plain), mapping[parts]))
+    if cls is collections.defaultdict:
+        return cls(None, parse(json.dumps(plain), mapping[parts or (Any, Any)]))
+    raise TypeError(f"a {_hints.describe(hint)} cannot be made from JSON, so this key can only be erased")
+
+
+def _like(initial: Any, value: Any) -> Any:
+    """JSON has neither a deque's `maxlen` nor a defaultdict's factory, so those are as the state starts."""
+    if type(initial) is not type(value):
+        return value
+    if isinstance(value, collections.deque):
+        return collections.deque(value, initial.maxlen)
+    if isinstance(value, collections.defaultdict):
+        value.default_factory = initial.default_factory
+    elif isinstance(value, dict):
+        value.update({name: _like(start, value[name]) for name, start in initial.items() if name in value})
+    for name in (_field_names(value) or {}).values():
+        force = msgspec.structs.force_setattr if isinstance(value, msgspec.Struct) else object.__setattr__
+        force(value, name, _like(getattr(initial, name), getattr(value, name)))
+    return value
+
+
+def _field_names(value: Any) -> dict[str, str] | None:
+    """By their names in JSON."""
+    if isinstance(value, msgspec.Struct):
+        return dict(zip(value.__struct_encode_fields__, value.__struct_fields__, strict=True))
+    return {it.name: it.name for it in dataclasses.fields(value)} if dataclasses.is_dataclass(value) else None
+
+
+def _check_fields(plain: Any, value: Any, path: str) -> None:
+    """msgspec passes over a field that is misspelt, and gives one that is missing its default. Neither is meant."""
+    if isinstance(plain, dict) and (names := _field_names(value)) is not None:
+        config = getattr(value, "__struct_config__", None)
+        if unknown := [it for it in plain if it not in names and it != getattr(config, "tag_field", None)]:
+            raise ValueError(f"a {type(value).__name__} has no field `{unknown[0]}` - at `{path}`")
+        if (missing := [it for it in names if it not in plain]) and not getattr(config, "omit_defaults", False):
+            raise ValueError(f"it lacks the field `{missing[0]}` - at `{path}`; give the whole value")
+        parts = [(f".{it}", plain[it], getattr(value, name)) for it, name in names.items() if it in plain]
+    elif isinstance(plain, dict) and isinstance(value, dict):
+        if len(value) < len(plain):
+            raise ValueError(f"it has no field `{next(it for it in plain if it not in value)}` - at `{path}`")
+        values = [value[it] for it in plain] if plain.keys() == value.keys() else value.values()
+        parts = [(f".{it}", plain[it], part) for it, part in zip(plain, values, strict=False)]
+    elif isinstance(plain, list) and isinstance(value, list | tuple):
+        parts = [(f"[{index}]", it, part) for index, (it, part) in enumerate(zip(plain, value, strict=False))]
+    else:
+        return
+    for step, given, part in parts:
+        _check_fields(given, part, path + step)
