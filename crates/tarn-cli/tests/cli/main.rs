@@ -9,6 +9,7 @@ mod certificates;
 mod checkpoints;
 mod clocks;
 mod compaction;
+mod edits;
 mod etcd;
 mod features;
 mod floods;

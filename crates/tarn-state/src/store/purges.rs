@@ -69,3 +69,29 @@ impl Purges {
         self.0.extract_if(.., is_done).for_each(|pending| pending.purge.0.store(true, SeqCst));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HALF: Option<u128> = Some(ALL_HASHES / 2);
+
+    /// Whether a purge is done after these commits, the first of which was planned before it.
+    fn is_done_after(commits: &[Option<u128>]) -> bool {
+        let (mut purges, purge) = (Purges::default(), Purge::default());
+        purges.add(purge.clone());
+        for folded_hashes in commits {
+            purges.note_commit(*folded_hashes);
+            purges.note_plan();
+        }
+        purge.is_done()
+    }
+
+    #[test]
+    fn folds_go_round_once_after_the_last_merge_that_could_copy_a_stale_row() {
+        assert!(!is_done_after(&[HALF, HALF]));
+        assert!(is_done_after(&[HALF, HALF, HALF]));
+        assert!(!is_done_after(&[None, HALF, None, HALF]));
+        assert!(is_done_after(&[None, HALF, None, HALF, None, HALF]));
+    }
+}

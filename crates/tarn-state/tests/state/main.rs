@@ -9,6 +9,7 @@ mod copies;
 mod corruption;
 mod local;
 mod model;
+mod purges;
 mod scan;
 mod scrubs;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]

@@ -4,8 +4,6 @@
 //! stage's operator then carries it out through an [`Editing`], and that depends only on the state, as any step does.
 
 mod prepare;
-#[cfg(test)]
-mod tests;
 
 pub(crate) use prepare::{Editor, Parser, Part};
 
@@ -75,18 +73,22 @@ pub(crate) struct Editing<'a> {
 /// See [`Stages::edit`](tarn_runtime::program::Stages::edit).
 pub(crate) fn make(
     operator: &mut dyn Operator,
-    (change, slots): (&Change, &Slots),
+    (change, all_slots): (&Change, &Slots),
     clock_us: u64,
     state: &mut State,
     keep_alive: &dyn Fn(),
 ) -> Result<bool> {
-    let (keys, slots) = (&change.keys, slots.of(&change.stage).map(|(slot, _)| slot).collect());
+    let (keys, slots) = (&change.keys, all_slots.of(&change.stage).map(|(slot, _)| slot).collect());
     let (collections, has_changed, watch, row_count) = Default::default();
     let mut it = Editing { keys, state, clock_us, collections, has_changed, slots, keep_alive, watch, row_count };
     match postcard::from_bytes(&change.action)? {
         Action::Erase(collections) => {
             it.collections = collections;
             operator.erase(&mut it)?;
+            // Nothing can name a stage that has been discarded, though its value may still be in the key's row.
+            for slot in all_slots.retired() {
+                keys.iter().try_for_each(|key| it.take(key, slot).map(drop))?;
+            }
         }
         Action::Set(setting) => keys.iter().try_for_each(|key| operator.set(&mut it, key, &setting))?,
     }

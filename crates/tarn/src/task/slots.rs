@@ -31,6 +31,11 @@ impl Slots {
         owners.filter(move |(_, owner)| owner.stage == stage).map(|(slot, owner)| (slot, owner.until_version))
     }
 
+    /// Those of the stages that have been discarded.
+    pub fn retired(&self) -> impl Iterator<Item = u8> {
+        (FIRST_SLOT..u8::MAX).zip(&self.0).filter(|(_, owner)| owner.is_none()).map(|(slot, _)| slot)
+    }
+
     pub fn claim(&mut self, stage: &str) -> Result<u8> {
         self.find(stage).map_or_else(|| self.add(stage), Ok)
     }

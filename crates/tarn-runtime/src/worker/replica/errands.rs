@@ -1,7 +1,7 @@
 //! A worker's answers to the leader while that sees an [edit](crate::edit) through. None waits for anything: the leader asks again.
 
 use super::Replica;
-use crate::edit::{Edit, Errand, Leftovers, Standing};
+use crate::edit::{Errand, Leftovers, Standing};
 use crate::net;
 use crate::threads::die;
 use crate::worker::Process;
@@ -19,8 +19,8 @@ use tarn_state::{Name, State};
 use tokio::sync::oneshot;
 
 const READ_PATIENCE: Duration = Duration::from_secs(10);
-/// The extensions of the sent log's archive, of a standby's pending changes, and of the ledger that a rollback replays.
-const PASSING_FILES: [&str; 3] = ["log", "spool", "ledger"];
+/// The extensions of the sent log's archive, and of a standby's pending changes.
+const PASSING_FILES: [&str; 2] = ["log", "spool"];
 
 type Replicas = BTreeMap<Role, Replica>;
 

@@ -1,0 +1,92 @@
+"""`tarn state set` and `tarn erase` on a Python job."""
+
+import collections
+import dataclasses
+import hashlib
+import json
+from pathlib import Path
+from typing import Any, TypedDict
+
+import pytest
+from support import JOBS, Launcher, wait_for
+from tarn import _editing
+
+KEY = hashlib.sha256(b"1").hexdigest()[:20]
+
+
+def test_a_keys_state_is_set_as_its_hints_say_and_erased_from_every_file(tmp_path: Path) -> None:
+    def pay(count: int) -> list[Any]:
+        launcher.send("payments", {"card": 1, "cents": 5})
+        return sorted(launcher.values("out", 3 * count)[-3:])
+
+    def has_key(path: Path) -> bool:
+        try:
+            return KEY.encode() in path.read_bytes()
+        except (FileNotFoundError, IsADirectoryError):
+            return False
+
+    flags = ["--disk-reserve", "1MiB", "--parallelism", "2", "--silence", "10s"]
+    with Launcher(tmp_path, JOBS / "edited.py", flags=flags) as launcher:
+        launcher.await_protection()
+        first = pay(1)
+        for wrong, reason in [
+            (["account", KEY, '{"count": 1, "blocked": "no"}'], "Expected `bool`"),
+            (["account", KEY, '{"blocked": true}'], "lacks the field `count`"),
+            (["table", KEY, '{"level": 1, "lvl": 2}'], "has no field `lvl`"),
+            (["limits", "one", "null"], "is no key of stage"),
+        ]:
+            with pytest.raises(AssertionError, match=reason):
+                launcher.tarn("state", "set", *wrong)
+        for words in [
+            ["account", KEY, '{"count": 40, "blocked": true}'],
+            ["account", KEY, "[[7, 8]]", "--collection", "recent"],
+            ["account", KEY, "[[5, 70]]", "--collection", "by-cents"],
+            ["table", KEY, '{"level": 2}'],
+            ["limits", "1", '{"level": 3}'],
+            ["spent", KEY, "100", "--window", "1700000000000000"],
+        ]:
+            assert launcher.tarn("state", "set", *words).startswith("done")
+        launcher.kill(0)
+        assert pay(2) == [["account", 41, True, "[(7, 8), (1, 5)]", 71, False], ["limits", 3], ["table", 2]]
+        launcher.tarn("checkpoint")
+        assert json.loads(launcher.tarn("state", "spent", KEY))["state"]["windows"][0]["value"] == 105
+
+        wait_for(lambda: len(launcher.await_protection()["workers"]) == 3)
+        assert any(map(has_key, tmp_path.rglob("*")))
+        launcher.tarn("erase", "--key", "1", "--stages", "limits", "--state-only")
+        launcher.tarn("erase", "--key", KEY, "--all-stages")
+        assert list(filter(has_key, tmp_path.rglob("*"))) == []
+        assert pay(3) == first
+
+
+@dataclasses.dataclass
+class Card:
+    last: collections.deque[int] = dataclasses.field(default_factory=lambda: collections.deque(maxlen=2))
+
+
+class Named(TypedDict):
+    name: str
+
+
+@pytest.mark.parametrize(
+    ("given", "hint", "initial", "expected"),
+    [
+        ('{"last": [1, 2, 3]}', Card, Card(), "Card(last=deque([2, 3], maxlen=2))"),
+        ('{"n": 1.5, "seen": [1]}', Any, {"n": 0, "seen": set()}, "{'n': 1.5, 'seen': {1}}"),
+        ('{"7": [1, 2]}', dict[int, tuple[int, int]], {}, "{7: (1, 2)}"),
+        ('{"a": 2}', collections.Counter[str], collections.Counter(), "Counter({'a': 2})"),
+        ('{"a": 2}', Any, collections.defaultdict(int), "defaultdict(<class 'int'>, {'a': 2})"),
+        ("2.5", float, 0, "2.5"),
+    ],
+)
+def test_json_gets_the_types_that_the_state_has(given: str, hint: Any, initial: object, expected: str) -> None:
+    assert repr(_editing.parse_state(given, hint, initial)) == expected
+
+
+@pytest.mark.parametrize(
+    ("given", "hint", "initial"),
+    [('{"name": "a", "age": 1}', Named, {}), ("{}", Any, {"n": 0}), ('{"n": "1"}', Any, {"n": 0}), ("1.5", int, 0)],
+)
+def test_json_that_the_stage_would_trip_over_is_refused(given: str, hint: Any, initial: object) -> None:
+    with pytest.raises(Exception, match=r"field|Expected"):
+        _editing.parse_state(given, hint, initial)
