@@ -13,8 +13,11 @@ use std::collections::BTreeSet;
 /// An element's id and bytes, and its JSON.
 type Element = ((Option<Vec<u8>>, Vec<u8>), Json);
 
-impl<C: Layout> Declared<C> {
-    fn allow(self, editor: &mut Editor, read: fn(&Parser<'_>, &str) -> Result<Vec<Element>>) {
+impl<C> Declared<C> {
+    fn allow(self, editor: &mut Editor, read: fn(&Parser<'_>, &str) -> Result<Vec<Element>>)
+    where
+        C: Layout,
+    {
         editor.allow(Part::Collection(self.name.to_owned()), move |it| {
             let label = [C::KIND, self.name].concat();
             let (elements, shown): (_, Vec<Json>) = read(it, &label)?.into_iter().unzip();
