@@ -141,7 +141,7 @@ fn check_erasure(site: &Site, upgrade_flags: &str, erase: impl FnOnce() -> Strin
     assert_eq!(Vec::from_iter(before.keys()), Vec::from_iter(STAGES.iter().filter(|stage| **stage != "sessions")));
     site.await_protection();
     let places = site.files_with(ERASED).concat();
-    assert!(["worker", "checkpoints", "store"].iter().all(|place| places.contains(place)), "{places}");
+    assert!(["worker", "checkpoints", "log/data"].iter().all(|place| places.contains(place)), "{places}");
 
     let said = erase();
     assert!(said.starts_with(&format!("done: erased \"{}\" from {STAGES:?}", key_of(ERASED))), "{said}");

@@ -152,10 +152,10 @@ impl Editing<'_> {
         self.keys.iter().try_for_each(|key| self.put_value(key, None))
     }
 
-    /// Carries out a [`Setting::Value`] on the key's own row.
-    pub fn set_value(&mut self, key: &[u8], setting: &Setting) -> Result<()> {
+    /// As [`put_value`](Self::put_value), but it counts as a change even if the key has no value before or after.
+    pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
         self.has_changed = true;
-        self.put_value(key, setting.value())
+        self.put_value(key, value)
     }
 
     pub fn clear_chain(&mut self, name: &[u8]) -> Result<()> {

@@ -80,7 +80,8 @@ impl<T: Data, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'static> Op
     }
 
     fn set(&mut self, it: &mut Editing<'_>, key: &[u8], setting: &Setting) -> Result<()> {
-        it.set_value(key, setting)
+        // The row holds an `Option`.
+        it.set_value(key, setting.value().map(|value| [&[1], value].concat()).as_deref())
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {

@@ -47,7 +47,7 @@ impl<K, S> Memory<K, S> {
                 }
                 Ok(())
             }
-            Setting::Value(_) | Setting::Window { .. } => it.set_value(key, setting),
+            Setting::Value(_) | Setting::Window { .. } => it.set_value(key, setting.value()),
         }
     }
 
