@@ -228,6 +228,11 @@ impl Plan {
         })
     }
 
+    /// Whether a later version than `version` has migrated, discarded or rewritten any state.
+    pub fn changes_state_since(&self, version: u32) -> bool {
+        self.rewritten_in > version || self.changes.iter().any(|change| change.since > version)
+    }
+
     /// Whether its code has this change, or may have left it out because a rewrite in an earlier version finished it.
     pub fn has_made(&self, change: &Declared) -> bool {
         self.changes.contains(change) || change.since <= self.rewritten_in && change.since < self.version

@@ -6,7 +6,7 @@ use tarn_runtime::Command;
 use tarn_runtime::settings::{Start, StartAt};
 
 impl Job {
-    /// Applies the settings `job-name`, `stream` and `start-at`. Call it once the job has been described.
+    /// Applies the settings `job-name`, `stream`, `start-at` and `downgrade`. Call it once the job has been described.
     #[doc(hidden)]
     pub fn follow(&self, command: &Command) {
         self.close_endpoints();
@@ -14,6 +14,7 @@ impl Job {
         let graph = &mut *self.graph.borrow_mut();
         graph.rename(&start);
         graph.move_starts(&start);
+        graph.succession.may_downgrade = start.downgrade;
     }
 }
 

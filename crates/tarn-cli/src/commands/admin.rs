@@ -1,6 +1,7 @@
 //! `tarn checkpoint`, `stop`, `upgrade`, `cancel`, `recover`, `drain` and `scale`. Each repeats one request until it is done, so it outlasts
 //! any failure that the job does.
 
+use super::revert;
 use crate::client::{Client, Failure, Target, escape};
 use crate::run::Order;
 use anyhow::{Context, Result, bail, ensure};
@@ -39,6 +40,11 @@ pub enum Command {
         /// Under `tarn run`: its folder
         #[arg(long, env = "TARN_DIR", default_value = "tarn-data", value_parser = tarn_runtime::settings::path_parser())]
         dir: PathBuf,
+        /// Under `tarn run`: allow a lower Job::version, if the running one has not migrated, discarded or added any state
+        #[arg(long, requires = "job")]
+        downgrade: bool,
+        #[command(flatten)]
+        revert: revert::Options,
         #[command(flatten)]
         target: Target,
         /// Under `tarn run`: the new binary, and its own arguments. On a cluster, start its processes with --upgrade
@@ -77,13 +83,24 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Checkpoint(target) => see_through(&target, "/admin/checkpoint".into()).await,
         Command::Stop { verify: false, target } => end(&target, "/admin/stop", JobState::Stopped).await,
         Command::Stop { verify: true, target } => end(&target, "/admin/stop?verify=true", JobState::Stopped).await,
-        Command::Upgrade { parallelism: None, target, job, .. } if job.is_empty() => upgrade_cluster(&target).await,
-        Command::Upgrade { parallelism, dir, target, mut job } => {
+        Command::Upgrade { parallelism: None, target, job, revert, .. } if job.is_empty() => {
+            upgrade_cluster(&target).await?;
+            keep_or_revert(&target, &revert, || {
+                eprintln!("if they are not waiting yet, start the old version's processes with --upgrade --downgrade");
+                Ok("/admin/upgrade".into())
+            })
+            .await
+        }
+        Command::Upgrade { parallelism, dir, downgrade, target, revert, mut job } => {
             // The launcher may have another working directory. A bare name is for it to find on its path.
             if let Some(binary) = job.first_mut().filter(|binary| binary.as_encoded_bytes().contains(&b'/')) {
                 *binary = std::path::absolute(&binary)?.into();
             }
-            see_through(&target, format!("/admin/launch/{}", Order { job, parallelism }.place(&dir)?)).await
+            let place = |order: Order| Ok(format!("/admin/launch/{}", order.place(&dir)?));
+            let trial = revert.revert_if.map(|_| uuid::Uuid::new_v4().as_u64_pair().1);
+            see_through(&target, place(Order { job, parallelism, downgrade, trial, reverts: None })?).await?;
+            keep_or_revert(&target, &revert, || place(Order { reverts: trial, downgrade: true, ..Order::default() }))
+                .await
         }
         Command::Cancel(target) => end(&target, "/admin/cancel", JobState::Cancelled).await,
         Command::Recover { yes, target } => recover(&target, yes).await,
@@ -103,6 +120,24 @@ async fn upgrade_cluster(target: &Target) -> Result<()> {
         );
     }
     see_through(target, "/admin/upgrade".into()).await
+}
+
+/// Watches a new version if it is asked to. `way_back` gives the path of the request that brings the old one back.
+async fn keep_or_revert(
+    target: &Target,
+    options: &revert::Options,
+    way_back: impl FnOnce() -> Result<String>,
+) -> Result<()> {
+    let Some(percent) = options.revert_if else { return Ok(()) };
+    let tally = options.watch(target, percent).await?;
+    if !tally.exceeds(percent) {
+        return Ok(writeln!(io::stdout(), "the new version stays, with {tally}")?);
+    }
+    let why = format!("the new version had {tally}, which is over {percent}%");
+    let _ = writeln!(io::stderr(), "{why}; going back");
+    let going_back = async { repeat_until_done(target, way_back()?, || None).await };
+    going_back.await.with_context(|| format!("{why}, and going back has failed"))?;
+    bail!("the old version is running again, because {why}")
 }
 
 async fn recover(target: &Target, has_consent: bool) -> Result<()> {

@@ -5,6 +5,7 @@ pub mod certs;
 pub mod edit;
 pub mod import;
 pub mod new;
+pub mod revert;
 pub mod savepoint;
 pub mod send;
 pub mod state;

@@ -65,15 +65,16 @@ impl Job {
 
     /// Asks the binary whether it may go on from what the control store holds. Gives false if it could not find out.
     ///
-    /// A Python job also keeps its files then, in `dir`, and from then on is run from those.
+    /// A Python job also keeps its files then, in `dir`, unless it has done so before, and from then on is run from those.
     pub async fn check(&mut self, given: &Given, dir: &Path) -> Result<bool> {
         // It finds the launcher's folder as the job's other processes do. It writes nothing in its own.
         let mut given = given.clone();
         given.set("dir", dir.join("check"));
-        let (mut command, kept_code) = (self.command("check", &given), KeptCode::create(dir));
+        let (mut command, kept_code) =
+            (self.command("check", &given), self.kept_code.is_none().then(|| KeptCode::create(dir)).flatten());
         kept_code.iter().for_each(|kept| kept.offer_to(&mut command));
         let outcome = tokio::time::timeout(DESCRIBE_PATIENCE, command.stdin(Stdio::null()).output()).await;
-        self.kept_code = kept_code.filter(KeptCode::is_filled).map(Arc::new);
+        self.kept_code = kept_code.filter(KeptCode::is_filled).map(Arc::new).or(self.kept_code.take());
         let Ok(Ok(output)) = outcome else { return Ok(false) };
         if output.status.code() == Some(REFUSED_EXIT_CODE.into()) {
             bail!("{}", String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("error: "));

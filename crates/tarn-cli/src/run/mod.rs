@@ -144,7 +144,8 @@ pub async fn run(options: Options) -> Result<()> {
         kill_button,
     };
     let _server = http::Server::start(http_listener, api, security)?;
-    let mut running = Running { job, given, client, supervisor, folder: &folder, leader, deployment: deploying };
+    let mut running =
+        Running { job, given, client, supervisor, folder: &folder, leader, deployment: deploying, way_back: None };
     let farewell = tokio::select! {
         _ = interrupt.recv() => Ok(RESUMABLE),
         _ = terminate.recv() => Ok(RESUMABLE),

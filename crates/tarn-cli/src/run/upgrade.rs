@@ -20,6 +20,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_runtime::Description;
+use tarn_runtime::program::Plan;
 use tarn_runtime::settings::Given;
 use tarn_runtime::status::{Answer, JobState};
 use tokio::sync::{Notify, watch};
@@ -32,11 +33,17 @@ const READY_PATIENCE: Duration = Duration::from_secs(60);
 const ENDED: &str = "the job has ended, and `tarn run` is about to exit; start it again, and then upgrade";
 
 /// What the job is to become. Whatever is left out stays as it is.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Order {
     /// The binary and its arguments.
     pub job: Vec<OsString>,
     pub parallelism: Option<u32>,
+    #[serde(default)]
+    pub downgrade: bool,
+    /// If the upgrade may have to be undone, a number for it. The launcher then keeps the version that it replaces.
+    pub trial: Option<u64>,
+    /// In place of a binary and a parallelism: the trial to undo.
+    pub reverts: Option<u64>,
 }
 
 impl Order {
@@ -97,6 +104,22 @@ impl Upgrades {
     }
 }
 
+/// What in the `new` plan would have the `old` code refused, if anything.
+fn obstacle_to_reverting(old: &Plan, new: &Plan) -> Option<String> {
+    if new.changes_state_since(old.version) {
+        return Some("migrates, discards or rewrites state".into());
+    }
+    if new.confirms_layouts && new.version > old.version {
+        return Some("has types whose layouts only it has confirmed".into());
+    }
+    let is_readable = |stage: &str| {
+        let mut shapes = old.shapes.get(stage).into_iter().flatten();
+        shapes.all(|(what, shape)| new.shape(stage, what).is_none_or(|stored| shape.check_reads(stored).is_ok()))
+    };
+    let changed = new.state.iter().find(|(stage, kept)| old.state.get(*stage) != Some(kept) || !is_readable(stage));
+    changed.map(|(stage, _)| format!("keeps state in {stage:?} that the old one cannot read"))
+}
+
 /// What an upgrade replaces.
 pub(super) struct Running<'a> {
     pub job: Job,
@@ -106,6 +129,8 @@ pub(super) struct Running<'a> {
     pub folder: &'a Folder,
     pub leader: Arc<Leader>,
     pub deployment: watch::Sender<Deployment>,
+    /// If the last upgrade was a trial: its number, and what ran before it.
+    pub way_back: Option<(u64, Job, Given)>,
 }
 
 impl Running<'_> {
@@ -117,14 +142,25 @@ impl Running<'_> {
     }
 
     async fn carry_out(&mut self, id: u64, tell: impl Fn(Answer)) -> Result<Answer> {
-        let (order, mut given) = (Order::take(self.folder.path(), id)?, self.given.clone());
+        let order = Order::take(self.folder.path(), id)?;
         ensure!(!self.supervisor.ending().is_known(), ENDED);
-        let mut job = if order.job.is_empty() { self.job.reopened() } else { Job::new(order.job)? };
+        let (mut job, mut given) = match (order.reverts, &self.way_back) {
+            (None, _) if order.job.is_empty() => (self.job.reopened(), self.given.clone()),
+            (None, _) => (Job::new(order.job)?, self.given.clone()),
+            (Some(wanted), Some((trial, job, given))) if wanted == *trial => (job.clone(), given.clone()),
+            (Some(_), _) => bail!("the job has been upgraded again since"),
+        };
+        given.set("downgrade", order.downgrade.to_string());
         let workers = *self.supervisor.wanted_workers().borrow();
         order.parallelism.into_iter().for_each(|parallelism| given.set("parallelism", parallelism.to_string()));
         given.set("workers", workers.to_string());
         given.set("upgrade", "true");
         let (settings, Description { plan, endpoints }) = (given.resolve()?, job.describe(&given).await?);
+        if let Some(why) = order.trial.and_then(|_| obstacle_to_reverting(&self.deployment.borrow().plan, &plan)) {
+            bail!(
+                "the job runs on, because it could not go back from the new version, which {why}; upgrade without --revert-if"
+            );
+        }
         let plan = Arc::new(plan);
         self.folder.check(&plan.name, &settings)?;
         ensure!(job.check(&given, self.folder.path()).await?, "the new version could not be checked; the job runs on");
@@ -141,7 +177,8 @@ impl Running<'_> {
         }
         self.leader.follow(next.roster());
         self.deployment.send_replace(Deployment::of(plan.clone(), endpoints, &next));
-        (self.job, self.given) = (job, given);
+        let (old_job, old_given) = (std::mem::replace(&mut self.job, job), std::mem::replace(&mut self.given, given));
+        self.way_back = order.trial.map(|trial| (trial, old_job, old_given));
         std::mem::replace(&mut self.supervisor, next).stop().await;
         self.folder.remember(&plan.name, &settings)?;
         while !answer.done {

@@ -37,6 +37,7 @@ mod releases;
 mod rescaling;
 mod restores;
 mod resuming;
+mod reverts;
 mod rows;
 mod saved;
 mod savepoints;

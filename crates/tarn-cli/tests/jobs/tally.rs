@@ -22,6 +22,9 @@ struct Arguments {
     /// Adds no stage in version 2.
     #[arg(long)]
     same_stages: bool,
+    /// Has dead letters, and sends there each message whose number is a multiple of this.
+    #[arg(long)]
+    fails_every: Option<u64>,
     /// Changes nothing but the id of the job's logic.
     #[arg(long)]
     note: Option<String>,
@@ -58,9 +61,11 @@ fn describe<Count: Data + Default + Copy + Into<u64> + From<u8> + std::ops::AddA
             keyed.map_with_state("new", remember).key_by(|(key, _)| *key).map_with_state("newer", remember)
         }
     };
+    let fails_every = arguments.fails_every.inspect(|_| job.dead_letters("dead"));
     let counted = keyed.process_with_timers(
         &arguments.stage,
-        |(key, message), count: &mut Count, cx| {
+        move |(key, message), count: &mut Count, cx| {
+            assert!(fails_every.is_none_or(|every| message % every > 0), "the model is bad");
             *count += 1.into();
             cx.set_timer(ECHO_DELAY);
             Some(vec![key, message, (*count).into()])

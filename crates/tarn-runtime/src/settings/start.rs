@@ -29,6 +29,12 @@ pub struct Start {
     #[arg(id = "start_go_back", long = "go-back", value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
     pub go_back: Option<String>,
 
+    /// Go on from a higher Job::version, if that has not migrated, discarded or added any state
+    #[arg(id = "start_downgrade", long = "downgrade", value_name = "BOOL", action = clap::ArgAction::Set)]
+    #[arg(num_args = 0..=1, require_equals = true, default_value = "false", default_missing_value = "true")]
+    #[arg(value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true, hide_default_value = true)]
+    pub downgrade: bool,
+
     /// Run under this name in place of the one in the job's code, as a shadow must
     #[arg(id = "start_job_name", long = "job-name", value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     pub job_name: Option<String>,
@@ -54,7 +60,7 @@ pub enum StartAt {
 
 impl Start {
     /// The flags that a job's own arguments may have too. In that job's binary, Tarn's then have `tarn-` in front.
-    pub const YIELDING_FLAGS: [&str; 6] = ["from", "import", "start-at", "go-back", "job-name", "stream"];
+    pub const YIELDING_FLAGS: [&str; 7] = ["downgrade", "from", "import", "start-at", "go-back", "job-name", "stream"];
 
     /// Whether the job is to start with any state.
     pub fn has_state(&self) -> bool {
