@@ -16,6 +16,13 @@ def element_type(label: str, is_map_key: bool) -> Any:
     return hints[0 if is_map_key else -1] if hints else Any
 
 
+def entry_types(*hints: Any) -> tuple[Any, Any]:
+    """The types of a key and a value, each by the first of these hints of pairs or mappings that has one."""
+    pairs = [it for it in map(typing.get_args, hints) if len(it) == 2]
+    key, value = (next((it[place] for it in pairs if it[place] is not Any), Any) for place in (0, 1))
+    return key, value
+
+
 def parse_state(given: str, hint: Any, initial: object) -> object:
     """Where the hint says less than the value that the state starts with, it goes by that value."""
     if initial is not None and type(initial) is not typing.get_origin(hint) and not typing.is_typeddict(hint):
@@ -31,6 +38,10 @@ def parse_state(given: str, hint: Any, initial: object) -> object:
 
 
 def parse(given: str, hint: Any) -> Any:
+    if hint is Any and isinstance(json.loads(given), dict | list):
+        raise TypeError(
+            "the job does not say which class this is, and the stage might fail on another; add a type hint"
+        )
     value = msgspec.json.decode(given, type=hint, dec_hook=_container)
     _check_fields(json.loads(given), value, "$")
     return value

@@ -59,10 +59,11 @@ def spent(cents: int, payment: Payment) -> int:
 
 
 job = tarn.Job("edited")
-payments = job.source("payments", Payment, time=lambda _: 1_700_000_000, lag=3600).key_by(key_of)
-payments.process(account).queryable(RECENT).queryable(BY_CENTS).sink("out")
-payments.join_table(job.source("ranks", Payment).map(rank_of), table).sink("out")
-payments.process_with_broadcast(job.source("rules", Payment).map(limit_of).broadcast("limits"), check).sink("out")
+payments = job.source("payments", Payment, time=lambda _: 1_700_000_000_000_000, lag=3600).key_by(key_of)
+payments.process(account).queryable(RECENT).queryable(BY_CENTS).key_by(lambda _: 0).sink("out")
+payments.join_table(job.source("ranks", Payment).map(rank_of), table).key_by(lambda _: 0).sink("out")
+limits = job.source("rules", Payment).map(limit_of).broadcast("limits")
+payments.process_with_broadcast(limits, check).key_by(lambda _: 0).sink("out")
 payments.window(100, spent)[0].sink("windows")
 
 if __name__ == "__main__":

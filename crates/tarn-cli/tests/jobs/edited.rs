@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 use tarn::collections::{ListState, MapState, ValueState};
 use tarn::features::{Feature, Features};
-use tarn::format::Json;
+use tarn::format::{Draft, Encode, Json};
 use tarn::{CallId, Data, Endpoint, Id, Job, Lookup, Service, Stream, Timed, Watermarks, Windows};
 
 const DAY: Duration = Duration::from_secs(86_400);
@@ -70,12 +70,21 @@ fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
+struct WithoutKey;
+
+impl<T: Serialize> Encode<T> for WithoutKey {
+    fn encode(&self, record: &T, draft: &mut Draft) -> Result<(), tarn::Error> {
+        draft.set_key(None);
+        Json.encode(record, draft)
+    }
+}
+
 /// Writes `[card, stage, value]`.
 fn write<T: Data, U: Data>(stream: Stream<T, String>, stage: &'static str, value: fn(T) -> U) {
     let row = move |record, cx: &mut tarn::Context<String>| {
         (cx.key()[17..].parse::<u32>().unwrap(), stage.to_owned(), value(record))
     };
-    stream.map(&format!("write-{stage}"), row).sink("out", Json);
+    stream.map(&format!("write-{stage}"), row).sink("out", WithoutKey);
 }
 
 fn keep_values(job: &Job, paid: Stream<Payment, String>) {
