@@ -9,6 +9,23 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use tarn_runtime::edit::{EraseRequest, SetRequest};
 
+#[derive(clap::Args)]
+pub struct KeyForm {
+    /// The key is a number, though the stage could have the same digits as text, as one that is keyed by an Id can
+    #[arg(long)]
+    number: bool,
+}
+
+impl KeyForm {
+    pub fn to_json(&self, key: &str) -> Result<Box<RawValue>> {
+        match self.number {
+            true => key.parse::<serde_json::Number>().and_then(|_| RawValue::from_string(key.into())),
+            false => to_raw_value(key),
+        }
+        .with_context(|| format!("the key {key:?} is no number, so leave out --number"))
+    }
+}
+
 /// Which part of a key's state to set, if not its value.
 #[derive(clap::Args)]
 #[group(multiple = false, requires = "value")]
@@ -32,6 +49,8 @@ pub struct Erase {
     /// A file with a key on each line
     #[arg(long, value_name = "FILE")]
     keys_from: Option<PathBuf>,
+    #[command(flatten)]
+    form: KeyForm,
     /// The stages to erase them from, with commas between
     #[arg(long, alias = "stage", value_name = "STAGES", value_delimiter = ',', required_unless_present = "all_stages")]
     stages: Vec<String>,
@@ -46,23 +65,23 @@ pub struct Erase {
 }
 
 pub async fn set(
-    [stage, key, value]: [String; 3],
+    (stage, key, value): (String, Box<RawValue>, String),
     Part { collection, window, timers }: Part,
     target: Target,
 ) -> Result<()> {
     let text = if value == "-" { io::read_to_string(io::stdin())? } else { value };
     let value = RawValue::from_string(text.trim_start_matches('\u{feff}').to_owned())
         .context(r#"the value is not JSON, in which text needs quotes, as in '"gold"'"#)?;
-    let request = SetRequest { stage, key: to_raw_value(&key)?, value, collection, window, timers };
+    let request = SetRequest { stage, key, value, collection, window, timers };
     see_through(&target, "/admin/state/set", &request).await
 }
 
-pub async fn erase(Erase { mut keys, keys_from, stages, all_stages, state_only, target }: Erase) -> Result<()> {
+pub async fn erase(Erase { mut keys, keys_from, form, stages, all_stages, state_only, target }: Erase) -> Result<()> {
     if let Some(path) = keys_from {
         let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
         keys.extend(text.trim_start_matches('\u{feff}').lines().filter(|line| !line.is_empty()).map(str::to_owned));
     }
-    let keys = keys.iter().map(to_raw_value).collect::<Result<_, _>>()?;
+    let keys = keys.iter().map(|key| form.to_json(key)).collect::<Result<_, _>>()?;
     see_through(&target, "/admin/erase", &EraseRequest { keys, stages, all_stages, state_only }).await
 }
 

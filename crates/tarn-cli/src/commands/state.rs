@@ -4,7 +4,7 @@ use super::edit;
 use crate::client::Target;
 use anyhow::{Result, bail};
 use axum::http::Method;
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::RawValue;
 use std::io::{self, Write};
 use tarn_runtime::query::{LIMIT_DEFAULT, StateRequest};
 
@@ -25,6 +25,8 @@ pub struct Options {
     #[arg(hide = true, allow_negative_numbers = true)]
     value: Option<String>,
     #[command(flatten)]
+    form: edit::KeyForm,
+    #[command(flatten)]
     part: edit::Part,
     /// How many windows, or elements of each collection, to show at most
     #[arg(long, default_value_t = LIMIT_DEFAULT)]
@@ -33,15 +35,17 @@ pub struct Options {
     target: Target,
 }
 
-pub async fn run(Options { stage, key, third, value, part, limit, target }: Options) -> Result<()> {
+pub async fn run(Options { stage, key, third, value, form, part, limit, target }: Options) -> Result<()> {
     match (third, value) {
         (None, _) => {}
-        (Some(third), Some(value)) if stage == "set" => return edit::set([key, third, value], part, target).await,
+        (Some(third), Some(value)) if stage == "set" => {
+            return edit::set((key, form.to_json(&third)?, value), part, target).await;
+        }
         _ => bail!(
             "give `tarn state STAGE KEY` to show a key's state, or `tarn state set STAGE KEY VALUE` to correct it"
         ),
     }
-    let body = serde_json::to_vec(&StateRequest { stage, key: to_raw_value(&key)?, limit: Some(limit) })?;
+    let body = serde_json::to_vec(&StateRequest { stage, key: form.to_json(&key)?, limit: Some(limit) })?;
     let answer: Box<RawValue> = target.client()?.tell_leader(Method::POST, &target.url, "/state", body.into()).await?;
     Ok(writeln!(io::stdout(), "{answer}")?)
 }

@@ -260,6 +260,8 @@ fn a_wrong_stage_key_value_or_token_is_refused_and_changes_nothing() {
         ("state set features a null", "erase the key"),
         ("state set visit-answer 7 null", "erase the key"),
         ("state set account a", "STAGE KEY VALUE"),
+        ("erase --key a --number --all-stages", "is no number"),
+        ("state set account 7 null --number", "expected a string"),
         ("erase --key a", "--stages"),
         ("erase --key a --stages account,ask", r#"no stage called "ask""#),
         ("erase --key a --stages account,count", "is keyed by u32"),
