@@ -6,21 +6,12 @@ use anyhow::{Context, Result, bail};
 use axum::http::Method;
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
-use tarn_runtime::status::JobState;
+use tarn_runtime::status::{JobState, Status};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const REMIND_INTERVAL: Duration = Duration::from_secs(5);
 /// Fewer records count as this many, or else one dead letter among the first few would undo any upgrade.
 const RECORDS_MIN: u64 = 100;
-
-#[derive(serde::Deserialize)]
-struct Status {
-    state: JobState,
-    error: Option<String>,
-    logic: String,
-    records_read: Option<u64>,
-    dead_letters: Option<u64>,
-}
 
 #[derive(clap::Args)]
 pub struct Options {

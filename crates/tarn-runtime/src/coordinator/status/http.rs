@@ -6,6 +6,7 @@ use crate::coordinator::operations::recover::{self, Case};
 use crate::coordinator::operations::{edit, query, savepoint};
 use crate::coordinator::{Note, Process, Reply};
 use crate::edit::EditRequest;
+use crate::http::MaySeeKeys;
 use crate::monitor::{self, console, metrics};
 use crate::retry;
 use crate::settings::Settings;
@@ -15,7 +16,7 @@ use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde_json::json;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -84,12 +85,17 @@ async fn ask<T>(process: &Process, note: impl FnOnce(Reply<T>) -> Note) -> Resul
     })
 }
 
-async fn status(State(process): State<Arc<Process>>) -> Result<Json<Status>, Spare> {
-    Ok(Json(ask(&process, Note::View).await?.status(&process)))
+async fn status(
+    State(process): State<Arc<Process>>,
+    may: Option<Extension<MaySeeKeys>>,
+) -> Result<Json<Status>, Spare> {
+    Ok(Json(ask(&process, Note::View).await?.status(&process).for_caller(may.map(|it| it.0))))
 }
 
 async fn history(State(process): State<Arc<Process>>) -> Result<Json<History>, Spare> {
-    Ok(Json(ask(&process, Note::History).await?))
+    let mut history = ask(&process, Note::History).await?;
+    history.errors.iter_mut().for_each(|error| process.job.program.reword(&mut error.message));
+    Ok(Json(history))
 }
 
 /// A POST, so that it needs the admin token, and so that keys stay out of URLs and the logs of proxies.

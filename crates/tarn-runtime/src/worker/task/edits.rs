@@ -142,6 +142,9 @@ impl Book {
 }
 
 #[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_edits: Entry, Book);
+
+#[cfg(test)]
 mod tests {
     use super::*;
     use tarn_state::Pool;
