@@ -69,12 +69,14 @@ impl Options {
                 let why = status.error.map(|error| format!(": {error}")).unwrap_or_default();
                 bail!("the job's state became {} while the new version was watched{why}", status.state);
             }
-            let Some((records, dead_letters)) = status.records_read.zip(status.dead_letters) else { continue };
+            // While no coordinator leads, the launcher gives what it last knew, which may be of the old version.
+            let counts = status.records_read.zip(status.dead_letters).filter(|_| status.state == JobState::Running);
+            let Some((records, dead_letters)) = counts else { continue };
             if *watched_logic.get_or_insert_with(|| status.logic.clone()) != status.logic {
                 bail!("another upgrade has replaced the version that was being watched");
             }
             let tally = Tally { records, dead_letters };
-            if is_over && status.state == JobState::Running || tally.exceeds(percent) {
+            if is_over || tally.exceeds(percent) {
                 return Ok(tally);
             }
             if told_at.is_none_or(|at| at.elapsed() >= REMIND_INTERVAL) {

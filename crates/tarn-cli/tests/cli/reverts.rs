@@ -1,6 +1,6 @@
 //! `tarn upgrade --revert-if`.
 
-use crate::upgrades::having_tallied;
+use crate::upgrades::{Cluster, having_tallied};
 use crate::*;
 use std::collections::BTreeMap;
 
@@ -49,4 +49,25 @@ fn a_version_with_too_many_dead_letters_is_taken_back_and_one_with_few_stays() {
     for [key, _, count] in counted.into_iter().map(|row| serde_json::from_value::<[u64; 3]>(row).unwrap()) {
         assert_eq!(counts.insert(key, count).unwrap_or(0) + 1, count);
     }
+}
+
+#[test]
+fn on_a_cluster_it_goes_back_to_old_processes_that_wait() {
+    let (cluster, binary) = (Cluster::new(), example("tally"));
+    let mut old = cluster.start_all(&binary, "", "");
+    cluster.pass(500..600);
+    let _new = cluster.start_all(&binary, "--fails-every 1", "--upgrade");
+    let mut upgrade = cluster.tarn(&format!("upgrade {CONDITION} --watch 1h"));
+    let upgrade = std::thread::spawn(move || outcome(&mut upgrade, ""));
+    old.iter_mut().for_each(|process| _ = process.await_exit());
+    cluster.launcher.send(600..700);
+    eventually("the new version runs", || {
+        let status: Value = serde_json::from_str(&outcome(&mut cluster.tarn("status --json"), "").ok()?).unwrap();
+        (status["dead_letters"] == 100).then_some(())
+    });
+    let _back = cluster.start_all(&binary, "", "--upgrade --downgrade");
+    eventually("it has gone back", || upgrade.is_finished().then_some(()));
+    let complaint = upgrade.join().unwrap().unwrap_err();
+    assert!(complaint.contains("the old version is running again"), "{complaint}");
+    cluster.pass(700..800);
 }
