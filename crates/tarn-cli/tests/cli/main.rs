@@ -39,6 +39,7 @@ mod rescaling;
 mod restores;
 mod resuming;
 mod reverts;
+mod rollouts;
 mod rows;
 mod saved;
 mod savepoints;

@@ -8,5 +8,6 @@ mod purge;
 pub(crate) mod query;
 pub(crate) mod recover;
 pub(crate) mod resuming;
+mod rollout;
 pub(crate) mod savepoint;
 pub(crate) mod upgrade;
