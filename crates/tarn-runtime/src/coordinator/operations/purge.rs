@@ -21,6 +21,7 @@ const RETURN_PATIENCE: Duration = Duration::from_secs(10);
 /// A long wait is not spent on asking: it pauses for this fraction of the time so far.
 const PAUSE_DIVISOR: u32 = 10;
 const PAUSE_MAX: Duration = Duration::from_secs(5);
+const NAMES_TOLD: usize = 5;
 
 impl Course {
     /// Gives the outcome in words. `workers` are the names of those that were there when the erasure began.
@@ -106,7 +107,8 @@ impl Course {
             if left.is_empty() || !is_busy && began.elapsed() >= RETURN_PATIENCE {
                 return Ok(Some(left));
             }
-            self.tell(format!("erased; waiting for {} to drop old files", left[0]));
+            let names = left[..left.len().min(NAMES_TOLD)].join(", ");
+            self.tell(format!("erased; {} of {} workers have yet to drop old files: {names}", left.len(), known.len()));
             if is_busy && checkpoint_at.elapsed() >= CHECKPOINT_PATIENCE {
                 self.checkpoint().await?;
                 checkpoint_at = Instant::now();
