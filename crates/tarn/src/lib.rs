@@ -50,6 +50,7 @@ mod context;
 mod counters;
 mod dead_letter;
 mod defaults;
+mod editing;
 mod encoding;
 mod fault;
 pub mod features;
