@@ -73,4 +73,5 @@ One run each, on four cores of a machine whose load was over 100, with three wor
 
 - A table's row holds an `Option`, and the first version stored the bare value. The command said "done", and the key's next record failed the job. So the test of each part reads it back through a record, and not only through `tarn state`.
 - The first search of the launcher's whole folder found the key in the embedded log. It was in the output: a sink gives each message its record's key. That is the user's to delete, and the manual says so.
+- "Every row has a timer" was wrong once. A savepoint takes a block of sliding windows apart into single rows, and only the first has a timer. An erasure in a job that had started from one left the others, and a search of the files showed it. The whole block's single rows now go.
 - Serde and msgspec both pass over a misspelt field, and Python's state has a default for every field. So `{"blocked": false}` would have silently reset a card's count. Both are refused.

@@ -19,6 +19,14 @@ fn key_of(card: u64) -> String {
     format!("{:016x}/{card}", card.wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
+fn launch(dir: &TempDir, flags: &str) -> Launcher {
+    // No checkpoint comes unless an edit asks for it.
+    let flags = format!("--workers 3 --parallelism 2 --partitions 1 --checkpoint-interval 1h {flags}");
+    let launcher = Launcher::start_as(dir, &mut tarn_run_job(dir.path(), &flags, &example("edited"), ""));
+    launcher.await_state("running");
+    launcher
+}
+
 struct Site {
     launcher: Launcher,
     dir: TempDir,
@@ -28,11 +36,7 @@ struct Site {
 impl Site {
     fn start(flags: &str) -> Site {
         let dir = TempDir::new().unwrap();
-        // No checkpoint comes unless an edit asks for it.
-        let flags = format!("--workers 3 --parallelism 2 --partitions 1 --checkpoint-interval 1h {flags}");
-        let launcher = Launcher::start_as(&dir, &mut tarn_run_job(dir.path(), &flags, &example("edited"), ""));
-        launcher.await_state("running");
-        Site { launcher, dir, pings: 0.into() }
+        Site { launcher: launch(&dir, flags), dir, pings: 0.into() }
     }
 
     /// No word of `command` may have a space in it.
@@ -93,6 +97,19 @@ impl Site {
         });
     }
 
+    fn migrate(&self, flags: &str) {
+        let mut upgrade = self.launcher.tarn(&format!("upgrade {flags}"));
+        outcome(
+            upgrade.arg("--dir").arg(self.dir.path()).arg("--").arg(example("edited")).args(["--release", "2"]),
+            "",
+        )
+        .unwrap();
+    }
+
+    fn erase_card(&self) -> String {
+        self.tarn(&format!("erase --all-stages --key {}", key_of(ERASED)))
+    }
+
     fn await_protection(&self) -> Value {
         let is_well = |status: &Value| status["protected"] == true && status["workers"][2].is_object();
         eventually("it is protected", || Some(self.launcher.status()).filter(is_well))
@@ -125,8 +142,8 @@ impl Site {
     }
 }
 
-/// Gives two cards the same past, across an upgrade with these flags, and has `erase` remove one of them.
-fn check_erasure(site: &Site, upgrade_flags: &str, erase: impl FnOnce() -> String) {
+/// Gives two cards the same past, across a reshaping, and has `erase` remove one of them.
+fn check_erasure(mut site: Site, reshape: impl FnOnce(&mut Site), erase: impl FnOnce(&Site) -> String) {
     site.fill_tables(&[ERASED, KEPT]);
     // Turn 3 never comes, so the later ones wait. One of those is far beyond the rest.
     let past = |turns: std::ops::Range<u64>| {
@@ -134,16 +151,14 @@ fn check_erasure(site: &Site, upgrade_flags: &str, erase: impl FnOnce() -> Strin
     };
     site.pay(&[ERASED, KEPT], past(0..400));
     site.output_by(150, ERASED);
-    let mut upgrade = site.launcher.tarn(&format!("upgrade {upgrade_flags}"));
-    outcome(upgrade.arg("--dir").arg(site.dir.path()).arg("--").arg(example("edited")).args(["--release", "2"]), "")
-        .unwrap();
+    reshape(&mut site);
     let before = site.output_by(150, ERASED);
     assert_eq!(Vec::from_iter(before.keys()), Vec::from_iter(STAGES.iter().filter(|stage| **stage != "sessions")));
     site.await_protection();
     let places = site.files_with(ERASED).concat();
     assert!(["worker", "checkpoints", "log/data"].iter().all(|place| places.contains(place)), "{places}");
 
-    let said = erase();
+    let said = erase(&site);
     assert!(said.starts_with(&format!("done: erased \"{}\" from {STAGES:?}", key_of(ERASED))), "{said}");
     // On a busy machine a worker may have been away, and the command then says so.
     if said.contains("did not answer") {
@@ -169,7 +184,20 @@ fn check_erasure(site: &Site, upgrade_flags: &str, erase: impl FnOnce() -> Strin
 #[test]
 fn an_erased_key_leaves_every_kind_of_stage_and_every_file_of_an_idle_job() {
     let site = Site::start("--memory 256MiB");
-    check_erasure(&site, "", || site.tarn(&format!("erase --all-stages --key {}", key_of(ERASED))));
+    check_erasure(site, |site| site.migrate(""), Site::erase_card);
+}
+
+/// A savepoint has a row for each sliding window, though only the first of a block has a timer.
+#[test]
+fn it_also_leaves_state_that_came_from_a_savepoint() {
+    let restart = |site: &mut Site| {
+        let elsewhere = TempDir::new().unwrap();
+        let savepoint = elsewhere.path().join("savepoint");
+        site.tarn(&format!("savepoint --stop {}", savepoint.display()));
+        assert!(site.launcher.child.wait().unwrap().success());
+        site.launcher = launch(&site.dir, &format!("--memory 256MiB --yes --from {}", savepoint.display()));
+    };
+    check_erasure(Site::start("--memory 256MiB"), restart, Site::erase_card);
 }
 
 #[test]
@@ -179,7 +207,7 @@ fn it_also_leaves_state_that_is_spilled_and_rescaled_though_workers_and_the_lead
         "payments",
         (100..1100).map(|card| json!({"card": card, "cents": -16_000, "second": EPOCH_S, "turn": 0})),
     );
-    check_erasure(&site, "--parallelism 3", || {
+    let erase = |site: &Site| {
         let body = json!({"keys": [key_of(ERASED)], "all_stages": true});
         let again = site.post("/admin/erase", &body).1["again"].as_str().unwrap().to_owned();
         let await_news = |news: &str| {
@@ -194,7 +222,8 @@ fn it_also_leaves_state_that_is_spilled_and_rescaled_though_workers_and_the_lead
         site.kill_leader();
         site.await_protection();
         await_news("done")
-    });
+    };
+    check_erasure(site, |site| site.migrate("--parallelism 3"), erase);
 }
 
 #[test]

@@ -97,10 +97,13 @@ impl Store {
 
     pub fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         let keys = it.keys;
-        for single in self.deadlines.timers.remove(it, &|timer| keys.contains(key_of_row(timer)))? {
-            let (key, end_us) = single.split_last_chunk().ok_or_else(damaged)?;
-            it.put_value(&[key, &layout::suffix(self.layout.locate(u64::from_be_bytes(*end_us)).0)].concat(), None)?;
-            it.put_value(&single, None)?;
+        for timer in self.deadlines.timers.remove(it, &|timer| keys.contains(key_of_row(timer)))? {
+            let (key, end_us) = timer.split_last_chunk().ok_or_else(damaged)?;
+            let (block_us, _) = self.layout.locate(u64::from_be_bytes(*end_us));
+            it.put_value(&[key, &layout::suffix(block_us)].concat(), None)?;
+            if self.layout.may_have_singles(block_us, self.singles_until_us) {
+                self.layout.singles(key, block_us).try_for_each(|(_, single)| it.put_value(&single, None))?;
+            }
         }
         Ok(())
     }
