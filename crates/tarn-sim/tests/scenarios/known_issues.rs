@@ -94,3 +94,33 @@ fn a_leader_that_is_cut_off_gradually_evicts_no_sound_worker() {
     sim.run_for_millis(3000);
     assert_eq!(sim.count(Moment::Takeover), 0, "a sound worker was evicted");
 }
+
+/// state-49. Members are admitted only as cuts complete, and a restore has none. So the lost tasks go to the survivors, though an
+/// empty machine is back long before their downloads end.
+#[test]
+#[should_panic(expected = "the restarted worker was left out")]
+fn a_long_restore_takes_in_a_worker_that_restarts_meanwhile() {
+    let mut sim = Sim::protected(packed(&[2, 2], 1, 4));
+    sim.run_until_next(Moment::Checkpoint);
+    let lost = sim.primary(SOURCE);
+    sim.crash_every_copy(SOURCE);
+    let downloads = sim.hold(|packet| packet.from.is_worker() && is_for(packet, Store::Checkpoints));
+    sim.run_until_next(Moment::TargetStored);
+    let members = sim.record().assignment.members.len();
+    sim.restart(lost);
+    sim.run_for_millis(10_000);
+    let is_taken_in = sim.record().assignment.members.len() > members;
+    sim.lift(downloads);
+    sim.finish();
+    assert!(is_taken_in, "the restarted worker was left out");
+}
+
+/// waits-43. The workers' tallies are no evidence, so some leader must see the trouble for itself, and that takes it three seconds.
+#[test]
+#[should_panic(expected = "the job still waits")]
+fn a_last_copy_that_is_cut_off_is_given_up_though_no_leader_lasts_three_seconds() {
+    let mut sim = Sim::protected(chain(0));
+    let victim = sim.primary(SINK);
+    cut_from_workers(&mut sim, victim);
+    assert!(last_resort::rolls_back(&mut sim, 2500, last_resort::replace_leader), "the job still waits");
+}

@@ -39,6 +39,21 @@ fn after_every_worker_has_restarted_each_copy_is_where_it_was_and_keeps_its_file
 }
 
 #[test]
+fn a_start_waits_for_as_long_as_more_workers_keep_coming() {
+    let mut sim = Sim::protected(Setup { leaves_files: true, ..packed(&[6, 6], 1, 6) });
+    (0..2).for_each(|_| sim.run_until_next(Moment::Checkpoint));
+    let all = workers(&sim);
+    all.iter().for_each(|worker| sim.crash(*worker));
+    for worker in all {
+        sim.run_for_millis(300);
+        sim.restart(worker);
+    }
+    sim.run_until(|sim| sim.count(Moment::Rollback) > 0);
+    assert_eq!(sim.record().assignment.members.len(), 6);
+    sim.finish();
+}
+
+#[test]
 fn only_a_task_that_has_lost_every_disk_is_downloaded() {
     let mut sim = checkpointed();
     let heir = sim.standbys(SINK)[0];

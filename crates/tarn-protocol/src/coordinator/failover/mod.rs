@@ -18,6 +18,8 @@ const FINDINGS_SHOWN_MAX: usize = 4;
 #[derive(Default)]
 pub(super) struct Failover {
     pub needs_rollback_since: Option<Time>,
+    /// The most workers that have been available since then, and when the last of those came.
+    pub last_arrival: (usize, Time),
     /// The highest frontier that any sink committed, for the rollback that has been asked about.
     pub fencing: Option<(Epoch, Option<Tick>)>,
     /// When a sink was last fenced.
@@ -114,14 +116,23 @@ impl Coordinator {
     fn is_time_to_roll_back(&mut self, now: Time, findings: &[Finding]) -> bool {
         let is_sound = |member: &&Member| !findings.iter().any(|finding| finding.workers.contains(&member.id));
         let available = self.available(now).filter(is_sound).count();
+        if self.failover.needs_rollback_since.is_none() || available > self.failover.last_arrival.0 {
+            self.failover.last_arrival = (available, now);
+        }
         self.failover.needs_rollback_since = self.failover.needs_rollback_since.or(Some(now)).filter(|_| available > 0);
         let Some(since) = self.failover.needs_rollback_since else { return false };
         let (assignment, policy) = (&self.record.assignment, &self.health.policy);
         let gone = |time| self.health.heartbeats.gone(now, assignment, time).len();
         // Machines boot one after another, and the last may bring a checkpoint that would take longer to download.
-        let is_booting =
-            gone(policy.silence) == assignment.members.len() && self.holders(self.available(now)).are_partial();
-        let wait = if assignment.tasks.is_empty() || is_booting { policy.aftermath } else { policy.settling };
+        let are_all_gone = gone(policy.silence) == assignment.members.len();
+        let wait = if assignment.tasks.is_empty() || are_all_gone && self.holders(self.available(now)).are_partial() {
+            policy.aftermath
+        } else if are_all_gone {
+            // The first few may have a copy of every task, and yet too many tasks to run them all where those copies are.
+            (self.failover.last_arrival.1 - since + policy.settling).min(policy.aftermath)
+        } else {
+            policy.settling
+        };
         (available >= self.config.workers || now >= since + wait) && gone(policy.return_wait) == gone(policy.silence)
     }
 
