@@ -199,9 +199,14 @@ impl Progress {
         self.phase.is_at_stopping_point() && self.has_ended()
     }
 
+    /// Whether the job is on its way to a stopping point.
+    pub fn is_stopping(&self) -> bool {
+        matches!(self.phase, JobPhase::Stopping | JobPhase::AtRest(_))
+    }
+
     /// Whether the job is on its way to a stopping point whose files must all be read back from the store.
     pub fn is_verifying_stop(&self) -> bool {
-        matches!(self.phase, JobPhase::Stopping | JobPhase::AtRest(_)) && !self.skips_verification
+        self.is_stopping() && !self.skips_verification
     }
 
     /// Whether the job has failed, stopped or been cancelled. It starts again once all its workers have been replaced.

@@ -240,15 +240,37 @@ impl View {
     /// Brings the patches, indexes and filters of all its files into memory, so that no read has to. Filters of images
     /// are left out if they would take the total over `memory_bytes`. Blocks.
     pub fn load(&self, memory_bytes: u64) -> Result<()> {
-        for slice in self.runs[1..].iter().flat_map(|run| &run.slices) {
-            slice.load(usize::MAX)?;
-        }
-        let mut free_bytes = memory_bytes.saturating_sub(self.stats().memory_bytes) as usize;
+        load_together(self.runs[1..].iter().flat_map(|run| &run.slices))?;
+        let free_bytes = || memory_bytes.saturating_sub(self.stats().memory_bytes);
+        let mut left_bytes = Some(free_bytes());
+        // A tail's length says beforehand that its filter will have room.
+        load_together(self.runs[0].slices.iter().filter(|image| image.loaded().is_none()).take_while(|image| {
+            let tail = image.segment.info().tail();
+            left_bytes = left_bytes.and_then(|bytes| bytes.checked_sub(tail.end - tail.start));
+            left_bytes.is_some()
+        }))?;
+        let mut free_bytes = free_bytes() as usize;
         for image in self.runs[0].slices.iter().filter(|image| image.loaded().is_none()) {
             free_bytes = free_bytes.saturating_sub(image.load(free_bytes)?.index_bytes());
         }
         Ok(())
     }
+}
+
+/// Loads slices with their filters, several at once. A large task has a hundred, and each waits for a disk or an object store.
+fn load_together<'a>(slices: impl Iterator<Item = &'a Slice>) -> Result<()> {
+    const THREADS_MAX: usize = 16;
+    const SLICES_PER_THREAD_MIN: usize = 4;
+    let slices = Vec::from_iter(slices.filter(|slice| slice.loaded().is_none()));
+    let load = |share: &[&Slice]| share.iter().try_for_each(|slice| slice.load(usize::MAX).map(drop));
+    let mut shares = slices.chunks(slices.len().div_ceil(THREADS_MAX).max(SLICES_PER_THREAD_MIN));
+    // These threads have the caller's priority. Those that read rows must never be kept waiting for an object store.
+    std::thread::scope(|scope| {
+        let own = shares.next().unwrap_or_default();
+        let others = Vec::from_iter(shares.map(|share| scope.spawn(move || load(share))));
+        load(own)?;
+        others.into_iter().try_for_each(|other| other.join().expect("loading does not panic"))
+    })
 }
 
 impl std::fmt::Debug for View {

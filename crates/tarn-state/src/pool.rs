@@ -34,8 +34,6 @@ const ROWS_PERCENT_MIN: usize = 15;
 const WRITERS_MAX: usize = 4;
 /// A state has one merge in hand at a time, and never waits for another state's.
 const MERGERS_MAX: usize = 4096;
-/// Between the loop and the readers. When merges starve, every read has more tables to look at, and they starve more.
-const MERGER_NICENESS: i32 = 4;
 /// Readers mostly wait for the disk, so there may be more of them than cores.
 const READERS_MAX: usize = 32;
 /// Each waits for one on another worker, so none may be left waiting for a thread.
@@ -123,8 +121,9 @@ impl Pool {
             spares: Spares::default(),
             writers: Threads::crowd("state-write", WRITERS_MAX)?,
             spillers: Threads::urgent("state-spill", WRITERS_MAX)?,
-            mergers: Threads::nicer_by(MERGER_NICENESS, "state-merge", MERGERS_MAX)?,
-            readers: Threads::crowd("state-read", READERS_MAX)?,
+            // Spills may come to wait for a merge, and a thread cannot raise its priority then. The slack paces merges.
+            mergers: Threads::urgent("state-merge", MERGERS_MAX)?,
+            readers: Threads::urgent("state-read", READERS_MAX)?,
             copiers: Threads::crowd("state-copy", COPIERS_MAX)?,
         })))
     }
@@ -246,7 +245,7 @@ impl Pool {
     /// Replaces, in the background, the spare segments that have been taken.
     pub(crate) fn restock(&self) {
         if let Some(work) = self.0.spares.restocking() {
-            self.read_in_background(work);
+            self.0.copiers.run(work);
         }
     }
 
@@ -339,5 +338,21 @@ impl Drop for Account {
     fn drop(&mut self) {
         self.report(Usage::default());
         self.pool.0.usages.lock().each.remove(&self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::process::getpriority_process;
+
+    #[test]
+    fn work_that_steps_may_wait_for_has_the_priority_of_the_loop() {
+        let (pool, (reply, answers)) = (Pool::new(1 << 20).unwrap(), std::sync::mpsc::channel());
+        let tell = move || reply.send(getpriority_process(None)).unwrap();
+        pool.read_in_background(tell.clone());
+        pool.spill_in_background(tell.clone());
+        pool.merge_in_background(tell);
+        assert_eq!(Vec::from_iter(answers), [getpriority_process(None); 3]);
     }
 }

@@ -41,7 +41,7 @@ impl Threads {
         Threads::nicer_by(CROWD_NICENESS, name, count_max)
     }
 
-    pub fn nicer_by(steps: i32, name: &str, count_max: usize) -> Result<Threads> {
+    fn nicer_by(steps: i32, name: &str, count_max: usize) -> Result<Threads> {
         let own = getpriority_process(None).unwrap_or(0);
         let niceness = (own + steps).min(NICENESS - 1).max(own);
         let runtime = Builder::new_multi_thread()

@@ -45,7 +45,7 @@ pub trait Replication {
     /// Whether its disk has so little room that its standbys' primaries must take no live step. Cuts go on meanwhile.
     fn lacks_room(&self) -> bool;
 
-    /// Whether a replica has joined without some of its files, and has yet to get them.
+    /// Whether a replica has joined without some of its files, and has yet to get them, or to load those whose rows fit in memory.
     fn lacks_files(&self) -> bool;
 }
 

@@ -65,6 +65,7 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
         failed_starts: Vec::new(),
         needs_cut: false,
         lacks_room: false,
+        is_stopping: false,
         is_verifying_stop: false,
         checkpoint: Default::default(),
     };
@@ -208,6 +209,7 @@ impl EventLoop {
     fn finish(&mut self, started: Instant, heard_until: Time) -> Pause {
         self.tell_of_local_copies();
         let EventLoop { process, worker, driver, .. } = self;
+        driver.is_stopping = worker.record().progress.is_stopping();
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
         driver.checkpoint = worker.record().progress.checkpoint;
         let is_recovering = worker.frontier().epoch < worker.record().assignment.epoch;

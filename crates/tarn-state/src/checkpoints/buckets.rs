@@ -1,5 +1,6 @@
 //! Stores that are buckets: S3's, Google's and Azure's.
 
+use super::connections::ByPriority;
 use super::unfinished::UnfinishedUploads;
 use super::{Checkpoints, refusal, root_under};
 use crate::error::Result;
@@ -71,6 +72,7 @@ impl Checkpoints {
         let address = Address::parse(url)?;
         let s3 = address.endpoint.into_iter().fold(s3, AmazonS3Builder::with_endpoint);
         let s3 = s3.with_bucket_name(address.bucket).with_allow_http(true).with_retry(quick_retries());
+        let s3 = s3.with_http_connector(ByPriority);
         let credentials = s3.clone().build().map_err(|error| refusal(url, error))?.credentials().clone();
         let s3 = s3.with_credentials(credentials).with_retry(PATIENT_RETRIES);
         let store = address.open(job, instance, |retries| s3.clone().with_retry(retries).build())?;
@@ -86,6 +88,7 @@ impl Checkpoints {
         google: GoogleCloudStorageBuilder,
     ) -> Result<Checkpoints> {
         let address = Address::parse(url)?;
+        let google = google.with_http_connector(ByPriority);
         address
             .open(job, instance, |retries| google.clone().with_bucket_name(address.bucket).with_retry(retries).build())
     }
@@ -98,6 +101,7 @@ impl Checkpoints {
         azure: MicrosoftAzureBuilder,
     ) -> Result<Checkpoints> {
         let address = Address::parse(url)?;
+        let azure = azure.with_http_connector(ByPriority);
         address.open(job, instance, |retries| {
             azure.clone().with_container_name(address.bucket).with_retry(retries).build()
         })

@@ -5,6 +5,7 @@ use super::{Checkpoints, TRANSFERS_MAX, blocking, pieces};
 use crate::error::{At, Error, Result};
 use crate::{Folder, List, Segment, Snapshot, Transfer};
 use bytes::Bytes;
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use tarn_protocol::{TaskId, Tick};
 use tarn_segments::Name;
+use tokio::sync::mpsc;
 
 /// A task's part of a checkpoint, which has been read. Its files are still in the store.
 pub struct StoredPart {
@@ -26,7 +28,7 @@ pub struct StoredPart {
 impl Checkpoints {
     /// Only the meta of the task's part of checkpoint `tick`.
     pub async fn meta(&self, task: TaskId, tick: Tick) -> Result<Bytes> {
-        Ok(self.read_part(task, tick).await?.meta)
+        self.read_meta(&self.read_part(task, tick).await?).await
     }
 
     /// Reads the task's part of checkpoint `tick`.
@@ -42,14 +44,14 @@ impl Checkpoints {
         let (part, transfer) = (self.part(task, tick).await?, Transfer::default());
         let snapshot = part.snapshot(folder, &transfer).await?;
         part.fetch(snapshot.view().missing(), &transfer).await?;
-        Ok((snapshot, part.meta()))
+        Ok((snapshot, part.meta().await?))
     }
 }
 
 impl StoredPart {
     /// What was uploaded beside the snapshot.
-    pub fn meta(&self) -> Bytes {
-        self.part.meta.clone()
+    pub async fn meta(&self) -> Result<Bytes> {
+        self.store.read_meta(&self.part).await
     }
 
     /// Whether it is of stored format 20 or earlier, and has its rows in RocksDB's tables.
@@ -132,10 +134,24 @@ impl StoredPart {
             let turn = store.downloads.acquire().await;
             store.read_range(object, range).await.map(|piece| (piece, turn))
         };
-        let (mut pieces, mut checksum) = (stream::iter(pieces(listed.size_bytes)).map(get).buffered(TRANSFERS_MAX), 0);
-        while let Some((piece, _turn)) = pieces.try_next().await? {
-            (output, checksum) = add(output, piece, checksum).await?;
-        }
+        // A request advances only while it is polled, so the next pieces must not wait behind this one's writing. The turns
+        // bound the queue.
+        let (queue, mut arrived) = mpsc::unbounded_channel();
+        let mut gets = stream::iter(pieces(listed.size_bytes)).map(get).buffered(TRANSFERS_MAX);
+        let receiving = async move {
+            while let Some(piece) = gets.try_next().await? {
+                drop(queue.send(piece));
+            }
+            Ok::<(), Error>(())
+        };
+        let writing = async {
+            let mut checksum = 0;
+            while let Some((piece, _turn)) = arrived.recv().await {
+                (output, checksum) = add(output, piece, checksum).await?;
+            }
+            Ok((output, checksum))
+        };
+        let ((), (output, checksum)) = try_join(receiving, writing).await?;
         if checksum == listed.checksum { Ok(output) } else { Err(store.damaged(object, "does not match its checksum")) }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Only names and lengths are compared. The bytes are checked by the primaries, which can send them again (`scrub.rs`).
 
-use super::layout::{FILES, Part};
+use super::layout::{FILES, Listed};
 use super::{Checkpoints, LOOKS_MAX, unavailable};
 use crate::error::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,7 +16,7 @@ use tarn_protocol::{TaskId, Tick};
 pub struct Flaw {
     /// The task.
     pub task: TaskId,
-    /// Whether it is the part itself that is missing or damaged, and not just a file that it names.
+    /// Whether it is the part itself or its meta that is missing or damaged, and not just a file that it names.
     pub is_in_part: bool,
     /// Names the object.
     pub error: Error,
@@ -60,7 +60,10 @@ impl Checkpoints {
         let store = &self.patiently();
         let look = |task| async move {
             let (is_in_part, outcome) = match store.read_part(task, checkpoint).await {
-                Ok(part) => (false, store.find_files_of(&part, listing).await),
+                Ok(part) => match store.find_all(part.stored_meta(), listing).await {
+                    Ok(()) => (false, store.find_all(part.stored_files().collect::<Vec<_>>(), listing).await),
+                    Err(error) => (true, Err(error)),
+                },
                 Err(error) => (true, Err(error)),
             };
             match outcome {
@@ -73,8 +76,12 @@ impl Checkpoints {
     }
 
     /// A listing may be out of date, so what it lacks is asked for by name.
-    async fn find_files_of(&self, part: &Part, listing: &Listing) -> Result<()> {
-        let objects = part.stored_files().map(|(listed, name)| (name, listed.size_bytes));
+    async fn find_all<'a>(
+        &self,
+        files: impl IntoIterator<Item = (&'a Listed, &'a String)>,
+        listing: &Listing,
+    ) -> Result<()> {
+        let objects = files.into_iter().map(|(listed, name)| (name, listed.size_bytes));
         let unlisted = objects.filter(|(name, size_bytes)| listing.get(*name).is_none_or(|it| it.size != *size_bytes));
         let looks =
             Vec::from_iter(unlisted.map(|(name, size)| async move { self.find(&self.file_path(name), size).await }));

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path as ObjectPath;
 use serde::{Deserialize, Serialize};
+use std::fmt::Display;
 use std::time::SystemTime;
 use tarn_protocol::{Epoch, TaskId, Tick};
 use tarn_segments::Name;
@@ -22,6 +23,7 @@ pub(super) const LIST_FILE: &str = "LIST";
 pub(super) struct Part {
     pub task: TaskId,
     pub tick: Tick,
+    /// Empty if it is [among the files](super::meta).
     pub meta: Bytes,
     /// A snapshot's files, and its list.
     pub files: Vec<(Listed, Contents)>,
@@ -88,7 +90,7 @@ pub(super) fn task_folder(task: TaskId) -> String {
     format!("{:08x}", task.0.reverse_bits())
 }
 
-pub(super) fn object_name(task: TaskId, tick: Tick, file: Name) -> String {
+pub(super) fn object_name(task: TaskId, tick: Tick, file: impl Display) -> String {
     format!("{}/{}_{file}", task_folder(task), part_name(task, tick))
 }
 
@@ -157,7 +159,7 @@ mod fuzz {
         let part =
             Part { task: TaskId(1), tick: Tick::ZERO, meta: "meta".into(), files, reserved: vec!["later".into()] };
         let fuzz = Fuzz::new("checkpoint parts and names").value(&part);
-        fuzz.examples([object_name(part.task, part.tick, "0".repeat(32).parse().unwrap())]).run(|input| {
+        fuzz.examples([object_name(part.task, part.tick, "0".repeat(32))]).run(|input| {
             let name = String::from_utf8_lossy(input);
             parse_name(&name).is_some()
                 | file_of(&name).is_some()

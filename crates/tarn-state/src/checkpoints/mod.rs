@@ -3,6 +3,7 @@
 //! ```text
 //! JOB/INSTANCE/parts/TICK_TASK          a task's part of one checkpoint: its meta, its list, and each file or its object
 //! JOB/INSTANCE/files/PREFIX/TICK_TASK_NAME   one large file, with the checkpoint that first needed it
+//! JOB/INSTANCE/files/PREFIX/TICK_TASK_META   the meta of that part, if it is large
 //! JOB/INSTANCE/marker-N-of-M            empty; every process of the job must find it
 //! JOB/INSTANCE/parts/0_0_RANDOM         empty; a probe, for the moment in which a process joins
 //! JOB/INSTANCE/claims/VERSION           which history the checkpoints belong to, if no other store says so
@@ -36,11 +37,14 @@ mod base;
 #[cfg(feature = "s3")]
 mod buckets;
 mod claim;
+#[cfg(feature = "s3")]
+mod connections;
 mod download;
 mod exchange;
 mod inventory;
 mod layout;
 mod marker;
+mod meta;
 mod prune;
 mod remote;
 mod scrub;

@@ -2,10 +2,11 @@
 //!
 //! `object_store` can abort an upload but cannot list them, so it only signs that request, and lends its HTTP client.
 
+use super::connections::ByPriority;
 use super::unavailable;
 use crate::error::{Error, Result};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
-use object_store::client::{HttpClient, HttpConnector, HttpRequest, HttpRequestBody, ReqwestConnector};
+use object_store::client::{HttpClient, HttpConnector, HttpRequest, HttpRequestBody};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path as ObjectPath;
 use object_store::signer::{Method, SignedUrlOptions, Signer};
@@ -57,7 +58,7 @@ struct KeptClient(Arc<OnceLock<HttpClient>>);
 
 impl HttpConnector for KeptClient {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        ReqwestConnector::default().connect(options).inspect(|client| _ = self.0.set(client.clone()))
+        ByPriority.connect(options).inspect(|client| _ = self.0.set(client.clone()))
     }
 }
 

@@ -71,7 +71,8 @@ impl Checkpoints {
         files.push((Listed::of_bytes(LIST_FILE, &list), Contents::Inline(list)));
         files.extend(objects.into_iter().map(|(listed, object)| (listed, Contents::Object(object))));
         let reserved = self.reserved.iter().filter_map(|file| base.object_of(*file).cloned()).collect();
-        let part = Part { task, tick, meta, files, reserved };
+        let mut part = Part { task, tick, meta, files, reserved };
+        self.set_meta_apart(&mut part).await?;
         Ok(ReadyPart { path: self.part_path(task, tick), sealed: seal(&part).into() })
     }
 

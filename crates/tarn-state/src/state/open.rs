@@ -8,6 +8,9 @@ use crate::snapshot::Snapshot;
 use std::thread;
 use std::time::Duration;
 
+/// Loading this much of the smallest rows takes about a fifth of a second.
+const PROMPT_BYTES_MAX: u64 = 16 << 20;
+
 impl State {
     /// A state with the rows of a snapshot, whose files it shares. Blocks, so call it off the event loop.
     ///
@@ -21,6 +24,13 @@ impl State {
             state.leave_rows_on_disk()?;
         }
         Ok(state)
+    }
+
+    /// As [`open`](State::open), for a state that the job is waiting for. Unless its rows are few, it starts cold, and those
+    /// that fit come in as it is [maintained](State::maintain).
+    pub fn open_promptly(pool: &Pool, snapshot: &Snapshot) -> Result<State> {
+        let are_few = snapshot.view().stats().row_bytes <= PROMPT_BYTES_MAX;
+        if are_few { State::open(pool, snapshot) } else { State::open_cold(pool, snapshot) }
     }
 
     /// As [`open`](State::open), but it loads no rows before it returns.
@@ -53,7 +63,12 @@ impl State {
             self.rows_on_disk_alone = None;
             self.spill();
         }
-        self.maintain_until(|state| !state.is_writing())
+        // `maintain_until` would go on for as long as a refill had pages.
+        while self.is_writing() {
+            self.maintain()?;
+            thread::sleep(Duration::from_millis(1));
+        }
+        self.store.check()
     }
 
     /// Maintains the state until it has nothing left to write or to merge. Blocks.

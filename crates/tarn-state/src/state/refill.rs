@@ -63,10 +63,15 @@ impl Refill {
 }
 
 impl State {
-    /// Takes in a page, if one has come. Only between steps.
-    pub(super) fn refill(&mut self) {
+    /// Whether it was opened cold though its rows fit in memory, and has yet to load them.
+    pub fn is_warming(&self) -> bool {
+        self.refill.misses.is_none() && !self.holds_all() && (self.refill.is_under_way() || self.is_refill_due())
+    }
+
+    /// Takes in a page, if one has come, and returns whether it did. Only between steps.
+    pub(super) fn refill(&mut self) -> bool {
         if !self.sweeps.is_spilled {
-            return;
+            return false;
         }
         match &self.refill.stage {
             _ if self.holds_all() => {
@@ -87,18 +92,27 @@ impl State {
             Stage::Idle | Stage::Awaiting { .. } => {}
             Stage::Reading { .. } if self.is_backlog_full() => self.refill.give_up(),
             &Stage::Reading { pieces, ref coming } => {
-                let Some(_turn) = self.account.pool.slack().try_turn(Chore::Rebuild) else { return };
+                let turn = self.account.pool.slack().try_turn(Chore::Rebuild);
+                // A backlog leaves no slack, and a primary that is cold may never clear its backlog.
+                if turn.is_none() && !(self.leads && self.is_warming()) {
+                    return false;
+                }
                 match coming.try_recv() {
                     Err(TryRecvError::Empty) => {}
                     Ok((page, _)) if page.is_empty() => self.note_rows_on_disk_alone(Some(0)),
-                    Ok((page, scan)) if self.can_spare(page.len()) && self.take_in(&page, pieces) => {
+                    Ok((page, scan)) if self.can_spare(page.len()) => {
                         self.ask_for_page(scan, pieces);
+                        if self.take_in(&page, pieces) {
+                            return true;
+                        }
+                        self.refill.give_up();
                     }
                     // A row that cannot be read is left for the step that needs it to report.
                     _ => self.refill.give_up(),
                 }
             }
         }
+        false
     }
 
     fn is_refill_due(&self) -> bool {

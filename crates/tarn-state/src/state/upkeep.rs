@@ -7,7 +7,7 @@ use super::State;
 use crate::cache::{Address, Area, Flag, Header, LEAD_KEYS, Position, SEGMENTS_MAX};
 use crate::error::Result;
 use crate::pool::Usage;
-use crate::store::{Job, Written};
+use crate::store::{JOBS_CONGESTED, Job, Written};
 use crate::sweep::{Kind, VISIT_BYTES, write_unswept};
 
 /// One slice of work, in bytes of copying: a few hundred microseconds.
@@ -16,8 +16,6 @@ const SLICE_BYTES: usize = 768 << 10;
 const EVICTED_FROM_BYTES: usize = 16 << 10;
 /// Bounds the time that a cut takes. Once the changed rows are about this large, the oldest are encoded early.
 const CHANGED_BYTES_MAX: usize = 12 << 20;
-/// With this many batches waiting, steps are changing rows that sweeps are owed faster than the disk takes them.
-const JOBS_CONGESTED: usize = 8;
 
 /// Why the hand moves.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,8 +44,7 @@ impl State {
         if self.sweeps.is_spilled {
             self.store.set_budget(self.account.store_budget());
         }
-        let more = [self.shorten_changes(), self.move_hand(), self.sweep()];
-        self.refill();
+        let more = [self.shorten_changes(), self.move_hand(), self.sweep(), self.refill()];
         self.report_memory();
         Ok(more.contains(&true))
     }

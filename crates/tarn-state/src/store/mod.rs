@@ -18,6 +18,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use tarn_segments::{Budget, Folder, Stats, View};
 
+/// With this many batches waiting, steps are changing rows that sweeps are owed faster than the disk takes them.
+pub(crate) const JOBS_CONGESTED: usize = 8;
+/// Steps stop at that, so jobs get ordinary priority well before.
+const JOBS_URGENT: usize = JOBS_CONGESTED / 2;
+
 pub(crate) enum Job {
     /// Forget every row: what follows replaces them.
     Clear,
@@ -224,7 +229,8 @@ impl Shared {
                 self.clone().schedule(&queue);
             }
         };
-        if queue.is_urgent { pool.spill_in_background(turn) } else { pool.write_in_background(turn) }
+        let is_urgent = queue.is_urgent || queue.count >= JOBS_URGENT;
+        if is_urgent { pool.spill_in_background(turn) } else { pool.write_in_background(turn) }
     }
 
     fn perform(self: &Arc<Shared>, job: Job) -> Result<()> {

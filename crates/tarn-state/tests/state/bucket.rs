@@ -280,3 +280,31 @@ async fn a_busy_store_may_refuse_one_piece_again_and_again_and_no_work_starts_ov
     let counts = counts.lock();
     assert_eq!(counts.values().filter(|count| **count > REFUSALS).count(), 5, "{counts:?}");
 }
+
+#[test]
+fn a_download_never_uses_a_connection_that_was_opened_at_low_priority() {
+    use std::io::{BufRead, Write};
+    let (server, (note, askers)) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), std::sync::mpsc::channel());
+    let settings = s3_settings(&format!("http://{}", server.local_addr().unwrap()));
+    let store = Checkpoints::with_s3_settings("s3://bucket", "a job", 1, settings).unwrap();
+    std::thread::spawn(move || {
+        for (client, note) in server.incoming().flatten().zip(std::iter::repeat(note)) {
+            std::thread::spawn(move || {
+                for _ in std::io::BufReader::new(&client).lines().map_while(|line| line.ok()).filter(String::is_empty) {
+                    note.send(client.peer_addr().unwrap()).unwrap();
+                    (&client).write_all(b"HTTP/1.1 404 \r\ncontent-length: 0\r\n\r\n").unwrap();
+                }
+            });
+        }
+    });
+    // Each runtime is kept, and so are its connections.
+    let _runtimes = [tarn_state::give_way, || ()].map(|start| {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let (runtime, store) =
+            (builder.worker_threads(1).enable_all().on_thread_start(start).build().unwrap(), store.clone());
+        let read = runtime.block_on(runtime.spawn(async move { store.meta(TASK, tick(1, 1)).await }));
+        assert!(matches!(read, Ok(Err(Error::Checkpoint { .. }))), "{read:?}");
+        runtime
+    });
+    assert_ne!(askers.recv().unwrap(), askers.recv().unwrap());
+}

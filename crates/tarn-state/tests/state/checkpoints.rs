@@ -472,3 +472,36 @@ async fn a_claim_is_replaced_only_at_its_present_version() {
         assert_eq!(place.objects().await.len(), 1);
     }
 }
+
+/// Coordinators read every part, and a backlog puts megabytes of frames into each task's meta.
+#[tokio::test]
+async fn a_large_meta_stays_out_of_its_part_and_lasts_as_long() {
+    for place in Place::all() {
+        let worker = Worker::new(ROOMY);
+        let (snapshot, store) = (snapshot_of(&mut worker.create(), 10, 1), &place.checkpoints);
+        let meta = |span| Bytes::from(vec![span as u8; 1 << 20]);
+        for (span, base) in [(1, Tick::ZERO), (2, tick(1, 1))] {
+            store.upload(TASK, tick(1, span), base, &snapshot, meta(span)).await.unwrap();
+        }
+        place.prune(tick(1, 2)).await;
+        let large = Vec::from_iter(place.objects().await.into_iter().filter(|(_, size_bytes)| *size_bytes > 64 << 10));
+        assert!(matches!(&large[..], [(name, _)] if name.contains("/files/")), "{large:?}");
+        assert!(store.meta(TASK, tick(1, 2)).await.unwrap() == meta(2));
+        assert!(store.download(TASK, tick(1, 2), &worker.folder).await.unwrap().1 == meta(2));
+    }
+}
+
+#[tokio::test]
+async fn damage_to_a_large_meta_is_damage_to_its_part() {
+    let (dir, worker, task) = (TempDir::new().unwrap(), Worker::new(ROOMY), TaskId(0));
+    let stores = SpreadCheckpoints::new(dir.path().to_str().unwrap(), "job", 1).unwrap();
+    let (snapshot, store) = (snapshot_of(&mut worker.create(), 10, 1), stores.of(task));
+    store.upload(task, tick(1, 1), Tick::ZERO, &snapshot, vec![1; 1 << 20].into()).await.unwrap();
+    let meta = files_under(dir.path()).into_iter().find(|path| path.to_string_lossy().ends_with("_META")).unwrap();
+    for damage in [flip_middle, truncate, remove] {
+        damage(&meta);
+        assert!(matches!(store.meta(task, tick(1, 1)).await, Err(Error::Checkpoint { .. })));
+    }
+    let flaws = stores.flaws(tick(1, 1), 1).await.unwrap();
+    assert!(matches!(&flaws[..], [flaw] if flaw.is_in_part), "{flaws:?}");
+}

@@ -313,6 +313,24 @@ async fn a_part_that_builds_on_a_guessed_base_loses_its_files() {
 }
 
 #[test]
+fn a_large_state_that_is_waited_for_steps_at_once_and_loads_its_rows_even_with_no_slack() {
+    const KEYS: u32 = 60_000;
+    let (primary, heir) = (Worker::new(ROOMY), Worker::new(ROOMY));
+    let mut state = primary.create();
+    write(&mut state, 0..KEYS, 1).unwrap();
+    let files = heir.receive(&snapshot(&mut state)).unwrap();
+    heir.pool.slack().set_share(tarn_state::Chore::Rebuild, 1e-9);
+    futures::executor::block_on(heir.pool.slack().admit_bytes(tarn_state::Chore::Rebuild, 1 << 30));
+
+    let mut state = tarn_state::State::open_promptly(&heir.pool, &files).unwrap();
+    assert!(state.is_warming() && state.stats().cached_rows == 0);
+    write(&mut state, 0..1000, 2).unwrap();
+    eventually(|| (!state.maintain().unwrap() && !state.is_warming()).then_some(()));
+    assert_eq!(state.stats().cached_rows, u64::from(KEYS));
+    verify(&mut state, 0..1000, 2).and_then(|()| verify(&mut state, 1000..KEYS, 1)).unwrap();
+}
+
+#[test]
 fn a_stream_that_is_damaged_or_broken_off_leaves_no_wrong_file() {
     let worker = Worker::new(ROOMY);
     let snapshot = snapshot_of(&mut worker.create(), 400, 1);

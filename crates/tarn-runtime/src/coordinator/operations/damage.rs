@@ -1,5 +1,6 @@
 //! Which tasks a failed job would give up because their share of its last checkpoint is damaged. The others keep theirs.
 
+use crate::coordinator::fencing::input_check::sound_part;
 use crate::job::{Instance, Job};
 use anyhow::{Result, ensure};
 use std::collections::BTreeSet;
@@ -24,6 +25,12 @@ pub(crate) async fn assess(
     let failed = record.progress.halt.as_deref().and_then(unrestorable_task);
     let earlier = record.pending_waiver().into_iter().flat_map(|waiver| waiver.repairs.lost_states.iter().copied());
     let lost: BTreeSet<TaskId> = flaws.iter().map(|flaw| flaw.task).chain(failed).chain(earlier).collect();
+    // A large part's bytes are among those.
+    for &task in &lost {
+        if !repairs.lost_parts.contains(&task) && sound_part(instance, task, checkpoint).await?.is_none() {
+            repairs.lost_parts.push(task);
+        }
+    }
     let losses = lost.iter().map(|task| describe(job, *task, repairs.lost_parts.contains(task))).collect();
     repairs.lost_states = lost.into_iter().filter(|task| !repairs.lost_parts.contains(task)).collect();
     Ok(losses)

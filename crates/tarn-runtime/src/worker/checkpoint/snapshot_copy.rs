@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::{Role, TaskId, Tick, WorkerId};
 use tarn_state::{
-    Checkpoints, Chore, Error, Fetch, Mark, Name, PendingSnapshot, Snapshot, SnapshotId, State, Transfer,
+    Checkpoints, Chore, Error, Fetch, Mark, Name, PendingSnapshot, Pool, Snapshot, SnapshotId, State, Transfer,
 };
 
 /// A copy that stands still for this long starts again.
@@ -147,8 +147,8 @@ pub(crate) struct Source {
 
 /// Gives a new standby its state. It tries until it succeeds or is dropped.
 ///
-/// Given a complete `checkpoint`, the standby may start without that one's files. Those then come from the store if the
-/// primary fails, or `is_replaced`.
+/// Given a complete `checkpoint`, the standby may start cold, and without that one's files. Those then come from the store
+/// if the primary fails, or `is_replaced`.
 pub(crate) async fn copy(
     process: Arc<Process>,
     standby: Role,
@@ -160,9 +160,10 @@ pub(crate) async fn copy(
     let (lazily_started, has_copy) = (started.clone(), process.local.latest(standby.task).is_some());
     let receive = move |process: &Process, mut fetch: Fetch<HandedOver>| {
         let transfer = process.pending_metrics.lock().begin(standby.task, Work::Copy);
+        let opener = if checkpoint.is_some() { State::open_promptly } else { State::open };
         let lazy = checkpoint.and_then(|checkpoint| begin_lazily(process, standby.task, checkpoint, fetch.snapshot()));
         fetch.take(|file| lazy.as_ref().is_none_or(|it| it.awaits(file)), &transfer)?;
-        let state = open(process, fetch.snapshot())?;
+        let state = open(process, fetch.snapshot(), opener)?;
         process.counters.returned_standbys.add(has_copy.into());
         process.counters.lazy_starts.add(lazy.is_some().into());
         *lazily_started.lock() = lazy;
@@ -192,16 +193,20 @@ fn begin_lazily(
     snapshot: &Snapshot,
 ) -> Option<LazyCopy> {
     let read = async { tokio::time::timeout(STORE_PATIENCE, store.part(task, tick)).await.ok()?.ok() };
-    let part = lazy_copy::is_worthwhile(process, snapshot, |_| true).then(|| process.bulk.block_on(read))??;
+    let part = lazy_copy::is_worthwhile(process, snapshot, |_| true).then(|| process.transfers.block_on(read))??;
     LazyCopy::begin(process, &part.into(), snapshot)
 }
 
-fn open(process: &Process, snapshot: &Snapshot) -> tarn_state::Result<State> {
+fn open(
+    process: &Process,
+    snapshot: &Snapshot,
+    opener: fn(&Pool, &Snapshot) -> tarn_state::Result<State>,
+) -> tarn_state::Result<State> {
     let blame = |error: Error| match error.unsoundness() {
         Some(reason) => Error::Transfer(format!("it matches its checksums, but cannot be opened: {reason}")),
         None => error,
     };
-    let opened = process.local.open(snapshot, || State::open(&process.pool, snapshot)).map_err(blame)?;
+    let opened = process.local.open(snapshot, || opener(&process.pool, snapshot)).map_err(blame)?;
     opened.ok_or_else(|| Error::Transfer("files that this worker had kept were damaged".to_owned()))
 }
 

@@ -101,7 +101,7 @@ pub(crate) async fn load(
     transfer: &Transfer,
 ) -> Result<(State, Bytes), String> {
     let (part, snapshot) = locate(process, instance, id, transfer).await?;
-    Ok((fetch_and_open(process, id, &part, &snapshot, transfer).await?, part.meta()))
+    fetch_and_open(process, id, &part, &snapshot, transfer).await
 }
 
 pub(crate) async fn read_part(process: &Process, instance: &Instance, id: SnapshotId) -> Result<Bytes, String> {
@@ -146,10 +146,10 @@ async fn open(
         off_the_loop(process, move || drop(local.keep(id, true, &snapshot)))
     };
     keep().await;
-    let state = fetch_and_open(process, id, &part, &snapshot, transfer).await?;
+    let opened = fetch_and_open(process, id, &part, &snapshot, transfer).await?;
     // Only now may it be whole.
     keep().await;
-    Ok((state, part.meta()))
+    Ok(opened)
 }
 
 /// Downloads the files that this disk lacks, and opens the state.
@@ -159,7 +159,8 @@ async fn fetch_and_open(
     part: &StoredPart,
     snapshot: &Snapshot,
     transfer: &Transfer,
-) -> Result<State, String> {
+) -> Result<(State, Bytes), String> {
+    let meta = download(process, id, "read a checkpoint", || part.meta()).await?;
     let (_tally, mut is_local) = (Tally(process, transfer), true);
     loop {
         if !snapshot.view().has_all_files() {
@@ -169,7 +170,7 @@ async fn fetch_and_open(
         }
         if let Some(state) = open_snapshot(process, id, snapshot.clone()).await? {
             process.counters.restored_locally.add(is_local.into());
-            return Ok(state);
+            return Ok((state, meta));
         }
     }
 }
@@ -181,7 +182,7 @@ async fn open_snapshot(process: &Arc<Process>, id: SnapshotId, snapshot: Snapsho
         local.open(&snapshot, || {
             let mut rows = snapshot.view().scan();
             while local.was_marked && rows.next_row()?.is_some() {}
-            State::open(&pool, &snapshot)
+            State::open_promptly(&pool, &snapshot)
         })
     });
     // Every other worker would fail alike, so to blame this disk would be to roll back for ever.

@@ -17,15 +17,15 @@ impl Checkpointing for WorkerDriver {
         let repairs = waiver.map(|waiver| waiver.repairs.clone());
         let key = self.assignment.ledger_key(primary.task);
         let restore = store_io::restore(self.process.clone(), self.instance(), primary, id, key, repairs.clone());
-        let (background, repairs) = (BackgroundTask::start(&self.process.bulk, restore), repairs.unwrap_or_default());
+        let (background, repairs) =
+            (BackgroundTask::start(&self.process.transfers, restore), repairs.unwrap_or_default());
         self.replicas.insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, background, false) });
     }
 
     fn inherit(&mut self, primary: Role, former_job: &str, checkpoint: Tick, waiver: Option<&Waiver>) {
         let id = self.snapshot_id(primary, checkpoint);
         let work = rescale::inherit(self.process.clone(), self.instance(), primary, former_job.into(), id);
-        // The whole job waits for this, so it must not have the low priority of checkpoints.
-        let background = BackgroundTask::start(&self.process.stores, work);
+        let background = BackgroundTask::start(&self.process.transfers, work);
         let repairs = waiver.map(|waiver| waiver.repairs.clone()).unwrap_or_default();
         self.replicas.insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, background, false) });
     }
@@ -44,8 +44,12 @@ impl Checkpointing for WorkerDriver {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
         let (process, (name_base, base)) = (self.process.clone(), tokio::sync::oneshot::channel());
         let store = self.instance().checkpoints.of(primary.task).clone().with_count(process.uploaded_bytes.clone());
-        let store =
-            store.with_slack(process.pool.slack().clone()).with_scrub_over(process.job.settings.checkpoint_interval);
+        // Output waits for a stopping point.
+        let (store, runtime) = match self.is_stopping {
+            true => (store, self.process.transfers.clone()),
+            false => (store.with_scrub_over(process.job.settings.checkpoint_interval), self.process.bulk.clone()),
+        };
+        let store = store.with_slack(process.pool.slack().clone());
         let store = store.reserving(process.snapshots.files_in_transit(primary.task));
         let (id, scrub) = (self.snapshot_id(primary, checkpoint), self.replica(primary).scrub.clone());
         // The local copy comes first, so that it is on the disk before the checkpoint can complete and a stop end the process.
@@ -53,7 +57,7 @@ impl Checkpointing for WorkerDriver {
         let store = if self.is_verifying_stop { store.with_full_scrub() } else { store };
         let upload = Upload { primary, id, kept, part, base, scrub };
         let upload = keeping.then(move |()| store_io::upload(process, store, upload));
-        self.uploads.start(primary.task, BackgroundTask::start(&self.process.bulk, upload), name_base);
+        self.uploads.start(primary.task, BackgroundTask::start(&runtime, upload), name_base);
     }
 
     fn name_base(&mut self, task: TaskId, base: Tick) {

@@ -54,6 +54,8 @@ pub(crate) struct WorkerDriver {
     pub needs_cut: bool,
     /// Whether the disk has no room for more of its standbys' changes.
     pub lacks_room: bool,
+    /// Whether the job is on its way to a stopping point.
+    pub is_stopping: bool,
     /// Whether an operator has asked that the stopping point be read back from the store.
     pub is_verifying_stop: bool,
     /// The last complete one.

@@ -7,6 +7,7 @@ use crate::worker::replica::Replica;
 use bytes::Bytes;
 use tarn_protocol::worker::{Changed, Replication};
 use tarn_protocol::{Role, Tick, WorkerId};
+use tarn_state::State;
 
 impl WorkerDriver {
     fn source(&self, standby: Role, worker: WorkerId, cut: Tick) -> Source {
@@ -52,7 +53,7 @@ impl Replication for WorkerDriver {
         let checkpoint = is_urgent.then(|| (self.instance().checkpoints.of(standby.task).clone(), self.checkpoint));
         let (source, (first_primary, is_replaced)) = (self.source(standby, from, cut), tokio::sync::oneshot::channel());
         let copy = snapshot_copy::copy(self.process.clone(), standby, source, checkpoint, is_replaced);
-        let (job, background) = (&self.process.job, BackgroundTask::start(&self.process.bulk, copy));
+        let (job, background) = (&self.process.job, BackgroundTask::start(&self.process.transfers, copy));
         let mirror = job.program.mirror(job.topology.locate(standby.task).0);
         self.replicas.insert(
             standby,
@@ -93,7 +94,8 @@ impl Replication for WorkerDriver {
     }
 
     fn lacks_files(&self) -> bool {
-        self.process.stored_files.are_in_use()
+        let mut standbys = self.replicas.values().filter(|replica| !replica.startup.is_running());
+        self.process.stored_files.are_in_use() || standbys.any(|it| it.state.as_ref().is_some_and(State::is_warming))
     }
 
     fn lacks_room(&self) -> bool {
