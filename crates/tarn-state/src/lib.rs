@@ -63,7 +63,7 @@ pub use error::{Error, Result};
 pub use migrate::{LACK_OF_ROCKSDB, migrate};
 pub use pool::Pool;
 pub use priority::give_way;
-pub use slack::{Slack, Turn, pace};
+pub use slack::{Precedence, Slack, Turn, pace};
 pub use snapshot::{Fetch, LocalCopy, PendingSnapshot, Snapshot, SnapshotId};
 pub use spool::Spool;
 pub use state::{Mark, Peek, State, Stats};

@@ -4,14 +4,17 @@
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tarn_protocol::background::{Allowance, Chore};
 
 /// Work that waits looks this often whether its share has risen.
 const GLANCE: Duration = Duration::from_millis(10);
+/// A transfer that gives way still moves a piece after so many glances, so that its other end does not give it up.
+const YIELDED_GLANCES_MAX: usize = 10;
 /// Moving so many bytes over a disk or a network counts as a second of a core.
 const MOVED_BYTES_PER_SECOND: f64 = 500e6;
 
@@ -32,6 +35,8 @@ struct Account {
     spent: Mutex<Duration>,
     /// Whether the event loop has been refused a turn since it last asked when to come back.
     is_awaited: AtomicBool,
+    /// How many of its transfers have [`Precedence::Awaited`].
+    awaited_transfers: AtomicUsize,
     /// Held by the thread whose turn is next, so that the others sleep until then.
     queue: Mutex<()>,
 }
@@ -98,6 +103,11 @@ impl Slack {
         self.account(chore).allowance.lock().set_share(self.origin.elapsed(), cores);
     }
 
+    /// Whether `chore` is not held back at all, as when the job stands still until it is done.
+    pub(crate) fn is_unlimited(&self, chore: Chore) -> bool {
+        self.account(chore).allowance.lock().is_unlimited()
+    }
+
     /// All the time that has gone to `chore`.
     pub fn spent(&self, chore: Chore) -> Duration {
         *self.account(chore).spent.lock()
@@ -129,6 +139,39 @@ pub fn pace() {
             std::thread::sleep(wait);
         }
     });
+}
+
+/// Which of a chore's transfers goes first. They share the worker's link, so a short one would otherwise take as many times
+/// as long as there are long ones beside it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Precedence {
+    /// A standby cannot be counted on until it has ended.
+    Awaited,
+    /// It gives way to those.
+    Yielding,
+}
+
+impl Precedence {
+    /// Does a transfer of the chore that this thread [runs](Slack::run). `work` calls [`give_way`](Self::give_way) for each piece.
+    pub(crate) fn transfer<T>(self, work: impl FnOnce() -> T) -> T {
+        let count = usize::from(self == Precedence::Awaited);
+        with_account(|account| account.awaited_transfers.fetch_add(count, Relaxed));
+        let outcome = work();
+        with_account(|account| account.awaited_transfers.fetch_sub(count, Relaxed));
+        outcome
+    }
+
+    pub(crate) fn give_way(self) {
+        (0..YIELDED_GLANCES_MAX).take_while(|_| self.must_give_way()).for_each(|_| std::thread::sleep(GLANCE));
+    }
+
+    fn must_give_way(self) -> bool {
+        self == Precedence::Yielding && with_account(|account| account.awaited_transfers.load(Relaxed)) > Some(0)
+    }
+}
+
+fn with_account<T>(look: impl FnOnce(&Account) -> T) -> Option<T> {
+    RUNNING.with_borrow(|running| running.as_ref().map(|it| look(it.slack.account(it.chore))))
 }
 
 /// Gives what the thread was doing before.
@@ -174,6 +217,18 @@ mod tests {
         assert_eq!(Chore::ALL.map(|chore| slack.try_turn(chore).is_some()), [false, true, true]);
         slack.run(Chore::Rebuild, || slack.run(Chore::Checkpoint, pace));
         pace();
+    }
+
+    #[test]
+    fn a_transfer_gives_way_only_while_one_of_its_own_chore_is_awaited() {
+        use Precedence::*;
+        let slack = Slack::default();
+        let waiting = || {
+            let others = [(Chore::Rebuild, Yielding), (Chore::Rebuild, Awaited), (Chore::Checkpoint, Yielding)];
+            others.map(|(chore, other)| slack.run(chore, || other.must_give_way()))
+        };
+        assert_eq!(slack.run(Chore::Rebuild, || Awaited.transfer(waiting)), [true, false, false]);
+        assert_eq!(slack.run(Chore::Rebuild, || Yielding.transfer(waiting)), [false; 3]);
     }
 
     #[test]

@@ -32,6 +32,11 @@ impl Allowance {
         self.cores = cores;
     }
 
+    /// Whether its share [holds nothing back](Allowance::UNLIMITED_CORES).
+    pub fn is_unlimited(&self) -> bool {
+        self.cores >= Allowance::UNLIMITED_CORES
+    }
+
     /// Counts work that has been done since the last call.
     pub fn charge(&mut self, now: Time, cost: Duration) {
         self.balance_seconds = (self.balance_at(now) - cost.as_secs_f64()).min(SAVED_SECONDS_MAX);

@@ -6,11 +6,13 @@
 use super::Snapshot;
 use crate::error::{Error, Result};
 use crate::transfer::{FileReader, PIECE_BYTES};
-use crate::{Folder, List, Segment, Transfer, pace, sealed};
+use crate::{Folder, List, Precedence, Segment, Transfer, pace, sealed};
 use std::collections::HashMap;
 use std::io::{Read, Write};
 use std::sync::Arc;
 use tarn_segments::Name;
+
+type Request = (Precedence, Vec<Name>);
 
 impl Snapshot {
     /// The primary's side, which lasts until the standby has what it wants. Blocks.
@@ -18,14 +20,18 @@ impl Snapshot {
         sealed::send(stream, &self.list())?;
         let files: HashMap<Name, _> = self.view().segments().into_iter().map(|file| (file.info().name, file)).collect();
         loop {
-            let wanted: Vec<Name> = sealed::receive(stream, "the request for files")?;
+            let (precedence, wanted): Request = sealed::receive(stream, "the request for files")?;
             if wanted.is_empty() {
                 return Ok(());
             }
             for name in wanted {
                 let file =
                     files.get(&name).ok_or_else(|| Error::transfer(format!("the snapshot has no file {name}")))?;
-                FileReader::new(file.clone()).forward(|piece| stream.write_all(piece).map_err(Error::transfer))?;
+                let send = |piece: &[u8]| {
+                    precedence.give_way();
+                    stream.write_all(piece).map_err(Error::transfer)
+                };
+                precedence.transfer(|| FileReader::new(file.clone()).forward(send))?;
             }
             stream.flush().map_err(Error::transfer)?;
         }
@@ -36,13 +42,15 @@ impl Snapshot {
 pub struct Fetch<Stream> {
     stream: Stream,
     snapshot: Snapshot,
+    /// That of the files that it takes from now on.
+    pub precedence: Precedence,
 }
 
 impl<Stream: Read + Write> Fetch<Stream> {
     /// Reads the list, and takes up the files that `folder` has already.
     pub fn begin(mut stream: Stream, folder: &Folder) -> Result<Fetch<Stream>> {
         let snapshot = Snapshot::open(folder, &receive_list(&mut stream)?)?;
-        Ok(Fetch { stream, snapshot })
+        Ok(Fetch { stream, snapshot, precedence: Precedence::Awaited })
     }
 
     /// The snapshot, with the files that have come so far.
@@ -57,14 +65,15 @@ impl<Stream: Read + Write> Fetch<Stream> {
             return Ok(());
         }
         transfer.begin(wanted.iter().map(|file| file.info().size_bytes).sum());
-        sealed::send(&mut self.stream, &Vec::from_iter(wanted.iter().map(|file| file.info().name)))?;
+        let request: Request = (self.precedence, wanted.iter().map(|file| file.info().name).collect());
+        sealed::send(&mut self.stream, &request)?;
         let mut buffer = vec![0; PIECE_BYTES as usize];
-        wanted.iter().try_for_each(|file| self.receive(file, &mut buffer, transfer))
+        self.precedence.transfer(|| wanted.iter().try_for_each(|file| self.receive(file, &mut buffer, transfer)))
     }
 
     /// Lets the primary go. If it has gone already, that is no matter.
     pub fn end(mut self) -> Snapshot {
-        let _ = sealed::send(&mut self.stream, &Vec::<Name>::new());
+        let _ = sealed::send(&mut self.stream, &(self.precedence, Vec::<Name>::new()));
         self.snapshot
     }
 
@@ -72,6 +81,7 @@ impl<Stream: Read + Write> Fetch<Stream> {
         let (mut incoming, mut left_bytes) = (file.receive()?, file.info().size_bytes);
         while left_bytes > 0 {
             pace();
+            self.precedence.give_way();
             let piece = &mut buffer[..left_bytes.min(PIECE_BYTES) as usize];
             self.stream.read_exact(piece).map_err(Error::transfer)?;
             incoming.write(piece)?;
@@ -99,10 +109,10 @@ mod fuzz {
 
     #[test]
     fn lists_and_requests() {
-        let request: Vec<Name> = vec!["0123456789abcdef0123456789abcdef".parse().unwrap()];
+        let request: Request = (Precedence::Yielding, vec!["0123456789abcdef0123456789abcdef".parse().unwrap()]);
         Fuzz::new("lists of files and requests for them").value(&List::default()).value(&request).run(|input| {
             let (_, sent) = (receive_list(&mut &input[..]), sealed::forge_sent(input));
-            receive_list(&mut &sent[..]).is_ok() | sealed::receive::<Vec<Name>>(&mut &sent[..], "it").is_ok()
+            receive_list(&mut &sent[..]).is_ok() | sealed::receive::<Request>(&mut &sent[..], "it").is_ok()
         });
     }
 }

@@ -5,6 +5,7 @@ mod reading;
 
 pub(crate) use reading::Reading;
 
+use crate::Chore;
 use crate::backlog::Piece;
 use crate::error::{Error, Result};
 use crate::pool::Pool;
@@ -229,7 +230,7 @@ impl Shared {
                 self.clone().schedule(&queue);
             }
         };
-        let is_urgent = queue.is_urgent || queue.count >= JOBS_URGENT;
+        let is_urgent = queue.is_urgent || queue.count >= JOBS_URGENT || pool.slack().is_unlimited(Chore::Checkpoint);
         if is_urgent { pool.spill_in_background(turn) } else { pool.write_in_background(turn) }
     }
 

@@ -23,7 +23,8 @@ use std::time::{Duration, Instant};
 use tarn_connectors::transport::{HandedOver, Socket};
 use tarn_protocol::{Role, TaskId, Tick, WorkerId};
 use tarn_state::{
-    Checkpoints, Chore, Error, Fetch, Mark, Name, PendingSnapshot, Pool, Snapshot, SnapshotId, State, Transfer,
+    Checkpoints, Chore, Error, Fetch, Mark, Name, PendingSnapshot, Pool, Precedence, Snapshot, SnapshotId, State,
+    Transfer,
 };
 
 /// A copy that stands still for this long starts again.
@@ -147,12 +148,13 @@ pub(crate) struct Source {
 
 /// Gives a new standby its state. It tries until it succeeds or is dropped.
 ///
-/// Given a complete `checkpoint`, the standby may start cold, and without that one's files. Those then come from the store
-/// if the primary fails, or `is_replaced`.
+/// A standby that is awaited may start cold. Given a complete `checkpoint`, it may start without that one's files. Those then
+/// come from the store if the primary fails, or `is_replaced`.
 pub(crate) async fn copy(
     process: Arc<Process>,
     standby: Role,
     source: Source,
+    precedence: Precedence,
     checkpoint: Option<(Checkpoints, Tick)>,
     is_replaced: impl Future,
 ) {
@@ -160,7 +162,8 @@ pub(crate) async fn copy(
     let (lazily_started, has_copy) = (started.clone(), process.local.latest(standby.task).is_some());
     let receive = move |process: &Process, mut fetch: Fetch<HandedOver>| {
         let transfer = process.pending_metrics.lock().begin(standby.task, Work::Copy);
-        let opener = if checkpoint.is_some() { State::open_promptly } else { State::open };
+        let opener = if precedence == Precedence::Awaited { State::open_promptly } else { State::open };
+        fetch.precedence = precedence;
         let lazy = checkpoint.and_then(|checkpoint| begin_lazily(process, standby.task, checkpoint, fetch.snapshot()));
         fetch.take(|file| lazy.as_ref().is_none_or(|it| it.awaits(file)), &transfer)?;
         let state = open(process, fetch.snapshot(), opener)?;
@@ -168,6 +171,7 @@ pub(crate) async fn copy(
         process.counters.lazy_starts.add(lazy.is_some().into());
         *lazily_started.lock() = lazy;
         process.inbox.post(Note::Loaded(standby, Box::new(state)));
+        fetch.precedence = Precedence::Yielding;
         fetch.take(|_| true, &transfer)?;
         Ok(fetch.end())
     };

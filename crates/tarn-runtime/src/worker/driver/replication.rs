@@ -7,7 +7,7 @@ use crate::worker::replica::Replica;
 use bytes::Bytes;
 use tarn_protocol::worker::{Changed, Replication};
 use tarn_protocol::{Role, Tick, WorkerId};
-use tarn_state::State;
+use tarn_state::{Precedence, State};
 
 impl WorkerDriver {
     fn source(&self, standby: Role, worker: WorkerId, cut: Tick) -> Source {
@@ -49,10 +49,12 @@ impl Replication for WorkerDriver {
 
     fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick) {
         // A task that is only being moved is protected meanwhile, and its next primary should have every file.
-        let is_urgent = self.assignment.tasks[standby.task.index()].moving.is_none() && self.checkpoint != Tick::ZERO;
+        let is_awaited = self.assignment.tasks[standby.task.index()].moving.is_none();
+        let precedence = if is_awaited { Precedence::Awaited } else { Precedence::Yielding };
+        let is_urgent = is_awaited && self.checkpoint != Tick::ZERO;
         let checkpoint = is_urgent.then(|| (self.instance().checkpoints.of(standby.task).clone(), self.checkpoint));
         let (source, (first_primary, is_replaced)) = (self.source(standby, from, cut), tokio::sync::oneshot::channel());
-        let copy = snapshot_copy::copy(self.process.clone(), standby, source, checkpoint, is_replaced);
+        let copy = snapshot_copy::copy(self.process.clone(), standby, source, precedence, checkpoint, is_replaced);
         let (job, background) = (&self.process.job, BackgroundTask::start(&self.process.transfers, copy));
         let mirror = job.program.mirror(job.topology.locate(standby.task).0);
         self.replicas.insert(
