@@ -57,3 +57,8 @@ Not built: smaller files for runs would free memory too, but each costs a checkp
 
 The store can keep a share of another's files without reading them. But a checkpoint finds its stored objects by the task's number, and doubling gives tasks new numbers. So each child would upload all of its parent before its first step, which is more than today's half.
 The second child would also have to be placed on its parent's standby.
+
+## The question for a second run
+
+On loopback a download takes no time, and no disk fills. So only separate machines can say whether the mended rollback finds room for 10 GB at its first attempt, and whether the download was limited by the link or by Tarn.
+The same machines show whether a new standby and a start still wait for anything but the network.
