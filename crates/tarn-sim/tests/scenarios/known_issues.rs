@@ -62,3 +62,23 @@ fn a_last_copy_that_is_cut_off_is_given_up_though_the_leader_changes_every_two_s
     sim.finish();
     assert!(is_given_up, "the job waits for as long as leaders change");
 }
+
+/// state-49. Members are admitted only as cuts complete, and a restore has none. So the lost tasks go to the survivors, though an
+/// empty machine is back long before their downloads end.
+#[test]
+#[should_panic(expected = "the restarted worker was left out")]
+fn a_long_restore_takes_in_a_worker_that_restarts_meanwhile() {
+    let mut sim = Sim::protected(packed(&[2, 2], 1, 4));
+    sim.run_until_next(Moment::Checkpoint);
+    let lost = sim.primary(SOURCE);
+    sim.crash_every_copy(SOURCE);
+    let downloads = sim.hold(|packet| packet.from.is_worker() && is_for(packet, Store::Checkpoints));
+    sim.run_until_next(Moment::TargetStored);
+    let members = sim.record().assignment.members.len();
+    sim.restart(lost);
+    sim.run_for_millis(10_000);
+    let is_taken_in = sim.record().assignment.members.len() > members;
+    sim.lift(downloads);
+    sim.finish();
+    assert!(is_taken_in, "the restarted worker was left out");
+}
