@@ -14,6 +14,7 @@ use crate::Chore;
 use crate::cache::SEGMENTS_MAX;
 use crate::store::Job;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
+use std::time::{Duration, Instant};
 use tarn_segments::{Record, Scan};
 
 /// One slice of work. A page ends with the row that takes it to this size, or to this fraction of the pool's budget.
@@ -24,12 +25,19 @@ const SPARED_DIVISOR: usize = 16;
 /// After an eviction or an attempt that failed, it waits for one miss for each so many stored bytes. So attempts cost about
 /// as much as the reads between them.
 const STORED_BYTES_PER_MISS: u64 = 16 << 10;
+/// After each page, a standby pauses for so many times as long as that took. Its machine may be busy with copies, and a loop that
+/// always has work would then wait for a core most of the time, and be evicted as far too slow.
+const STANDBY_PAUSES: u32 = 2;
+/// A process that was stopped in the middle of a page has no need to pause for twice as long.
+const PAUSE_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Refill {
     /// The keys that the cache has lacked since the last eviction or attempt, if there has been one.
     misses: Option<u64>,
     stage: Stage,
+    /// How long the last page took to come in, with any wait for a core.
+    page_time: Duration,
 }
 
 #[derive(Default)]
@@ -49,7 +57,7 @@ impl Refill {
     }
 
     pub fn give_up(&mut self) {
-        *self = Refill { misses: Some(0), stage: Stage::Idle };
+        *self = Refill { misses: Some(0), ..Refill::default() };
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -102,7 +110,9 @@ impl State {
                     Ok((page, _)) if page.is_empty() => self.note_rows_on_disk_alone(Some(0)),
                     Ok((page, scan)) if self.can_spare(page.len()) => {
                         self.ask_for_page(scan, pieces);
+                        let began = Instant::now();
                         if self.take_in(&page, pieces) {
+                            self.refill.page_time = began.elapsed();
                             return true;
                         }
                         self.refill.give_up();
@@ -141,7 +151,9 @@ impl State {
 
     fn ask_for_page(&mut self, mut scan: Scan, pieces: u64) {
         let ((reply, coming), size_bytes, pool) = (mpsc::channel(), self.page_bytes(), self.account.pool.clone());
+        let pause = if self.leads { Duration::ZERO } else { (self.refill.page_time * STANDBY_PAUSES).min(PAUSE_MAX) };
         self.account.pool.read_in_background(move || {
+            std::thread::sleep(pause);
             if let Ok(page) = scan.page(size_bytes) {
                 let _ = reply.send((page, scan));
                 pool.wake();
