@@ -109,7 +109,7 @@ class Job:
             None if idle_after is None else to_timedelta(idle_after),
             None if ahead_at_most is None else to_timedelta(ahead_at_most),
         )
-        made = self._add(lambda job, _: job.timed_source(name, stream, format._reader(), time_of, watermarks))
+        made = self._add(lambda job, _: job.timed_source(name, stream, format._timed_reader(time), time_of, watermarks))
         return Stream(self, made, format.record_type)
 
     def source_with_rejects(

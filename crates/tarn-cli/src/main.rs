@@ -31,6 +31,8 @@ enum Command {
     Tail(commands::tail::Options),
     /// Write a running job's state to a folder or bucket as Parquet; `tarn run --from` starts from that
     Savepoint(commands::savepoint::Options),
+    /// Run a job over files in the order of their times, and write its output as files, its state as a savepoint, or both
+    Backfill(commands::backfill::Options),
     /// Read a savepoint for a job that starts from it. The job runs this, and gives its request on standard input
     #[command(hide = true)]
     ImportState,
@@ -65,6 +67,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
             Command::Send(options) => commands::send::run(options).await,
             Command::Tail(options) => commands::tail::run(options).await,
             Command::Savepoint(options) => commands::savepoint::run(options).await,
+            Command::Backfill(options) => commands::backfill::run(options),
             Command::ImportState => commands::import::run().await,
             Command::Certs(options) => commands::certs::run(options),
         }

@@ -10,13 +10,15 @@ use prost::encoding::{DecodeContext, WireType};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::PyBytes;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn::Error;
+use tarn::backfill::Wanted;
 use tarn::format::{
     Avro, Changelog, Decode, Draft, Encode, Envelope, Header, Message, Protobuf, ProtobufReader, ProtobufWriter,
-    Rejected, SchemaRegistry, Schemas, WithMetadata, without_byte_order_mark,
+    Rejected, Row, SchemaRegistry, Schemas, WithMetadata, without_byte_order_mark,
 };
 
 type Object = Py<PyAny>;
@@ -69,6 +71,8 @@ enum Kind {
     /// With the class `Envelope`.
     WithMetadata(WithMetadata<Format>, Arc<Object>),
     Changelog(Changelog<Format, Format>),
+    /// A source's format, with what its records want of a file's row, and the function that decodes that row's JSON.
+    WithRows(Format, Arc<(Wanted, Object)>),
 }
 
 impl From<Kind> for Format {
@@ -132,6 +136,10 @@ impl Format {
         Kind::WithMetadata(WithMetadata(values.clone()), envelope.into()).into()
     }
 
+    fn with_rows(&self, wanted: &str, decode: Object) -> PyResult<Format> {
+        Ok(Kind::WithRows(self.clone(), (serde_json::from_str(wanted).map_err(invalid)?, decode).into()).into())
+    }
+
     #[staticmethod]
     fn changelog(keys: &Format, values: &Format) -> Format {
         Kind::Changelog(Changelog(keys.clone(), values.clone())).into()
@@ -140,6 +148,20 @@ impl Format {
 
 fn headers_of(headers: Vec<Header>) -> Vec<(String, Option<Vec<u8>>)> {
     headers.into_iter().map(|header| (header.name, header.value)).collect()
+}
+
+fn envelope_of(py: Python<'_>, class: &Object, envelope: Envelope<Object>) -> PyResult<Object> {
+    let Envelope { key, value, headers, timestamp_ms, partition, offset } = envelope;
+    class.call1(py, (key, value, headers_of(headers), timestamp_ms, partition, offset))
+}
+
+fn change_of(py: Python<'_>, change: (Object, Option<Object>)) -> PyResult<Object> {
+    change.into_pyobject(py).map(|pair| pair.into_any().unbind())
+}
+
+fn json_of(value: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
+    static ENCODE: PyOnceLock<Object> = PyOnceLock::new();
+    Ok(ENCODE.import(value.py(), "tarn._json", "encode")?.call1((value,))?.cast::<PyBytes>()?.as_bytes().to_vec())
 }
 
 impl Decode<Object> for Format {
@@ -156,16 +178,27 @@ impl Decode<Object> for Format {
                 Kind::ProtobufWithoutRegistry(places, decode) => {
                     decode.call1(py, (Protobuf::body_if_at(message, places)?,))
                 }
+                Kind::WithRows(format, _) => return format.decode(message),
                 Kind::AvroWriter(..) | Kind::ProtobufWriter(..) => return Err("its format is only for sinks".into()),
-                Kind::WithMetadata(format, class) => {
-                    let Envelope::<Object> { key, value, headers, timestamp_ms, partition, offset } =
-                        format.decode(message)?;
-                    class.call1(py, (key, value, headers_of(headers), timestamp_ms, partition, offset))
+                Kind::WithMetadata(format, class) => envelope_of(py, class, format.decode(message)?),
+                Kind::Changelog(format) => change_of(py, format.decode(message)?),
+            };
+            decoded.or_reason(py)
+        })
+    }
+
+    fn decode_row(&self, row: Row<'_>) -> Result<Object, Error> {
+        python(|py| {
+            let decoded = match &*self.0 {
+                Kind::Plain(decode) => decode.call1(py, (row.payload()?,)),
+                Kind::WithRows(_, rows) => rows.1.call1(py, (row.to_json(&rows.0)?,)),
+                Kind::AvroReader(avro, helpers) => {
+                    let (logical, convert) = &**helpers;
+                    convert.call1(py, (avro.build_row(row, &Objects(logical.bind(py)))?,))
                 }
-                Kind::Changelog(format) => {
-                    let change: (Object, Option<Object>) = format.decode(message)?;
-                    change.into_pyobject(py).map(|pair| pair.into_any().unbind())
-                }
+                Kind::WithMetadata(format, class) => envelope_of(py, class, format.decode_row(row)?),
+                Kind::Changelog(format) => change_of(py, format.decode_row(row)?),
+                _ => return Err("its format cannot read the rows of files".into()),
             };
             decoded.or_reason(py)
         })
@@ -173,6 +206,8 @@ impl Decode<Object> for Format {
 
     fn for_task(&self, schemas: &mut Schemas) -> Option<Format> {
         let kind = match &*self.0 {
+            // A task that reads messages needs nothing for rows.
+            Kind::WithRows(format, _) => return Decode::<Object>::for_task(format, schemas).or(Some(format.clone())),
             Kind::AvroReader(avro, helpers) => {
                 Kind::AvroReader(Decode::<()>::for_task(avro, schemas)?, helpers.clone())
             }
@@ -197,6 +232,14 @@ struct Outgoing {
     headers: Vec<(String, Option<PyBackedBytes>)>,
 }
 
+impl Outgoing {
+    fn envelope(py: Python<'_>, record: &Object) -> Result<Envelope<Object>, Error> {
+        let Outgoing { key, value, headers } = record.extract(py).or_reason(py)?;
+        let headers = headers.into_iter().map(|(name, value)| Header { name, value: value.map(|it| it.to_vec()) });
+        Ok(Envelope { key: key.map(|key| key.to_vec()), headers: headers.collect(), ..Envelope::new([], value) })
+    }
+}
+
 impl Encode<Object> for Format {
     fn encode(&self, record: &Object, draft: &mut Draft) -> Result<(), Error> {
         python(|py| {
@@ -212,15 +255,19 @@ impl Encode<Object> for Format {
                     let mut payload = Payload::default();
                     append(encode, &mut payload.0).and_then(|()| writer.encode(&payload, draft))
                 }
-                Kind::WithMetadata(format, _) => {
-                    let Outgoing { key, value, headers } = record.extract(py).or_reason(py)?;
-                    let headers =
-                        headers.into_iter().map(|(name, value)| Header { name, value: value.map(|it| it.to_vec()) });
-                    let key = key.map(|key| key.to_vec());
-                    format.encode(&Envelope { key, headers: headers.collect(), ..Envelope::new([], value) }, draft)
-                }
+                Kind::WithMetadata(format, _) => format.encode(&Outgoing::envelope(py, record)?, draft),
                 _ => Err("its format is only for sources".into()),
             }
+        })
+    }
+
+    fn encode_row(&self, record: &Object, draft: &mut Draft) -> Result<(), Error> {
+        python(|py| match &*self.0 {
+            Kind::AvroWriter(..) | Kind::ProtobufWriter(..) => {
+                json_of(record.bind(py)).map(|json| draft.value().extend(json)).or_reason(py)
+            }
+            Kind::WithMetadata(format, _) => format.encode_row(&Outgoing::envelope(py, record)?, draft),
+            _ => self.encode(record, draft),
         })
     }
 
@@ -244,13 +291,27 @@ impl Encode<Object> for Format {
 /// A source's format, and what gives a record's event time.
 pub struct Reading(pub Format, pub Option<Arc<Function>>);
 
-impl Decode<Record> for Reading {
-    fn decode(&self, message: Message<'_>) -> Result<Record, Error> {
+impl Reading {
+    fn record_of(&self, decode: impl FnOnce(&Format) -> Result<Object, Error>) -> Result<Record, Error> {
         python(|py| {
-            let value = Decode::<Object>::decode(&self.0, message)?.into_bound(py);
+            let value = decode(&self.0)?.into_bound(py);
             let time_us = self.1.as_ref().map_or(Ok(0), |time_of| time_of.call(py, &[&value]).extract());
             time_us.and_then(|time_us| Record::new(time_us, value)).or_reason(py)
         })
+    }
+}
+
+impl Decode<Record> for Reading {
+    fn decode(&self, message: Message<'_>) -> Result<Record, Error> {
+        self.record_of(|format| format.decode(message))
+    }
+
+    fn decode_row(&self, row: Row<'_>) -> Result<Record, Error> {
+        self.record_of(|format| format.decode_row(row))
+    }
+
+    fn json_of(&self, record: &Record) -> Option<Vec<u8>> {
+        python(|py| json_of(&record.open(py)).ok())
     }
 
     fn for_task(&self, schemas: &mut Schemas) -> Option<Reading> {

@@ -230,7 +230,7 @@ impl Job {
         let program = self.take().build().map_err(|error| PlanError::new_err(error.to_string()))?;
         let mut arguments = Arguments::default();
         identity.into_iter().for_each(|(name, value)| arguments.add(name, [OsStr::new(&value)]));
-        if let Command::Worker(_) = command {
+        if let Command::Worker(_) | Command::BackfillWorker(_) = command {
             warm_up.call0(py)?;
         }
         let code = py.detach(|| tarn_runtime::run(command, program, arguments));

@@ -33,6 +33,9 @@ pub enum Command {
     /// Carry out --from and --import, as a coordinator would, but ask on standard input for any consent
     #[command(hide = true)]
     ImportState(Given),
+    /// Run a share of the tasks for `tarn backfill`
+    #[command(hide = true)]
+    BackfillWorker(Given),
     /// Import this machine's share of the state, for a job that has --import-shares
     ImportShare {
         /// Which share, from 0
@@ -64,6 +67,7 @@ impl Command {
         | Self::Describe(given)
         | Self::Check(given)
         | Self::ImportState(given)
+        | Self::BackfillWorker(given)
         | Self::ImportShare { given, .. }) = self;
         given.resolve().ok().map(|settings| settings.start)
     }
@@ -81,6 +85,7 @@ pub fn run(command: Command, program: Arc<dyn Program>, arguments: Arguments) ->
         Command::Describe(given) => describe(&given, program.as_ref()),
         Command::Check(given) => given.resolve().map(with_arguments).and_then(|settings| check(settings, program)),
         Command::ImportState(given) => prepare(&given).and_then(|settings| import_state(settings, program)),
+        Command::BackfillWorker(given) => prepare(&given).and_then(|_| program.serve_backfill()),
         Command::ImportShare { share, given } => {
             prepare(&given).and_then(|settings| import_share(settings, program, share))
         }

@@ -74,6 +74,9 @@ pub trait Program: Send + Sync {
     /// Makes the stages of one primary. Standbys run no stage, so they never call this.
     fn instantiate(&self, setting: TaskSetting) -> Box<dyn Stages>;
 
+    /// Makes this process a worker of the `tarn backfill` that has started it.
+    fn serve_backfill(&self) -> anyhow::Result<()>;
+
     /// An empty mirror for a standby, if the vertex has stages that keep rows decoded.
     fn mirror(&self, vertex: VertexId) -> Option<Box<dyn BroadcastCache>>;
 }

@@ -8,11 +8,15 @@ use crate::shape::Shape;
 use crate::worker::{Began, TaskMeta};
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::time::Duration;
 use tarn_connectors::InputPosition;
-use tarn_protocol::{Epoch, Tick, memo_of_part, part_at_rest};
+use tarn_protocol::{Epoch, TaskId, Tick, memo_of_part, part_at_rest};
+use tarn_state::{SpreadCheckpoints, State};
+use tokio::runtime::Handle;
 
 /// A job's last checkpoint, which its leader has promised not to remove for a while.
 #[derive(Clone, Serialize, Deserialize)]
@@ -57,6 +61,19 @@ pub struct Input {
     pub generation: u32,
     /// By number.
     pub partitions: BTreeMap<u32, InputPosition>,
+    /// If it has read files in a backfill, and so has no partitions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backfill: Option<Backfilled>,
+}
+
+/// What keeps a source from counting again the records that it has read from files.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Backfilled {
+    /// It skips them, so it may read its stream from the start.
+    WithBoundary,
+    /// Nothing does, since they have no times. The operator must say where the stream goes on.
+    WithoutTimes,
 }
 
 /// What a job that is about to start asks of the command.
@@ -150,7 +167,7 @@ impl SavedTask {
     /// Reads a task's part of a checkpoint. The task's secret is left behind.
     pub fn of_part(part: &[u8]) -> Result<SavedTask> {
         let meta: TaskMeta = postcard::from_bytes(&memo_of_part(part).map_err(|why| anyhow!(why))?)?;
-        let input = Input { generation: meta.began.origin().try_into()?, partitions: meta.positions };
+        let input = Input { generation: meta.began.origin().try_into()?, partitions: meta.positions, backfill: None };
         Ok(SavedTask { input, clock_us: meta.clock_us, memo: meta.stages })
     }
 
@@ -162,4 +179,29 @@ impl SavedTask {
         let meta = TaskMeta { positions: input.partitions, began, clock_us, stages: memo, ..TaskMeta::default() };
         part_at_rest(tick, postcard::to_stdvec(&meta).expect("a memo can always be encoded").into())
     }
+}
+
+/// Writes a state that no worker runs, and its `part`, as one task of the checkpoint `tick`. It blocks.
+pub fn upload_task(
+    checkpoints: &SpreadCheckpoints,
+    task: TaskId,
+    tick: Tick,
+    mut state: State,
+    part: Bytes,
+    runtime: &Handle,
+) -> Result<()> {
+    state.absorb()?;
+    let mut pending = Box::pin(state.snapshot().ready());
+    let snapshot = loop {
+        while state.maintain()? {}
+        match runtime.block_on(async { pending.as_mut().now_or_never() }) {
+            Some(snapshot) => break snapshot?,
+            None => std::thread::sleep(Duration::from_millis(1)),
+        }
+    };
+    // Otherwise the job would begin by merging, and would upload and copy the state twice.
+    let has_spilled = state.stats().evictions > 0;
+    drop(state);
+    let snapshot = if has_spilled { snapshot.folded()? } else { snapshot };
+    Ok(runtime.block_on(checkpoints.of(task).upload(task, tick, Tick::ZERO, &snapshot, part))?)
 }

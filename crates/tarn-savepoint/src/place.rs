@@ -4,7 +4,7 @@ use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{GetResultPayload, ObjectStore, ObjectStoreExt};
+use object_store::{GetResultPayload, ObjectStore, ObjectStoreExt, PutMode};
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 /// Names are relative to it, and the empty name is the place itself. Each call blocks.
 #[derive(Clone)]
 pub struct Place {
+    /// As it was given, without a slash at its end.
     pub url: String,
     store: Arc<dyn ObjectStore>,
     root: Path,
@@ -20,6 +21,7 @@ pub struct Place {
 }
 
 impl Place {
+    /// It touches nothing yet.
     pub fn new(url: &str) -> Result<Place> {
         let (store, root) = tarn_state::Checkpoints::place(url).map_err(|error| match error {
             tarn_state::Error::Url { reason, .. } => {
@@ -86,6 +88,14 @@ impl Place {
         written.map(drop).with_context(|| format!("cannot write {}", self.address(name)))
     }
 
+    /// As [`write`](Self::write), but fails if there is such a file already.
+    pub fn create(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        let written =
+            self.runtime.block_on(self.store.put_opts(&self.path(name)?, bytes.into(), PutMode::Create.into()));
+        written.map(drop).with_context(|| format!("cannot write {}", self.address(name)))
+    }
+
+    /// Deletes a file.
     pub fn remove(&self, name: &str) -> Result<()> {
         self.runtime
             .block_on(self.store.delete(&self.path(name)?))

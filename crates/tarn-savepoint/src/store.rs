@@ -2,10 +2,10 @@
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use std::path::Path;
-use std::time::Duration;
 use tarn_protocol::{TaskId, Tick};
+use tarn_runtime::savepoint::upload_task;
 use tarn_state::{Folder, Pool, SpreadCheckpoints, State};
 use tempfile::TempDir;
 use tokio::runtime::Handle;
@@ -62,20 +62,7 @@ impl Store {
         Ok(State::open_cold(&workspace.pool, &snapshot)?)
     }
 
-    pub fn upload(&self, task: TaskId, mut state: State, part: Bytes) -> Result<()> {
-        state.absorb()?;
-        let mut pending = Box::pin(state.snapshot().ready());
-        let snapshot = loop {
-            while state.maintain()? {}
-            match self.runtime.block_on(async { pending.as_mut().now_or_never() }) {
-                Some(snapshot) => break snapshot?,
-                None => std::thread::sleep(Duration::from_millis(1)),
-            }
-        };
-        // Otherwise the job would begin by merging, and would upload and copy the state twice.
-        let has_spilled = state.stats().evictions > 0;
-        drop(state);
-        let snapshot = if has_spilled { snapshot.folded()? } else { snapshot };
-        Ok(self.runtime.block_on(self.checkpoints.of(task).upload(task, self.tick, Tick::ZERO, &snapshot, part))?)
+    pub fn upload(&self, task: TaskId, state: State, part: Bytes) -> Result<()> {
+        upload_task(&self.checkpoints, task, self.tick, state, part, &self.runtime)
     }
 }

@@ -78,6 +78,7 @@ pub(crate) struct Graph {
     pub paths: Paths,
     pub ports: Ports,
     pub gaps: Gaps,
+    pub backfill: crate::backfill::Notes,
     port_count: usize,
 }
 
@@ -400,9 +401,19 @@ impl Program for Graph {
         Replicas::mirror_of(self.vertices[vertex.0].stages().filter_map(replica))
     }
 
+    fn serve_backfill(&self) -> anyhow::Result<()> {
+        crate::backfill::serve(self)
+    }
+
     fn instantiate(&self, setting: TaskSetting) -> Box<dyn Stages> {
+        Box::new(self.task(setting))
+    }
+}
+
+impl Graph {
+    pub fn task(&self, setting: TaskSetting) -> Task {
         let schemas = Schemas::new(setting.clone());
-        Box::new(Task::new(Wiring {
+        Task::new(Wiring {
             graph: self,
             setting,
             schemas,
@@ -410,7 +421,7 @@ impl Program for Graph {
             written: Vec::new(),
             read: Vec::new(),
             destinations: Vec::new(),
-        }))
+        })
     }
 }
 

@@ -136,6 +136,11 @@ impl<A: Data + Send> Service for Http<A> {
     type Request = Request;
     type Answer = Result<A, Refusal>;
 
+    /// `json` is the body of a success.
+    fn stub(&self, json: &str) -> Result<Self::Answer, Error> {
+        Ok(Ok(serde_json::from_str(json)?))
+    }
+
     async fn call(&self, request: &Request, id: CallId) -> Result<Self::Answer, Error> {
         let outgoing = match (self.url(request), request.body.clone().transpose()) {
             (Ok(url), Ok(None)) => self.client()?.get(url),

@@ -1,5 +1,6 @@
 //! Where the description of a job starts, and where it is checked.
 
+use crate::backfill::SourceFormat;
 use crate::encoding::Data;
 use crate::flow::Feed;
 use crate::format::{Decode, Rejected};
@@ -139,11 +140,12 @@ impl Job {
         let vertex = graph.add_vertex(Vertex { source: Some(stream.to_owned()), watermarks, ..Vertex::default() });
         let (records, rejects) = (graph.add_port(vertex), graph.add_port(vertex));
         graph.note_source(name, stream);
-        let (stream, format) = (stream.to_owned(), Arc::new(format));
+        let (stage, stream, format) = (name.to_owned(), stream.to_owned(), Arc::new(format));
+        graph.backfill.sources.insert(name.to_owned(), SourceFormat::examiner(format.clone(), time_of.clone()));
         graph.add_node(vertex, Label::Stage(name.to_owned()), move |wiring| {
             Roles::source(Source {
                 stream: wiring.graph.real_name(&stream).to_owned(),
-                format: format.for_task(&mut wiring.schemas).map_or_else(|| format.clone(), Arc::new),
+                format: SourceFormat::new(&format, &stage, wiring),
                 records: wiring.writer(records),
                 rejects: wiring.writer(rejects),
                 keeps_rejects,
@@ -153,6 +155,7 @@ impl Job {
                 early_times: Default::default(),
                 partitions: None,
                 dormant: BTreeSet::new(),
+                boundary: None,
                 pacing: Pacing::new(wiring),
             })
         });

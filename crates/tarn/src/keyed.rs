@@ -190,6 +190,8 @@ impl<T: Data, K: Data> Stream<T, K> {
         graph.note_key::<K>(name);
         graph.note_type::<T>(name, WAITING);
         graph.note_type::<S::Answer>(name, ANSWERS);
+        let stubbed = service.clone();
+        graph.backfill.lookups.insert(name.to_owned(), Box::new(move |json| stubbed.stub(json).map(drop)));
         graph.warm_ups.push(Box::new(move || service.warm_up()));
         let vertex = self.flow.place(&mut graph).port.vertex;
         graph.vertices[vertex.0].has_lookup = true;

@@ -42,6 +42,8 @@
 //! relied on, whatever its hasher, so use a `BTreeMap` where order matters. A running job tries a sample of its
 //! records again, and warns of a stage that breaks the rule. A replay whose output or state differs stops the job.
 
+#[doc(hidden)]
+pub mod backfill;
 mod batched;
 mod branches;
 mod changelog;

@@ -24,6 +24,11 @@ pub trait Service: Send + Sync + 'static {
 
     /// Called inside the Tokio runtime when a worker starts. Start connecting here, and a takeover need not wait for it.
     fn warm_up(&self) {}
+
+    /// The answer that `tarn backfill --stub STAGE=JSON` gives in place of each call.
+    fn stub(&self, json: &str) -> Result<Self::Answer, Error> {
+        Ok(serde_json::from_str(json)?)
+    }
 }
 
 /// An idempotency key: the same for every call about one record, and different for any other record, stage or job.

@@ -1,5 +1,6 @@
 //! Streams, and the stages that any stream can have. Those that need a key are in `keyed`.
 
+use crate::backfill::SinkFormat;
 use crate::context::Context;
 use crate::encoding::{Data, encode_checked_key, encode_key, has_hash_map, needs_key_check};
 use crate::fault::{Fault, Result};
@@ -279,9 +280,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
                 keyed: route.is_keyed(),
                 id,
                 stream: wiring.graph.real_name(&stream).to_owned(),
-                format: format
-                    .for_task(wiring.graph.real_name(&stream), &mut wiring.schemas)
-                    .map_or_else(|| format.clone(), Arc::new),
+                format: SinkFormat::new(&format, &stream, wiring),
                 time_of,
                 draft: Default::default(),
             };

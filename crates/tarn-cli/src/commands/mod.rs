@@ -1,6 +1,7 @@
 //! Every command but `tarn run`.
 
 pub mod admin;
+pub mod backfill;
 pub mod certs;
 pub mod import;
 pub mod new;

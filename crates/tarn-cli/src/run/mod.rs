@@ -11,6 +11,7 @@ mod port;
 mod supervisor;
 mod upgrade;
 
+pub use job::Job;
 pub use leader::Leader;
 pub use upgrade::{Order, Upgrades};
 
@@ -19,7 +20,6 @@ use crate::commands::counted;
 use crate::http::{self, Api};
 use anyhow::{Context, Result, anyhow, ensure};
 use folder::Folder;
-use job::Job;
 use kept_code::KeptCode;
 use narrator::say;
 use std::ffi::OsString;

@@ -13,7 +13,7 @@ mod values;
 pub use given::Given;
 pub use machine::machine_memory_bytes;
 pub use security::{Secret, Security};
-pub use start::{Start, StartAt};
+pub use start::{Start, StartAt, pair as parse_pair};
 pub use values::{Advertised, KafkaOption, parse_duration, path_parser, size as parse_size};
 
 use anyhow::{Result, ensure};

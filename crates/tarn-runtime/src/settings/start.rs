@@ -68,7 +68,8 @@ impl Start {
     }
 }
 
-fn pair(text: &str) -> Result<(String, String), String> {
+/// Parses `LEFT=RIGHT`.
+pub fn pair(text: &str) -> Result<(String, String), String> {
     let pair = text.split_once('=').filter(|(left, right)| !left.is_empty() && !right.is_empty());
     pair.map(|(left, right)| (left.into(), right.into()))
         .ok_or_else(|| "it needs two parts, with = between them".into())

@@ -6,6 +6,8 @@
 mod deal;
 mod pieces;
 
+pub use pieces::{batches, find_files, metadata_of};
+
 use crate::manifest::Manifest;
 use crate::place::Place;
 use crate::store::{Store, Workspace};

@@ -66,7 +66,7 @@ pub(super) fn list(
                     .into(),
             )
         })?);
-        for (file, path) in find_files(files, &dir.join(format!("download-{number}")))? {
+        for (file, path) in find_files(files, "**/*.parquet", &dir.join(format!("download-{number}")))? {
             pieces.extend(
                 of_own_file(&table, &layout, &file, path)
                     .with_context(|| format!("{file} is no sound Parquet file"))?,
@@ -113,11 +113,13 @@ fn layout_of(table: &Table, order: &Import, manifest: Option<&Manifest>) -> Resu
 }
 
 /// The address and the local path of each file that `url` means. That is one file, a folder of them, or a pattern.
-fn find_files(url: &str, spare: &Path) -> Result<Vec<(String, PathBuf)>> {
+///
+/// `in_folder` is the pattern for a folder. Files in a bucket are downloaded to paths that start with `spare`.
+pub fn find_files(url: &str, in_folder: &str, spare: &Path) -> Result<Vec<(String, PathBuf)>> {
     let (folder, pattern) = match url.find(['*', '?']) {
         Some(at) => url[..at].rfind('/').map_or((".", url), |slash| (&url[..=slash], &url[slash + 1..])),
         None if let Some(path) = Place::new(url)?.localize("", spare.into())? => return Ok(vec![(url.into(), path)]),
-        None => (url, "**/*.parquet"),
+        None => (url, in_folder),
     };
     let (place, pattern) =
         (Place::new(folder)?, glob::Pattern::new(pattern).with_context(|| format!("{url} is no pattern"))?);
@@ -126,7 +128,8 @@ fn find_files(url: &str, spare: &Path) -> Result<Vec<(String, PathBuf)>> {
     let mut names = place.list(usize::MAX)?;
     names.retain(|name| pattern.matches_with(name, options));
     names.sort();
-    ensure!(!names.is_empty(), "there is no Parquet file at {url}; name a file, a folder of *.parquet, or a pattern");
+    let kind = if in_folder.ends_with(".parquet") { "Parquet file" } else { "file" };
+    ensure!(!names.is_empty(), "there is no {kind} at {url}; name a file, a folder of them, or a pattern");
     let localize = |(number, name): (usize, &String)| {
         let path = place.localize(name, spare.with_extension(number.to_string()))?;
         Ok((place.address(name), path.with_context(|| format!("{} has just been removed", place.address(name)))?))
@@ -152,7 +155,7 @@ fn of_own_file(table: &Table, layout: &Arc<Layout>, file: &str, path: PathBuf) -
 }
 
 /// Without the writer's own notes on Arrow types, each of Parquet's types is read in one way only.
-fn metadata_of(file: &impl ChunkReader) -> Result<ArrowReaderMetadata> {
+pub fn metadata_of(file: &impl ChunkReader) -> Result<ArrowReaderMetadata> {
     Ok(ArrowReaderMetadata::load(file, ArrowReaderOptions::new().with_skip_arrow_metadata(true))?)
 }
 
@@ -172,7 +175,8 @@ impl Piece {
     }
 }
 
-fn batches(
+/// Reads these row groups of a Parquet file, in batches of a bounded size.
+pub fn batches(
     file: impl ChunkReader + 'static,
     metadata: ArrowReaderMetadata,
     groups: Vec<usize>,

@@ -172,6 +172,10 @@ impl<T> Features<T> {
         Features { lag: Some(lag), ..self }
     }
 
+    pub(super) fn goes_by_records(&self) -> bool {
+        matches!(self.time, Time::Event(_))
+    }
+
     pub(super) fn has_time(&self) -> bool {
         !matches!(self.time, Time::NotChosen)
     }

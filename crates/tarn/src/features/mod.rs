@@ -73,6 +73,9 @@ impl<T: Data, K: Data> Stream<T, K> {
         if self.has_event_time() && !features.has_time() {
             mistakes.push("the input has event time, so choose with Features::time or Features::by_arrival".into());
         }
+        if features.goes_by_records() {
+            self.note_time_reader(name);
+        }
         let mut graph = self.graph.borrow_mut();
         graph.mistakes.extend(mistakes.iter().map(|mistake| format!("in stage \"{name}\" {mistake}")));
         schema.columns.iter().for_each(|it| graph.succession.note_meaning(name, &it.name, &it.meaning));

@@ -1,6 +1,6 @@
 //! A compacted topic, as new values and deletions.
 
-use super::{Decode, Message, Raw, Schemas};
+use super::{Decode, Message, Raw, Row, Schemas};
 use crate::Error;
 
 /// Reads each message as its key and its value, or `None` for a tombstone. It has a format for the keys, and then one
@@ -35,6 +35,14 @@ impl<K, V, KeyFormat: Decode<K> + Clone, ValueFormat: Decode<V> + Clone> Decode<
         Ok((key.map_err(|error| format!("in its key: {error}"))?, value))
     }
 
+    fn decode_row(&self, row: Row<'_>) -> Result<(K, Option<V>), Error> {
+        let key =
+            row.key(|key| self.0.decode_row(key).map_err(|why| format!("field `{}`: {why}", key.name()).into()))?;
+        let key =
+            key.ok_or("it has no column `key`; say which column has the table's keys, with --key STREAM=COLUMN")?;
+        Ok((key, row.value().map(|value| self.1.decode_row(value)).transpose()?))
+    }
+
     fn for_task(&self, schemas: &mut Schemas) -> Option<Self> {
         let keys = schemas.of_keys(|schemas| self.0.for_task(schemas)).unwrap_or_else(|| self.0.clone());
         Some(Changelog(keys, self.1.for_task(schemas).unwrap_or_else(|| self.1.clone())))
@@ -43,6 +51,10 @@ impl<K, V, KeyFormat: Decode<K> + Clone, ValueFormat: Decode<V> + Clone> Decode<
 
 /// The value as UTF-8, with no quotes around it. Most topics' keys are like that.
 impl Decode<String> for Raw {
+    fn decode_row(&self, row: Row<'_>) -> Result<String, Error> {
+        if row.name().is_empty() { Ok(String::from_utf8(row.payload()?)?) } else { row.parse() }
+    }
+
     fn decode(&self, message: Message<'_>) -> Result<String, Error> {
         Ok(str::from_utf8(message.payload()?)?.to_owned())
     }

@@ -1,6 +1,6 @@
 //! Records that carry all of their message, whatever the format of its value.
 
-use super::{Decode, Draft, Encode, Header, Message, Schemas};
+use super::{Decode, Draft, Encode, Header, Message, Row, Schemas};
 use crate::{Error, Timed};
 use serde::{Deserialize, Serialize};
 
@@ -136,20 +136,40 @@ impl<T, F: Decode<T>> Decode<Envelope<T>> for WithMetadata<F> {
         Ok(Envelope { key, value, headers, timestamp_ms, partition, offset })
     }
 
+    fn decode_row(&self, row: Row<'_>) -> Result<Envelope<T>, Error> {
+        let (key, value) = (row.key(|key| key.payload())?, row.value().map(|it| self.0.decode_row(it)).transpose()?);
+        let time_us = row.column("timestamp").map(|it| it.any_time_us().map_err(|misfit| misfit.within(it.name())));
+        Ok(Envelope {
+            key,
+            timestamp_ms: time_us.transpose()?.map(|time_us| time_us / 1000),
+            ..Envelope::new([], value)
+        })
+    }
+
     fn for_task(&self, schemas: &mut Schemas) -> Option<Self> {
         self.0.for_task(schemas).map(WithMetadata)
     }
 }
 
-impl<T, F: Encode<T>> Encode<Envelope<T>> for WithMetadata<F> {
-    fn encode(&self, envelope: &Envelope<T>, draft: &mut Draft) -> Result<(), Error> {
-        draft.set_key(envelope.key.as_deref());
-        draft.add_headers(&envelope.headers)?;
-        match &envelope.value {
-            Some(value) => self.0.encode(value, draft)?,
+impl<T> Envelope<T> {
+    fn fill(&self, draft: &mut Draft, encode: impl FnOnce(&T, &mut Draft) -> Result<(), Error>) -> Result<(), Error> {
+        draft.set_key(self.key.as_deref());
+        draft.add_headers(&self.headers)?;
+        match &self.value {
+            Some(value) => encode(value, draft)?,
             None => draft.set_tombstone(),
         }
         Ok(())
+    }
+}
+
+impl<T, F: Encode<T>> Encode<Envelope<T>> for WithMetadata<F> {
+    fn encode(&self, envelope: &Envelope<T>, draft: &mut Draft) -> Result<(), Error> {
+        envelope.fill(draft, |value, draft| self.0.encode(value, draft))
+    }
+
+    fn encode_row(&self, envelope: &Envelope<T>, draft: &mut Draft) -> Result<(), Error> {
+        envelope.fill(draft, |value, draft| self.0.encode_row(value, draft))
     }
 
     fn for_task(&self, stream: &str, schemas: &mut Schemas) -> Option<Self> {

@@ -1,6 +1,6 @@
 //! Reading keys back.
 
-use super::{Decode, Message};
+use super::{Decode, Message, Row};
 use crate::Error;
 use crate::encoding::{Data, decode_key};
 use crate::message_keys::KeyForm;
@@ -25,6 +25,10 @@ use crate::message_keys::KeyForm;
 pub struct KafkaKey;
 
 impl<K: Data> Decode<K> for KafkaKey {
+    fn decode_row(&self, row: Row<'_>) -> Result<K, Error> {
+        row.parse()
+    }
+
     fn decode(&self, message: Message<'_>) -> Result<K, Error> {
         let bytes = message.payload()?;
         decode_key(&KeyForm::of::<K>().stored(bytes)?).map_err(|_| {

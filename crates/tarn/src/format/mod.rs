@@ -54,17 +54,32 @@ mod envelope;
 mod kafka_key;
 mod message;
 mod rejected;
+pub(crate) mod row;
 
 pub use changelog::Changelog;
 pub use envelope::{Envelope, WithMetadata};
 pub use kafka_key::KafkaKey;
 pub use message::{Header, Message, RawMessage};
 pub use rejected::Rejected;
+pub use row::Row;
 
 /// A format that a source can read.
 pub trait Decode<T>: Send + Sync + 'static {
     /// The record in `message`, or why there is none. The same message must always give the same result.
     fn decode(&self, message: Message<'_>) -> Result<T, Error>;
+
+    /// The record in one row of a file, for `tarn backfill`. By default the row's [payload](Row::payload) is decoded as a
+    /// message's value. To take the record's fields from the columns instead, give [`Row::parse`].
+    /// A format that wraps another passes this call on.
+    fn decode_row(&self, row: Row<'_>) -> Result<T, Error> {
+        self.decode(Message::new(row.key(|key| key.payload())?.as_deref(), &row.payload()?))
+    }
+
+    /// A record as JSON, if its type cannot say what is in it.
+    #[doc(hidden)]
+    fn json_of(&self, _record: &T) -> Option<Vec<u8>> {
+        None
+    }
 
     /// One task's own copy, for a format that needs what that task has learned from a schema registry.
     /// A format that wraps another passes this call on, and wraps the result.
@@ -80,6 +95,12 @@ pub trait Decode<T>: Send + Sync + 'static {
 pub trait Encode<T>: Send + Sync + 'static {
     /// Fills in `draft` for `record`. An error makes it a dead letter, or else stops the job.
     fn encode(&self, record: &T, draft: &mut Draft) -> Result<(), Error>;
+
+    /// The same for `tarn backfill`, which makes columns of a value that is JSON, and has no schema registry.
+    /// A format that wraps another passes this call on.
+    fn encode_row(&self, record: &T, draft: &mut Draft) -> Result<(), Error> {
+        self.encode(record, draft)
+    }
 
     /// One task's own copy, for a format that needs its schema's id in a schema registry.
     /// A format that wraps another passes this call on, and wraps the result.
@@ -182,6 +203,10 @@ impl Draft {
 pub struct Json;
 
 impl<T: DeserializeOwned> Decode<T> for Json {
+    fn decode_row(&self, row: Row<'_>) -> Result<T, Error> {
+        row.parse()
+    }
+
     fn decode(&self, message: Message<'_>) -> Result<T, Error> {
         Ok(serde_json::from_slice(without_byte_order_mark(message.payload()?))?)
     }

@@ -1,6 +1,7 @@
 //! The roles that only some operators have, and how a task comes to know which has which.
 
 use super::Operator;
+use crate::backfill::boundary::Boundary;
 use crate::encoding::Data;
 use crate::fault::Result;
 use crate::fusion::{Inflow, Receiver, inflow};
@@ -59,6 +60,9 @@ pub(crate) trait Reading {
     fn dormant_partitions(&self) -> BTreeSet<u32>;
 
     fn pace(&mut self, all: &Watermarks) -> Pace;
+
+    /// At the end of a backfill.
+    fn set_boundary(&mut self, boundary: Boundary);
 }
 
 /// A lookup's dealings with its service.

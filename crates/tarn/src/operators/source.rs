@@ -4,6 +4,7 @@ use super::pacing::Pacing;
 use super::roles::Reading;
 use super::time_unit::{EarlyTimes, is_early};
 use super::{Bequest, Operator, Restore};
+use crate::backfill::boundary::Boundary;
 use crate::dead_letter;
 use crate::dead_letter::SHOWN_BYTES_MAX;
 use crate::encoding::Data;
@@ -46,9 +47,12 @@ pub(crate) struct Source<T, F> {
     /// The partitions that have had no message since they were idle. Unlike idleness, no new primary takes this back.
     pub dormant: BTreeSet<u32>,
     pub pacing: Pacing,
+    /// If the job has started from a backfill.
+    pub boundary: Option<Boundary>,
 }
 
-/// Its partitions, whether its turn has come, and which partitions are dormant. Its [`EarlyTimes`] follow.
+/// Its partitions, whether its turn has come, and which partitions are dormant. Its [`EarlyTimes`] follow, and then
+/// its [`Boundary`], if it has one.
 type Memo = (Option<BTreeMap<u32, Watermark>>, bool, BTreeSet<u32>);
 
 /// A partition's watermark in a memo. It has no read mark.
@@ -65,12 +69,13 @@ fn restored(partitions: BTreeMap<u32, StoredWatermark>) -> BTreeMap<u32, Waterma
 }
 
 /// A memo of stored format 19 ends before the early times. Its job goes on with the times that it has had.
-fn read_memo(bytes: &[u8]) -> Result<(Memo, EarlyTimes)> {
+fn read_memo(bytes: &[u8]) -> Result<(Memo, EarlyTimes, Option<Boundary>)> {
     let ((partitions, has_started, dormant), rest): ((Option<_>, _, _), _) = postcard::take_from_bytes(bytes)?;
     let memo: Memo = (partitions.map(restored), has_started, dormant);
     let is_in_1970 = memo.0.iter().flatten().any(|(_, watermark)| is_early(watermark.time_us));
     let assumed = if is_in_1970 { EarlyTimes::MadeUp } else { EarlyTimes::None };
-    Ok((memo, if rest.is_empty() { assumed } else { postcard::from_bytes(rest)? }))
+    let (early_times, rest) = if rest.is_empty() { (assumed, rest) } else { postcard::take_from_bytes(rest)? };
+    Ok((memo, early_times, Boundary::restore(rest)?))
 }
 
 pub(crate) type TimeOf<T> = Arc<dyn Fn(&T) -> u64 + Send + Sync>;
@@ -124,6 +129,9 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                             }
                         }
                     }
+                    if self.boundary.as_mut().is_some_and(|it| it.skips(&*self.format, &record, event_us, fetched)) {
+                        return Ok(());
+                    }
                     self.records.emit_decoded(
                         step,
                         tag,
@@ -146,17 +154,24 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        let ((partitions, has_started, dormant), early_times) =
+        let ((partitions, has_started, dormant), early_times, boundary) =
             if from.memo.is_empty() { Default::default() } else { read_memo(from.memo)? };
-        self.early_times = early_times;
+        (self.early_times, self.boundary) = (early_times, boundary);
         (self.partitions, self.dormant) = (partitions, dormant);
         self.pacing.has_started |= has_started;
         Ok(())
     }
 
+    fn load_slice(&mut self, state: &mut State) -> Result<bool> {
+        self.boundary.iter_mut().try_for_each(|boundary| boundary.load(state)).map(|()| true)
+    }
+
     /// It waits for its turn again, since the new job may have more to load.
-    fn inherit(&mut self, Bequest { memo, portion, .. }: Bequest<'_>) -> Result<()> {
-        let ((former, _, dormant), early_times) = read_memo(memo)?;
+    fn inherit(&mut self, Bequest { memo, portion, state, .. }: Bequest<'_>) -> Result<()> {
+        let ((former, _, dormant), early_times, boundary) = read_memo(memo)?;
+        if let Some(boundary) = boundary {
+            self.boundary = Some(boundary.inherit(state, self.boundary.take())?);
+        }
         self.early_times = self.early_times.and(early_times);
         for (partition, watermark) in former.into_iter().flatten() {
             if (self.time_of.is_some() || self.pacing.turn.is_awaited)
@@ -169,12 +184,16 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
         Ok(())
     }
 
-    fn cut(&mut self, _: &mut State) -> Result<Vec<u8>> {
+    fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         let early_times = self.early_times;
         let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0 || early_times != EarlyTimes::None;
         let memo: StoredMemo =
             (self.partitions.as_ref().map(stored), self.pacing.has_started, self.dormant.clone(), early_times);
-        Ok(if has_memo { postcard::to_stdvec(&memo)? } else { Vec::new() })
+        Ok(match &mut self.boundary {
+            Some(boundary) => [postcard::to_stdvec(&memo)?, boundary.cut(state)?].concat(),
+            None if has_memo => postcard::to_stdvec(&memo)?,
+            None => Vec::new(),
+        })
     }
 
     fn next_timer_us(&self) -> Option<u64> {
@@ -185,6 +204,10 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
 impl<T, F> Reading for Source<T, F> {
     fn partition_watermarks(&self) -> BTreeMap<u32, Watermark> {
         self.time_of.as_ref().and(self.partitions.clone()).unwrap_or_default()
+    }
+
+    fn set_boundary(&mut self, boundary: Boundary) {
+        self.boundary = Some(boundary);
     }
 
     fn dormant_partitions(&self) -> BTreeSet<u32> {

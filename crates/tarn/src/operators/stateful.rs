@@ -214,6 +214,10 @@ impl<K, S: Data + Default> Memory<K, S> {
             }
             let (value, mut cx) = self.open(step, tag, Some(timer))?;
             let records = (functions.1)(value, &mut cx);
+            // Or else a timer that always sets another would keep a backfill from ending.
+            if step.input.watermark.time_us == crate::backfill::END_US {
+                self.new_timers.clear();
+            }
             let own = step.station;
             output.emit_all(step, tag, records, |step| self.close(step, tag)).map(|()| step.enter(own))
         })

@@ -2,7 +2,7 @@
 
 use super::memory::{Reply, Request};
 use crate::Error;
-use crate::format::{Decode, Draft, Encode, Json, Message, Schemas, without_byte_order_mark};
+use crate::format::{Decode, Draft, Encode, Json, Message, Row, Schemas, without_byte_order_mark};
 use serde::de::DeserializeOwned;
 use tarn_runtime::gateway::messages::{Identity, Label, REPLY_HEADER, id_in};
 
@@ -13,6 +13,10 @@ const REASON_BYTES_MAX: usize = 1024;
 pub struct ExplainedJson;
 
 impl<T: DeserializeOwned> Decode<T> for ExplainedJson {
+    fn decode_row(&self, row: Row<'_>) -> Result<T, Error> {
+        row.parse()
+    }
+
     fn decode(&self, message: Message<'_>) -> Result<T, Error> {
         // Keeping track of the path costs an allocation for each field, so only a second try does.
         Json.decode(message).map_err(|error| {
@@ -42,6 +46,13 @@ pub struct Requests<R, W> {
 }
 
 impl<T, R: Decode<T>, W: Encode<T>> Decode<Request<T>> for Requests<R, W> {
+    fn decode_row(&self, row: Row<'_>) -> Result<Request<T>, Error> {
+        let record = self.reading.decode_row(row)?;
+        let (_, json) = with_id(&record, &self.writing, &self.id_field)?;
+        let Identity { id, digest } = Identity::of(json.as_bytes(), &self.id_field)?;
+        Ok(Request { id, digest, sent_us: u64::MAX, record: Ok(record) })
+    }
+
     fn decode(&self, message: Message<'_>) -> Result<Request<T>, Error> {
         let Identity { id, digest } = Identity::of(message.payload()?, &self.id_field)?;
         // The answer will have the id as the job's type writes it, which for a UUID may be in another case.

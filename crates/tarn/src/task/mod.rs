@@ -14,6 +14,7 @@ pub(crate) mod workbench;
 pub(crate) use mirror::Replicas;
 pub(crate) use slots::Slots;
 
+use crate::backfill::boundary::Boundary;
 use crate::dead_letter::LetterWarnings;
 use crate::fault::{Result, blame, catch};
 use crate::format::Schemas;
@@ -172,6 +173,10 @@ impl Task {
             interpreter: graph.interpreter.clone(),
             schemas: Some(wiring.schemas).filter(Schemas::is_needed),
         }
+    }
+
+    pub fn set_boundary(&mut self, boundary: Boundary) {
+        self.source.as_ref().expect("only a source has a boundary").borrow_mut().set_boundary(boundary);
     }
 
     fn operators(&self) -> impl Iterator<Item = Ref<'_, dyn Operator>> {

@@ -8,7 +8,7 @@ use crate::job::{Instance, Job, outline};
 use crate::program::{Plan, PlannedVertex};
 use crate::refusal::Refusal;
 use crate::retry::persist;
-use crate::savepoint::{Input, Origin};
+use crate::savepoint::{Backfilled, Input, Origin};
 use crate::settings::StartAt;
 use anyhow::{Result, anyhow, bail};
 use std::collections::{BTreeMap, BTreeSet};
@@ -64,10 +64,24 @@ pub(super) async fn make_up(
     let mut news = Vec::new();
     for (stage, stream, saved) in &shared {
         match job.settings.start.start_of(stream) {
+            // It stays an heir, for its boundary.
+            start if saved.backfill == Some(Backfilled::WithBoundary) => {
+                let start =
+                    if let Some(StartAt::Afresh(start)) = start { start.to_string() } else { "its start".into() };
+                news.push(format!(
+                    "stream {stream:?} is read from {start}, without the records that the backfill has counted"
+                ));
+                continue;
+            }
             Some(StartAt::Afresh(start)) => news.push(format!("stream {stream:?} is read from {start}")),
             None if is_log_new => {
                 news.push(format!("stream {stream:?} is new in this folder, and is read from its start"))
             }
+            _ if saved.backfill.is_some() => bail!(
+                "the backfill knew no times of the records of stream {stream:?}, so Tarn cannot tell which of its messages \
+                 have been counted. Nothing has been changed. Run the backfill again with --time {stream}=FIELD, or say \
+                 where the files end, with --start-at {stream}=earliest, latest, a time or group:NAME"
+            ),
             // Only the original's control store knows where it was to begin. The code may say `latest`, which has moved.
             _ if saved.partitions.is_empty() => bail!(
                 "the savepoint was taken before the job began to read stream {stream:?}, so it has no offsets for that. \
@@ -80,9 +94,12 @@ pub(super) async fn make_up(
     }
     let heirs = heirs_of(&plan)?;
     for (stage, stream, saved) in shared.into_iter().filter(|(stage, ..)| heirs.contains(*stage)) {
+        if matches!(job.settings.start.start_of(stream), Some(StartAt::Afresh(_))) {
+            continue;
+        }
         // The embedded log notes nothing by which to tell its messages from those of another folder.
         let is_other_log = instance.stores.kafka.is_none() && origin.is_some_and(|it| it.instance != instance.id);
-        let doubt = match is_other_log && job.settings.start.start_of(stream).is_none() {
+        let doubt = match is_other_log && saved.backfill.is_none() && job.settings.start.start_of(stream).is_none() {
             true => Some("it is in another folder than the job that the savepoint was taken of".to_owned()),
             false => {
                 persist("look at the job's input", || find_break(instance, stream, saved)).await.map_err(Refusal)?

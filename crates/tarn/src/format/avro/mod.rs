@@ -6,12 +6,13 @@ mod datum;
 mod lenient;
 mod place;
 mod resolution;
+mod rows;
 mod units;
 
 use super::framing::{Framed, WriterId, put_id};
 use super::registry::{Definition, SchemaRegistry, WriterSchema};
 use super::schemas::{Decoders, SchemaId, Schemas};
-use super::{Decode, Draft, Encode, Message};
+use super::{Decode, Draft, Encode, Json, Message, Row};
 use crate::Error;
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{in_format, write_stand_in};
@@ -114,6 +115,11 @@ impl Avro {
         builder::build(&decoder.resolve(id, body, &self.own)?, self.own.root(), builder)
     }
 
+    /// As [`build`](Self::build), for [a row of a file](Decode::decode_row).
+    pub fn build_row<B: AvroBuilder>(&self, row: Row<'_>, builder: &B) -> Result<B::Value, Error> {
+        builder::build(&rows::datum_of(row, self.own.root())?, self.own.root(), builder)
+    }
+
     /// For a format that wraps this one and decodes by other means: a message's schema id, and its datum.
     /// It fails for a message that names its schema by a GUID.
     pub fn split<'a>(&self, message: Message<'a>) -> Result<(u32, &'a [u8]), Error> {
@@ -141,6 +147,16 @@ impl<T: DeserializeOwned> Decode<T> for Avro {
         decoder.decode(id, body, &self.own)
     }
 
+    fn decode_row(&self, row: Row<'_>) -> Result<T, Error> {
+        let datum = rows::datum_of(row, self.own.root())?;
+        // Keeping track of the path costs an allocation for each field, so only a second try does.
+        in_format(|| T::deserialize(datum)).or_else(|_| {
+            let datum = rows::datum_of(row, self.own.root())?;
+            let traced = in_format(|| serde_path_to_error::deserialize(datum));
+            traced.map_err(|error| format!("field `{}`: {}", error.path(), error.inner()).into())
+        })
+    }
+
     fn for_task(&self, schemas: &mut Schemas) -> Option<Self> {
         Some(Avro { decoders: Some(schemas.read_from(&self.registry)), ..self.clone() })
     }
@@ -150,6 +166,10 @@ impl<T: Serialize> Encode<T> for Avro {
     fn encode(&self, record: &T, draft: &mut Draft) -> Result<(), Error> {
         self.put_header(draft)?;
         self.own.write(record, draft.value())
+    }
+
+    fn encode_row(&self, record: &T, draft: &mut Draft) -> Result<(), Error> {
+        Json.encode(record, draft)
     }
 
     fn for_task(&self, stream: &str, schemas: &mut Schemas) -> Option<Self> {

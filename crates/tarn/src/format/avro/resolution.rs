@@ -189,7 +189,7 @@ fn plain<'a>(value: Value) -> Result<Datum<'a>, String> {
     })
 }
 
-fn from_default<'a>(json: &Json, own: Place<'a>) -> Option<Datum<'a>> {
+pub(super) fn from_default<'a>(json: &Json, own: Place<'a>) -> Option<Datum<'a>> {
     Some(match (own.schema, underlying(own.schema)) {
         (Schema::Union(_), _) => own.branches().enumerate().find_map(|(index, branch)| {
             Some(Datum::Branch { union: own, index, value: Box::new(from_default(json, branch)?) })

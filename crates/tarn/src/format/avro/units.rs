@@ -53,7 +53,7 @@ pub(super) fn convert<'a>(datum: Datum<'a>, writer: &Schema, own: &Schema) -> Re
     }
 }
 
-fn rescale(unscaled: BigInt, from: usize, to: usize) -> Option<BigInt> {
+pub(super) fn rescale(unscaled: BigInt, from: usize, to: usize) -> Option<BigInt> {
     let digits = Some(from.abs_diff(to)).filter(|digits| *digits <= SCALE_DIFFERENCE_MAX)?;
     let factor = BigInt::from(10).pow(digits as u32);
     if to > from { Some(unscaled * factor) } else { (&unscaled % &factor == BigInt::ZERO).then(|| unscaled / factor) }

@@ -6,10 +6,11 @@ mod reader;
 use super::framing::put_id;
 use super::registry::{Definition, Reference, SchemaRegistry};
 use super::schemas::{SchemaId, Schemas};
-use super::{Draft, Encode};
+use super::{Draft, Encode, Json};
 use crate::Error;
 use indexes::{encode_path, is_map_entry};
 pub use reader::ProtobufReader;
+use serde::Serialize;
 
 /// One Protobuf message in each value, as Confluent's serializers write it. The records are types that `prost` made.
 ///
@@ -102,11 +103,15 @@ impl ProtobufWriter {
     }
 }
 
-impl<T: prost::Message> Encode<T> for ProtobufWriter {
+impl<T: prost::Message + Serialize> Encode<T> for ProtobufWriter {
     fn encode(&self, record: &T, draft: &mut Draft) -> Result<(), Error> {
         put_id(SchemaId::get(&self.id)?, draft);
         draft.value().extend_from_slice(&self.indexes);
         Ok(record.encode(draft.value())?)
+    }
+
+    fn encode_row(&self, record: &T, draft: &mut Draft) -> Result<(), Error> {
+        Json.encode(record, draft)
     }
 
     fn for_task(&self, stream: &str, schemas: &mut Schemas) -> Option<Self> {

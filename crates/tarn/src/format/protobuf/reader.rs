@@ -7,7 +7,8 @@ use super::indexes::{Path, Types, take_path};
 use crate::Error;
 use crate::format::framing::{Framed, unframe};
 use crate::format::schemas::Decoders;
-use crate::format::{Decode, Message, SchemaRegistry, Schemas};
+use crate::format::{Decode, Message, Row, SchemaRegistry, Schemas};
+use serde::de::DeserializeOwned;
 use std::sync::Arc;
 
 /// What [`Protobuf::reader`] gives.
@@ -42,7 +43,11 @@ impl Protobuf {
     }
 }
 
-impl<T: prost::Message + Default> Decode<T> for Protobuf {
+impl<T: prost::Message + Default + DeserializeOwned> Decode<T> for Protobuf {
+    fn decode_row(&self, row: Row<'_>) -> Result<T, Error> {
+        row.parse()
+    }
+
     fn decode(&self, message: Message<'_>) -> Result<T, Error> {
         Ok(T::decode(Protobuf::body_if_at(message, &[[0]])?)?)
     }
@@ -89,7 +94,11 @@ impl ProtobufReader {
     }
 }
 
-impl<T: prost::Message + Default> Decode<T> for ProtobufReader {
+impl<T: prost::Message + Default + DeserializeOwned> Decode<T> for ProtobufReader {
+    fn decode_row(&self, row: Row<'_>) -> Result<T, Error> {
+        row.parse()
+    }
+
     fn decode(&self, message: Message<'_>) -> Result<T, Error> {
         Ok(T::decode(self.body(message)?)?)
     }

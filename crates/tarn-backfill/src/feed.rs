@@ -1,0 +1,197 @@
+//! One source's rows: checked by the job, sorted, and then given out in order.
+
+use crate::input::{Chunk, Chunks, InputFile};
+use crate::sort::{Merge, Run, SortKey, Unsorted};
+use crate::spool::Spool;
+use crate::workers::{Worker, Workers};
+use crate::{Order, Progress};
+use anyhow::{Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use tarn::backfill::mistaken_unit;
+use tarn::backfill::wire::{Edge, Examined, Request, Source, SourceKind, TimeIn, entries};
+
+/// The live job knows at least this many of the latest rows by their identities, and all within the lag of the last.
+const KNOWN_ROWS_MIN: usize = 1 << 18;
+/// Each task of the live source keeps eight bytes for each.
+const KNOWN_ROWS_MAX: usize = 1 << 22;
+/// For a source that is not timed, as a timed one has it by default.
+const AHEAD_MAX_US: u64 = 3600 * 1_000_000;
+
+pub(crate) struct Feed {
+    pub source: Source,
+    pub row_count: u64,
+    /// The latest time of a row that is not from the far future.
+    pub latest_us: u64,
+    /// Whether its rows have times that the job's clock follows.
+    pub has_times: bool,
+    spool: Spool,
+    rows: Merge,
+    /// If the live job needs one.
+    edge: Option<Edge>,
+    /// The times and the identities of the latest rows that it has given out.
+    known: VecDeque<SortKey>,
+}
+
+/// What the threads that load one source share.
+struct Loading<'a> {
+    source: &'a Source,
+    order: &'a Order,
+    chunks: Mutex<Chunks<'a>>,
+    spool: &'a Spool,
+    has_times: bool,
+    future_us: u64,
+    found: Mutex<Found>,
+}
+
+#[derive(Default)]
+struct Found {
+    runs: Vec<Run>,
+    row_count: u64,
+    latest_us: u64,
+}
+
+impl Feed {
+    pub fn load(
+        source: &Source,
+        files: &[InputFile],
+        order: &Order,
+        workers: &Workers,
+        now_us: u64,
+        progress: &dyn Progress,
+    ) -> Result<Feed> {
+        let (spool, time) = (Spool::new()?, order.time_of(source));
+        let has_times = source.timing.is_some() || time.is_some() && source.kind != SourceKind::Table;
+        let future_us = now_us + source.timing.map_or(AHEAD_MAX_US, |timing| timing.ahead_max_us);
+        if !files.is_empty() {
+            progress.begin(&format!("reading {}", source.stream), files.iter().map(|file| file.size_bytes).sum());
+        }
+        let chunks = Mutex::new(Chunks::new(files, progress));
+        let loading = Loading { source, order, chunks, spool: &spool, has_times, future_us, found: Mutex::default() };
+        let Found { runs, row_count, latest_us } = loading.run(workers)?;
+        let rows = Merge::new(runs, &spool)?;
+        let edge = (order.save.is_some() && has_times && source.kind == SourceKind::Events).then(|| Edge {
+            known_from_us: order.until_us.unwrap_or(0),
+            last_us: order.until_us.unwrap_or(0).saturating_sub(1),
+            made_us: now_us,
+            time_field: time.map(|(TimeIn::Field(name) | TimeIn::Column(name))| name),
+            zone: order.zone.clone(),
+        });
+        let feed =
+            Feed { source: source.clone(), row_count, latest_us, has_times, spool, rows, edge, known: [].into() };
+        feed.check_times(now_us).map(|()| feed)
+    }
+
+    /// A live source finds these mistakes by its clock, which in a backfill follows the very times that are wrong.
+    fn check_times(&self, now_us: u64) -> Result<()> {
+        let is_made_up = self.source.timing.is_none_or(|timing| timing.ahead_max_us > now_us);
+        let Some((first_us, _)) = self.next_key().filter(|_| !is_made_up) else { return Ok(()) };
+        let stream = &self.source.stream;
+        if let Some(unit) = mistaken_unit(first_us, now_us) {
+            bail!(
+                "the times of stream {stream:?} start at {first_us}, which seems to count {unit}; the job must give microseconds"
+            );
+        }
+        let lacks_times = self.row_count > 1 && first_us.max(self.latest_us) == 0;
+        ensure!(!lacks_times, "every row of stream {stream:?} has the time 0; do its files lack the column for that?");
+        Ok(())
+    }
+
+    pub fn next_key(&self) -> Option<SortKey> {
+        self.rows.next_key()
+    }
+
+    pub fn pop(&mut self) -> Result<Bytes> {
+        let ((time_us, identity), row) = self.rows.pop(&self.spool)?.expect("it has a next key");
+        let Some(edge) = self.edge.as_mut().filter(|edge| time_us >= edge.known_from_us) else { return Ok(row) };
+        edge.last_us = time_us;
+        self.known.push_back((time_us, identity));
+        let ragged_from_us = self.latest_us.saturating_sub(self.source.timing.map_or(0, |timing| timing.lag_us));
+        if self.known.len() > KNOWN_ROWS_MIN
+            && let Some((oldest_us, _)) = self.known.pop_front_if(|(time_us, _)| *time_us < ragged_from_us)
+        {
+            edge.known_from_us = oldest_us + 1;
+        }
+        ensure!(
+            self.known.len() <= KNOWN_ROWS_MAX,
+            "stream {:?} has over {KNOWN_ROWS_MAX} rows within its lag of the last, which is too many for the live job to \
+             remember; give --until a time before which the files have every record",
+            self.source.stream
+        );
+        Ok(row)
+    }
+
+    /// Once all rows have been given out, what the live job needs in order to skip them.
+    pub fn boundary(&self) -> Option<(Edge, Vec<u64>)> {
+        let edge = self.edge.clone()?;
+        let known =
+            self.known.iter().filter(|(time_us, _)| *time_us >= edge.known_from_us).map(|(_, identity)| *identity);
+        Some((edge.clone(), known.collect()))
+    }
+}
+
+impl Loading<'_> {
+    fn run(self, workers: &Workers) -> Result<Found> {
+        let failures = std::thread::scope(|scope| {
+            let load = |worker| {
+                let mut place = 0;
+                let failure = self.load_with(worker, &mut place).err()?;
+                self.chunks.lock().end();
+                Some((place, failure))
+            };
+            let threads = Vec::from_iter(workers.all.iter().map(|worker| scope.spawn(move || load(worker))));
+            Vec::from_iter(threads.into_iter().filter_map(|thread| thread.join().expect("no thread panics")))
+        });
+        // The first mistake in the order of the files is the one to show.
+        failures
+            .into_iter()
+            .min_by_key(|(place, _)| *place)
+            .map_or(Ok(self.found.into_inner()), |(_, error)| Err(error))
+    }
+
+    /// Takes chunks until there are no more. `place` is the number of the first row of the chunk that it is at.
+    fn load_with(&self, worker: &Worker, place: &mut u64) -> Result<()> {
+        let share_bytes = (self.order.memory_bytes / 8 / u64::from(self.order.parallelism)) as usize;
+        let mut unsorted = Unsorted::default();
+        loop {
+            *place = u64::MAX;
+            let chunk = self.chunks.lock().next()?;
+            if let Some(chunk) = &chunk {
+                *place = chunk.rows_before;
+                self.examine(chunk, worker, &mut unsorted)?;
+            }
+            if chunk.is_none() || unsorted.size_bytes() >= share_bytes {
+                let run = unsorted.spill(self.spool)?;
+                self.found.lock().runs.push(run);
+            }
+            if chunk.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn examine(&self, chunk: &Chunk<'_>, worker: &Worker, unsorted: &mut Unsorted) -> Result<()> {
+        let (source, time) = (self.source.stage.clone(), self.order.time_of(self.source));
+        let answer: Result<Vec<Examined>, (usize, String)> =
+            worker.ask(&Request::Examine { source, time, rows: chunk.rows.clone() })?;
+        let examined = answer.map_err(|(index, reason)| {
+            anyhow!("{}{} {reason}", chunk.place_of(index), if reason.starts_with("field ") { "," } else { ":" })
+        })?;
+        let (mut row_count, mut latest_us) = (0, 0);
+        for ((number, (_, row)), Examined { time_us, identity }) in
+            (chunk.rows_before..).zip(entries(&chunk.rows)).zip(examined)
+        {
+            if self.has_times && self.order.until_us.is_some_and(|until_us| time_us >= until_us) {
+                continue;
+            }
+            // Records of one time go by their contents, so that the order of the files makes no difference.
+            unsorted.push((time_us, if self.has_times { identity } else { number }), row);
+            row_count += 1;
+            latest_us = if time_us <= self.future_us { latest_us.max(time_us) } else { latest_us };
+        }
+        let found = &mut *self.found.lock();
+        (found.row_count, found.latest_us) = (found.row_count + row_count, found.latest_us.max(latest_us));
+        Ok(())
+    }
+}

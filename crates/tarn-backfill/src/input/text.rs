@@ -1,0 +1,142 @@
+//! CSV and JSON lines, compressed or not. The contents tell which, and not the name.
+
+use super::{Reader, Rows};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use csv::{ReaderBuilder, StringRecord, Trim};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Cursor, Read, Seek};
+use tarn::backfill::{Cell, Field};
+
+/// A quote that is never closed would otherwise take the rest of the file into memory.
+const ROW_BYTES_MAX: u64 = 64 << 20;
+/// It is put after a CSV file. The parser would take the end of the file for a closing quote, but this then shows in the cell.
+const LAST_ROW: &str = "\n\0end of file\0";
+const NOT_UTF8: &str = "it is not text in UTF-8; save the file as UTF-8 or as Parquet";
+
+type Text = io::Take<Box<dyn BufRead + Send>>;
+
+struct TextFile {
+    /// It shares its position with the file that is being read.
+    file: File,
+    rows: Lines,
+}
+
+enum Lines {
+    Json { text: Text, line: String, number: u64 },
+    Csv { reader: csv::Reader<Text>, header: Vec<String>, record: StringRecord },
+}
+
+pub(super) fn open(file: File, magic: [u8; 4]) -> Result<Box<dyn Reader>> {
+    let plain = file.try_clone()?;
+    let text: Box<dyn Read + Send> = match magic {
+        [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(plain)),
+        [0x28, 0xb5, 0x2f, 0xfd] => Box::new(zstd::Decoder::new(plain)?),
+        _ => Box::new(plain),
+    };
+    Ok(Box::new(TextFile { file, rows: Lines::new(text)? }))
+}
+
+impl Reader for TextFile {
+    fn read(&mut self, rows: &mut Rows<'_>) -> Result<bool> {
+        self.rows.read(rows)
+    }
+
+    fn share_read(&self) -> f64 {
+        (&self.file).stream_position().unwrap_or(0) as f64 / self.file.metadata().map_or(1, |it| it.len().max(1)) as f64
+    }
+
+    fn unit(&self) -> &'static str {
+        if let Lines::Json { .. } = self.rows { "line" } else { "row" }
+    }
+}
+
+impl Lines {
+    fn new(mut text: impl Read + Send + 'static) -> Result<Lines> {
+        let mut start = Vec::new();
+        text.by_ref().take(64 << 10).read_to_end(&mut start)?;
+        let start = tarn::format::without_byte_order_mark(&start).to_vec();
+        let first_line =
+            start.trim_ascii_start().split(|byte| b"\r\n".contains(byte)).next().unwrap_or_default().to_vec();
+        ensure!(!first_line.contains(&0), NOT_UTF8);
+        let followed_by = |end: &'static str| {
+            let whole = BufReader::new(Cursor::new(start).chain(text).chain(end.as_bytes()));
+            (Box::new(whole) as Box<dyn BufRead + Send>).take(ROW_BYTES_MAX)
+        };
+        match first_line[..] {
+            [b'['] | [b'[', b'{', ..] => bail!("it is one JSON array; save it with one record on each line"),
+            [b'{' | b'[', ..] => Ok(Lines::Json { text: followed_by(""), line: String::new(), number: 0 }),
+            _ => Lines::of_csv(followed_by(LAST_ROW), &first_line),
+        }
+    }
+
+    fn of_csv(text: Text, header: &[u8]) -> Result<Lines> {
+        let count = |delimiter: &u8| header.iter().filter(|byte| *byte == delimiter).count();
+        let delimiter = b"|\t;,".iter().copied().max_by_key(count).expect("there are four");
+        // Whoever types a space after each comma of the header does so in the rows too.
+        let is_padded = header.windows(2).any(|pair| pair == [delimiter, b' '] || pair == [b' ', delimiter]);
+        let trim = if is_padded { Trim::All } else { Trim::Headers };
+        let mut reader = ReaderBuilder::new().delimiter(delimiter).trim(trim).flexible(true).from_reader(text);
+        let header = Vec::from_iter(reader.headers().map_err(explain)?.iter().map(String::from));
+        if let Some(index) =
+            (0..header.len()).find(|at| !header[*at].is_empty() && header[..*at].contains(&header[*at]))
+        {
+            bail!("its header has the column {:?} twice; rename one", header[index]);
+        }
+        Ok(Lines::Csv { reader, header, record: StringRecord::new() })
+    }
+
+    fn read(&mut self, rows: &mut Rows<'_>) -> Result<bool> {
+        match self {
+            Lines::Json { text, line, number } => {
+                line.clear();
+                *number += 1;
+                text.set_limit(ROW_BYTES_MAX);
+                let has_line = text.read_line(line).with_context(|| format!("line {number}"))? > 0;
+                // Files that have been joined may each have had a byte order mark.
+                let json = line.trim_start_matches('\u{feff}').trim();
+                if !json.is_empty() {
+                    let unfit = |why: serde_json::Error| {
+                        anyhow!(
+                            "line {number} is not one whole JSON record ({})",
+                            why.to_string().replace("line 1 ", "")
+                        )
+                    };
+                    rows.push(*number, Cell::of_json(json).map_err(unfit)?)?;
+                }
+                Ok(has_line)
+            }
+            Lines::Csv { reader, header, record } => {
+                reader.get_mut().set_limit(ROW_BYTES_MAX);
+                if !reader.read_record(record).map_err(explain)? || record.as_slice() == LAST_ROW.trim_start() {
+                    return Ok(false);
+                }
+                // As a spreadsheet counts them, with the header as the first.
+                let row = reader.position().record();
+                let is_cut_off = record.as_slice().ends_with(LAST_ROW.trim_start());
+                ensure!(!is_cut_off && reader.get_ref().limit() > 0, "row {row} has a quote that is never closed");
+                if !record.as_slice().trim().is_empty() {
+                    ensure!(
+                        record.len() == header.len(),
+                        "row {row} has {} cells, and the header {}; the first line must name the columns, and a cell \
+                         that has the delimiter in it needs quotes",
+                        record.len(),
+                        header.len()
+                    );
+                    let fields =
+                        header.iter().zip(&*record).map(|(name, it)| Field(name.into(), Cell::Untyped(it.into())));
+                    rows.push(row, Cell::Fields(fields.collect()))?;
+                }
+                Ok(true)
+            }
+        }
+    }
+}
+
+fn explain(error: csv::Error) -> anyhow::Error {
+    match error.kind() {
+        csv::ErrorKind::Utf8 { pos, err } => {
+            anyhow!("row {}, column {}: {NOT_UTF8}", pos.as_ref().map_or(0, csv::Position::record) + 1, err.field() + 1)
+        }
+        _ => error.into(),
+    }
+}

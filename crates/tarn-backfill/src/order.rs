@@ -1,0 +1,131 @@
+//! What the user has asked for, and whether that suits the job.
+
+use crate::Progress;
+use anyhow::{Result, bail, ensure};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use tarn::backfill::wire::{Profile, Source, SourceKind, Stub, TimeIn};
+
+/// One backfill. Each pair is the two sides of a flag's `=`.
+pub struct Order {
+    /// Streams and their files.
+    pub inputs: Vec<(String, String)>,
+    /// Streams or tables, and their folders.
+    pub outputs: Vec<(String, String)>,
+    /// That of the outputs.
+    pub format: FileFormat,
+    /// Where the savepoint goes.
+    pub save: Option<String>,
+    /// Streams that are not timed, and the columns with their times.
+    pub times: Vec<(String, String)>,
+    /// Streams, and the columns with their keys.
+    pub keys: Vec<(String, String)>,
+    /// Lookups and their answers.
+    pub stubs: Vec<(String, String)>,
+    /// That of the times that name none.
+    pub zone: Option<String>,
+    /// Rows from this time on are left to the live job.
+    pub until_us: Option<u64>,
+    /// The job's clock shows whole multiples of this.
+    pub clock_step_us: u64,
+    /// The watermark moves at least this often, by the records' times.
+    pub watermark_step_us: u64,
+    /// How many processes run the job.
+    pub parallelism: u32,
+    /// For state and sorting together.
+    pub memory_bytes: u64,
+}
+
+/// How outputs are written.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FileFormat {
+    /// With a column for each field.
+    Parquet,
+    /// Each message's value on a line.
+    JsonLines,
+}
+
+impl Order {
+    /// Refuses two results in one folder, since a reader of either would take the other's files too.
+    pub(crate) fn check_places(&self) -> Result<()> {
+        let urls = Vec::from_iter(self.outputs.iter().map(|(_, url)| url).chain(&self.save));
+        let paths = urls.iter().map(std::path::absolute).collect::<Result<Vec<PathBuf>, _>>()?;
+        for (index, outer) in paths.iter().enumerate() {
+            if let Some(inner) = (0..paths.len()).find(|other| *other != index && paths[*other].starts_with(outer)) {
+                bail!("{} is within {}; give each --output and --save a folder of its own", urls[inner], urls[index]);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_against(&self, job: &Profile, progress: &dyn Progress) -> Result<()> {
+        let streams = Vec::from_iter(job.sources.iter().map(|source| source.stream.as_str()));
+        self.inputs
+            .iter()
+            .try_for_each(|input| check_names("--input", std::slice::from_ref(input), "input", &streams))?;
+        check_names("--time", &self.times, "input", &streams)?;
+        check_names("--key", &self.keys, "input", &streams)?;
+        check_names("--stub", &self.stubs, "lookup", &Vec::from_iter(job.lookups.iter().map(String::as_str)))?;
+        for source @ Source { stream, .. } in &job.sources {
+            let has_column = find(&self.times, stream).is_some();
+            ensure!(
+                !has_column || source.timing.is_none(),
+                "the job's code gives the times of stream {stream:?}, so leave out --time for it"
+            );
+            if !self.reads(source) {
+                progress.note(&format!("stream {stream:?} has no --input, and counts as empty"));
+            } else if source.timing.is_none() && !has_column && source.kind != SourceKind::Table {
+                let remedy = format!("say which column has them, with --time {stream}=COLUMN");
+                if let Some(stage) = &source.time_reader {
+                    bail!("stage {stage:?} goes by times that the source of stream {stream:?} does not know; {remedy}");
+                }
+                ensure!(self.until_us.is_none(), "--until needs the times of stream {stream:?}; {remedy}");
+                progress
+                    .note(&format!("stream {stream:?} is read in the order of its files; if it has times, {remedy}"));
+            }
+        }
+        for lookup in job.lookups.iter().filter(|lookup| find(&self.stubs, lookup).is_none()) {
+            progress
+                .note(&format!("lookup {lookup:?} calls its real service; --stub {lookup}=JSON would replace that"));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn reads(&self, source: &Source) -> bool {
+        find(&self.inputs, &source.stream).is_some()
+    }
+
+    pub(crate) fn time_of(&self, source: &Source) -> Option<TimeIn> {
+        let needs_boundary = self.save.is_some() && source.kind == SourceKind::Events;
+        find(&self.times, &source.stream).map(str::to_owned).map(if needs_boundary {
+            TimeIn::Field
+        } else {
+            TimeIn::Column
+        })
+    }
+
+    pub(crate) fn key_columns(&self, job: &Profile) -> BTreeMap<String, Vec<String>> {
+        let columns =
+            |it: &Source| Some((it.stage.clone(), find(&self.keys, &it.stream)?.split(',').map(Into::into).collect()));
+        job.sources.iter().filter_map(columns).collect()
+    }
+
+    pub(crate) fn stubs(&self) -> BTreeMap<String, Stub> {
+        let stub = |answer: &str| if answer == "timeout" { Stub::TimedOut } else { Stub::Answer(answer.into()) };
+        self.stubs.iter().map(|(stage, answer)| (stage.clone(), stub(answer))).collect()
+    }
+}
+
+pub(crate) fn find<'a>(pairs: &'a [(String, String)], name: &str) -> Option<&'a str> {
+    pairs.iter().find(|(it, _)| it == name).map(|(_, value)| value.as_str())
+}
+
+/// Checks that each pair names one of the `known`, and no two the same.
+pub(crate) fn check_names(flag: &str, pairs: &[(String, String)], kind: &str, known: &[&str]) -> Result<()> {
+    for (index, (name, _)) in pairs.iter().enumerate() {
+        let all = if known.is_empty() { "none".into() } else { format!("\"{}\"", known.join("\", \"")) };
+        ensure!(known.contains(&name.as_str()), "{flag} names {name:?}, which is no {kind} of the job; it has {all}");
+        ensure!(find(&pairs[..index], name).is_none(), "{flag} names {name:?} twice; leave one out");
+    }
+    Ok(())
+}

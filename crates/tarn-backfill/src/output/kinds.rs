@@ -1,0 +1,157 @@
+//! The narrowest type of column that holds all of an output's JSON.
+
+use serde::Deserialize;
+use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use std::borrow::Cow;
+use std::fmt;
+use tarn_connectors::Message;
+
+/// An object with more names than this is taken for a map, and is kept as JSON.
+const FIELDS_MAX: usize = 4096;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) enum Kind {
+    /// It has had only nulls.
+    #[default]
+    Unknown,
+    Boolean,
+    /// Whether any is below zero, and whether any is too large for an `i64`.
+    Integer {
+        has_negative: bool,
+        has_huge: bool,
+    },
+    Float,
+    Text,
+    List(Box<Kind>),
+    Fields(Vec<(String, Kind)>),
+    /// Values of several kinds.
+    Json,
+    /// Messages that are not all JSON.
+    Bytes,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Name<'a>(#[serde(borrow)] pub Cow<'a, str>);
+
+/// Fields mostly come in the same order, so the place after the last one is tried first.
+pub(super) fn place_of<T>(fields: &[(String, T)], name: &str, guess: usize) -> Option<usize> {
+    let is_it = |field: &(String, T)| field.0 == name;
+    if fields.get(guess).is_some_and(is_it) { Some(guess) } else { fields.iter().position(is_it) }
+}
+
+impl Kind {
+    pub fn of_all<'a>(messages: impl Iterator<Item = Message<'a>>) -> Kind {
+        let mut kind = Kind::Unknown;
+        for value in messages.filter_map(|message| message.nullable_value()) {
+            let Ok(mut parser) = str::from_utf8(value).map(serde_json::Deserializer::from_str) else {
+                return Kind::Bytes;
+            };
+            if kind.deserialize(&mut parser).and_then(|()| parser.end()).is_err() {
+                return Kind::Bytes;
+            }
+        }
+        kind
+    }
+
+    pub fn and(self, other: Kind) -> Kind {
+        match (self, other) {
+            (Kind::Unknown, only) | (only, Kind::Unknown) => only,
+            (Kind::Bytes, _) | (_, Kind::Bytes) => Kind::Bytes,
+            (Kind::Integer { has_negative, has_huge }, Kind::Integer { has_negative: negative, has_huge: huge }) => {
+                Kind::Integer { has_negative: has_negative || negative, has_huge: has_huge || huge }
+            }
+            (Kind::Integer { .. }, Kind::Float) | (Kind::Float, Kind::Integer { .. }) => Kind::Float,
+            (Kind::List(one), Kind::List(other)) => Kind::List(one.and(*other).into()),
+            (Kind::Fields(mut fields), Kind::Fields(others)) => {
+                for (guess, (name, other)) in others.into_iter().enumerate() {
+                    match place_of(&fields, &name, guess) {
+                        Some(place) => fields[place].1.add(other),
+                        None => fields.push((name, other)),
+                    }
+                }
+                if fields.len() > FIELDS_MAX { Kind::Json } else { Kind::Fields(fields) }
+            }
+            (one, other) if one == other => one,
+            _ => Kind::Json,
+        }
+    }
+
+    #[inline]
+    fn add(&mut self, other: Kind) {
+        if *self != other {
+            *self = std::mem::take(self).and(other);
+        }
+    }
+
+    #[inline]
+    fn visit<E>(&mut self, other: Kind) -> Result<(), E> {
+        self.add(other);
+        Ok(())
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for &mut Kind {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, json: D) -> Result<(), D::Error> {
+        if *self == Kind::Json { IgnoredAny::deserialize(json).map(drop) } else { json.deserialize_any(self) }
+    }
+}
+
+impl<'de> Visitor<'de> for &mut Kind {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("any JSON")
+    }
+
+    fn visit_unit<E>(self) -> Result<(), E> {
+        Ok(())
+    }
+
+    fn visit_bool<E>(self, _: bool) -> Result<(), E> {
+        self.visit(Kind::Boolean)
+    }
+
+    fn visit_i64<E>(self, number: i64) -> Result<(), E> {
+        self.visit(Kind::Integer { has_negative: number < 0, has_huge: false })
+    }
+
+    fn visit_u64<E>(self, number: u64) -> Result<(), E> {
+        self.visit(Kind::Integer { has_negative: false, has_huge: i64::try_from(number).is_err() })
+    }
+
+    fn visit_f64<E>(self, _: f64) -> Result<(), E> {
+        self.visit(Kind::Float)
+    }
+
+    fn visit_str<E>(self, _: &str) -> Result<(), E> {
+        self.visit(Kind::Text)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
+        if !matches!(self, Kind::List(_)) {
+            self.add(Kind::List(Box::default()));
+        }
+        let Kind::List(item) = self else { return IgnoredAny.visit_seq(items).map(drop) };
+        while items.next_element_seed(&mut **item)?.is_some() {}
+        Ok(())
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
+        if !matches!(self, Kind::Fields(fields) if fields.len() <= FIELDS_MAX) {
+            self.add(Kind::Fields(Vec::new()));
+        }
+        let Kind::Fields(fields) = self else { return IgnoredAny.visit_map(entries).map(drop) };
+        let mut guess = 0;
+        while let Some(Name(name)) = entries.next_key()? {
+            let place = place_of(fields, &name, guess).unwrap_or_else(|| {
+                fields.push((name.into(), Kind::Unknown));
+                fields.len() - 1
+            });
+            entries.next_value_seed(&mut fields[place].1)?;
+            guess = place + 1;
+        }
+        Ok(())
+    }
+}

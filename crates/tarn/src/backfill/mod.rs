@@ -1,0 +1,71 @@
+//! The job's side of `tarn backfill`. The command reads, sorts and writes the files, so that no job is built with Arrow.
+//!
+//! The command starts several [workers](worker), each with a share of the tasks, and drives them through [`wire`].
+//! `docs/backfills.md` says what a backfill does, and `journal/backfills.md` why.
+
+pub(crate) mod boundary;
+mod formats;
+pub(crate) mod identity;
+mod task;
+pub mod wire;
+mod worker;
+
+pub use crate::format::row::{Cell, Field, Wanted};
+pub(crate) use formats::{SinkFormat, SourceFormat};
+pub(crate) use worker::serve;
+
+use crate::encoding::Data;
+use crate::format::row::{Conventions, Row};
+use crate::wall_clock::Zone;
+use crate::{Error, Stream};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
+use wire::{Examined, Setup};
+
+/// The watermark of a backfill that has no live job after it, once its files have ended.
+pub const END_US: u64 = u64::MAX - 1;
+
+/// The name of the unit that an event time seems to count, unless that is microseconds.
+pub fn mistaken_unit(time: u64, now_us: u64) -> Option<&'static str> {
+    crate::operators::time_unit::mistaken_unit(time, now_us).map(|(name, _)| name)
+}
+
+/// Decodes one of a source's rows. If a field is named, that has the record's time.
+type Examine = Box<dyn Fn(Row<'_>, Option<&str>) -> Result<Examined, Error> + Send + Sync>;
+/// Says whether this JSON is an answer that a lookup could get.
+type VetStub = Box<dyn Fn(&str) -> Result<(), Error> + Send + Sync>;
+
+/// What the description of a job has noted for a backfill. Each part goes by the names of stages.
+#[derive(Default)]
+pub(crate) struct Notes {
+    /// Set if this process is a backfill's worker.
+    pub setup: OnceLock<Setup>,
+    pub sources: BTreeMap<String, Examine>,
+    pub lookups: BTreeMap<String, VetStub>,
+    /// The sources that only fill a table or broadcast state.
+    pub tables: BTreeSet<String>,
+    /// For each source that leads to a stage which finds a time in its records, that stage.
+    pub time_readers: BTreeMap<String, String>,
+}
+
+impl Notes {
+    /// How to read the rows of a source, if this is a backfill.
+    pub fn conventions(&self, source: &str) -> Option<Conventions> {
+        let setup = self.setup.get()?;
+        let zone = setup.zone.as_ref().and_then(|name| Zone::named(name).rules);
+        Some(Conventions { zone, key_columns: setup.key_columns.get(source).cloned().unwrap_or_default() })
+    }
+
+    pub fn stub(&self, lookup: &str) -> Option<wire::Stub> {
+        self.setup.get()?.stubs.get(lookup).cloned()
+    }
+}
+
+impl<T: Data, K: 'static> Stream<T, K> {
+    /// Notes that `stage` finds a time in these records, so that a backfill must not take them in the order of their files.
+    pub(crate) fn note_time_reader(&self, stage: &str) {
+        let (sources, graph) = (self.sources(), &mut *self.graph.borrow_mut());
+        let names = sources.iter().filter_map(|source| graph.vertices[source.0].stages().next());
+        graph.backfill.time_readers.extend(names.map(|name| (name.to_owned(), stage.to_owned())));
+    }
+}

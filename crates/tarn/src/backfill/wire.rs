@@ -1,0 +1,189 @@
+//! What `tarn backfill` and its workers tell each other, over a socket that is the worker's standard input.
+//!
+//! A worker first sends its [`Release`](tarn_runtime::Release) as JSON, and a [`Profile`]. It then answers each [`Request`]
+//! with a `Result` whose error is text.
+
+use crate::format::row::Cell;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use tarn_protocol::{TaskId, Tick, VertexId, Watermark};
+
+/// What a backfill must know of a job.
+#[derive(Serialize, Deserialize)]
+pub struct Profile {
+    pub sources: Vec<Source>,
+    /// The names of its lookups.
+    pub lookups: Vec<String>,
+    /// The stream for them.
+    pub dead_letters: Option<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Source {
+    pub vertex: VertexId,
+    pub stage: String,
+    pub stream: String,
+    pub kind: SourceKind,
+    /// Sources of lower turns are loaded first.
+    pub turn: u8,
+    /// If it is timed.
+    pub timing: Option<Timing>,
+    /// A later stage that finds a time in its records.
+    pub time_reader: Option<String>,
+    /// Whether a later stage goes by the [read mark](Watermark::read_us).
+    pub has_read_mark: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum SourceKind {
+    Events,
+    /// It only fills a table or broadcast state, so to read a row again does no harm.
+    Table,
+    /// An endpoint's. Each live request must be answered.
+    Requests,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Timing {
+    pub lag_us: u64,
+    pub ahead_max_us: u64,
+    /// Whether a source of a later turn carries event time on from it.
+    pub hands_over: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Comes first. The answer is the JSON of the plan and of the description of the state, as a pair.
+    Start(Setup),
+    /// The answer is each row's [`Examined`], or else the index of the first that does not fit and the reason.
+    Examine { source: String, time: Option<TimeIn>, rows: Bytes },
+    /// The answer is a [`Made`] for each.
+    Run(Vec<Work>),
+    /// To write the tasks' parts of the checkpoint `tick`. The boundaries go by the sources' vertices.
+    Save { checkpoints: String, tick: Tick, boundaries: BTreeMap<VertexId, (Edge, Vec<u64>)> },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Setup {
+    /// How many workers there are. Each has the tasks whose index leaves its number as the remainder.
+    pub parallelism: u32,
+    pub number: u32,
+    pub instance: u64,
+    pub memory_bytes: u64,
+    /// The backfill's temporary folder. A worker removes it if the command dies.
+    pub dir: PathBuf,
+    /// That of the times that name none.
+    pub zone: Option<String>,
+    /// By the names of stages.
+    pub key_columns: BTreeMap<String, Vec<String>>,
+    pub stubs: BTreeMap<String, Stub>,
+}
+
+/// What a lookup gets in place of a call.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Stub {
+    /// As JSON.
+    Answer(String),
+    TimedOut,
+}
+
+/// Where a source that is not timed has its times.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum TimeIn {
+    Column(String),
+    /// Of the record, which a live job can see too.
+    Field(String),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Examined {
+    pub time_us: u64,
+    pub identity: u64,
+}
+
+/// Where one source's files end. It is stored in that source's memo.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Edge {
+    /// The identities of all rows from this time on are known.
+    pub known_from_us: u64,
+    /// The time of the latest row.
+    pub last_us: u64,
+    /// When the backfill began, by the real clock.
+    pub made_us: u64,
+    /// Unless the source is timed.
+    pub time_field: Option<String>,
+    pub zone: Option<String>,
+}
+
+/// A place in the backfill's order. All that a task gets for one moment goes into one step.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Moment {
+    pub clock_us: u64,
+    /// Keeps moments apart while the clock stands still.
+    pub serial: u64,
+}
+
+/// One task's share of a round.
+#[derive(Serialize, Deserialize)]
+pub struct Work {
+    pub task: TaskId,
+    /// For a source, its rows. For any other task, the frames of each producer, with that producer's vertex. Either are
+    /// [entries](put_entry) in the order of their moments.
+    pub inputs: Vec<(VertexId, Bytes)>,
+    /// The round's last moment, and the watermark of the task's inputs after it.
+    pub end: Moment,
+    pub watermark: Watermark,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Made {
+    /// For each consumer, its [entries](put_entry).
+    pub frames: Vec<(TaskId, Bytes)>,
+    /// As [`Written`](tarn_connectors::Written) lays it out.
+    pub sink: Bytes,
+    pub watermark: Option<Watermark>,
+}
+
+pub fn put_entry(moment: Moment, bytes: &[u8], entries: &mut Vec<u8>) {
+    entries
+        .extend_from_slice([moment.clock_us, moment.serial, bytes.len() as u64].map(u64::to_le_bytes).as_flattened());
+    entries.extend_from_slice(bytes);
+}
+
+pub fn entries(mut rest: &[u8]) -> impl Iterator<Item = (Moment, &[u8])> {
+    std::iter::from_fn(move || {
+        let mut word = || Some(u64::from_le_bytes(rest.split_off(..size_of::<u64>())?.try_into().ok()?));
+        let (moment, length) = (Moment { clock_us: word()?, serial: word()? }, word()?);
+        Some((moment, rest.split_off(..length as usize)?))
+    })
+}
+
+pub(super) fn cell_of(encoded: &[u8]) -> postcard::Result<Cell<'_>> {
+    postcard::from_bytes(encoded)
+}
+
+/// One end of the socket.
+pub struct Link(pub UnixStream);
+
+impl Link {
+    pub fn send(&self, message: &impl Serialize) -> io::Result<()> {
+        let mut bytes = postcard::to_io(message, vec![0; size_of::<usize>()]).map_err(io::Error::other)?;
+        let (length, body) = bytes.split_at_mut(size_of::<usize>());
+        length.copy_from_slice(&body.len().to_le_bytes());
+        (&self.0).write_all(&bytes)
+    }
+
+    pub fn receive<T: DeserializeOwned>(&self) -> io::Result<T> {
+        let mut length = [0; size_of::<usize>()];
+        (&self.0).read_exact(&mut length)?;
+        let mut bytes = Vec::new();
+        bytes.try_reserve_exact(usize::from_le_bytes(length))?;
+        (&self.0).take(usize::from_le_bytes(length) as u64).read_to_end(&mut bytes)?;
+        postcard::from_bytes(&bytes).map_err(io::Error::other)
+    }
+}

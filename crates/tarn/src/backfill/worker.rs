@@ -1,0 +1,176 @@
+//! The process that `tarn backfill` starts for each share of the tasks.
+
+use super::boundary::Boundary;
+use super::task::BackfillTask;
+use super::wire::{self, Examined, Link, Profile, Request, Setup, Source, SourceKind, Stub, TimeIn, Timing};
+use crate::fault::{Fault, catch};
+use crate::format::row::{Misfit, Row};
+use crate::graph::Graph;
+use crate::interpreter::repeat;
+use crate::time::micros;
+use crate::wall_clock::Zone;
+use anyhow::{Context, Result, anyhow, bail};
+use rustix::event::{PollFd, PollFlags};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::sync::Arc;
+use tarn_protocol::TaskId;
+use tarn_runtime::Release;
+use tarn_runtime::program::{Plan, Program, TaskSetting};
+use tarn_runtime::savepoint::upload_task;
+use tarn_state::{Pool, SpreadCheckpoints, State};
+use tokio::runtime::Runtime;
+
+struct Worker<'a> {
+    graph: &'a Graph,
+    setup: &'a Setup,
+    plan: Arc<Plan>,
+    tasks: BTreeMap<TaskId, BackfillTask>,
+    pool: Pool,
+    runtime: Runtime,
+}
+
+/// Answers the command's requests. Once it has started, the process ends when the command does.
+pub(crate) fn serve(graph: &Graph) -> Result<()> {
+    let link = Link(std::io::stdin().as_fd().try_clone_to_owned()?.into());
+    link.send(&serde_json::to_string(&Release::this())?).context("only `tarn backfill` can run this command")?;
+    // The command may have refused its arguments, and says so itself.
+    let Ok(Request::Start(setup)) = link.send(&profile(graph)).and_then(|()| link.receive()) else { return Ok(()) };
+    let (socket, dir) = (link.0.try_clone()?, setup.dir.clone());
+    let watch = std::thread::spawn(move || exit_with_command(&socket, dir));
+    match Worker::start(graph, setup) {
+        Err(error) => answer::<()>(&link, Err(error)),
+        Ok(mut worker) => {
+            answer(&link, Ok(serde_json::to_string(&(&worker.plan, graph.describe_state()))?));
+            while let Ok(request) = link.receive() {
+                worker.handle(request, &link);
+            }
+        }
+    }
+    watch.join().map_err(|_| anyhow!("cannot watch the command"))
+}
+
+/// If the command is gone, [`exit_with_command`] sees to that.
+fn answer<T: Serialize>(link: &Link, outcome: Result<T>) {
+    let _ = link.send(&outcome.map_err(|error| format!("{error:#}")));
+}
+
+/// The command cannot clean up after a kill, and the job's code may never return.
+fn exit_with_command(socket: &UnixStream, dir: PathBuf) {
+    while rustix::event::poll(&mut [PollFd::new(socket, PollFlags::RDHUP)], None).is_err() {}
+    let _ = std::fs::remove_dir_all(dir);
+    let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
+}
+
+fn profile(graph: &Graph) -> Profile {
+    let describe = |id: tarn_protocol::VertexId| {
+        let vertex = &graph.vertices[id.0];
+        let (stage, stream) = (vertex.stages().next()?.to_owned(), vertex.source.clone()?);
+        let kind = match graph.served().iter().any(|endpoint| endpoint.requests == stream) {
+            true => SourceKind::Requests,
+            false if graph.backfill.tables.contains(&stage) => SourceKind::Table,
+            false => SourceKind::Events,
+        };
+        let met = graph.timed_sources_met(id, |_| true);
+        let hands_over = met.iter().any(|other| graph.vertices[other.0].turn.number > vertex.turn.number);
+        let timing =
+            |it: crate::Watermarks| Timing { lag_us: micros(it.lag), ahead_max_us: micros(it.ahead_max), hands_over };
+        Some(Source {
+            vertex: id,
+            time_reader: graph.backfill.time_readers.get(&stage).cloned(),
+            stage,
+            stream,
+            kind,
+            turn: vertex.turn.number,
+            timing: vertex.watermarks.map(timing),
+            has_read_mark: graph.mark_readers().any(|reader| graph.reaches(id, reader)),
+        })
+    };
+    Profile {
+        sources: graph.sources().filter_map(describe).collect(),
+        lookups: graph.backfill.lookups.keys().cloned().collect(),
+        dead_letters: graph.dead_letters.clone(),
+    }
+}
+
+impl<'a> Worker<'a> {
+    fn start(graph: &'a Graph, setup: Setup) -> Result<Worker<'a>> {
+        let setup = graph.backfill.setup.get_or_init(|| setup);
+        if let Some(zone) = setup.zone.as_ref().filter(|name| Zone::named(name).rules.is_none()) {
+            bail!("--time-zone {zone} is no time zone; give one like UTC, Europe/Copenhagen or +05:30");
+        }
+        for (stage, stub) in &setup.stubs {
+            if let Stub::Answer(json) = stub {
+                let unfit = |why| anyhow!("--stub {stage}={json} is no answer of that lookup's service: {why}");
+                graph.backfill.lookups[stage](json).map_err(unfit)?;
+            }
+        }
+        let plan = Arc::new(graph.plan(setup.parallelism));
+        let (topology, pool) = (plan.topology(), Pool::new(setup.memory_bytes as usize)?);
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let (thread, mut tasks) = (std::thread::current(), BTreeMap::new());
+        let wake = Arc::new(move || thread.unpark());
+        for task in topology.tasks().filter(|task| topology.locate(*task).1 % setup.parallelism == setup.number) {
+            let ((vertex, index), runtime) = (topology.locate(task), runtime.handle().clone());
+            let setting = TaskSetting {
+                plan: plan.clone(),
+                instance: setup.instance,
+                vertex,
+                index,
+                runtime,
+                wake: wake.clone(),
+            };
+            let state = State::create(&pool, setup.dir.join(format!("task-{task}")));
+            tasks.insert(task, BackfillTask::new(graph, setting, topology.consumers(task), state)?);
+        }
+        Ok(Worker { graph, setup, plan, tasks, pool, runtime })
+    }
+
+    fn handle(&mut self, request: Request, link: &Link) {
+        match request {
+            Request::Start(_) => unreachable!("a worker is started once"),
+            Request::Examine { source, time, rows } => answer(link, Ok(self.examine(&source, time.as_ref(), &rows))),
+            Request::Run(works) => {
+                let run = |work: &wire::Work| self.tasks.get_mut(&work.task).expect("it is this worker's").run(work);
+                answer(link, works.iter().map(run).collect::<Result<Vec<_>>>());
+                self.pool.leave_room_for(self.tasks.values().map(BackfillTask::timer_bytes).sum());
+            }
+            Request::Save { checkpoints, tick, boundaries } => {
+                let save = |(id, task): (TaskId, BackfillTask)| {
+                    let boundary = boundaries.get(&self.plan.topology().locate(id).0);
+                    let (state, saved) = task.save(boundary.map(|(edge, known)| Boundary::new(edge.clone(), known)))?;
+                    let store = SpreadCheckpoints::new(&checkpoints, &self.plan.name, self.setup.instance)?;
+                    upload_task(&store, id, tick, state, saved.into_part(tick), self.runtime.handle())
+                };
+                let _entered = self.runtime.enter();
+                answer(link, std::mem::take(&mut self.tasks).into_iter().try_for_each(save));
+            }
+        }
+    }
+
+    fn examine(&self, source: &str, time: Option<&TimeIn>, rows: &[u8]) -> Result<Vec<Examined>, (usize, String)> {
+        let conventions = self.graph.backfill.conventions(source).expect("the worker has started");
+        let decode = &self.graph.backfill.sources[source];
+        let examine = |encoded| -> Result<Examined, crate::Error> {
+            let cell = wire::cell_of(encoded)?;
+            let row = Row::new(&cell, &conventions);
+            match time {
+                None => decode(row, None),
+                Some(TimeIn::Field(name)) => decode(row, Some(name)),
+                Some(TimeIn::Column(name)) => {
+                    let column = row.column(name).ok_or_else(|| Misfit::new("--time names it, and the row lacks it"));
+                    let time_us = column.and_then(Row::any_time_us).map_err(|misfit| misfit.within(name))?;
+                    Ok(Examined { time_us, ..decode(row, None)? })
+                }
+            }
+        };
+        let examine_one = |(index, (_, encoded))| {
+            let reason = |fault: Fault| fault.blame_record().record_reason().unwrap_or_default().to_owned();
+            catch(|| examine(encoded).map_err(Fault::of_record)).map_err(|fault| (index, reason(fault)))
+        };
+        repeat(self.graph.interpreter.as_deref(), 0, || wire::entries(rows).enumerate().map(examine_one).collect())
+    }
+}

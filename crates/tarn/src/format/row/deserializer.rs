@@ -1,0 +1,194 @@
+//! Reading a row as a Rust type.
+
+use super::{Cell, Misfit, Row, Wanted};
+use serde::de::value::{MapAccessDeserializer, SeqDeserializer};
+use serde::de::{DeserializeSeed, IntoDeserializer, MapAccess, Visitor};
+use serde::{Deserializer, forward_to_deserialize_any};
+
+pub(super) struct Reader<'a>(pub Row<'a>);
+
+struct Fields<'a, I> {
+    rest: I,
+    current: Option<Row<'a>>,
+}
+
+macro_rules! integers {
+    ($($method:ident)*) => {$(
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+            self.0.scalar(|row| visit_integer(row.integer()?, visitor))
+        }
+    )*};
+}
+
+fn visit_integer<'de, V: Visitor<'de>>(number: i128, visitor: V) -> Result<V::Value, Misfit> {
+    match (u64::try_from(number), i64::try_from(number)) {
+        (Ok(number), _) => visitor.visit_u64(number),
+        (_, Ok(number)) => visitor.visit_i64(number),
+        _ => visitor.visit_i128(number),
+    }
+}
+
+impl<'de> Deserializer<'de> for Reader<'_> {
+    type Error = Misfit;
+
+    /// Serde asks so for the fields of a flattened struct or a tagged enum. There a wrong guess is an error.
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        let row = self.0;
+        match row.cell {
+            _ if row.is_empty() => visitor.visit_unit(),
+            Cell::Boolean(truth) => visitor.visit_bool(*truth),
+            Cell::Integer(number) => visit_integer(*number, visitor),
+            Cell::Number(digits) if let Ok(number) = digits.parse() => visit_integer(number, visitor),
+            Cell::Decimal(digits) if let Ok(number) = digits.parse() => visit_integer(number, visitor),
+            Cell::Float(_) | Cell::Number(_) | Cell::Decimal(_) => visitor.visit_f64(row.float()?),
+            Cell::Untyped(text) if let Ok(typed @ (Cell::Number(_) | Cell::Boolean(_))) = Cell::of_json(text) => {
+                Reader(row.at(row.name, &typed)).deserialize_any(visitor)
+            }
+            Cell::Bytes(bytes) => visitor.visit_bytes(bytes),
+            Cell::List(_) => self.deserialize_seq(visitor),
+            Cell::Fields(_) => self.deserialize_map(visitor),
+            _ => visitor.visit_str(&row.text()?),
+        }
+    }
+
+    integers!(deserialize_i8 deserialize_i16 deserialize_i32 deserialize_i64 deserialize_i128);
+    integers!(deserialize_u8 deserialize_u16 deserialize_u32 deserialize_u64 deserialize_u128);
+
+    fn deserialize_bool<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        visitor.visit_bool(self.0.scalar(Row::boolean)?)
+    }
+
+    fn deserialize_f32<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        self.deserialize_f64(visitor)
+    }
+
+    fn deserialize_f64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        visitor.visit_f64(self.0.scalar(Row::float)?)
+    }
+
+    fn deserialize_char<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        self.deserialize_str(visitor)
+    }
+
+    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        visitor.visit_str(&self.0.scalar(Row::text)?)
+    }
+
+    fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        self.deserialize_str(visitor)
+    }
+
+    fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        self.deserialize_str(visitor)
+    }
+
+    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        match self.0.cell {
+            Cell::List(_) => self.deserialize_seq(visitor),
+            _ => visitor.visit_bytes(self.0.scalar(Row::bytes)?),
+        }
+    }
+
+    fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        self.deserialize_bytes(visitor)
+    }
+
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        if self.0.is_empty() { visitor.visit_none() } else { visitor.visit_some(self) }
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &'static str, visitor: V) -> Result<V::Value, Misfit> {
+        // Only its own library can make a `RawValue`.
+        if name.starts_with("$serde_json") {
+            let json = self.0.to_json(&Wanted::Any).map_err(Misfit::new)?;
+            let mut parser = serde_json::Deserializer::from_reader(&json[..]);
+            return parser.deserialize_newtype_struct(name, visitor).map_err(Misfit::new);
+        }
+        visitor.visit_newtype_struct(self)
+    }
+
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        let visit = |row: Row<'_>| match row.cell {
+            Cell::Bytes(_) | Cell::Uuid(_) => {
+                SeqDeserializer::new(row.bytes()?.iter().copied()).deserialize_any(visitor)
+            }
+            _ => SeqDeserializer::new(row.items()?.map(Reader)).deserialize_any(visitor),
+        };
+        self.0.scalar(|row| row.with_parts(visit))
+    }
+
+    fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value, Misfit> {
+        match self.0.fields().count() == length {
+            true => SeqDeserializer::new(self.0.fields().map(Reader)).deserialize_any(visitor),
+            false => self.deserialize_seq(visitor),
+        }
+    }
+
+    fn deserialize_tuple_struct<V: Visitor<'de>>(self, _: &str, length: usize, visitor: V) -> Result<V::Value, Misfit> {
+        self.deserialize_tuple(length, visitor)
+    }
+
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        self.0.with_parts(|row| match row.cell {
+            Cell::Fields(_) => visitor.visit_map(Fields { rest: row.fields(), current: None }),
+            _ => Err(row.is_not("an object")),
+        })
+    }
+
+    /// A file's other columns are left out, even for a type that denies unknown fields.
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        names: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Misfit> {
+        self.0.with_parts(|row| match row.cell {
+            Cell::Fields(_) => {
+                let rest = row.fields_named(names.iter().copied()).filter(|field| names.contains(&field.name));
+                visitor.visit_map(Fields { rest, current: None })
+            }
+            Cell::List(_) => Reader(row).deserialize_seq(visitor),
+            _ => Err(row.is_not("an object")),
+        })
+    }
+
+    fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value, Misfit> {
+        self.0.with_parts(|row| match row.cell {
+            // Parquet has a column for each variant.
+            Cell::Fields(_) => {
+                let rest = row.fields().filter(|field| !field.is_empty());
+                visitor.visit_enum(MapAccessDeserializer::new(Fields { rest, current: None }))
+            }
+            _ => visitor.visit_enum(row.text()?.as_ref().into_deserializer()),
+        })
+    }
+
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
+        visitor.visit_unit()
+    }
+
+    forward_to_deserialize_any!(unit unit_struct);
+}
+
+impl<'de> IntoDeserializer<'de, Misfit> for Reader<'_> {
+    type Deserializer = Self;
+
+    fn into_deserializer(self) -> Self {
+        self
+    }
+}
+
+impl<'a, 'de, I: Iterator<Item = Row<'a>>> MapAccess<'de> for Fields<'a, I> {
+    type Error = Misfit;
+
+    fn next_key_seed<K: DeserializeSeed<'de>>(&mut self, seed: K) -> Result<Option<K::Value>, Misfit> {
+        self.current = self.rest.next();
+        let read = |field: Row<'_>| seed.deserialize(Reader(field.at("key", &Cell::Untyped(field.name.into()))));
+        self.current.map(read).transpose()
+    }
+
+    fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Misfit> {
+        let field = self.current.expect("serde asks for a key first");
+        seed.deserialize(Reader(field)).map_err(|misfit| misfit.within(field.name))
+    }
+}

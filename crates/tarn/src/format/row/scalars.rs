@@ -1,0 +1,208 @@
+//! Reading one cell as the number, text or time that the job wants.
+
+use super::{Cell, Misfit, Row};
+use jiff::Timestamp;
+use jiff::civil::{Date, DateTime};
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::Offset;
+use std::borrow::Cow;
+
+/// From here on, a float stands for several whole numbers.
+const EXACT_FLOAT_MAX: f64 = (1u64 << 53) as f64;
+const DAY_NS: i128 = 86_400_000_000_000;
+/// The endings of a field's name that tell its unit of time, with that unit in nanoseconds.
+const UNITS: [(&[&str], i128); 4] = [
+    (&["_s", "_secs", "_seconds", "Seconds"], 1_000_000_000),
+    (&["_ms", "_millis", "Ms", "Millis"], 1_000_000),
+    (&["_us", "_micros", "Us", "Micros"], 1000),
+    (&["_ns", "_nanos", "Ns", "Nanos"], 1),
+];
+/// A count of a unit is below this until the year 5138, and that of the next smaller unit is above it from 1974 on.
+const COUNT_MAX: i128 = 100_000_000_000;
+
+impl<'a> Row<'a> {
+    /// Reads it with `read`. A whole row stands for its column `value`, or else its only one.
+    pub(crate) fn scalar<T>(self, read: impl FnOnce(Row<'a>) -> Result<T, Misfit>) -> Result<T, Misfit> {
+        if !self.name.is_empty() {
+            return read(self);
+        }
+        let mut columns = self.fields().filter(|it| !self.is_metadata(it.name));
+        match self.column("value").or(columns.next().filter(|_| columns.next().is_none())) {
+            Some(column) => read(column).map_err(|misfit| misfit.within(column.name)),
+            None => read(self),
+        }
+    }
+
+    fn digits(self) -> Option<&'a str> {
+        match self.cell {
+            Cell::Number(digits) => Some(digits),
+            Cell::Decimal(digits) => Some(digits),
+            Cell::Text(text) | Cell::Untyped(text) => Some(text.trim()),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn boolean(self) -> Result<bool, Misfit> {
+        let is_among =
+            |words: [&str; 4]| self.digits().is_some_and(|it| words.iter().any(|w| it.eq_ignore_ascii_case(w)));
+        match *self.cell {
+            Cell::Boolean(truth) => Ok(truth),
+            Cell::Integer(number @ (0 | 1)) => Ok(number == 1),
+            _ if is_among(["true", "t", "yes", "1"]) => Ok(true),
+            _ if is_among(["false", "f", "no", "0"]) => Ok(false),
+            _ => Err(self.is_not("true or false")),
+        }
+    }
+
+    /// pandas makes floats of a column of integers that has a gap.
+    pub(crate) fn whole_number(self) -> Option<i128> {
+        match *self.cell {
+            Cell::Integer(number) => Some(number),
+            Cell::Float(number) => (number.fract() == 0.0 && number.abs() < EXACT_FLOAT_MAX).then_some(number as i128),
+            _ => {
+                let Some((whole, zeros)) = self.digits()?.split_once('.') else { return self.digits()?.parse().ok() };
+                let number: i128 = whole.parse().ok().filter(|_| zeros.bytes().all(|digit| digit == b'0'))?;
+                // In much of the world, 1.000 is a thousand.
+                let is_sure = zeros.len() != 3 && (number as f64).abs() < EXACT_FLOAT_MAX;
+                (is_sure || matches!(self.cell, Cell::Decimal(_))).then_some(number)
+            }
+        }
+    }
+
+    /// A timestamp will do too, if the field's name tells the unit.
+    pub(crate) fn integer(self) -> Result<i128, Misfit> {
+        match self.whole_number() {
+            Some(number) => Ok(number),
+            None if let Some(unit_ns) = self.unit_ns() => self.time_in(unit_ns),
+            None if self.time().is_some() => Err(Misfit::new(
+                "it is a timestamp, and the job wants a number in a unit that the field's name does not tell; convert \
+                 the column, or end the name in _s, _ms, _us or _ns",
+            )),
+            None => Err(self.is_not("an exact integer")),
+        }
+    }
+
+    fn unit_ns(self) -> Option<i128> {
+        UNITS.iter().find(|(endings, _)| endings.iter().any(|it| self.name.ends_with(it))).map(|(_, unit_ns)| *unit_ns)
+    }
+
+    /// A count of this unit since 1970.
+    pub(crate) fn time_in(self, unit_ns: i128) -> Result<i128, Misfit> {
+        match self.whole_number() {
+            Some(count) => Ok(count),
+            None if self.time().is_none() => Err(self.is_not("an exact integer or a time like 2030-01-31T12:00:00Z")),
+            None => Ok(self.instant()?.0.as_nanosecond().div_euclid(unit_ns)),
+        }
+    }
+
+    /// In microseconds since 1970, for a column that no type describes. A number's unit goes by the name, or else its size.
+    pub(crate) fn any_time_us(self) -> Result<u64, Misfit> {
+        let time_ns = match (self.whole_number(), self.float()) {
+            (whole, Ok(count)) if count.is_finite() => {
+                let mut units = UNITS.iter().map(|(_, unit_ns)| *unit_ns);
+                let by_size = units.find(|unit_ns| (count as i128) < COUNT_MAX * UNITS[0].1 / unit_ns);
+                let unit_ns = self.unit_ns().or(by_size).unwrap_or(1);
+                whole.map_or((count * unit_ns as f64) as i128, |count| count.saturating_mul(unit_ns))
+            }
+            _ => self.instant()?.0.as_nanosecond(),
+        };
+        let time_us = u64::try_from(time_ns / 1000).ok().filter(|time_us| *time_us < crate::time::MICROS_MAX);
+        time_us.ok_or_else(|| self.is_not("a time since 1970"))
+    }
+
+    pub(crate) fn float(self) -> Result<f64, Misfit> {
+        match *self.cell {
+            Cell::Float(number) => Ok(number),
+            Cell::Integer(number) => Ok(number as f64),
+            _ => self.digits().and_then(|digits| digits.parse().ok()).ok_or_else(|| self.is_not("a number")),
+        }
+    }
+
+    /// A number with all its digits.
+    pub(crate) fn decimal(self) -> Result<Cow<'a, str>, Misfit> {
+        match (self.cell, self.float()?) {
+            (Cell::Integer(number), _) => Ok(number.to_string().into()),
+            (_, number) => Ok(self.digits().map_or_else(|| number.to_string().into(), Cow::from)),
+        }
+    }
+
+    pub(crate) fn text(self) -> Result<Cow<'a, str>, Misfit> {
+        Ok(match self.cell {
+            Cell::Text(text) | Cell::Untyped(text) => Cow::Borrowed(text),
+            Cell::Decimal(digits) => digits.into(),
+            Cell::Bytes(bytes) => str::from_utf8(bytes).map_err(|_| self.is_not("text in UTF-8"))?.into(),
+            Cell::Uuid(bytes) => uuid::Uuid::from_bytes(*bytes).to_string().into(),
+            Cell::Instant(_) | Cell::LocalTime(_) => self.time_text()?.into(),
+            Cell::Date(_) => self.date()?.to_string().into(),
+            Cell::Integer(_) | Cell::Float(_) | Cell::Number(_) => {
+                return Err(self.is_not("text, and may have lost leading zeros; save the column as text"));
+            }
+            _ => return Err(self.is_not("text")),
+        })
+    }
+
+    pub(crate) fn bytes(self) -> Result<&'a [u8], Misfit> {
+        match self.cell {
+            Cell::Bytes(bytes) => Ok(bytes),
+            Cell::Uuid(bytes) => Ok(bytes),
+            Cell::Text(text) | Cell::Untyped(text) => Ok(text.as_bytes()),
+            _ => Err(self.is_not("bytes")),
+        }
+    }
+
+    pub(crate) fn date(self) -> Result<Date, Misfit> {
+        let midnight = self.time().filter(|(time, _)| time.time() == jiff::civil::Time::midnight());
+        midnight.map(|(time, _)| time.date()).ok_or_else(|| self.is_not("a date like 2030-01-31"))
+    }
+
+    /// What the clocks showed, and their offset if the file has it.
+    pub(crate) fn local_time(self) -> Result<(DateTime, Option<Offset>), Misfit> {
+        self.time().ok_or_else(|| self.is_not("a time like 2030-01-31T12:00:00Z"))
+    }
+
+    pub(crate) fn time(self) -> Option<(DateTime, Option<Offset>)> {
+        let range = Timestamp::MIN.as_nanosecond()..=Timestamp::MAX.as_nanosecond();
+        let shown = |time_ns| {
+            let instant =
+                Some(time_ns).filter(|it| range.contains(it)).and_then(|it| Timestamp::from_nanosecond(it).ok());
+            instant.map(|instant| Offset::UTC.to_datetime(instant))
+        };
+        match *self.cell {
+            Cell::Instant(time_ns) => shown(time_ns).zip(Some(Some(Offset::UTC))),
+            Cell::LocalTime(time_ns) => shown(time_ns).zip(Some(None)),
+            Cell::Date(days) => shown(i128::from(days) * DAY_NS).zip(Some(None)),
+            // Eight digits would pass for a date.
+            _ => self.digits().filter(|text| text.get(4..5) == Some("-")).and_then(|text| {
+                let (text, utc) = text.strip_suffix(" UTC").map_or((text, None), |rest| (rest, Some(Offset::UTC)));
+                let pieces = Pieces::parse(text).ok()?;
+                Some((pieces.date().to_datetime(pieces.time().unwrap_or_default()), pieces.to_numeric_offset().or(utc)))
+            }),
+        }
+    }
+
+    pub(crate) fn instant(self) -> Result<(Timestamp, Offset), Misfit> {
+        match (self.local_time()?, &self.conventions.zone) {
+            ((time, Some(offset)), _) => Ok((offset.to_timestamp(time).map_err(Misfit::new)?, offset)),
+            ((time, None), Some(zone)) => match zone.to_ambiguous_timestamp(time).unambiguous() {
+                Ok(instant) => Ok((instant, zone.to_offset(instant))),
+                Err(_) => Err(Misfit::new(format!(
+                    "the clocks of the --time-zone showed {time} twice or never; save the times with their offsets"
+                ))),
+            },
+            ((time, None), None) => {
+                Err(Misfit::new(format!("{time} has no time zone; say which it is in, as with --time-zone UTC")))
+            }
+        }
+    }
+
+    /// As RFC 3339 has it, but with no offset if neither the file nor the command line names one.
+    pub(crate) fn time_text(self) -> Result<String, Misfit> {
+        match self.local_time()? {
+            (time, None) if self.conventions.zone.is_none() => Ok(time.to_string()),
+            _ => self.instant().map(|(instant, offset)| match offset {
+                Offset::UTC => instant.to_string(),
+                _ => instant.display_with_offset(offset).to_string(),
+            }),
+        }
+    }
+}

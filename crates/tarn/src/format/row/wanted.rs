@@ -1,0 +1,154 @@
+//! Reading a row as JSON that fits a type of another language.
+
+use super::{Cell, Misfit, Row};
+use crate::Error;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Deserialize, Serialize};
+
+/// What a type wants of a value, as far as that decides the value's JSON.
+#[doc(hidden)]
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Wanted {
+    /// The file's own type will do.
+    Any,
+    Boolean,
+    Integer,
+    /// Microseconds since 1970.
+    Micros,
+    Float,
+    /// An integer or a float, as it is written.
+    Number,
+    Decimal,
+    Text,
+    Date,
+    /// With a zone or without.
+    Time,
+    /// A time with a zone.
+    Instant,
+    Optional(Box<Wanted>),
+    List(Box<Wanted>),
+    Tuple(Vec<Wanted>),
+    Map(Box<Wanted>),
+    /// Any other field is left out.
+    Fields(Vec<(String, Wanted)>),
+    /// The same, for a type whose JSON is the list of their values.
+    ListedFields(Vec<(String, Wanted)>),
+    /// The field that tells the variant, and each variant by the text in that field.
+    Tagged(String, Vec<(String, Wanted)>),
+}
+
+impl Row<'_> {
+    #[doc(hidden)]
+    pub fn to_json(self, wanted: &Wanted) -> Result<Vec<u8>, Error> {
+        let convert = |row: Row<'_>| {
+            let mut json = Vec::with_capacity(256);
+            write(row, wanted, &mut json).map(|()| json)
+        };
+        Ok(self.with_defaults(convert)?)
+    }
+}
+
+fn put(value: impl Serialize, json: &mut Vec<u8>) -> Result<(), Misfit> {
+    serde_json::to_writer(json, &value).map_err(Misfit::new)
+}
+
+fn write(row: Row<'_>, wanted: &Wanted, json: &mut Vec<u8>) -> Result<(), Misfit> {
+    match wanted {
+        Wanted::Any => write_as_it_is(row, json),
+        Wanted::Optional(_) if row.is_empty() => put((), json),
+        Wanted::Optional(inner) => write(row, inner, json),
+        Wanted::List(_)
+        | Wanted::Tuple(_)
+        | Wanted::Map(_)
+        | Wanted::Fields(_)
+        | Wanted::ListedFields(_)
+        | Wanted::Tagged(..) => row.with_parts(|row| write_parts(row, wanted, json)),
+        _ => row.scalar(|row| match wanted {
+            Wanted::Boolean => put(row.boolean()?, json),
+            Wanted::Integer => put(row.integer()?, json),
+            Wanted::Micros => put(row.time_in(1000)?, json),
+            Wanted::Number if !matches!(row.cell, Cell::Float(_)) && row.decimal()?.parse::<i128>().is_ok() => {
+                put(row.integer()?, json)
+            }
+            Wanted::Float | Wanted::Number if row.float()?.is_finite() => put(row.float()?, json),
+            Wanted::Float | Wanted::Number => Err(row.is_not("a finite number")),
+            Wanted::Decimal => put(row.decimal()?, json),
+            Wanted::Date => put(row.date()?.to_string(), json),
+            Wanted::Time => put(row.time_text()?, json),
+            Wanted::Instant => put(row.instant().and_then(|_| row.time_text())?, json),
+            _ => put(row.text()?, json),
+        }),
+    }
+}
+
+fn write_parts<'a>(row: Row<'a>, wanted: &'a Wanted, json: &mut Vec<u8>) -> Result<(), Misfit> {
+    match (wanted, row.cell) {
+        (Wanted::List(item), _) => write_all(*b"[]", row.items()?.map(|it| (it, &**item)), json),
+        (Wanted::Tuple(items), Cell::Fields(fields)) if fields.len() == items.len() => {
+            write_all(*b"[]", row.fields().zip(items), json)
+        }
+        (Wanted::Tuple(items), _) => {
+            write_all(*b"[]", row.items()?.zip(items.iter().chain(std::iter::repeat(&Wanted::Any))), json)
+        }
+        (Wanted::Map(value), Cell::Fields(_)) => write_all(*b"{}", row.fields().map(|it| (it, &**value)), json),
+        (Wanted::Fields(fields), Cell::Fields(_)) => {
+            let found = row.fields_named(fields.iter().map(|(name, _)| name.as_str()));
+            write_all(*b"{}", found.filter_map(|it| Some((it, find(fields, it.name)?))), json)
+        }
+        (Wanted::ListedFields(fields), Cell::Fields(_)) => {
+            let count = fields.iter().rposition(|(name, _)| row.column(name).is_some()).map_or(0, |last| last + 1);
+            let find =
+                |(name, wanted): &'a (String, _)| Ok((row.column(name).ok_or_else(|| Misfit::missing(name))?, wanted));
+            write_all(*b"[]", fields[..count].iter().map(find).collect::<Result<Vec<_>, Misfit>>()?.into_iter(), json)
+        }
+        (Wanted::ListedFields(fields), _) => write_all(*b"[]", row.items()?.zip(fields.iter().map(|it| &it.1)), json),
+        (Wanted::Tagged(name, variants), Cell::Fields(_)) => {
+            let tag = row.column(name).ok_or_else(|| Misfit::missing(name))?;
+            let variant = tag.text().or_else(|_| tag.decimal()).ok().and_then(|text| find(variants, &text));
+            write(row, variant.ok_or_else(|| tag.is_not("the tag of any of the job's classes").within(name))?, json)
+        }
+        _ => Err(row.is_not("an object")),
+    }
+}
+
+fn find<'a>(all: &'a [(String, Wanted)], name: &str) -> Option<&'a Wanted> {
+    all.iter().find(|(it, _)| it == name).map(|(_, wanted)| wanted)
+}
+
+fn write_all<'a>(
+    [open, close]: [u8; 2],
+    parts: impl Iterator<Item = (Row<'a>, &'a Wanted)>,
+    json: &mut Vec<u8>,
+) -> Result<(), Misfit> {
+    json.push(open);
+    for (index, (part, wanted)) in parts.enumerate() {
+        json.extend((index > 0).then_some(b','));
+        if open == b'{' {
+            put(part.name, json)?;
+            json.push(b':');
+        }
+        write(part, wanted, json).map_err(|misfit| misfit.within(part.name))?;
+    }
+    json.push(close);
+    Ok(())
+}
+
+fn write_as_it_is(row: Row<'_>, json: &mut Vec<u8>) -> Result<(), Misfit> {
+    match row.cell {
+        _ if row.is_empty() => put((), json),
+        Cell::Boolean(truth) => put(truth, json),
+        Cell::Integer(_) | Cell::Number(_) | Cell::Decimal(_) => row.decimal().map(|it| json.extend(it.bytes())),
+        Cell::Float(_) => write(row, &Wanted::Float, json),
+        // A wrong guess would give a key other state than it has in the live job.
+        Cell::Untyped(_) if row.float().is_ok_and(f64::is_finite) => Err(Misfit::new(format!(
+            "{} could be text or a number, and the job's type does not say; give the source a type with this field, or \
+             use Parquet or JSON lines",
+            row.cell
+        ))),
+        Cell::Bytes(bytes) => put(BASE64_STANDARD.encode(bytes), json),
+        Cell::List(_) => write_all(*b"[]", row.items()?.map(|it| (it, &Wanted::Any)), json),
+        Cell::Fields(_) => write_all(*b"{}", row.fields().map(|it| (it, &Wanted::Any)), json),
+        _ => put(row.text()?, json),
+    }
+}
