@@ -29,7 +29,7 @@ pub struct Pinned {
     pub has_stopped: bool,
     /// See [`Assignment::generation`](tarn_protocol::Assignment::generation).
     pub generation: Epoch,
-    /// The job and the checkpoint. Its inputs are only those that the checkpoint lacks, and it has no time.
+    /// The job and the checkpoint. Its inputs have only what the checkpoint lacks, and it has no time.
     pub origin: Origin,
 }
 
@@ -61,6 +61,8 @@ pub struct Input {
     pub generation: u32,
     /// By number.
     pub partitions: BTreeMap<u32, InputPosition>,
+    /// The [identity](tarn_connectors::Input::identity) of the stream that those are positions in, if it is known.
+    pub stream_id: Option<String>,
     /// If it has read files in a backfill, and so has no partitions.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backfill: Option<Backfilled>,
@@ -167,7 +169,7 @@ impl SavedTask {
     /// Reads a task's part of a checkpoint. The task's secret is left behind.
     pub fn of_part(part: &[u8]) -> Result<SavedTask> {
         let meta: TaskMeta = postcard::from_bytes(&memo_of_part(part).map_err(|why| anyhow!(why))?)?;
-        let input = Input { generation: meta.began.origin().try_into()?, partitions: meta.positions, backfill: None };
+        let input = Input { generation: meta.began.origin().try_into()?, partitions: meta.positions, ..Input::default() };
         Ok(SavedTask { input, clock_us: meta.clock_us, memo: meta.stages })
     }
 

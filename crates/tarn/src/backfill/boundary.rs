@@ -15,7 +15,7 @@ use crate::format::row::Conventions;
 use crate::operators::ENGINE_SLOT;
 use crate::wall_clock::Zone;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tarn_runtime::program::Fetched;
 use tarn_state::State;
 
@@ -39,8 +39,8 @@ pub(crate) struct Boundary {
 #[derive(Serialize, Deserialize)]
 struct Memo {
     edge: Edge,
-    /// The partitions that have had a record from after the files' end.
-    passed: BTreeSet<u32>,
+    /// The partitions that have had a record, and whether any was from after the files' end.
+    passed: BTreeMap<u32, bool>,
 }
 
 fn bucket_of(identity: u64) -> u16 {
@@ -56,7 +56,7 @@ impl Boundary {
         let mut buckets = vec![Vec::new(); BUCKETS.into()];
         identities.iter().for_each(|identity| buckets[usize::from(bucket_of(*identity))].push(*identity));
         buckets.iter_mut().for_each(|bucket| bucket.sort_unstable());
-        Boundary { buckets, changed: (0..BUCKETS).collect(), ..Boundary::of(Memo { edge, passed: BTreeSet::new() }) }
+        Boundary { buckets, changed: (0..BUCKETS).collect(), ..Boundary::of(Memo { edge, passed: BTreeMap::new() }) }
     }
 
     fn of(memo: Memo) -> Boundary {
@@ -84,7 +84,7 @@ impl Boundary {
         self.load(state)?;
         self.changed.extend(0..BUCKETS);
         let Some(Boundary { memo, buckets, .. }) = earlier else { return Ok(self) };
-        self.memo.passed.extend(memo.passed);
+        memo.passed.into_iter().for_each(|(partition, has)| *self.memo.passed.entry(partition).or_default() |= has);
         for (own, mut other) in self.buckets.iter_mut().zip(buckets) {
             own.retain(|identity| other.binary_search(identity).map(|place| other.remove(place)).is_ok());
         }
@@ -101,20 +101,29 @@ impl Boundary {
         fetched: &Fetched<'_>,
     ) -> bool {
         let Memo { edge, passed } = &mut self.memo;
-        let has_passed = passed.contains(&fetched.partition);
+        let is_first = !passed.contains_key(&fetched.partition);
+        let has_passed = passed.entry(fetched.partition).or_default();
         let sent_us = fetched.message.timestamp_ms.unwrap_or(0).saturating_mul(1000);
         // Finding a field by its name costs too much to go on for good.
-        if event_us.is_none() && has_passed && sent_us > edge.made_us + COPYING_US {
+        if event_us.is_none() && *has_passed && sent_us > edge.made_us + COPYING_US {
             return false;
         }
         let examine = || identity::examine(format, record, edge.time_field.as_deref(), &self.conventions).ok();
         let examined = event_us.is_none().then(examine).flatten();
         let Some(time_us) = event_us.or(examined.map(|it| it.time_us)) else { return false };
         if time_us < edge.known_from_us {
-            return !(has_passed && sent_us > edge.made_us);
+            return !(*has_passed && sent_us > edge.made_us);
         }
         if time_us > edge.last_us {
-            passed.insert(fetched.partition);
+            if is_first && fetched.offset > 0 {
+                tracing::warn!(
+                    "partition {} is read from offset {}, which is after the end of the backfill's files. Any record \
+                     between the two is missing",
+                    fetched.partition,
+                    fetched.offset
+                );
+            }
+            *has_passed = true;
             return false;
         }
         let Some(identity) = examined.or_else(examine).map(|it| it.identity) else { return false };
