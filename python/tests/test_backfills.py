@@ -3,6 +3,8 @@
 import contextlib
 import gzip
 import json
+import os
+import re
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
@@ -12,7 +14,7 @@ from typing import Any
 import duckdb
 import pandas as pd
 import pytest
-from support import EXAMPLES, JOBS, PROGRAMS, ROOT, Launcher
+from support import EXAMPLES, JOBS, PROGRAMS, ROOT, Launcher, reserve_port
 
 CLEAN = '''id,at,card,price,is_online,tip,note
 3,2024-03-01T13:00:00Z,007,0.10,true,,"a, ""b"""
@@ -132,8 +134,8 @@ def test_the_live_job_skips_what_the_backfill_has_counted() -> None:
         very_late = {"id": -1, "at_ms": 1700000000000}
         for stream, values in ("payments", [again, again | {"id": 4}]), ("refunds", [*refunds, very_late]):
             launcher.tarn("send", stream, input="".join(json.dumps({"key": "", "value": it}) + "\n" for it in values))
-        assert list(map(json.loads, launcher.values("counts", 1))) == [{"id": 4, "count": 2}]
-        counts = [tuple(json.loads(it).values()) for it in launcher.values("refund-counts", 3)]
+        assert launcher.values("counts", 1) == [{"id": 4, "count": 2}]
+        counts = [tuple(it.values()) for it in launcher.values("refund-counts", 3)]
         assert counts == [(270_001, 270_002), (270_002, 270_003), (-1, 270_004)]
 
 
@@ -144,6 +146,17 @@ def test_an_endpoint_answers_its_history_by_the_times_in_the_file() -> None:
     assert backfill(f"{flags} --parallelism 2", EXAMPLES / "authorise.py") is None
     answers = pd.read_parquet("out").sort_values("id")
     assert (list(answers["count_1h"]), list(answers["count_1d"])) == ([1, 1, 2], [3, 1, 2])
+
+
+def test_the_manuals_walk_through_works_as_pasted() -> None:
+    section = (ROOT / "docs/backfills.md").read_text().split("\n## ")[1]
+    with reserve_port() as live, reserve_port() as shadow:
+        address, other = (f"127.0.0.1:{it.getsockname()[1]}" for it in (live, shadow))
+        script = "".join(re.findall(r"```sh\n(.*?)```", section, re.DOTALL)).replace("127.0.0.1:7071", other)
+        settings = {"TARN_HTTP": address, "TARN_URL": f"http://{address}", "TARN_DISK_RESERVE": "1MiB"}
+        variables = os.environ | settings | {"PATH": f"{PROGRAMS}:{os.environ['PATH']}"}
+        printed = subprocess.check_output(["timeout", "180", "bash", "-ec", script], env=variables, text=True)
+    assert re.findall(r'"spent_30d":(\d+)', printed) == ["321", "4321", "321", "4321", "321", "4321", "4321"]
 
 
 def test_the_fraud_example_equals_its_batch_query() -> None:

@@ -72,8 +72,10 @@ impl Feed {
         let Found { runs, row_count, latest_us } = loading.run(workers)?;
         let rows = Merge::new(runs, &spool)?;
         let edge = (order.save.is_some() && has_times && source.kind == SourceKind::Events).then(|| Edge {
-            known_from_us: order.until_us.unwrap_or(0),
-            last_us: order.until_us.unwrap_or(0).saturating_sub(1),
+            known_from_us: 0,
+            until_us: order.until_us.unwrap_or(0),
+            end_us: latest_us,
+            last_us: 0,
             made_us: now_us,
             time_field: time.map(|(TimeIn::Field(name) | TimeIn::Column(name))| name),
             zone: order.zone.clone(),
@@ -109,7 +111,8 @@ impl Feed {
         self.known.push_back((time_us, identity));
         let ragged_from_us = self.latest_us.saturating_sub(self.source.timing.map_or(0, |timing| timing.lag_us));
         if self.known.len() > KNOWN_ROWS_MIN
-            && let Some((oldest_us, _)) = self.known.pop_front_if(|(time_us, _)| *time_us < ragged_from_us)
+            && let Some((oldest_us, _)) =
+                self.known.pop_front_if(|(time_us, _)| *time_us < ragged_from_us.max(edge.until_us))
         {
             edge.known_from_us = oldest_us + 1;
         }

@@ -341,7 +341,7 @@ pub fn record_of_reject(rejected: Rejected) -> Record {
 }
 
 /// A Protobuf message that only Python looks into.
-#[derive(Default)]
+#[derive(Default, serde::Serialize)]
 struct Payload(Vec<u8>);
 
 impl prost::Message for Payload {

@@ -169,7 +169,8 @@ impl SavedTask {
     /// Reads a task's part of a checkpoint. The task's secret is left behind.
     pub fn of_part(part: &[u8]) -> Result<SavedTask> {
         let meta: TaskMeta = postcard::from_bytes(&memo_of_part(part).map_err(|why| anyhow!(why))?)?;
-        let input = Input { generation: meta.began.origin().try_into()?, partitions: meta.positions, ..Input::default() };
+        let input =
+            Input { generation: meta.began.origin().try_into()?, partitions: meta.positions, ..Input::default() };
         Ok(SavedTask { input, clock_us: meta.clock_us, memo: meta.stages })
     }
 

@@ -88,6 +88,10 @@ pub(crate) fn find(order: &Order, source: &Source, dir: &Path) -> Result<Vec<Inp
             files.push(InputFile { size_bytes: path.metadata()?.len(), partition: partition_of(&name), name, path });
         }
     }
+    // Spark writes some empty files among the others.
+    if let Some(file) = files.first().filter(|_| files.iter().all(|file| file.size_bytes == 0)) {
+        bail!("{} is empty, as after an export that has failed; a stream with no rows needs no --input", file.name);
+    }
     Ok(files)
 }
 

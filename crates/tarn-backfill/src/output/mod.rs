@@ -178,7 +178,9 @@ fn messages_in(mut block: &[u8]) -> impl Iterator<Item = Message<'_>> {
 }
 
 fn parquet_of(kind: &Kind, blocks: impl Iterator<Item = Result<Vec<u8>>>) -> Result<Vec<u8>> {
-    let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
+    // Features are mostly numbers that all differ, and their dictionaries would take longer than the rest of the writing.
+    let properties =
+        WriterProperties::builder().set_compression(Compression::SNAPPY).set_dictionary_enabled(false).build();
     let mut writer = ArrowWriter::try_new(Vec::new(), columns::batch_of(kind, &[])?.schema(), Some(properties))?;
     for block in blocks {
         writer.write(&columns::batch_of(kind, &Vec::from_iter(messages_in(&block?)))?)?;

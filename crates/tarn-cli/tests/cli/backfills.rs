@@ -44,7 +44,7 @@ fn expected(output: &str, count: u64) -> Vec<Value> {
             let start_ms = |id| at_ms(id) / HOUR_MS * HOUR_MS;
             json!([card(id), start_ms(id), of_card(id, 0..count).filter(|it| start_ms(*it) == start_ms(id)).count()])
         }
-        "reminders" => json!(card(id)),
+        "reminders" => json!([card(id)]),
         _ => {
             let recent = of_card(id, 0..id + 1).filter(|other| at_ms(*other) + HOUR_MS >= at_ms(id));
             json!([id, recent.count(), (id % CARDS == 7).then_some(50), 1])
@@ -105,7 +105,8 @@ fn closing_messages() -> String {
 
 fn kill_source(launcher: &Launcher, every_copy: bool) {
     let protected = || eventually("it is protected", || Some(launcher.status()).filter(|it| it["protected"] == true));
-    let is_victim = |it: &Value| it["stages"][0] == "read" && it["index"] == 0 && (every_copy || it["role"] == "primary");
+    let is_victim =
+        |it: &Value| it["stages"][0] == "read" && it["index"] == 0 && (every_copy || it["role"] == "primary");
     let (before, _) = launcher.kill_workers(protected, is_victim);
     let recoveries = |status: &Value| [&status["takeovers"], &status["rollbacks"]].map(Value::as_u64);
     eventually("it has noticed", || (recoveries(&launcher.status()) != recoveries(&before)).then_some(()));
@@ -172,20 +173,28 @@ fn a_stream_may_begin_where_the_files_end_or_at_a_chosen_time() {
         outcome(&mut site.backfill(&format!("{ALL} --save warm {flags}")), "").unwrap();
         assert_eq!(site.rows("counts").len(), if flags.is_empty() { 602 } else { 600 });
         let launcher = site.live(&dir, "--from warm");
-        outcome(&mut launcher.tarn("send payments"), &(messages(first_sent..1000) + &closing_messages())).unwrap();
+        // Some payments from before the chosen time come after later ones.
+        let ids =
+            (0..1000).map(|id| if (592..608).contains(&id) { 1199 - id } else { id }).filter(|id| *id >= first_sent);
+        outcome(&mut launcher.tarn("send payments"), &(messages(ids) + &closing_messages())).unwrap();
         assert_whole(&site, 1000, |output| launcher.await_output(output, |_| true));
     }
 }
 
 #[test]
 fn state_and_rows_that_outgrow_the_memory_are_spilled() {
-    let large = |id: u64| json!({"id": id, "at_ms": at_ms(id), "card": (id % 6000).to_string(), "note": "n".repeat(4000)});
+    let large =
+        |id: u64| json!({"id": id, "at_ms": at_ms(id), "card": (id % 6000).to_string(), "note": "n".repeat(4000)});
     let (site, dir) = (Site::with((0..12_000).rev().map(large)), TempDir::new().unwrap());
     let flags = "--input payments=payments.jsonl --output counts=counts --save warm --memory 16MiB";
     outcome(&mut site.backfill(flags), "").unwrap();
     assert_eq!(site.rows("counts"), sorted((0..12_000).map(|id| json!([id, id / 6000 + 1])).collect()));
     let launcher = site.live(&dir, "--from warm");
-    outcome(&mut launcher.tarn("send payments"), &lines([6000, 12_000].map(|id| json!({"key": "", "value": large(id)})))).unwrap();
+    outcome(
+        &mut launcher.tarn("send payments"),
+        &lines([6000, 12_000].map(|id| json!({"key": "", "value": large(id)}))),
+    )
+    .unwrap();
     assert_eq!(launcher.await_output("counts", |rows| !rows.is_empty()), [json!([12_000, 3])]);
 }
 
@@ -212,7 +221,8 @@ fn a_kill_leaves_no_result_no_process_and_no_temporary_file() {
 fn a_stub_takes_the_place_of_a_service() {
     let site = Site::with([payment(0)]);
     for (stub, risk) in [("", json!(1)), ("--stub risk=7", json!(7)), ("--stub risk=timeout", json!(null))] {
-        outcome(&mut site.backfill(&format!("--input payments=payments.jsonl --output scores={risk} {stub}")), "").unwrap();
+        outcome(&mut site.backfill(&format!("--input payments=payments.jsonl --output scores={risk} {stub}")), "")
+            .unwrap();
         assert_eq!(site.rows(&risk.to_string()), [json!([0, 1, null, risk])]);
     }
 }
@@ -229,6 +239,7 @@ fn a_dead_letter_fails_the_backfill_unless_it_has_a_place() {
 fn mistakes_are_refused_by_name_and_no_file_is_replaced() {
     let site = Site::with([payment(0)]);
     fs::write(site.path("bad.csv"), "id,at_ms,card\n1,1700000000000,a\n2,soon,b\n").unwrap();
+    fs::write(site.path("empty.csv"), "").unwrap();
     fs::create_dir(site.path("mine")).unwrap();
     fs::write(site.path("mine/part-00000.jsonl"), "7").unwrap();
     for (flags, complaint) in [
@@ -236,6 +247,7 @@ fn mistakes_are_refused_by_name_and_no_file_is_replaced() {
         ("--input payments=lake/*.parquet", "there is no file at lake/*.parquet"),
         ("--input payments=./payments.jsonl", "is given twice"),
         ("--input payments=bad.csv", "bad.csv, row 3, field `at_ms`: \"soon\" is not"),
+        ("--input limits=empty.csv", "empty.csv is empty"),
         ("--input limits=limits.csv", "--key STREAM=COLUMN"),
         ("--output score=elsewhere", "\"score\", which is no output"),
         ("--output scores=mine", "mine/part-00000.jsonl exists already"),
@@ -246,7 +258,10 @@ fn mistakes_are_refused_by_name_and_no_file_is_replaced() {
         ("--stub danger=1", "\"danger\", which is no lookup"),
         ("--time-zone Mars", "Mars is no time zone"),
     ] {
-        assert_refused(&mut site.backfill(&format!("--input payments=payments.jsonl --output counts=out {flags}")), complaint);
+        assert_refused(
+            &mut site.backfill(&format!("--input payments=payments.jsonl --output counts=out {flags}")),
+            complaint,
+        );
         assert_eq!(["tmp", "out"].map(|folder| site.files(folder)).concat(), [PathBuf::new(); 0]);
     }
     assert_eq!(site.rows("mine"), [7]);

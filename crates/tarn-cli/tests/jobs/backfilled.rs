@@ -52,11 +52,11 @@ fn main() -> std::process::ExitCode {
                 _ => payment,
             })
             .key_by(|payment| payment.card.clone());
-        let count = |payment: Payment, (count, note): &mut (u64, String), _: &mut tarn::StateContext<String>| {
+        let counts = cards.clone().map_with_state("count", |payment, (count, note): &mut (u64, String), _| {
             (*count, *note) = (*count + 1, payment.note);
             (payment.id, *count)
-        };
-        cards.clone().map_with_state("count", count).sink("counts", Json);
+        });
+        counts.sink("counts", Json);
         let (hours, _) = cards.clone().window("hours", tarn::Windows::tumbling(60 * MINUTE), |n: &mut u64, _| *n += 1);
         hours.map("show-hour", |it, _| (it.key, it.start_us / 1000, it.value)).sink("hours", Json);
         cards
@@ -67,16 +67,21 @@ fn main() -> std::process::ExitCode {
                     cx.set_event_timer_at_us(payment.event_time_us() + 600_000_000);
                     None
                 },
-                |(), cx| Some(cx.key()),
+                |(), cx| Some([cx.key()]),
             )
             .sink("reminders", Json);
         let features = Features::over(["1h"]).time(Payment::event_time_us).with("count", Feature::count());
         cards
             .features("card", features)
             .join_table("limit", limits, |it, limit| (it.record.id, it.features.integer("count_1h"), limit.copied()))
-            .lookup("risk", Lookup::new(Risk), |_| Some(()), |(id, count, limit), risk| {
-                (id, count, limit, if let Outcome::Answered(risk) = risk { Some(risk) } else { None })
-            })
+            .lookup(
+                "risk",
+                Lookup::new(Risk),
+                |_| Some(()),
+                |(id, count, limit), risk| {
+                    (id, count, limit, if let Outcome::Answered(risk) = risk { Some(risk) } else { None })
+                },
+            )
             .sink("scores", Json);
         job
     })

@@ -7,7 +7,7 @@
 //! Every task of the source has all the identities, since a file does not say which partition a row was in.
 
 use super::identity;
-use super::wire::Edge;
+use super::wire::{Edge, Examined};
 use crate::encoding::Data;
 use crate::fault::Result;
 use crate::format::Decode;
@@ -111,36 +111,36 @@ impl Boundary {
         let examine = || identity::examine(format, record, edge.time_field.as_deref(), &self.conventions).ok();
         let examined = event_us.is_none().then(examine).flatten();
         let Some(time_us) = event_us.or(examined.map(|it| it.time_us)) else { return false };
-        if time_us < edge.known_from_us {
-            return !(*has_passed && sent_us > edge.made_us);
+        let is_news = *has_passed && sent_us > edge.made_us;
+        if time_us < edge.known_from_us.max(edge.until_us) && !is_news {
+            return true;
         }
-        if time_us > edge.last_us {
-            if is_first && fetched.offset > 0 {
-                tracing::warn!(
-                    "partition {} is read from offset {}, which is after the end of the backfill's files. Any record \
-                     between the two is missing",
-                    fetched.partition,
-                    fetched.offset
-                );
-            }
-            *has_passed = true;
-            return false;
+        if (edge.known_from_us..=edge.last_us).contains(&time_us)
+            && let Some(Examined { identity, .. }) = examined.or_else(examine)
+            && let bucket = &mut self.buckets[usize::from(bucket_of(identity))]
+            && let Ok(place) = bucket.binary_search(&identity)
+        {
+            bucket.remove(place);
+            self.changed.insert(bucket_of(identity));
+            return true;
         }
-        let Some(identity) = examined.or_else(examine).map(|it| it.identity) else { return false };
-        let bucket = &mut self.buckets[usize::from(bucket_of(identity))];
-        let Ok(place) = bucket.binary_search(&identity) else {
+        let Fetched { partition, offset, .. } = *fetched;
+        if time_us <= edge.end_us {
             self.unmatched_count += 1;
             if self.unmatched_count == UNMATCHED_WARNED_AT {
                 tracing::warn!(
-                    "{UNMATCHED_WARNED_AT} records from before the end of the backfill's files were not in those files, and have \
-                     been counted. If the files do have them, with other values, run the backfill again with --until"
+                    "{UNMATCHED_WARNED_AT} records from before the end of the backfill's files were not in those files, and \
+                     have been counted. If the files do have them, with other values, run the backfill again with --until"
                 );
             }
-            return false;
-        };
-        bucket.remove(place);
-        self.changed.insert(bucket_of(identity));
-        true
+        } else if is_first && offset > 0 {
+            tracing::warn!(
+                "partition {partition} is read from offset {offset}, which is after the end of the backfill's files. Any \
+                 record between the two is missing"
+            );
+        }
+        *has_passed |= time_us > edge.end_us;
+        false
     }
 
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {

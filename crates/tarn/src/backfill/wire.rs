@@ -111,7 +111,11 @@ pub struct Examined {
 pub struct Edge {
     /// The identities of all rows from this time on are known.
     pub known_from_us: u64,
-    /// The time of the latest row.
+    /// The user says that the files have every record before this time.
+    pub until_us: u64,
+    /// The time of the latest row that is not from the far future.
+    pub end_us: u64,
+    /// That of the latest row of all.
     pub last_us: u64,
     /// When the backfill began, by the real clock.
     pub made_us: u64,

@@ -6,6 +6,8 @@
 mod cell;
 mod deserializer;
 mod scalars;
+#[cfg(test)]
+mod tests;
 mod wanted;
 
 pub use cell::{Cell, Field};

@@ -1,0 +1,96 @@
+use super::*;
+use crate::format::{Changelog, Decode, Envelope, Json, KafkaKey, Raw, WithMetadata};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+
+#[derive(Debug, Default, PartialEq, Deserialize)]
+#[serde(default)]
+struct Record {
+    count: u8,
+    at_ms: u64,
+    card: String,
+    tip: Option<i64>,
+    shares: BTreeMap<u32, Vec<f32>>,
+    outcome: Option<Result<bool, String>>,
+}
+
+/// Decodes a row of CSV that is written as `name=cell;name=cell`.
+fn decode<T>(format: impl Decode<T>, row: &str) -> Result<T, String> {
+    let fields = row.split(';').flat_map(|it| it.split_once('='));
+    let cell = Cell::Fields(fields.map(|(name, text)| Field(name.into(), Cell::Untyped(text.into()))).collect());
+    let zone = crate::wall_clock::Zone::named("Europe/Paris").rules;
+    format.decode_row(Row::new(&cell, &Conventions { zone, key_columns: Vec::new() })).map_err(|it| it.to_string())
+}
+
+#[test]
+fn the_type_says_what_each_cell_is() {
+    let row = r#"Count=007;card=007;tip=5.0;at_ms=;more=1;shares={"1":[0.5]};outcome={"Ok":true}"#;
+    let (card, shares) = ("007".into(), [(1, vec![0.5])].into());
+    assert_eq!(
+        decode(Json, row),
+        Ok(Record { count: 7, at_ms: 0, card, tip: Some(5), shares, outcome: Some(Ok(true)) })
+    );
+}
+
+#[test]
+fn a_time_is_the_same_however_it_is_written() {
+    for time in [
+        "1500",
+        "1970-01-01T00:00:01.5009Z",
+        "1970-01-01 05:30:01.5+05:30",
+        "1970-01-01 00:00:01.5 UTC",
+        "1970-01-01 01:00:01.500",
+    ] {
+        assert_eq!(decode::<Record>(Json, &format!("at_ms={time}")).unwrap().at_ms, 1500, "{time}");
+    }
+}
+
+#[test]
+fn what_would_change_is_refused_with_its_field() {
+    for row in
+        ["count=256", "count=1.5", "tip=1,5", "tip=4.1E+15", "tip=2030-01-01", "at_ms=2024-10-27 02:30", "shares=1"]
+    {
+        let complaint = decode::<Record>(Json, row).unwrap_err();
+        assert!(complaint.starts_with(&format!("field `{}`", row.split_once('=').unwrap().0)), "{complaint}");
+    }
+}
+
+#[test]
+fn a_row_can_stand_for_a_whole_message() {
+    assert_eq!(decode(Changelog(KafkaKey, Json), "key=007;limit=5"), Ok((7u32, Some(5u8))));
+    assert_eq!(decode(Changelog(Raw, Json), "key=007;value="), Ok(("007".to_owned(), None::<u8>)));
+    let envelope = Envelope { timestamp_ms: Some(1_700_000_000_000), ..Envelope::new("a", Some(b"text".to_vec())) };
+    assert_eq!(decode(WithMetadata(Raw), "key=a;timestamp=1700000000;value=text"), Ok(envelope));
+}
+
+#[test]
+#[cfg(feature = "avro")]
+fn an_avro_schema_adds_its_defaults_aliases_and_units() {
+    let schema = r#"{"type": "record", "name": "Record", "fields": [{"name": "card", "type": "string", "default": "none"},
+        {"name": "tip", "aliases": ["at"], "type": ["null", {"type": "long", "logicalType": "timestamp-micros"}]}]}"#;
+    let avro = crate::format::Avro::new(&crate::format::SchemaRegistry::new("http://unused.invalid").unwrap(), schema);
+    let expected = Record { card: "none".into(), tip: Some(2_000_000), ..Record::default() };
+    assert_eq!(decode(avro.unwrap(), "at=1970-01-01T00:00:02Z"), Ok(expected));
+}
+
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn rows() {
+        let wanted =
+            r#"{"fields": [["at_ms", "instant"], ["tip", {"optional": "decimal"}], ["shares", {"map": "any"}]]}"#;
+        let wanted: Wanted = serde_json::from_str(wanted).unwrap();
+        let json = r#"{"count":1,"at_ms":"2030-01-01T00:00:00+01:00","card":"a","tip":5.0,"shares":{"1":[0.5]}}"#;
+        let typed = [("at_ms", Cell::Instant(1 << 60)), ("card", Cell::Date(1)), ("tip", Cell::Float(1.0))];
+        let typed = Cell::Fields(typed.map(|(name, cell)| Field(name.into(), cell)).into());
+        tarn_fuzz::Fuzz::new("rows of files").examples([json]).value(&typed).run(|bytes| {
+            let of_json = str::from_utf8(bytes).ok().and_then(|json| Cell::of_json(json).ok());
+            let Some(cell) = of_json.or_else(|| postcard::from_bytes(bytes).ok()) else { return false };
+            let conventions = Conventions::default();
+            let row = Row::new(&cell, &conventions);
+            row.fields().for_each(|field| drop(field.any_time_us()));
+            row.parse::<Record>().is_ok() | row.to_json(&wanted).is_ok()
+        });
+    }
+}
