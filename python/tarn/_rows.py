@@ -4,6 +4,7 @@ import json
 from typing import Any
 
 from msgspec import inspect as types
+from tarn._json import WELL_KNOWN_MESSAGES
 
 Wanted = str | dict[str, Any]
 
@@ -77,7 +78,9 @@ def _of_class(node: Any, within: tuple[type, ...], time: object) -> Wanted:
 
 
 def _of_message(descriptor: Any, within: tuple[object, ...]) -> Wanted:
-    if descriptor.file.package == "google.protobuf" or descriptor in within:
+    if descriptor.file.name == "google/protobuf/wrappers.proto":
+        return _of_field(descriptor.fields[0], within)
+    if descriptor.full_name in WELL_KNOWN_MESSAGES or descriptor in within:
         return "instant" if descriptor.name == "Timestamp" else "any"
     return {"fields": [(it.name, {"optional": _of_field(it, (*within, descriptor))}) for it in descriptor.fields]}
 

@@ -148,6 +148,17 @@ def test_an_endpoint_answers_its_history_by_the_times_in_the_file() -> None:
     assert (list(answers["count_1h"]), list(answers["count_1d"])) == ([1, 1, 2], [3, 1, 2])
 
 
+def test_formats_need_no_registry_and_no_stage_holds_records_back_at_the_end() -> None:
+    Path("labels.csv").write_text("key,name,number\nk,007,007\n")
+    outputs = " ".join(f"--output {name}={name}" for name in ("ordered", "pairs", "texts", "failed"))
+    flags = f"--input sales=clean.csv --input labels=labels.csv {outputs} --parallelism 2"
+    assert backfill(flags, JOBS / "backfilled_formats.py") is None
+    assert rows("ordered") == [(1, "2024-03-01T12:00:00Z", "unknown"), (3, "2024-03-01T13:00:00Z", "unknown")]
+    assert rows("pairs") == [([1, 1], "1.5"), ([1, 2], "1.5"), ([2, 2], '"two"'), ([2, 3], '"two"'), ([3, 3], None)]
+    assert rows("texts") == [(None, b"b'k' 007 7")]
+    assert len(rows("failed")) == 1
+
+
 def test_the_manuals_walk_through_works_as_pasted() -> None:
     section = (ROOT / "docs/backfills.md").read_text().split("\n## ")[1]
     with reserve_port() as live, reserve_port() as shadow:

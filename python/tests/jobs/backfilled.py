@@ -41,7 +41,10 @@ async def risk(card: str) -> Risk:
 
 
 def show(it: Payment) -> dict[str, Any]:
-    return {"id": it.id, "seen": f"{it.at.astimezone(UTC)} {it.card} {it.price:.2f} {it.is_online} {it.tip} {it.note!r}"}
+    return {
+        "id": it.id,
+        "seen": f"{it.at.astimezone(UTC)} {it.card} {it.price:.2f} {it.is_online} {it.tip} {it.note!r}",
+    }
 
 
 def count(it: Payment | Refund, state: Count) -> dict[str, Any]:

@@ -59,6 +59,7 @@ trait Reader: Send {
 }
 
 /// A chunk that is being read.
+#[derive(Default)]
 struct Rows<'a> {
     partition: &'a [Field<'static>],
     entries: Vec<u8>,
@@ -111,7 +112,7 @@ impl InputFile {
         file.read_at(&mut magic, 0)?;
         match magic == *b"PAR1" || self.name.ends_with(".parquet") {
             true => parquet::open(file).context("it is no sound Parquet file"),
-            false => text::open(file, magic),
+            false => text::open(file, magic, &self.name),
         }
     }
 }
@@ -128,7 +129,7 @@ impl<'a> Chunks<'a> {
 
     fn read(&mut self, file: &'a InputFile) -> Result<Chunk<'a>> {
         let (mut reader, reported_bytes) = self.open.take().map_or_else(|| file.open().map(|it| (it, 0)), Ok)?;
-        let mut rows = Rows { partition: &file.partition, entries: Vec::new(), count: 0, encoded: Vec::new() };
+        let mut rows = Rows { partition: &file.partition, ..Rows::default() };
         let mut has_more = true;
         while has_more && rows.entries.len() < CHUNK_BYTES {
             has_more = reader.read(&mut rows)?;

@@ -1,4 +1,4 @@
-//! CSV and JSON lines, compressed or not. The contents tell which, and not the name.
+//! CSV and JSON lines, compressed or not.
 
 use super::{Reader, Rows};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -26,14 +26,15 @@ enum Lines {
     Csv { reader: csv::Reader<Text>, header: Vec<String>, record: StringRecord },
 }
 
-pub(super) fn open(file: File, magic: [u8; 4]) -> Result<Box<dyn Reader>> {
+pub(super) fn open(file: File, magic: [u8; 4], name: &str) -> Result<Box<dyn Reader>> {
     let plain = file.try_clone()?;
     let text: Box<dyn Read + Send> = match magic {
         [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(plain)),
         [0x28, 0xb5, 0x2f, 0xfd] => Box::new(zstd::Decoder::new(plain)?),
         _ => Box::new(plain),
     };
-    Ok(Box::new(TextFile { file, rows: Lines::new(text)? }))
+    let is_json = name.rsplit('/').take(1).any(|name| name.contains(".json") || name.contains(".ndjson"));
+    Ok(Box::new(TextFile { file, rows: Lines::new(text, is_json)? }))
 }
 
 impl Reader for TextFile {
@@ -51,7 +52,7 @@ impl Reader for TextFile {
 }
 
 impl Lines {
-    fn new(mut text: impl Read + Send + 'static) -> Result<Lines> {
+    fn new(mut text: impl Read + Send + 'static, is_json: bool) -> Result<Lines> {
         let mut start = Vec::new();
         text.by_ref().take(64 << 10).read_to_end(&mut start)?;
         let start = tarn::format::without_byte_order_mark(&start).to_vec();
@@ -62,9 +63,13 @@ impl Lines {
             let whole = BufReader::new(Cursor::new(start).chain(text).chain(end.as_bytes()));
             (Box::new(whole) as Box<dyn BufRead + Send>).take(ROW_BYTES_MAX)
         };
+        let is_number = serde_json::from_slice::<f64>(&first_line).is_ok();
         match first_line[..] {
             [b'['] | [b'[', b'{', ..] => bail!("it is one JSON array; save it with one record on each line"),
-            [b'{' | b'[', ..] => Ok(Lines::Json { text: followed_by(""), line: String::new(), number: 0 }),
+            // A bare number is no header.
+            _ if first_line.starts_with(b"{") || first_line.starts_with(b"[") || is_json || is_number => {
+                Ok(Lines::Json { text: followed_by(""), line: String::new(), number: 0 })
+            }
             _ => Lines::of_csv(followed_by(LAST_ROW), &first_line),
         }
     }
@@ -138,5 +143,21 @@ fn explain(error: csv::Error) -> anyhow::Error {
             anyhow!("row {}, column {}: {NOT_UTF8}", pos.as_ref().map_or(0, csv::Position::record) + 1, err.field() + 1)
         }
         _ => error.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn row_count(text: &'static str, is_json: bool) -> u64 {
+        let (mut lines, mut rows) = (Lines::new(text.as_bytes(), is_json).unwrap(), Rows::default());
+        while lines.read(&mut rows).unwrap() {}
+        rows.count
+    }
+
+    #[test]
+    fn the_first_of_some_bare_values_is_not_taken_for_a_header() {
+        assert_eq!([row_count("1\n2", false), row_count("\"a\"\n\"b\"\n", true), row_count("n\n1\n2", false)], [2; 3]);
     }
 }

@@ -209,7 +209,7 @@ fn a_kill_leaves_no_result_no_process_and_no_temporary_file() {
         signal(if kills_command { backfill.id() } else { worker }, Signal::KILL);
         // The workers have that pipe too, so this waits for them all.
         assert!(!backfill.wait_with_output().unwrap().status.success());
-        assert_eq!(["tmp", "warm", "counts"].map(|folder| site.files(folder)).concat(), [PathBuf::new(); 0]);
+        assert_eq!(["tmp", "warm", "counts"].map(|folder| site.files(folder)).concat(), Vec::<PathBuf>::new());
 
         fs::write(site.path("payments.jsonl"), lines((0..100).map(payment))).unwrap();
         outcome(&mut command, "").unwrap();
@@ -262,7 +262,7 @@ fn mistakes_are_refused_by_name_and_no_file_is_replaced() {
             &mut site.backfill(&format!("--input payments=payments.jsonl --output counts=out {flags}")),
             complaint,
         );
-        assert_eq!(["tmp", "out"].map(|folder| site.files(folder)).concat(), [PathBuf::new(); 0]);
+        assert_eq!(["tmp", "out"].map(|folder| site.files(folder)).concat(), Vec::<PathBuf>::new());
     }
     assert_eq!(site.rows("mine"), [7]);
 }

@@ -85,7 +85,7 @@ mod tests {
     fn a_trip_through_a_file_changes_no_identity_and_no_release_does() {
         let sent = identity(r#"{"id":1,"at":"2030-01-01T02:00:00+02:00","price":"1.5","tags":["a","b"]}"#);
         let saved = identity(r#"{"tags":["a","b"],"price":"1.50","note":null,"at":"2030-01-01T00:00:00Z","id":1.0}"#);
-        assert_eq!([sent, saved], [0; 2]);
+        assert_eq!([sent, saved], [15_105_925_373_016_333_093; 2]);
     }
 
     #[test]

@@ -29,7 +29,7 @@ fn a_nested_type_whose_place_clients_count_differently_is_refused() {
     assert!(indexes("map<string, B> all = 1; message B {}").unwrap_err().contains("declare it before"));
 }
 
-#[derive(Clone, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, prost::Message, serde::Serialize, serde::Deserialize)]
 struct Sale {
     #[prost(sint64, tag = "1")]
     cents: i64,
