@@ -24,8 +24,14 @@ pub trait Interpreter: Send + Sync + 'static {
     /// For `tarn state`: the bytes of the key that was given as JSON, and the key as it was understood.
     fn parse_key(&self, stage: &str, given: &RawValue) -> Result<(Vec<u8>, Box<RawValue>), String>;
 
+    /// The opposite, for the status: a stored key as a person would give it to `tarn state`.
+    fn spell_key(&self, key: &[u8]) -> Option<String>;
+
     /// What a message has for this key: the key itself, what this has put in `buffer`, or `None` for null.
     fn message_key<'a>(&self, key: &'a [u8], encoding: KeyEncoding, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]>;
+
+    /// For the status: each name of Rust's API that the engine's messages mention, with what this language has for it.
+    fn names(&self) -> &'static [(&'static str, &'static str)];
 
     /// For savepoints: what the job's code says of the types of its keys and values.
     fn type_hints(&self) -> serde_json::Value;
