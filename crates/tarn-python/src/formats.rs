@@ -326,6 +326,10 @@ impl Encode<Record> for Writing {
         python(|py| self.0.encode(&record.open(py).unbind(), draft))
     }
 
+    fn encode_row(&self, record: &Record, draft: &mut Draft) -> Result<(), Error> {
+        python(|py| self.0.encode_row(&record.open(py).unbind(), draft))
+    }
+
     fn for_task(&self, stream: &str, schemas: &mut Schemas) -> Option<Writing> {
         Encode::<Object>::for_task(&self.0, stream, schemas).map(Writing)
     }
