@@ -50,7 +50,7 @@ impl<T, R: Decode<T>, W: Encode<T>> Decode<Request<T>> for Requests<R, W> {
         let record = self.reading.decode_row(row)?;
         let (_, json) = with_id(&record, &self.writing, &self.id_field)?;
         let Identity { id, digest } = Identity::of(json.as_bytes(), &self.id_field)?;
-        Ok(Request { id, digest, sent_us: u64::MAX, record: Ok(record) })
+        Ok(Request { id, digest, sent_us: u64::MAX, missed: None, record: Ok(record) })
     }
 
     fn decode(&self, message: Message<'_>) -> Result<Request<T>, Error> {
