@@ -9,6 +9,7 @@ mod stages;
 pub use figures::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
 pub use stages::{Asking, Counting, Framing, Inheriting, Restoring, Stages, Timekeeping};
 
+use crate::edit::{EditError, EditRequest, Prepared};
 pub use crate::forebears::Forebear;
 use crate::query::{LocateError, Located, Query, RowReader, Shown};
 use crate::shape::{Shape, unconfirmed};
@@ -75,6 +76,9 @@ pub trait Program: Send + Sync {
 
     /// Shows what a stage keeps for a key. `memo` is what [`Restoring::cut`] gave when the rows were as they are.
     fn show(&self, query: &Query, memo: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure>;
+
+    /// Checks an operator's request against the job's types, and gives what it would change in each stage.
+    fn prepare_edit(&self, request: &EditRequest) -> Result<Vec<Prepared>, EditError>;
 
     /// Called once when a worker starts, inside the Tokio runtime, so that service clients can connect early.
     fn warm_up(&self);
@@ -233,6 +237,11 @@ impl Plan {
             let what = format!("the records that are sent to stage \"{stage}\"");
             new.arrivals.iter().zip(&old.arrivals).try_for_each(|(new, old)| check(&what, new, old))
         })
+    }
+
+    /// Whether a later version than `version` has migrated, discarded or rewritten any state.
+    pub fn changes_state_since(&self, version: u32) -> bool {
+        self.rewritten_in > version || self.changes.iter().any(|change| change.since > version)
     }
 
     /// Whether its code has this change, or may have left it out because a rewrite in an earlier version finished it.

@@ -3,8 +3,10 @@
 pub mod admin;
 pub mod backfill;
 pub mod certs;
+pub mod edit;
 pub mod import;
 pub mod new;
+pub mod revert;
 pub mod savepoint;
 pub mod send;
 pub mod state;
