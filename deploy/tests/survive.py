@@ -17,6 +17,14 @@ from callers import PATIENCE_SECONDS, Callers, Connection
 ROOT = Path(__file__).parents[2]
 DIR, HOST = Path(os.environ["KUBE_DIR"]), os.environ["KUBE_HOST"]
 NODES = [f"node-{number}" for number in range(1, 5)]
+STAGE = """
+class Last(tarn.State):
+    cents: int = 0
+
+def note(payment: Payment, last: Last) -> Payment:
+    last.cents = payment.cents
+    return payment
+"""
 
 
 def run(words: str, given: str | None = None) -> str:
@@ -91,19 +99,26 @@ def helm_upgrade(words: str) -> None:
     run(f"helm upgrade pay deploy/helm/tarn --reuse-values {words}")
 
 
+def version_of_example(version: int, features: str = "card", more: str = "") -> str:
+    """It says in each answer which version it is, and has a stage whose state can be migrated."""
+    source = (ROOT / "examples/python/authorise.py").read_text()
+    for old, new in {
+        'job = tarn.Job("authorise")': f'{STAGE}\njob = tarn.Job("authorise", version={version})\n{more}',
+        "**features}": f'"model": {version}, **features}}',
+        "payments.key_by": 'payments.key_by("card").process(note).key_by',
+        'name="card"': f'name="{features}"',
+    }.items():
+        assert old in source, old
+        source = source.replace(old, new)
+    return source
+
+
 def load_images() -> None:
-    """Versions of the example that say in each answer which they are. One would lose the state, and must be refused."""
     images.load_pause()
-    example = (ROOT / "examples/python/authorise.py").read_text()
-    for tag, version, stage in [("1", 1, "card"), ("2", 2, "card"), ("3", 3, "card"), ("careless", 3, "renamed")]:
-        source = example
-        for old, new in {
-            'Job("authorise")': f'Job("authorise", version={version})',
-            "**features}": f'"model": {version}, **features}}',
-            'name="card"': f'name="{stage}"',
-        }.items():
-            assert old in source, old
-            source = source.replace(old, new)
+    sources = {str(version): version_of_example(version) for version in [1, 2, 3]}
+    sources["careless"] = version_of_example(3, features="renamed")
+    sources["broken"] = version_of_example(3, more='job.migrate("note", lambda old: Last(old.euros), since=3)')
+    for tag, source in sources.items():
         images.load_python_job(f"authorise:{tag}", source)
 
 
@@ -214,6 +229,13 @@ def survive(callers: Callers) -> None:
     with event(callers, "helm upgrade to code that is refused, and helm rollback", model=2):
         helm_upgrade("--set image=authorise:careless")
         until("a new pod says why it is refused", lambda: "which runs on" in json.dumps(pods("coordinator")))
+        callers.await_answers(500)
+        run("helm rollback pay --wait")
+
+    with event(callers, "helm upgrade to code that fails at its start, and helm rollback", model=2):
+        helm_upgrade("--set image=authorise:broken")
+        until("the old workers have exited", lambda: not ready("worker"))
+        until("they have taken the job back", lambda: len(ready("worker")) == len(NODES))
         callers.await_answers(500)
         run("helm rollback pay --wait")
 

@@ -27,6 +27,19 @@ fn a_rollout_takes_over_once_all_its_workers_wait_and_restarted_old_processes_do
 }
 
 #[test]
+fn restarted_old_processes_do_take_the_job_back_from_a_version_that_failed_at_its_start() {
+    let (cluster, binary) = (Cluster::new(), example("tally"));
+    let mut old = cluster.start_all(&binary, "", "--rollout");
+    cluster.pass(500..1000);
+    let _broken = cluster.start_all(&binary, "--release 2 --broken", "--rollout");
+    old.iter_mut().for_each(|process| _ = process.await_exit());
+    eventually("it has failed", || outcome(&mut cluster.tarn("status"), "").ok().filter(|it| it.starts_with("failed")));
+    let _again = cluster.start_all(&binary, "", "--rollout");
+    cluster.pass(1000..1500);
+    cluster.launcher.assert_tallied(1500);
+}
+
+#[test]
 fn a_rollout_does_not_wait_for_a_version_whose_processes_are_all_gone() {
     let (cluster, binary) = (Cluster::new(), example("tally"));
     let old = cluster.start_all(&binary, "", "--rollout");

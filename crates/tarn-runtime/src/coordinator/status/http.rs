@@ -20,7 +20,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_protocol::coordinator::Ending;
-use tarn_protocol::{CoordinatorId, Epoch, Tick};
+use tarn_protocol::{CoordinatorId, Epoch, JobPhase, Tick};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -112,6 +112,11 @@ async fn healthz(State(process): State<Arc<Process>>) -> Response {
 
 /// A spare is ready too, or a rolling restart would wait for it for ever.
 async fn readyz(State(process): State<Arc<Process>>) -> Response {
+    // Until then the old coordinators must not be removed, since they take the job back if this version fails.
+    let is_reshaping = process.led.borrow().as_ref().is_some_and(|it| it.progress.phase == JobPhase::Reshaping);
+    if is_reshaping && process.job.settings.rollout {
+        return monitor::probe(false, "this version has yet to take on the job's state");
+    }
     let answer = timeout(PROBE_PATIENCE, ask(&process, Note::History)).await;
     let is_ready = matches!(answer, Ok(Ok(_) | Err(Spare { knows_job: true, .. })));
     monitor::probe(is_ready, "this coordinator has yet to read the job's record from the control store")
