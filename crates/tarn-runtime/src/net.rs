@@ -70,6 +70,8 @@ pub(crate) enum Purpose {
     Dismissal { to: u64, identity: Identity },
     /// A spare asks the leader of a rollback to say when the stores of this instance have answered it.
     Comparison { to: CoordinatorId, instance: u64 },
+    /// The leader sees an edit through.
+    Edit { to: WorkerId },
 }
 
 impl Purpose {
@@ -161,6 +163,7 @@ pub(crate) enum FromWorker {
     StoreReach(StoreReach),
     Counters(BTreeMap<String, u64>),
     Readings(Box<Readings>),
+    Stages(std::sync::Arc<crate::status::StageReport>),
     /// All that it has been retrying for a while.
     Warnings(Vec<String>),
     /// A primary of this incarnation has come this far.
@@ -210,6 +213,8 @@ pub(crate) struct Readings {
 pub(crate) enum Phase {
     Gathered,
     Replayed,
+    /// Only under local finality.
+    Sealed,
     FirstCommit,
     CaughtUp,
 }

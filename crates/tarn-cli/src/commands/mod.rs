@@ -2,8 +2,10 @@
 
 pub mod admin;
 pub mod certs;
+pub mod edit;
 pub mod import;
 pub mod new;
+pub mod revert;
 pub mod savepoint;
 pub mod send;
 pub mod state;

@@ -2,20 +2,27 @@
 
 mod bottleneck;
 mod delays;
+mod endpoints;
 mod graph;
 mod history;
+mod hot_keys;
 mod positions;
 mod progress;
 mod queues;
+mod stages;
 
 pub use bottleneck::Bottleneck;
 pub use delays::Delays;
+pub use endpoints::EndpointStatus;
 pub use graph::{Load, Outline, Output, VertexStatus};
 pub use history::{Checkpoint, CommitDelay, Excerpt, History, LoggedError};
+pub use hot_keys::HotKey;
 pub use positions::{PartitionName, PartitionStatus, StageTime};
 pub(crate) use positions::{PartitionPosition, QUIET_AFTER, TaskPosition, find_slowest_partitions, stalled_watermarks};
 pub use progress::{Progress, TaskProgress, Work};
 pub(crate) use queues::{Queue, count_queued};
+pub use stages::{Counts, StageStatus};
+pub(crate) use stages::{RECENT, ShownTotals, StageReport, TaskCounts, TaskReport};
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -38,9 +45,11 @@ pub struct Status {
     pub error: Option<String>,
     /// The latest times that an operator had it go on with `tarn recover`, and so not exactly once, oldest first.
     pub waivers: Vec<WaiverStatus>,
-    /// What its processes have been retrying for a while, such as a store that is away; certificates to renew; and
-    /// quiet partitions that hold back a watermark.
+    /// What its processes have been retrying for a while, such as a store that is away; certificates to renew;
+    /// quiet partitions that hold back a watermark; and dead letters, late records and fallbacks.
     pub warnings: Vec<String>,
+    /// Two words for each way in which records have lately gone without their results. The warnings say more.
+    pub troubles: Vec<String>,
     /// When the first certificate of the leader or a worker expires, if they have any.
     pub certificate_expiry_unix_seconds: Option<u64>,
     /// Whether every task has all its standbys, ready to take over, and the control store could record that.
@@ -61,10 +70,24 @@ pub struct Status {
     pub epoch: u32,
     /// How many checkpoints have completed.
     pub checkpoints: u64,
-    /// The last of them, if it began under this leader.
+    /// The name of the last, by which `tarn recover` knows it.
+    pub checkpoint: String,
+    /// What this leader has seen of `tarn savepoint`, if anything.
+    pub savepoint: Option<SavepointStatus>,
+    /// The last checkpoint, if it began under this leader.
     pub last_checkpoint: Option<Checkpoint>,
     /// The job's graph, each vertex after its upstreams.
     pub vertices: Vec<VertexStatus>,
+    /// Its stages, in the same order, with what they have counted.
+    pub stages: Vec<StageStatus>,
+    /// How many records its sources have read. Like the next two, it is a sum of the stages' [totals](StageStatus::total).
+    pub records_read: Option<u64>,
+    /// How many records its stages have failed on, and set aside.
+    pub dead_letters: Option<u64>,
+    /// How often a record has come too late for a stage.
+    pub late_records: Option<u64>,
+    /// What it serves.
+    pub endpoints: Vec<EndpointStatus>,
     /// What limits the job, if anything but its input does.
     pub bottleneck: Option<Bottleneck>,
     /// The restores, replays and copies that are under way.
@@ -98,6 +121,17 @@ pub struct Status {
     /// Whether the launcher kills a worker when asked to.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub kill_button: bool,
+}
+
+impl Status {
+    fn find_troubles(&mut self) {
+        let all = [
+            ("dead letters", self.stages.iter().any(|stage| stage.last_minute.dead_letters > 0)),
+            ("late records", self.stages.iter().any(StageStatus::is_often_too_late)),
+            ("unanswered requests", self.endpoints.iter().any(EndpointStatus::is_missing_answers)),
+        ];
+        self.troubles = all.into_iter().filter(|(_, has)| *has).map(|(words, _)| words.to_owned()).collect();
+    }
 }
 
 /// What a job is doing.
@@ -143,6 +177,9 @@ pub struct WorkerStatus {
     /// Whether its tasks are being moved away, at its own request or an operator's.
     #[serde(default)]
     pub leaving: bool,
+    /// How old its figures are, if newer ones are overdue, and otherwise 0.
+    #[serde(default)]
+    pub silent_ms: u64,
     /// Its primaries and standbys.
     pub tasks: Vec<TaskStatus>,
     /// Totals and gauges, by name.
@@ -184,6 +221,15 @@ pub enum TaskRole {
     Standby,
     /// Is copying its state, to become a standby.
     Joining,
+}
+
+/// The leader's part in savepoints. The command does the export, so only it knows how that ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavepointStatus {
+    /// How long ago the command last said that it was reading a checkpoint.
+    pub read_ms_ago: u64,
+    /// Whether checkpoints are still being kept for it.
+    pub pinned: bool,
 }
 
 /// One coordinator.

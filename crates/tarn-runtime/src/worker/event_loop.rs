@@ -29,9 +29,9 @@ use anyhow::{Result, ensure};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
-use tarn_protocol::message::Order;
+use tarn_protocol::message::{Message, Order};
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Record, Time, Worker};
+use tarn_protocol::{Record, Time, Worker, WorkerId};
 
 struct EventLoop {
     process: Arc<Process>,
@@ -65,6 +65,7 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
         failed_starts: Vec::new(),
         needs_cut: false,
         lacks_room: false,
+        is_stopping: false,
         is_verifying_stop: false,
         checkpoint: Default::default(),
     };
@@ -95,13 +96,11 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
             event_loop.take(note).unwrap_or_else(|error| die(error));
         }
         for (peer, message) in event_loop.driver.intake.take_kept_messages() {
-            event_loop.worker.on_message(now, &mut event_loop.driver, peer, message);
+            event_loop.deliver(now, peer, message);
         }
         for event in &events {
             event_loop.driver.links.on_ready(event, &mut messages);
-            messages
-                .drain(..)
-                .for_each(|(peer, message)| event_loop.worker.on_message(now, &mut event_loop.driver, peer, message));
+            messages.drain(..).for_each(|(peer, message)| event_loop.deliver(now, peer, message));
         }
         let pause = event_loop.finish(started, now);
         if event_loop.is_exiting && event_loop.worker.may_exit(now) {
@@ -115,10 +114,25 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
 }
 
 impl EventLoop {
+    fn deliver(&mut self, now: Time, peer: WorkerId, message: Message) {
+        if let Message::Record(record) = &message
+            && self.worker.takes_from_peer(record)
+        {
+            self.prepare_for(record).unwrap_or_else(|error| die(error));
+        }
+        self.worker.on_message(now, &mut self.driver, peer, message);
+    }
+
     fn take(&mut self, note: Note) -> Result<()> {
         if let Note::Order(Order::Assign(record))
         | Note::Done(Event::OwnerRead(_, record) | Event::ReadAfterSeal(_, record)) = &note
         {
+            // A standby that has been held up may not have read its primary's last steps, and the record would fence them.
+            if record.assignment.takeovers > self.worker.record().assignment.takeovers {
+                for (peer, message) in self.driver.intake.take_last_words(&mut self.driver.links, &record.assignment) {
+                    self.worker.on_message(self.process.clock.now(), &mut self.driver, peer, message);
+                }
+            }
             self.prepare_for(record)?;
         }
         let EventLoop { worker, driver, .. } = self;
@@ -143,6 +157,7 @@ impl EventLoop {
                 }
             }
             Note::Borrow(borrower) => self.queries.waiting.push(borrower),
+            Note::Visit(visit) => visit(worker.record(), &mut driver.replicas),
             Note::Done(event) => worker.on_event(now, driver, event),
             Note::Halt(role, reason) => worker.halt(role, reason),
             Note::Dismissed => self.is_dismissed = true,
@@ -208,16 +223,24 @@ impl EventLoop {
     fn finish(&mut self, started: Instant, heard_until: Time) -> Pause {
         self.tell_of_local_copies();
         let EventLoop { process, worker, driver, .. } = self;
+        driver.is_stopping = worker.record().progress.is_stopping();
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
         driver.checkpoint = worker.record().progress.checkpoint;
         let is_recovering = worker.frontier().epoch < worker.record().assignment.epoch;
+        driver.links.final_epoch = worker.frontier().epoch;
         driver.pacing.begin_steps(started, worker.leader_time(heard_until), is_recovering);
+        if let Some((next, period)) = driver.pacing.fetch_times()
+            && let Some(kafka) = driver.instance.as_ref().and_then(|instance| instance.stores.kafka.as_ref())
+        {
+            kafka.set_fetch_times(next, period);
+        }
         driver.scheduler.begin_round(heard_until, worker);
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         let round = driver.pacing.end_steps(started, has_more, process.counters.records.get());
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
         let least = driver.pacing.take_turn_to_write(round, worker.awaits_standbys());
         let writes = driver.links.flush(least);
+        driver.pacing.note_writes(round, least, writes);
         // However long this round has taken, nobody's silence is known of beyond its start.
         driver.coordinators.report(worker, heard_until);
         process.counters.rounds.add(1);

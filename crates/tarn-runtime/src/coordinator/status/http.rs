@@ -3,8 +3,10 @@
 use crate::coordinator::fencing::input_check;
 use crate::coordinator::operations::admin::{Outcome, Request};
 use crate::coordinator::operations::recover::{self, Case};
-use crate::coordinator::operations::{query, savepoint};
+use crate::coordinator::operations::{edit, query, savepoint};
 use crate::coordinator::{Note, Process, Reply};
+use crate::edit::EditRequest;
+use crate::http::MaySeeKeys;
 use crate::monitor::{self, console, metrics};
 use crate::retry;
 use crate::settings::Settings;
@@ -14,7 +16,7 @@ use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde_json::json;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -83,12 +85,17 @@ async fn ask<T>(process: &Process, note: impl FnOnce(Reply<T>) -> Note) -> Resul
     })
 }
 
-async fn status(State(process): State<Arc<Process>>) -> Result<Json<Status>, Spare> {
-    Ok(Json(ask(&process, Note::View).await?.status(&process)))
+async fn status(
+    State(process): State<Arc<Process>>,
+    may: Option<Extension<MaySeeKeys>>,
+) -> Result<Json<Status>, Spare> {
+    Ok(Json(ask(&process, Note::View).await?.status(&process).for_caller(may.map(|it| it.0))))
 }
 
 async fn history(State(process): State<Arc<Process>>) -> Result<Json<History>, Spare> {
-    Ok(Json(ask(&process, Note::History).await?))
+    let mut history = ask(&process, Note::History).await?;
+    history.errors.iter_mut().for_each(|error| process.job.program.reword(&mut error.message));
+    Ok(Json(history))
 }
 
 /// A POST, so that it needs the admin token, and so that keys stay out of URLs and the logs of proxies.
@@ -127,6 +134,8 @@ pub(crate) fn admin_routes() -> Router<Arc<Process>> {
     let drain = async |State(process), Path(name)| administer(process, Request::Drain(name)).await;
     Router::new()
         .route("/checkpoint", post(checkpoint))
+        .route("/state/set", post(|process, query, body| edit(process, query, body, EditRequest::Set)))
+        .route("/erase", post(|process, query, body| edit(process, query, body, EditRequest::Erase)))
         .route("/savepoint/pin", post(pin))
         .route("/savepoint/hold/{milliseconds}/{takes_answers}", post(hold))
         .route("/stop", post(stop))
@@ -136,6 +145,19 @@ pub(crate) fn admin_routes() -> Router<Arc<Process>> {
         .route("/drain/{worker}", post(drain))
         .route("/recover", post(async |State(process)| recover(process, None).await))
         .route("/recover/{consent}", post(consent))
+}
+
+async fn edit<T: serde::de::DeserializeOwned>(
+    State(process): State<Arc<Process>>,
+    RawQuery(query): RawQuery,
+    body: Bytes,
+    request: fn(T) -> EditRequest,
+) -> Result<Response, Spare> {
+    ask(&process, Note::Leads).await?;
+    Ok(match serde_json::from_slice(tarn_connectors::without_byte_order_mark(&body)).map(request) {
+        Ok(request) => respond(edit::answer(&process, request, query.as_deref())),
+        Err(error) => problem(StatusCode::BAD_REQUEST, format!("the body does not describe an edit: {error}")),
+    })
 }
 
 async fn consent(State(process): State<Arc<Process>>, Path(id): Path<String>) -> Response {

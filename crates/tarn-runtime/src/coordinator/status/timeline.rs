@@ -90,6 +90,7 @@ impl Timeline {
         match phase {
             Phase::Gathered => entry.note(now, "gathered"),
             Phase::Replayed => entry.note(now, "replayed"),
+            Phase::Sealed => entry.note(now, "sealed"),
             // A task that is seldom busy says these whenever it first is, which tells nothing of the recovery.
             Phase::FirstCommit if entry.has("first commit") => {}
             Phase::FirstCommit => entry.note(now, "first commit"),
@@ -108,8 +109,11 @@ impl Timeline {
             if !std::mem::replace(&mut entry.is_flowing, true) {
                 entry.note(now, "frontier moving");
             }
+            entry.is_protected = is_protected;
+            if tolerate == 0 {
+                continue;
+            }
             if is_protected {
-                entry.is_protected = true;
                 entry.note(now, "protected again");
                 tracing::info!("protected again, {:.0?} after epoch {} began", now - entry.began_at, entry.epoch);
             } else if is_promotable && !entry.has("promotable") {
