@@ -80,3 +80,23 @@ rollback and 3.4 s for the rescale, which must move every remembered answer.
   apart. What is left is flat: in a profile from before, the kernel had nearly half of the HTTP threads' time, and no function of Tarn's had 2%.
 - On those four cores, shared with the callers, 20,000 a second did not hold before that change: retries added to the load, and the median was about 3 s.
 - **That one socket type would serve both HTTP and HTTPS.** It has no vectored writes, so hyper copied each chunk, and slow readers of streams escaped [their bound on memory](floods.md). That bound's test found it.
+
+## Timely answers under overload
+
+**The problem.** At 15 times a job's capacity, nearly all admitted requests got the fallback. The gateway admitted everything until its oldest request was a deadline old, and by then the queue was 15 deadlines long.
+
+A fixed limit on unanswered requests would suit only one job. So the limit is found from the answers, as TCP finds its window, and exists only during an overload. Dropping late requests in the job was ruled out, since a stored request is promised a score.
+
+A model has four tasks that do 2,000 a second together, a commit of 30 ms and a deadline of 100 ms. A tenth of its requests are filtered out, so the last 15 of its 30 s can have 27,000 answers.
+
+| load | timely and late, before | with the limit | late in the first 15 s, before and after |
+| --- | --- | --- | --- |
+| 2 times | 2,952 and 23,389 | 24,657 and 1,101 | 23,505 and 5,247 |
+| 4 times | 1,669 and 24,633 | 25,026 and 1,030 | 25,577 and 3,496 |
+| 15 times | 814 and 16,689 | 25,264 and 1,017 | 32,290 and 11,284 |
+
+The fault had been taken for one of extreme loads, but twice the capacity was nearly as bad. The last column is helped by a second change, which was not measured alone: three tenths of a second are now enough to tell a flood from a recovery, in place of twelve.
+
+A real job of at most 200 a second was given 3,000, once, on a crowded machine. From the sixth second on, 2,233 admitted requests were answered and 77 got the fallback. At 600 a second it was 2,693 and 86, from the third.
+
+**What is left.** The requests that come before the flood is noticed still get the fallback, and all others are refused until those are worked off. That took six seconds at 15 times.

@@ -22,6 +22,7 @@ PATIENCE_SECONDS = 300
 class Payment:
     request: bytes
     answer: bytes
+    failed_connections: int
     began: float
     ended: float
 
@@ -32,10 +33,11 @@ class Connection:
     def __init__(self, gateways: Callable[[], list[str]], token: str, tls: ssl.SSLContext) -> None:
         self.gateways, self.tls, self.headers = gateways, tls, {"Authorization": f"Bearer {token}"}
         self.open: http.client.HTTPSConnection | None = None
+        self.failures = 0
 
     def ask(self, request: bytes) -> bytes:
-        """Retries until the job itself has answered."""
-        deadline = time.monotonic() + PATIENCE_SECONDS
+        """Retries until the job itself has answered, and counts the connections that fail meanwhile."""
+        deadline, self.failures = time.monotonic() + PATIENCE_SECONDS, 0
         while time.monotonic() < deadline:
             try:
                 if self.open is None:
@@ -45,7 +47,7 @@ class Connection:
                 response = self.open.getresponse()
                 body = response.read()
             except (OSError, http.client.HTTPException):
-                self.open = None
+                self.open, self.failures = None, self.failures + 1
             else:
                 assert response.status in (200, 429), (response.status, body)
                 if response.status == 200 and not response.getheader("Tarn-Fallback"):
@@ -67,7 +69,9 @@ class Callers:
             # A few cards are far busier than the rest.
             card, cents, began = int(1000 ** draw.random()), draw.randrange(1, 10_000), time.monotonic()
             request = json.dumps({"id": f"{caller}-{number}", "card": card, "terminal": 1, "cents": cents}).encode()
-            self.payments.append(Payment(request, connection.ask(request), began, time.monotonic()))
+            self.payments.append(
+                Payment(request, connection.ask(request), connection.failures, began, time.monotonic())
+            )
             if self.has_ended.wait(began + INTERVAL_SECONDS - time.monotonic()):
                 return
 

@@ -198,9 +198,10 @@ def event(callers: Callers, name: str, model: int) -> Iterator[None]:
     callers.check_retries(earlier)
     assert json.loads(callers.payments[-1].answer)["model"] == model
     assert status()["rollbacks"] == rollbacks, "the job has rolled back"
-    waits = [it.ended - it.began for it in callers.payments if it.ended > began]
+    worst = max((it for it in callers.payments if it.ended > began), key=lambda it: it.ended - it.began)
     print(
-        f"{name}: {len(waits)} answers in {time.monotonic() - began:.0f} s, worst wait {max(waits):.2f} s", flush=True
+        f"{name}: worst wait {worst.ended - worst.began:.2f} s, after {worst.failed_connections} failed connections",
+        flush=True,
     )
 
 

@@ -8,4 +8,4 @@
 
 **Test.** `a_few_requests_that_are_all_a_little_late_are_no_overload`, in `gateway/backlog.rs`.
 
-**Left.** Before this change, under about 15 times a job's capacity, 429s began within two seconds and timely answers were back within two of the overload's end. Meanwhile nearly all admitted requests still got the fallback, since they are admitted in bursts.
+**Since.** Under a real overload, nearly all admitted requests still got the fallback, until [admissions followed the job's pace](../serving.md#timely-answers-under-overload).
