@@ -53,3 +53,5 @@ export function table(columns, items, attributesOf = () => ({})) {
 export const bar = (percent, kind) => html("span.bar", html("span", { is: kind, style: `width: ${percent}%` }));
 export const meter = (percent, kind) => html("span.meter", bar(percent, kind), html("span", `${percent}%`));
 export const aside = (words) => html("p.aside", words);
+/** Gives each part an element that stays, so that no button is replaced under the pointer when an earlier part comes or goes. */
+export const places = (tag, parts) => parts.map((part) => html(tag, part));

@@ -1,7 +1,7 @@
 // The job graph, from its input streams to its output: a box for each vertex however many tasks it has, with its stages
 // as they branch. Below it, the tasks of the chosen vertex.
 
-import { aside, byId, html, meter, show, table } from "./dom.js";
+import { aside, byId, html, meter, places, show, table } from "./dom.js";
 import { counted, eventTime, short, sum, whole } from "./format.js";
 import { arrange, arrow, drawLayers } from "./layout.js";
 import { failedStage, keyName } from "./stages.js";
@@ -152,5 +152,5 @@ function tasks(status, vertex, areAllWanted) {
     skew && `Task ${skew.index} takes ${skew.times} times its share of the records. `,
     areMany && [areAllWanted ? "The busiest come first. " : `These are the busiest ${TASKS_SHOWN} of ${whole(all.length)}. `, toggle],
   ];
-  return [aside(notes), html("div.scroll", table(columns, areAllWanted ? all : all.slice(0, TASKS_SHOWN)))];
+  return [aside(places("span", notes)), html("div.scroll", table(columns, areAllWanted ? all : all.slice(0, TASKS_SHOWN)))];
 }

@@ -1,7 +1,7 @@
 // The top of the page: the job's condition, whatever needs attention, and the main figures.
 
 import { BASE, Refusal } from "./api.js";
-import { bar, byId, html, show } from "./dom.js";
+import { bar, byId, html, places, show } from "./dom.js";
 import { bytes, counted, duration, short, sum, timeOfDay, whole } from "./format.js";
 
 const TONES = { running: "good", failed: "bad", stopped: "calm", cancelled: "calm" };
@@ -78,8 +78,7 @@ function recoveries({ takeovers, rollbacks, handovers }) {
 }
 
 export function showNotices({ status, history, chosen, stale, trouble, killTrouble }) {
-  show(
-    byId("notices"),
+  const kinds = [
     trouble && html("p.notice.warn", explain(trouble)),
     stale && html("p.notice.bad", html("b", "Out of date: "), `the figures below are as of ${timeOfDay(stale.sinceMs)}.`),
     killTrouble && html("p.notice.warn", killTrouble, " ", html("button.plain", { id: "dismiss" }, "Dismiss")),
@@ -88,7 +87,8 @@ export function showNotices({ status, history, chosen, stale, trouble, killTroub
     status?.warnings.map((warning) => html("p.notice.warn", html("b", "Warning: "), warning)),
     status?.progress.map((all) => progress(all, status, chosen.progress === all.work)),
     status?.waivers.length > 0 && waivers(status.waivers, chosen.waivers),
-  );
+  ];
+  show(byId("notices"), places("div", kinds));
 }
 
 /** Makes the command in an error fit to paste. */

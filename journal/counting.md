@@ -71,6 +71,7 @@ A worker's reports are 4 ms apart for each worker of the job, so the leader deco
 
 - **Ten bytes in a memo do not matter.** The count of records was first stored under the name `records`. A test that bounds a small change's cuts at 400 bytes then measured 402. The name is now empty.
 - **New panels can simply go under the old.** The page for 600 workers grew to 2,717 pixels, against a limit of 2,400. Putting short panels beside long ones, and scrolling the tasks, gave 2,287.
+- **Redrawing only what differs keeps every button.** The page matches elements by position. A note that came or went before a button had the button replaced, and a browser test lost its click. Each such note now has a fixed place.
 - **The input's rate really dipped after a takeover.** A new primary's average began at zero. It now goes by the primary's age until that is a second.
 
 ## The console's honesty
