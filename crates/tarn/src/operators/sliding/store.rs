@@ -2,6 +2,7 @@
 
 use super::block::{Block, damaged};
 use super::layout::{self, Layout};
+use crate::editing::Editing;
 use crate::encoding::{Data, append};
 use crate::fault::Result;
 use crate::operators::deadlines::Deadlines;
@@ -92,6 +93,19 @@ impl Store {
             names.push([key, &layout::suffix(self.layout.locate(u64::from_be_bytes(*end_us)).0)]);
         })?;
         if is_damaged { Err(damaged()) } else { Ok((names, ends_us)) }
+    }
+
+    pub fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        let keys = it.keys;
+        for timer in self.deadlines.timers.remove(it, &|timer| keys.contains(key_of_row(timer)))? {
+            let (key, end_us) = timer.split_last_chunk().ok_or_else(damaged)?;
+            let (block_us, _) = self.layout.locate(u64::from_be_bytes(*end_us));
+            it.put_value(&[key, &layout::suffix(block_us)].concat(), None)?;
+            if self.layout.may_have_singles(block_us, self.singles_until_us) {
+                self.layout.singles(key, block_us).try_for_each(|(_, single)| it.put_value(&single, None))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn restore(&mut self, from: Restore<'_>) -> Result<()> {
