@@ -4,12 +4,13 @@ import collections
 import dataclasses
 import enum
 import functools
+import inspect
 import types
 from collections.abc import Callable
 from datetime import UTC, date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from typing import Any, NamedTuple
-from uuid import UUID
+from uuid import UUID, SafeUUID
 from zoneinfo import ZoneInfo
 
 import msgspec
@@ -17,6 +18,8 @@ from tarn import _native
 
 Function = Callable[..., Any]
 Parts = tuple[Any, ...]
+# The arguments of `Fields::new` in `fields.rs`.
+Direct = tuple[type, tuple[str, ...], list[type] | None]
 
 # In a key, a whole Decimal with more zeros than this keeps an exponent.
 ZEROS_MAX = 64
@@ -29,6 +32,17 @@ class Layout(NamedTuple):
     build: Function | None
     dump: Function | None = None
     dump_key: Function | None = None
+    direct: Direct | None = None
+    is_constant: Function | None = None
+
+
+def _always(_: object) -> bool:
+    return True
+
+
+def _has_plain_zone(at: datetime) -> bool:
+    zone = at.tzinfo
+    return zone is UTC or zone is None or (type(zone) is timezone and zone.tzname(None).isascii())
 
 
 def _datetime_key(at: datetime) -> Parts:
@@ -67,18 +81,19 @@ def _dump_zone_info(zone: ZoneInfo) -> Parts:
 
 _CLOCK_FIELDS = ("hour", "minute", "second", "microsecond", "tzinfo", "fold")
 _STANDARD: dict[type, Layout] = {
-    date: Layout(("year", "month", "day"), date),
+    date: Layout(("year", "month", "day"), date, is_constant=_always),
     time: Layout(_CLOCK_FIELDS, lambda *parts: time(*parts[:-1], fold=parts[-1]), dump_key=_time_key),
     datetime: Layout(
         ("year", "month", "day", *_CLOCK_FIELDS),
         lambda *parts: datetime(*parts[:-1], fold=parts[-1]),
         dump_key=_datetime_key,
+        is_constant=_has_plain_zone,
     ),
-    timedelta: Layout(("days", "seconds", "microseconds"), timedelta),
+    timedelta: Layout(("days", "seconds", "microseconds"), timedelta, is_constant=_always),
     timezone: Layout((), timezone, lambda zone: zone.__getinitargs__(), lambda zone: (zone.utcoffset(None),)),
     ZoneInfo: Layout((), ZoneInfo, _dump_zone_info),
-    UUID: Layout(("bytes",), lambda raw: UUID(bytes=raw)),
-    Decimal: Layout((), Decimal, lambda number: (str(number),), _decimal_key),
+    UUID: Layout(("bytes",), lambda raw: UUID(bytes=raw), is_constant=lambda it: it.is_safe is SafeUUID.unknown),
+    Decimal: Layout((), Decimal, lambda number: (str(number),), _decimal_key, is_constant=_always),
     bytearray: Layout((), bytearray, lambda raw: (bytes(raw),)),
     collections.deque: Layout((), collections.deque, lambda it: (list(it), it.maxlen), lambda it: (list(it),)),
     collections.Counter: Layout(
@@ -99,7 +114,7 @@ def of(cls: Any) -> Layout | None:
     if enum.Flag in cls.__mro__:
         return Layout(("<flags>",), functools.partial(_build_flags, cls), _dump_flags)
     if enum.Enum in cls.__mro__:
-        return Layout(("<member>",), functools.partial(_build_member, cls), _dump_member)
+        return Layout(("<member>",), functools.partial(_build_member, cls), _dump_member, is_constant=_is_named)
     if msgspec.Struct in cls.__mro__:
         names = cls.__struct_fields__
         is_plain = cls.__match_args__ == names and not hasattr(cls, "__post_init__")
@@ -129,7 +144,7 @@ def _of_fields(cls: type, names: tuple[str, ...], build: Function) -> Layout:
     slots = [name for name, it in members.items() if type(it) is types.MemberDescriptorType and name[:2] != "__"]
     slots = [name for name in slots if name not in left_out]
     if not slots and not cls.__dictoffset__:
-        return Layout(names, build)
+        return Layout(names, build, direct=_direct_in_slots(cls, names))
 
     def dump_fields(value: object) -> Parts:
         return tuple([getattr(value, name) for name in names])
@@ -153,7 +168,30 @@ def _of_fields(cls: type, names: tuple[str, ...], build: Function) -> Layout:
                 vars(built)[name] = part
         return built
 
-    return Layout(names, build_all, dump, dump_fields)
+    return Layout(names, build_all, dump, dump_fields, None if slots else _direct_in_dict(cls, names))
+
+
+def _direct_in_slots(cls: type, names: tuple[str, ...]) -> Direct | None:
+    """For a struct, if reading its slots gives just what `getattr` would."""
+    members = [inspect.getattr_static(cls, name, None) for name in names]
+    slots = [it for it in members if isinstance(it, types.MemberDescriptorType)]
+    is_plain = msgspec.Struct in cls.__mro__ and tuple(it.__name__ for it in slots) == names
+    return (cls, names, [it.__objclass__ for it in slots]) if is_plain and not _intercepts(cls) else None
+
+
+def _direct_in_dict(cls: type, names: tuple[str, ...]) -> Direct | None:
+    """The same for a dataclass and its `__dict__`."""
+    has_descriptors = any(inspect.isdatadescriptor(inspect.getattr_static(cls, name, None)) for name in names)
+    is_plain = dataclasses.is_dataclass(cls) and not _overrides(cls, "__new__") and not has_descriptors
+    return (cls, names, None) if is_plain and msgspec.Struct not in cls.__mro__ and not _intercepts(cls) else None
+
+
+def _intercepts(cls: type) -> bool:
+    return _overrides(cls, "__getattribute__")
+
+
+def _overrides(cls: type, method: str) -> bool:
+    return any(method in vars(base) for base in cls.__mro__ if base is not object)
 
 
 def _build_dataclass(cls: type, names: tuple[str, ...], *parts: object) -> object:
@@ -172,9 +210,13 @@ def _build_struct(cls: Any, *parts: object) -> object:
     return built
 
 
+def _is_named(member: enum.Enum) -> bool:
+    return type(member).__members__.get(member._name_) is member
+
+
 def _dump_member(member: enum.Enum) -> Parts:
     """By name, since `auto` renumbers the members when one is added. One that `_missing_` made has only its value."""
-    return (member._name_,) if type(member).__members__.get(member._name_) is member else (None, member._value_)
+    return (member._name_,) if _is_named(member) else (None, member._value_)
 
 
 def _build_member(cls: type[enum.Enum], name: str | None, value: object = None) -> Any:

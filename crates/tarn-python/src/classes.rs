@@ -1,9 +1,9 @@
 //! The classes whose objects can be records or state. `tarn/_classes.py` says how each is taken apart and rebuilt.
 
+use crate::fields::Fields;
 use crate::helper;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyString, PyType};
 use std::sync::LazyLock;
@@ -24,6 +24,16 @@ pub struct Class {
     pub dump_key: Option<Py<PyAny>>,
     /// Makes an object of its parts. Without it, `dump` gives a plain value that is stored in the object's place.
     pub build: Option<Py<PyAny>>,
+    /// A quicker way to the same parts and objects, for a plain struct or dataclass.
+    #[pyo3(from_py_with = direct_fields)]
+    pub direct: Option<Fields>,
+    /// Tells whether an object can never change, and would come back from its bytes just as it is.
+    pub is_constant: Option<Py<PyAny>>,
+}
+
+fn direct_fields(given: &Bound<'_, PyAny>) -> PyResult<Option<Fields>> {
+    let given: Option<(_, Vec<_>, Option<Vec<_>>)> = given.extract()?;
+    given.map(|(cls, names, owners)| Fields::new(cls, &names, owners.as_deref())).transpose()
 }
 
 /// The ways to look for a class.
@@ -68,15 +78,4 @@ impl Class {
     pub fn forget_ids() {
         KNOWN.lock().clear();
     }
-}
-
-/// A msgspec struct with no fields set. Any way to make one in Python would run its `__post_init__`.
-#[pyfunction]
-#[expect(unsafe_code)]
-pub fn blank_struct<'py>(cls: &Bound<'py, PyType>) -> PyResult<Bound<'py, PyAny>> {
-    if !cls.is_subclass(&helper(cls.py(), "msgspec", "Struct")?)? {
-        return Err(PyTypeError::new_err("only a struct can be blank"));
-    }
-    // SAFETY: a struct is only slots, each of which may be empty, as after `del`. The call gives a new reference or null.
-    unsafe { Bound::from_owned_ptr_or_err(cls.py(), pyo3::ffi::PyType_GenericAlloc(cls.as_type_ptr(), 0)) }
 }

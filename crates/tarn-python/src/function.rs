@@ -2,7 +2,7 @@
 
 use crate::context::{self, Access};
 use crate::helper;
-use crate::record::{Encoded, Record};
+use crate::record::Record;
 use pyo3::exceptions::{PyException, PyMemoryError};
 use pyo3::prelude::*;
 use pyo3::types::{PyIterator, PyTuple};
@@ -26,6 +26,8 @@ impl Function {
         match (arguments, &more[..]) {
             ([one], []) => callable.bind(py).call1((one,)),
             ([one, two], []) => callable.bind(py).call1((one, two)),
+            ([one], [last]) => callable.bind(py).call1((one, last)),
+            ([one, two], [last]) => callable.bind(py).call1((one, two, last)),
             _ => {
                 let all = Vec::from_iter(arguments.iter().copied().chain(more.iter().map(|it| it.bind(py))));
                 PyTuple::new(py, all).and_then(|all| callable.bind(py).call1(all))
@@ -37,6 +39,16 @@ impl Function {
     /// Calls it on a copy of the record, with the context open.
     pub fn apply<T>(&self, record: &Record, access: Access, then: impl FnOnce(Bound<'_, PyAny>) -> PyResult<T>) -> T {
         python(|py| access.open(|| then(self.call(py, &[&record.open(py)])).or_fail(py)))
+    }
+
+    /// The same for a record that is not needed afterwards. `then` is given its time too.
+    pub fn consume<T>(
+        &self,
+        record: Record,
+        access: Access,
+        then: impl FnOnce(u64, Bound<'_, PyAny>) -> PyResult<T>,
+    ) -> T {
+        python(|py| access.open(|| then(record.time_us, self.call(py, &[&record.into_object(py)])).or_fail(py)))
     }
 }
 
@@ -55,9 +67,9 @@ pub fn emitted(time_us: u64, result: Bound<'_, PyAny>) -> PyResult<Emitted> {
     Ok(one.into_iter().chain(many))
 }
 
-/// Each is encoded as it is yielded, since a generator may go on to change it.
+/// Each is copied as it is yielded, since a generator may go on to change it.
 pub fn each(time_us: u64, records: &Bound<'_, PyAny>) -> PyResult<Vec<Record>> {
-    records.try_iter()?.map(|record| Ok(Record::encoded(time_us, Encoded::of(&record?)?))).collect()
+    records.try_iter()?.map(|record| Record::new(time_us, record?)).collect()
 }
 
 pub trait OrFail<T> {

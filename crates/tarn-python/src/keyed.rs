@@ -15,8 +15,8 @@ use tarn::Timer;
 /// Calls a function with the record, if there is one, and the key's state, which it changes in place.
 fn update(
     function: &Function,
-    record: Option<&Record>,
     time_us: u64,
+    record: Option<Record>,
     (initial, state): (&Initial, &mut Encoded),
     access: Access,
 ) -> Emitted {
@@ -24,7 +24,7 @@ fn update(
         let (value, records) = access.open(|| {
             let value = initial.open(py, state);
             let result = match record {
-                Some(record) => function.call(py, &[&record.open(py), &value]),
+                Some(record) => function.call(py, &[&record.into_object(py), &value]),
                 None => function.call(py, &[&value]),
             };
             (value, emitted(time_us, result).or_fail(py))
@@ -44,7 +44,7 @@ pub fn process(
     let initial = Arc::new(Initial::new(initial)?);
     let Some(on_timer) = on_timer else {
         let stream = stream.process(name, move |record, state, cx| {
-            update(&on_record, Some(&record), record.time_us, (&initial, state), Access::State(cx, None))
+            update(&on_record, record.time_us, Some(record), (&initial, state), Access::State(cx, None))
         });
         return Ok(stream.into());
     };
@@ -52,7 +52,7 @@ pub fn process(
     let stream = stream.process_with_timers(
         name,
         move |record, state, cx| {
-            update(&on_record, Some(&record), record.time_us, (&initial, state), Access::Timers(cx))
+            update(&on_record, record.time_us, Some(record), (&initial, state), Access::Timers(cx))
         },
         move |state, cx| {
             // The earliest time at which the output is not late for the stages after this.
@@ -60,7 +60,7 @@ pub fn process(
                 Some(Timer::EventTime(due_us)) => due_us.saturating_sub(1),
                 _ => cx.watermark_us(),
             };
-            update(&on_timer, None, time_us, (&for_timers, state), Access::Timers(cx))
+            update(&on_timer, time_us, None, (&for_timers, state), Access::Timers(cx))
         },
     );
     Ok(stream.into())
@@ -82,7 +82,7 @@ pub fn process_with_broadcast(
     };
     let broadcast = any_key!(changes, it => it.convert(change).broadcast(broadcast));
     let stream = stream.process_with_broadcast(name, broadcast, move |record, state, map, cx| {
-        update(&on_record, Some(&record), record.time_us, (&initial, state), Access::State(cx, Some(map)))
+        update(&on_record, record.time_us, Some(record), (&initial, state), Access::State(cx, Some(map)))
     });
     Ok(stream.into())
 }
@@ -91,7 +91,7 @@ pub fn join_table(stream: Keyed, name: &str, table: &Stream, sampler: KeySampler
     let join = move |record: Record, value: Option<&Encoded>| {
         python(|py| {
             let value = value.map_or_else(|| py.None().into_bound(py), |value| value.open(py));
-            Record::new(record.time_us, join.call(py, &[&record.open(py), &value])).or_fail(py)
+            Record::new(record.time_us, join.call(py, &[&record.into_object(py), &value])).or_fail(py)
         })
     };
     any_key!(table, it => stream.join_table(name, it.convert(move |record| change(record, &sampler)), join).into())

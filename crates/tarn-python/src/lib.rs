@@ -1,7 +1,7 @@
 //! The engine as the Python module `tarn._native`. Jobs use the package in `python/tarn`, which wraps it.
 //!
-//! Every operator is the `tarn` crate's own, made with a closure that calls a Python function. Records and state are
-//! bytes between those calls, so each call gets its own copy, and sees exactly what a standby would see.
+//! Every operator is the `tarn` crate's own, made with a closure that calls a Python function. Each call gets its
+//! own copy of a record or a state, and sees exactly what a standby would decode.
 #![cfg(feature = "python")]
 
 mod avro;
@@ -9,7 +9,9 @@ mod classes;
 mod codec;
 mod collections;
 mod context;
+mod copy;
 mod features;
+mod fields;
 mod formats;
 mod function;
 mod job;
@@ -29,9 +31,9 @@ use pyo3::prelude::*;
 mod _native {
     #[pymodule_export]
     use crate::{
-        classes::blank_struct,
         collections::{Collection, broadcast_get, broadcast_keys},
         context::{key, now_us, random_word, secret, set_timer, suspend_checks, timer, watermark_us},
+        fields::blank_struct,
         formats::{Format, Registry},
         job::{Job, PlanError},
         key_samples::StatusWarning,

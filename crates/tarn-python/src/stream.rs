@@ -74,13 +74,13 @@ impl Stream {
 impl Stream {
     fn map(&self, name: &str, map: Function) -> Stream {
         any_key!(self, it => it.map(name, move |record, cx| {
-            map.apply(&record, KeyType::access(cx), |result| Record::new(record.time_us, result))
+            map.consume(record, KeyType::access(cx), Record::new)
         }).into())
     }
 
     fn flat_map(&self, name: &str, map: Function) -> Stream {
         any_key!(self, it => it.flat_map(name, move |record, cx| {
-            map.apply(&record, KeyType::access(cx), |result| each(record.time_us, &result))
+            map.consume(record, KeyType::access(cx), |time_us, result| each(time_us, &result))
         }).into())
     }
 
