@@ -5,11 +5,14 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use std::time::Duration;
 use tarn_protocol::{TaskId, Tick, VertexId};
 
 /// How many elements of each collection, or windows, are shown unless a request says otherwise.
 pub const LIMIT_DEFAULT: u32 = 100;
 pub(crate) const LIMIT_MAX: u32 = 10_000;
+/// A worker closes a connection that brings no query for this long.
+pub(crate) const IDLE_TIME_MAX: Duration = Duration::from_secs(4);
 
 /// The body of `POST /state`.
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,13 +3,16 @@
 use crate::coordinator::Process;
 use crate::net::{self, Purpose};
 use crate::query::{
-    LIMIT_DEFAULT, LIMIT_MAX, LocateError, Query, StateAnswer, StateRequest, Unanswered, WorkerAnswer, WorkerQuery,
+    IDLE_TIME_MAX, LIMIT_DEFAULT, LIMIT_MAX, LocateError, Query, StateAnswer, StateRequest, Unanswered, WorkerAnswer,
+    WorkerQuery,
 };
 use crate::status::TaskRole;
 use axum::http::StatusCode;
 use serde_json::value::RawValue;
+use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::partition_of;
+use tarn_connectors::transport::Socket;
 use tarn_protocol::{Member, Record, TaskId, WorkerId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -18,8 +21,55 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// A worker that is paused takes connections and says nothing.
 const GREETING_PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const IDLE_CONNECTIONS_MAX: usize = 256;
 
 type Refusal = (StatusCode, String);
+
+/// What one query leaves for others.
+#[derive(Default)]
+pub(crate) struct Shared {
+    /// The last reading of the control store, and when it began.
+    reading: tokio::sync::Mutex<Option<(Instant, Arc<Record>)>>,
+    /// Connections to workers, each with the time of its last answer.
+    idle: parking_lot::Mutex<Vec<(WorkerId, Instant, Socket)>>,
+}
+
+impl Shared {
+    fn take_connection(&self, worker: WorkerId) -> Option<Socket> {
+        let mut idle = self.idle.lock();
+        idle.retain(|(_, since, _)| since.elapsed() < IDLE_TIME_MAX / 2);
+        let place = idle.iter().rposition(|(other, ..)| *other == worker)?;
+        Some(idle.remove(place).2)
+    }
+
+    async fn exchange(
+        &self,
+        worker: WorkerId,
+        mut stream: Socket,
+        query: &WorkerQuery,
+    ) -> anyhow::Result<WorkerAnswer> {
+        net::write(&mut stream, query).await?;
+        let answer = net::read(&mut stream, net::CONTROL_BYTES_MAX).await?;
+        let mut idle = self.idle.lock();
+        if idle.len() < IDLE_CONNECTIONS_MAX {
+            idle.push((worker, Instant::now(), stream));
+        }
+        Ok(answer)
+    }
+}
+
+/// A reading of the control store that begins after this call. Queries that wait together share one.
+async fn read_record(process: &Process) -> tarn_connectors::Result<Arc<Record>> {
+    let asked_at = Instant::now();
+    let mut last = process.queries.reading.lock().await;
+    if let Some((_, record)) = last.as_ref().filter(|(began_at, _)| *began_at > asked_at) {
+        return Ok(record.clone());
+    }
+    let began_at = Instant::now();
+    let record = Arc::new(process.job.read_record().await?);
+    *last = Some((began_at, record.clone()));
+    Ok(record)
+}
 
 pub(crate) async fn answer(process: &Process, request: StateRequest) -> Result<StateAnswer, Refusal> {
     let (StateRequest { stage, key, limit }, job) = (request, &process.job);
@@ -38,7 +88,7 @@ pub(crate) async fn answer(process: &Process, request: StateRequest) -> Result<S
     let (deadline, mut obstacle) = (Instant::now() + PATIENCE, String::new());
     for attempt in (0..).take_while(|_| Instant::now() < deadline) {
         // Only the control store knows whether another leader has shown a later cut by now.
-        let record = match timeout_at(deadline, job.read_record()).await {
+        let record = match timeout_at(deadline, read_record(process)).await {
             Ok(Ok(record)) => record,
             Err(_) if attempt > 0 => break,
             Ok(Err(_)) | Err(_) => {
@@ -102,10 +152,15 @@ fn holder(record: &Record, task: TaskId, attempt: usize) -> Option<(&Member, Tas
 /// Gives up as soon as the worker is no longer a member, as when it has been paused.
 async fn ask(process: &Process, member: &Member, query: WorkerQuery) -> anyhow::Result<WorkerAnswer> {
     let exchange = async {
+        // A kept connection has no greeting to show that it still works, so it gets no longer than one would.
+        if let Some(stream) = process.queries.take_connection(member.id)
+            && let Ok(Ok(answer)) =
+                timeout(GREETING_PATIENCE, process.queries.exchange(member.id, stream, &query)).await
+        {
+            return Ok(answer);
+        }
         let dial = net::dial(&process.job, &member.address, Purpose::Query { to: member.id });
-        let mut stream = timeout(GREETING_PATIENCE, dial).await??;
-        net::write(&mut stream, &query).await?;
-        net::read(&mut stream, net::CONTROL_BYTES_MAX).await
+        process.queries.exchange(member.id, timeout(GREETING_PATIENCE, dial).await??, &query).await
     };
     let mut led = process.led.subscribe();
     let is_gone =

@@ -7,7 +7,7 @@
 use super::Replica;
 use crate::net;
 use crate::program::Failure;
-use crate::query::{Query, RowReader, Shown, Unanswered, WorkerAnswer, WorkerQuery};
+use crate::query::{IDLE_TIME_MAX, Query, RowReader, Shown, Unanswered, WorkerAnswer, WorkerQuery};
 use crate::threads::die;
 use crate::worker::Process;
 use crate::worker::inbox::Note;
@@ -121,12 +121,14 @@ impl Queries {
     }
 }
 
-/// Answers the one query that a connection brings.
+/// Answers the queries that a connection brings, one at a time.
 pub(crate) async fn serve(process: Arc<Process>, mut stream: Socket) -> anyhow::Result<()> {
-    let query = timeout(READY_PATIENCE, net::read(&mut stream, net::CONTROL_BYTES_MAX)).await??;
     let patience = 3 * READY_PATIENCE + process.job.settings.cut_interval;
-    let answer = timeout(patience, answer(process, query)).await.unwrap_or(Err(Unanswered::NotReady));
-    net::write(&mut stream, &answer).await
+    while let Ok(Ok(query)) = timeout(IDLE_TIME_MAX, net::read(&mut stream, net::CONTROL_BYTES_MAX)).await {
+        let answer = timeout(patience, answer(process.clone(), query)).await.unwrap_or(Err(Unanswered::NotReady));
+        net::write(&mut stream, &answer).await?;
+    }
+    Ok(())
 }
 
 async fn answer(process: Arc<Process>, WorkerQuery { task, least_cut, query }: WorkerQuery) -> WorkerAnswer {
