@@ -36,6 +36,8 @@ enum Command {
     ImportState,
     /// Make certificates and tokens for trying a job on several machines
     Certs(commands::certs::Options),
+    /// Build a job in Rust with a profile of its own work, which makes it faster
+    Optimize(commands::optimize::Options),
     #[command(flatten)]
     Admin(commands::admin::Command),
 }
@@ -67,6 +69,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
             Command::Savepoint(options) => commands::savepoint::run(options).await,
             Command::ImportState => commands::import::run().await,
             Command::Certs(options) => commands::certs::run(options),
+            Command::Optimize(options) => commands::optimize::run(options),
         }
     })
 }

@@ -4,6 +4,7 @@ pub mod admin;
 pub mod certs;
 pub mod import;
 pub mod new;
+pub mod optimize;
 pub mod savepoint;
 pub mod send;
 pub mod state;
