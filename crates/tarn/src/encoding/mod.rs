@@ -2,9 +2,9 @@
 //! The engine's own small values, such as lookups' answers and the links of a collection, use postcard.
 
 mod copies;
-mod cursors;
 mod decoder;
 mod elements;
+mod encoder;
 mod fields;
 pub(crate) mod fingerprint;
 mod keeper;
@@ -41,7 +41,6 @@ pub(crate) use walk::{has_hash_map, shape_of, shape_of_key, shape_with};
 
 use crate::fault::{Fault, Result, catch};
 use bincode::Options;
-use cursors::Room;
 use decoder::{Decoder, Escaping, Refusing, Shortage};
 use serde::Serialize;
 use serde::de::{Deserialize, DeserializeOwned};
@@ -119,8 +118,9 @@ pub(crate) fn measure<T: Serialize>(value: &T) -> Result<Measure> {
 #[inline]
 pub(crate) fn encode_measured<T: Serialize>(value: &T, measure: Measure, bytes: &mut Vec<u8>) -> Result<()> {
     let start = bytes.len();
-    bytes.resize(start + measure.size_bytes, 0);
-    options().serialize_into(Room(&mut bytes[start..]), value).map_err(|error| unfit::<T>("encode", &error))
+    // Unlike `resize`, this is compiled for each type and so inlined. Zeros that are surely overwritten are then left out.
+    bytes.extend((0..measure.size_bytes).map(|_| 0));
+    encoder::write(value, &mut bytes[start..]).map_err(|error| unfit::<T>("encode", &error))
 }
 
 #[inline]
