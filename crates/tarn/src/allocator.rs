@@ -13,7 +13,7 @@ use std::ptr::{self, NonNull};
 const GRAIN_BYTES: usize = 16;
 const SMALL_BYTES_MAX: usize = 2 << 10;
 /// A thread keeps at most this much of each size.
-const STACK_BYTES_MAX: usize = 2 << 10;
+pub static mut STACK_BYTES_MAX: usize = 0;
 
 pub(crate) struct Allocator;
 
@@ -66,7 +66,7 @@ impl Stacks {
     unsafe fn push(&self, class: Class, block: *mut u8) -> bool {
         let stack = &self.0[class.0];
         let size_bytes = stack.size_bytes.get() + class.layout().size();
-        if size_bytes > STACK_BYTES_MAX {
+        if size_bytes > unsafe { STACK_BYTES_MAX } {
             return false;
         }
         // SAFETY: the block has the size and the alignment for an address.

@@ -42,6 +42,8 @@ pub fn main<A: Parser + Args>(describe: impl FnOnce(A) -> Job) -> ExitCode {
 
 /// Like [`main`], for a description that may fail, as reading a schema or a variable may. The error is printed.
 pub fn try_main<A: Parser + Args>(describe: impl FnOnce(A) -> Result<Job, Error>) -> ExitCode {
+    #[allow(unsafe_code)]
+    unsafe { crate::allocator::STACK_BYTES_MAX = std::env::var("XX_STACK").map_or(2048, |it| it.parse().unwrap()) };
     let (arguments, command, matches) = parse(std::env::args_os().collect()).unwrap_or_else(|error| error.exit());
     let job = match describe(arguments) {
         Ok(job) => job,

@@ -42,7 +42,7 @@ struct Allowance {
 
 impl Budget {
     pub fn new(now: Instant, is_source: bool, primaries_per_worker: u32) -> Budget {
-        let most_bytes = if is_source { SOURCE_STEP_BYTES_MAX } else { STEP_BYTES_MAX };
+        let most_bytes = if is_source { std::env::var("XX_SRC").map_or(SOURCE_STEP_BYTES_MAX, |it| it.parse::<usize>().unwrap() << 10) } else { std::env::var("XX_STEP").map_or(STEP_BYTES_MAX, |it| it.parse::<usize>().unwrap() << 10) };
         let allowance = |first, most, affordable| Allowance { first, most, affordable, peak: 0.0, peak_at: now };
         Budget {
             bytes: allowance(FIRST_BYTES, most_bytes, 16 << 10),
