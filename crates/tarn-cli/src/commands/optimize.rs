@@ -6,8 +6,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{env, fs};
 
-const RECORDING_FLAGS: [&str; 3] = [
+/// LLVM writes the values that it has seen only in an exit handler, and refuses a profile that lacks them.
+const COUNTERS_ONLY: &str = "-Cllvm-args=-disable-vp";
+const RECORDING_FLAGS: [&str; 4] = [
     "-Cprofile-generate",
+    COUNTERS_ONLY,
     // Counters then live in the profile's file. A job's processes run no exit handlers, which would otherwise write it.
     "-Cllvm-args=-runtime-counter-relocation",
     // Counters keep unused functions in the binary, and some of those name parts of RocksDB that Tarn does not compile.
@@ -49,7 +52,7 @@ pub fn run(Options { package, llvm_profdata, training }: Options) -> Result<()> 
 
     // What was compiled for an earlier profile is of no more use.
     let _ = fs::remove_dir_all(build.dir.join("guided"));
-    let job_dir = build.compile("guided", &[&format!("-Cprofile-use={}", merged.display())])?;
+    let job_dir = build.compile("guided", &[&format!("-Cprofile-use={}", merged.display()), COUNTERS_ONLY])?;
     eprintln!("the optimized job is in {}", job_dir.display());
     Ok(())
 }

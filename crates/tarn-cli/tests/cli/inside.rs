@@ -223,6 +223,23 @@ fn a_leader_that_cannot_tell_whether_it_has_been_replaced_shows_no_state() {
 }
 
 #[test]
+fn queries_that_overlap_each_get_their_own_keys_state() {
+    const USERS: u64 = 12;
+    let site = &Site::start(None, "", "");
+    site.send((1..=USERS).flat_map(|user| (0..user).map(move |_| (user, user, "home", 0))));
+    let ask_often = |user: u64| {
+        site.await_answer(&format!("profile {user}"), |state| state["value"]["visits"] == user);
+        let body = json!({"stage": "profile", "key": user}).to_string();
+        for _ in 0..30 {
+            let ask = || Some(site.launcher.request("POST /state", &[], body.as_bytes())).filter(|it| it.0 == 200);
+            let answer: Value = serde_json::from_slice(&eventually("it answers", ask).1).unwrap();
+            assert_eq!(answer["state"]["value"]["visits"], user);
+        }
+    };
+    std::thread::scope(|scope| (1..=USERS).for_each(|user| drop(scope.spawn(move || ask_often(user)))));
+}
+
+#[test]
 fn state_needs_the_admin_token() {
     let (reader, admin) = ("the-token-that-only-reads", "the-token-that-does-anything");
     let dir = TempDir::new().unwrap();

@@ -29,6 +29,7 @@ mod long_cuts;
 mod measure;
 mod messages;
 mod operations;
+mod optimizing;
 mod people;
 mod record_recovery;
 mod refusals;
