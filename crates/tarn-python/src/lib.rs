@@ -32,7 +32,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         collections::{Collection, broadcast_get, broadcast_keys},
-        context::{key, now_us, random_word, secret, set_timer, suspend_checks, timer, watermark_us},
+        context::{count, key, now_us, random_word, secret, set_timer, suspend_checks, timer, watermark_us},
         fields::blank_struct,
         formats::{Format, Registry},
         job::{Job, PlanError},

@@ -5,6 +5,7 @@ use crate::coordinator::operations::admin::{Outcome, Request};
 use crate::coordinator::operations::recover::{self, Case};
 use crate::coordinator::operations::{query, savepoint};
 use crate::coordinator::{Note, Process, Reply};
+use crate::http::MaySeeKeys;
 use crate::monitor::{self, console, metrics};
 use crate::retry;
 use crate::settings::Settings;
@@ -14,7 +15,7 @@ use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde_json::json;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -83,12 +84,17 @@ async fn ask<T>(process: &Process, note: impl FnOnce(Reply<T>) -> Note) -> Resul
     })
 }
 
-async fn status(State(process): State<Arc<Process>>) -> Result<Json<Status>, Spare> {
-    Ok(Json(ask(&process, Note::View).await?.status(&process)))
+async fn status(
+    State(process): State<Arc<Process>>,
+    may: Option<Extension<MaySeeKeys>>,
+) -> Result<Json<Status>, Spare> {
+    Ok(Json(ask(&process, Note::View).await?.status(&process).for_caller(may.map(|it| it.0))))
 }
 
 async fn history(State(process): State<Arc<Process>>) -> Result<Json<History>, Spare> {
-    Ok(Json(ask(&process, Note::History).await?))
+    let mut history = ask(&process, Note::History).await?;
+    history.errors.iter_mut().for_each(|error| process.job.program.reword(&mut error.message));
+    Ok(Json(history))
 }
 
 /// A POST, so that it needs the admin token, and so that keys stay out of URLs and the logs of proxies.
@@ -118,7 +124,7 @@ async fn readyz(State(process): State<Arc<Process>>) -> Response {
 }
 
 /// Every route that changes anything.
-fn admin_routes() -> Router<Arc<Process>> {
+pub(crate) fn admin_routes() -> Router<Arc<Process>> {
     let drain = async |State(process), Path(name)| administer(process, Request::Drain(name)).await;
     Router::new()
         .route("/checkpoint", post(checkpoint))
