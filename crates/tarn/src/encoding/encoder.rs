@@ -3,6 +3,7 @@
 //! bincode's own encoder makes a call for each field. This one is inlined whole, so a plain record is a few wide stores.
 
 use super::measure::Unfit;
+use super::parts::serializes_parts_itself;
 use serde::ser::{self, Serialize};
 use std::marker::PhantomData;
 
@@ -151,33 +152,4 @@ impl<W> ser::Serializer for &mut Encoder<'_, W> {
     }
 }
 
-macro_rules! parts {
-    ($($serializer:ident { $($method:ident($($name:ty)?))* },)*) => {$(
-        impl<W> ser::$serializer for &mut Encoder<'_, W> {
-            type Ok = ();
-            type Error = Unfit;
-
-            $(
-                #[inline(always)]
-                fn $method<T: Serialize + ?Sized>(&mut self, $(_: $name,)? part: &T) -> Done {
-                    part.serialize(&mut **self)
-                }
-            )*
-
-            #[inline(always)]
-            fn end(self) -> Done {
-                Ok(())
-            }
-        }
-    )*};
-}
-
-parts! {
-    SerializeSeq { serialize_element() },
-    SerializeTuple { serialize_element() },
-    SerializeTupleStruct { serialize_field() },
-    SerializeTupleVariant { serialize_field() },
-    SerializeMap { serialize_key() serialize_value() },
-    SerializeStruct { serialize_field(&str) },
-    SerializeStructVariant { serialize_field(&str) },
-}
+serializes_parts_itself!([W] &mut Encoder<'_, W>, Unfit::skipped);

@@ -4,6 +4,7 @@
 //! measured before it is written, so this is the place to stop that.
 
 use super::order::{is_from_hashed, is_heap};
+use super::parts::serializes_parts_itself;
 use super::self_describing::MARKER;
 use serde::ser::{self, Serialize};
 use std::fmt::Display;
@@ -22,6 +23,10 @@ enum Reason {
 }
 
 impl Unfit {
+    pub(super) fn skipped(field: &'static str) -> Unfit {
+        Unfit(Box::new(Reason::Skipped(field)))
+    }
+
     pub fn skips_field(&self) -> bool {
         matches!(*self.0, Reason::Skipped(_))
     }
@@ -187,40 +192,4 @@ impl ser::Serializer for &mut Measure {
     }
 }
 
-macro_rules! parts {
-    ($($serializer:ident { $($method:ident($($name:ty)?))* } $($skip:ident)?,)*) => {$(
-        impl ser::$serializer for &mut Measure {
-            type Ok = ();
-            type Error = Unfit;
-
-            $(
-                #[inline]
-                fn $method<T: Serialize + ?Sized>(&mut self, $(_: $name,)? part: &T) -> Done {
-                    part.serialize(&mut **self)
-                }
-            )*
-
-            $(
-                #[cold]
-                fn $skip(&mut self, field: &'static str) -> Done {
-                    Err(Unfit(Box::new(Reason::Skipped(field))))
-                }
-            )?
-
-            #[inline]
-            fn end(self) -> Done {
-                Ok(())
-            }
-        }
-    )*};
-}
-
-parts! {
-    SerializeSeq { serialize_element() },
-    SerializeTuple { serialize_element() },
-    SerializeTupleStruct { serialize_field() },
-    SerializeTupleVariant { serialize_field() },
-    SerializeMap { serialize_key() serialize_value() },
-    SerializeStruct { serialize_field(&str) } skip_field,
-    SerializeStructVariant { serialize_field(&str) } skip_field,
-}
+serializes_parts_itself!([] &mut Measure, Unfit::skipped);

@@ -12,6 +12,7 @@ mod keys;
 mod measure;
 mod named;
 mod order;
+mod parts;
 mod probe;
 mod readers;
 mod rendering;
