@@ -152,4 +152,4 @@ impl<W> ser::Serializer for &mut Encoder<'_, W> {
     }
 }
 
-serializes_parts_itself!([W] &mut Encoder<'_, W>, Unfit::skipped);
+serializes_parts_itself!(impl[W] &mut Encoder<'_, W>, Unfit::skipped);

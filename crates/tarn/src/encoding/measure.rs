@@ -192,4 +192,4 @@ impl ser::Serializer for &mut Measure {
     }
 }
 
-serializes_parts_itself!([] &mut Measure, Unfit::skipped);
+serializes_parts_itself!(impl[] &mut Measure, Unfit::skipped);

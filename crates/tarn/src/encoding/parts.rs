@@ -2,7 +2,7 @@
 
 /// `$skipped` makes the error for a field that serde leaves out.
 macro_rules! serializes_parts_itself {
-    ($generics:tt $serializer:ty, $skipped:expr) => {
+    (impl $generics:tt $serializer:ty, $skipped:expr) => {
         serializes_parts_itself!(@ $generics $serializer, SerializeSeq { serialize_element() });
         serializes_parts_itself!(@ $generics $serializer, SerializeTuple { serialize_element() });
         serializes_parts_itself!(@ $generics $serializer, SerializeTupleStruct { serialize_field() });
