@@ -2,9 +2,11 @@
 
 pub mod admin;
 pub mod certs;
+pub mod edit;
 pub mod import;
 pub mod new;
 pub mod optimize;
+pub mod revert;
 pub mod savepoint;
 pub mod send;
 pub mod state;

@@ -65,6 +65,7 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
         failed_starts: Vec::new(),
         needs_cut: false,
         lacks_room: false,
+        is_stopping: false,
         is_verifying_stop: false,
         checkpoint: Default::default(),
     };
@@ -126,6 +127,12 @@ impl EventLoop {
         if let Note::Order(Order::Assign(record))
         | Note::Done(Event::OwnerRead(_, record) | Event::ReadAfterSeal(_, record)) = &note
         {
+            // A standby that has been held up may not have read its primary's last steps, and the record would fence them.
+            if record.assignment.takeovers > self.worker.record().assignment.takeovers {
+                for (peer, message) in self.driver.intake.take_last_words(&mut self.driver.links, &record.assignment) {
+                    self.worker.on_message(self.process.clock.now(), &mut self.driver, peer, message);
+                }
+            }
             self.prepare_for(record)?;
         }
         let EventLoop { worker, driver, .. } = self;
@@ -150,6 +157,7 @@ impl EventLoop {
                 }
             }
             Note::Borrow(borrower) => self.queries.waiting.push(borrower),
+            Note::Visit(visit) => visit(worker.record(), &mut driver.replicas),
             Note::Done(event) => worker.on_event(now, driver, event),
             Note::Halt(role, reason) => worker.halt(role, reason),
             Note::Dismissed => self.is_dismissed = true,
@@ -215,6 +223,7 @@ impl EventLoop {
     fn finish(&mut self, started: Instant, heard_until: Time) -> Pause {
         self.tell_of_local_copies();
         let EventLoop { process, worker, driver, .. } = self;
+        driver.is_stopping = worker.record().progress.is_stopping();
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
         driver.checkpoint = worker.record().progress.checkpoint;
         let is_recovering = worker.frontier().epoch < worker.record().assignment.epoch;

@@ -1,10 +1,13 @@
 //! A state's files, which [`tarn_segments`] keeps. They are written in the background, one job at a time and in order.
 
 mod merging;
+mod purges;
 mod reading;
 
+pub use purges::Purge;
 pub(crate) use reading::Reading;
 
+use crate::Chore;
 use crate::backlog::Piece;
 use crate::error::{Error, Result};
 use crate::pool::Pool;
@@ -17,6 +20,11 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use tarn_segments::{Budget, Folder, Stats, View};
+
+/// With this many batches waiting, steps are changing rows that sweeps are owed faster than the disk takes them.
+pub(crate) const JOBS_CONGESTED: usize = 8;
+/// Steps stop at that, so jobs get ordinary priority well before.
+const JOBS_URGENT: usize = JOBS_CONGESTED / 2;
 
 pub(crate) enum Job {
     /// Forget every row: what follows replaces them.
@@ -33,6 +41,8 @@ pub(crate) enum Job {
     Follow(Mark, Snapshot),
     /// Make a snapshot of all that has been written.
     Snapshot(Promise),
+    /// Fold until every file has been replaced.
+    Purge(Purge),
 }
 
 impl Job {
@@ -80,6 +90,7 @@ struct Changing {
     /// The pieces before this may have been merged with older runs, and can no longer be told from those.
     merged_pieces: u64,
     is_merging: bool,
+    purges: purges::Purges,
 }
 
 #[derive(Default)]
@@ -224,7 +235,8 @@ impl Shared {
                 self.clone().schedule(&queue);
             }
         };
-        if queue.is_urgent { pool.spill_in_background(turn) } else { pool.write_in_background(turn) }
+        let is_urgent = queue.is_urgent || queue.count >= JOBS_URGENT || pool.slack().is_unlimited(Chore::Checkpoint);
+        if is_urgent { pool.spill_in_background(turn) } else { pool.write_in_background(turn) }
     }
 
     fn perform(self: &Arc<Shared>, job: Job) -> Result<()> {
@@ -242,14 +254,17 @@ impl Shared {
             }
             Job::Clear => {
                 self.segments.clear();
+                changing.purges.note_clear();
                 self.publish(|_| ())?;
             }
+            Job::Purge(purge) => changing.purges.add(purge),
             Job::Load => {
                 self.segments.load()?;
                 self.publish(|written| written.loads += 1)?;
             }
             Job::Unload => {
                 self.segments.unload();
+                changing.purges.restart();
                 self.publish(|_| ())?;
             }
             Job::Write { batch, progress } => {
@@ -275,6 +290,7 @@ impl Shared {
                 let own_runs = before.pieces.saturating_sub(mark.pieces) as usize;
                 let view = snapshot.view().unloaded().with_newest_runs_of(&self.segments.view(), own_runs);
                 self.segments.switch(view)?;
+                changing.purges.restart();
                 self.publish(|written| (written.followed, written.pieces) = (mark, before.pieces.max(mark.pieces)))?;
             }
         }
