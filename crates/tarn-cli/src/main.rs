@@ -40,6 +40,8 @@ enum Command {
     ImportState,
     /// Make certificates and tokens for trying a job on several machines
     Certs(commands::certs::Options),
+    /// Build a job in Rust with a profile of its own work, which makes it faster
+    Optimize(commands::optimize::Options),
     #[command(flatten)]
     Admin(commands::admin::Command),
 }
@@ -73,6 +75,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
             Command::Backfill(options) => commands::backfill::run(options),
             Command::ImportState => commands::import::run().await,
             Command::Certs(options) => commands::certs::run(options),
+            Command::Optimize(options) => commands::optimize::run(options),
         }
     })
 }

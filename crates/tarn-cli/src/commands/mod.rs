@@ -6,6 +6,7 @@ pub mod certs;
 pub mod edit;
 pub mod import;
 pub mod new;
+pub mod optimize;
 pub mod revert;
 pub mod savepoint;
 pub mod send;
