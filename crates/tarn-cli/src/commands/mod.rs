@@ -1,10 +1,12 @@
 //! Every command but `tarn run`.
 
 pub mod admin;
+pub mod backfill;
 pub mod certs;
 pub mod edit;
 pub mod import;
 pub mod new;
+pub mod optimize;
 pub mod revert;
 pub mod savepoint;
 pub mod send;

@@ -2,6 +2,7 @@
 //!
 //! Mostly the job is `idle-job`, which has a plan and processes but does nothing, since the launcher is what is tested.
 
+mod backfills;
 mod backlogs;
 mod backups;
 mod broadcast;
@@ -31,6 +32,7 @@ mod long_cuts;
 mod measure;
 mod messages;
 mod operations;
+mod optimizing;
 mod people;
 mod record_recovery;
 mod refusals;
