@@ -50,6 +50,7 @@ Kubernetes, Kafka, etcd, a mock of S3 and the job all shared four cores of an ov
 | Stop, suspend and start, from 6 to 4 | 16.36 s | 15.96 s | 12.80 s |
 
 In the third run the frozen node had one of the two gateways. The job was protected again 0.6 s after its takeover, but Kubernetes went on listing that gateway, and each caller that picked it lost a second. That is the likely cause of the 9.41 s.
+A fourth run, on IPv4, counted those tries: its worst wait through the freeze was 5.28 s, after five connections that failed. Its other rows were 0.10, 0.35, 4.67, 0.73, 16.52, 1.34, 10.39 and 14.08 s.
 
 Of one upgrade's 4.4 s, the stop took 0.6 s, the new leader's fencing 0.9 s, and the download and the first checkpoint 2.6 s. A checkpoint alone took over a second on that mock. Large state has not been tried.
 
