@@ -39,6 +39,7 @@ These are CPU seconds for a million payments of the fraud example, over 90 days.
 So exact steps cost little, and are the default. **The aim was 100,000 rows a CPU second, and these runs reach about half of that.** No quiet machine has run it yet.
 The profile is flat: the job's two `rolling` stages take 29%, writing Parquet 18%, decoding each row twice and hashing it about 15%, and encoding the job's JSON 4%.
 Parquet's dictionaries took 4% by themselves, and were turned off. Finding the output's columns takes 5%, and could go by a sample, with a second try after a surprise.
+Giving the sort's buffers room in advance, and reading JSON text without a second parser, gained nothing together: 50,000 to 58,000 rows a CPU second, against 53,000 to 63,000 without, in three pairs of runs side by side. Neither was kept.
 
 `examples/totals` took 13 CPU seconds for 5 million rows and 46 for 20 million, sorted by `--time`. With `--memory 256MiB`, the largest process had 185 and 255 MiB.
 
