@@ -48,6 +48,21 @@ Some rows show one part nearly alone.
 | A worker's own gaps | One host that pauses for 50 to 440 ms | 12 to 3 near, and 10 to 2 distant |
 | Waiting beyond `silence` after two evictions in vain | The pauses above | 49 to 22 near, and 50 to 26 distant |
 
+Another 27,500 seeds passed: 10,000 under each rule of finality, 4,500 drills, 2,000 in zones and 1,000 with an operator.
+
+## With real processes
+
+These are single runs on four cores of a machine whose load was about 100, far below the peak rate. Every answer was right. The old rule was not run beside them.
+
+| run | outcome |
+| --- | --- |
+| `calm`, for a minute, while simulator seeds filled the same cores | No takeover |
+| `soak`, for eight minutes, beside those seeds | Passed its 58 faults |
+| `silence`, twelve faults | Twelve takeovers, and a worst wait of 1.38 s |
+| `cut-between-two`, nine cuts | A worst wait of 1.26 s. It was 2.17 s before stalls had to stay away ([below](#wrong-guesses)), at a higher load. The case takes 281 s in place of about 160, since it waits out each probation |
+
+No real run had a machine that loses half its time, or a leader that is cut off gradually.
+
 ## Options that were not taken
 
 | option | why not |
