@@ -4,6 +4,8 @@ These runs compare `c8ce9675` with the release before it. They time all the chan
 
 **Recovery is much quicker. At steady rates a core does 4 to 15% more. The saturated rate is 6 to 15% lower, where the goal was 1.7 times as high.**
 
+[Later runs](second-look-at-speed.md) found the saturated rate level, and showed that no checkpoint fell in the time measured here.
+
 ## Method
 
 The two commits took turns, the old one first, three times each, on a 32-core EPYC VM with 128 GiB that ran nothing else. No run was made first to warm it. Each scenario had eight workers on eight cores, its own broker, a fresh seed, and its files in memory, so

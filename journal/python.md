@@ -20,6 +20,8 @@ Only the last option was built. The figures of the others are from a bare loop o
 Every stage decodes its own copy. A key function or a sink reuses the object just made, since it only reads. In a profile of the
 card job Python took 46%, the engine with the codec 36% and msgspec's JSON 5%, and no function had more than 6%.
 
+Within a task, records are [now copied and not encoded](second-look-at-speed.md#python).
+
 ## Batches
 
 A batch is a step's records, because a replay has the same steps and would not have the same timing. Steps shrink when they
