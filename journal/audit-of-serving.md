@@ -19,7 +19,7 @@ It was a priority inversion: Tokio holds its pool's lock while it starts or wake
 | **Have the bulk runtime call `spawn_blocking` itself** (`threads::hand_off`) | Chosen. The loop only queues a task |
 
 **What is left.** At a load of up to 470 the same script caught the loop in that lock 12 times, and once in another lock of `LocalCopies`. It also caught it 64 times waiting for a row from `state-read`, whose niceness is 10.
-So on a starved machine, a job whose state has spilled can still stall for over a second.
+So on a starved machine, a job whose state has spilled could still stall for over a second. Those threads [now have ordinary priority](density.md#priorities).
 
 ## Output waited 61 s for a paused broker
 

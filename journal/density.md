@@ -62,3 +62,56 @@ The second child would also have to be placed on its parent's standby.
 
 On loopback a download takes no time, and no disk fills. So only separate machines can say whether the mended rollback finds room for 10 GB at its first attempt, and whether the download was limited by the link or by Tarn.
 The same machines show whether a new standby and a start still wait for anything but the network.
+
+## The leader's memory
+
+The guess was right. A task that waits for a download leaves a backlog, the next checkpoint's parts hold its frames, and coordinators read all parts side by side, twice over in memory.
+Four workers with 0.6 GB each showed it, with the store paused for 26 s during such a takeover. The parts came to 58 MB, and the leader's peak went from 56 to 133 MB.
+
+| option | verdict |
+| --- | --- |
+| Read fewer parts at once, or stream past the frames | Memory is bounded, but the backlog of 600 workers would still cross the leader's link twice |
+| Read only a part's list, by its range | One checksum covers the whole part, so this needs a new layout |
+| **A meta over 64 KiB is an object of its own,** named among the part's files | Chosen. The layout stays, and inspection and pruning treat it like any file |
+
+With the same fault and 54 MB of metas, the peak went from 59 to 60 MB (one run each). The cost is one more request for such a task. And the leader now checks only a large meta's length, as it does a file's.
+
+## Priorities
+
+Records waited for five kinds of work that had a low priority: reading rows, merging, a restore's download, a promoted standby's download, and writing and uploading a stopping point. At a load of about 110, one stop took 36 s.
+All now have ordinary priority, as do a state's writes once four are queued. A thread cannot raise its priority when someone starts to wait, so merges always have it, and only the slack holds them back. What that costs records on a single core was not measured.
+
+Moving a download to another runtime is not enough, since a connection is served by the runtime that opened it. So a bucket has a pool of connections for each priority.
+Pools are made at their first request. In the first run's start, a coordinator answered nobody for 0.4 s and then lost the lead. We suppose, by reading, that it was making four clients for each of twelve stores.
+
+Still low: a new standby's copy, an ordinary checkpoint, and the leader's inspection, also of a stopping point. Those threads can still hold a lock that the loop wants.
+
+## Starts, standbys and downloads
+
+| change | the evidence for it |
+| --- | --- |
+| A state over 16 MiB opens cold, and is refilled beside the steps | 4.7 million rows were loaded before a first step |
+| Indexes are read up to 16 at a time | A lazy standby spent 3 s between its last awaited byte and its start, reading them one by one from the store |
+| Copies that protection waits for go first, at both ends | A copy of 128 MB got 16 MB a second beside longer ones. In the second run, those fell to 3 MB a second and the awaited ones had the link |
+| A start waits for as long as more workers keep coming | The first run went on with eight workers of twelve, and so downloaded 295 MB |
+| A stop skips the routine reading back | It is 30 MB for each task at every checkpoint |
+| A download goes on receiving while it writes | By reading: the requests were not polled meanwhile |
+
+Their gains were not measured one by one. On one machine, at a load of about 100, two starts took 2.4 and 2.1 s before and 2.1 and 3.7 s after, which shows only the noise.
+
+## What the second run showed
+
+| | roofline | first run | second run |
+| --- | --- | --- | --- |
+| A stop and a start | About 1.5 s (estimated): a cut, an upload, the supervisor's 0.5 s, fencing and another cut | 8.5 s | 3.2 and 2.8 s |
+| A standby to promote, from the machine's return | About 1.2 s (estimated): 0.25 GB of patches and indexes, and two cuts | About 9 s | 1.9 to 3.0 s |
+| A rollback's download of 9.9 GB | 32 s, at the 310 MB a second that an idle link or disk gave alone | 47 s | 47 s |
+| A takeover's download | The same rate | 177 MB a second | 230 MB a second |
+
+**A wrong guess:** that priority and overlap would shorten a rollback's download. They gained nothing. The receiver's two cores were 40% idle then, and about 15% in the takeover, when the store's were 45% idle.
+Link and disk both use those cores, and were not measured together. So what takes the last third is not known.
+
+**Starting before the download ends** is still no cure. A replay needs up to 126,000 rows, and [MinIO served about 900 a second](lazy-copies.md). The remedy is smaller tasks: a rollback deals lost tasks to different workers, so four of 2.5 GB would take about 12 s (computed, not run).
+
+**Cold standbys probably caused five evictions.** Each was of a worker with only new standbys, seconds after its small tasks had come, and its loop had lost over 70% of its time. The first run, which loaded rows on another thread, had none.
+A loop that refills always wants a core, and the copies had taken both. A standby now pauses after each page for twice as long as the page took, so refilling is at most a third of its loop's time. That has no test, and has not run on such machines.
