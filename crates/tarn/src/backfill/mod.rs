@@ -1,6 +1,6 @@
 //! The job's side of `tarn backfill`. The command reads, sorts and writes the files, so that no job is built with Arrow.
 //!
-//! The command starts several [workers](worker), each with a share of the tasks, and drives them through [`wire`].
+//! The command starts several workers, each with a share of the tasks, and drives them through [`wire`].
 //! `docs/backfills.md` says what a backfill does, and `journal/backfills.md` why.
 
 pub(crate) mod boundary;
