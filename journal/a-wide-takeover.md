@@ -28,6 +28,8 @@ The local runs had 21 workers with relays on four crowded cores, under local fin
 | **A seal's next stage waited** for a letter, a tick or a step, since a live task is not polled in between | A task is polled until its seal allows steps | Within the noise. It computes to a period at most for each stage |
 | **The leader had told only some workers** of its last assignment | See below | |
 
+All together, [on separate machines](the-target.md#the-last-runs) with larger brokers, the frontier moved after 85 to 174 ms at 60 workers. At 600, the seals were established 221 to 430 ms after the assignment, but the sinks' first commits were no earlier than before.
+
 ## Why output stopped without the leader
 
 The leader evicted nine workers as it was being cut off, so its last assignment can have reached only some of the rest. By rule 1 the others held every letter of the new epoch, even those that they only relayed.
@@ -39,7 +41,7 @@ A payment passes about eleven workers, so a small share that is behind stops nea
 | Read the control store | Hundreds of workers would each read over 100 kB from etcd, just when a spare needs it |
 | **Ask a worker whose letters are waiting** | Chosen, after 125 ms. That worker has a stored record, so this is no more than a late order. It is followed only if it descends from the asker's own record, within one rollback |
 
-On the 21 workers, six were kept from hearing the coordinators, one was killed, and both coordinators were then paused for 3 s. Before, 1% of the output went on, and the worst wait was 4.2 s. Now all of it went on, and the worst wait was 1.06 s. That is one run of each.
+On the 21 workers, six were kept from hearing the coordinators, one was killed, and both coordinators were then paused for 3 s. Before, 1% of the output went on, and the worst wait was 4.2 s. Now all of it went on, and the worst wait was 1.06 s. That is one run of each. It has not been tried at 600 workers.
 
 ## Not built
 

@@ -70,3 +70,4 @@ These times are computed, for writes that are log-normal with that mean and a σ
 | **Late frames are written at once, and relays write again 2 ms before the steps** | 44 | Chosen. A write now has about 26 ms. It costs packets only when one is late |
 
 A write that takes longer than that still costs the whole next period.
+In [the last run](the-target.md#d-last) a worker sent 5,600 packets a second, against 4,800 before, which is probably this change's price. Its gain has not been timed by itself.

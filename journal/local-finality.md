@@ -140,4 +140,14 @@ The broker's CPU was not counted, and a write to it is far quicker than a replic
 
 ## Why it is off
 
-It has passed fewer than a million seeds. On separate machines, where each shuffle pays for a replicated write, it [tied with the frontier on 20 and won on 200](the-target.md#which-finality).
+On separate machines, where each shuffle pays for a replicated write, it [tied with the frontier on 20 and won on 200](the-target.md#which-finality). It was to become the default for large jobs if a million seeds passed. **They did not.**
+Five of 320,000 failed, and two of another 189,000. In each the job was slow or stuck, and none had wrong output. Seed 2405166 fails under global finality too: a task's only copy is cut off from the other workers, and the leader evicts those by turns.
+
+The choice by size is built in `d99ce77a`, which is not in this release. It takes local finality for a job on Kafka with a parallelism of 256 or more, unless the setting is given. The runs had 60 and 512, so 256 is a guess.
+
+| choose by | verdict |
+| --- | --- |
+| The members that have joined | The rule is a part of the plan, and a ledger must be read by the rule that wrote it. A job that grew would have to stop itself |
+| `--workers` | Operators raise it one process at a time. The first process above the limit would have another plan, and be refused |
+| `--workers` at the first start, kept in the control store | Every process would read the store before it knew its own plan, and the same command line would mean two things |
+| **Parallelism** | Built. It changes only at a stopping point, as finality must. A job of an earlier release is taken over only at one too, so no migration is needed |

@@ -2,7 +2,8 @@
 
 The target is 2,500,000 payments a second on 600 workers, with no wait above two seconds through a fault. Until these runs, only [a build that was dropped](#earlier-builds-that-were-dropped) had held that rate, and it missed the two seconds in four faults of six.
 
-**This code held the rate with every answer right and no rollback, and missed the waits.** Three faults of ten cost more than two seconds, and the worst 5.0.
+**Two runs have carried the rate with every answer right and no rollback, and both missed the waits.** In [the first](#d-600-workers), three faults of ten cost more than two seconds, and the worst 5.0.
+[The last](#the-last-runs) had a shorter median and a far longer tail: payments waited 13.1 s with no fault, while Kafka was slow.
 
 ## Questions that one machine cannot answer
 
@@ -145,7 +146,73 @@ After D, the same machines ran 2,500,000 a second for 30 s under global finality
 | A worker's packets a second | 4,800 | 8,100 |
 
 Each of those evictions stopped all output, so the two effects cannot be told apart. Still, local finality won clearly on 200 machines, and tied on 20. Nothing between was run, so the advice to use it from about 100 is a guess.
-It is not the default at any size, since it has not passed a million seeds. The simulator runs 42 of those a core-second, so that would take 6.6 core-hours.
+It is [not the default](local-finality.md#why-it-is-off) at any size.
+
+## The last runs
+
+These ran `c0494ee6` with `--finality local`, in a release build with 16 code units for every crate. The set-up differed from D's in two ways besides the code: each broker had six cores, and the topics' replicas lay [in a ring](fewer-requests.md#at-the-target).
+So no difference below can be put down to one change.
+
+### A, last
+
+Sixty workers on 20 machines carried 250,000 payments a second through six brokers. With the try below, that took 28 core-hours. All 31.5 million verdicts were right, with rule 8 from second 10 on. Nothing rolled back, and no sound worker was evicted. The median wait was 158 ms and the p99 471, faults included.
+
+| fault | worst wait, s |
+| --- | --- |
+| Three losses of power | 0.86, 0.65, 0.63 |
+| Two pauses | 0.73, 0.71 |
+| Three cut-offs | 0.72, 0.66, **1.82** |
+| The leader is cut off, and the next loses power | 0.51, 0.65 |
+
+The 1.82 s came four seconds after that takeover had ended, while Kafka took 0.8 s to acknowledge input. In the five takeovers whose timelines were kept, the frontier moved after 85 to 174 ms, where it had taken 340 to 410.
+
+**A first try on those machines is recorded as incorrect.** Its load ran out before we had struck a fault, or lifted the limit on the output's size. So Kafka had deleted what rule 8 was to read again, which the clients' errors and a broker's files showed. No other rule was broken in its 55 million verdicts.
+It had a wait of 1.47 s with no fault, again beside an append of 0.8 s. For 15 s it gave each broker D's load, and a ledger write then took 11.5 ms. From that we chose thirty such brokers.
+
+### D, last
+
+The size, the steps and the order of the faults were D's. The machines were sorted again, but few could be left out. Their hosts took 4% of the workers' time, and 5% of the brokers', or 15% of the worst broker's. The state was 5 GB. It took 291 core-hours.
+
+| | bar | D | D, last | |
+| --- | --- | --- | --- | --- |
+| 2,500,000 a second | 300 s | held | Carried for 430 s, but with waits too long for the judge to call it held | **missed** |
+| Verdicts, with rule 8 for the last 130 s | | 1,133 million, right | 1,133 million, right | met |
+| Rollbacks | 0 | 0 | 0 | met |
+| Recovery bytes for each payload byte | 0.2 | 0.135 | 0.126 | met |
+| Brokers | 30 of four cores | 30 of four | 30 of six | **missed** |
+| Calm median and p99 wait, ms | 200 and 350 | 369 and 745 | 295 and **2,671** | **missed** |
+| Worst calm wait, s | | 2.17 | **13.1** | |
+| Worst wait in the 130 s of faults, s | 1.5 | 5.0 | 3.8 | **missed** |
+| Payments delayed around a worker's fault | 10% | 7 to 25% | 7 to 31%, and 10% in a usual calm second | **missed** |
+| Sound workers evicted: calm, and in all | | 18, 45 | 14, 14 | |
+| A ledger write, ms | | 27 | 19 | |
+| Kafka's slowest acknowledgement of input while calm, s | | 1.4 | **10.9** | |
+
+| second | fault | worst wait, s | from the assignment until sealed, and the first commit, ms |
+| --- | --- | --- | --- |
+| | none: the median of the 300 calm seconds | 1.87 | |
+| 343 | power loss | 1.87 | 271, 476 |
+| 356 | cut off | 1.91 | 221, 502 |
+| 369 | pause | 1.58 | 345, 414 |
+| 383 | **the spare coordinator** is cut off | **2.21** | |
+| 395 | power loss | **2.36** | 344, 893 |
+| 408 | cut off | **2.80** | 430, 439 |
+| 421 | pause | 1.46 | 269, 373 |
+| 433 | the leader's power | **3.25** | |
+| 447 | cut off | **2.20** | 272, 439 |
+| 460 | power loss | 1.47 | 371, none seen |
+
+The waits are counted as D's were. The last column is from the workers' logs, whose clocks may be 50 ms off, and gives the last task's times.
+
+- **The tail followed Kafka.** A second's worst wait and its slowest append of input had a correlation of 0.96. Those appends go from the clients straight to the brokers, and in a usual second one took 0.76 s.
+  So these rows say little about what a fault costs. The 3.8 s was of payments due four seconds before the leader lost power.
+- **The cause is not proven.** Payments with no replica on the first broker waited 5.8 s at most. Leaving out the second or third gave 9.2, and any other 13.1. The first broker was the suspect in [an earlier failure](#a-again-with-the-build-for-d) too.
+  It is a controller, and the first address that every client is given. The ring may also have made things worse, since one fetcher then carries all of a leader's partitions. And Tarn's own requests are much of the brokers' load.
+- **The leader's cut-off was not tested at this size.** We had started one coordinator first and aimed the fault at that one, but the other took the lead while the job was starting. The budget allowed no second run.
+- **Sound workers are still evicted.** All 14 went between seconds 228 and 281, on four machines, while the job was seconds behind.
+- **Takeovers are shorter, but their sinks are no earlier.** Gathering took 155 ms after the assignment by the median, against 216. The first commit came about as late as before, so the sink's open is probably the next thing to shorten.
+
+The question that is left is whether Tarn keeps the two seconds at this size on brokers that keep up. A next run should first load the brokers alone, and replace any that are slow.
 
 ## Earlier: builds that were dropped
 
