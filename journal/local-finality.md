@@ -138,6 +138,16 @@ These are three runs of 373d9b8d with Kestrel, on one EPYC machine of 32 cores. 
 
 The broker's CPU was not counted, and a write to it is far quicker than a replicated one. In an earlier trial on separate machines, where a write took 11 to 14 ms, local finality gave a median of 195 ms against 156 to 221.
 
-## Why it is off
+## When it is on
 
-It has passed fewer than a million seeds. On separate machines, where each shuffle pays for a replicated write, it [tied with the frontier on 20 and won on 200](the-target.md#which-finality).
+On separate machines, where each shuffle pays for a replicated write, it [tied with the frontier on 20 and won on 200](the-target.md#which-finality). So the default, `auto`, chooses it for a job on Kafka with a parallelism of 256 or more.
+Those runs had 60 and 512, and nothing between was run, so 256 is a guess. The embedded log means one machine, whose processes stall together.
+
+| choose by | verdict |
+| --- | --- |
+| The members that have joined | The rule is a part of the plan, and a ledger must be read by the rule that wrote it. A job that grew would have to stop itself |
+| `--workers` | Operators raise it one process at a time. The first process above the limit would have another plan, and be refused |
+| `--workers` at the first start, kept in the control store | Every process would read the store before it knew its own plan, and the same command line would mean two things |
+| **Parallelism** | Chosen. It changes only at a stopping point, as finality must. A job of an earlier release is taken over only at one too, so no migration is needed |
+
+The price is that a job with a high parallelism on few machines gets local finality too. On eight workers that cost about 5 ms of p99 and 3% of CPU, in the figures above.

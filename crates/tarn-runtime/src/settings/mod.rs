@@ -55,11 +55,10 @@ pub struct Settings {
     #[arg(long, value_name = "MODE", default_value = "bounded")]
     pub carry: Carry,
 
-    // With `local`, a silent worker delays only the records that pass through its tasks. It is off by default because every
-    // shuffle then waits for a write to the ledger, and because it has passed fewer than a million seeds. Turn it on from
-    // about 100 machines: on 200 it halved the waits, and on 20 it tied (see `journal/the-target.md`).
+    // With `local`, a silent worker delays only the records that pass through its tasks, but every shuffle waits for a write
+    // to the ledger. On 200 machines it halved the waits, and on 20 it tied (see `journal/local-finality.md`).
     /// What must be durable before output is committed; only a stopped job can change it
-    #[arg(long, value_name = "RULE", default_value = "global")]
+    #[arg(long, value_name = "RULE", default_value = "auto")]
     pub finality: Finality,
 
     /// Whether frames go by way of relays, so that a worker has about 2√N links instead of N; auto is from 40 workers
@@ -239,6 +238,8 @@ pub enum Carry {
 /// What must be durable before output is committed (rule 4).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Finality {
+    /// Local for a job on Kafka with a parallelism of 256 or more, and otherwise global
+    Auto,
     /// The decisions of every task up to the same tick
     Global,
     /// Only the decisions that led to that output
@@ -267,8 +268,20 @@ pub enum When {
 
 /// Below this a worker could not hold one round's buffers.
 const MEMORY_BYTES_MIN: u64 = 16 << 20;
+/// Between the sizes at which local finality has tied with global, 60, and has won, 512.
+const LOCAL_FINALITY_PARALLELISM_MIN: u32 = 256;
 
 impl Settings {
+    /// The choice goes by parallelism, and not by workers: like finality, that can change only at a stopping point. So the
+    /// processes of a running job always agree, however many workers join it.
+    pub(crate) fn has_local_finality(&self) -> bool {
+        match self.finality {
+            Finality::Auto => self.kafka.is_some() && self.parallelism >= LOCAL_FINALITY_PARALLELISM_MIN,
+            Finality::Global => false,
+            Finality::Local => true,
+        }
+    }
+
     /// The `host:port` that others should dial, given the address that `listen` turned out to be.
     pub fn advertised(&self, bound: SocketAddr) -> String {
         match &self.advertise {
@@ -356,4 +369,23 @@ fn machine_name() -> String {
 
 fn default_name() -> String {
     format!("{}-{}", machine_name(), std::process::id())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finality_is_local_for_a_wide_job_on_kafka_unless_it_is_set() {
+        for (flags, is_local) in [
+            ("--kafka k:1 --parallelism 256", true),
+            ("--kafka k:1 --parallelism 255 --workers 1000", false),
+            ("--parallelism 512", false),
+            ("--kafka k:1 --parallelism 512 --finality global", false),
+            ("--finality local", true),
+        ] {
+            let settings = Settings::parse_from(["tarn"].into_iter().chain(flags.split(' ')));
+            assert_eq!(settings.has_local_finality(), is_local, "{flags}");
+        }
+    }
 }
