@@ -4,7 +4,7 @@
 //! [`Inspection`], reads the key's rows through that, and adds fields to a JSON object. No operator is made for this.
 
 use crate::collections::chain;
-use crate::encoding::{Data, decode, encode, encode_key};
+use crate::encoding::{Data, decode, decode_key, encode, encode_key};
 use crate::fault::{Fault, Result, blame};
 use crate::graph::Graph;
 use crate::migration::Migration;
@@ -24,7 +24,7 @@ const PROBES_MAX: usize = 4096;
 pub(crate) type Json = Box<RawValue>;
 
 /// A key as tasks encode it and as JSON, or why it is none.
-type ParsedKey = Result<(Vec<u8>, Json), String>;
+pub(crate) type ParsedKey = Result<(Vec<u8>, Json), String>;
 
 type Show = Box<dyn Fn(&mut Inspection<'_>) -> Result<()> + Send + Sync>;
 
@@ -143,7 +143,7 @@ impl<T: Data, K: Data> Stream<T, K> {
 }
 
 /// A shell has only text. So a string that is no key itself is read as JSON, or for a key of bytes as those bytes.
-fn parse_key<K: Data>(given: &RawValue) -> ParsedKey {
+pub(crate) fn parse_key<K: Data>(given: &RawValue) -> ParsedKey {
     let from_text = |text: String| match serde_json::from_str(&text) {
         Err(_) if TypeId::of::<K>() == TypeId::of::<Vec<u8>>() => serde_json::from_value(text.into_bytes().into()),
         parsed => parsed,
@@ -154,6 +154,18 @@ fn parse_key<K: Data>(given: &RawValue) -> ParsedKey {
     let mut bytes = Vec::new();
     encode_key(&key, &mut bytes).map_err(|_| "it cannot be encoded")?;
     Ok((bytes, json(&key)))
+}
+
+/// Gives a stored key as `tarn state` takes it.
+pub(crate) type SpellKey = fn(&[u8]) -> Option<String>;
+
+/// Text, and bytes that are text, are as they are. Any other key is JSON.
+pub(crate) fn spell_key<K: Data>(stored: &[u8]) -> Option<String> {
+    if let Some(text) = str::from_utf8(stored).ok().filter(|_| crate::encoding::is_plain_key::<K>()) {
+        return Some(text.to_owned());
+    }
+    let json = json(&decode_key::<K>(stored).ok()?);
+    Some(serde_json::from_str(json.get()).unwrap_or_else(|_| json.get().to_owned()))
 }
 
 impl Graph {

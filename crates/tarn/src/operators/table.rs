@@ -5,6 +5,7 @@ use super::timers::{Purpose, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Restore};
 use crate::collections::chain::chain_name;
+use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, afresh, decode};
 use crate::fault::Result;
 use crate::graph::Wiring;
@@ -71,6 +72,16 @@ impl<T: Data, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'static> Op
         })?;
         values.end_step(&mut step.rows)?;
         self.winners.purge(step, count)
+    }
+
+    fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        self.winners.erase(it)?;
+        it.clear_values()
+    }
+
+    fn set(&mut self, it: &mut Editing<'_>, key: &[u8], setting: &Setting) -> Result<()> {
+        // The row holds an `Option`.
+        it.set_value(key, setting.value().map(|value| [&[1], value].concat()).as_deref())
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
