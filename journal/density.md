@@ -93,7 +93,7 @@ Still low: a new standby's copy, an ordinary checkpoint, and the leader's inspec
 | A state over 16 MiB opens cold, and is refilled beside the steps | 4.7 million rows were loaded before a first step |
 | Indexes are read up to 16 at a time | A lazy standby spent 3 s between its last awaited byte and its start, reading them one by one from the store |
 | Copies that protection waits for go first, at both ends | A copy of 128 MB got 16 MB a second beside longer ones. In the second run, those fell to 3 MB a second and the awaited ones had the link |
-| A start waits for as long as more workers keep coming | The first run went on with eight workers of twelve, and so downloaded 295 MB |
+| A start waits for as long as more workers keep coming | The first run went on with eight workers of twelve, and downloaded 295 MB. This change may be needless: its scenario passes without it, since in the simulator each arrival already restarted the wait |
 | A stop skips the routine reading back | It is 30 MB for each task at every checkpoint |
 | A download goes on receiving while it writes | By reading: the requests were not polled meanwhile |
 
