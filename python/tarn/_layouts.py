@@ -93,7 +93,8 @@ _STANDARD: dict[type, Layout] = {
     timezone: Layout((), timezone, lambda zone: zone.__getinitargs__(), lambda zone: (zone.utcoffset(None),)),
     ZoneInfo: Layout((), ZoneInfo, _dump_zone_info),
     UUID: Layout(("bytes",), lambda raw: UUID(bytes=raw), is_constant=lambda it: it.is_safe is SafeUUID.unknown),
-    Decimal: Layout((), Decimal, lambda number: (str(number),), _decimal_key, is_constant=_always),
+    # In a list or a record, a NaN equals the very same object and no other.
+    Decimal: Layout((), Decimal, lambda number: (str(number),), _decimal_key, is_constant=Decimal.is_finite),
     bytearray: Layout((), bytearray, lambda raw: (bytes(raw),)),
     collections.deque: Layout((), collections.deque, lambda it: (list(it), it.maxlen), lambda it: (list(it),)),
     collections.Counter: Layout(

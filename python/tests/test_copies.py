@@ -3,6 +3,7 @@
 import dataclasses
 import math
 from datetime import datetime, timedelta, tzinfo
+from decimal import Decimal
 from random import Random
 from typing import Any
 
@@ -61,10 +62,10 @@ def test_a_change_deep_in_a_record_reaches_neither_its_maker_nor_another_reader(
 
 def test_parts_that_were_one_object_come_apart_as_they_do_in_a_shuffle() -> None:
     job = tarn.Job("copies")
-    parts: list[object] = [[], Box(1), math.nan]
+    parts: list[object] = [[], Box(1), math.nan, Decimal("NaN")]
     pairs = job.source("in", int).flat_map(lambda _: [[part] * 2 for part in parts])
     pairs.map(lambda pair: pair[0] is pair[1]).sink("out")
-    assert outputs(job) == [False] * 3
+    assert outputs(job) == [False] * 4
 
 
 def relabelled(_: int) -> Labelled:
