@@ -2,7 +2,7 @@
 
 use super::admin::repeat_with_body;
 use crate::client::Target;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use std::io::{self, Write};
@@ -46,7 +46,7 @@ pub struct Erase {
     /// A key: text as it is, and any other type as JSON. Repeat it to erase several for the price of one
     #[arg(long = "key", value_name = "KEY", allow_negative_numbers = true, required_unless_present = "keys_from")]
     keys: Vec<String>,
-    /// A file with a key on each line
+    /// A UTF-8 file with a key on each line
     #[arg(long, value_name = "FILE")]
     keys_from: Option<PathBuf>,
     #[command(flatten)]
@@ -78,14 +78,52 @@ pub async fn set(
 
 pub async fn erase(Erase { mut keys, keys_from, form, stages, all_stages, state_only, target }: Erase) -> Result<()> {
     if let Some(path) = keys_from {
-        let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        keys.extend(text.trim_start_matches('\u{feff}').lines().filter(|line| !line.is_empty()).map(str::to_owned));
+        let read = || keys_in(&std::fs::read_to_string(&path)?);
+        keys.extend(read().with_context(|| format!("cannot read {}", path.display()))?);
     }
     let keys = keys.iter().map(|key| form.to_json(key)).collect::<Result<_, _>>()?;
     see_through(&target, "/admin/erase", &EraseRequest { keys, stages, all_stages, state_only }).await
 }
 
+/// A character that cannot be seen makes another key, so the one that was meant would stay. But to drop it might erase a
+/// key that was not meant. So such a line is refused.
+fn keys_in(text: &str) -> Result<Vec<String>> {
+    ensure!(!text.contains('\0'), "it has zero bytes, as UTF-16 does; save it as UTF-8");
+    let is_unseen = |it: char| it.is_whitespace() || it.is_control() || matches!(it, '\u{200b}'..='\u{200f}');
+    // Files that were joined may each have had a byte order mark.
+    let lines = text.lines().flat_map(|line| line.split('\r')).map(|line| line.trim_start_matches('\u{feff}'));
+    let check = |(line, number): (&str, usize)| {
+        ensure!(
+            line.trim_matches(is_unseen) == line,
+            "line {number}, {line:?}, starts or ends with a space or an invisible character; remove that, or use --key if \
+             it is part of the key"
+        );
+        Ok(line.to_owned())
+    };
+    lines.zip(1..).filter(|(line, _)| !line.chars().all(is_unseen)).map(check).collect()
+}
+
 async fn see_through(target: &Target, path: &str, request: &impl Serialize) -> Result<()> {
     let answer = repeat_with_body(target, path.into(), serde_json::to_vec(request)?.into(), || None).await?;
     Ok(writeln!(io::stdout(), "{}", answer.message)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::keys_in;
+
+    #[test]
+    fn line_ends_blank_lines_and_byte_order_marks_are_no_part_of_a_key() {
+        for text in ["a b\nc", "a b\r\nc\r", "a b\rc\r", "\u{feff}a b\r\r\n\u{feff}c\n", "\na b\n \t\nc\n\u{1a}"] {
+            assert_eq!(keys_in(text).unwrap(), ["a b", "c"], "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_line_that_only_looks_like_its_key_is_refused() {
+        for text in ["a\r\nb ", "a\n b", "a\rb\t", "a\nb\u{a0}", "a\n\u{200b}b"] {
+            assert!(keys_in(text).unwrap_err().to_string().starts_with("line 2, "), "{text:?}");
+        }
+        assert!(keys_in("a\0\n\0").unwrap_err().to_string().contains("UTF-16"));
+    }
 }
