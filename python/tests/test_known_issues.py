@@ -9,7 +9,7 @@ from support import EXAMPLES, Launcher
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an erasure counts the keys that it was given")
 def test_an_erasure_does_not_claim_keys_that_it_did_not_find(tmp_path: Path) -> None:
     keys = tmp_path / "keys.csv"
-    keys.write_text('ann\n"Smith, Bob"\n')
+    keys.write_text("ann\nSmith Bob\n")
     with Launcher(tmp_path, EXAMPLES / "cards.py", flags=["--disk-reserve", "1MiB", "--silence", "10s"]) as launcher:
         launcher.await_protection()
         launcher.send("payments", {"card": "ann", "cents": 1}, {"card": "Smith, Bob", "cents": 1})

@@ -86,7 +86,7 @@ pub async fn erase(Erase { mut keys, keys_from, form, stages, all_stages, state_
 }
 
 /// A character that cannot be seen makes another key, so the one that was meant would stay. But to drop it might erase a
-/// key that was not meant. So such a line is refused.
+/// key that was not meant. So such a line is refused, and likewise one with quotes or columns.
 fn keys_in(text: &str) -> Result<Vec<String>> {
     ensure!(!text.contains('\0'), "it has zero bytes, as UTF-16 does; save it as UTF-8");
     let is_unseen = |it: char| it.is_whitespace() || it.is_control() || matches!(it, '\u{200b}'..='\u{200f}');
@@ -97,6 +97,11 @@ fn keys_in(text: &str) -> Result<Vec<String>> {
             line.trim_matches(is_unseen) == line,
             "line {number}, {line:?}, starts or ends with a space or an invisible character; remove that, or use --key if \
              it is part of the key"
+        );
+        ensure!(
+            line.starts_with(['[', '{']) || !line.starts_with('"') && !line.contains([',', ';', '\t']),
+            "line {number}, {line:?}, looks like CSV; give one key on each line, with no quotes and no other column, or use \
+             --key if that is all part of the key"
         );
         Ok(line.to_owned())
     };
@@ -121,7 +126,9 @@ mod tests {
 
     #[test]
     fn a_line_that_only_looks_like_its_key_is_refused() {
-        for text in ["a\r\nb ", "a\n b", "a\rb\t", "a\nb\u{a0}", "a\n\u{200b}b"] {
+        for text in
+            ["a\r\nb ", "a\n b", "a\rb\t", "a\nb\u{a0}", "a\n\u{200b}b", "a\n\"b\"", "[1, 2]\nb,c", "a\nb;", "a\nb\tc"]
+        {
             assert!(keys_in(text).unwrap_err().to_string().starts_with("line 2, "), "{text:?}");
         }
         assert!(keys_in("a\0\n\0").unwrap_err().to_string().contains("UTF-16"));

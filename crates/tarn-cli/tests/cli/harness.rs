@@ -113,7 +113,16 @@ impl Launcher {
     }
 
     pub fn await_state(&self, state: &str) -> Value {
-        eventually(&format!("the job is {state}"), || Some(self.status()).filter(|status| status["state"] == state))
+        let mut last = String::new();
+        eventually(&format!("the job is {state}"), || {
+            let status = self.status();
+            // Only a test that fails shows this.
+            let news = format!("{}, {}, {}", status["state"], status["error"], status["warnings"]);
+            if std::mem::replace(&mut last, news) != last {
+                println!("while waiting until the job is {state}: {last}");
+            }
+            Some(status).filter(|status| status["state"] == state)
+        })
     }
 
     /// Ends the job with `stop` or `cancel`, and waits for the launcher to exit.
