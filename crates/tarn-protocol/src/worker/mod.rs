@@ -247,7 +247,12 @@ impl Worker {
             Message::ProgressReport(epoch, standing) => self.tree.on_standing(sender, epoch, standing),
             Message::Leaving => self.on_leaving(sender),
             Message::AskForRecord => driver.send(sender, Message::Record(Box::new(self.record().clone()))),
-            Message::Record(record) if self.takes_from_peer(&record) => self.adopt(now, driver, *record),
+            Message::Record(record) if self.takes_from_peer(&record) => {
+                // To hear of a leader is not to hear it. Coordinators would take turns to lead for a deaf worker's sake.
+                let led_at = self.led_at;
+                self.adopt(now, driver, *record);
+                self.led_at = led_at;
+            }
             Message::Record(_) => {}
         }
     }
