@@ -64,6 +64,13 @@ impl Feed {
         let (spool, time) = (Spool::new()?, order.time_of(source));
         let has_times = source.timing.is_some() || time.is_some() && source.kind != SourceKind::Table;
         let future_us = now_us + source.timing.map_or(AHEAD_MAX_US, |timing| timing.ahead_max_us);
+        let may_run_ahead = source.timing.is_some_and(|timing| timing.ahead_max_us > now_us);
+        let has_boundary = order.save.is_some() && has_times && source.kind == SourceKind::Events;
+        ensure!(
+            !has_boundary || may_run_ahead || order.until_us.is_none_or(|until_us| until_us <= now_us),
+            "--until is in the future, so the live job would skip every record until then; give a time before which the \
+             files have every record"
+        );
         if !files.is_empty() {
             progress.begin(&format!("reading {}", source.stream), files.iter().map(|file| file.size_bytes).sum());
         }
@@ -71,7 +78,7 @@ impl Feed {
         let loading = Loading { source, order, chunks, spool: &spool, has_times, future_us, found: Mutex::default() };
         let Found { runs, row_count, latest_us } = loading.run(workers)?;
         let rows = Merge::new(runs, &spool)?;
-        let edge = (order.save.is_some() && has_times && source.kind == SourceKind::Events).then(|| Edge {
+        let edge = has_boundary.then(|| Edge {
             known_from_us: 0,
             until_us: order.until_us.unwrap_or(0),
             end_us: latest_us,

@@ -23,7 +23,7 @@ struct TextFile {
 
 enum Lines {
     Json { text: Text, line: String, number: u64 },
-    Csv { reader: csv::Reader<Text>, header: Vec<String>, record: StringRecord },
+    Csv { reader: csv::Reader<Text>, header: Vec<String>, record: StringRecord, is_padded: bool },
 }
 
 pub(super) fn open(file: File, magic: [u8; 4], name: &str) -> Result<Box<dyn Reader>> {
@@ -75,6 +75,9 @@ impl Lines {
     }
 
     fn of_csv(text: Text, header: &[u8]) -> Result<Lines> {
+        // What is within quotes says nothing of the layout.
+        let header = Vec::from_iter(header.split(|byte| *byte == b'"').step_by(2)).join(&b'"');
+        let has_quote = header.contains(&b'"');
         let count = |delimiter: &u8| header.iter().filter(|byte| *byte == delimiter).count();
         let delimiter = b"|\t;,".iter().copied().max_by_key(count).expect("there are four");
         // Whoever types a space after each comma of the header does so in the rows too.
@@ -82,12 +85,15 @@ impl Lines {
         let trim = if is_padded { Trim::All } else { Trim::Headers };
         let mut reader = ReaderBuilder::new().delimiter(delimiter).trim(trim).flexible(true).from_reader(text);
         let header = Vec::from_iter(reader.headers().map_err(explain)?.iter().map(String::from));
+        // An empty file has only that last row, and no quote.
+        let is_cut_off = has_quote && header.last().is_some_and(|name| name.ends_with(LAST_ROW.trim_start()));
+        ensure!(!is_cut_off && reader.get_ref().limit() > 0, "its header has a quote that is never closed");
         if let Some(index) =
             (0..header.len()).find(|at| !header[*at].is_empty() && header[..*at].contains(&header[*at]))
         {
             bail!("its header has the column {:?} twice; rename one", header[index]);
         }
-        Ok(Lines::Csv { reader, header, record: StringRecord::new() })
+        Ok(Lines::Csv { reader, header, record: StringRecord::new(), is_padded })
     }
 
     fn read(&mut self, rows: &mut Rows<'_>) -> Result<bool> {
@@ -110,7 +116,7 @@ impl Lines {
                 }
                 Ok(has_line)
             }
-            Lines::Csv { reader, header, record } => {
+            Lines::Csv { reader, header, record, is_padded } => {
                 reader.get_mut().set_limit(ROW_BYTES_MAX);
                 if !reader.read_record(record).map_err(explain)? || record.as_slice() == LAST_ROW.trim_start() {
                     return Ok(false);
@@ -126,6 +132,11 @@ impl Lines {
                          that has the delimiter in it needs quotes",
                         record.len(),
                         header.len()
+                    );
+                    // The parser would keep those quotes as a part of the value.
+                    ensure!(
+                        !*is_padded || !record.iter().any(|cell| cell.starts_with('"') && cell.ends_with('"')),
+                        "row {row} has a space before a quoted cell; remove the spaces around the delimiters"
                     );
                     let fields =
                         header.iter().zip(&*record).map(|(name, it)| Field(name.into(), Cell::Untyped(it.into())));
@@ -150,14 +161,33 @@ fn explain(error: csv::Error) -> anyhow::Error {
 mod tests {
     use super::*;
 
-    fn row_count(text: &'static str, is_json: bool) -> u64 {
-        let (mut lines, mut rows) = (Lines::new(text.as_bytes(), is_json).unwrap(), Rows::default());
-        while lines.read(&mut rows).unwrap() {}
-        rows.count
+    fn read(text: &[u8], is_json: bool) -> Result<Rows<'static>> {
+        let (mut lines, mut rows) = (Lines::new(Cursor::new(text.to_vec()), is_json)?, Rows::default());
+        while lines.read(&mut rows)? {}
+        Ok(rows)
+    }
+
+    fn row_count(text: &str, is_json: bool) -> u64 {
+        read(text.as_bytes(), is_json).unwrap().count
     }
 
     #[test]
     fn the_first_of_some_bare_values_is_not_taken_for_a_header() {
         assert_eq!([row_count("1\n2", false), row_count("\"a\"\n\"b\"\n", true), row_count("n\n1\n2", false)], [2; 3]);
+    }
+
+    #[test]
+    fn quotes_that_would_lose_rows_or_change_a_value_are_refused() {
+        for (text, why) in [("shop,\"cents\na,1\n", "never closed"), ("cents, shop\n1, \"a\"\n", "a quoted cell")] {
+            assert!(read(text.as_bytes(), false).is_err_and(|error| error.to_string().contains(why)), "{text}");
+        }
+        assert_eq!([row_count("", false), row_count("\"shop\"", false)], [0; 2]);
+    }
+
+    #[test]
+    fn a_quoted_name_decides_neither_the_delimiter_nor_the_trimming() {
+        for text in ["shop,\"note, long\"\n a ,x\n", "shop;\"a,b,c\"\n a ;x\n"] {
+            assert!(read(text.as_bytes(), false).unwrap().entries.windows(3).any(|it| it == b" a "), "{text}");
+        }
     }
 }

@@ -99,9 +99,10 @@ impl Outputs {
     /// Writes all the files, and leaves each place marked as unfinished.
     pub fn write(&mut self, progress: &dyn Progress) -> Result<()> {
         let threads = rayon::ThreadPoolBuilder::new().num_threads(self.threads).build()?;
+        // After a kill, an empty folder would pass for an output with no rows.
+        self.all.values().try_for_each(|output| output.claim(self.format))?;
         for (name, output) in self.all.iter_mut().filter(|(_, output)| output.place.is_some()) {
             output.spill(1, &self.spool)?;
-            output.claim(self.format)?;
             progress.begin(&format!("writing {name}"), 2 * output.blocks.len() as u64);
             threads.install(|| output.write(self.format, &self.spool, progress))?;
         }

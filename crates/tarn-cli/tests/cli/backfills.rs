@@ -256,6 +256,7 @@ fn mistakes_are_refused_by_name_and_no_file_is_replaced() {
         ("--save out/warm", "a folder of its own"),
         ("--stub risk=high", "--stub risk=high is no answer"),
         ("--stub danger=1", "\"danger\", which is no lookup"),
+        ("--save warm --until 2200-01-01T00:00:00Z", "--until is in the future"),
         ("--time-zone Mars", "Mars is no time zone"),
     ] {
         assert_refused(

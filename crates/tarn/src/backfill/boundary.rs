@@ -157,3 +157,71 @@ impl Boundary {
 
 #[cfg(test)]
 tarn_fuzz::golden!(Stored, golden_boundary: Memo);
+
+#[cfg(test)]
+mod known_issues {
+    use super::*;
+    use crate::format::Json;
+    use tarn_connectors::Message;
+
+    /// Its time, and its cents.
+    type Payment = (u64, u64);
+
+    const BEFORE_MS: u64 = 1;
+    const AFTER_MS: u64 = 3;
+
+    /// A task's boundary, for files that have the payments `(10, 1)` and `(100, 1)`. Only the last is known by its identity.
+    fn boundary() -> Boundary {
+        let edge = Edge {
+            known_from_us: 50,
+            until_us: 0,
+            end_us: 100,
+            last_us: 100,
+            made_us: 2000,
+            time_field: None,
+            zone: None,
+        };
+        Boundary::new(
+            edge,
+            &[identity::examine(&Json, &(100u64, 1u64), None, &Conventions::default()).unwrap().identity],
+        )
+    }
+
+    fn counts(task: &mut Boundary, partition: u32, payment: Payment, sent_ms: u64) -> bool {
+        let message = Message { timestamp_ms: Some(sent_ms), ..Message::new(None, b"") };
+        !task.skips(&Json, &payment, Some(payment.0), &Fetched { partition, offset: 0, message, is_truncated: false })
+    }
+
+    #[test]
+    #[should_panic(expected = "it counts twice")]
+    fn a_record_whose_row_was_rounded_is_skipped() {
+        assert!(!counts(&mut boundary(), 0, (100, 2), BEFORE_MS), "it counts twice");
+    }
+
+    #[test]
+    #[should_panic(expected = "it is lost")]
+    fn an_old_record_that_no_file_has_is_counted() {
+        assert!(counts(&mut boundary(), 0, (20, 1), BEFORE_MS), "it is lost");
+    }
+
+    #[test]
+    #[should_panic(expected = "it is lost")]
+    fn an_old_record_that_is_the_first_to_be_sent_after_the_backfill_is_counted() {
+        assert!(counts(&mut boundary(), 0, (20, 1), AFTER_MS), "it is lost");
+    }
+
+    #[test]
+    #[should_panic(expected = "it counts twice")]
+    fn an_old_row_that_is_sent_after_the_backfill_and_after_a_new_record_is_skipped() {
+        let mut task = boundary();
+        assert!(counts(&mut task, 0, (101, 1), AFTER_MS));
+        assert!(!counts(&mut task, 0, (10, 1), AFTER_MS), "it counts twice");
+    }
+
+    #[test]
+    #[should_panic(expected = "it is lost")]
+    fn one_row_stands_for_only_one_of_two_equal_records_that_different_tasks_read() {
+        assert!(!counts(&mut boundary(), 0, (100, 1), BEFORE_MS));
+        assert!(counts(&mut boundary(), 1, (100, 1), BEFORE_MS), "it is lost");
+    }
+}

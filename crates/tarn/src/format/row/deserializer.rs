@@ -4,6 +4,7 @@ use super::{Cell, Misfit, Row, Wanted};
 use serde::de::value::{MapAccessDeserializer, SeqDeserializer};
 use serde::de::{DeserializeSeed, IntoDeserializer, MapAccess, Visitor};
 use serde::{Deserializer, forward_to_deserialize_any};
+use std::any::type_name;
 
 pub(super) struct Reader<'a>(pub Row<'a>);
 
@@ -42,6 +43,10 @@ impl<'de> Deserializer<'de> for Reader<'_> {
             Cell::Decimal(digits) if let Ok(number) = digits.parse() => visit_integer(number, visitor),
             Cell::Float(_) | Cell::Number(_) | Cell::Decimal(_) => visitor.visit_f64(row.float()?),
             Cell::Untyped(text) if let Ok(typed @ (Cell::Number(_) | Cell::Boolean(_))) = Cell::of_json(text) => {
+                // A JSON value, and so an `Id`, would take a wrong guess without a word. `TypeId` is only for static types.
+                if type_name::<V::Value>() == type_name::<serde_json::Value>() {
+                    row.to_json(&Wanted::Any).map_err(Misfit::new)?;
+                }
                 Reader(row.at(row.name, &typed)).deserialize_any(visitor)
             }
             Cell::Bytes(bytes) => visitor.visit_bytes(bytes),
