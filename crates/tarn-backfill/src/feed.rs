@@ -102,6 +102,10 @@ impl Feed {
                 "the times of stream {stream:?} start at {first_us}, which seems to count {unit}; the job must give microseconds"
             );
         }
+        ensure!(
+            first_us <= self.latest_us,
+            "every time of stream {stream:?} is in the far future, from {first_us} on; the job must give microseconds"
+        );
         let lacks_times = self.row_count > 1 && first_us.max(self.latest_us) == 0;
         ensure!(!lacks_times, "every row of stream {stream:?} has the time 0; do its files lack the column for that?");
         Ok(())
