@@ -82,3 +82,29 @@ fn a_long_restore_takes_in_a_worker_that_restarts_meanwhile() {
     sim.finish();
     assert!(is_taken_in, "the restarted worker was left out");
 }
+
+/// A seed's run changes with the protocol and the nemesis, so one that stops failing does not show that its bug is gone.
+fn assert_local_seed_passes(seed: u64) {
+    assert_eq!(tarn_sim::Trial { local: true, ..Default::default() }.run(seed).failure, None, "seed {seed}");
+}
+
+/// protocol-14. The leader spares the last copy, and evicts its sound peers by turns.
+#[test]
+#[should_panic(expected = "never gets round CutOffFromWorkers")]
+fn a_last_copy_that_is_cut_off_before_it_has_a_standby_is_given_up() {
+    [2_405_166, 3_015_732, 40_176_298, 40_209_671].into_iter().for_each(assert_local_seed_passes);
+}
+
+/// protocol-15.
+#[test]
+#[should_panic(expected = "holds Backlog")]
+fn a_task_keeps_to_its_input_limit() {
+    assert_local_seed_passes(40_077_001);
+}
+
+/// protocol-16. With a longer deadline, both end with all their output right.
+#[test]
+#[should_panic(expected = "the output lacks")]
+fn a_rollback_to_the_very_start_is_replayed_within_the_deadline() {
+    [40_175_343, 40_039_357].into_iter().for_each(assert_local_seed_passes);
+}
