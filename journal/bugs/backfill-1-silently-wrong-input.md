@@ -13,3 +13,6 @@ These showed when the shipped examples were backfilled as a new user would.
 Reading showed one more: outputs were marked unfinished one by one, so a kill could leave a later one empty and unmarked. All are now marked first.
 
 The text reader still has no fuzzer. `tarn-fuzz` and `tarn` each set the global allocator, so a test of `tarn-backfill` cannot link both.
+
+Two more were mended afterwards. An open quote that a later row's quote closes is refused, by the marks that it leaves in the cell: a last quote, and each swallowed row's delimiters.
+Two open quotes in one column leave no such quote, and still merge their rows. And a timed source whose every time is in the far future, as with nanoseconds, is refused.

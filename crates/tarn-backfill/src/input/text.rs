@@ -11,6 +11,7 @@ use tarn::backfill::{Cell, Field};
 const ROW_BYTES_MAX: u64 = 64 << 20;
 /// It is put after a CSV file. The parser would take the end of the file for a closing quote, but this then shows in the cell.
 const LAST_ROW: &str = "\n\0end of file\0";
+const DELIMITERS: [u8; 4] = *b"|\t;,";
 const NOT_UTF8: &str = "it is not text in UTF-8; save the file as UTF-8 or as Parquet";
 
 type Text = io::Take<Box<dyn BufRead + Send>>;
@@ -79,7 +80,7 @@ impl Lines {
         let header = Vec::from_iter(header.split(|byte| *byte == b'"').step_by(2)).join(&b'"');
         let has_quote = header.contains(&b'"');
         let count = |delimiter: &u8| header.iter().filter(|byte| *byte == delimiter).count();
-        let delimiter = b"|\t;,".iter().copied().max_by_key(count).expect("there are four");
+        let delimiter = DELIMITERS.iter().copied().max_by_key(count).expect("there are four");
         // Whoever types a space after each comma of the header does so in the rows too.
         let is_padded = header.windows(2).any(|pair| pair == [delimiter, b' '] || pair == [b' ', delimiter]);
         let trim = if is_padded { Trim::All } else { Trim::Headers };
@@ -124,7 +125,8 @@ impl Lines {
                 // As a spreadsheet counts them, with the header as the first.
                 let row = reader.position().record();
                 let is_cut_off = record.as_slice().ends_with(LAST_ROW.trim_start());
-                ensure!(!is_cut_off && reader.get_ref().limit() > 0, "row {row} has a quote that is never closed");
+                let is_open = is_cut_off || record.iter().any(|cell| holds_rows(cell, header.len()));
+                ensure!(!is_open && reader.get_ref().limit() > 0, "row {row} has a quote that is never closed");
                 if !record.as_slice().trim().is_empty() {
                     ensure!(
                         record.len() == header.len(),
@@ -146,6 +148,13 @@ impl Lines {
             }
         }
     }
+}
+
+/// Whether the cell's quote was left open, and a later row's opening quote has closed it. The parser then keeps that row's
+/// closing quote, and the delimiters of all the rows between.
+fn holds_rows(cell: &str, columns: usize) -> bool {
+    let count = |wanted: u8| cell.bytes().filter(|byte| *byte == wanted).count();
+    cell.ends_with('"') && count(b'\n') > 0 && DELIMITERS.iter().any(|it| count(*it) == count(b'\n') * (columns - 1))
 }
 
 fn explain(error: csv::Error) -> anyhow::Error {
@@ -182,6 +191,24 @@ mod tests {
             assert!(read(text.as_bytes(), false).is_err_and(|error| error.to_string().contains(why)), "{text}");
         }
         assert_eq!([row_count("", false), row_count("\"shop\"", false)], [0; 2]);
+    }
+
+    #[test]
+    fn an_open_quote_that_a_later_row_closes_is_refused() {
+        let merged = read(b"cents,shop\n1,\"a\n2,b\n3,\"c\"\n", false);
+        assert!(merged.is_err_and(|error| error.to_string().contains("row 2 has a quote that is never closed")));
+        assert_eq!(row_count("cents,shop\n1,\"a\n2,b\"\n3,\"c\n\"\"d\"\"\"\n", false), 2);
+    }
+
+    /// `tarn-fuzz` cannot be linked here, since it and `tarn` each set the allocator.
+    #[test]
+    fn any_bytes_give_an_error_or_no_more_rows_than_lines() {
+        let (mut random, alphabet) = (fastrand::Rng::with_seed(1), b"ab1,;\t \"\n\n\r{}[]:\\\0\xef\xbb\xbf");
+        for _ in 0..20_000 {
+            let text = Vec::from_iter((0..random.usize(..40)).map(|_| alphabet[random.usize(..alphabet.len())]));
+            let lines = text.split(|byte| b"\r\n".contains(byte)).count() as u64;
+            assert!(read(&text, random.bool()).map_or(0, |rows| rows.count) <= lines, "{text:?}");
+        }
     }
 
     #[test]
