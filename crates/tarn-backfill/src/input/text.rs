@@ -76,9 +76,9 @@ impl Lines {
     }
 
     fn of_csv(text: Text, header: &[u8]) -> Result<Lines> {
+        let has_quote = header.contains(&b'"');
         // What is within quotes says nothing of the layout.
         let header = Vec::from_iter(header.split(|byte| *byte == b'"').step_by(2)).join(&b'"');
-        let has_quote = header.contains(&b'"');
         let count = |delimiter: &u8| header.iter().filter(|byte| *byte == delimiter).count();
         let delimiter = DELIMITERS.iter().copied().max_by_key(count).expect("there are four");
         // Whoever types a space after each comma of the header does so in the rows too.
