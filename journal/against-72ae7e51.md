@@ -6,6 +6,8 @@ These runs compare `c8ce9675` with the release before it. They time all the chan
 
 [Later runs](second-look-at-speed.md) found the saturated rate level, and showed that no checkpoint fell in the time measured here.
 
+**[The latest runs](#later-2fc78252-at-peak-traffic), of `2fc78252`, strike their faults at up to twice these rates. There `crash` and `neighbours` miss their goals, and three runs are unchecked, two with waits of 9 s or more.**
+
 ## Method
 
 The two commits took turns, the old one first, three times each, on a 32-core EPYC VM with 128 GiB that ran nothing else. No run was made first to warm it. Each scenario had eight workers on eight cores, its own broker, a fresh seed, and its files in memory, so
@@ -128,6 +130,61 @@ No run of the new commit had more takeovers than victims, even with 23% of the t
 - The first fault of a run, soon after the cards were loaded, is protected no sooner: 7.1 s against 6.7 in `crash`, and 10.7 against 10.0 in `neighbours`. It also gave the new commit's worst wait in each.
 
 Not measured: `9bdf551` (it has [earlier figures](against-flink.md)), 70% of a searched peak, runs of ten faults, cut cables, slow or real disks, spilled state, and two workers to a core.
+
+## Later: `2fc78252`, at peak traffic
+
+**A crash costs 0.70 s at worst, against 3.19 s, but the goal was 0.6. Protection returns later. `silence` has no checked run, and it and `neighbours` each fell many seconds behind once.**
+
+The commits took turns on one VM of the same kind, after 104 GiB of its memory had been touched. Time ran out before the new commit's third turn, but for its backfills.
+The rates are 70% of [peaks that were searched for earlier](../bench/results/recovery-quiet-machine.jsonl), with older code on another VM. Only the new commit's `crash` had ten faults.
+Every run that finished had every verdict right, no rollback, and at most 0.2% stolen. [The reports](../bench/results/against-72ae7e51.txt) have the seeds.
+
+The two groups below ran side by side. Each command also had `--bin-dir`, `--dir /dev/shm` and `--kafka`, and the new commit's `tarn-bench` drove both.
+
+```sh
+full="--workers 8 --preload 640000 --warm-up 11s"
+left() { taskset -c 8-15 tarn-bench "$@" $full --rate 767792 --cpus 0-7; }
+left crash --input-retention 60s          # the old commit with --faults 4
+left silence --signals-only --faults 4    # the new commit only
+left coordinator --faults 4               # the new commit only
+
+taskset -c 20-31 tarn-bench saturate --workers 4 --cpus 16-19 --seconds 10
+taskset -c 20-31 tarn-bench steady --workers 4 --cpus 16-19 --rate 200000 --warm-up 10s --seconds 10
+taskset -c 24-31 tarn-bench steady --workers 8 --cpus 16-23 --rate 33600 --warm-up 10s --seconds 10
+# The new commit only, after its backfills and once crash had ended:
+taskset -c 24-31 tarn-bench neighbours $full --cpus 16-23 --rate 495002 --faults 4
+```
+
+| scenario | commit | faults in a run | worst wait in each run, s | goal, s | protected again, median, s |
+| --- | --- | --- | --- | --- | --- |
+| `crash` | `72ae7e51` | 4 | 3.19, 2.21, 2.72 | | 6.7 |
+| | `2fc78252` | 10 | 0.63, 0.70 | 0.6 | 8.0 |
+| `neighbours` | `2fc78252` | 4 | 1.32, at least 13.1\* | 1.0 | 14.7 in the first |
+| `silence` | `2fc78252` | 4 | unknown\*, at least 9.5\* | 1.0 | |
+| `coordinator` | `2fc78252` | 4 | 0.71, 0.70 | 1.0 | |
+
+\* Cut short unchecked, at a limit of 170 s for `silence` and 230 s for `neighbours`. Only the last lines of progress were kept.
+
+Three of the twenty crashes passed 0.6 s. The median crash cost 0.35 s, against 1.43 s.
+
+**The cause of the long waits is not known.** The two bad runs were side by side. During that turn the VM's processors waited 441 s in all for the host's, against 30 s in the first.
+The two may also have filled the memory, which held their brokers' files. Neither guess was confirmed, so the engine is not cleared: it keeps about seven of its eight cores busy at these rates, and has little to catch up with.
+The first `silence` had begun its check at 107 s. Running these two side by side, with such short limits, was a mistake. Each needs to be run alone.
+
+| payments for each core-second | `72ae7e51` | `2fc78252` | ratio in each pair | goal |
+| --- | --- | --- | --- | --- |
+| saturated | 125,796; 125,842; 126,995 | 163,972; 149,956 | 1.30, 1.19 | 1.7 |
+| steady | 77,894; 74,228; 70,270 | 86,496; 82,397 | 1.11, 1.11 | 1.7 |
+| light | 13,937; 12,404; 13,914 | 12,906; 13,825 | 0.93, 1.11 | 1.8 |
+| `crash` | 97,412; 100,342; 99,193 | 106,782; 109,002 | 1.10, 1.09 | |
+
+[Three pairs on another VM](second-look-at-speed.md#on-a-quiet-machine) gave 1.0 saturated and 1.2 light, so neither gain has repeated. Only the steady one has.
+The steady p99 fell from between 69 and 73 ms to 65 and 66. The light p99 rose from between 52 and 54 ms to 55 and 56.
+
+`examples/fraud/backfill.py target/release 2000000` did 48,865, 48,822 and 53,205 rows for each CPU second at `--parallelism 1`, and 46,609, 49,034 and 40,330 at 4, where it did 125,000 to 153,000 a second.
+Every row was right. The goal of 100,000 for each CPU second is missed on a quiet machine too.
+
+Not measured: Python's Kestrel, whose wheel was not installed for either commit, probably since its build was given only 100 s; `9bdf551`; Flink; slow disks and cut cables; and eight workers on four cores.
 
 ## Earlier: `70deafa2`
 
