@@ -36,7 +36,7 @@ These are CPU seconds for a million payments of the fraud example, over 90 days.
 | 1 | exact | an hour | 18.1 |
 | 1 | a day | a day | 16.2 |
 
-So exact steps cost little, and are the default. **The aim was 100,000 rows a CPU second, and these runs reach about half of that.** No quiet machine has run it yet.
+So exact steps cost little, and are the default. **The aim was 100,000 rows a CPU second, and these runs reach about half of that.** A [quiet machine](against-72ae7e51.md) gave 48,800 to 53,200 rows a CPU second.
 The profile is flat: the job's two `rolling` stages take 29%, writing Parquet 18%, decoding each row twice and hashing it about 15%, and encoding the job's JSON 4%.
 Parquet's dictionaries took 4% by themselves, and were turned off. Finding the output's columns takes 5%, and could go by a sample, with a second try after a surprise.
 Giving the sort's buffers room in advance, and reading JSON text without a second parser, gained nothing together: 50,000 to 58,000 rows a CPU second, against 53,000 to 63,000 without, in three pairs of runs side by side. Neither was kept.

@@ -365,3 +365,12 @@ The tests of protocol-6, wide-33, wide-34, wide-39, audit-65, waits-42, waits-43
 | `what_a_timer_gives_at_a_steps_end_…` | Its stage moved to a shared function. The same assertions | As strict |
 | The campaign's Till and Tide | Half of Till's gateways are cut off before they die, since [a safeguard's removal went unnoticed](audit-of-serving.md#does-the-check-notice). Tide gains a dense form | Stricter |
 | The command's test of shared imports | One more step, for [stale receipts](bugs/stale-receipts-of-a-shared-import.md) | Stricter |
+
+### Edits, the console and gateways
+
+| test | what changed, and why | second reader |
+| --- | --- | --- |
+| The gateway's new test of overload | After it failed, its bar fell from 75% to 67.5% of capacity, since its model answers only nine requests in ten | Sound. The old code fails either bar |
+| The console's test of tokens | It has `--silence=2s` | Looser in timing. Every assertion is kept |
+| `test_an_erasure_does_not_claim_keys_…` | A misspelt key replaces a quoted one, which is now refused | None |
+| `await_state`, `delete_from`, and Protobuf's test types | One prints what it saw, one moved, and the types derive serde's traits | None |
