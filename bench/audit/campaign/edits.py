@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import faults
-from abacus import HISTORY_ROWS, KEYS, NEW_ROD, Edit, Record
+from abacus import HISTORY_ROWS, KEYS, NEW_ROD, Edit, KafkaAbacus, Record
 from heavy import HeavyRound, Settings
 from world import BINARIES, wait_for
 
@@ -27,7 +27,7 @@ def edit_key(run: "EditRound", draw: random.Random) -> None:
         run.strike(draw.choice(run.QUICK), random.Random(draw.random()))
     edit = run.load.edits[key] = Edit(rod, time.time())
     run.tell(f"tarn {words}")
-    command = ["timeout", "150", BINARIES / "tarn", *words, "--url", f"http://{url}"]
+    command: list[Any] = ["timeout", "150", BINARIES / "tarn", *words, "--url", f"http://{url}"]
     ended = subprocess.run(command, capture_output=True, text=True, check=False)
     run.tell(f"tarn {words}: {ended.returncode}, {(ended.stdout + ended.stderr)[-300:]!r}")
     if ended.returncode == 124:
@@ -55,6 +55,7 @@ def roll_back_to_a_backlog(run: "EditRound", draw: random.Random) -> None:
 class EditRound(HeavyRound):
     """Only odd seeds stop and upgrade the job, which starts its counts again."""
 
+    load: KafkaAbacus
     MODE = "edits"
     FAULTS = HeavyRound.FAULTS | {
         it.__name__: (it, weight, "wide") for it, weight in ((edit_key, 150), (roll_back_to_a_backlog, 20))
@@ -79,7 +80,7 @@ class EditRound(HeavyRound):
         self.load.backfilled, self.load.repeats = backfilled, {"left": history[::2], "right": history[1::2]}
 
     def backfill(self, program: list[Any], rows: list[Record]) -> list[Record]:
-        command = [BINARIES / "tarn", "backfill", "--format", "jsonl", "--save", self.folder / "warm"]
+        command: list[Any] = [BINARIES / "tarn", "backfill", "--format", "jsonl", "--save", self.folder / "warm"]
         command += ["--output", f"{self.prefix}moves={self.folder}/moves"]
         command += ["--parallelism", str(self.draw.randint(1, 3))]
         for parity, side in enumerate(("left", "right")):
