@@ -1,6 +1,8 @@
 //! The record in the control store: who runs what, and how far the job has come.
 
-use crate::{Claim, CoordinatorId, Epoch, Grid, JobPhase, Role, STORE_LOSS, TaskId, Tick, Waiver, WorkerId};
+use crate::{
+    Claim, CoordinatorId, Epoch, Grid, JobPhase, Provenance, Role, STORE_LOSS, TaskId, Tick, Version, Waiver, WorkerId,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -59,6 +61,10 @@ pub struct Assignment {
     pub handovers: u64,
     /// How many times the job has rolled back, its first start aside.
     pub rollbacks: u64,
+    /// How this run began.
+    pub provenance: Provenance,
+    /// The latest few versions that have led the job. The leader's is the last, and the others have been replaced.
+    pub versions: Vec<Version>,
 }
 
 /// A worker, as it introduces itself.
@@ -165,6 +171,8 @@ pub struct Progress {
     /// The epoch from which sinks have counted afresh because of a [`Waiver`], or 0. While the job is reshaping, that
     /// from which the stopped job's sinks counted, whatever the cause.
     pub recounted: Epoch,
+    /// The version for which its last stop was made, if that was part of an upgrade.
+    pub heir: Option<Version>,
 }
 
 impl Progress {

@@ -79,8 +79,9 @@ pub fn unrestorable(task: TaskId, why: String) -> String {
     format!("{STATE_LOSS}{task}: {why}")
 }
 
-/// The task that such a reason names.
+/// The task that such a reason names, also behind [`STORE_LOSS`].
 pub fn unrestorable_task(reason: &str) -> Option<TaskId> {
+    let reason = reason.strip_prefix(STORE_LOSS).and_then(|rest| rest.strip_prefix(": ")).unwrap_or(reason);
     reason.strip_prefix(STATE_LOSS)?.split_once(':')?.0.parse().ok().map(TaskId)
 }
 

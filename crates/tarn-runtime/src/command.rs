@@ -13,6 +13,7 @@ use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
+use tarn_connectors::StartingOffsets;
 use tarn_state::SpreadCheckpoints;
 
 const CHECK_PATIENCE: Duration = Duration::from_secs(3);
@@ -30,7 +31,7 @@ pub enum Command {
     Describe(Given),
     /// Say whether the job could go on from what its control store holds, and change nothing
     Check(Given),
-    /// Carry out --from and --import, as a coordinator would, but ask on standard input for any consent
+    /// Carry out --recover-record, --from and --import, as a coordinator would, but ask on standard input for any consent
     #[command(hide = true)]
     ImportState(Given),
     /// Run a share of the tasks for `tarn backfill`
@@ -56,6 +57,9 @@ pub struct Description {
     /// What its gateways serve.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub endpoints: Vec<gateway::Served>,
+    /// The sources that, if they are new, skip what their streams have by the time that they start.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipping_sources: Vec<String>,
 }
 
 impl Command {
@@ -114,7 +118,9 @@ fn describe(given: &Given, program: &dyn Program) -> Result<()> {
         SpreadCheckpoints::new(url, &plan.name, 0)?;
     }
     crate::stores::check(&settings, program, &plan)?;
-    let description = Description { plan, endpoints: program.endpoints() };
+    let sources = plan.vertices.iter().filter(|vertex| vertex.source.is_some()).map(|vertex| vertex.stages[0].clone());
+    let skipping_sources = sources.filter(|it| program.starting_offsets(it) != StartingOffsets::Earliest).collect();
+    let description = Description { plan, endpoints: program.endpoints(), skipping_sources };
     Ok(writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&description)?)?)
 }
 
@@ -149,7 +155,8 @@ fn import_state(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         reply.trim() == "yes"
     };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let news = import::carry_out(&Job::new(settings, program)?, &ask).await?;
+        let news = import::carry_out(&Job::new(settings, program)?, &ask).await;
+        let news = news.map_err(|error| Refusal(format!("{error:#}")))?;
         Ok(news.iter().try_for_each(|news| writeln!(io::stdout(), "{news}"))?)
     })
 }

@@ -4,6 +4,7 @@
 //! imports by writing a stopping point, from which the job goes on as from any other.
 
 use crate::program::Plan;
+use crate::retry::Backoff;
 use crate::shape::Shape;
 use crate::worker::{Began, TaskMeta};
 use anyhow::{Result, anyhow};
@@ -12,11 +13,17 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tarn_connectors::InputPosition;
-use tarn_protocol::{Epoch, TaskId, Tick, memo_of_part, part_at_rest};
+use tarn_protocol::{Epoch, Provenance, TaskId, Tick, memo_of_part, part_at_rest};
 use tarn_state::{SpreadCheckpoints, State};
 use tokio::runtime::Handle;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The exit code with which the command says that a [`Request`] has failed because a store did not answer.
+pub const OUTAGE_EXIT_CODE: i32 = 75;
+/// A shorter outage of the store costs an import none of its work.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A job's last checkpoint, which its leader has promised not to remove for a while.
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,6 +59,25 @@ pub struct Origin {
     pub plan: Plan,
     /// See [`Program::describe_state`](crate::program::Program::describe_state).
     pub state: serde_json::Value,
+    /// How that run began.
+    #[serde(default)]
+    pub provenance: Provenance,
+}
+
+impl Origin {
+    /// Tells the saved state from any other, such as one that is saved at the same URL later.
+    pub(crate) fn id(&self) -> (u64, Tick, u64) {
+        (self.instance, self.checkpoint, self.clock_us)
+    }
+}
+
+/// Where an import has decided that a source begins.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FixedStart {
+    /// See [`StepInput::origin`](crate::program::StepInput::origin).
+    pub origin: u32,
+    /// By partition. `None` stands for the oldest message, whichever that is by the time it is read.
+    pub offsets: Vec<Option<u64>>,
 }
 
 /// How far a source, or one of its tasks, has read.
@@ -61,6 +87,9 @@ pub struct Input {
     pub generation: u32,
     /// By number.
     pub partitions: BTreeMap<u32, InputPosition>,
+    /// How many partitions the stream had when the source began, if that is known. Any later one is read from offset 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_partitions: Option<u32>,
     /// The [identity](tarn_connectors::Input::identity) of the stream that those are positions in, if it is known.
     pub stream_id: Option<String>,
     /// If it has read files in a backfill, and so has no partitions.
@@ -83,7 +112,7 @@ pub enum Backfilled {
 pub enum Request {
     /// To print the [`Origin`] of the savepoint at this URL.
     Describe(String),
-    /// To write a stopping point, or a share of one, and print how many rows its files have for each share.
+    /// To write a stopping point, or a share of one, and print the [`Rows`] that its files have for each share.
     Import(Box<Import>),
 }
 
@@ -127,6 +156,28 @@ pub struct ImportShare {
 impl ImportShare {
     /// All of an import.
     pub const WHOLE: ImportShare = ImportShare { number: 0, count: 1 };
+}
+
+/// Stands for some rows of an import, in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rows {
+    /// How many there are.
+    pub count: u64,
+    /// The sum of their hashes.
+    pub checksum: u64,
+}
+
+impl Rows {
+    /// The one row that has these cells.
+    pub fn of_cells<'a>(cells: impl IntoIterator<Item = &'a [u8]>) -> Rows {
+        Rows { count: 1, checksum: cells.into_iter().fold(0, |seed, cell| xxh3_64_with_seed(cell, seed)) }
+    }
+}
+
+impl std::ops::AddAssign for Rows {
+    fn add_assign(&mut self, more: Rows) {
+        *self = Rows { count: self.count + more.count, checksum: self.checksum.wrapping_add(more.checksum) };
+    }
 }
 
 /// One cell of each row of a savepoint's table. It is encoded as state is.
@@ -177,8 +228,8 @@ impl SavedTask {
     /// Its part of the stopping point `tick`.
     pub fn into_part(self, tick: Tick) -> Bytes {
         let SavedTask { input, clock_us, memo } = self;
-        // A partition that the savepoint does not know is younger than it, and so is read from its start.
-        let began = Began::Replaced(Epoch(input.generation));
+        let given = |partitions| Began::Given { origin: input.generation, partitions };
+        let began = input.first_partitions.map_or(Began::Replaced(Epoch(input.generation)), given);
         let meta = TaskMeta { positions: input.partitions, began, clock_us, stages: memo, ..TaskMeta::default() };
         part_at_rest(tick, postcard::to_stdvec(&meta).expect("a memo can always be encoded").into())
     }
@@ -206,5 +257,17 @@ pub fn upload_task(
     let has_spilled = state.stats().evictions > 0;
     drop(state);
     let snapshot = if has_spilled { snapshot.folded()? } else { snapshot };
-    Ok(runtime.block_on(checkpoints.of(task).upload(task, tick, Tick::ZERO, &snapshot, part))?)
+    let (mut backoff, mut failing_since) = (Backoff::new("upload a task's state"), None);
+    runtime.block_on(async {
+        loop {
+            match checkpoints.of(task).upload(task, tick, Tick::ZERO, &snapshot, part.clone()).await {
+                Err(error @ tarn_state::Error::Unavailable(_))
+                    if failing_since.get_or_insert_with(Instant::now).elapsed() < UPLOAD_PATIENCE =>
+                {
+                    backoff.wait(error).await
+                }
+                outcome => return Ok(outcome?),
+            }
+        }
+    })
 }

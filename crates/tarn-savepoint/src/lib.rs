@@ -17,6 +17,6 @@ mod store;
 mod tests;
 
 pub use export::{Checkpoint, Draft, Resources};
-pub use import::{batches, describe, find_files, import, metadata_of};
+pub use import::{batches, describe, find_files, import, is_outage, metadata_of};
 pub use place::Place;
 pub use store::is_checkpoint_lost;

@@ -162,8 +162,17 @@ fn a_column_of_another_type_is_taken_only_where_nothing_is_lost() {
 
 fn manifest() -> String {
     let (plan, (checkpoint, inputs, state)) = (plan_of::<u64, Card>(), Default::default());
-    let origin =
-        Origin { stored_format: 21, first_format: 21, instance: 7, checkpoint, clock_us: 0, inputs, plan, state };
+    let origin = Origin {
+        stored_format: 21,
+        first_format: 21,
+        instance: 7,
+        checkpoint,
+        clock_us: 0,
+        inputs,
+        plan,
+        state,
+        provenance: Default::default(),
+    };
     String::from_utf8(Manifest::new(origin, Vec::new()).encode().unwrap()).unwrap()
 }
 

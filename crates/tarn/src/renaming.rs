@@ -1,19 +1,19 @@
-//! Running a job under other names than its code gives it and its streams, and from other places in its inputs.
+//! Running a job under other names than its code gives it and its streams.
 
 use crate::graph::Graph;
 use crate::job::Job;
 use tarn_runtime::Command;
-use tarn_runtime::settings::{Start, StartAt};
+use tarn_runtime::settings::Start;
 
 impl Job {
-    /// Applies the settings `job-name`, `stream`, `start-at` and `downgrade`. Call it once the job has been described.
+    /// Applies the settings `job-name`, `stream` and `downgrade`, and checks `start-at`. Call it once the job has been described.
     #[doc(hidden)]
     pub fn follow(&self, command: &Command) {
         self.close_endpoints();
         let Some(start) = command.start() else { return };
         let graph = &mut *self.graph.borrow_mut();
         graph.rename(&start);
-        graph.move_starts(&start);
+        graph.rename_sources(&start);
         graph.succession.may_downgrade = start.downgrade;
     }
 }
@@ -35,6 +35,8 @@ impl Graph {
         for name in of_vertices.chain(&mut self.outputs).chain(&mut self.dead_letters).chain(&mut self.timed_output) {
             unused.remove(name);
             self.renamed.get(name).into_iter().for_each(|new| name.clone_from(new));
+            // `NAME=NAME` also confirms a name that another `--stream` gives.
+            unused.retain(|old, new| old != name || new != name);
         }
         let unknown =
             |old| format!("--stream names \"{old}\", which is none of its streams or tables, so check the spelling");
@@ -44,15 +46,10 @@ impl Graph {
         }
     }
 
-    fn move_starts(&mut self, start: &Start) {
+    fn rename_sources(&mut self, start: &Start) {
         let sources = self.vertices.iter().filter_map(|it| Some((it.stages().next()?.to_owned(), it.source.clone()?)));
         let sources = Vec::from_iter(sources);
-        for (stage, stream) in &sources {
-            self.note_source(stage, stream);
-            if let Some(StartAt::Afresh(offsets)) = start.start_of(stream) {
-                self.starting_offsets.insert(stage.clone(), offsets.clone());
-            }
-        }
+        sources.iter().for_each(|(stage, stream)| self.note_source(stage, stream));
         let named = start.start_at.iter().filter_map(|(stream, _)| stream.as_ref());
         for stream in named.filter(|stream| sources.iter().all(|(_, input)| input != *stream)) {
             self.mistakes.push(format!("--start-at names \"{stream}\", which it does not read, so check the spelling"));

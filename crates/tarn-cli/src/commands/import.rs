@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use std::io::{self, Write};
-use tarn_runtime::savepoint::Request;
+use tarn_runtime::savepoint::{OUTAGE_EXIT_CODE, Request};
 use tokio::task::block_in_place;
 
 pub async fn run() -> Result<()> {
@@ -14,9 +14,18 @@ pub async fn run() -> Result<()> {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL)
     });
-    let answer = match request {
-        Request::Describe(url) => serde_json::to_vec(&block_in_place(|| tarn_savepoint::describe(&url))?)?,
-        Request::Import(order) => serde_json::to_vec(&block_in_place(|| tarn_savepoint::import(&order))?)?,
-    };
-    Ok(io::stdout().write_all(&answer)?)
+    match block_in_place(|| answer(request)) {
+        Err(error) if tarn_savepoint::is_outage(&error) => {
+            eprintln!("{error:#}");
+            std::process::exit(OUTAGE_EXIT_CODE)
+        }
+        answer => Ok(io::stdout().write_all(&answer?)?),
+    }
+}
+
+fn answer(request: Request) -> Result<Vec<u8>> {
+    Ok(match request {
+        Request::Describe(url) => serde_json::to_vec(&tarn_savepoint::describe(&url)?)?,
+        Request::Import(order) => serde_json::to_vec(&tarn_savepoint::import(&order)?)?,
+    })
 }

@@ -51,9 +51,11 @@ pub fn fill_in(given: Given) -> Result<Given> {
         given.set_default("flush-interval", within_silence(Duration::from_micros(1500)).to_string());
         given.set_default("tick-interval", within_silence(Duration::from_micros(3500)).to_string());
     }
-    // Any other control store is inside this launcher.
+    // Any other control store is inside this launcher, which then needs an id only for an upgrade to differ in.
     if !asked.etcd.is_empty() {
         given.set("launcher", uuid::Uuid::new_v4().to_string());
+    } else if asked.kafka.is_some() {
+        given.set("launcher", uuid::Uuid::nil().to_string());
     }
     given.set_default("http", "127.0.0.1:7070");
     Ok(given)

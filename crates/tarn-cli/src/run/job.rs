@@ -1,5 +1,6 @@
 //! The job's binary.
 
+use super::Shell;
 use super::kept_code::KeptCode;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::Access;
@@ -23,6 +24,8 @@ const DESCRIBE_PATIENCE: Duration = Duration::from_secs(30);
 pub struct Job {
     binary: PathBuf,
     arguments: Vec<OsString>,
+    /// Those that it has in place of the launcher's.
+    variables: Vec<(String, OsString)>,
     /// The file that `binary` named at the start, unless that is a script.
     original: Option<Arc<File>>,
     /// A Python job's files, once it has been checked.
@@ -33,7 +36,21 @@ impl Job {
     pub fn new(words: Vec<OsString>) -> Result<Job> {
         let (binary, arguments) = words.split_first().context("name the job's binary after --")?;
         let original = open_binary(binary.as_ref());
-        Ok(Job { binary: binary.into(), arguments: arguments.to_vec(), original, kept_code: None })
+        Ok(Job {
+            binary: binary.into(),
+            arguments: arguments.to_vec(),
+            variables: Vec::new(),
+            original,
+            kept_code: None,
+        })
+    }
+
+    /// The job that these words name in another `shell`.
+    pub fn typed_in(shell: &Shell, mut words: Vec<OsString>) -> Result<Job> {
+        Shell::find_program(&mut words)?;
+        let job = Job::new(words)?;
+        let arguments = job.arguments.iter().map(|argument| shell.translate(argument)).collect::<Result<_>>()?;
+        Ok(Job { arguments, variables: shell.search_paths(), ..job })
     }
 
     /// The same command, with whatever files its paths name now.
@@ -57,7 +74,7 @@ impl Job {
         let mut command = Command::new(self.path());
         command.arg0(&self.binary);
         // Variables, unlike flags, are not shown to the machine's other users, and a setting may be a password.
-        command.env_remove("TARN_CONFIG").envs(given.variables());
+        command.env_remove("TARN_CONFIG").envs(given.variables()).envs(self.variables.iter().cloned());
         self.kept_code.iter().for_each(|kept| kept.impose_on(&mut command));
         command.args(&self.arguments).arg(subcommand).kill_on_drop(true);
         command
@@ -118,7 +135,7 @@ impl Job {
 }
 
 /// The file that a command runs. A bare name is looked for in `PATH`, and is the empty path if it is not there.
-fn locate(binary: &Path) -> PathBuf {
+pub(super) fn locate(binary: &Path) -> PathBuf {
     if binary.parent() != Some(Path::new("")) {
         return binary.into();
     }

@@ -51,7 +51,9 @@ impl KeptCode {
     /// Has the process run what is kept.
     pub fn impose_on(&self, command: &mut Command) {
         let mut folders = OsString::from(&self.opened_path);
-        if let Some(others) = std::env::var_os("PYTHONPATH").filter(|others| !others.is_empty()) {
+        let own =
+            command.as_std().get_envs().find(|(name, _)| *name == "PYTHONPATH").and_then(|(_, it)| it.map(Into::into));
+        if let Some(others) = own.or_else(|| std::env::var_os("PYTHONPATH")).filter(|others| !others.is_empty()) {
             folders.extend([":".into(), others]);
         }
         command.env("PYTHONPATH", folders);

@@ -3,10 +3,11 @@
 //! The order is a file in the job's folder, and HTTP only names it. So the admin token does not let anyone run a program.
 
 use super::folder::Folder;
+use super::intake::Intake;
 use super::job::Job;
 use super::narrator::say;
 use super::supervisor::Supervisor;
-use super::{Deployment, Leader};
+use super::{Deployment, Leader, Shell};
 use crate::client::{Client, Failure};
 use anyhow::{Context, Result, bail, ensure};
 use axum::http::StatusCode;
@@ -20,6 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_runtime::Description;
+use tarn_runtime::gateway::ForeignStreams;
 use tarn_runtime::program::Plan;
 use tarn_runtime::settings::Given;
 use tarn_runtime::status::{Answer, JobState};
@@ -32,11 +34,16 @@ const READY_PATIENCE: Duration = Duration::from_secs(60);
 /// The launcher stays a while for whoever ended the job, and its exit would end the new version too.
 const ENDED: &str = "the job has ended, and `tarn run` is about to exit; start it again, and then upgrade";
 
+/// Part of the warning that asks for an upgrade.
+const UNUSED_PARTITIONS: &str = "gained partitions";
+
 /// What the job is to become. Whatever is left out stays as it is.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Order {
     /// The binary and its arguments.
     pub job: Vec<OsString>,
+    /// Where those were typed.
+    pub shell: Option<Shell>,
     pub parallelism: Option<u32>,
     #[serde(default)]
     pub downgrade: bool,
@@ -131,6 +138,7 @@ pub(super) struct Running<'a> {
     pub deployment: watch::Sender<Deployment>,
     /// If the last upgrade was a trial: its number, and what ran before it.
     pub way_back: Option<(u64, Job, Given)>,
+    pub foreign: ForeignStreams,
 }
 
 impl Running<'_> {
@@ -146,6 +154,7 @@ impl Running<'_> {
         ensure!(!self.supervisor.ending().is_known(), ENDED);
         let (mut job, mut given) = match (order.reverts, &self.way_back) {
             (None, _) if order.job.is_empty() => (self.job.reopened(), self.given.clone()),
+            (None, _) if let Some(shell) = &order.shell => (Job::typed_in(shell, order.job)?, self.given.clone()),
             (None, _) => (Job::new(order.job)?, self.given.clone()),
             (Some(wanted), Some((trial, job, given))) if wanted == *trial => (job.clone(), given.clone()),
             (Some(_), _) => bail!("the job has been upgraded again since"),
@@ -155,7 +164,12 @@ impl Running<'_> {
         order.parallelism.into_iter().for_each(|parallelism| given.set("parallelism", parallelism.to_string()));
         given.set("workers", workers.to_string());
         given.set("upgrade", "true");
-        let (settings, Description { plan, endpoints }) = (given.resolve()?, job.describe(&given).await?);
+        // Only a reshaping takes up an output's new partitions. As another launcher's, even the same code replaces the job.
+        if self.leader.status().await.warnings.iter().any(|warning| warning.contains(UNUSED_PARTITIONS)) {
+            given.set("launcher", uuid::Uuid::new_v4().to_string());
+        }
+        let (settings, Description { plan, mut endpoints, skipping_sources }) =
+            (given.resolve()?, job.describe(&given).await?);
         if let Some(why) = order.trial.and_then(|_| obstacle_to_reverting(&self.deployment.borrow().plan, &plan)) {
             bail!(
                 "the job runs on, because it could not go back from the new version, which {why}; upgrade without --revert-if"
@@ -176,7 +190,9 @@ impl Running<'_> {
             return Err(error);
         }
         self.leader.follow(next.roster());
-        self.deployment.send_replace(Deployment::of(plan.clone(), endpoints, &next));
+        self.foreign.mark(&mut endpoints);
+        let intake = Intake::watch(&plan, &skipping_sources, self.leader.clone());
+        self.deployment.send_replace(Deployment::of(plan.clone(), endpoints, intake, &next));
         let (old_job, old_given) = (std::mem::replace(&mut self.job, job), std::mem::replace(&mut self.given, given));
         self.way_back = order.trial.map(|trial| (trial, old_job, old_given));
         std::mem::replace(&mut self.supervisor, next).stop().await;

@@ -5,6 +5,7 @@
 mod backfills;
 mod backlogs;
 mod backups;
+mod beginnings;
 mod broadcast;
 mod certificates;
 mod checkpoints;
@@ -52,6 +53,7 @@ mod serving;
 mod sinks;
 mod stalls;
 mod strikes;
+mod successors;
 mod tables;
 #[path = "../../../tarn-connectors/tests/servers/tokens.rs"]
 mod tokens;

@@ -368,6 +368,47 @@ fn a_restart_with_the_latest_offsets_skips_nothing_of_a_partition_added_meanwhil
 }
 
 #[test]
+fn what_retention_takes_from_a_partition_that_was_added_meanwhile_is_missed() {
+    let copier = Copier::on_kafka("young", 1);
+    copier.produce(0, ":a", "");
+    let launcher = copier.start("");
+    copier.assert_copied("a");
+    launcher.end("stop");
+    copier.grow_to(2);
+    copier.produce(1, ":gone :gone :b", "");
+    copier.delete_before(&[0, 2]);
+
+    let launcher = copier.start("");
+    let error = launcher.await_state("failed")["error"].take();
+    assert!(error.as_str().unwrap().contains("needs offset 0 of partition 1"), "{error}");
+    let said = outcome(&mut launcher.tarn("recover --yes"), "").unwrap();
+    assert!(said.contains("partition 1: offsets 0 to 1 are gone"), "{said}");
+    copier.assert_copied("a b");
+}
+
+#[test]
+fn a_source_that_starts_at_the_latest_skips_nothing_that_its_launcher_has_confirmed() {
+    let copier = Copier { name: "prompt", dir: TempDir::new().unwrap(), options: None };
+    let launcher = copier.start("--start latest");
+    outcome(&mut launcher.tarn("send prompt-in"), r#"{"value": "first"}"#).unwrap();
+    assert_eq!(launcher.await_output("prompt-out", |values| !values.is_empty()), ["first"]);
+}
+
+#[test]
+fn an_upgrade_to_the_same_code_takes_up_the_partitions_that_an_output_has_gained() {
+    let copier = Copier::on_kafka("wider", 1);
+    copier.produce(0, ":a", "");
+    let launcher = copier.start("");
+    copier.assert_copied("a");
+    tool("TopicCommand", "--alter --topic wider-out --partitions 7");
+    eventually("it warns", || launcher.status()["warnings"].to_string().contains("run `tarn upgrade`").then_some(()));
+    let mut upgrade = launcher.tarn(&format!("upgrade --dir {}", copier.dir.path().display()));
+    outcome(upgrade.arg("--").arg(example("envelopes")).args(["--prefix", "wider"]), "").unwrap();
+    copier.produce(0, &Vec::from_iter((0..100).map(|key| format!("{key}:b"))).join(" "), "");
+    eventually("it writes the last partition", || copier.consume("out", "%p").contains(&"6".into()).then_some(()));
+}
+
+#[test]
 fn a_job_takes_over_from_a_consumer_group_even_one_of_its_own_name() {
     let copier = Copier::on_kafka("heir", 2);
     copier.produce(0, ":old :old :a", "");

@@ -11,7 +11,7 @@ use std::ops::Range;
 const KEYS: u64 = 50;
 
 /// Gives the savepoint's path.
-fn save(launcher: &Launcher, dir: &TempDir, name: &str) -> String {
+pub fn save(launcher: &Launcher, dir: &TempDir, name: &str) -> String {
     let path = dir.path().join(name).display().to_string();
     let said = outcome(&mut launcher.tarn(&format!("savepoint {path}")), "").unwrap();
     assert!(said.contains(&format!("savepoint {path} is complete")), "{said}");
@@ -30,16 +30,16 @@ fn right_counts(messages: impl IntoIterator<Item = u64>) -> Vec<(u64, u64)> {
 }
 
 #[track_caller]
-fn assert_counts(launcher: &Launcher, messages: impl IntoIterator<Item = u64>) {
+pub fn assert_counts(launcher: &Launcher, messages: impl IntoIterator<Item = u64>) {
     let expected = right_counts(messages);
     assert_eq!(counts(&launcher.await_output("out", |output| counts(output).len() >= expected.len())), expected);
 }
 
-fn start(dir: &TempDir, flags: &str, arguments: &str) -> Launcher {
+pub fn start(dir: &TempDir, flags: &str, arguments: &str) -> Launcher {
     Launcher::start_as(dir, &mut tally(dir, flags, arguments))
 }
 
-fn saved_tally(dir: &TempDir) -> (Launcher, String) {
+pub fn saved_tally(dir: &TempDir) -> (Launcher, String) {
     let launcher = having_tallied(dir, 500);
     assert_counts(&launcher, 0..500);
     let savepoint = save(&launcher, dir, "savepoint");
@@ -151,7 +151,7 @@ fn what_is_damaged_unfinished_or_wrong_is_refused_by_name_and_changes_nothing() 
     assert_counts(&launcher, 500..600);
 }
 
-fn send(kafka: &Broker, topic: &str, messages: Range<u64>) {
+pub fn send(kafka: &Broker, topic: &str, messages: Range<u64>) {
     kafka.send(
         topic,
         &String::from_iter(messages.map(|it| format!("{}\n", json!({"key": it % KEYS, "value": [it % KEYS, it]})))),
@@ -159,7 +159,7 @@ fn send(kafka: &Broker, topic: &str, messages: Range<u64>) {
 }
 
 #[track_caller]
-fn assert_counts_in(kafka: &Broker, topic: &str, messages: impl IntoIterator<Item = u64>) {
+pub fn assert_counts_in(kafka: &Broker, topic: &str, messages: impl IntoIterator<Item = u64>) {
     let expected = right_counts(messages);
     let read = || Some(counts(&kafka.read(topic))).filter(|counts| counts.len() >= expected.len());
     assert_eq!(eventually("the output is there", read), expected);

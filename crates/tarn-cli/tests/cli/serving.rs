@@ -193,3 +193,23 @@ fn on_kafka_a_shadow_scores_the_same_requests_but_answers_and_takes_none() {
     assert!(shadows.contains(&first) && shadows.iter().any(|it| it["count"] == 2 && *it != second), "{shadows:?}");
     assert_eq!(visit(&original.url, 2), second);
 }
+
+#[test]
+fn nor_does_a_shadow_take_requests_for_a_topic_that_the_original_has_renamed() {
+    let (kafka, [dir, shadow_dir]) = (Broker::with_topic("eu", 2), [(); 2].map(|()| TempDir::new().unwrap()));
+    let on_kafka = format!("--kafka {} --stream visit-requests=eu", kafka.0.endpoints);
+    let (original, savepoint) = (launch(&dir, &on_kafka), dir.path().join("saved").display().to_string());
+    original.await_state("running");
+    visit(&original.url, 1);
+    outcome(&mut original.tarn(&format!("savepoint {savepoint}")), "").unwrap();
+
+    let names = format!("{on_kafka} --job-name shadow --stream served-failed=failed --stream visit-replies=replies");
+    let shadow = launch(&shadow_dir, &format!("{names} --from {savepoint}"));
+    assert_eq!(visit_with(&shadow.url, &[], 9, "home").0, 403);
+    let local = format!("--local {}", fs::read_to_string(shadow_dir.path().join("local")).unwrap());
+    for (flags, refusal) in [("", "may be a shadow"), (&local, "--stream visit-requests=shadow-visit-requests")] {
+        let words = format!("gateway --http 127.0.0.1:0 {names} {flags}");
+        histories::assert_turned_away(Command::new(example("served")).args(words.split_whitespace()), refusal);
+    }
+    assert_eq!(visit(&original.url, 2)["count"], 2);
+}

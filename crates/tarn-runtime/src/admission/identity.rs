@@ -15,6 +15,7 @@ use std::fs::File;
 use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
+use tarn_protocol::Version;
 
 /// The file that this process runs, even if another has since taken its name.
 const EXECUTABLE: &str = "/proc/self/exe";
@@ -50,6 +51,30 @@ pub(crate) struct Identity {
     pub(super) home: Option<Home>,
 }
 
+/// All that the processes of one version of a job have in common.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Build {
+    pub identity: Identity,
+    /// A hash of the plan.
+    pub fingerprint: u64,
+}
+
+impl Build {
+    pub fn version(&self) -> Version {
+        Version { logic: self.identity.logic(), plan: self.fingerprint }
+    }
+
+    /// Whether it is that version, or is declared to be as good.
+    pub fn is(&self, version: Version) -> bool {
+        let is_declared_same = self.identity.same_logic_as == Some(format!("{:016x}", version.logic));
+        self.version() == version || is_declared_same && self.fingerprint == version.plan
+    }
+
+    pub fn may_run_beside(&self, other: &Build) -> bool {
+        self.fingerprint == other.fingerprint && self.identity.conflict_with(&other.identity).is_none()
+    }
+}
+
 impl Identity {
     pub fn of_this_process(settings: &Settings) -> Result<Identity> {
         Ok(Identity {
@@ -74,8 +99,12 @@ impl Identity {
 
     /// What operators call this binary with these arguments.
     pub fn logic_id(&self) -> String {
+        format!("{:016x}", self.logic())
+    }
+
+    fn logic(&self) -> u64 {
         let words = [&self.binary].into_iter().chain(self.arguments.0.values()).map(|word| word.to_le_bytes());
-        format!("{:016x}", digest_of(words))
+        digest_of(words)
     }
 
     /// Why this process may not run beside the `job`'s, with the remedy, unless it may.

@@ -9,13 +9,14 @@ mod identity;
 pub(crate) mod import;
 mod probe;
 pub(crate) mod rollout;
+pub(crate) mod shadow;
 mod stores;
+mod succession;
 pub(crate) mod upgrade;
 mod witnesses;
 
 pub use identity::Arguments;
-pub(crate) use identity::Identity;
-pub(crate) use identity::binary_id;
+pub(crate) use identity::{Build, Identity, binary_id};
 pub(crate) use probe::{answer_claim_check, answer_probe};
 pub(crate) use stores::{Store, StoreCheck, answer_store_check};
 

@@ -2,9 +2,11 @@
 //!
 //! A coordinator that has `--rollout` asks for the upgrade by waiting for it. The processes that it replaces have that
 //! setting too, and may be restarted before they are removed. So that they do not then take the job back, a coordinator
-//! notes in its folder that its version has had its turn. `journal/kubernetes.md` has the reasons.
+//! notes in its folder that its version has had its turn. The record could not tell those from the new processes of a rollback.
+//! `journal/kubernetes.md` has the reasons.
 
 use super::identity::digest_of;
+use super::succession::has_failed_at_start;
 use super::upgrade::is_other;
 use super::{find_stranger, read_notices, read_record};
 use crate::job::Job;
@@ -13,7 +15,7 @@ use crate::retry::Backoff;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
-use tarn_protocol::{JobPhase, Record};
+use tarn_protocol::Record;
 use tokio::time::sleep;
 
 /// What the processes of one rollout have in common, and those of an earlier or an abandoned one lack.
@@ -30,8 +32,7 @@ pub(super) async fn has_predecessor(job: &Job, record: &Record) -> Result<bool, 
     if find_stranger(job, record, &read_notices(job).await?).await.is_none() {
         return Ok(false);
     }
-    let failed_at_start = record.progress.awaits_successor() && record.progress.phase != JobPhase::Stopped;
-    match note_path(job).filter(|note| note.exists() && !failed_at_start) {
+    match note_path(job).filter(|note| note.exists() && !has_failed_at_start(record)) {
         Some(note) => Err(Refusal(format!(
             "another version of the job has replaced this one, and runs on. To go back to this one, delete {}, or on \
              Kubernetes this pod",

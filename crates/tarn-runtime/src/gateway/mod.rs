@@ -5,17 +5,19 @@
 //! answer is. So a gateway may append a request twice, or die at any moment, and no answer changes.
 
 mod backlog;
+mod foreign;
 mod handler;
 mod line;
 pub mod messages;
 mod process;
 mod throttle;
 
+pub use foreign::ForeignStreams;
 pub use handler::DEADLINE_MAX;
 pub(crate) use line::Tally;
 pub(crate) use process::run;
 
-use crate::settings::Settings;
+use crate::settings::{Settings, Start};
 use crate::stores;
 use anyhow::Result;
 use axum::extract::Request;
@@ -46,7 +48,7 @@ pub struct Served {
     pub deadline: Duration,
     /// What the caller gets after that.
     pub fallback: serde_json::Map<String, serde_json::Value>,
-    /// Whether the job was given another stream for its replies, but not for its requests.
+    /// Whether its requests are another job's: it was given another stream only for its replies, or [`ForeignStreams`] says so.
     pub is_shadow: bool,
 }
 
@@ -72,6 +74,7 @@ pub struct Gateway {
     exchange: Result<Arc<dyn Exchange>, String>,
     /// Whether other jobs can have the same streams.
     shares_streams: bool,
+    start: Start,
     endpoints: RwLock<BTreeMap<String, Arc<Endpoint>>>,
 }
 
@@ -86,7 +89,13 @@ impl Gateway {
     pub fn new(settings: &Settings, job: &str, tokens: Option<TokenProvider>) -> Arc<Gateway> {
         let exchange = stores::exchange(settings, job, tokens).map_err(|error| format!("{error:#}"));
         let shares_streams = settings.kafka.is_some();
-        Arc::new(Gateway { job: job.to_owned(), exchange, shares_streams, endpoints: RwLock::default() })
+        Arc::new(Gateway {
+            job: job.to_owned(),
+            exchange,
+            shares_streams,
+            start: settings.start.clone(),
+            endpoints: RwLock::default(),
+        })
     }
 
     /// Serves these endpoints from now on. Callers who are waiting go on waiting.
@@ -109,7 +118,8 @@ impl Gateway {
             return Err(format!(
                 "job {0:?} is a shadow that reads another job's requests, and that job would score this one too; send it \
                  to that job, or give the shadow its own requests with --stream {1}={0}-{1}",
-                self.job, served.requests
+                self.job,
+                self.start.name_in_code(&served.requests)
             ));
         }
         Ok(Arc::new(Line::open(self.exchange.clone()?, &self.job, served)))

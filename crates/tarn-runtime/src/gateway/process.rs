@@ -1,7 +1,7 @@
-//! `JOB-BINARY gateway`: a process that is only a gateway. It needs the job's streams, and no other store or process.
+//! `JOB-BINARY gateway`: a process that is only a gateway. It needs the job's streams, and no other process.
 
 use super::messages::error_json;
-use super::{Gateway, PATH_PREFIX};
+use super::{ForeignStreams, Gateway, PATH_PREFIX};
 use crate::monitor::{self, metrics};
 use crate::program::Program;
 use crate::settings::Settings;
@@ -20,7 +20,7 @@ use tokio::sync::watch;
 const LEAVING: Duration = Duration::from_secs(2);
 
 pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
-    let (job, endpoints) = (program.plan(settings.parallelism).name, program.endpoints());
+    let (job, mut endpoints) = (program.plan(settings.parallelism).name, program.endpoints());
     let longest = endpoints.iter().map(|served| served.deadline).max();
     let longest =
         longest.with_context(|| format!("job {job:?} has no endpoint for a gateway; add one with `serve`"))?;
@@ -33,6 +33,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let http_runtime = Builder::new_multi_thread().thread_name("tarn:http").enable_all().build()?;
     Builder::new_current_thread().enable_all().build()?.block_on(async {
         let gateway = Gateway::new(&settings, &job, program.kafka_token_provider());
+        ForeignStreams::for_gateway(&settings, &job, &endpoints).await?.mark(&mut endpoints);
         gateway.deploy(&endpoints);
         if let Some(why) = gateway.endpoints.read().values().find_map(|endpoint| endpoint.line.as_ref().err()) {
             bail!("{why}");

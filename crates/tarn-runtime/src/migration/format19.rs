@@ -57,4 +57,4 @@ impl From<Assignment> for format20::Assignment {
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Frozen, golden_record_of_format_19: tarn_protocol::Move, tarn_protocol::JobPhase, Assignment, tarn_protocol::Progress);
+tarn_fuzz::golden!(Frozen, golden_record_of_format_19: tarn_protocol::Move, tarn_protocol::JobPhase, Assignment, super::format23::Progress);

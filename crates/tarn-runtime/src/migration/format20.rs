@@ -26,4 +26,4 @@ impl From<Assignment> for tarn_protocol::Assignment {
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Frozen, golden_record_of_format_20: Move, tarn_protocol::JobPhase, Assignment, tarn_protocol::Progress);
+tarn_fuzz::golden!(Frozen, golden_record_of_format_20: Move, tarn_protocol::JobPhase, Assignment, super::format23::Progress);

@@ -67,9 +67,10 @@ impl<Task> Assignment<Task> {
             takeovers: self.takeovers,
             handovers: self.handovers,
             rollbacks: self.rollbacks,
+            ..Default::default()
         }
     }
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Frozen, golden_record_of_format_21: tarn_protocol::Move, tarn_protocol::JobPhase, Assignment<Placement>, tarn_protocol::Progress);
+tarn_fuzz::golden!(Frozen, golden_record_of_format_21: tarn_protocol::Move, tarn_protocol::JobPhase, Assignment<Placement>, super::format23::Progress);

@@ -19,8 +19,10 @@
 mod format19;
 mod format20;
 mod format21;
+mod format23;
 mod tables;
 
+use crate::admission::import;
 use crate::history;
 use crate::job::Job;
 use crate::refusal::Refusal;
@@ -29,7 +31,7 @@ use crate::retry::persist;
 use crate::stored_record::{self, Packed};
 use serde_json::{Map, Value};
 use tarn_connectors::{Error, Result, Stored};
-use tarn_protocol::{Assignment, CoordinatorId, JobPhase, Progress, Record, wire};
+use tarn_protocol::{Assignment, CoordinatorId, JobPhase, Progress, Record, STORE_LOSS, unrestorable_task, wire};
 
 /// The oldest stored format that can be migrated.
 pub(crate) const OLDEST_FORMAT: u32 = 19;
@@ -59,9 +61,10 @@ fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malfo
         19 => format20::Assignment::from(wire::decode::<format19::Assignment>(packed.assignment)?).into(),
         20 => wire::decode::<format20::Assignment>(packed.assignment)?.into(),
         21 => wire::decode::<format21::Assignment<_>>(packed.assignment)?.convert(|(placement, _)| placement),
-        _ => wire::decode(packed.assignment)?,
+        22 | 23 => wire::decode::<format23::Assignment>(packed.assignment)?.into(),
+        _ => return Ok((wire::decode(packed.assignment)?, wire::decode(packed.progress)?)),
     };
-    Ok((assignment, wire::decode(packed.progress)?))
+    Ok((assignment, wire::decode::<format23::Progress>(packed.progress)?.into()))
 }
 
 /// Refuses a [previewed](preview) record of an earlier format, unless its job has stopped.
@@ -81,6 +84,13 @@ pub(crate) fn require_stop(record: &Record) -> Result<(), Refusal> {
          and then start this build",
         Release::this().stored_format
     )))
+}
+
+/// The reason for which a reshaping from `former_job` halts. A damaged task is usually given up by the code that was stopped,
+/// but an earlier release cannot come back. So its damage counts as a store's loss, which may be waived while reshaping.
+pub(crate) fn reason_to_halt(former_job: &str, reason: String) -> String {
+    let is_migrated = serde_json::from_str::<Value>(former_job).is_ok_and(|plan| plan.get(MARK).is_some());
+    if is_migrated && unrestorable_task(&reason).is_some() { format!("{STORE_LOSS}: {reason}") } else { reason }
 }
 
 /// Returns once the job is in this build's format. Call it only when the job's former processes have gone, or are being
@@ -108,7 +118,8 @@ async fn attempt(job: &Job, record: &Record) -> Result<bool> {
         return Ok(false);
     }
     // Copies of a control store are told apart by their leaders (rule 13), so this change needs a leader of its own.
-    let assignment = record.handed_to(CoordinatorId(rand::random()), job.identity.to_stored());
+    let mut assignment = record.handed_to(CoordinatorId(rand::random()), job.identity.to_stored());
+    assignment.provenance.imports.extend(import::noted_by_earlier_release(job, record).await?);
     let assignment = stored_record::encode_assignment(&assignment);
     job.control.swap(record.version, Some(assignment), wire::encode(&record.progress)).await
 }

@@ -5,7 +5,9 @@ use tarn_fuzz::Fuzz;
 fn saved(format: u32, plan: &str, progress: &Progress) -> Stored {
     let assignment = wire::encode(&([0u8; 4], plan, [0u8; 20]));
     let assignment = [b"tarn", &wire::encode(&format)[..], &assignment].concat().into();
-    Stored { version: 1, assignment, progress: wire::encode(progress) }
+    let progress = postcard::to_stdvec(progress).unwrap();
+    let without_heir = progress.strip_suffix(&[0]).unwrap();
+    Stored { version: 1, assignment, progress: crate::fuzz::packet(without_heir).into() }
 }
 
 #[test]

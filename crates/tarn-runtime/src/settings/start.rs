@@ -29,7 +29,7 @@ pub struct Start {
     #[arg(id = "start_go_back", long = "go-back", value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
     pub go_back: Option<String>,
 
-    /// Go on from a higher Job::version, if that has not migrated, discarded or added any state
+    /// Go back to replaced code, or from a higher Job::version that has not migrated, discarded or added any state
     #[arg(id = "start_downgrade", long = "downgrade", value_name = "BOOL", action = clap::ArgAction::Set)]
     #[arg(num_args = 0..=1, require_equals = true, default_value = "false", default_missing_value = "true")]
     #[arg(value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true, hide_default_value = true)]
@@ -71,6 +71,16 @@ impl Start {
     pub fn start_of(&self, stream: &str) -> Option<&StartAt> {
         let said_of = |name: Option<&str>| self.start_at.iter().rfind(|(it, _)| it.as_deref() == name);
         said_of(Some(stream)).or(said_of(None)).map(|(_, start)| start)
+    }
+
+    /// Whether the operator has said that the job is to use the stream or table of this name, whoever else does.
+    pub(crate) fn means(&self, name: &str) -> bool {
+        self.streams.iter().any(|(old, new)| old == name && new == name)
+    }
+
+    /// What the job's code calls the stream or table that has this name.
+    pub(crate) fn name_in_code<'a>(&'a self, name: &'a str) -> &'a str {
+        self.streams.iter().find(|(old, new)| new == name && old != name).map_or(name, |(old, _)| old)
     }
 }
 

@@ -13,6 +13,7 @@ use tarn_columns::{put_length, put_sized, take_length, take_sized};
 use tarn_connectors::partition_of;
 use tarn_protocol::{TaskId, VertexId};
 use tarn_runtime::program::Plan;
+use tarn_runtime::savepoint::Rows;
 
 /// How much one thread gathers, for all tasks together, before it writes.
 const BUFFER_BYTES: usize = 8 << 20;
@@ -26,7 +27,7 @@ pub(super) struct Dealt {
     blocks: Vec<Mutex<Vec<Block>>>,
     /// By task. The rows of the other tasks are only counted.
     are_wanted: Vec<bool>,
-    rows_found: Mutex<Vec<u64>>,
+    rows_found: Mutex<Vec<Rows>>,
 }
 
 /// Rows of one piece. Each is its number in the file, and then its cells.
@@ -40,7 +41,8 @@ struct Block {
 impl Dealt {
     /// Reads all the pieces. Of the tasks, those that `plan` does not have are the savepoint's own.
     pub fn new(pieces: &[Piece], plan: &Plan, are_wanted: Vec<bool>, dir: &Path) -> Result<Dealt> {
-        let (blocks, rows_found) = (are_wanted.iter().map(|_| Mutex::default()).collect(), vec![0; are_wanted.len()]);
+        let (blocks, rows_found) =
+            (are_wanted.iter().map(|_| Mutex::default()).collect(), vec![Rows::default(); are_wanted.len()]);
         let dealt = Dealt { dir: dir.to_owned(), blocks, are_wanted, rows_found: rows_found.into() };
         // The first mistake in the order of the files is the one to show.
         let mistake =
@@ -60,7 +62,7 @@ impl Dealt {
             None => Some(topology.task_count() + u32::from_le_bytes(key.try_into().ok()?) as usize),
         };
         let (mut buffers, mut buffered_bytes) = (vec![Vec::new(); self.blocks.len()], 0);
-        let (mut row, mut cell_count, mut found) = (piece.first_row, 0, vec![0; self.blocks.len()]);
+        let (mut row, mut cell_count, mut found) = (piece.first_row, 0, vec![Rows::default(); self.blocks.len()]);
         for batch in batches {
             let batch = batch.with_context(|| format!("{} is damaged at or after row {}", piece.file, row + 1))?;
             let mut reader =
@@ -76,7 +78,8 @@ impl Dealt {
                     reader.cells.iter().for_each(|cell| put_sized(cell, buffer));
                     buffered_bytes += buffer.len() - before;
                 }
-                (row, found[task]) = (row + 1, found[task] + 1);
+                found[task] += Rows::of_cells(reader.cells.iter().map(|cell| &cell[..]));
+                row += 1;
             }
             if buffered_bytes >= BUFFER_BYTES {
                 self.write(number, cell_count, &mut buffers)?;
@@ -87,7 +90,7 @@ impl Dealt {
         self.write(number, cell_count, &mut buffers)
     }
 
-    pub fn rows_found(&self, task: TaskId) -> u64 {
+    pub fn rows_found(&self, task: TaskId) -> Rows {
         self.rows_found.lock()[task.index()]
     }
 

@@ -18,17 +18,24 @@ use rayon::prelude::*;
 use tarn::stored::{Assembly, Conflict, Contents, Description};
 use tarn_columns::Misfit;
 use tarn_protocol::TaskId;
-use tarn_runtime::savepoint::{Import, Origin, SavedTask};
+use tarn_runtime::savepoint::{Import, Origin, Rows, SavedTask};
 
 /// The job that the savepoint at `url` was taken of.
 pub fn describe(url: &str) -> Result<Origin> {
     Ok(Manifest::read(&Place::new(url)?)?.job)
 }
 
-/// Carries out `order`, and gives how many rows its files have for each share.
+/// Whether `error` is a store's failure to answer, which may pass.
+pub fn is_outage(error: &anyhow::Error) -> bool {
+    let is_bucket = |store| store != "LocalFileSystem";
+    matches!(error.downcast_ref(), Some(tarn_state::Error::Unavailable(_)))
+        || matches!(error.downcast_ref(), Some(object_store::Error::Generic { store, .. }) if is_bucket(*store))
+}
+
+/// Carries out `order`, and gives the rows that its files have for each share.
 ///
 /// After a failure the stopping point may exist in part, which does no harm while no record names it.
-pub fn import(order: &Import) -> Result<Vec<u64>> {
+pub fn import(order: &Import) -> Result<Vec<Rows>> {
     // The folder is this process's alone, and an import that was killed has left its files there.
     let _ = std::fs::remove_dir_all(&order.dir);
     let workspace = Workspace::new(&order.dir, order.memory_bytes)?;
@@ -44,7 +51,7 @@ pub fn import(order: &Import) -> Result<Vec<u64>> {
     let share_of = |task| (if task < own_tasks { topology.locate(TaskId(task)).1 } else { task }) % order.share.count;
     let is_wanted = |task| share_of(task) == order.share.number;
     let dealt = Dealt::new(&pieces, &order.plan, (0..tasks).map(is_wanted).collect(), workspace.dir())?;
-    let mut rows = vec![0; order.share.count as usize];
+    let mut rows = vec![Rows::default(); order.share.count as usize];
     (0..tasks).for_each(|task| rows[share_of(task) as usize] += dealt.rows_found(TaskId(task)));
 
     let store = Store::new(&order.checkpoints, &order.plan.name, order.instance, order.tick)?;

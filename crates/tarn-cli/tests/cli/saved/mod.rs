@@ -59,6 +59,20 @@ fn so_does_one_that_is_rescaled_and_has_only_its_checkpoint() {
     });
 }
 
+#[test]
+fn one_that_has_lost_a_file_gives_up_only_that_task_though_its_release_cannot_come_back() {
+    for_each_format(|_, folder| {
+        let site = restore(folder, "disk", Layout::Disk);
+        let lose = "rm -r worker-1 worker-2 && rm $(ls -S $(find checkpoints -type f) | head -n 1)";
+        run(Command::new("sh").args(["-c", lose]).current_dir(&site.dir));
+        let launcher = Launcher::start_as(&site.dir, &mut site.command(&Build::this(), ""));
+        launcher.await_state("failed");
+        let said = outcome(&mut launcher.tarn("recover --yes"), "").unwrap();
+        assert_eq!(said.matches("its state, timers and waiting lookups are lost").count(), 1, "{said}");
+        launcher.await_state("running");
+    });
+}
+
 /// Its messages must keep the bytes of their keys, which a new job would write otherwise.
 #[test]
 fn so_does_one_that_is_stopped_and_reshaped_once_more() {

@@ -3,12 +3,14 @@
 pub(crate) mod resuming;
 pub(crate) mod stopping;
 
-use crate::{Epoch, Record, TaskId, Topology, Waiver};
+use crate::{Epoch, Record, TaskId, Topology, Version, Waiver};
 use stopping::Ending;
 
 /// What operators have asked of this coordinator, and how its job stands to other versions.
 pub(super) struct Lifecycle {
     pub ending: Option<Ending>,
+    /// The version for which that is a stop, if it is part of an upgrade.
+    pub heir: Option<Version>,
     waiver: Option<(Epoch, Waiver)>,
     /// The record of another version of the job, which this one may take over.
     replayable: Option<Record>,
@@ -23,6 +25,14 @@ pub(super) struct Lifecycle {
 impl Lifecycle {
     pub fn new(topology: &Topology) -> Lifecycle {
         let forebears = topology.tasks().map(Some).collect();
-        Lifecycle { ending: None, waiver: None, replayable: None, is_superseded: false, is_successor: false, forebears }
+        Lifecycle {
+            ending: None,
+            heir: None,
+            waiver: None,
+            replayable: None,
+            is_superseded: false,
+            is_successor: false,
+            forebears,
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! The leader's part in stopping, cancelling and reshaping a job. `job_phase.rs` has the idea.
 
 use crate::coordinator::{Change, Coordinator};
-use crate::{Assignment, JobPhase, Progress, TaskId, Tick, Time};
+use crate::{Assignment, JobPhase, Progress, TaskId, Tick, Time, Version};
 
 /// How an operator wants the job to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,6 +20,12 @@ impl Coordinator {
         if self.is_leader() && !self.record.progress.has_ended() {
             self.lifecycle.ending = self.lifecycle.ending.max(Some(ending));
         }
+    }
+
+    /// Asks the leader to stop the job for an upgrade, and to record which version is to go on.
+    pub fn stop_for(&mut self, heir: Option<Version>) {
+        self.end(Ending::Stop);
+        self.lifecycle.heir = self.lifecycle.ending.and(heir);
     }
 
     /// Has it take over a stopped job of other logic at once, without waiting to see that job's leader gone.
@@ -70,6 +76,7 @@ impl Coordinator {
         match progress.phase {
             JobPhase::Running if matches!(self.lifecycle.ending, Some(Ending::Stop | Ending::VerifiedStop)) => {
                 progress.skips_verification = self.lifecycle.ending == Some(Ending::Stop);
+                progress.heir = self.lifecycle.heir;
                 progress.phase = JobPhase::Stopping
             }
             JobPhase::Stopping if cut_completes && self.ticker.rested() >= progress.cut => {

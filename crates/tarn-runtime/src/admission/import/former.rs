@@ -3,6 +3,7 @@
 //! Its first vertices are those of the job that is to start, and hold all that belongs to keys. So each new task adopts
 //! one task's files as they are. The savepoint's own vertices follow, with their watermarks, positions and other small things.
 
+use super::starts::{self, Afresh};
 use super::{IMPORT_OF, is_unused_import, sources};
 use crate::job::{Instance, Job, outline};
 use crate::program::{Plan, PlannedVertex};
@@ -12,12 +13,13 @@ use crate::savepoint::{Backfilled, Input, Origin};
 use crate::settings::StartAt;
 use anyhow::{Result, anyhow, bail};
 use std::collections::{BTreeMap, BTreeSet};
-use tarn_connectors::{Continuity, Extent};
+use tarn_connectors::{Continuity, Extent, StartingOffsets};
 use tarn_protocol::{Record, Vertex};
 
 pub(super) struct Former {
     pub plan: Plan,
     pub heirs: BTreeSet<String>,
+    pub afresh: Vec<Afresh>,
     /// What the operator should know of the choices that were made.
     pub news: Vec<String>,
 }
@@ -53,7 +55,8 @@ pub(super) async fn make_up(
 
     let saved_input = |stage: &str| origin.and_then(|origin| origin.inputs.get(stage));
     let own_sources = job.plan.vertices.iter().filter_map(|it| Some((&it.stages[0], it.source.as_ref()?)));
-    let shared = Vec::from_iter(own_sources.filter_map(|(stage, stream)| Some((stage, stream, saved_input(stage)?))));
+    let shared =
+        Vec::from_iter(own_sources.clone().filter_map(|(stage, stream)| Some((stage, stream, saved_input(stage)?))));
     // A source may have another stream now. Whether its offsets mean anything there is decided below.
     plan.state.extend(shared.iter().map(|(stage, ..)| ((*stage).clone(), job.plan.state[*stage].clone())));
     let heirs_of = |plan: &Plan| {
@@ -61,9 +64,21 @@ pub(super) async fn make_up(
         job.program.heirs(plan).map_err(refuse)
     };
     let is_log_new = instance.stores.kafka.is_none() && (!record.progress.started || has_never_run(record));
-    let mut news = Vec::new();
+    let mut without_places = plan.clone();
+    without_places.state.retain(|stage, _| own_sources.clone().all(|(source, _)| source != stage));
+    let with_state = heirs_of(&without_places)?;
+    let (mut news, mut afresh, mut wanted) = (Vec::new(), Vec::new(), BTreeMap::new());
+    for (stage, stream) in own_sources {
+        wanted.extend(starts::wanted(job, stage, stream, &with_state)?.map(|start| (stage, start)));
+        let start = match wanted.get(stage) {
+            Some(StartAt::Afresh(start)) => start.clone(),
+            None if is_log_new && saved_input(stage).is_some() => StartingOffsets::Earliest,
+            _ => continue,
+        };
+        afresh.push(Afresh { stage: stage.clone(), stream: stream.clone(), start });
+    }
     for (stage, stream, saved) in &shared {
-        match job.settings.start.start_of(stream) {
+        match wanted.get(stage) {
             // It stays an heir, for its boundary.
             start if saved.backfill == Some(Backfilled::WithBoundary) => {
                 let start =
@@ -94,12 +109,12 @@ pub(super) async fn make_up(
     }
     let heirs = heirs_of(&plan)?;
     for (stage, stream, saved) in shared.into_iter().filter(|(stage, ..)| heirs.contains(*stage)) {
-        if matches!(job.settings.start.start_of(stream), Some(StartAt::Afresh(_))) {
+        if matches!(wanted.get(stage), Some(StartAt::Afresh(_))) {
             continue;
         }
         // The embedded log notes nothing by which to tell its messages from those of another folder.
         let is_other_log = instance.stores.kafka.is_none() && origin.is_some_and(|it| it.instance != instance.id);
-        let is_vouched_for = job.settings.start.start_of(stream).is_some() || saved.backfill.is_some();
+        let is_vouched_for = wanted.contains_key(stage) || saved.backfill.is_some();
         let doubt = match is_other_log && !is_vouched_for {
             true => Some("it is in another folder than the job that the savepoint was taken of".to_owned()),
             false => {
@@ -118,7 +133,7 @@ pub(super) async fn make_up(
         let vertex = plan.vertices.iter_mut().rfind(|vertex| vertex.stages[0] == *stage);
         vertex.ok_or_else(|| anyhow!("the savepoint has no source {stage:?}"))?.source = Some(stream.clone());
     }
-    Ok(Former { plan, heirs, news })
+    Ok(Former { plan, heirs, afresh, news })
 }
 
 fn has_never_run(record: &Record) -> bool {

@@ -3,63 +3,86 @@
 //! The `tarn` command writes that job's stopping point. All that can be refused is refused before the record is stored,
 //! and that one swap is the whole change. What follows is the reshaping that any other version of a job would do.
 
+mod consent;
 mod former;
 mod lease;
 mod outputs;
 pub(crate) mod shares;
+mod starts;
 
+use super::shadow;
 use crate::job::{Instance, Job, plan_of};
+use crate::record_recovery::Recovery;
 use crate::refusal::Refusal;
-use crate::retry::persist;
-use crate::savepoint::{Import, ImportShare, Origin, Request};
+use crate::retry::{Backoff, persist};
+use crate::savepoint::{Import, ImportShare, OUTAGE_EXIT_CODE, Origin, Request, Rows};
 use crate::stored_record;
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use consent::id_to_go_back;
 use std::process::Stdio;
-use std::sync::Arc;
 use tarn_connectors::ControlStore;
-use tarn_protocol::{Assignment, Epoch, JobPhase, Progress, Record, Tick, wire};
+use tarn_protocol::{Assignment, Epoch, JobPhase, Progress, Provenance, Record, Tick, wire};
 use tokio::io::AsyncWriteExt;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Says whether the operator consents to what these words describe.
 pub(crate) type Ask<'a> = &'a dyn Fn(&str) -> bool;
 
-/// Has the job start with the state that its settings name, unless it has done so before. Gives what to tell the operator.
+/// The `tarn` command could not reach a store.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}. Nothing has been changed")]
+struct Outage(String);
+
+/// [`carry_out`] for a coordinator, which has nobody to ask, and which nobody would start again after an outage.
+pub(crate) async fn carry_out_unattended(job: &Job) -> Result<Vec<String>, Refusal> {
+    let mut backoff = Backoff::new("import the job's state");
+    loop {
+        match carry_out(job, &|_| false).await {
+            Err(error) if error.is::<Outage>() => {
+                tokio::join!(backoff.wait(error), tokio::time::sleep(job.settings.silence)).0
+            }
+            outcome => return outcome.map_err(|error| Refusal(format!("{error:#}"))),
+        }
+    }
+}
+
+/// Has the job start with the record or the state that its settings name, unless it has done so before. Gives what to tell the operator.
 ///
 /// It may be cut short at any point, and several coordinators may do it at once.
-pub(crate) async fn carry_out(job: &Job, ask: Ask<'_>) -> Result<Vec<String>, Refusal> {
+pub(crate) async fn carry_out(job: &Job, ask: Ask<'_>) -> Result<Vec<String>> {
+    // Only the record says whether the import has been made.
+    if let Some(recovery) = Recovery::consented(job).await {
+        recovery.carry_out(job).await?;
+    }
     if !job.settings.start.has_state() {
         return Ok(Vec::new());
     }
-    let work = async {
-        let record = read_record(job).await?;
-        if is_finished(job, &record).await? {
-            return Ok(vec![format!(
-                "the job has started from {} before, and resumes; to go back to that again, end it and add --go-back {}",
-                sources(job),
-                consent_id(job, &record)
-            )]);
-        }
-        let is_overtaken = async || {
-            let later = read_record(job).await?;
-            anyhow::Ok(
-                later.progress.checkpoint != record.progress.checkpoint
-                    && consent_id(job, &later) != consent_id(job, &record)
-                    && is_done(job, &later).await?,
-            )
-        };
-        let overtaken = async {
-            while !is_overtaken().await? {
-                tokio::time::sleep(job.settings.silence).await;
-            }
-            Ok(Vec::new())
-        };
-        match tokio::select! { outcome = import(job, &record, ask) => outcome, outcome = overtaken => outcome } {
-            Err(_) if is_overtaken().await? => Ok(Vec::new()),
-            outcome => outcome,
-        }
+    let record = read_record(job).await?;
+    if is_finished(job, &record).await? {
+        return Ok(vec![format!(
+            "the job has started from {} before, and resumes; to go back to that again, end it and add --go-back {}",
+            sources(job),
+            id_to_go_back(job, &record)
+        )]);
+    }
+    let is_overtaken = async || {
+        let later = read_record(job).await?;
+        anyhow::Ok(
+            later.progress.checkpoint != record.progress.checkpoint
+                && id_to_go_back(job, &later) != id_to_go_back(job, &record)
+                && is_done(job, &later).await?,
+        )
     };
-    work.await.map_err(|error: anyhow::Error| Refusal(format!("{error:#}")))
+    let overtaken = async {
+        while !is_overtaken().await? {
+            tokio::time::sleep(job.settings.silence).await;
+        }
+        Ok(Vec::new())
+    };
+    match tokio::select! { outcome = import(job, &record, ask) => outcome, outcome = overtaken => outcome } {
+        Err(_) if is_overtaken().await? => Ok(Vec::new()),
+        outcome => outcome,
+    }
 }
 
 /// An import that the job's code accepts. Nothing of it has been written.
@@ -67,20 +90,22 @@ struct Draft {
     origin: Option<Origin>,
     instance: Instance,
     former: former::Former,
+    provenance: Provenance,
     epoch: Epoch,
 }
 
 impl Draft {
     async fn new(job: &Job, record: &Record) -> Result<Draft> {
-        let origin: Option<Origin> = match &job.settings.start.from {
-            Some(url) => Some(serde_json::from_slice(&run_command(job, &Request::Describe(url.clone())).await?)?),
-            None => None,
-        };
+        let origin = describe(job).await?;
         let id = if record.version > 0 { record.assignment.instance } else { choose_instance(job).await? };
         let instance = job.instance(id, record.assignment.generation())?;
         let former = former::make_up(job, &instance, record, origin.as_ref()).await?;
+        let provenance = provenance_after(job, record, origin.as_ref())?;
+        shadow::vet_outputs(job, record, provenance.shadow.as_ref())?;
+        // They are looked up again once the state is written, which may take hours.
+        starts::fix(&instance, &former.afresh, origin.as_ref()).await?;
         let saved_in = origin.as_ref().map(|it| it.checkpoint.epoch).unwrap_or_default();
-        Ok(Draft { origin, instance, former, epoch: record.assignment.epoch.max(saved_in).next() })
+        Ok(Draft { origin, instance, former, provenance, epoch: record.assignment.epoch.max(saved_in).next() })
     }
 
     /// Each attempt draws a word, and so writes a checkpoint of its own. The job's first pruning removes those that no record
@@ -89,8 +114,8 @@ impl Draft {
         Tick { epoch: self.epoch, span: (word % 100_000_000) as u32 | 1, beat: 0 }
     }
 
-    /// Has the `tarn` command write a share of the stopping point. Gives how many rows its files had for each share.
-    async fn write(&self, job: &Job, tick: Tick, share: ImportShare) -> Result<Vec<u64>> {
+    /// Has the `tarn` command write a share of the stopping point. Gives the rows that its files had for each share.
+    async fn write(&self, job: &Job, tick: Tick, share: ImportShare) -> Result<Vec<Rows>> {
         let import = Import {
             from: job.settings.start.from.clone(),
             replacements: job.settings.start.imports.clone(),
@@ -104,20 +129,38 @@ impl Draft {
             dir: job.settings.dir.join(format!("import-{}", share.number)),
             memory_bytes: job.settings.memory_bytes,
         };
-        Ok(serde_json::from_slice(&run_command(job, &Request::Import(import.into())).await?)?)
+        let rows = run_command(job, &Request::Import(import.into())).await?;
+        ensure!(
+            describe(job).await?.as_ref().map(Origin::id) == self.origin.as_ref().map(Origin::id),
+            "the savepoint was replaced while it was being read. Nothing has been changed: start again"
+        );
+        serde_json::from_slice(&rows)
+            .context("the `tarn` command is of another release than the job; use the job's own")
     }
+}
+
+/// The job that the savepoint of `--from` was taken of.
+async fn describe(job: &Job) -> Result<Option<Origin>> {
+    let Some(url) = &job.settings.start.from else { return Ok(None) };
+    Ok(Some(serde_json::from_slice(&run_command(job, &Request::Describe(url.clone())).await?)?))
+}
+
+fn provenance_after(job: &Job, record: &Record, origin: Option<&Origin>) -> Result<Provenance> {
+    let Provenance { mut imports, call_salt, .. } = record.assignment.provenance.clone();
+    imports.insert(import_id(job));
+    // A job that moves calls again about the records that it had in hand, and about those that it reads again.
+    let is_moving = |origin: &&Origin| {
+        let is_backfill = origin.inputs.values().any(|input| input.backfill.is_some());
+        !record.progress.started && origin.plan.name == job.plan.name && !is_backfill
+    };
+    let call_salt = origin.filter(is_moving).map(|it| it.provenance.call_salt.unwrap_or(it.instance)).or(call_salt);
+    Ok(Provenance { imports, call_salt, shadow: shadow::after_import(job, record, origin)? })
 }
 
 async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>> {
     let (start, draft) = (&job.settings.start, Draft::new(job, record).await?);
     let takeover = outputs::vet(job, &draft.instance, record, draft.origin.as_ref()).await?;
-    if let Some(warning) = takeover.warning(job) {
-        let id = consent_id(job, record);
-        ensure!(
-            start.go_back.as_ref() == Some(&id) || ask(&warning),
-            "{warning} Nothing has been changed. To consent, start the job with --go-back {id}, or give `tarn run` --yes"
-        );
-    }
+    consent::require(job, record, draft.origin.as_ref(), &takeover, ask).await?;
 
     let tick = match start.import_shares {
         Some(count) => shares::await_all(job, record, &draft, count.get()).await?,
@@ -126,7 +169,14 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
             draft.write(job, tick, ImportShare::WHOLE).await.map(|_| tick)?
         }
     };
-    let Draft { origin, instance, former: former::Former { plan: former, mut news, .. }, epoch } = draft;
+    let Draft {
+        origin,
+        instance,
+        former: former::Former { plan: mut former, afresh, mut news, .. },
+        provenance,
+        epoch,
+    } = draft;
+    former.starts = starts::fix(&instance, &afresh, origin.as_ref()).await?;
     takeover.carry_out(job, &instance).await?;
 
     let first_format = match record.progress.started {
@@ -141,6 +191,7 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
         identity: job.identity.to_stored(),
         members: Vec::new(),
         tasks: Vec::new(),
+        provenance,
         ..(*record.assignment).clone()
     };
     let Progress { checkpoints, started, claimed, recounted, .. } = record.progress;
@@ -152,7 +203,6 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
         persist("store the job's record", swap).await.map_err(Refusal)?,
         "the job's record has changed meanwhile, so some process of it still runs; end them all, and try again"
     );
-    is_done(job, &Record { version: record.version + 1, assignment: Arc::new(assignment), progress }).await?;
     news.insert(0, format!("the job starts from {}", sources(job)));
     Ok(news)
 }
@@ -178,21 +228,33 @@ fn is_unused_import(record: &Record) -> bool {
 
 /// Whether the settings ask for no import that is still to be made.
 async fn is_finished(job: &Job, record: &Record) -> Result<bool> {
-    let goes_back = job.settings.start.go_back == Some(consent_id(job, record));
+    let goes_back = job.settings.start.go_back == Some(id_to_go_back(job, record));
     // Files that the job's code turned out not to accept may have been mended since.
     let has_failed = is_unused_import(record) && record.progress.halt.is_some();
     Ok(!goes_back && !has_failed && is_done(job, record).await?)
 }
 
-/// Whether the job in `record` has started from the state that the settings name. Settings are left in deployments, so a
-/// subrecord remembers that for when the record no longer shows it.
+/// What the record remembers of the [`sources`].
+fn import_id(job: &Job) -> u64 {
+    xxh3_64(sources(job).as_bytes())
+}
+
+/// Whether the job in `record` has started from the state that the settings name.
 async fn is_done(job: &Job, record: &Record) -> Result<bool> {
-    let name = format!("imports/{:016x}/{:016x}", record.assignment.instance, xxh3_64(sources(job).as_bytes()));
-    let note = job.control.subrecord(&name);
-    if imported_sources(record) == Some(sources(job)) {
-        return write_once(&*note, 1).await.map(|_| true);
+    let noted = || noted_by_earlier_release(job, record);
+    Ok(record.assignment.provenance.imports.contains(&import_id(job))
+        || persist("reach the control store", noted).await.map_err(Refusal)?.is_some())
+}
+
+/// The import that the settings name, if the job made it in stored format 23 or earlier. Those kept a subrecord for each,
+/// and subrecords cannot be listed.
+pub(crate) async fn noted_by_earlier_release(job: &Job, record: &Record) -> tarn_connectors::Result<Option<u64>> {
+    if record.version == 0 || !job.settings.start.has_state() {
+        return Ok(None);
     }
-    Ok(record.version > 0 && persist("reach the control store", || note.read()).await.map_err(Refusal)?.version > 0)
+    let note = job.control.subrecord(&format!("imports/{:016x}/{:016x}", record.assignment.instance, import_id(job)));
+    let is_noted = imported_sources(record) == Some(sources(job)) || note.read().await?.version > 0;
+    Ok(is_noted.then(|| import_id(job)))
 }
 
 /// All attempts agree on the instance, so that none leaves files where the job would never prune.
@@ -204,12 +266,6 @@ async fn choose_instance(job: &Job) -> Result<u64> {
 async fn write_once(store: &dyn ControlStore, number: u64) -> Result<u64> {
     let write = || async { store.swap(0, None, wire::encode(&number)).await.and(store.read().await) };
     Ok(wire::decode(&persist("reach the control store", write).await.map_err(Refusal)?.progress)?)
-}
-
-/// What the operator must give in order to go back. It changes when the job does, so that it serves only once.
-fn consent_id(job: &Job, record: &Record) -> String {
-    let since = if is_unused_import(record) { record.progress.checkpoint } else { record.assignment.stopping_point };
-    format!("{:016x}", xxh3_64(&wire::encode(&(record.assignment.instance, since, sources(job)))))
 }
 
 async fn read_record(job: &Job) -> Result<Record> {
@@ -231,6 +287,7 @@ async fn run_command(job: &Job, request: &Request) -> Result<Vec<u8>> {
     let output = child.wait_with_output().await?;
     match String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("error: ") {
         _ if output.status.success() => Ok(output.stdout),
+        complaint if output.status.code() == Some(OUTAGE_EXIT_CODE) => bail!(Outage(complaint.into())),
         "" => bail!("{} ended with {}. Nothing has been changed", path.display(), output.status),
         complaint => bail!("{complaint}. Nothing has been changed"),
     }

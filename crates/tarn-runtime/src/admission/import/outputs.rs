@@ -4,7 +4,6 @@ use super::{is_unused_import, read_record, sources};
 use crate::admission::upgrade::list_processes;
 use crate::admission::{STANDSTILL_SILENCES, find_survivor};
 use crate::job::{Instance, Job};
-use crate::program::Plan;
 use crate::refusal::Refusal;
 use crate::retry::persist;
 use crate::savepoint::Origin;
@@ -21,17 +20,17 @@ pub(super) enum Takeover {
     None,
     /// The job in this control store gives up its state.
     GoingBack,
-    /// The run that the savepoint was taken of has these outputs and another control store. It loses the outputs.
-    Retiring(Box<Instance>),
+    /// The run that the savepoint was taken of has these outputs and another control store. It loses the outputs. With it
+    /// is the epoch from which its claims say that its sinks count.
+    Retiring(Box<Instance>, Epoch),
 }
 
 /// Refuses a start that would harm another job, or a run of this one that is still alive.
 pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin: Option<&Origin>) -> Result<Takeover> {
-    origin.map_or(Ok(()), |origin| vet_shadow(job, &origin.plan))?;
     let standstill = || sleep(job.settings.silence * STANDSTILL_SILENCES);
     if record.version > 0 {
         // An earlier release's record must be migrated before it is replaced.
-        job.read_record().await?;
+        persist("reach the control store", || job.read_record()).await.map_err(Refusal)?;
         let (survivor, ()) = tokio::join!(find_survivor(job, list_processes(job).await?), standstill());
         ensure!(
             survivor.is_none() && read_record(job).await?.version == record.version,
@@ -41,7 +40,7 @@ pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin:
         );
     }
     if record.progress.started {
-        history::vet(job, record).await?;
+        record_recovery::vet(job, record).await?;
         return Ok(if is_unused_import(record) { Takeover::None } else { Takeover::GoingBack });
     }
     let Err(rival) = persist("look at the job's outputs", || instance.stores.output.vet_new()).await else {
@@ -67,28 +66,8 @@ pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin:
         "the job that the savepoint was taken of is still running on these outputs; stop it first, or start a shadow, \
          with --job-name and a --stream for each output"
     );
-    Ok(Takeover::Retiring(original.into()))
-}
-
-/// Stores keep two runs of one job from sharing an output, but not two jobs of different names.
-fn vet_shadow(job: &Job, original: &Plan) -> Result<()> {
-    let is_originals =
-        |stream: &&String| original.outputs.contains(stream) || original.inputs().any(|it| it == *stream);
-    let streams = job.plan.outputs.iter().filter(is_originals).filter(|_| job.settings.kafka.is_some());
-    let tables = job.plan.tables().map(|(_, table)| &table.name);
-    let mut shared = streams.chain(tables.filter(|name| original.tables().any(|(_, table)| table.name == **name)));
-    let is_meant = |name: &String| job.settings.start.streams.contains(&(name.clone(), name.clone()));
-    match shared.find(|name| job.plan.name != original.name && !is_meant(name)) {
-        None => Ok(()),
-        Some(name) => bail!(
-            "job {:?} would write to {name:?}, which belongs to job {:?}, of which the savepoint was taken. Nothing has been \
-             changed. Give it an output of its own, as with --stream {name}={}-{name}. If that name is meant, as on \
-             other servers, say --stream {name}={name}",
-            job.plan.name,
-            original.name,
-            job.plan.name
-        ),
-    }
+    let counts_from = claims.iter().filter_map(history::claim_in).map(|claim| claim.counts_from).max();
+    Ok(Takeover::Retiring(original.into(), counts_from.unwrap_or_default()))
 }
 
 impl Takeover {
@@ -97,7 +76,7 @@ impl Takeover {
         let loss = match self {
             Takeover::None => return None,
             Takeover::GoingBack => "gives up the state that it has now",
-            Takeover::Retiring(_) => {
+            Takeover::Retiring(..) => {
                 "takes its outputs from the run that has another control store, which can never go on"
             }
         };
@@ -112,7 +91,7 @@ impl Takeover {
     }
 
     pub async fn carry_out(self, job: &Job, instance: &Instance) -> Result<()> {
-        let Takeover::Retiring(original) = self else { return Ok(()) };
+        let Takeover::Retiring(original, _) = self else { return Ok(()) };
         if let Some(kafka) = &original.stores.kafka {
             persist("retire the job's earlier run", || kafka.retire()).await.map_err(Refusal)?;
         }

@@ -11,7 +11,7 @@ use super::{Draft, is_finished, read_record, sources, write_once};
 use crate::job::Job;
 use crate::refusal::Refusal;
 use crate::retry::persist;
-use crate::savepoint::ImportShare;
+use crate::savepoint::{ImportShare, Origin, Rows};
 use anyhow::{Context, Result, ensure};
 use std::time::Duration;
 use tarn_connectors::ControlStore;
@@ -30,12 +30,13 @@ struct Attempt {
     receipts: Vec<Receipt>,
 }
 
-/// How many rows one share's files had for each share. It is empty unless that share's last run has ended well.
+/// The rows that one share's files had for each share. It is empty unless that share's last run has ended well.
 struct Receipt(Box<dyn ControlStore>);
 
 impl Attempt {
     async fn join(job: &Job, record: &Record, draft: &Draft, count: u32) -> Result<Attempt> {
-        let terms = (draft.instance.id, record.version, serde_json::to_string(&draft.former.plan)?, count);
+        let savepoint = draft.origin.as_ref().map(Origin::id);
+        let terms = (draft.instance.id, record.version, savepoint, serde_json::to_string(&draft.former.plan)?, count);
         let name = format!("imports/shares/{:016x}", xxh3_64(&wire::encode(&terms)));
         let word = write_once(&*job.control.subrecord(&format!("{name}/tick")), rand::random()).await?;
         let receipts = (0..count).map(|number| Receipt(job.control.subrecord(&format!("{name}/{number}"))));
@@ -44,12 +45,12 @@ impl Attempt {
 }
 
 impl Receipt {
-    async fn read(&self) -> Result<Vec<u64>> {
+    async fn read(&self) -> Result<Vec<Rows>> {
         let stored = persist("reach the control store", || self.0.read()).await.map_err(Refusal)?;
         Ok(if stored.version == 0 { Vec::new() } else { wire::decode(&stored.progress)? })
     }
 
-    async fn write(&self, rows: &[u64]) -> Result<()> {
+    async fn write(&self, rows: &[Rows]) -> Result<()> {
         let swap = || async { self.0.swap(self.0.read().await?.version, None, wire::encode(&rows)).await };
         while !persist("reach the control store", swap).await.map_err(Refusal)? {}
         Ok(())
@@ -89,7 +90,7 @@ pub(crate) async fn write(job: &Job, number: u32) -> Result<String> {
         let rows = draft.write(job, attempt.tick, ImportShare { number, count }).await?;
         check_still_awaited(job, &record, number).await?;
         receipt.write(&rows).await?;
-        Ok(format!("share {number} is imported, with {} rows", rows[number as usize]))
+        Ok(format!("share {number} is imported, with {} rows", rows[number as usize].count))
     };
     lease.hold(work).await
 }
@@ -135,18 +136,21 @@ async fn accept(receipts: &[Receipt], poll_interval: Duration) -> Result<()> {
     outcome
 }
 
-/// `rows[reader][owner]` is how many of the owner's rows were in the reader's files. A reader skips the rows of other shares,
-/// so if it found any, then it must have found exactly as many as their owner did.
-fn check_none_left_out(rows: &[Vec<u64>]) -> Result<()> {
+/// `rows[reader][owner]` are the owner's rows that were in the reader's files. A reader skips the rows of other shares, so if
+/// it found any, then it must have found the very ones that their owner did.
+fn check_none_left_out(rows: &[Vec<Rows>]) -> Result<()> {
     ensure!(rows.iter().all(|found| found.len() == rows.len()), "the receipt of a share is damaged; import it again");
     for (reader, found) in rows.iter().enumerate() {
-        for (owner, &skipped) in found.iter().enumerate().filter(|(_, skipped)| **skipped > 0) {
+        for (owner, &skipped) in found.iter().enumerate().filter(|(_, skipped)| skipped.count > 0) {
             let imported = rows[owner][owner];
             ensure!(
                 skipped == imported,
-                "the files of share {reader} have {skipped} rows that belong to share {owner}, but share {owner} imported \
-                 {imported}. Nothing has been changed. Give each share either all the files or only its own keys, and import \
-                 every share again"
+                "the files of share {reader} have {} rows that belong to share {owner}, but share {owner} imported {}{}. \
+                 Nothing has been changed. Give each share either all of the same files or only its own keys, and import \
+                 every share again",
+                skipped.count,
+                imported.count,
+                if skipped.count == imported.count { " that differ" } else { "" }
             );
         }
     }
@@ -168,28 +172,38 @@ pub(super) mod tests {
         (control, dir)
     }
 
+    fn rows(counts: [u64; 2]) -> Vec<Rows> {
+        counts.map(|count| Rows { count, checksum: count }).into()
+    }
+
     #[tokio::test]
     async fn after_a_refusal_one_mended_share_does_not_let_in_another_that_lacks_rows() {
         let (control, _dir) = control_store().await;
         let (receipts, interval) = (["0", "1"].map(|name| Receipt(control.subrecord(name))), Duration::from_millis(10));
-        receipts[0].write(&[5, 4]).await.unwrap();
-        receipts[1].write(&[0, 3]).await.unwrap();
+        receipts[0].write(&rows([5, 4])).await.unwrap();
+        receipts[1].write(&rows([0, 3])).await.unwrap();
         assert!(accept(&receipts, interval).await.unwrap_err().to_string().contains("import every share again"));
 
-        receipts[0].write(&[5, 0]).await.unwrap();
+        receipts[0].write(&rows([5, 0])).await.unwrap();
         let early = tokio::time::timeout(interval * 30, accept(&receipts, interval)).await;
         assert!(early.is_err(), "the job would start with three of the second share's seven rows");
-        receipts[1].write(&[0, 7]).await.unwrap();
+        receipts[1].write(&rows([0, 7])).await.unwrap();
         accept(&receipts, interval).await.unwrap();
     }
 
     #[test]
     fn shares_may_read_all_files_or_their_own_keys_but_no_arbitrary_part() {
-        assert!(check_none_left_out(&[vec![5, 7], vec![5, 7]]).is_ok());
-        assert!(check_none_left_out(&[vec![5, 0], vec![0, 7]]).is_ok());
-        assert!(check_none_left_out(&[vec![5, 7], vec![0, 7]]).is_ok());
-        for rows in [[vec![2, 4], vec![3, 3]], [vec![0, 7], vec![5, 0]]] {
+        assert!(check_none_left_out(&[rows([5, 7]), rows([5, 7])]).is_ok());
+        assert!(check_none_left_out(&[rows([5, 0]), rows([0, 7])]).is_ok());
+        assert!(check_none_left_out(&[rows([5, 7]), rows([0, 7])]).is_ok());
+        for rows in [[rows([2, 4]), rows([3, 3])], [rows([0, 7]), rows([5, 0])]] {
             assert!(check_none_left_out(&rows).unwrap_err().to_string().contains("belong to share 1"));
         }
+    }
+
+    #[test]
+    fn files_that_were_mended_between_two_shares_are_not_mixed() {
+        let [first, mended] = [b"1", b"2"].map(|value| vec![Rows::of_cells([&b"key"[..], value]); 2]);
+        assert!(check_none_left_out(&[first, mended]).unwrap_err().to_string().contains("imported 1 that differ"));
     }
 }

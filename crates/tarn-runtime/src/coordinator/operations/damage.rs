@@ -1,7 +1,8 @@
 //! Which tasks a failed job would give up because their share of its last checkpoint is damaged. The others keep theirs.
 
 use crate::coordinator::fencing::input_check::sound_part;
-use crate::job::{Instance, Job};
+use crate::job::{Instance, Job, plan_of};
+use crate::program::Plan;
 use anyhow::{Result, ensure};
 use std::collections::BTreeSet;
 use tarn_protocol::{Record, Repairs, TaskId, Tick, unrestorable_task};
@@ -13,7 +14,8 @@ pub(crate) async fn assess(
     record: &Record,
     repairs: &mut Repairs,
 ) -> Result<Vec<String>> {
-    let (checkpoint, tasks) = (record.progress.checkpoint, job.topology.task_count());
+    let plan = if record.reshapes_another() { &plan_of(record.job_of_checkpoint())? } else { &*job.plan };
+    let (checkpoint, tasks) = (record.progress.checkpoint, plan.topology().task_count());
     if checkpoint == Tick::ZERO {
         return Ok(Vec::new());
     }
@@ -23,7 +25,8 @@ pub(crate) async fn assess(
     ensure!(repairs.lost_parts.len() < tasks, "no task's part is there: {}", flaws[0].error);
     // Wrong bytes are found only by the worker that downloads them, one failure at a time.
     let failed = record.progress.halt.as_deref().and_then(unrestorable_task);
-    let earlier = record.pending_waiver().into_iter().flat_map(|waiver| waiver.repairs.lost_states.iter().copied());
+    let earlier =
+        record.waiver_of_checkpoint().into_iter().flat_map(|waiver| waiver.repairs.lost_states.iter().copied());
     let lost: BTreeSet<TaskId> = flaws.iter().map(|flaw| flaw.task).chain(failed).chain(earlier).collect();
     // A large part's bytes are among those.
     for &task in &lost {
@@ -31,13 +34,13 @@ pub(crate) async fn assess(
             repairs.lost_parts.push(task);
         }
     }
-    let losses = lost.iter().map(|task| describe(job, *task, repairs.lost_parts.contains(task))).collect();
+    let losses = lost.iter().map(|task| describe(plan, *task, repairs.lost_parts.contains(task))).collect();
     repairs.lost_states = lost.into_iter().filter(|task| !repairs.lost_parts.contains(task)).collect();
     Ok(losses)
 }
 
-fn describe(job: &Job, task: TaskId, is_part_lost: bool) -> String {
-    let vertex = &job.plan.vertices[job.topology.locate(task).0.0];
+fn describe(plan: &Plan, task: TaskId, is_part_lost: bool) -> String {
+    let vertex = &plan.vertices[plan.topology().locate(task).0.0];
     let fate = match (is_part_lost, &vertex.source) {
         (false, _) => ", unless they can be restored after all".to_owned(),
         (true, None) => ", and the records and output that it had in flight are lost or repeated".to_owned(),

@@ -15,12 +15,13 @@ use tokio::time::{Instant, sleep};
 pub(crate) fn explain_failure(progress: &Progress) -> Option<String> {
     const RESTART: &str = "start the job again, with `tarn run` or by restarting every process";
     let reason = progress.halt.as_ref()?;
-    Some(if progress.phase == JobPhase::Reshaping && unrestorable_task(reason).is_some() {
+    let needs_old_code = progress.phase == JobPhase::Reshaping && !progress.allows_waiver();
+    Some(if needs_old_code && unrestorable_task(reason).is_some() {
         format!(
             "{reason}. Put that right and {RESTART}. If it cannot be put right, start the code that was stopped, with \
              its --parallelism, and see what going on without that task would give up: run `tarn recover`"
         )
-    } else if progress.phase == JobPhase::Reshaping && !progress.allows_waiver() {
+    } else if needs_old_code {
         format!(
             "{reason}. The stopping point is as it was: mend this code or go back to the old, and {RESTART}. If the old \
              code fails too, see what going on with it would give up: run `tarn recover`"

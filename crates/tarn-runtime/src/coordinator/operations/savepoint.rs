@@ -64,6 +64,7 @@ pub(crate) async fn pin(process: &Process, record: &Record) -> Result<Pinned> {
         inputs: unread_starts(process, record, &plan).await?,
         plan,
         state: process.savepoints.state.get_or_init(|| job.program.describe_state()).clone(),
+        provenance: assignment.provenance.clone(),
     };
     Ok(Pinned {
         checkpoints: urls.collect::<Result<Vec<_>, _>>()?.join(","),
@@ -106,16 +107,23 @@ async fn look_up_starts(process: &Process, record: &Record, plan: &Plan) -> Resu
             // The command reports a part that is damaged.
             let Some(part) = sound_part(instance, task, checkpoint).await? else { return Ok(None) };
             let memo: TaskMeta = postcard::from_bytes(&memo_of_part(&part).map_err(|why| anyhow!(why))?)?;
-            anyhow::Ok(match memo.positions.is_empty() {
-                true => Some((source, Starting::positions(&process.job, instance, source, index, memo).await?)),
-                false => None,
-            })
+            let first_partitions = match index {
+                0 => Starting::first_partitions(&process.job, instance, source, memo.began).await?,
+                _ => None,
+            };
+            let starts = match memo.positions.is_empty() {
+                true => Starting::positions(&process.job, instance, source, index, memo).await?,
+                false => BTreeMap::new(),
+            };
+            anyhow::Ok(Some((source, starts, first_partitions)))
         })
     }));
     let found: Vec<_> = stream::iter(looks).buffered(CALLS_AT_ONCE).try_collect().await?;
     let mut inputs = BTreeMap::<String, Input>::new();
-    for (source, starts) in found.into_iter().flatten() {
-        inputs.entry(source.stages[0].clone()).or_default().partitions.extend(starts);
+    for (source, starts, first_partitions) in found.into_iter().flatten() {
+        let input = inputs.entry(source.stages[0].clone()).or_default();
+        input.partitions.extend(starts);
+        input.first_partitions = input.first_partitions.or(first_partitions);
     }
     Ok(inputs)
 }

@@ -2,6 +2,7 @@
 
 use super::admin::{Outcome, done};
 use super::resuming::explain_failure;
+use crate::admission::Build;
 use crate::admission::upgrade::Successor;
 use crate::coordinator::{CoordinatorLoop, Process};
 use crate::program::Plan;
@@ -12,8 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::Socket;
-use tarn_protocol::coordinator::Ending;
-use tarn_protocol::{Epoch, JobPhase, Record, Tick};
+use tarn_protocol::{Epoch, JobPhase, Record, Tick, Version};
 use tokio::io::AsyncReadExt;
 
 /// A refusal that is older than this is taken to be of an earlier attempt.
@@ -50,16 +50,47 @@ impl Successors {
         Err(format!("the job runs on, because {refusal}"))
     }
 
-    /// Who is still missing, if anyone is.
-    fn missing(&self) -> Option<String> {
+    /// The version whose processes are all waiting, or why none can take over yet. `former` are those that have had the job.
+    fn choose(&self, former: &[Version]) -> Result<Option<Version>, String> {
         let waiting = self.waiting.lock();
-        let Some(coordinator) = waiting.values().rfind(|successor| !successor.is_worker) else {
-            return Some("waiting for a coordinator of the new version; start it with --upgrade".into());
+        // Beside a new version, one that has had the job is most likely left over. A rollback is a rollout like any other.
+        let is_new = |it: &&Successor| it.rollout.is_some() || it.version().is_none_or(|it| !former.contains(&it));
+        let has_new = waiting.values().any(|it| is_new(&it));
+        let candidates = Vec::from_iter(waiting.values().filter(|it| !has_new || is_new(it)));
+        let Some(coordinator) = candidates.iter().rfind(|successor| !successor.is_worker) else {
+            return Err("waiting for a coordinator of the new version; start it with --upgrade".into());
         };
-        let workers = waiting.values().filter(|it| it.is_worker && it.rollout == coordinator.rollout);
-        let workers = BTreeSet::from_iter(workers.map(|it| &it.name)).len();
-        let wanted = coordinator.workers as usize;
-        (workers < wanted).then(|| format!("waiting for the new version's workers: {workers} of {wanted} are ready"))
+        let (own, others): (Vec<&Successor>, _) = candidates.iter().partition(|it| it.may_run_beside(coordinator));
+        // The latest rollout is the wanted one, and Kubernetes ends an abandoned one only later.
+        if let Some(other) = others.first().filter(|_| coordinator.rollout.is_none()) {
+            return Err(format!(
+                "processes of more than one version are waiting, such as {coordinator} and {other}; end those that are not wanted"
+            ));
+        }
+        let workers = BTreeSet::from_iter(own.iter().filter(|it| it.is_worker).map(|it| &it.name)).len();
+        match coordinator.workers as usize {
+            wanted if workers < wanted => {
+                Err(format!("waiting for the new version's workers: {workers} of {wanted} are ready"))
+            }
+            _ => Ok(coordinator.version()),
+        }
+    }
+}
+
+impl Successor {
+    fn version(&self) -> Option<Version> {
+        self.build.as_ref().map(Build::version)
+    }
+
+    fn may_run_beside(&self, other: &Successor) -> bool {
+        let builds = self.build.as_ref().zip(other.build.as_ref());
+        self.rollout == other.rollout && builds.is_none_or(|(own, other)| own.may_run_beside(other))
+    }
+}
+
+impl std::fmt::Display for Successor {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} {:?}", if self.is_worker { "worker" } else { "coordinator" }, self.name)
     }
 }
 
@@ -88,6 +119,7 @@ impl CoordinatorLoop {
         let Record { assignment, progress, .. } = self.coordinator.record().clone();
         let from = from.unwrap_or(assignment.epoch);
         let is_replaced = assignment.reshaped > from;
+        let chosen = self.process.successors.choose(&assignment.versions);
         let message = match progress.phase {
             _ if progress.awaits_successor() && !is_replaced => "waiting for the new version to take over".into(),
             _ if let Some(error) = explain_failure(&progress) => {
@@ -95,15 +127,19 @@ impl CoordinatorLoop {
             }
             _ if progress.cancelled => return Err((StatusCode::CONFLICT, "the job is cancelled".into())),
             JobPhase::Reshaping | JobPhase::Resuming { .. } => "waiting for the job to take on its state".into(),
+            _ if is_replaced && progress.heir.is_some_and(|heir| !self.process.job.build().is(heir)) => {
+                let why = "another version has taken the job over than the one that it was stopped for, and is running";
+                return Err((StatusCode::CONFLICT, format!("{why}; run `tarn upgrade` again")));
+            }
             _ if is_replaced => return done("the new version is running"),
-            JobPhase::Running if let Some(missing) = self.process.successors.missing() => {
-                self.process.successors.explain(missing).map_err(|why| (StatusCode::CONFLICT, why))?
+            JobPhase::Running if let Err(missing) = &chosen => {
+                self.process.successors.explain(missing.clone()).map_err(|why| (StatusCode::CONFLICT, why))?
             }
             JobPhase::Running if self.is_saving_ahead(from, &mut after) => {
                 "the new version is ready; saving the state while the job runs on".into()
             }
             _ => {
-                self.coordinator.end(Ending::Stop);
+                self.coordinator.stop_for(chosen.ok().flatten());
                 "stopping the old version".into()
             }
         };

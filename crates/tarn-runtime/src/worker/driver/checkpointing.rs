@@ -24,9 +24,10 @@ impl Checkpointing for WorkerDriver {
 
     fn inherit(&mut self, primary: Role, former_job: &str, checkpoint: Tick, waiver: Option<&Waiver>) {
         let id = self.snapshot_id(primary, checkpoint);
-        let work = rescale::inherit(self.process.clone(), self.instance(), primary, former_job.into(), id);
-        let background = BackgroundTask::start(&self.process.transfers, work);
         let repairs = waiver.map(|waiver| waiver.repairs.clone()).unwrap_or_default();
+        let work =
+            rescale::inherit(self.process.clone(), self.instance(), primary, former_job.into(), id, repairs.clone());
+        let background = BackgroundTask::start(&self.process.transfers, work);
         self.replicas.insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, background, false) });
     }
 

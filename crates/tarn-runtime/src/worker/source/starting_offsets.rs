@@ -2,11 +2,13 @@
 //!
 //! "The latest offset" moves, and a source's first step may be lost to a takeover or a rollback. Asking again would skip
 //! what had arrived in between. So the first task to ask puts the offsets of all partitions in the control store, before
-//! any task reads, and that record stands for good. A partition that it lacks is younger, and is read from its start.
+//! any task reads, and that record stands for good. A partition that it lacks is younger, and is read from offset 0, so
+//! that its reader notices what retention has taken. An import looks the offsets up itself, and they become the tasks' positions.
 
 use crate::backup::{Backups, Subrecord, name_of_starts};
 use crate::job::{Instance, Job};
 use crate::program::PlannedVertex;
+use crate::savepoint::FixedStart;
 use crate::worker::TaskMeta;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -26,13 +28,26 @@ pub(crate) enum Began {
     /// None: a waiver has said that from this generation on its stream is read from the start, since that is a new one or
     /// its offsets are lost.
     Replaced(Epoch),
+    /// None: an import has given it its positions. Any other of the stream's first `partitions` begins at its oldest message.
+    Given { origin: u32, partitions: u32 },
 }
 
 impl Began {
     /// See [`StepInput::origin`](crate::program::StepInput::origin).
     pub fn origin(self) -> u64 {
-        let (Began::In(generation) | Began::Replaced(generation)) = self;
-        generation.0.into()
+        match self {
+            Began::In(Epoch(origin)) | Began::Replaced(Epoch(origin)) | Began::Given { origin, .. } => origin.into(),
+        }
+    }
+}
+
+impl TaskMeta {
+    /// Has task `index` of a source begin where an import has decided.
+    pub(crate) fn begin_at(&mut self, start: &FixedStart, (index, parallelism): (u32, u32)) {
+        self.began = Began::Given { origin: start.origin, partitions: start.offsets.len() as u32 };
+        let own = (0..).zip(&start.offsets).filter(|(partition, _)| partition % parallelism == index);
+        self.positions =
+            own.filter_map(|(number, offset)| Some((number, InputPosition::starting_at((*offset)?)))).collect();
     }
 }
 
@@ -50,10 +65,27 @@ struct Record {
     offsets: Vec<Option<u64>>,
 }
 
+impl Record {
+    /// Up to stored format 23, a record of `Earliest` listed no partitions.
+    fn into_starts(self) -> Starts {
+        Starts(Some(self.offsets).filter(|offsets| !offsets.is_empty()))
+    }
+}
+
+/// The offsets of the partitions that the stream had when the source began, as in a [`Record`], if those are known.
+struct Starts(Option<Vec<Option<u64>>>);
+
+impl Starts {
+    fn of(&self, partition: u32) -> Option<u64> {
+        self.0.as_ref()?.get(partition as usize).copied().unwrap_or(Some(0))
+    }
+}
+
 /// One source's starting offsets.
 pub(crate) struct Starting {
     stage: String,
     setting: StartingOffsets,
+    began: Began,
     store: Option<Box<dyn ControlStore>>,
     /// Where that is backed up, and under which name.
     backup: Option<(Backups, String)>,
@@ -73,21 +105,46 @@ impl Starting {
         index: u32,
         memo: TaskMeta,
     ) -> Result<BTreeMap<u32, InputPosition>> {
-        let starts = Starting::of_stage(job, instance, source.stages[0].clone(), memo.began).fixed_offsets().await?;
-        let own = starts.into_iter().filter(|(partition, _)| partition % source.shape.parallelism == index);
-        Ok(own
-            .map(|(partition, offset)| (partition, InputPosition::starting_at(offset)))
-            .chain(memo.positions)
-            .collect())
+        let starts = Starting::of_stage(job, instance, source.stages[0].clone(), memo.began).decided().await?;
+        let count = count_partitions(instance, source.source.as_ref().expect("it is a source")).await?;
+        let own = (index..count).step_by(source.shape.parallelism as usize);
+        let own = own.filter_map(|partition| Some((partition, InputPosition::starting_at(starts.of(partition)?))));
+        Ok(own.chain(memo.positions).collect())
+    }
+
+    /// How many partitions the stream of `source` had when that `began`, if it is known.
+    pub async fn first_partitions(
+        job: &Job,
+        instance: &Instance,
+        source: &PlannedVertex,
+        began: Began,
+    ) -> Result<Option<u32>> {
+        let Starts(offsets) = Starting::of_stage(job, instance, source.stages[0].clone(), began).decided().await?;
+        Ok(offsets.map(|offsets| offsets.len() as u32))
+    }
+
+    /// Where `setting` is now for the source called `stage`, by partition, as a [`FixedStart`] has it.
+    pub async fn fix(
+        instance: &Instance,
+        stage: &str,
+        stream: &str,
+        setting: &StartingOffsets,
+    ) -> Result<Vec<Option<u64>>> {
+        if count_partitions(instance, stream).await? == 0 {
+            return Ok(Vec::new());
+        }
+        let (stage, setting) = (stage.to_owned(), setting.clone());
+        let starting = Starting { stage, setting, began: Began::default(), store: None, backup: None };
+        starting.resolve(&*instance.stores.input, stream).await
     }
 
     fn of_stage(job: &Job, instance: &Instance, stage: String, began: Began) -> Starting {
         let name = match began {
             Began::In(generation) => Some(name_of_starts(instance.id, generation, &stage)),
-            Began::Replaced(_) => None,
+            Began::Replaced(_) | Began::Given { .. } => None,
         };
         let (store, backup) = (name.as_ref().map(|name| job.control.subrecord(name)), Backups::of(instance).zip(name));
-        Starting { setting: job.program.starting_offsets(&stage), stage, store, backup }
+        Starting { setting: job.program.starting_offsets(&stage), stage, began, store, backup }
     }
 
     /// Each of `partitions`, with the first offset to read in it.
@@ -98,19 +155,22 @@ impl Starting {
         let (recorded, mut offsets) = (self.recorded(input, stream).await?, Vec::new());
         for &partition in partitions {
             // If retention has taken a recorded offset its reader says so, unless the task has already passed it.
-            let offset = match recorded.get(partition as usize) {
-                Some(Some(offset)) => *offset,
-                _ => input.first_offset(stream, partition).await?,
+            let offset = match recorded.of(partition) {
+                Some(offset) => offset,
+                None => input.first_offset(stream, partition).await?,
             };
             offsets.push((partition, offset));
         }
         Ok(offsets)
     }
 
-    async fn fixed_offsets(&self) -> Result<Vec<(u32, u64)>> {
-        let Some(store) = &self.store else { return Ok(Vec::new()) };
-        let offsets = self.decode(&store.read().await?)?.map(|record| record.offsets).unwrap_or_default();
-        Ok((0..).zip(offsets).filter_map(|(partition, offset)| Some((partition, offset?))).collect())
+    /// What has been decided so far. It looks nothing up.
+    async fn decided(&self) -> Result<Starts> {
+        Ok(match (&self.store, self.began) {
+            (Some(store), _) => self.decode(&store.read().await?)?.map_or(Starts(None), Record::into_starts),
+            (None, Began::Given { partitions, .. }) => Starts(Some(vec![None; partitions as usize])),
+            (None, _) => Starts(None),
+        })
     }
 
     fn decode(&self, stored: &Stored) -> Result<Option<Record>> {
@@ -119,8 +179,8 @@ impl Starting {
     }
 
     /// Even `Earliest` is recorded, or a restart with `Latest` would skip the start of a partition that had been added.
-    async fn recorded(&self, input: &dyn Input, stream: &str) -> Result<Vec<Option<u64>>> {
-        let Some(store) = &self.store else { return Ok(Vec::new()) };
+    async fn recorded(&self, input: &dyn Input, stream: &str) -> Result<Starts> {
+        let Some(store) = &self.store else { return self.decided().await };
         let (stage, setting) = (&self.stage, self.setting.to_string());
         loop {
             let stored = store.read().await?;
@@ -128,14 +188,14 @@ impl Starting {
                 if record.setting != setting {
                     tracing::info!("source {stage:?} has started at {}, so {setting} is ignored", record.setting);
                 }
-                if stored.version == FIRST_VERSION && !record.offsets.is_empty() {
+                if stored.version == FIRST_VERSION && record.setting != StartingOffsets::Earliest.to_string() {
                     self.back_up(&**store, stored.progress).await?;
                 }
-                return Ok(record.offsets);
+                return Ok(record.into_starts());
             }
             let record = Record { setting: setting.clone(), offsets: self.resolve(input, stream).await? };
             let bytes = postcard::to_stdvec(&record).expect("a record is plain data");
-            if store.swap(0, None, bytes.into()).await? && !record.offsets.is_empty() {
+            if store.swap(0, None, bytes.into()).await? && self.setting != StartingOffsets::Earliest {
                 let in_words = |offset: &Option<u64>| offset.map_or("earliest".into(), |offset| offset.to_string());
                 let offsets = Vec::from_iter(record.offsets.iter().map(in_words)).join(", ");
                 tracing::info!("source {stage:?} starts at {setting}: offsets [{offsets}] of {stream:?}");
@@ -152,7 +212,7 @@ impl Starting {
 
     async fn resolve(&self, input: &dyn Input, stream: &str) -> Result<Vec<Option<u64>>> {
         if self.setting == StartingOffsets::Earliest {
-            return Ok(Vec::new());
+            return Ok(vec![None; input.partitions(stream).await? as usize]);
         }
         let (mut setting, mut offsets) = (&self.setting, self.look_up(input, stream, &self.setting).await?);
         while let Some(lacking) = offsets.iter().position(Option::is_none) {
@@ -194,6 +254,15 @@ impl Starting {
         }
         Ok(offsets)
     }
+}
+
+/// A topic that has yet to be created has none.
+async fn count_partitions(instance: &Instance, stream: &str) -> Result<u32> {
+    let input = &instance.stores.input;
+    if instance.stores.kafka.is_some() && input.identity(stream).await?.is_none() {
+        return Ok(0);
+    }
+    input.partitions(stream).await
 }
 
 #[cfg(test)]

@@ -1,0 +1,65 @@
+//! Which of the versions that wait with `--upgrade` takes a job over.
+
+use crate::upgrades::{ByHand, Cluster};
+use crate::*;
+use std::fs::File;
+
+impl Cluster {
+    /// Replaces the `old` processes with new ones, which keep their `--upgrade`.
+    fn upgrade_to(&self, mut old: [ByHand; 3], arguments: &str, flags: &str) -> [ByHand; 3] {
+        let new = self.start_all(&example("tally"), arguments, &format!("--upgrade {flags}"));
+        outcome(&mut self.tarn("upgrade"), "").unwrap();
+        old.iter_mut().for_each(|process| _ = process.await_exit());
+        new
+    }
+
+    fn start_waiting(&self, name: &str, words: &str) -> ByHand {
+        let process = self.start(&example("tally"), name, &format!("{words} --upgrade"));
+        wait_for_text(&self.log(name), "waits for `tarn upgrade`");
+        process
+    }
+}
+
+#[test]
+fn a_restarted_process_of_replaced_logic_is_refused_unless_it_is_meant_to_go_back() {
+    let (cluster, binary) = (Cluster::new(), example("tally"));
+    let first = cluster.start_all(&binary, "", "--upgrade");
+    cluster.pass(500..600);
+    let second = cluster.upgrade_to(first, "--note second", "");
+    for kind in ["coordinator", "worker"] {
+        cluster.assert_refuses(&binary, kind, &format!("{kind} --upgrade"), "has replaced this one");
+    }
+    let _first_again = cluster.upgrade_to(second, "", "--downgrade");
+    cluster.pass(600..700);
+    cluster.launcher.assert_tallied(700);
+}
+
+#[test]
+fn a_former_parallelism_takes_over_only_by_an_upgrade_to_it() {
+    let cluster = Cluster::new();
+    let two = cluster.start_all(&example("tally"), "", "--upgrade");
+    cluster.pass(500..600);
+    let three = cluster.upgrade_to(two, "", "--parallelism 3");
+    let _two_again = cluster.upgrade_to(three, "", "");
+    cluster.pass(600..700);
+
+    let mut left_over = cluster.start_waiting("left-over", "coordinator --parallelism 3");
+    outcome(&mut cluster.tarn("stop"), "").unwrap();
+    assert_eq!(left_over.await_exit(), Some(78));
+    assert!(outcome(&mut cluster.tarn("status"), "").unwrap().starts_with("stopped"));
+}
+
+#[test]
+fn an_upgrade_does_not_choose_between_two_new_versions() {
+    let cluster = Cluster::new();
+    let _old = cluster.start_all(&example("tally"), "", "");
+    cluster.pass(500..600);
+    let abandoned = cluster.start_waiting("abandoned", "--note abandoned coordinator");
+    let _new = cluster.start_all(&example("tally"), "--note wanted", "--upgrade");
+    let said = File::create(cluster.log("upgrade")).unwrap();
+    let mut upgrade = ByHand(cluster.tarn("upgrade").stdout(Stdio::null()).stderr(said).spawn().unwrap());
+    wait_for_text(&cluster.log("upgrade"), "processes of more than one version are waiting");
+    drop(abandoned);
+    assert_eq!(upgrade.await_exit(), Some(0));
+    cluster.pass(600..700);
+}

@@ -1,0 +1,48 @@
+//! How a run of a job began, and which versions have had it.
+//!
+//! Settings stay in deployments, get dropped, and differ between processes. So what they decide once is kept in the record,
+//! where every process finds the same, and where the record's backup has it too. Only the driver interprets any of this.
+
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How many versions a record remembers.
+const VERSIONS_KEPT: usize = 32;
+
+/// What a run's imports have decided. It changes only in the swap that makes an import.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Provenance {
+    /// A hash of the savepoint's URL and the files' paths, for each import.
+    pub imports: BTreeSet<u64>,
+    /// What tells its call ids from another job's, if it has taken that over from an earlier run. Otherwise its instance does.
+    pub call_salt: Option<u64>,
+    /// What it must leave alone, if it began as a shadow.
+    pub shadow: Option<Shadow>,
+}
+
+/// What belongs to the jobs that a shadow descends from, each with the name of its job.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Shadow {
+    /// Their inputs and outputs.
+    pub streams: BTreeMap<String, String>,
+    /// The tables that they write.
+    pub tables: BTreeMap<String, String>,
+}
+
+/// What an upgrade replaces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// A hash of the binary and its arguments.
+    pub logic: u64,
+    /// A hash of the job's description.
+    pub plan: u64,
+}
+
+impl Version {
+    /// Makes this the last of `versions`.
+    pub(crate) fn note_in(self, versions: &mut Vec<Version>) {
+        versions.retain(|version| *version != self);
+        versions.push(self);
+        versions.drain(..versions.len().saturating_sub(VERSIONS_KEPT));
+    }
+}

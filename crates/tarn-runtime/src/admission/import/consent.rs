@@ -1,0 +1,81 @@
+//! The operator's consent to an import that repeats output. It is for one act on one run.
+//!
+//! `--from`, `--yes` and `--go-back` all stay in deployments. While the record is there, it shows that they have been
+//! carried out. Once it is lost, the same words look like a move to a new control store, and must not consent to that.
+
+use super::outputs::Takeover;
+use super::{Ask, import_id, is_unused_import, sources};
+use crate::backup::Backups;
+use crate::job::{Instance, Job};
+use crate::record_recovery;
+use crate::retry::persist;
+use crate::savepoint::Origin;
+use anyhow::{Result, bail, ensure};
+use tarn_protocol::{Epoch, Record, wire};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Refuses a `takeover` that the operator has not consented to.
+pub(super) async fn require(
+    job: &Job,
+    record: &Record,
+    origin: Option<&Origin>,
+    takeover: &Takeover,
+    ask: Ask<'_>,
+) -> Result<()> {
+    let Some(warning) = takeover.warning(job) else { return Ok(()) };
+    let retired = if let Takeover::Retiring(run, counts_from) = takeover {
+        origin.map(|it| (it, run, *counts_from))
+    } else {
+        None
+    };
+    // A run can be retired only once, so an id that names it serves only once.
+    let id = retired.map_or_else(|| id_to_go_back(job, record), |(origin, ..)| id_of(&(origin.id(), sources(job))));
+    if job.settings.start.go_back.as_ref() == Some(&id) {
+        return Ok(());
+    }
+    if let Some((origin, run, counts_from)) = retired
+        && may_have_started_so(job, origin, run, counts_from).await
+    {
+        let recovery =
+            record_recovery::vet(job, record).await.err().map(|why| format!("{why}.\n\n")).unwrap_or_default();
+        bail!(
+            "{recovery}The run that has these outputs may itself have started from {}, so that setting is not taken for a \
+             move. {warning} Nothing has been changed. To consent, start the job with --go-back {id}",
+            sources(job)
+        );
+    }
+    ensure!(
+        ask(&warning),
+        "{warning} Nothing has been changed. To consent, start the job with --go-back {id}, or give `tarn run` --yes"
+    );
+    Ok(())
+}
+
+/// What the operator must give for the job in `record` to go back. It changes when the job does, so that it serves only once.
+pub(super) fn id_to_go_back(job: &Job, record: &Record) -> String {
+    let since = if is_unused_import(record) { record.progress.checkpoint } else { record.assignment.stopping_point };
+    id_of(&(record.assignment.instance, since, sources(job)))
+}
+
+fn id_of(act: &impl serde::Serialize) -> String {
+    format!("{:016x}", xxh3_64(&wire::encode(act)))
+}
+
+/// Whether the settings may be left over from an import into `run`, which the savepoint was taken of.
+async fn may_have_started_so(job: &Job, origin: &Origin, run: &Instance, counts_from: Epoch) -> bool {
+    if origin.provenance.imports.contains(&import_id(job)) {
+        return true;
+    }
+    // The backup may be in another store, or of another release. Then only the savepoint tells of the run's imports.
+    let mut known_until = origin.checkpoint.epoch;
+    if let Some(backups) = Backups::of(run)
+        && let Ok(Some(backup)) = persist("look for a backup of the job's record", || backups.read_record()).await
+    {
+        if backup.assignment.provenance.imports.contains(&import_id(job)) {
+            return true;
+        }
+        known_until = known_until.max(backup.assignment.epoch);
+    }
+    // Sinks count afresh after any import, as they do after an upgrade.
+    counts_from > known_until
+}

@@ -1,0 +1,72 @@
+//! `--start-at`: which sources an import starts afresh, and where.
+//!
+//! The offsets are stored with the import. So no other process needs the setting, and it does nothing to a later version.
+
+use crate::job::{Instance, Job};
+use crate::refusal::Refusal;
+use crate::retry::persist;
+use crate::savepoint::{FixedStart, Origin};
+use crate::settings::StartAt;
+use crate::worker::Starting;
+use anyhow::{Result, bail};
+use std::collections::{BTreeMap, BTreeSet};
+use tarn_connectors::StartingOffsets;
+
+/// A source that does not go on from a savepoint's offsets.
+pub(super) struct Afresh {
+    pub stage: String,
+    pub stream: String,
+    pub start: StartingOffsets,
+}
+
+/// What the settings say of the source called `stage`, in a job whose `heirs` start with state.
+///
+/// A `--start-at` that names no stream says how far that state has read. So it says nothing of a source that fills a table,
+/// or other state, which starts empty.
+pub(super) fn wanted(job: &Job, stage: &str, stream: &str, heirs: &BTreeSet<String>) -> Result<Option<StartAt>> {
+    let start = &job.settings.start;
+    let is_named = start.start_at.iter().any(|(name, _)| name.as_deref() == Some(stream));
+    let of_all = match start.start_of(stream) {
+        Some(of_all @ StartAt::Afresh(_)) if !is_named => of_all,
+        wanted => return Ok(wanted.cloned()),
+    };
+    let loaded = job.program.loaded_from(stage);
+    Ok(Some(match (loaded.difference(heirs).next(), loaded.intersection(heirs).next()) {
+        (None, _) => of_all.clone(),
+        (Some(_), None) => StartAt::Afresh(job.program.starting_offsets(stage)),
+        (Some(empty), Some(full)) => bail!(
+            "stream {stream:?} is loaded into stage {full:?}, which starts with state, and into {empty:?}, which starts \
+             empty. Nothing has been changed. Say where to start reading it, with --start-at {stream}=earliest, latest, a \
+             time or group:NAME"
+        ),
+    }))
+}
+
+/// Looks up where each of the `sources` begins.
+pub(super) async fn fix(
+    instance: &Instance,
+    sources: &[Afresh],
+    origin: Option<&Origin>,
+) -> Result<BTreeMap<String, FixedStart>> {
+    let mut starts = BTreeMap::new();
+    for source @ Afresh { stage, stream, start } in sources {
+        let look_up = || async {
+            let offsets = Starting::fix(instance, stage, stream, start).await?;
+            Ok(FixedStart { origin: origin_of(instance, source, origin).await?, offsets })
+        };
+        starts.insert(stage.clone(), persist("find where an input starts", look_up).await.map_err(Refusal)?);
+    }
+    Ok(starts)
+}
+
+/// A message that is read again keeps its call ids. Another stream has the same offsets for other messages, which must not.
+async fn origin_of(instance: &Instance, source: &Afresh, origin: Option<&Origin>) -> tarn_connectors::Result<u32> {
+    let Some((origin, saved)) = origin.and_then(|it| Some((it, it.inputs.get(&source.stage)?))) else {
+        return Ok(rand::random());
+    };
+    let is_same_stream = match instance.stores.input.identity(&source.stream).await? {
+        None => saved.stream_id.is_none() && origin.instance == instance.id,
+        id => id == saved.stream_id,
+    };
+    Ok(if is_same_stream { saved.generation } else { rand::random() })
+}

@@ -1,0 +1,57 @@
+//! Which of the versions that wait with `--upgrade` may take a job over.
+//!
+//! That flag stays in the command of the version that came by it. So a process that was down while its version was replaced
+//! comes back looking like a successor. The record tells the two apart: it has the versions that have had the job, and the one
+//! for which an upgrade has stopped it.
+
+use super::conflict;
+use crate::job::Job;
+use crate::refusal::Refusal;
+use tarn_protocol::{JobPhase, Record};
+
+/// Whether the version in `record` has failed to take on its state, so that the one before it is needed again.
+pub(super) fn has_failed_at_start(record: &Record) -> bool {
+    record.progress.awaits_successor() && record.progress.phase != JobPhase::Stopped
+}
+
+/// Refuses logic that the other version in `record` has replaced, unless the operator means to go back to it.
+pub(super) fn refuse_replaced_logic(job: &Job, record: &Record) -> Result<(), Refusal> {
+    // A launcher restarts no process of a version that it has replaced, and a rollout knows its own by their folders.
+    let is_meant = job.settings.start.downgrade || job.settings.exit_with_stdin || job.settings.rollout;
+    let is_needed = has_failed_at_start(record) && is_last_to_have_run(job, record);
+    let logic = job.build().version().logic;
+    let is_replaced = conflict(job, record).is_some() && record.assignment.versions.iter().any(|it| it.logic == logic);
+    if is_meant || is_needed || !is_replaced {
+        return Ok(());
+    }
+    Err(Refusal(
+        "another version of the job has replaced this one, so do not restart this process. To go back to this binary and \
+         these arguments, start all its processes with --upgrade --downgrade"
+            .into(),
+    ))
+}
+
+fn is_last_to_have_run(job: &Job, record: &Record) -> bool {
+    record.assignment.versions.iter().rev().nth(1).is_some_and(|version| job.build().is(*version))
+}
+
+/// Whether this process is to go on from the stopped job in `record`. Refuses one that never will be.
+///
+/// Unless it `has_waited` while the job ran, it is like any other that the operator starts after a stop.
+pub(super) fn is_heir(job: &Job, record: &Record, has_waited: bool) -> Result<bool, Refusal> {
+    let build = job.build();
+    let heir = record.progress.heir.filter(|_| !has_failed_at_start(record));
+    if heir.is_some_and(|heir| build.is(heir)) || has_failed_at_start(record) && is_last_to_have_run(job, record) {
+        return Ok(true);
+    }
+    let may_be_left_over = record.assignment.versions.contains(&build.version()) && !job.settings.exit_with_stdin;
+    let is_meant = !has_waited && (heir.is_none() || job.settings.start.downgrade || job.settings.rollout);
+    if !may_be_left_over || is_meant {
+        return Ok(heir.is_none() || !has_waited);
+    }
+    Err(Refusal(
+        "this version of the job has been replaced before, and the job has not stopped for an upgrade to it. To go back to \
+         it all the same, start its processes again now, with --upgrade --downgrade"
+            .into(),
+    ))
+}
