@@ -63,7 +63,7 @@ fn so_does_one_that_is_rescaled_and_has_only_its_checkpoint() {
 fn one_that_has_lost_a_file_gives_up_only_that_task_though_its_release_cannot_come_back() {
     for_each_format(|_, folder| {
         let site = restore(folder, "disk", Layout::Disk);
-        let lose = "rm -r worker-1 worker-2 && rm $(ls -S $(find checkpoints -type f) | head -n 1)";
+        let lose = "rm -r worker-1 worker-2 && rm $(ls -S $(find bucket -type f) | head -n 1)";
         run(Command::new("sh").args(["-c", lose]).current_dir(&site.dir));
         let launcher = Launcher::start_as(&site.dir, &mut site.command(&Build::this(), ""));
         launcher.await_state("failed");

@@ -127,7 +127,11 @@ impl CoordinatorLoop {
             }
             _ if progress.cancelled => return Err((StatusCode::CONFLICT, "the job is cancelled".into())),
             JobPhase::Reshaping | JobPhase::Resuming { .. } => "waiting for the job to take on its state".into(),
-            _ if is_replaced && progress.heir.is_some_and(|heir| !self.process.job.build().is(heir)) => {
+            // Without `after`, the job had stopped for an earlier request, whose version may have failed since.
+            _ if is_replaced
+                && after.is_some()
+                && progress.heir.is_some_and(|heir| !self.process.job.build().is(heir)) =>
+            {
                 let why = "another version has taken the job over than the one that it was stopped for, and is running";
                 return Err((StatusCode::CONFLICT, format!("{why}; run `tarn upgrade` again")));
             }
