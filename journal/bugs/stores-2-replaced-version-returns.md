@@ -10,6 +10,7 @@
 The leader counts one version's processes, does not choose between two new ones, and checks at the end which one runs.
 
 Refusing every former version was rejected, since a rescale from 2 to 3 and back is ordinary. Such a version may wait, but takes over only if it is chosen.
+At first a refused process told the leader why, as any successor does, and that failed the next upgrade.
 The notes in a rollout's folders stay: to the record, a restarted pod and the new pod of `helm rollback` are the same.
 
 **Cost and limits.** Stored format 24, and up to 32 pairs of hashes in each assignment. Going back on a cluster needs `--downgrade` even at the same `Job::version`.

@@ -13,6 +13,11 @@ impl Cluster {
         new
     }
 
+    fn begin_upgrade(&self) -> ByHand {
+        let said = File::create(self.log("upgrade")).unwrap();
+        ByHand(self.tarn("upgrade").stdout(Stdio::null()).stderr(said).spawn().unwrap())
+    }
+
     fn start_waiting(&self, name: &str, words: &str) -> ByHand {
         let process = self.start(&example("tally"), name, &format!("{words} --upgrade"));
         wait_for_text(&self.log(name), "waits for `tarn upgrade`");
@@ -29,6 +34,9 @@ fn a_restarted_process_of_replaced_logic_is_refused_unless_it_is_meant_to_go_bac
     for kind in ["coordinator", "worker"] {
         cluster.assert_refuses(&binary, kind, &format!("{kind} --upgrade"), "has replaced this one");
     }
+    let upgrade = cluster.begin_upgrade();
+    wait_for_text(&cluster.log("upgrade"), "of the new version; start it with --upgrade\n");
+    drop(upgrade);
     let _first_again = cluster.upgrade_to(second, "", "--downgrade");
     cluster.pass(600..700);
     cluster.launcher.assert_tallied(700);
@@ -56,8 +64,7 @@ fn an_upgrade_does_not_choose_between_two_new_versions() {
     cluster.pass(500..600);
     let abandoned = cluster.start_waiting("abandoned", "--note abandoned coordinator");
     let _new = cluster.start_all(&example("tally"), "--note wanted", "--upgrade");
-    let said = File::create(cluster.log("upgrade")).unwrap();
-    let mut upgrade = ByHand(cluster.tarn("upgrade").stdout(Stdio::null()).stderr(said).spawn().unwrap());
+    let mut upgrade = cluster.begin_upgrade();
     wait_for_text(&cluster.log("upgrade"), "processes of more than one version are waiting");
     drop(abandoned);
     assert_eq!(upgrade.await_exit(), Some(0));

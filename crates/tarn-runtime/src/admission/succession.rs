@@ -9,6 +9,16 @@ use crate::job::Job;
 use crate::refusal::Refusal;
 use tarn_protocol::{JobPhase, Record};
 
+const REPLACED: &str = "another version of the job has replaced this one, so do not restart this process. To go back to this binary and \
+     these arguments, start all its processes with --upgrade --downgrade";
+const NOT_CHOSEN: &str = "this version of the job has been replaced before, and the job has not stopped for an upgrade to it. To go back to \
+     it all the same, start its processes again now, with --upgrade --downgrade";
+
+/// Whether a process that is refused for this reason is left over from an earlier upgrade, and so must not fail the next.
+pub(super) fn is_left_over(why: &str) -> bool {
+    [REPLACED, NOT_CHOSEN].contains(&why)
+}
+
 /// Whether the version in `record` has failed to take on its state, so that the one before it is needed again.
 pub(super) fn has_failed_at_start(record: &Record) -> bool {
     record.progress.awaits_successor() && record.progress.phase != JobPhase::Stopped
@@ -24,11 +34,7 @@ pub(super) fn refuse_replaced_logic(job: &Job, record: &Record) -> Result<(), Re
     if is_meant || is_needed || !is_replaced {
         return Ok(());
     }
-    Err(Refusal(
-        "another version of the job has replaced this one, so do not restart this process. To go back to this binary and \
-         these arguments, start all its processes with --upgrade --downgrade"
-            .into(),
-    ))
+    Err(Refusal(REPLACED.into()))
 }
 
 fn is_last_to_have_run(job: &Job, record: &Record) -> bool {
@@ -49,9 +55,5 @@ pub(super) fn is_heir(job: &Job, record: &Record, has_waited: bool) -> Result<bo
     if !may_be_left_over || is_meant {
         return Ok(heir.is_none() || !has_waited);
     }
-    Err(Refusal(
-        "this version of the job has been replaced before, and the job has not stopped for an upgrade to it. To go back to \
-         it all the same, start its processes again now, with --upgrade --downgrade"
-            .into(),
-    ))
+    Err(Refusal(NOT_CHOSEN.into()))
 }
