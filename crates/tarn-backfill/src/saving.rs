@@ -39,6 +39,7 @@ pub(crate) fn save(
         inputs: BTreeMap::new(),
         plan: workers.plan.clone(),
         state: workers.state.clone(),
+        provenance: Default::default(),
     };
     let pinned = Pinned { checkpoints, is_stopping: false, has_stopped: true, generation: TICK.epoch, origin };
     let mut checkpoint = Checkpoint::read(pinned)?;

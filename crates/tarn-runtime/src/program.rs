@@ -50,6 +50,9 @@ pub trait Program: Send + Sync {
     /// Where the source of this name starts, if it is new. It is no part of the plan, since it may change at any restart.
     fn starting_offsets(&self, stage: &str) -> StartingOffsets;
 
+    /// The stages whose state the source of this name is read to its end for, before others start.
+    fn loaded_from(&self, stage: &str) -> BTreeSet<String>;
+
     /// A stream to which it writes timestamps of its own choosing, if there is any.
     fn timed_output(&self) -> Option<&str>;
 
@@ -119,6 +122,9 @@ pub struct Plan {
     /// Whether its code says that the hidden parts of its types are laid out as in earlier versions.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub confirms_layouts: bool,
+    /// Where the sources begin that an import starts afresh. Only the made-up job of an import has any.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub starts: BTreeMap<String, crate::savepoint::FixedStart>,
     /// Its runs of fused stages, each after its upstreams.
     pub vertices: Vec<PlannedVertex>,
     /// The streams that its sinks write, numbered by this list.
@@ -265,7 +271,7 @@ impl Plan {
 pub struct TaskSetting {
     /// What [`Program::plan`] gave.
     pub plan: Arc<Plan>,
-    /// Tells this job from an earlier one of the same name. It never changes, whatever fails.
+    /// Tells this job from an earlier one of the same name. No failure changes it, nor does a move by savepoint.
     pub instance: u64,
     /// The task's vertex.
     pub vertex: VertexId,

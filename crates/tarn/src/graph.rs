@@ -333,6 +333,7 @@ impl Program for Graph {
             rewritten_in: self.succession.rewritten_in(),
             shapes: self.succession.shapes.clone(),
             confirms_layouts: self.succession.confirms_layouts(),
+            starts: Default::default(),
             vertices,
             outputs: self.outputs.clone(),
             is_transactional: false,
@@ -369,6 +370,10 @@ impl Program for Graph {
 
     fn starting_offsets(&self, stage: &str) -> StartingOffsets {
         self.starting_offsets.get(stage).cloned().unwrap_or_default()
+    }
+
+    fn loaded_from(&self, stage: &str) -> BTreeSet<String> {
+        self.stages_loaded_from(stage)
     }
 
     fn has_dead_letters(&self) -> bool {

@@ -3,7 +3,7 @@
 
 use super::revert;
 use crate::client::{Client, Failure, Target, escape};
-use crate::run::Order;
+use crate::run::{Order, Shell};
 use anyhow::{Context, Result, bail, ensure};
 use axum::body::Bytes;
 use axum::http::{Method, StatusCode};
@@ -92,13 +92,11 @@ pub async fn run(command: Command) -> Result<()> {
             .await
         }
         Command::Upgrade { parallelism, dir, downgrade, target, revert, mut job } => {
-            // The launcher may have another working directory. A bare name is for it to find on its path.
-            if let Some(binary) = job.first_mut().filter(|binary| binary.as_encoded_bytes().contains(&b'/')) {
-                *binary = std::path::absolute(&binary)?.into();
-            }
+            Shell::find_program(&mut job)?;
+            let shell = Some(Shell::of_this_process()?);
             let place = |order: Order| Ok(format!("/admin/launch/{}", order.place(&dir)?));
             let trial = revert.revert_if.map(|_| uuid::Uuid::new_v4().as_u64_pair().1);
-            see_through(&target, place(Order { job, parallelism, downgrade, trial, reverts: None })?).await?;
+            see_through(&target, place(Order { job, shell, parallelism, downgrade, trial, reverts: None })?).await?;
             keep_or_revert(&target, &revert, || place(Order { reverts: trial, downgrade: true, ..Order::default() }))
                 .await
         }

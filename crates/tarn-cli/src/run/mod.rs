@@ -2,17 +2,20 @@
 
 mod defaults;
 mod folder;
+mod intake;
 mod job;
 mod kept_code;
 mod leader;
 mod log;
 mod narrator;
 mod port;
+mod shell;
 mod supervisor;
 mod upgrade;
 
 pub use job::Job;
 pub use leader::Leader;
+pub use shell::Shell;
 pub use upgrade::{Order, Upgrades};
 
 use crate::client::Client;
@@ -20,6 +23,7 @@ use crate::commands::counted;
 use crate::http::{self, Api};
 use anyhow::{Context, Result, anyhow, ensure};
 use folder::Folder;
+use intake::Intake;
 use kept_code::KeptCode;
 use narrator::say;
 use std::ffi::OsString;
@@ -27,7 +31,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use supervisor::{Ending, Supervisor};
 use tarn_connectors::local::{self, Limits, Retention, Store};
-use tarn_runtime::gateway::{Gateway, PATH_PREFIX, Served};
+use tarn_runtime::gateway::{ForeignStreams, Gateway, PATH_PREFIX, Served};
 use tarn_runtime::program::Plan;
 use tarn_runtime::settings::Given;
 use tarn_runtime::status::JobState;
@@ -68,14 +72,15 @@ pub struct Options {
 pub struct Deployment {
     pub plan: Arc<Plan>,
     pub endpoints: Vec<Served>,
+    pub intake: Intake,
     /// How many workers its supervisor is to keep.
     pub workers: watch::Sender<u32>,
     pub ending: Ending,
 }
 
 impl Deployment {
-    fn of(plan: Arc<Plan>, endpoints: Vec<Served>, supervisor: &Supervisor) -> Deployment {
-        Deployment { plan, endpoints, workers: supervisor.wanted_workers(), ending: supervisor.ending() }
+    fn of(plan: Arc<Plan>, endpoints: Vec<Served>, intake: Intake, supervisor: &Supervisor) -> Deployment {
+        Deployment { plan, endpoints, intake, workers: supervisor.wanted_workers(), ending: supervisor.ending() }
     }
 }
 
@@ -88,7 +93,7 @@ pub async fn run(options: Options) -> Result<()> {
     let (security, transport) = (settings.security.clone(), settings.security.transport()?);
     security.refuse_gateway_tls()?;
     let mut job = Job::new(options.job)?;
-    let Description { plan, endpoints } = job.describe(&given).await?;
+    let Description { plan, mut endpoints, skipping_sources } = job.describe(&given).await?;
     let folder = Folder::lock(&settings.dir)?;
     ensure!(
         settings.checkpoints.is_some() || !folder.path().to_string_lossy().contains(','),
@@ -117,6 +122,8 @@ pub async fn run(options: Options) -> Result<()> {
     if job.check(&given, folder.path()).await? || !is_resumed {
         folder.remember(&plan.name, &settings)?;
     }
+    let foreign = ForeignStreams::after_import(&given.resolve()?, &plan.name).await?;
+    foreign.mark(&mut endpoints);
     folder.announce(&url, &local)?;
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -126,7 +133,8 @@ pub async fn run(options: Options) -> Result<()> {
     let client = Client::plain(security.admin_token.as_ref());
     let supervisor = Supervisor::start(job.clone(), &given, client.clone(), folder.path(), settings.workers);
     let leader = Arc::new(Leader::new(supervisor.roster(), client.clone()));
-    let (deploying, deployment) = watch::channel(Deployment::of(plan.into(), endpoints, &supervisor));
+    let intake = Intake::watch(&plan, &skipping_sources, leader.clone());
+    let (deploying, deployment) = watch::channel(Deployment::of(plan.into(), endpoints, intake, &supervisor));
     if let Some(retention) = settings.retention() {
         tokio::spawn(keep_expiring(store.clone(), retention, deployment.clone()));
     }
@@ -144,8 +152,17 @@ pub async fn run(options: Options) -> Result<()> {
         kill_button,
     };
     let _server = http::Server::start(http_listener, api, security)?;
-    let mut running =
-        Running { job, given, client, supervisor, folder: &folder, leader, deployment: deploying, way_back: None };
+    let mut running = Running {
+        job,
+        given,
+        client,
+        supervisor,
+        folder: &folder,
+        leader,
+        deployment: deploying,
+        way_back: None,
+        foreign,
+    };
     let farewell = tokio::select! {
         _ = interrupt.recv() => Ok(RESUMABLE),
         _ = terminate.recv() => Ok(RESUMABLE),

@@ -56,10 +56,10 @@ pub(crate) async fn assess(job: &Job, instance: &Instance, record: &Record) -> R
     assessment.repairs.has_lost_positions =
         (job.plan.is_transactional || record.reshapes_another()) && lacking.iter().any(Lacking::is_stream);
     let incomplete = lacking.iter().map(Lacking::to_string).collect();
+    assessment.losses = damage::assess(job, instance, record, &mut assessment.repairs).await?;
     if record.reshapes_another() {
         assessment.assess_stopping_point(incomplete);
     } else {
-        assessment.losses = damage::assess(job, instance, record, &mut assessment.repairs).await?;
         let target = assessment.assess_outputs(incomplete, is_gone).await?;
         for (vertex, planned) in job.plan.vertices.iter().enumerate() {
             if let Some(stream) = &planned.source {

@@ -3,6 +3,7 @@
 //! A task keeps the files of the one that it replaces, so only the rows that change owner are written anew.
 
 use super::exchange::{Exchange, Put, READS_AT_ONCE};
+use super::salvage::memo_of_lost;
 use super::store_io::{load, read_part};
 use crate::job::Instance;
 use crate::program::{Forebear, Legacy, Plan, Stages};
@@ -18,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::from_fn;
 use std::sync::Arc;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Role, TaskId, Tick, memo_at_rest};
+use tarn_protocol::{Repairs, Role, TaskId, Tick, memo_at_rest};
 use tarn_state::{SnapshotId, State};
 use tokio::sync::mpsc;
 
@@ -31,6 +32,7 @@ struct Heir {
     former: Plan,
     stages: BTreeSet<String>,
     stopping_point: Tick,
+    repairs: Repairs,
 }
 
 /// A forebear with its rows and its memo. If another task has dealt those rows, the state is empty and they arrive in sections.
@@ -42,18 +44,27 @@ struct Inheritance {
     memo: Bytes,
 }
 
-pub(crate) async fn inherit(process: Arc<Process>, instance: Instance, role: Role, former_job: String, at: SnapshotId) {
+pub(crate) async fn inherit(
+    process: Arc<Process>,
+    instance: Instance,
+    role: Role,
+    former_job: String,
+    at: SnapshotId,
+    repairs: Repairs,
+) {
     let work = async {
         let former: Plan = serde_json::from_str(&former_job).map_err(|error| error.to_string())?;
         let stages = process.job.program.heirs(&former)?;
-        Heir { process: process.clone(), instance, role, former, stages, stopping_point: at.tick }.gather(at).await
+        Heir { process: process.clone(), instance, role, former, stages, stopping_point: at.tick, repairs }
+            .gather(at)
+            .await
     };
     match work.await {
         Ok(Inheritance { state, memo }) => {
             process.inbox.post(Note::Loaded(role, Box::new(state)));
             process.inbox.done(Event::Inherited { primary: role, memo });
         }
-        Err(reason) => process.inbox.post(Note::Halt(role, reason)),
+        Err(reason) => process.inbox.post(Note::Halt(role, crate::migration::reason_to_halt(&former_job, reason))),
     }
 }
 
@@ -61,7 +72,9 @@ impl Heir {
     /// Fetches what each forebear has left while the one before is sifted, on a thread of its own because stages cannot move.
     async fn gather(self, checkpoint: SnapshotId) -> Result<Inheritance, String> {
         let (vertex, index) = self.process.job.topology.locate(self.role.task);
-        let forebears = self.process.job.plan.forebears(vertex, index, &self.former, &self.stages);
+        let mut forebears = self.process.job.plan.forebears(vertex, index, &self.former, &self.stages);
+        let is_lost = |task| self.repairs.lost_states.contains(&task) || self.repairs.lost_parts.contains(&task);
+        forebears.iter_mut().filter(|it| is_lost(it.task)).for_each(|it| it.dealer = None);
         // Each task deals before it waits for any other, and takes a thread for sifting only when it need wait no more.
         let mut dealt = BTreeMap::new();
         for forebear in forebears.iter().filter(|it| it.dealer == Some(index)) {
@@ -104,8 +117,13 @@ impl Heir {
     async fn load(&self, forebear: &Forebear, checkpoint: SnapshotId) -> Result<(State, Bytes), String> {
         let transfer = self.process.pending_metrics.lock().begin(self.role.task, Work::Restore);
         let id = SnapshotId { task: forebear.task, ..checkpoint };
-        let (state, part) = load(&self.process, &self.instance, id, &transfer).await?;
-        Ok((state, memo_at_rest(&part)?))
+        match load(&self.process, &self.instance, id, &transfer).await {
+            Ok((state, part)) => Ok((state, memo_at_rest(&part)?)),
+            Err(reason) => {
+                let memo = memo_of_lost(&self.process, &self.instance, id, &self.repairs, reason).await?;
+                Ok((State::new(&self.process.pool, &self.process.local.folder), memo))
+            }
+        }
     }
 
     fn exchange(&self, former: TaskId) -> Exchange {
@@ -134,8 +152,10 @@ impl Heir {
         let Heir { process, instance, role, former, stages: heirs, .. } = self;
         let setting = setting_of(&process, &instance, role);
         let (index, parallelism) = (setting.index, setting.plan.vertices[setting.vertex.0].shape.parallelism);
+        let start = setting.plan.vertices[setting.vertex.0].stages.first().and_then(|it| former.starts.get(it));
         let (mut stages, mut memo) = (process.job.program.instantiate(setting), TaskMeta::default());
         memo.began = Began::In(instance.generation);
+        start.into_iter().for_each(|start| memo.begin_at(start, (index, parallelism)));
         let afresh = |stages: &mut dyn Stages| {
             let mut state = State::new(&process.pool, &process.local.folder);
             stages.restore(&[], &mut state).map(|()| state).map_err(stop_job)
@@ -147,6 +167,10 @@ impl Heir {
             memo.positions.extend(positions.into_iter().filter(is_own));
             memo.began = if forebear.has_positions { began } else { memo.began };
             memo.clock_us = memo.clock_us.max(clock_us);
+            // A waiver has given up its state.
+            if its_memo.is_empty() {
+                continue;
+            }
             let legacy = Legacy { version: former.version, heirs: &heirs, memo: &its_memo, state: &mut left };
             if forebear.is_replaced && stages.can_adopt(&former, &its_memo) {
                 stages.adopt(legacy, forebear.is_rescaled).map_err(stop_job)?;

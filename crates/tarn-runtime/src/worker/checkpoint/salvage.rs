@@ -40,6 +40,26 @@ pub(crate) fn part_without_state(task: TaskId, part: &[u8]) -> Result<Bytes, Str
     emptied_part(part, encode(&TaskMeta { stages: Bytes::new(), ..memo }))
 }
 
+/// What a stopped job's task leaves to its heirs if it cannot be loaded for this `reason`: a memo without stages, if the
+/// `repairs` give the task up.
+pub(crate) async fn memo_of_lost(
+    process: &Process,
+    instance: &Instance,
+    id: SnapshotId,
+    repairs: &Repairs,
+    reason: String,
+) -> Result<Bytes, String> {
+    if repairs.lost_parts.contains(&id.task) {
+        return Ok(blank_memo(instance));
+    }
+    repairs.lost_states.contains(&id.task).then_some(()).ok_or(reason)?;
+    memo_of_part(&part_without_state(id.task, &read_part(process, instance, id).await?)?)
+}
+
+fn blank_memo(instance: &Instance) -> Bytes {
+    encode(&TaskMeta { began: Began::Replaced(instance.generation), ..TaskMeta::default() })
+}
+
 /// For a task that has lost its part. The tasks on either side still say how far each channel had come.
 pub(crate) async fn part_anew(
     process: &Process,
@@ -54,12 +74,7 @@ pub(crate) async fn part_anew(
     let read =
         |task| async move { read_part(process, instance, SnapshotId { task, ..id }).await.map(|part| (task, part)) };
     let parts: BTreeMap<_, _> = stream::iter(neighbours).map(read).buffered(READS_AT_ONCE).try_collect().await?;
-    part_between(
-        topology,
-        id.task,
-        &parts,
-        encode(&TaskMeta { began: Began::Replaced(instance.generation), ..TaskMeta::default() }),
-    )
+    part_between(topology, id.task, &parts, blank_memo(instance))
 }
 
 fn encode(memo: &TaskMeta) -> Bytes {

@@ -703,7 +703,7 @@ pub(crate) fn setting_of(process: &Arc<Process>, instance: &Instance, role: Role
     let ((vertex, index), waker) = (process.job.topology.locate(role.task), process.clone());
     let (plan, runtime, wake) =
         (process.job.plan.clone(), process.lookups.clone(), Arc::new(move || waker.inbox.call(Call::Input)));
-    TaskSetting { plan, instance: instance.id, vertex, index, runtime, wake }
+    TaskSetting { plan, instance: instance.call_salt, vertex, index, runtime, wake }
 }
 
 /// The offsets that a source's logged step read, by partition.
