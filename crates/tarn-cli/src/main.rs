@@ -47,7 +47,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let command = Command::parse();
+    let command = Command::try_parse().unwrap_or_else(|error| tarn_runtime::settings::without_passwords(error).exit());
     match execute(command) {
         // Whoever read our output has seen enough, as in `tarn tail verdicts | head`.
         Err(error) if error.downcast_ref().is_some_and(is_broken_pipe) => ExitCode::SUCCESS,

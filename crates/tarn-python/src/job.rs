@@ -256,7 +256,8 @@ impl Job {
         identity: Vec<(String, String)>,
         warm_up: Py<PyAny>,
     ) -> PyResult<u8> {
-        let CommandLine { command } = CommandLine::parse_from(words);
+        let CommandLine { command } = CommandLine::try_parse_from(words)
+            .unwrap_or_else(|error| tarn_runtime::settings::without_passwords(error).exit());
         self.0.follow(&command);
         let program = self.take().build().map_err(|error| PlanError::new_err(error.to_string()))?;
         let mut arguments = Arguments::default();

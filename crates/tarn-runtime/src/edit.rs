@@ -42,6 +42,9 @@ pub struct EraseRequest {
     pub all_stages: bool,
     /// Whether to leave the files as they are.
     pub state_only: bool,
+    /// The names of absent workers whose disks, on the operator's word, have been wiped or no longer exist.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub wiped: Vec<String>,
 }
 
 /// What an operator asks for.
@@ -74,8 +77,10 @@ pub struct Prepared {
     pub is_broadcast: bool,
     /// With the keys of all tasks.
     pub change: Change,
-    /// What it sets and to which value, or which keys it erases, as they were understood.
+    /// What it sets and to which value, as that was understood.
     pub words: String,
+    /// For each key that it erases: its place in the request, its bytes in `change`, and how it was understood.
+    pub erased: Vec<(usize, Vec<u8>, String)>,
 }
 
 /// Why a request is refused.
@@ -113,7 +118,7 @@ pub(crate) enum Standing {
     Waiting,
     /// It waits for a checkpoint after this tick.
     Staged(Tick),
-    /// By a step with this tick. For each change, whether the stage had anything for it to change.
+    /// By a step with this tick. For each key of each change, whether the stage had anything to change.
     Made(Tick, Vec<bool>),
     /// So many have come since that it cannot tell.
     Forgotten,
@@ -126,7 +131,7 @@ pub(crate) enum Errand {
     Make(Role, Edit),
     /// These primaries are to replace their files, once for this edit. The answer is whether all have.
     Purge(EditId, Vec<Role>),
-    /// It is to drop its local copies from before this checkpoint. The answer is [`Leftovers`].
+    /// It is to drop its local copies from before this checkpoint. The answer is its disk's place, and [`Leftovers`].
     DropCopies(Tick),
 }
 

@@ -15,6 +15,8 @@ use base64::prelude::BASE64_STANDARD;
 use std::net::IpAddr;
 use subtle::ConstantTimeEq;
 use tarn_connectors::transport::listener::Ticket;
+use tarn_connectors::transport::users::{self, User};
+use tokio::net::TcpStream;
 
 /// They say only yes or no, and what calls them often cannot send a token.
 const PROBES: [&str; 2] = ["/healthz", "/readyz"];
@@ -23,14 +25,24 @@ const PROBES: [&str; 2] = ["/healthz", "/readyz"];
 #[derive(Clone, Copy)]
 pub struct MaySeeKeys(());
 
+/// The user behind a connection, if that alone is a reason to turn its requests away. With tokens, only they count.
+pub(crate) fn stranger(security: &Security, tcp: &TcpStream) -> std::io::Result<Option<User>> {
+    if security.admin_token.is_some() || security.insecure { Ok(None) } else { users::foreign_caller(tcp) }
+}
+
 /// Gives the request to `route`, unless it is turned away.
 pub(crate) async fn guard<F: Future<Output = Response>>(
     security: &Security,
+    stranger: Option<User>,
     mut request: Request,
     route: impl FnOnce(Request) -> F,
 ) -> Response {
     let is_probe = request.method().is_safe() && PROBES.contains(&request.uri().path());
-    let mut response = match admit(security, request.method(), request.uri().path(), request.headers()) {
+    let admitted = match stranger {
+        Some(user) => Err(Refusal::User(user.0)),
+        None => admit(security, request.method(), request.uri().path(), request.headers()),
+    };
+    let mut response = match admitted {
         Err(refusal) if !is_probe => refusal.into_response(),
         // Its connection is still a stranger's, which must not be kept for a request that the deadline would cut short.
         Err(_) => ([(header::CONNECTION, "close")], route(request).await).into_response(),
@@ -54,6 +66,8 @@ pub(crate) enum Refusal {
     Origin,
     #[error("without a token, Tarn answers only to localhost or an IP address; use one, or give it --admin-token")]
     Host,
+    #[error("without a token, a job answers only to its own user, and not to user {0}; give it --admin-token")]
+    User(u32),
     #[error("this needs a valid token; give --token, set TARN_TOKEN, or send `Authorization: Bearer TOKEN`")]
     Token,
     #[error("the read token can neither change anything nor see state; use the admin token")]

@@ -7,6 +7,7 @@ mod clock;
 mod command;
 mod coordinator;
 mod custody;
+mod disks;
 pub mod edit;
 mod forebears;
 #[cfg(test)]
@@ -47,3 +48,4 @@ pub use refusal::{DISMISSED_EXIT_CODE, REFUSED_EXIT_CODE, exit_code};
 pub use release::Release;
 pub use retry::{Backoff, warn_while_kept};
 pub use settings::Settings;
+pub use worker::WORKER_LOCK_FILE;

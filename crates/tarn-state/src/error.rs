@@ -37,6 +37,12 @@ pub enum Error {
     /// A state was dropped before its snapshot was written. Nothing is broken.
     #[error("the snapshot was abandoned, because its task has left this worker")]
     Abandoned,
+    /// What this names has a password in it, and so cannot be quoted.
+    #[error(
+        "{0} must not hold a password, a user or a query; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or that \
+         store's own variables"
+    )]
+    Password(String),
     /// The address given for checkpoints cannot be used.
     #[error("cannot keep checkpoints at \"{url}\": {reason}; give a folder, file:///folder or s3://bucket/prefix")]
     Url {

@@ -58,7 +58,9 @@ mod transfer;
 
 pub use cache::{Row, same_bytes};
 pub use changes::changed_keys;
-pub use checkpoints::{Checkpoints, Flaw, ReadyPart, Scrub, SpreadCheckpoints, StoredFiles, StoredPart};
+pub use checkpoints::{
+    Checkpoints, Flaw, ReadyPart, Scrub, SpreadCheckpoints, StoredFiles, StoredPart, check_address, holds_password,
+};
 pub use error::{Error, Result};
 pub use migrate::{LACK_OF_ROCKSDB, migrate};
 pub use pool::Pool;

@@ -84,7 +84,8 @@ impl Job {
 }
 
 fn parse<A: Parser + Args>(words: Vec<OsString>) -> Result<(A, Command, ArgMatches), clap::Error> {
-    let (command, matches) = match_words(words, A::command(), A::augment_args)?;
+    let (command, matches) =
+        match_words(words, A::command(), A::augment_args).map_err(tarn_runtime::settings::without_passwords)?;
     Ok((A::from_arg_matches(&matches)?, command, matches))
 }
 

@@ -2,11 +2,11 @@
 //! any failure that the job does.
 
 use super::revert;
-use crate::client::{Client, Failure, Target, escape};
+use crate::client::{Client, Target, escape};
 use crate::run::Order;
 use anyhow::{Context, Result, bail, ensure};
 use axum::body::Bytes;
-use axum::http::{Method, StatusCode};
+use axum::http::Method;
 use futures::FutureExt;
 use std::ffi::OsString;
 use std::io::{self, Write};
@@ -26,9 +26,12 @@ pub enum Command {
     Checkpoint(Target),
     /// Finish what is in flight, save the state, and end the job; other code or another parallelism can go on from there
     Stop {
-        /// Read the saved state back from the checkpoint store, and mend any damage; this takes as long as a download
-        #[arg(long)]
+        /// Read the saved state back from the checkpoint store, and mend any damage; this is the default
+        #[arg(long, conflicts_with = "no_verify")]
         verify: bool,
+        /// Spare the time of that download; keep the workers' disks then, until the job runs again
+        #[arg(long)]
+        no_verify: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -81,8 +84,9 @@ pub enum Command {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Checkpoint(target) => see_through(&target, "/admin/checkpoint".into()).await,
-        Command::Stop { verify: false, target } => end(&target, "/admin/stop", JobState::Stopped).await,
-        Command::Stop { verify: true, target } => end(&target, "/admin/stop?verify=true", JobState::Stopped).await,
+        Command::Stop { verify, no_verify, target } => {
+            end(&target, &format!("/admin/stop?verify={}", verify || !no_verify), JobState::Stopped).await
+        }
         Command::Upgrade { parallelism: None, target, job, revert, .. } if job.is_empty() => {
             upgrade_cluster(&target).await?;
             keep_or_revert(&target, &revert, || {
@@ -177,7 +181,7 @@ async fn hear_of_end(client: Client, url: String) -> Option<JobState> {
                     return serde_json::from_slice(&state).ok();
                 }
             }
-            Err(failure) if !may_pass(&failure, true) => return None,
+            Err(failure) if !client.may_pass(&failure) => return None,
             Err(_) => {}
         }
         tokio::time::sleep(ASK_INTERVAL).await;
@@ -201,7 +205,7 @@ pub async fn repeat_with_body(
     mut last_word: impl FnMut() -> Option<Result<&'static str>>,
 ) -> Result<Answer> {
     let (client, started) = (target.client()?, Instant::now());
-    let (mut last_answer, mut failing_since, mut told, mut told_at) = (None, Some(started), String::new(), started);
+    let (mut last_answer, mut failing_since, mut told, mut told_at) = (None, None, String::new(), started);
     loop {
         let news = match client.tell_leader::<Answer>(Method::POST, &target.url, &path, body.clone()).await {
             Ok(answer) if answer.done => return Ok(answer),
@@ -209,12 +213,13 @@ pub async fn repeat_with_body(
                 (last_answer, failing_since, path) = (Some(message.clone()), None, again.unwrap_or(path));
                 message
             }
-            Err(failure) if may_pass(&failure, last_answer.is_some()) => {
+            Err(failure) if client.may_pass(&failure) => {
                 if let Some(outcome) = last_word() {
                     return outcome.map(|message| Answer { done: true, message: message.into(), again: None });
                 }
                 // It does not count from the last answer, since this command may itself have stalled after that.
-                if failing_since.get_or_insert_with(Instant::now).elapsed() >= LEADERLESS_PATIENCE {
+                let since = if client.has_been_answered() { Instant::now() } else { started };
+                if failing_since.get_or_insert(since).elapsed() >= LEADERLESS_PATIENCE {
                     let Some(last) = last_answer else { return Err(failure.into()) };
                     bail!(
                         "{failure}. The request was accepted, and may have been carried out; the last news was: {last}"
@@ -230,16 +235,5 @@ pub async fn repeat_with_body(
             (told, told_at) = (news, Instant::now());
         }
         tokio::time::sleep(ASK_INTERVAL).await;
-    }
-}
-
-/// If nothing has ever answered, the address is more likely wrong than the job down.
-pub fn may_pass(failure: &Failure, was_answered: bool) -> bool {
-    match failure {
-        // A proxy answers in one of these ways for a server that is absent.
-        Failure::Absent(_) | Failure::Refused(StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT, _) => was_answered,
-        Failure::Unanswered(_) | Failure::Spare(_) => true,
-        Failure::Insecure(_) => false,
-        Failure::Refused(status, _) => *status == StatusCode::SERVICE_UNAVAILABLE,
     }
 }

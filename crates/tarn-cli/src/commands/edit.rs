@@ -60,6 +60,9 @@ pub struct Erase {
     /// Do not rewrite the job's files, which keep the keys until a later erasure does
     #[arg(long)]
     state_only: bool,
+    /// Absent workers whose disks have been wiped or no longer exist, with commas between; the job then forgets those
+    #[arg(long, value_name = "WORKERS", value_delimiter = ',', conflicts_with = "state_only")]
+    wiped: Vec<String>,
     #[command(flatten)]
     target: Target,
 }
@@ -76,13 +79,15 @@ pub async fn set(
     see_through(&target, "/admin/state/set", &request).await
 }
 
-pub async fn erase(Erase { mut keys, keys_from, form, stages, all_stages, state_only, target }: Erase) -> Result<()> {
+pub async fn erase(
+    Erase { mut keys, keys_from, form, stages, all_stages, state_only, wiped, target }: Erase,
+) -> Result<()> {
     if let Some(path) = keys_from {
         let read = || keys_in(&std::fs::read_to_string(&path)?);
         keys.extend(read().with_context(|| format!("cannot read {}", path.display()))?);
     }
     let keys = keys.iter().map(|key| form.to_json(key)).collect::<Result<_, _>>()?;
-    see_through(&target, "/admin/erase", &EraseRequest { keys, stages, all_stages, state_only }).await
+    see_through(&target, "/admin/erase", &EraseRequest { keys, stages, all_stages, state_only, wiped }).await
 }
 
 /// A character that cannot be seen makes another key, so the one that was meant would stay. But to drop it might erase a

@@ -1,6 +1,6 @@
 //! `tarn upgrade --revert-if`: watching a new version's dead letters, to decide whether to go back.
 
-use super::admin::{LEADERLESS_PATIENCE, may_pass};
+use super::admin::LEADERLESS_PATIENCE;
 use crate::client::Target;
 use anyhow::{Context, Result, bail};
 use axum::http::Method;
@@ -57,7 +57,7 @@ impl Options {
             let is_over = began.elapsed() >= *self.watch;
             let status = match client.ask_leader::<Status>(Method::GET, &target.url, "/status").await {
                 Err(failure)
-                    if may_pass(&failure, true)
+                    if client.may_pass(&failure)
                         && failing_since.get_or_insert_with(Instant::now).elapsed() < LEADERLESS_PATIENCE =>
                 {
                     continue;

@@ -1,6 +1,6 @@
 //! `tarn savepoint`: has the job take a checkpoint with no record between its tasks, and exports that.
 
-use super::admin::{ASK_INTERVAL, LEADERLESS_PATIENCE, may_pass, repeat_until_done};
+use super::admin::{ASK_INTERVAL, LEADERLESS_PATIENCE, repeat_until_done};
 use super::counted;
 use crate::client::{Client, Failure, Target};
 use anyhow::{Result, bail};
@@ -20,6 +20,7 @@ use tokio::task::block_in_place;
 const HOLDS_MS: [u16; 10] = [10, 30, 100, 300, 1000, 1000, 3000, 3000, 10_000, 10_000];
 /// A new leader must hear of the pin before it completes a checkpoint.
 const PIN_INTERVAL: Duration = Duration::from_millis(200);
+const PIN_PATIENCE: Duration = Duration::from_secs(2);
 /// How often an export starts again because its checkpoint has been removed.
 const EXPORTS_MAX: usize = 5;
 const PIN: &str = "/admin/savepoint/pin";
@@ -59,8 +60,8 @@ pub async fn run(options: Options) -> Result<()> {
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     let session = Session { client: options.target.client()?, options, started: Instant::now() };
     let draft = block_in_place(|| Draft::new(&session.options.destination))?;
-    session.post::<Pinned>(PIN, false).await?;
-    tokio::spawn(keep_pinning(session.client.clone(), session.options.target.url.clone()));
+    session.post::<Pinned>(PIN).await?;
+    tokio::spawn(keep_pinning(session.client.clone().with_patience(PIN_PATIENCE), session.options.target.url.clone()));
 
     let mut attempts = 1..EXPORTS_MAX;
     let checkpoint = loop {
@@ -110,7 +111,7 @@ impl Session {
         while !is_committed {
             self.tell("waiting until the job has committed its output from before the savepoint");
             repeat_until_done(&self.options.target, "/admin/checkpoint".into(), || None).await?;
-            is_committed = checkpoint.is_committed_by(&self.read(self.post(PIN, true).await?)?);
+            is_committed = checkpoint.is_committed_by(&self.read(self.post(PIN).await?)?);
             tokio::time::sleep(Duration::from_secs(u64::from(!is_committed))).await;
         }
         Ok(checkpoint)
@@ -120,7 +121,7 @@ impl Session {
         let Options { await_lookups, target, .. } = &self.options;
         for hold_ms in HOLDS_MS {
             repeat_until_done(target, format!("/admin/savepoint/hold/{hold_ms}/{await_lookups}"), || None).await?;
-            let checkpoint = self.read(self.post(PIN, true).await?)?;
+            let checkpoint = self.read(self.post(PIN).await?)?;
             if !(checkpoint.has_frames_in_flight || *await_lookups && checkpoint.awaits_answers) {
                 return Ok(checkpoint);
             }
@@ -131,20 +132,20 @@ impl Session {
 
     async fn stopping_point(&self) -> Result<Checkpoint> {
         // The job must not be stopped for an export that cannot read its checkpoints.
-        if !self.post::<Pinned>(PIN, true).await?.has_stopped {
+        if !self.post::<Pinned>(PIN).await?.has_stopped {
             repeat_until_done(&self.options.target, "/admin/checkpoint".into(), || None).await?;
-            self.read(self.post(PIN, true).await?)?;
+            self.read(self.post(PIN).await?)?;
         }
         // `tarn run` exits once it has answered that the stop is done, so that is not asked while the job is stopping.
         loop {
-            let pinned: Pinned = self.post(PIN, true).await?;
+            let pinned: Pinned = self.post(PIN).await?;
             if pinned.has_stopped {
-                let _ = self.post::<Answer>("/admin/stop", false).await;
+                let _ = self.client.ask_leader::<Answer>(Method::POST, &self.options.target.url, "/admin/stop").await;
                 self.tell("the job has stopped; if this export fails, start the job again and repeat it");
                 return self.read(pinned);
             }
             if !pinned.is_stopping {
-                self.post::<Answer>("/admin/stop", true).await?;
+                self.post::<Answer>("/admin/stop").await?;
             }
             tokio::time::sleep(ASK_INTERVAL).await;
         }
@@ -155,12 +156,15 @@ impl Session {
         block_in_place(|| Checkpoint::read(pinned))
     }
 
-    /// Waits for a leader. See [`may_pass`] for `was_answered`.
-    async fn post<T: DeserializeOwned>(&self, path: &str, was_answered: bool) -> Result<T, Failure> {
-        let began = Instant::now();
+    /// Waits for a leader. A request to a silent one does not count towards that, or it would leave no time for the next.
+    async fn post<T: DeserializeOwned>(&self, path: &str) -> Result<T, Failure> {
+        let mut failing_since = (!self.client.has_been_answered()).then(Instant::now);
         loop {
             match self.client.ask_leader(Method::POST, &self.options.target.url, path).await {
-                Err(failure) if may_pass(&failure, was_answered) && began.elapsed() < LEADERLESS_PATIENCE => {
+                Err(failure)
+                    if self.client.may_pass(&failure)
+                        && failing_since.get_or_insert_with(Instant::now).elapsed() < LEADERLESS_PATIENCE =>
+                {
                     tokio::time::sleep(ASK_INTERVAL).await
                 }
                 answer => return answer,

@@ -6,7 +6,7 @@ use crate::http::{CLIENT_HEADER, SEQUENCE_HEADER};
 use crate::lines;
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::body::Body;
-use axum::http::{Request, StatusCode, header};
+use axum::http::{Request, header};
 use bytes::Bytes;
 use std::io::{self, BufRead, Read, Write};
 use std::time::{Duration, Instant};
@@ -118,6 +118,7 @@ impl Sender {
     async fn send(&mut self, messages: Bytes) -> Result<()> {
         self.sequence += 1;
         let (started, mut has_complained) = (Instant::now(), false);
+        let may_pass = |failure: &Failure| self.client.may_pass(failure);
         loop {
             match self.try_once(messages.clone()).await {
                 Ok(appended) => {
@@ -142,16 +143,5 @@ impl Sender {
             .header(CLIENT_HEADER, &self.id)
             .header(SEQUENCE_HEADER, self.sequence);
         Ok(document(self.client.send(request.body(Body::from(messages))?).await?).await?)
-    }
-}
-
-fn may_pass(failure: &Failure) -> bool {
-    match failure {
-        Failure::Absent(_) | Failure::Unanswered(_) => true,
-        Failure::Spare(_) | Failure::Insecure(_) => false,
-        Failure::Refused(status, _) => {
-            [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE, StatusCode::REQUEST_TIMEOUT]
-                .contains(status)
-        }
     }
 }

@@ -27,7 +27,7 @@ pub struct Options {
 
 pub async fn run(options: Options) -> Result<()> {
     let url = &options.target.url;
-    let json: serde_json::Value = options.target.client()?.ask_leader(Method::GET, url, "/status").await?;
+    let json: serde_json::Value = options.target.reader()?.ask_leader(Method::GET, url, "/status").await?;
     if options.json {
         return Ok(writeln!(io::stdout(), "{json}")?);
     }

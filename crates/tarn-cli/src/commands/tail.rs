@@ -37,7 +37,7 @@ pub async fn run(options: Options) -> Result<()> {
     let partition = partition.map(|partition| format!("&partition={partition}")).unwrap_or_default();
     let shown = format!("words={words}&timestamps={timestamps}");
     let url = format!("{}?from={from}&follow={}&{shown}{partition}", messages_url(&target, &stream), !no_follow);
-    let mut chunks = target.client()?.get(&url).await?.into_data_stream();
+    let mut chunks = target.reader()?.get(&url).await?.into_data_stream();
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(|_| anyhow!("{} broke off; `tarn run` has stopped, or says why", target.url))?;
         io::stdout().write_all(&chunk)?;

@@ -2,6 +2,7 @@
 
 use super::{Api, Problem};
 use crate::commands::counted;
+use crate::run::remove_retired;
 use axum::body::Bytes;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{OriginalUri, Path, State};
@@ -23,7 +24,7 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/scale/{workers}", post(scale))
         .route("/checkpoint", post(pass_on))
         .route("/state/set", post(pass_on_with_body))
-        .route("/erase", post(pass_on_with_body))
+        .route("/erase", post(erase))
         .route("/savepoint/pin", post(pin))
         .route("/savepoint/hold/{milliseconds}/{takes_answers}", post(pass_on))
         .route("/stop", post(end))
@@ -41,6 +42,19 @@ async fn pass_on(api: State<Arc<Api>>, uri: OriginalUri) -> Outcome {
 
 async fn pass_on_with_body(State(api): State<Arc<Api>>, OriginalUri(uri): OriginalUri, body: Bytes) -> Outcome {
     respond(api.leader.post(uri.path_and_query().map_or("", |path| path.as_str()), body).await?)
+}
+
+/// No worker will clear the folder of one that has been retired.
+async fn erase(State(api): State<Arc<Api>>, uri: OriginalUri, body: Bytes) -> Outcome {
+    let (has_begun, answer) = (uri.query().is_some(), pass_on_with_body(State(api.clone()), uri, body).await?);
+    if has_begun {
+        let wanted = *api.deployment.borrow().workers.borrow();
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || remove_retired(&api.dir, wanted)).await {
+            let why = format!("cannot remove the folder of a worker that has been retired: {error}");
+            return Err(Problem::new(StatusCode::INTERNAL_SERVER_ERROR, why));
+        }
+    }
+    Ok(answer)
 }
 
 async fn pin(State(api): State<Arc<Api>>, OriginalUri(uri): OriginalUri) -> Result<Json<serde_json::Value>, Problem> {

@@ -37,6 +37,8 @@ const ROUTES: &str = "there are the console at /, GET /status, /metrics and /str
 
 /// What the API serves.
 pub struct Api {
+    /// The job's folder.
+    pub dir: std::path::PathBuf,
     pub deployment: tokio::sync::watch::Receiver<Deployment>,
     /// How the job has ended, once the launcher is going to exit for that.
     pub end: tokio::sync::watch::Receiver<Option<JobState>>,

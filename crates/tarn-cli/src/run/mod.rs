@@ -8,11 +8,13 @@ mod leader;
 mod log;
 mod narrator;
 mod port;
+mod retired;
 mod supervisor;
 mod upgrade;
 
 pub use job::Job;
 pub use leader::Leader;
+pub use retired::remove_retired;
 pub use upgrade::{Order, Upgrades};
 
 use crate::client::Client;
@@ -133,9 +135,10 @@ pub async fn run(options: Options) -> Result<()> {
     let (upgrades, Settings { tolerate, kafka, .. }, kill_button) = (Arc::default(), settings, options.kill_button);
     let (announcing, end) = watch::channel(None);
     let api = Api {
+        dir: folder.path().into(),
         deployment,
         end,
-        store,
+        store: store.clone(),
         gateway,
         leader: leader.clone(),
         upgrades: Arc::clone(&upgrades),
@@ -149,6 +152,7 @@ pub async fn run(options: Options) -> Result<()> {
     let farewell = tokio::select! {
         _ = interrupt.recv() => Ok(RESUMABLE),
         _ = terminate.recv() => Ok(RESUMABLE),
+        error = store.broken() => Err(anyhow!("{error}. It must be opened afresh, so the launcher has {RESUMABLE}")),
         farewell = look_after(&mut running, &upgrades, &announcing) => farewell,
     };
     running.supervisor.stop().await;
@@ -177,9 +181,10 @@ async fn keep_expiring(store: Store, retention: Retention, deployment: watch::Re
     let (started_at, started) = (SystemTime::now(), std::time::Instant::now());
     loop {
         let plan = deployment.borrow().plan.clone();
-        let unread = plan.outputs.iter().filter(|output| plan.inputs().all(|input| input != *output));
         // It fails only while the store cannot write, which the store reports itself.
-        let _ = store.expire(retention, started_at + started.elapsed(), &Vec::from_iter(unread.cloned())).await;
+        let _ = store
+            .expire(retention, started_at + started.elapsed(), &Vec::from_iter(plan.inputs()), &plan.outputs)
+            .await;
         tokio::time::sleep(EXPIRY_INTERVAL).await;
     }
 }

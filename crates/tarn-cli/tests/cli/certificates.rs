@@ -100,3 +100,18 @@ fn commands_speak_https_to_a_server_that_a_given_authority_or_the_systems_vouche
     assert_refused(tarn(&format!("status --url https://127.0.0.1:{port} --ca-file")).arg(&authority), "not valid for");
     assert_refused(&mut tarn(&format!("status {url} --ca-file /nowhere")), "cannot use /nowhere");
 }
+
+#[test]
+fn a_command_does_not_follow_a_spare_out_of_https_however_that_is_spelt() {
+    let (dir, runtime) = (TempDir::new().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    issue(dir.path(), "localhost", 10);
+    let spare = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let port = runtime.block_on(proxy(dir.path().into(), spare.local_addr().unwrap().to_string()));
+    let refusal = r#"{"error": "it is a spare", "leader": "127.0.0.1:1", "warnings": []}"#;
+    let routes = axum::Router::new().fallback((axum::http::StatusCode::SERVICE_UNAVAILABLE, refusal));
+    runtime.spawn(axum::serve(spare, routes).into_future());
+    for scheme in ["https", "HTTPS", "Https"] {
+        let mut command = tarn(&format!("status --url {scheme}://localhost:{port} --ca-file"));
+        assert_refused(command.arg(dir.path().join("ca.crt")), "has no TLS");
+    }
+}

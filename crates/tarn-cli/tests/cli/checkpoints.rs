@@ -125,20 +125,20 @@ fn damage_files(dir: &TempDir, task: u32, hides_the_change: bool) -> Vec<(PathBu
 }
 
 #[test]
-fn a_plain_stop_reads_back_only_the_files_that_the_store_says_have_changed() {
+fn a_stop_without_verifying_reads_back_only_the_files_that_the_store_says_have_changed() {
     let dir = TempDir::new().unwrap();
     let launcher = start(&dir, "--workers 1 --tolerate 0 --silence 2s");
     launcher.visit_pages();
     // The second reads the files back, so their next turn is an hour away.
     (0..2).for_each(|_| _ = outcome(&mut launcher.tarn("checkpoint"), "").unwrap());
     let damaged = [damage_files(&dir, 2, false), damage_files(&dir, 3, true)];
-    launcher.end("stop");
+    launcher.end("stop --no-verify");
     let is_left = |(path, bytes): &(PathBuf, Vec<u8>)| fs::read(path).is_ok_and(|now| now == *bytes);
     assert_eq!(damaged.map(|files| files.iter().any(is_left)), [false, true]);
 }
 
 #[test]
-fn a_file_whose_bytes_have_changed_in_the_store_is_uploaded_again_before_a_verified_stop_ends() {
+fn a_file_whose_bytes_have_changed_in_the_store_is_uploaded_again_before_a_stop_ends() {
     // With one worker no task moves, which would upload other files.
     let (dir, flags) = (TempDir::new().unwrap(), "--workers 1 --tolerate 0 --silence 2s");
     let launcher = start(&dir, flags);
@@ -147,7 +147,7 @@ fn a_file_whose_bytes_have_changed_in_the_store_is_uploaded_again_before_a_verif
     (0..2).for_each(|_| _ = outcome(&mut launcher.tarn("checkpoint"), "").unwrap());
     damage_files(&dir, 2, false);
     damage_files(&dir, 3, true);
-    launcher.end("stop --verify");
+    launcher.end("stop");
     fs::remove_dir_all(dir.path().join("worker-1")).unwrap();
     let launcher = start(&dir, flags);
     let is_settled = |status: &Value| status["state"] == "running" || status["state"] == "failed";

@@ -10,6 +10,7 @@ const EPOCH_S: u64 = 1_700_000_000;
 const ERASED: u64 = 1;
 const KEPT: u64 = 2;
 const FRESH: u64 = 3;
+const OUT_OF_REACH: &str = "these disks are out of reach";
 const STAGES: [&str; 12] = [
     "account", "features", "join", "limits", "panes", "reorder", "rolling", "sessions", "sliding", "sort", "table",
     "tumbling",
@@ -107,7 +108,8 @@ impl Site {
     }
 
     fn erase_card(&self) -> String {
-        self.tarn(&format!("erase --all-stages --key {}", key_of(ERASED)))
+        let said = outcome(&mut self.launcher.tarn(&format!("erase --all-stages --key {}", key_of(ERASED))), "");
+        said.unwrap_or_else(|complaint| complaint.lines().last().unwrap().to_owned())
     }
 
     fn await_protection(&self) -> Value {
@@ -159,9 +161,10 @@ fn check_erasure(mut site: Site, reshape: impl FnOnce(&mut Site), erase: impl Fn
     assert!(["worker", "checkpoints", "log/data"].iter().all(|place| places.contains(place)), "{places}");
 
     let said = erase(&site);
-    assert!(said.starts_with(&format!("done: erased \"{}\" from {STAGES:?}", key_of(ERASED))), "{said}");
+    assert!(said.contains(&format!("erased \"{}\" from {STAGES:?}", key_of(ERASED))), "{said}");
     // On a busy machine a worker may have been away, and the command then says so.
-    if said.contains("did not answer") {
+    assert_ne!(said.starts_with("done"), said.contains(OUT_OF_REACH), "{said}");
+    if said.contains(OUT_OF_REACH) {
         eventually("it has rejoined", || {
             (site.tarn("checkpoint").contains("complete") && site.files_with(ERASED).is_empty()).then_some(())
         });
@@ -221,7 +224,11 @@ fn it_also_leaves_state_that_is_spilled_and_rescaled_though_workers_and_the_lead
         site.kill("account", false);
         site.kill_leader();
         site.await_protection();
-        await_news("done")
+        eventually("it has ended", || match site.post(&again, &body) {
+            (200, answer) => answer["message"].as_str().map(str::to_owned),
+            (409, answer) => answer["error"].as_str().map(str::to_owned),
+            _ => None,
+        })
     };
     check_erasure(site, |site| site.migrate("--parallelism 3"), erase);
 }
@@ -362,4 +369,46 @@ fn under_load_each_edit_counts_once_through_takeovers_elections_and_rollbacks() 
 #[test]
 fn the_same_holds_with_local_finality() {
     check_edits_under_load("local");
+}
+
+/// `worker-3` has had tasks and gone, and the coordinator that led then has died.
+fn site_with_a_retired_worker() -> Site {
+    let site = Site::start("--memory 256MiB --silence 10s");
+    site.pay(&[ERASED, KEPT], [(0, 0)].into_iter());
+    site.output_by(0, ERASED);
+    site.await_protection();
+    site.tarn("checkpoint");
+    site.tarn("scale --workers 2");
+    site.kill_leader();
+    site
+}
+
+#[test]
+fn an_erasure_removes_the_folder_of_a_retired_worker() {
+    let site = site_with_a_retired_worker();
+    assert!(site.erase_card().starts_with("done"));
+    assert!(!site.dir.path().join("worker-3").exists() && site.files_with(ERASED).is_empty());
+}
+
+#[test]
+fn an_erasure_names_a_disk_that_it_cannot_reach_and_is_not_done_until_that_is_called_wiped() {
+    let site = site_with_a_retired_worker();
+    // While something uses the folder, the launcher leaves it alone.
+    let lock = std::fs::File::open(site.dir.path().join("worker-3/worker.lock")).unwrap();
+    lock.lock().unwrap();
+    let said = site.erase_card();
+    assert!(said.contains(OUT_OF_REACH) && said.contains("worker-3 (/") && !said.contains("done"), "{said}");
+    assert!(site.tarn("erase --key a --all-stages --wiped worker-3").starts_with("done"));
+    assert!(site.erase_card().starts_with("done"));
+}
+
+#[test]
+fn an_erasure_of_several_keys_tells_of_each_kind_of_stage_which_it_had() {
+    let site = Site::start("--memory 256MiB");
+    site.fill_tables(&[ERASED]);
+    site.pay(&[ERASED], [(0, 0), (1, 1), (90, 5)].into_iter());
+    site.output_by(2, ERASED);
+    let (erased, unseen) = (key_of(ERASED), key_of(FRESH));
+    let said = site.tarn(&format!("erase --key {erased} --key {unseen} --stages {} --state-only", STAGES.join(",")));
+    assert!(said.starts_with(&format!("done: erased {erased:?} from {STAGES:?}; no stage had {unseen:?};")), "{said}");
 }

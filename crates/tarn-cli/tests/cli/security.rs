@@ -1,5 +1,8 @@
 //! Who may use the HTTP API, and what is refused off loopback.
 
+mod passwords;
+mod users;
+
 use super::*;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -162,4 +165,26 @@ fn certs_are_private_and_never_overwritten() {
     let key = std::fs::metadata(dir.path().join("certs/tls.key")).unwrap();
     assert_eq!(std::os::unix::fs::MetadataExt::mode(&key) & 0o077, 0);
     assert_refused(&mut tarn(&command), "name a new folder");
+}
+
+#[test]
+fn unfinished_bodies_share_one_room_whatever_their_routes() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start(&dir, "");
+    let paths = ["/state", "/admin/erase", "/admin/state/set", "/admin/checkpoint", "/streams/in/messages"];
+    for path in &paths[..4] {
+        let (code, answer) = launcher.request(&format!("POST {path}"), &[], &vec![b' '; 3 << 20]);
+        assert!(code == 413 && serde_json::from_slice::<Value>(&answer).unwrap()["error"].is_string(), "{path}");
+    }
+    let begin = |path: &&str| {
+        let mut socket = TcpStream::connect(launcher.url.trim_start_matches("http://")).unwrap();
+        write!(socket, "POST {path} HTTP/1.1\r\nContent-Length: {}\r\n\r\n", 2 << 20).unwrap();
+        socket.write_all(&vec![b' '; 1 << 20]).unwrap();
+        socket
+    };
+    let append = || launcher.request("POST /streams/in/messages", &[LINES], &vec![b'\n'; 8 << 20]).0;
+    let unfinished = Vec::from_iter(paths.iter().cycle().take(60).map(begin));
+    eventually("the room is full", || (append() == 429).then_some(()));
+    drop(unfinished);
+    eventually("it is free again", || (append() == 200).then_some(()));
 }

@@ -114,12 +114,21 @@ impl<'a> Given<'a> {
     fn new(options: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Given<'a>> {
         let canonical = |name| if name == "sasl.mechanisms" { "sasl.mechanism" } else { name };
         let given: BTreeMap<_, _> = options.into_iter().map(|(name, value)| (canonical(name), value)).collect();
-        match given.keys().find(|name| !KNOWN.contains(name)) {
-            Some(name) => {
-                Err(Error::Fatal(format!("kafka-option {name:?} is unknown; there are {}", KNOWN.join(", "))))
+        for (name, value) in &given {
+            if !KNOWN.contains(name) {
+                let is_name = name.contains('.') && name.bytes().all(|it| it.is_ascii_lowercase() || it == b'.');
+                let which = if is_name { format!("kafka-option {name:?}") } else { "a kafka-option's name".into() };
+                return Err(Error::Fatal(format!("{which} is unknown; there are {}", KNOWN.join(", "))));
             }
-            None => Ok(Given(given)),
+            // A path, a user or an id is named in errors and logs, and would take the rest along.
+            let swallowed = KNOWN.iter().find(|other| other.contains('.') && value.contains(&format!("{other}=")));
+            if let Some(other) = swallowed.filter(|_| *name != "sasl.oauthbearer.token.command") {
+                return Err(Error::Fatal(format!(
+                    "kafka-option {name} has {other} in its value; repeat the flag, or put one option on each line"
+                )));
+            }
         }
+        Ok(Given(given))
     }
 
     fn get(&self, name: &str) -> Option<&'a str> {
@@ -130,9 +139,9 @@ impl<'a> Given<'a> {
         self.get(name).ok_or_else(|| Error::Fatal(format!("kafka-option {name} is missing; {because} needs it")))
     }
 
+    /// It does not quote the value, which may be a password in the wrong place.
     fn invalid(&self, name: &str, expected: &str) -> Error {
-        let value = self.get(name).unwrap_or_default();
-        Error::Fatal(format!("kafka-option {name} is {value:?}, but must be {expected}"))
+        Error::Fatal(format!("kafka-option {name} must be {expected}"))
     }
 
     fn number<N: TryFrom<i32>>(&self, name: &str, least: i32) -> Result<Option<N>> {
@@ -224,7 +233,7 @@ mod tests {
         let (sasl, oauth) = (("security.protocol", "sasl_plaintext"), ("sasl.mechanism", "OAUTHBEARER"));
         let (oidc, client_secret) =
             (("sasl.oauthbearer.method", "OIDC"), ("sasl.oauthbearer.client.secret", "hunter2"));
-        let cases: [(_, &[_], _); 11] = [
+        let cases: [(_, &[_], _); 14] = [
             ("a:1", &[sasl, oauth, client_secret], "one source of tokens"),
             ("a:1", &[sasl, oauth, oidc, ("sasl.oauthbearer.token.file", "/token")], "one source of tokens"),
             ("a:1", &[sasl, oauth, oidc, client_secret], "token.endpoint.url is missing"),
@@ -233,7 +242,10 @@ mod tests {
             ("a:1", &[("sasl.pasword", "hunter2")], "\"sasl.pasword\" is unknown"),
             ("a:1", &[secret], "needs security.protocol"),
             ("a:1", &[secret, ("security.protocol", "SASL_PLAINTEXT")], "sasl.mechanism is missing"),
-            ("a:1", &[secret, ("security.protocol", "sasl_plaintext"), ("sasl.mechanisms", "GSSAPI")], "GSSAPI"),
+            ("a:1", &[secret, ("security.protocol", "sasl_plaintext"), ("sasl.mechanisms", "GSSAPI")], "be PLAIN"),
+            ("a:1", &[("security.protocol", "hunter2")], "security.protocol must be"),
+            ("a:1", &[("sasl.password:hunter2", "")], "name is unknown"),
+            ("a:1", &[("ssl.ca.location", "/ca.pem sasl.password=hunter2")], "one option on each line"),
             ("a:1", &[("security.protocol", "ssl"), ("ssl.ca.location", "/no/such.pem")], "/no/such.pem"),
             ("a:1", &[("request.timeout.ms", "5s")], "whole number"),
         ];

@@ -7,6 +7,7 @@ mod handed_over;
 mod https;
 pub mod listener;
 mod socket;
+pub mod users;
 
 pub use handed_over::HandedOver;
 pub use https::Https;
@@ -39,18 +40,27 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How this process's connections are protected.
 #[derive(Clone)]
-pub struct Transport(Option<Renewable<(TlsConnector, TlsAcceptor)>>);
+pub struct Transport(Protection);
+
+#[derive(Clone)]
+enum Protection {
+    None,
+    OwnUser,
+    Tls(Renewable<(TlsConnector, TlsAcceptor)>),
+}
 
 impl Transport {
-    /// No protection.
-    pub const PLAIN: Transport = Transport(None);
+    /// Plain TCP. On loopback, the other end must be this user's or root's.
+    pub const PLAIN: Transport = Transport(Protection::OwnUser);
+    /// Plain TCP with anyone.
+    pub const INSECURE: Transport = Transport(Protection::None);
 
     /// Mutual TLS 1.3, with the three PEM files in `folder`. When they change, new connections use the new ones.
     pub fn mutual_tls(folder: &Path) -> Result<Transport> {
         let [authority, chain, key] = [AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE].map(|name| folder.join(name));
         let folder = folder.to_owned();
         let ends = Renewable::new(Some(&authority), Some((&chain, &key)), move |_, _| Transport::load(&folder))?;
-        Ok(Transport(Some(ends)))
+        Ok(Transport(Protection::Tls(ends)))
     }
 
     fn load(folder: &Path) -> Result<(TlsConnector, TlsAcceptor)> {
@@ -88,14 +98,22 @@ impl Transport {
     /// Protects a connection that this process made.
     pub async fn as_client(&self, tcp: TcpStream) -> io::Result<Socket> {
         tcp.set_nodelay(true)?;
-        let Some((connector, _)) = self.0.as_ref().map(Renewable::get) else { return Ok(Socket::Plain(tcp)) };
+        let (connector, _) = match &self.0 {
+            Protection::Tls(ends) => ends.get(),
+            Protection::OwnUser if let Some(user) = users::foreign_server(&tcp)? => return Err(foreign(user)),
+            Protection::OwnUser | Protection::None => return Ok(Socket::Plain(tcp)),
+        };
         Ok(Socket::Tls(Box::new(TlsStream::Client(handshake(connector.connect(certified_name(), tcp)).await?))))
     }
 
     /// Protects a connection that this process accepted. Under TLS, nothing that a stranger sent is ever returned.
     pub async fn as_server(&self, tcp: TcpStream) -> io::Result<Socket> {
         tcp.set_nodelay(true)?;
-        let Some((_, acceptor)) = self.0.as_ref().map(Renewable::get) else { return Ok(Socket::Plain(tcp)) };
+        let (_, acceptor) = match &self.0 {
+            Protection::Tls(ends) => ends.get(),
+            Protection::OwnUser if let Some(user) = users::foreign_caller(&tcp)? => return Err(foreign(user)),
+            Protection::OwnUser | Protection::None => return Ok(Socket::Plain(tcp)),
+        };
         let stream = handshake(acceptor.accept(tcp)).await?;
         // rustls checks a server's name, but not a client's, and the authority may sign for other things too.
         let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
@@ -106,6 +124,13 @@ impl Transport {
 
 async fn handshake<T>(shake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     tokio::time::timeout(HANDSHAKE_TIMEOUT, shake).await.map_err(refused)?.map_err(refused)
+}
+
+fn foreign(user: users::User) -> io::Error {
+    io::Error::new(
+        io::ErrorKind::InvalidData,
+        format!("{user}; run the job's processes as one user, or give them --tls"),
+    )
 }
 
 fn refused(why: impl Display) -> io::Error {

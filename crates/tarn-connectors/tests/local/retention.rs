@@ -14,7 +14,8 @@ const ONE_PARTITION: Limits = Limits { partitions: 1, ..LIMITS };
 impl Served {
     /// Gives where the stream `in` starts afterwards.
     async fn expire(&self, retention: Retention, hour: u32, unread: &[String]) -> u64 {
-        self.store.expire(retention, SystemTime::UNIX_EPOCH + HOUR * hour, unread).await.unwrap();
+        let inputs = Vec::from_iter(unread.is_empty().then_some("in"));
+        self.store.expire(retention, SystemTime::UNIX_EPOCH + HOUR * hour, &inputs, unread).await.unwrap();
         self.clients().input.first_offset("in", 0).await.unwrap()
     }
 }
@@ -83,4 +84,34 @@ async fn a_new_version_keeps_the_input_that_the_old_one_has_released() {
     assert_eq!(served.expire(AN_HOUR, 9, &[]).await, 0, "the old version's word comes too late");
     new.release("in", &[(0, 1)]).await.unwrap();
     assert_eq!(served.expire(AN_HOUR, 9, &[]).await, 1);
+}
+
+#[tokio::test]
+async fn a_stream_that_the_job_no_longer_has_expires_once_the_new_version_has_a_checkpoint() {
+    let served = Served::with(ONE_PARTITION).await;
+    let new = Client::new(served.place.address, Transport::PLAIN, served.job()).in_generation(Epoch(7));
+    let expire = async |hour| {
+        served.store.expire(AN_HOUR, SystemTime::UNIX_EPOCH + HOUR * hour, &["in-v2"], &[]).await.unwrap();
+        new.first_offset("in", 0).await.unwrap()
+    };
+    served.append(&[b"a", b"b"], None).await.unwrap();
+    new.resume("in-v2", &[]).await.unwrap();
+    assert_eq!([expire(1).await, expire(9).await], [0, 0], "the old version may yet be needed");
+    new.release("in-v2", &[(0, 0)]).await.unwrap();
+    assert_eq!(expire(9).await, 2);
+}
+
+#[tokio::test]
+async fn a_new_limit_on_size_counts_what_the_log_already_holds() {
+    for former in [None, Some(AN_HOUR), Some(Retention { time: None, size_bytes: Some(1 << 40) })] {
+        let (served, unread, mebibyte) = (Served::with(ONE_PARTITION).await, ["in".to_owned()], vec![7; 1 << 20]);
+        for _ in 0..20 {
+            served.append(&[&mebibyte], None).await.unwrap();
+        }
+        if let Some(former) = former {
+            assert_eq!(served.expire(former, 1, &unread).await, 0);
+        }
+        let served = served.stop().await.serve(ONE_PARTITION).await;
+        assert_eq!(served.expire(Retention { time: None, size_bytes: Some(4 << 20) }, 1, &unread).await, 16);
+    }
 }

@@ -7,10 +7,8 @@ use axum::body::Body;
 use axum::http::request::Parts;
 use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::response::Response;
-use futures::StreamExt;
 use std::time::Duration;
 use tarn_connectors::transport::listener::Ticket;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
 
 /// The largest body of a request. It leaves room in the megabyte that Kafka takes by default.
@@ -25,8 +23,6 @@ const FALLBACK_HEADER: HeaderName = HeaderName::from_static("tarn-fallback");
 /// Marks an answer that the job had given before.
 const REPEATED_HEADER: HeaderName = HeaderName::from_static("tarn-repeated");
 
-/// A body holds room while it arrives, so it may not dawdle.
-const BODY_PATIENCE: Duration = Duration::from_secs(30);
 /// The room that a request takes beside its body.
 const OVERHEAD_BYTES: usize = 256;
 
@@ -76,8 +72,8 @@ pub async fn serve(gateway: &Gateway, request: axum::extract::Request) -> Respon
 async fn answer(served: &Served, line: &Line, head: &Parts, body: Body) -> Result<(&'static str, Response), Refusal> {
     // Some connections stay free, so that there is room to refuse.
     let callers_max = head.extensions.get().map_or(usize::MAX, Ticket::expect_crowd) / 4 * 3;
-    let too_slow = |_| Refusal(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_PATIENCE:?}"));
-    let (body, room) = timeout(BODY_PATIENCE, receive(line, body)).await.map_err(too_slow)??;
+    let received = crate::http::body::receive(body, REQUEST_BYTES_MAX, &line.room, OVERHEAD_BYTES).await;
+    let (body, room) = received.map_err(|refusal| Refusal(refusal.0, refusal.1))?;
     let deadline = head.headers.get(DEADLINE_HEADER).map_or(Ok(served.deadline), parse_deadline)?;
     let identity = Identity::of(&body, &served.id_field).map_err(Refusal::invalid)?;
     let (id, request) = (identity.id.clone(), Request { identity, body, _room: room });
@@ -89,28 +85,6 @@ async fn answer(served: &Served, line: &Line, head: &Parts, body: Body) -> Resul
     let response = json(StatusCode::from_u16(verdict.status()).expect("it is a status"), body);
     let is_repeated = verdict == Verdict::Repeated;
     Ok((verdict.into(), if is_repeated { with_header(response, REPEATED_HEADER, "true") } else { response }))
-}
-
-/// Reads the whole body even if it is refused, because a client that is still sending may never see an early answer.
-async fn receive(line: &Line, body: Body) -> Result<(Vec<u8>, OwnedSemaphorePermit), Refusal> {
-    let take_room = |bytes: usize| {
-        let room = line.room.clone().try_acquire_many_owned(bytes as u32);
-        room.map_err(|_| Refusal::overloaded("too many requests are waiting to be stored; try again shortly"))
-    };
-    let (mut kept, mut chunks) = (take_room(OVERHEAD_BYTES).map(|room| (Vec::new(), room)), body.into_data_stream());
-    while let Some(chunk) = chunks.next().await {
-        let chunk = chunk.map_err(|error| Refusal::invalid(format!("the body broke off: {error}")))?;
-        kept = kept.and_then(|(mut body, mut room)| {
-            if body.len() + chunk.len() > REQUEST_BYTES_MAX {
-                let error = format!("the body is too large; a request may have {} KiB", REQUEST_BYTES_MAX >> 10);
-                return Err(Refusal(StatusCode::PAYLOAD_TOO_LARGE, error));
-            }
-            room.merge(take_room(chunk.len())?);
-            body.extend_from_slice(&chunk);
-            Ok((body, room))
-        });
-    }
-    kept
 }
 
 fn parse_deadline(given: &HeaderValue) -> Result<Duration, Refusal> {

@@ -17,15 +17,18 @@ pub trait Stages: Restoring + Inheriting + Asking + Timekeeping + Framing + Coun
     /// Takes one step. Given the same state and input, it must write the same bytes to `output`.
     fn run(&mut self, input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure>;
 
-    /// Makes an operator's change, as the first part of the step that is run next. Gives whether the stage had anything for it
-    /// to change. It calls `keep_alive` now and then, since it may have to look through all of the stage's timers.
+    /// Makes an operator's change, as the first part of the step that is run next. Gives, for each of its keys, whether
+    /// the stage had anything to change. It calls `keep_alive` now and then, since it may have to look through all its timers.
     fn edit(
         &mut self,
         change: &Change,
         clock_us: u64,
         state: &mut State,
         keep_alive: &dyn Fn(),
-    ) -> Result<bool, Failure>;
+    ) -> Result<Vec<bool>, Failure>;
+
+    /// Whether its steps can read [`StepInput::secret`].
+    fn uses_secret(&self) -> bool;
 }
 
 /// A task's way to a cut, and back from one.
@@ -51,7 +54,7 @@ pub trait Restoring {
 /// How a task goes on from those of a stopped job.
 pub trait Inheriting {
     /// Whether it can [`adopt`](Inheriting::adopt) the state of a stopped job's task that left this memo.
-    fn can_adopt(&self, former: &Plan, memo: &[u8]) -> bool;
+    fn can_adopt(&self, former: &Plan, heirs: &BTreeSet<String>, memo: &[u8]) -> bool;
 
     /// In place of `restore`: makes the state of the task that it replaces its own. That reads and writes next to no rows,
     /// unless the vertex `is_rescaled`. Then it removes the keys that now belong to other tasks.

@@ -129,7 +129,7 @@ fn parse(values: &BTreeMap<String, OsString>) -> Result<Settings> {
     let flags = values.iter().map(|(name, value)| [OsStr::new(&format!("--{name}")), value].join(OsStr::new("=")));
     Settings::try_parse_from(std::iter::once("tarn".into()).chain(flags)).map_err(|error| {
         // What follows the first paragraph is advice about a command line, and this was not one.
-        let text = error.to_string();
+        let text = super::without_passwords(error).to_string();
         anyhow!("{}", text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: "))
     })
 }

@@ -12,7 +12,7 @@ mod values;
 
 pub use given::Given;
 pub use machine::machine_memory_bytes;
-pub use security::{Secret, Security};
+pub use security::{Secret, Security, without_passwords};
 pub use start::{Start, StartAt, pair as parse_pair};
 pub use values::{Advertised, KafkaOption, parse_duration, path_parser, size as parse_size};
 
@@ -338,19 +338,11 @@ impl Settings {
         self.security.check_meeting_place("listen", self.listen)?;
         self.local.map_or(Ok(()), |local| self.security.check_meeting_place("local", local))?;
         self.security.check_http(self.http)?;
-        let s3_remedy = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
-        let is_s3 = self.checkpoints.as_ref().is_some_and(|urls| urls.split(',').any(|url| url.starts_with("s3://")));
-        let s3_endpoints = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"]
-            .map(|variable| (variable, std::env::var(variable).ok().filter(|_| is_s3), s3_remedy));
-        let settings = [
-            ("etcd", Some(self.etcd.join(",")), "docs/etcd.md says how to log in"),
-            ("kafka", self.kafka.clone(), "give it as --kafka-option sasl.password=.."),
-            ("from", self.start.from.clone(), s3_remedy),
-            ("checkpoints", self.checkpoints.clone(), s3_remedy),
-        ];
-        for (setting, address, remedy) in settings.into_iter().chain(s3_endpoints) {
-            address.map_or(Ok(()), |address| security::check_no_password(setting, &address, remedy))?;
-        }
+        let imports = self.start.imports.iter().map(|(_, files)| files);
+        imports.chain(&self.start.from).chain(&self.checkpoints).try_for_each(|it| tarn_state::check_address(it))?;
+        security::check_no_password("etcd", &self.etcd.join(","), "docs/etcd.md says how to log in")?;
+        let brokers = self.kafka.as_deref().unwrap_or_default();
+        security::check_no_password("kafka", brokers, "give it as --kafka-option sasl.password=..")?;
         ensure!(
             self.kafka_options.iter().all(|option| !option.key.is_empty()),
             "a kafka-option has no name; write KEY=VALUE, such as security.protocol=SSL"
@@ -359,7 +351,7 @@ impl Settings {
     }
 }
 
-fn machine_name() -> String {
+pub(crate) fn machine_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 

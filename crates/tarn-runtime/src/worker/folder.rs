@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 
 /// With less free than this, a worker would only take on roles in order to fail at them.
 pub(crate) const FREE_BYTES_MIN: u64 = 8 << 20;
+/// A worker keeps this file in its folder locked.
+pub const WORKER_LOCK_FILE: &str = "worker.lock";
 const RUN_PREFIX: &str = "run-";
 /// Where stored format 20 and earlier kept their local copies.
 const FORMER_COPIES: &str = "local-checkpoints";
@@ -17,7 +19,7 @@ const FORMER_COPIES: &str = "local-checkpoints";
 pub(crate) fn claim(dir: &Path) -> Result<(PathBuf, File)> {
     let context = || format!("cannot use the folder {}", dir.display());
     fs::create_dir_all(dir).with_context(context)?;
-    let lock = File::create(dir.join("worker.lock")).with_context(context)?;
+    let lock = File::create(dir.join(WORKER_LOCK_FILE)).with_context(context)?;
     match lock.try_lock() {
         Err(TryLockError::WouldBlock) => bail!("another worker is using {}; give each its own --dir", dir.display()),
         locked => locked.with_context(context)?,

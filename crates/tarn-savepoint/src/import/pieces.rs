@@ -116,6 +116,7 @@ fn layout_of(table: &Table, order: &Import, manifest: Option<&Manifest>) -> Resu
 ///
 /// `in_folder` is the pattern for a folder. Files in a bucket are downloaded to paths that start with `spare`.
 pub fn find_files(url: &str, in_folder: &str, spare: &Path) -> Result<Vec<(String, PathBuf)>> {
+    tarn_state::check_address(url)?;
     let (folder, pattern) = match url.find(['*', '?']) {
         Some(at) => url[..at].rfind('/').map_or((".", url), |slash| (&url[..=slash], &url[slash + 1..])),
         None if let Some(path) = Place::new(url)?.localize("", spare.into())? => return Ok(vec![(url.into(), path)]),

@@ -45,6 +45,7 @@ mod inventory;
 mod layout;
 mod marker;
 mod meta;
+mod passwords;
 mod prune;
 mod remote;
 mod scrub;
@@ -56,6 +57,7 @@ mod upload;
 
 pub use download::StoredPart;
 pub use inventory::Flaw;
+pub use passwords::{check_address, holds_password};
 pub use remote::StoredFiles;
 pub use scrub::Scrub;
 pub use spread::SpreadCheckpoints;
@@ -122,6 +124,7 @@ impl Checkpoints {
     ///
     /// `instance` tells apart jobs that had the same name. Nothing is read or written yet.
     pub fn new(url: &str, job: &str, instance: u64) -> Result<Checkpoints> {
+        check_address(url)?;
         match url.split_once("://").unwrap_or(("file", url)) {
             (_, "") => Err(refusal(url, "it names no place")),
             ("file", folder) => {
@@ -131,6 +134,7 @@ impl Checkpoints {
                 let folder = store.path_to_filesystem(&root).map_err(|error| refusal(url, error))?;
                 Ok(Checkpoints::on(store, "/", root, Some(folder)))
             }
+            (_, place) if place.contains('?') => Err(Error::Password(passwords::ADDRESS.into())),
             #[cfg(feature = "s3")]
             ("s3" | "http" | "https", _) => {
                 Checkpoints::with_s3_settings(url, job, instance, AmazonS3Builder::from_env())

@@ -83,7 +83,7 @@ impl Checkpoints {
         Checkpoints { scrub_bytes: (BYTES_PER_SECOND * interval.as_secs_f64()) as u64, ..self }
     }
 
-    /// Has uploads read back every object that they use again, as for a checkpoint that no other will follow.
+    /// Has uploads read back every object that they write or use again, as for a checkpoint that no other will follow.
     pub fn with_full_scrub(self) -> Checkpoints {
         Checkpoints { distrusts_before: Some(Instant::now()), ..self }
     }
@@ -102,6 +102,17 @@ impl Checkpoints {
         let reads = Vec::from_iter(turns.into_iter().map(|(found, end)| self.read_back(scrub, found, end)));
         let sound: Vec<_> = stream::iter(reads).buffer_unordered(TRANSFERS_MAX).try_collect().await?;
         Ok(sound.into_iter().flatten().collect())
+    }
+
+    /// Under a full scrub, reads back an object that has just been written. If it is bad, the next try sends it again.
+    pub(super) async fn check_written(&self, scrub: &Scrub, object: &str, listed: &Listed) -> Result<()> {
+        if self.distrusts_before.is_none() {
+            return Ok(());
+        }
+        let tag = scrub.0.lock().get(object).and_then(|seen| seen.tag.clone()).unwrap_or_default();
+        let found = Found { object, listed, tag, seen: Seen::default() };
+        let spoilt = || format!("{}{} did not keep what was just written to it", self.origin, self.file_path(object));
+        self.read_back(scrub, found, listed.size_bytes).await?.map(drop).ok_or_else(|| Error::Unavailable(spoilt()))
     }
 
     fn look<'a>(&self, scrub: &Scrub, object: &'a str, listed: &'a Listed, base: &Base) -> Option<Found<'a>> {

@@ -7,7 +7,7 @@ use crate::sealed::seal;
 use crate::transfer::FileReader;
 use crate::{Name, Segment, Slack, Snapshot};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path as ObjectPath;
 use std::sync::Arc;
@@ -63,7 +63,9 @@ impl Checkpoints {
 
         let sound = store.sound_objects(scrub, &objects, &base).await?;
         let lacking = large.into_iter().zip(&objects).filter(|(_, (_, object))| !sound.contains(object.as_str()));
-        let uploads = Vec::from_iter(lacking.map(|(file, (_, object))| store.send(file, object, scrub)));
+        let uploads = Vec::from_iter(lacking.map(|(file, (listed, object))| {
+            store.send(file, object, scrub).and_then(|()| store.check_written(scrub, object, listed))
+        }));
         stream::iter(uploads).buffer_unordered(TRANSFERS_MAX).try_collect::<()>().await?;
 
         let list = Bytes::from(postcard::to_stdvec(&snapshot.list()).expect("plain data encodes into memory"));
@@ -73,6 +75,9 @@ impl Checkpoints {
         let reserved = self.reserved.iter().filter_map(|file| base.object_of(*file).cloned()).collect();
         let mut part = Part { task, tick, meta, files, reserved };
         self.set_meta_apart(&mut part).await?;
+        if let Some((listed, object)) = part.stored_meta() {
+            store.check_written(scrub, object, listed).await?;
+        }
         Ok(ReadyPart { path: self.part_path(task, tick), sealed: seal(&part).into() })
     }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
 use tarn_protocol::Tick;
-use tarn_state::{Checkpoints, Error, Result, Snapshot};
+use tarn_state::{Checkpoints, Error, Result, Scrub, Snapshot};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -110,7 +110,10 @@ async fn relay(client: TcpStream, server: &str, rule: Arc<Mutex<Rule>>) -> std::
     client.read_exact(&mut body).await?;
     let answer = rule.lock()(head.lines().next().unwrap_or_default());
     if let Some((status, body)) = answer {
-        let answer = format!("HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        let answer = format!(
+            "HTTP/1.1 {status} \r\nconnection: close\r\netag: 1\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        );
         return client.write_all(answer.as_bytes()).await;
     }
     let mut server = TcpStream::connect(server).await?;
@@ -307,4 +310,18 @@ fn a_download_never_uses_a_connection_that_was_opened_at_low_priority() {
         runtime
     });
     assert_ne!(askers.recv().unwrap(), askers.recv().unwrap());
+}
+
+#[tokio::test]
+async fn a_full_scrub_writes_again_each_new_object_that_the_store_confirmed_and_did_not_keep() {
+    let (task, mut written) = (Task::new().await, std::collections::HashSet::new());
+    task.refuse((200, ""), move |it| it.starts_with("PUT") && it.contains("/files/") && written.insert(it.to_owned()));
+    let (worker, store, scrub) = (Worker::new(ROOMY), task.store.clone().with_full_scrub(), Scrub::default());
+    let (snapshot, meta) = (snapshot_of(&mut worker.create(), KEYS, 2), bytes::Bytes::from(vec![7; 1 << 20]));
+    let upload = || store.upload_files(TASK, tick(1, 2), tick(1, 1), &snapshot, meta.clone(), &scrub);
+    for what in ["the file", "the meta"] {
+        assert!(matches!(upload().await, Err(Error::Unavailable(_))), "{what} was not read back");
+    }
+    store.upload_part(&upload().await.unwrap()).await.unwrap();
+    assert_eq!(store.download(TASK, tick(1, 2), &Worker::new(ROOMY).folder).await.unwrap().1, meta);
 }

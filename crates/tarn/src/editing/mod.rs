@@ -8,9 +8,9 @@ mod prepare;
 pub(crate) use prepare::{Editor, Parser, Part};
 
 use crate::collections::allowance::Allowance;
-use crate::collections::chain::Chain;
+use crate::collections::chain::{self, Chain};
 use crate::fault::Result;
-use crate::operators::Operator;
+use crate::operators::{ENGINE_SLOT, Operator};
 use crate::rows::{Rows, Watch};
 use crate::task::Slots;
 use serde::{Deserialize, Serialize};
@@ -61,8 +61,12 @@ pub(crate) struct Editing<'a> {
     pub clock_us: u64,
     /// See [`Action::Erase`].
     pub collections: BTreeSet<String>,
-    /// Whether anything has been removed or set.
+    /// Whether anything has been set.
     pub has_changed: bool,
+    /// The keys that had something. An operator need add only those that may have had no row.
+    pub found: BTreeSet<Vec<u8>>,
+    /// The rows that have lost a value. Only the operator knows whose they were.
+    emptied: Vec<Vec<u8>>,
     /// The stage's slots, oldest first.
     slots: Vec<u8>,
     keep_alive: &'a dyn Fn(),
@@ -77,23 +81,36 @@ pub(crate) fn make(
     clock_us: u64,
     state: &mut State,
     keep_alive: &dyn Fn(),
-) -> Result<bool> {
+) -> Result<Vec<bool>> {
     let (keys, slots) = (&change.keys, all_slots.of(&change.stage).map(|(slot, _)| slot).collect());
-    let (collections, has_changed, watch, row_count) = Default::default();
-    let mut it = Editing { keys, state, clock_us, collections, has_changed, slots, keep_alive, watch, row_count };
-    match postcard::from_bytes(&change.action)? {
+    let (collections, has_changed, found, emptied, watch, row_count) = Default::default();
+    let mut it = Editing {
+        keys,
+        state,
+        clock_us,
+        collections,
+        has_changed,
+        found,
+        emptied,
+        slots,
+        keep_alive,
+        watch,
+        row_count,
+    };
+    let found = match postcard::from_bytes(&change.action)? {
         Action::Erase(collections) => {
             it.collections = collections;
             operator.erase(&mut it)?;
-            // Nothing can name a stage that has been discarded, though its value may still be in the key's row.
-            for slot in all_slots.retired() {
-                keys.iter().try_for_each(|key| it.take(key, slot).map(drop))?;
-            }
+            it.found.extend(it.emptied.iter().map(|row_key| operator.key_of_row(row_key).to_vec()));
+            keys.iter().map(|key| it.found.contains(key)).collect()
         }
-        Action::Set(setting) => keys.iter().try_for_each(|key| operator.set(&mut it, key, &setting))?,
-    }
+        Action::Set(setting) => {
+            keys.iter().try_for_each(|key| operator.set(&mut it, key, &setting))?;
+            vec![it.has_changed; keys.len()]
+        }
+    };
     it.state.end_step();
-    Ok(it.has_changed)
+    Ok(found)
 }
 
 impl Editing<'_> {
@@ -132,7 +149,11 @@ impl Editing<'_> {
         let row = self.state.resolve_one(row_key)?;
         let value = self.state.get(row, slot).map(<[u8]>::to_vec);
         self.state.clear(row, slot);
-        self.has_changed |= value.is_some();
+        match value {
+            Some(_) if slot == ENGINE_SLOT => self.note_owner(row_key),
+            Some(_) => self.emptied.push(row_key.to_vec()),
+            None => {}
+        }
         Ok(value)
     }
 
@@ -165,9 +186,13 @@ impl Editing<'_> {
                 return Ok(());
             }
             chain.trim(&mut { Allowance::STEP })?;
-            self.has_changed = true;
+            self.note_owner(name);
             self.pause()?;
         }
+    }
+
+    fn note_owner(&mut self, chain: &[u8]) {
+        self.found.extend(chain::owner_of(chain).map(|(_, key)| key.to_vec()));
     }
 }
 

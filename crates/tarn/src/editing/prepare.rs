@@ -197,13 +197,16 @@ impl Graph {
             return Err(EditError::Invalid("give at least one key, and either some stages or all stages".into()));
         }
         let stages: BTreeSet<&String> = if *all_stages { self.editable().collect() } else { stages.iter().collect() };
-        let mut by_stage = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for given in keys {
+        let mut by_stage = BTreeMap::<_, Vec<_>>::new();
+        for (place, given) in keys.iter().enumerate() {
             let mut fits_any = false;
             for stage in &stages {
                 match self.read_key(stage, given) {
                     Err(EditError::Invalid(_)) if *all_stages => continue,
-                    read => by_stage.entry(*stage).or_default().extend([read?]),
+                    read => {
+                        let (key, shown) = read?;
+                        by_stage.entry(*stage).or_default().push((place, key, shown.to_string()));
+                    }
                 }
                 fits_any = true;
             }
@@ -212,12 +215,11 @@ impl Graph {
             }
         }
         let declared = self.declared_collections();
-        let prepare = |(stage, keys): (&String, BTreeMap<Vec<u8>, Json>)| {
+        let prepare = |(stage, erased): (&String, Vec<(usize, Vec<u8>, String)>)| {
             let in_plan = self.succession.shapes.get(stage).into_iter().flat_map(BTreeMap::keys);
             let labels = in_plan.filter_map(|what| label_of_collection(what)).chain(declared.clone()).collect();
-            let only = keys.values().next().filter(|_| keys.len() == 1);
-            let words = only.map_or_else(|| format!("{} keys", keys.len()), ToString::to_string);
-            self.prepared(stage, keys.into_keys().collect(), &Action::Erase(labels), words)
+            let keys = erased.iter().map(|(_, key, _)| key.clone()).collect();
+            Prepared { erased, ..self.prepared(stage, keys, &Action::Erase(labels), String::new()) }
         };
         Ok(by_stage.into_iter().map(prepare).collect())
     }
@@ -237,6 +239,7 @@ impl Graph {
             is_broadcast: self.replicas.contains_key(stage),
             change: Change { stage: stage.to_owned(), keys, action, is_erasure },
             words,
+            erased: Vec::new(),
         }
     }
 

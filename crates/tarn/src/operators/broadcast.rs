@@ -285,9 +285,11 @@ impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
     }
 
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
-        let count = self.copy.keys.len();
-        it.keys.iter().try_for_each(|key| decode_key(key).map(|key| self.copy.remove(&key)))?;
-        it.has_changed = self.copy.keys.len() < count;
+        for key in it.keys {
+            let count = self.copy.keys.len();
+            self.copy.remove(&decode_key(key)?);
+            it.found.extend((self.copy.keys.len() < count).then(|| key.clone()));
+        }
         self.winners.erase(it)
     }
 

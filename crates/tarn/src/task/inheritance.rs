@@ -62,8 +62,8 @@ impl<'a> Filling<'a> {
 }
 
 impl Inheriting for Task {
-    fn can_adopt(&self, former: &Plan, memo: &[u8]) -> bool {
-        self.may_adopt(former, memo)
+    fn can_adopt(&self, former: &Plan, heirs: &BTreeSet<String>, memo: &[u8]) -> bool {
+        self.may_adopt(former, heirs, memo)
     }
 
     fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
@@ -90,10 +90,13 @@ impl Inheriting for Task {
 
 impl Task {
     /// Whether it can do without rewriting every row.
-    fn may_adopt(&self, former: &Plan, memo: &[u8]) -> bool {
+    fn may_adopt(&self, former: &Plan, heirs: &BTreeSet<String>, memo: &[u8]) -> bool {
+        // The rows of a stage that has gone must go with it, since no erasure could find a key in them later.
+        let stays =
+            |it: &str| it == Schemas::SLOT_OWNER || heirs.contains(it) && self.stage_names().any(|own| own == it);
         // Each stage needs one more slot at most, and so do the schemas.
-        let has_room = |memo: Memo| memo.slots.has_room_for(self.stage_count + 1);
-        !self.succession.rewrites_state_of(former) && postcard::from_bytes(memo).is_ok_and(has_room)
+        let fits = |memo: Memo| memo.slots.has_room_for(self.stage_count + 1) && memo.slots.all_owners(stays);
+        !self.succession.rewrites_state_of(former) && postcard::from_bytes(memo).is_ok_and(fits)
     }
 
     fn adopt_state(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
@@ -101,8 +104,6 @@ impl Task {
         let Memo { mut slots, parts, keeps_lineage: had_lineage, portion: former_portion, awaited_turn, .. } =
             self.open_memo(memo, version, names)?;
         self.awaited_turn = self.awaited_turn.max(self.loading.awaited_turn(names, awaited_turn));
-        let stays = |stage: &str| names.contains(stage) && self.stage_names().any(|own| own == stage);
-        slots.retain(|owner| stays(owner) || owner == Schemas::SLOT_OWNER);
         blame(self.first_stage(), || Schemas::forget(&slots, state))?;
         // Otherwise stages read their timers, and store afresh those that are still theirs.
         let keeps_timers = !is_rescaled && had_lineage == self.keeps_lineage;

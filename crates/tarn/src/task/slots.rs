@@ -1,5 +1,5 @@
 //! Which stage has which slot of a task's rows. A slot is never given out twice, so a new version of the job can keep
-//! the rows as they are: it retires the slots of stages that have gone, and gives a migrated stage one more.
+//! the rows as they are, unless a stage has gone. It gives a migrated stage one more.
 
 use crate::fault::{Fault, Result};
 use crate::operators::ENGINE_SLOT;
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 const FIRST_SLOT: u8 = ENGINE_SLOT + 1;
 const SLOTS_MAX: usize = (u8::MAX - FIRST_SLOT) as usize;
 
-/// In the order of their numbers. `None` is a slot that has been retired.
+/// In the order of their numbers. Up to stored format 23, a stage that had gone left `None`, and its rows.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Slots(Vec<Option<Owner>>);
 
@@ -31,9 +31,9 @@ impl Slots {
         owners.filter(move |(_, owner)| owner.stage == stage).map(|(slot, owner)| (slot, owner.until_version))
     }
 
-    /// Those of the stages that have been discarded.
-    pub fn retired(&self) -> impl Iterator<Item = u8> {
-        (FIRST_SLOT..u8::MAX).zip(&self.0).filter(|(_, owner)| owner.is_none()).map(|(slot, _)| slot)
+    /// Whether every slot belongs to a stage that `is_kept`.
+    pub fn all_owners(&self, is_kept: impl Fn(&str) -> bool) -> bool {
+        self.0.iter().all(|owner| owner.as_ref().is_some_and(|owner| is_kept(&owner.stage)))
     }
 
     pub fn claim(&mut self, stage: &str) -> Result<u8> {
@@ -42,11 +42,6 @@ impl Slots {
 
     pub fn has_room_for(&self, count: usize) -> bool {
         self.0.len() + count <= SLOTS_MAX
-    }
-
-    /// Retires the slots of all other stages. Nothing reads what is left in them.
-    pub fn retain(&mut self, is_kept: impl Fn(&str) -> bool) {
-        self.0.iter_mut().for_each(|owner| drop(owner.take_if(|owner| !is_kept(&owner.stage))));
     }
 
     /// Leaves the stage's values where `version` put them, and has new ones go into another slot.

@@ -118,7 +118,7 @@ impl Replicated {
             let Replicated { recipe, changes, memo, .. } = &mut tasks[forebear.task.index()];
             let mut state = recipe.standby(changes)?;
             let legacy = Legacy { version: former.version, heirs, memo, state: &mut state };
-            if forebear.is_replaced && self.primary.stages.can_adopt(former, memo) {
+            if forebear.is_replaced && self.primary.stages.can_adopt(former, heirs, memo) {
                 self.primary.stages = self.recipe.program.instantiate(self.recipe.setting.clone());
                 self.primary.stages.adopt(legacy, forebear.is_rescaled)?;
                 self.primary.state = state;

@@ -18,7 +18,7 @@ const NOTICES: &str = "notices";
 type Snapshot<'a> = SnapshotWithThreadMode<'a, rocksdb::DB>;
 
 pub struct Control {
-    database: Database,
+    pub database: Database,
     /// Held from a change's read until its write.
     changing: Mutex<()>,
 }

@@ -14,6 +14,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread::Builder;
 use std::time::{Duration, Instant};
+use tokio::sync::SetOnce;
 
 /// Small tables, which are read whole at the start.
 const TABLES: &str = rocksdb::DEFAULT_COLUMN_FAMILY_NAME;
@@ -24,17 +25,22 @@ const WRITES_KEY: &[u8] = b"writes";
 const WITNESS_FILE: &str = "witness";
 /// A witness that lags, as it may after a power cut, only checks less. Syncing it each time would double the syncs.
 const WITNESS_SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// RocksDB takes writes again once a full disk has room. After most other errors it repeats the first for good.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Database {
     pub rocks: DB,
     dir: PathBuf,
     witness: Mutex<Witness>,
+    broken: SetOnce<Error>,
 }
 
 struct Witness {
     file: File,
     writes: u64,
     synced_at: Instant,
+    /// Since when RocksDB has refused every write, other than for want of room.
+    refused_since: Option<Instant>,
 }
 
 impl Database {
@@ -62,8 +68,14 @@ impl Database {
         for folder in dir.ancestors().filter_map(|folder| File::open(folder).ok()).take(4) {
             folder.sync_all().map_err(cannot_open)?;
         }
-        let witness = Witness { file, writes: count_writes(&rocks, dir)?, synced_at: Instant::now() };
-        Ok(Database { rocks, dir: dir.into(), witness: Mutex::new(witness) })
+        let witness =
+            Witness { file, writes: count_writes(&rocks, dir)?, synced_at: Instant::now(), refused_since: None };
+        Ok(Database { rocks, dir: dir.into(), witness: Mutex::new(witness), broken: SetOnce::new() })
+    }
+
+    /// See [`Store::broken`](super::Store::broken).
+    pub async fn broken(&self) -> Error {
+        self.broken.wait().await.clone()
     }
 
     pub fn messages(&self) -> &ColumnFamily {
@@ -84,7 +96,15 @@ impl Database {
         options.set_sync(true);
         let mut numbered = WriteBatch::from_data(batch.data());
         numbered.put(WRITES_KEY, (witness.writes + 1).to_le_bytes());
-        self.rocks.write_opt(numbered, &options).map_err(|error| failed(&error))?;
+        let written = self.rocks.write_opt(numbered, &options);
+        match written.as_ref().err().filter(|error| !error.as_ref().contains("No space left")) {
+            Some(error) if witness.refused_since.get_or_insert_with(Instant::now).elapsed() >= RECOVERY_PATIENCE => {
+                let _ = self.broken.set(failed(error));
+            }
+            Some(_) => {}
+            None => witness.refused_since = None,
+        }
+        written.map_err(|error| failed(&error))?;
         witness.advance().map_err(|error| failed(&error))
     }
 

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use stream::Layout;
 use table::Table;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 const STREAMS_MAX: usize = 1024;
 
@@ -60,6 +60,8 @@ struct Shared {
     /// Spreads the keyless messages of anonymous clients.
     next_keyless: AtomicU64,
     refused_commits: AtomicU64,
+    /// Whether retention has counted what was there when the store was opened.
+    measured: OnceCell<()>,
 }
 
 /// What only the committer's thread sees. It runs ahead of the disk by the group that is being written.
@@ -106,7 +108,16 @@ impl Store {
             queue_room: Arc::new(Semaphore::new(limits.queue_bytes)),
             next_keyless: AtomicU64::new(0),
             refused_commits: AtomicU64::new(0),
+            measured: OnceCell::new(),
         })))
+    }
+
+    /// Returns once the store will take no write until it is opened again, and gives why.
+    pub async fn broken(&self) -> Error {
+        tokio::select! {
+            error = self.0.database.broken() => error,
+            error = self.0.control.database.broken() => error,
+        }
     }
 
     /// The stream called `name`, which is made if this is its first use.

@@ -25,12 +25,14 @@ pub(super) struct Resumptions {
     cut_back: BTreeSet<u32>,
     /// The latest generation of the job that has resumed.
     generation: Epoch,
+    /// The latest that has released input since the store was opened.
+    releaser: Option<Epoch>,
 }
 
 impl Resumptions {
     pub fn load(database: &Database) -> Result<Resumptions> {
         let (found_ends, (resumed, cut_back, generation)) = (Table::load(database, "found-ends")?, Default::default());
-        Ok(Resumptions { found_ends, resumed, cut_back, generation })
+        Ok(Resumptions { found_ends, resumed, cut_back, generation, releaser: None })
     }
 
     /// Call it before a stream that has these `ends` grows.
@@ -43,6 +45,11 @@ impl Resumptions {
     /// Whether the job's latest version reads the stream. In an upgrade the store knows that before the launcher does.
     pub fn is_read(&self, stream: u32) -> bool {
         self.resumed.get(&stream) == Some(&self.generation)
+    }
+
+    /// Whether the job's latest version has completed a checkpoint. Until then it may fail, and the one before it come back.
+    pub fn is_established(&self) -> bool {
+        self.releaser >= Some(self.generation)
     }
 
     pub fn is_cut_back(&self, stream: u32) -> bool {
@@ -87,7 +94,10 @@ impl Store {
     pub(crate) async fn release(&self, stream: Arc<Stream>, generation: Epoch, offsets: Vec<(u32, u64)>) -> Result<()> {
         let release = self.0.committer.write(move |tables, _| match generation < tables.resumptions.generation {
             true => Ok(()),
-            false => stream.release(&offsets),
+            false => {
+                tables.resumptions.releaser = Some(generation);
+                stream.release(&offsets)
+            }
         });
         release.await?
     }

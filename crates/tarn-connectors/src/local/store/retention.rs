@@ -6,15 +6,18 @@
 use super::committer::Group;
 use super::database::Database;
 use super::table::Table;
-use super::{Store, blocking};
+use super::{Store, Stream, blocking};
 use crate::Result;
 use crate::local::Retention;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 /// So the store keeps up to a thirty-second more than it is asked to.
 const MARKS_PER_LIMIT: u32 = 32;
+/// How many marks may take the place of one that is too coarse.
+const PIECES_MAX: u64 = 1024;
 
 /// Offsets of each partition, by stream number.
 type Offsets = BTreeMap<u32, Vec<u64>>;
@@ -22,7 +25,7 @@ type Offsets = BTreeMap<u32, Vec<u64>>;
 #[derive(Clone, Serialize, Deserialize)]
 struct Mark {
     ends: Offsets,
-    /// Of the messages since the mark before. Those that came before a restart are left out, which only keeps more.
+    /// Of the messages since the mark before. Those that came before a restart are left out, until they are measured.
     size_bytes: u64,
 }
 
@@ -48,14 +51,21 @@ impl Marks {
     }
 
     fn add_if_due(&mut self, group: &mut Group<'_>, retention: Retention, now: Duration, ends: &Offsets) {
+        let last_at = self.marks.rows().last().map_or(Duration::ZERO, |(at, _)| *at);
+        if retention.time.is_some_and(|time| now >= last_at + time / MARKS_PER_LIMIT)
+            || retention.size_bytes.is_some_and(|limit| self.unmarked_bytes >= limit / u64::from(MARKS_PER_LIMIT))
+        {
+            self.add(group, now, ends);
+        }
+    }
+
+    fn add(&mut self, group: &mut Group<'_>, now: Duration, ends: &Offsets) {
         let last = self.marks.rows().last();
         let last_at = last.map_or(Duration::ZERO, |(at, _)| *at);
-        let is_due = retention.time.is_some_and(|time| now >= last_at + time / MARKS_PER_LIMIT)
-            || retention.size_bytes.is_some_and(|limit| self.unmarked_bytes >= limit / u64::from(MARKS_PER_LIMIT));
-        if is_due && last.is_none_or(|(_, mark)| mark.ends != *ends) {
+        if last.is_none_or(|(_, mark)| mark.ends != *ends) {
             let mark = Mark { ends: ends.clone(), size_bytes: std::mem::take(&mut self.unmarked_bytes) };
-            // Marks stay in order even if the clock goes back.
-            self.marks.put(&mut group.batch, now.max(last_at + Duration::from_nanos(1)), mark);
+            // Marks stay in order even if the clock goes back, and leave room for their pieces.
+            self.marks.put(&mut group.batch, now.max(last_at + Duration::from_nanos(PIECES_MAX)), mark);
         }
     }
 
@@ -76,17 +86,28 @@ impl Marks {
 impl Store {
     /// Deletes what is beyond `retention` at `now`, and gives its room back to the disk. Call it every second or so.
     ///
-    /// Any stream but the `unread` ones keeps all that the job has not [released](crate::Input::release) since the store
-    /// was opened and the job last [resumed](crate::Input::resume).
-    pub async fn expire(&self, retention: Retention, now: SystemTime, unread: &[String]) -> Result<()> {
+    /// Each of the job's `inputs` keeps all that the job has not [released](crate::Input::release) since the store was opened
+    /// and the job last [resumed](crate::Input::resume). So does a stream that is not among its `outputs` either, for as long as
+    /// the present version has completed no checkpoint.
+    pub async fn expire(
+        &self,
+        retention: Retention,
+        now: SystemTime,
+        inputs: &[&str],
+        outputs: &[String],
+    ) -> Result<()> {
         let now = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let streams = self.0.streams.read().clone().into_iter().map(|(name, stream)| (stream, unread.contains(&name)));
-        let streams: Vec<_> = streams.collect();
+        if let Some(limit_bytes) = retention.size_bytes {
+            self.0.measured.get_or_try_init(|| self.mark_what_was_found(limit_bytes, now)).await?;
+        }
+        let with_uses = |(name, stream): (String, _)| (stream, inputs.contains(&&*name), outputs.contains(&name));
+        let streams = Vec::from_iter(self.0.streams.read().clone().into_iter().map(with_uses));
         let deletion = self.0.committer.write(move |tables, group| {
             let (marks, mut deleted) = (&mut tables.marks, Vec::new());
             marks.add_if_due(group, retention, now, &tables.ends);
             let expired = marks.latest_expired(group, retention, now).unwrap_or_default();
-            for (stream, is_unread) in streams {
+            for (stream, is_input, is_output) in streams {
+                let is_unread = !is_input && (is_output || tables.resumptions.is_established());
                 let Some(ends) = expired.get(&stream.number()) else { continue };
                 let keys = stream.forget_before(ends, is_unread && !tables.resumptions.is_read(stream.number()));
                 if !keys.is_empty() {
@@ -107,6 +128,67 @@ impl Store {
         })
         .await
     }
+
+    /// Makes the marks true of what the store held when it was opened, and fine enough for `limit_bytes`. It may have had
+    /// another retention or none, and a restart forgets the size of what has no mark yet.
+    async fn mark_what_was_found(&self, limit_bytes: u64, now: Duration) -> Result<()> {
+        let step_bytes = (limit_bytes / u64::from(MARKS_PER_LIMIT)).max(1);
+        let marking = self.0.committer.write(move |tables, group| {
+            tables.marks.add(group, now, &tables.ends);
+            Vec::from_iter(tables.marks.marks.rows().map(|(at, mark)| (*at, mark.clone())))
+        });
+        let (marks, mut before) = (marking.await?, (Duration::ZERO, Offsets::new()));
+        let last_at = marks.last().map(|(at, _)| *at);
+        for (at, mark) in marks {
+            let (earlier_at, starts) = std::mem::replace(&mut before, (at, mark.ends.clone()));
+            if !starts.is_empty() && Some(at) != last_at && mark.size_bytes <= 4 * step_bytes {
+                continue;
+            }
+            let streams = Vec::from_iter(self.0.streams.read().values().cloned());
+            // They take the last nanoseconds before the mark that they replace, so that none makes a message seem older.
+            let count_max = (at - earlier_at).as_nanos().clamp(1, PIECES_MAX.into()) as u64;
+            let pieces = blocking(move || divide(&streams, &starts, &mark.ends, step_bytes, count_max)).await?;
+            let replacing = self.0.committer.write(move |tables, group| {
+                for (nanoseconds, piece) in (0..).zip(pieces.into_iter().rev()) {
+                    tables.marks.marks.put(&mut group.batch, at - Duration::from_nanos(nanoseconds), piece);
+                }
+            });
+            replacing.await?;
+        }
+        Ok(())
+    }
+}
+
+/// Marks that are about `step_bytes` apart, of which the last is at `ends`. Nothing says which partition's messages came first,
+/// so each mark has the same share of every partition. It reads all those messages, and blocks.
+fn divide(
+    streams: &[Arc<Stream>],
+    starts: &Offsets,
+    ends: &Offsets,
+    step_bytes: u64,
+    count_max: u64,
+) -> Result<Vec<Mark>> {
+    let mut partitions = Vec::new();
+    for stream in streams {
+        for (partition, end) in (0..).zip(ends.get(&stream.number()).into_iter().flatten()) {
+            let start = starts.get(&stream.number()).map_or(0, |starts| starts[partition as usize]);
+            partitions.push((stream.number(), start, stream.measure(partition, start..*end)?));
+        }
+    }
+    let total_of = |sizes: &[(u64, u64)]| sizes.last().map_or(0, |(_, size_bytes)| *size_bytes);
+    let count = (partitions.iter().map(|(.., sizes)| total_of(sizes)).sum::<u64>() / step_bytes).clamp(1, count_max);
+    let mut marked_bytes = 0;
+    let mark = |number| {
+        let (mut ends, mut all_bytes) = (Offsets::new(), 0);
+        for (stream, start, sizes) in &partitions {
+            let within = sizes.partition_point(|(_, size_bytes)| *size_bytes <= total_of(sizes) * number / count);
+            let (end, size_bytes) = sizes[..within].last().copied().unwrap_or((*start, 0));
+            ends.entry(*stream).or_default().push(end);
+            all_bytes += size_bytes;
+        }
+        Mark { ends, size_bytes: all_bytes - std::mem::replace(&mut marked_bytes, all_bytes) }
+    };
+    Ok((1..=count).map(mark).collect())
 }
 
 #[cfg(test)]

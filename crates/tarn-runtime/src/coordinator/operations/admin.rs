@@ -47,7 +47,9 @@ impl CoordinatorLoop {
             }
             Request::End(Ending::VerifiedStop) if is_stopping_or_stopped && progress.skips_verification => Err((
                 StatusCode::CONFLICT,
-                "this stop was begun without --verify; once it has ended, start the job and stop it again".into(),
+                "this stop was begun by an upgrade or with --no-verify, so it reads nothing back; give --no-verify to wait \
+                 for it, or once it has ended, start the job and stop it again"
+                    .into(),
             )),
             Request::End(_) if progress.phase == JobPhase::Stopped => {
                 done(format!("the job has stopped, at checkpoint {}", progress.checkpoint))

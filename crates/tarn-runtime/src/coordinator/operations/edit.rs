@@ -28,8 +28,13 @@ const WORKER_PATIENCE: Duration = Duration::from_secs(3);
 const OUTCOME_KEPT: Duration = Duration::from_secs(60);
 /// Each task keeps its part of a request in one row.
 const REQUEST_BYTES_MAX: usize = 1 << 20;
+/// How many keys or disks an answer names.
+const NAMED_MAX: usize = 100;
 
 pub(super) type Refusal = (StatusCode, String);
+
+/// By stage, the keys that had anything to change.
+type Found = BTreeMap<String, BTreeSet<Vec<u8>>>;
 
 /// The latest news of each edit that this coordinator is seeing through.
 #[derive(Default)]
@@ -98,6 +103,37 @@ fn in_doubt(why: &str) -> Refusal {
     (StatusCode::CONFLICT, format!("{why}, {remedy}"))
 }
 
+/// Says what each stage had, and names the keys that none had, since those may be misspelt.
+fn describe_erasure(prepared: &[Prepared], found: &Found) -> String {
+    let (mut by_outcome, mut given) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    for Prepared { change: Change { stage, .. }, erased, .. } in prepared {
+        let (of_stage, mut told) = (found.get(stage), BTreeMap::new());
+        for (place, key, shown) in erased {
+            let is_found = of_stage.is_some_and(|keys| keys.contains(key));
+            given.entry(place).or_insert((shown, false)).1 |= is_found;
+            told.extend((is_found || of_stage.is_none()).then_some((key, shown)));
+        }
+        let only = told.values().next().filter(|_| told.len() == 1);
+        let keys = only.map_or_else(|| format!("{} keys", told.len()), ToString::to_string);
+        by_outcome.entry((of_stage.is_none(), keys)).or_default().push(stage);
+    }
+    let mut news = Vec::from_iter(by_outcome.iter().map(|((had_nothing, keys), stages)| match had_nothing {
+        false => format!("erased {keys} from {stages:?}"),
+        true => format!("found no state for {keys} in {stages:?}"),
+    }));
+    let unknown = Vec::from_iter(given.values().filter(|(_, is_found)| !is_found).map(|(shown, _)| shown.to_string()));
+    if given.len() > 1 && !unknown.is_empty() {
+        news.push(format!("no stage had {}", enumerate(unknown)));
+    }
+    news.join("; ")
+}
+
+fn enumerate(mut names: Vec<String>) -> String {
+    let more = names.drain(names.len().min(NAMED_MAX)..).count();
+    names.extend((more > 0).then(|| format!("and {more} more")));
+    names.join(", ")
+}
+
 /// Each worker that runs any of `tasks`, with those primaries.
 pub(super) fn primaries(record: &Record, tasks: impl Iterator<Item = TaskId>) -> Option<Vec<(&Member, Vec<Role>)>> {
     let mut by_worker = BTreeMap::<_, Vec<Role>>::new();
@@ -119,12 +155,11 @@ impl Course {
     }
 
     async fn carry_out(&self, request: EditRequest, prepared: Vec<Prepared>) -> Outcome {
-        let workers = self.ask_loop(Note::Workers).await?;
         let found = self.make(&self.by_task(&prepared)).await?;
         let stages = prepared.iter().map(|it| &it.change.stage);
         // No key and no value, since nothing erases a log.
         tracing::info!("an operator has edited the state of {:?}", Vec::from_iter(stages));
-        let EditRequest::Erase(EraseRequest { state_only, .. }) = request else {
+        let EditRequest::Erase(EraseRequest { state_only, wiped, .. }) = request else {
             let Prepared { words, .. } = &prepared[0];
             let closed = format!("nothing was changed: it cannot set {words}, since the key has no such window open");
             return if found.is_empty() {
@@ -133,19 +168,20 @@ impl Course {
                 done(format!("done: set {words}"))
             };
         };
-        let mut by_outcome = BTreeMap::<_, Vec<_>>::new();
-        for Prepared { change: Change { stage, .. }, words, .. } in &prepared {
-            by_outcome.entry((!found.contains(stage), words)).or_default().push(stage);
+        let erased = describe_erasure(&prepared, &found);
+        if state_only {
+            return done(format!("done: {erased}; the files keep old rows until an erasure rewrites them"));
         }
-        let mut news = Vec::from_iter(by_outcome.iter().map(|((had_nothing, keys), stages)| match had_nothing {
-            false => format!("erased {keys} from {stages:?}"),
-            true => format!("found no state for {keys} in {stages:?}"),
-        }));
-        news.push(match state_only {
-            true => "the files keep old rows until an erasure rewrites them".to_owned(),
-            false => self.purge(workers.into_iter().map(|worker| worker.name).collect()).await?,
-        });
-        done(format!("done: {}", news.join("; ")))
+        let away = self.purge(&wiped).await?;
+        if away.is_empty() {
+            return done(format!("done: {erased}; no worker's disk and no checkpoint has an older file"));
+        }
+        let why = format!(
+            "{erased}; no checkpoint has an older file. But these disks are out of reach, and may have some: {}. Start \
+             each of those workers again, or wipe its folder and name it with --wiped. Then repeat the erasure",
+            enumerate(away.iter().map(ToString::to_string).collect())
+        );
+        Err((StatusCode::CONFLICT, why))
     }
 
     fn by_task(&self, prepared: &[Prepared]) -> BTreeMap<TaskId, Edit> {
@@ -174,9 +210,9 @@ impl Course {
         }
     }
 
-    /// Returns once a complete checkpoint has every task's edit. Gives the stages that had anything to change.
-    async fn make(&self, edits: &BTreeMap<TaskId, Edit>) -> Result<BTreeSet<String>, Refusal> {
-        let (mut left, mut found) = (BTreeSet::from_iter(edits.keys().copied()), BTreeSet::new());
+    /// Returns once a complete checkpoint has every task's edit.
+    async fn make(&self, edits: &BTreeMap<TaskId, Edit>) -> Result<Found, Refusal> {
+        let (mut left, mut found) = (BTreeSet::from_iter(edits.keys().copied()), Found::new());
         while !left.is_empty() {
             let (record, mut asked) = (self.next_record().await?, Vec::new());
             for (worker, roles) in primaries(&record, left.iter().copied()).unwrap_or_default() {
@@ -190,8 +226,12 @@ impl Course {
                     None | Some(Standing::Waiting) => {}
                     // The primary that a record names descends from that record's checkpoint, which therefore has this step.
                     Some(Standing::Made(tick, had)) if tick < record.progress.checkpoint => {
-                        let changes = edits[&task].changes.iter().zip(had);
-                        found.extend(changes.filter(|(_, had)| *had).map(|(change, _)| change.stage.clone()));
+                        let mut had = had.into_iter();
+                        for Change { stage, keys, .. } in &edits[&task].changes {
+                            for key in keys.iter().filter(|_| had.next() == Some(true)) {
+                                found.entry(stage.clone()).or_default().insert(key.clone());
+                            }
+                        }
                         left.remove(&task);
                     }
                     Some(Standing::Staged(tick) | Standing::Made(tick, _)) => wanted = wanted.max(Some(tick)),

@@ -5,7 +5,9 @@
 
 use super::edit::{Course, Refusal, primaries};
 use crate::coordinator::Note;
+use crate::disks::{Disk, Disks, Place};
 use crate::edit::{Errand, Leftovers};
+use crate::retry::persist;
 use axum::http::StatusCode;
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// How long it waits for what a checkpoint should bring about, before it asks for another.
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(1);
-/// How long it waits for a worker that has gone since the erasure began, and may only be restarting.
+/// How long it waits for a worker that is away, and may only be restarting.
 const RETURN_PATIENCE: Duration = Duration::from_secs(10);
 /// A long wait is not spent on asking: it pauses for this fraction of the time so far.
 const PAUSE_DIVISOR: u32 = 10;
@@ -24,23 +26,18 @@ const PAUSE_MAX: Duration = Duration::from_secs(5);
 const NAMES_TOLD: usize = 5;
 
 impl Course {
-    /// Gives the outcome in words. `workers` are the names of those that were there when the erasure began.
-    pub async fn purge(&self, mut workers: BTreeSet<String>) -> Result<String, Refusal> {
+    /// Gives the disks that it could not reach, but for those of the workers that are called `wiped`.
+    pub async fn purge(&self, wiped: &[String]) -> Result<Vec<Disk>, Refusal> {
         let away = loop {
             // A standby that takes over has old files, so any change of roles starts this again. No primary rewrites twice.
             let epoch = self.rewrite_files().await?;
             let checkpoint = self.checkpoint().await?;
-            if let Some(away) = self.clear_disks(epoch, checkpoint, &mut workers).await? {
+            if let Some(away) = self.clear_disks(epoch, checkpoint, wiped).await? {
                 break away;
             }
         };
         self.clear_stores().await?;
-        Ok(match &away[..] {
-            [] => "no worker's disk and no checkpoint has an older file".to_owned(),
-            _ => format!(
-                "no checkpoint has an older file, but {away:?} did not answer, and may keep some until rejoining"
-            ),
-        })
+        Ok(away)
     }
 
     /// Returns once every primary of the epoch that it gives has only new files.
@@ -70,7 +67,7 @@ impl Course {
         }
     }
 
-    /// Waits until no worker has a file from before `checkpoint`, and gives the names of those that are away. It gives nothing
+    /// Waits until no worker has a file from before `checkpoint`, and gives the disks of those that are away. It gives nothing
     /// if the epoch ends first.
     ///
     /// A file that no later snapshot names may be old, or only too new for one. Either way it is soon gone or named. So a worker
@@ -79,9 +76,9 @@ impl Course {
         &self,
         epoch: Epoch,
         checkpoint: Tick,
-        known: &mut BTreeSet<String>,
-    ) -> Result<Option<Vec<String>>, Refusal> {
-        let (mut suspects, mut cleared) = (BTreeMap::<WorkerId, BTreeSet<String>>::new(), BTreeSet::new());
+        wiped: &[String],
+    ) -> Result<Option<Vec<Disk>>, Refusal> {
+        let (mut suspects, mut cleared) = (BTreeMap::<WorkerId, BTreeSet<String>>::new(), BTreeMap::new());
         let (began, mut checkpoint_at) = (Instant::now(), Instant::now());
         loop {
             let (record, mut workers) = (self.next_record().await?, self.ask_loop(Note::Workers).await?);
@@ -90,31 +87,54 @@ impl Course {
             }
             workers.retain(|worker| record.assignment.member(worker.id).is_none());
             workers.extend(record.assignment.members.iter().cloned());
-            workers.retain(|worker| !cleared.contains(&worker.name));
+            workers.retain(|worker| !cleared.contains_key(&worker.id));
             let asked = Vec::from_iter(workers.iter().map(|worker| self.ask(worker, Errand::DropCopies(checkpoint))));
-            let (answers, mut is_busy): (Vec<Option<Leftovers>>, _) = (join_all(asked).await, false);
+            let (answers, mut left): (Vec<Option<(Place, Leftovers)>>, _) = (join_all(asked).await, BTreeSet::new());
             for (worker, answer) in workers.iter().zip(answers) {
-                known.insert(worker.name.clone());
-                if let Some(Some(files)) = &answer {
+                if let Some((place, Some(files))) = &answer {
                     let suspects = suspects.entry(worker.id).or_insert_with(|| files.clone());
                     suspects.retain(|file| files.contains(file));
-                    cleared.extend(suspects.is_empty().then(|| worker.name.clone()));
+                    cleared.extend(suspects.is_empty().then(|| (worker.id, place.clone())));
                 }
                 let is_here = answer.is_some() || record.assignment.member(worker.id).is_some();
-                is_busy |= is_here && !cleared.contains(&worker.name);
+                left.extend((is_here && !cleared.contains_key(&worker.id)).then(|| worker.name.clone()));
             }
-            let left = Vec::from_iter(known.difference(&cleared).cloned());
-            if left.is_empty() || !is_busy && began.elapsed() >= RETURN_PATIENCE {
-                return Ok(Some(left));
+            // Until all that are here have been cleared, one of them could be taken for absent.
+            let is_busy = !left.is_empty();
+            let others = if is_busy { Vec::new() } else { self.other_disks(cleared.values().collect(), wiped).await? };
+            if !is_busy && (others.is_empty() || began.elapsed() >= RETURN_PATIENCE) {
+                return Ok(Some(others));
             }
-            let names = left[..left.len().min(NAMES_TOLD)].join(", ");
-            self.tell(format!("erased; {} of {} workers have yet to drop old files: {names}", left.len(), known.len()));
+            left.extend(others.into_iter().map(|disk| disk.worker));
+            let (count, names) = (left.len(), Vec::from_iter(left.into_iter().take(NAMES_TOLD)).join(", "));
+            self.tell(format!(
+                "erased; {count} of {} workers have yet to drop old files: {names}",
+                count + cleared.len()
+            ));
             if is_busy && checkpoint_at.elapsed() >= CHECKPOINT_PATIENCE {
                 self.checkpoint().await?;
                 checkpoint_at = Instant::now();
             }
             pause(began).await;
         }
+    }
+
+    /// The disks that have had state, beside the `cleared` ones. It forgets those that are known to have none any more.
+    async fn other_disks(&self, cleared: BTreeSet<&Place>, wiped: &[String]) -> Result<Vec<Disk>, Refusal> {
+        let (disks, is_launched) = (Disks::new(&*self.process.job.control), self.process.job.settings.exit_with_stdin);
+        let is_gone = |Disk { place, worker }: &Disk| {
+            let is_here = is_launched && place.machine.is_none();
+            wiped.contains(worker) || is_here && std::fs::exists(&place.dir).is_ok_and(|exists| !exists)
+        };
+        let sift = || async {
+            let mut others = disks.list().await?;
+            others.retain(|disk| !cleared.contains(&disk.place));
+            for gone in Vec::from_iter(others.extract_if(.., |disk| is_gone(disk))) {
+                disks.remove(&gone).await?;
+            }
+            Ok(others)
+        };
+        persist("read the list of workers' disks", sift).await.map_err(|why| (StatusCode::INTERNAL_SERVER_ERROR, why))
     }
 
     /// Waits until the ledger and the checkpoint store have let go of all that they hold now. A later checkpoint is needed for

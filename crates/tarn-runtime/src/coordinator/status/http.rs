@@ -6,18 +6,21 @@ use crate::coordinator::operations::recover::{self, Case};
 use crate::coordinator::operations::{edit, query, savepoint};
 use crate::coordinator::{Note, Process, Reply};
 use crate::edit::EditRequest;
-use crate::http::MaySeeKeys;
+use crate::http::{COORDINATORS_HEADER, MaySeeKeys};
 use crate::monitor::{self, console, metrics};
+use crate::net::Notice;
 use crate::retry;
 use crate::settings::Settings;
 use crate::status::{History, Status};
 use axum::body::Bytes;
 use axum::extract::{Path, RawQuery, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::map_response_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde_json::json;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,8 +50,22 @@ pub(crate) async fn serve(process: Arc<Process>, listener: TcpListener) {
         .route("/readyz", get(readyz))
         .nest("/admin", admin_routes())
         .merge(console::routes())
+        .layer(map_response_with_state(process.clone(), name_coordinators))
         .with_state(process.clone());
     crate::http::serve(listener, routes, &process.job.settings.security).await;
+}
+
+/// So that a command can go on at another when it loses this one.
+async fn name_coordinators(State(process): State<Arc<Process>>, response: Response) -> Response {
+    let is_loopback = |address: &str| address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback());
+    let machine_of = |notice: &Notice| notice.address.rsplit_once(':').map(|(machine, _)| machine.to_owned());
+    // Another machine's loopback address may be another job's here.
+    let address_of = |notice: &Notice| {
+        notice.http.clone().filter(|http| !is_loopback(http) || machine_of(notice) == machine_of(&process.me))
+    };
+    let addresses = BTreeSet::from_iter(process.notices.borrow().iter().chain([&process.me]).filter_map(address_of));
+    let list = Vec::from_iter(addresses).join(",");
+    (HeaderValue::try_from(list).ok().map(|list| [(COORDINATORS_HEADER, list)]), response).into_response()
 }
 
 /// A spare's refusal, which says where the leader is if it knows.
@@ -189,9 +206,12 @@ async fn recover(process: Arc<Process>, consent: Option<u64>) -> Response {
 
 async fn stop(State(process): State<Arc<Process>>, RawQuery(query): RawQuery) -> Response {
     match query.as_deref() {
-        None | Some("verify=false") => administer(process, Request::End(Ending::Stop)).await,
-        Some("verify=true") => administer(process, Request::End(Ending::VerifiedStop)).await,
-        Some(query) => problem(StatusCode::BAD_REQUEST, format!("a stop takes verify=true or nothing, not {query:?}")),
+        Some("verify=false") => administer(process, Request::End(Ending::Stop)).await,
+        None | Some("verify=true") => administer(process, Request::End(Ending::VerifiedStop)).await,
+        Some(query) => problem(
+            StatusCode::BAD_REQUEST,
+            format!("a stop takes verify=true, verify=false or nothing, not {query:?}"),
+        ),
     }
 }
 

@@ -148,7 +148,7 @@ impl Heir {
             memo.began = if forebear.has_positions { began } else { memo.began };
             memo.clock_us = memo.clock_us.max(clock_us);
             let legacy = Legacy { version: former.version, heirs: &heirs, memo: &its_memo, state: &mut left };
-            if forebear.is_replaced && stages.can_adopt(&former, &its_memo) {
+            if forebear.is_replaced && stages.can_adopt(&former, &heirs, &its_memo) {
                 stages.adopt(legacy, forebear.is_rescaled).map_err(stop_job)?;
                 own = Some(left);
             } else {

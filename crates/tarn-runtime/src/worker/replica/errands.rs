@@ -1,6 +1,7 @@
 //! A worker's answers to the leader while that sees an [edit](crate::edit) through. None waits for anything: the leader asks again.
 
 use super::Replica;
+use crate::disks::Disk;
 use crate::edit::{Errand, Leftovers, Standing};
 use crate::net;
 use crate::threads::die;
@@ -45,7 +46,10 @@ pub(crate) async fn serve(process: Arc<Process>, mut stream: Socket) -> Result<(
             });
             net::write(&mut stream, &are_done.await?).await
         }
-        Errand::DropCopies(checkpoint) => net::write(&mut stream, &leftovers(process, checkpoint).await?).await,
+        Errand::DropCopies(checkpoint) => {
+            let place = Disk::of(&process.job.settings).place;
+            net::write(&mut stream, &(place, leftovers(process, checkpoint).await?)).await
+        }
     }
 }
 

@@ -86,6 +86,7 @@ pub(crate) fn state_dir(process: &Process, role: Role) -> PathBuf {
 
 impl Replica {
     pub fn new(process: &Process, role: Role, background: BackgroundTask, is_joining: bool) -> Replica {
+        process.list_disk();
         let memory_bytes =
             (process.job.usable_memory_bytes() / UNAPPLIED_MEMORY_DIVISOR).min(UNAPPLIED_MEMORY_BYTES_MAX);
         let pending_changes = PendingChanges::new(state_dir(process, role), memory_bytes as usize);

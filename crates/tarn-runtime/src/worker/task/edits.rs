@@ -17,6 +17,8 @@ use tarn_state::{Purge, State};
 const SLOT: u8 = 0;
 /// How many edits a task remembers.
 const REMEMBERED: usize = 1024;
+/// How many keys its older receipts may speak of, at a byte each.
+const REMEMBERED_KEYS: usize = 1 << 20;
 
 /// What the row holds.
 #[derive(Default, Serialize, Deserialize)]
@@ -106,18 +108,22 @@ impl Edits {
         &mut self,
         (id, tick): (EditId, Tick),
         state: &mut State,
-        mut change: impl FnMut(&Change, &mut State) -> Result<bool, Failure>,
+        mut change: impl FnMut(&Change, &mut State) -> Result<Vec<bool>, Failure>,
     ) -> Result<(), String> {
         self.next = None;
         let mut book = Book::read(id.run, state)?;
         let Some((_, Entry::Staged(changes))) = book.entries.remove(&id) else {
             panic!("a step makes only an edit that a checkpoint before it has staged")
         };
-        let found = changes.iter().map(|it| change(it, state).map_err(stop_job)).collect::<Result<_, _>>()?;
+        let found = changes.iter().map(|it| change(it, state).map_err(stop_job)).collect::<Result<Vec<_>, _>>()?;
         // An edit that was given up would keep an erased key for good. One that is still wanted is staged again.
         let is_erased = |other: &Change| changes.iter().any(|it| it.is_erasure && !it.keys.is_disjoint(&other.keys));
         book.entries.retain(|_, (_, entry)| !matches!(entry, Entry::Staged(others) if others.iter().any(is_erased)));
-        book.entries.insert(id, (tick, Entry::Receipt(found)));
+        book.entries.insert(id, (tick, Entry::Receipt(found.concat())));
+        let count = |(_, entry): &(Tick, Entry)| if let Entry::Receipt(found) = entry { found.len() } else { 0 };
+        while book.entries.range(..id).map(|(_, older)| count(older)).sum::<usize>() > REMEMBERED_KEYS {
+            book.forgotten = book.entries.pop_first().map(|(id, _)| id);
+        }
         book.write(state);
         Ok(())
     }
@@ -171,7 +177,7 @@ mod tests {
             let standing = edits.advance(edit.clone(), tick(checkpoint), state);
             let change = |_: &Change, _: &mut State| {
                 count += 1;
-                Ok(true)
+                Ok(vec![true])
             };
             match edits.choose(tick(span)) {
                 Some(id) => edits.make((id, tick(span)), state, change).unwrap(),

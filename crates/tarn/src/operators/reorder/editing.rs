@@ -40,7 +40,9 @@ impl<T: Data, F> Reorder<T, F> {
 impl<T: Data> Lines<T> {
     pub(super) fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         for key in it.keys {
-            it.has_changed |= self.take_whole(it, key)?.is_waiting();
+            if self.take_whole(it, key)?.is_waiting() {
+                it.found.insert(key.clone());
+            }
         }
         self.losses.erase(it)?;
         it.clear_values()

@@ -41,7 +41,6 @@ impl Timers {
             self.spent.extend(old.stored.map(|(number, _)| number));
             self.shelve(Run { bytes, ..Run::default() });
         }
-        it.has_changed |= !removed.is_empty();
         Ok(removed)
     }
 

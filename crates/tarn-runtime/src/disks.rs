@@ -1,0 +1,68 @@
+//! The disks that have ever had any of the job's state, so that an erasure can name those which it has not reached.
+//!
+//! The record forgets a worker that has gone. So each posts its disk on a board of its own, when it is first given a task.
+
+use crate::settings::Settings;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use tarn_connectors::{ControlStore, Result};
+
+/// What tells one worker's folder from any other. It outlasts the process, whose name may not.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub dir: String,
+    /// The machine's name and the worker's `host`, since machines may share either. It is `None` under `tarn run`, whose
+    /// folders are wherever the launcher is.
+    pub machine: Option<(String, String)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Disk {
+    pub place: Place,
+    /// The name of the last worker to use it.
+    pub worker: String,
+}
+
+impl Disk {
+    pub fn of(settings: &Settings) -> Disk {
+        let dir = settings.dir.canonicalize().as_ref().unwrap_or(&settings.dir).display().to_string();
+        let machine = (!settings.exit_with_stdin).then(|| (crate::settings::machine_name(), settings.host.clone()));
+        Disk { place: Place { dir, machine }, worker: settings.name.clone() }
+    }
+
+    fn key(&self) -> String {
+        serde_json::to_string(&self.place).expect("it holds only text")
+    }
+}
+
+impl fmt::Display for Disk {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Disk { place: Place { dir, machine }, worker } = self;
+        match machine {
+            Some((machine, host)) => write!(f, "{worker} ({dir} on {machine}, of host {host})"),
+            None => write!(f, "{worker} ({dir})"),
+        }
+    }
+}
+
+/// The board. It is shared by every run of the job, since a disk keeps an earlier run's files too.
+pub(crate) struct Disks(Box<dyn ControlStore>);
+
+impl Disks {
+    pub fn new(control: &dyn ControlStore) -> Disks {
+        Disks(control.subrecord("disks"))
+    }
+
+    pub async fn add(&self, disk: &Disk) -> Result<()> {
+        self.0.announce(&disk.key(), serde_json::to_vec(disk).expect("it holds only text").into()).await
+    }
+
+    pub async fn remove(&self, disk: &Disk) -> Result<()> {
+        self.0.withdraw(&disk.key()).await
+    }
+
+    pub async fn list(&self) -> Result<Vec<Disk>> {
+        let damaged = |error| tarn_connectors::Error::Fatal(format!("the list of workers' disks is damaged: {error}"));
+        self.0.notices().await?.iter().map(|notice| serde_json::from_slice(notice).map_err(damaged)).collect()
+    }
+}

@@ -1,0 +1,13 @@
+# stores-5: a command did not outlast the coordinator that it was given
+
+**Found by.** The test of stores under faults at dd40b911.
+
+**How it showed.** `tarn savepoint` threw away a finished export when the leader died or hung.
+
+**Cause.** The client knew one address, forgot between requests that the job had answered, and spent all its patience on one silent request.
+
+**Fix.** Coordinators name each other in a header. A command that reaches one at its own address goes on at the next after a failure. What it has learnt lasts for the whole command, and its patience counts from the first failure.
+
+**Cost.** None. Behind a proxy, a tunnel or another name a command keeps to its `--url`, since the other addresses may lead elsewhere.
+
+**Test.** `a_command_goes_on_at_another_coordinator_when_the_one_that_it_was_given_dies`.
