@@ -215,7 +215,7 @@ impl Graph {
             }
         }
         let declared = self.declared_collections();
-        let prepare = |(stage, erased): (&String, Vec<(usize, Vec<u8>, String)>)| {
+        let prepare = |(stage, erased): (&String, Vec<(_, Vec<u8>, _)>)| {
             let in_plan = self.succession.shapes.get(stage).into_iter().flat_map(BTreeMap::keys);
             let labels = in_plan.filter_map(|what| label_of_collection(what)).chain(declared.clone()).collect();
             let keys = erased.iter().map(|(_, key, _)| key.clone()).collect();
