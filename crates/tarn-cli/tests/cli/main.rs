@@ -33,6 +33,7 @@ mod measure;
 mod messages;
 mod operations;
 mod optimizing;
+mod outages;
 mod people;
 mod record_recovery;
 mod refusals;

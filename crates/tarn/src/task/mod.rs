@@ -227,13 +227,17 @@ impl Member {
 }
 
 impl Stages for Task {
+    fn uses_secret(&self) -> bool {
+        self.interpreter.is_some()
+    }
+
     fn edit(
         &mut self,
         change: &Change,
         clock_us: u64,
         state: &mut State,
         keep_alive: &dyn Fn(),
-    ) -> Result<bool, Failure> {
+    ) -> Result<Vec<bool>, Failure> {
         self.next_timer_us.take();
         let own = Member::stages(&mut self.members).find(|(stage, _)| *stage == change.stage);
         let (stage, mut operator) = own.expect("an edit goes to a task of its stage");

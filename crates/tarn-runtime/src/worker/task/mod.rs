@@ -61,7 +61,8 @@ const FAR_FUTURE_SHOWN: Duration = Duration::from_secs(3600);
 struct Decisions<'a> {
     /// How far the clock has moved since the last step.
     elapsed_us: i64,
-    /// Only an incarnation's first step draws a seed and a secret. Later ones count on from the seed.
+    /// An incarnation's first step draws a seed and a secret, and if the secret is used, so does the first after each cut.
+    /// Later ones count on from the seed.
     seed: Option<([u8; 8], [u8; 32])>,
     reads: Vec<Read>,
     answers: &'a [u8],
@@ -103,6 +104,7 @@ pub(crate) struct TaskMeta {
     pub began: Began,
     pub clock_us: u64,
     pub seed: u64,
+    /// Zeros, in the place where stored format 23 kept the secret. A cut must give away none.
     pub secret: [u8; 32],
     pub stages: Bytes,
     pub begun: Begun,
@@ -205,7 +207,7 @@ impl TaskRunner {
             output: StepOutput { channels, ..StepOutput::default() },
             clock_us: memo.clock_us,
             seed: memo.seed,
-            secret: memo.secret,
+            secret: [0; 32],
             last_step: LastStep::TookInput,
             awaits_loading: false,
             has_drawn_seed: false,
@@ -608,6 +610,7 @@ impl TaskRunner {
 
     pub fn cut(&mut self, state: &mut State, wanted: bool) -> Result<Changed, String> {
         let memo = self.memo(state)?;
+        self.has_drawn_seed &= !self.stages.uses_secret();
         self.limits.note_cut();
         self.last_watermark.note_cut();
         let chunks = state.cut(wanted);
@@ -624,7 +627,7 @@ impl TaskRunner {
             began: self.began,
             clock_us: self.clock_us,
             seed: self.seed,
-            secret: self.secret,
+            secret: [0; 32],
             stages,
             begun: self.parts.begun.clone(),
         });

@@ -54,7 +54,11 @@ impl<K, S> Memory<K, S> {
     fn remove_timers(&mut self, it: &mut Editing<'_>) -> Result<()> {
         let (keys, lineage_bytes) = (it.keys, self.lineage_bytes());
         let is_own = |timer: &[u8]| timer.get(lineage_bytes..).is_some_and(|key| keys.contains(key));
-        self.both_timers().try_for_each(|timers| timers.remove(it, &is_own).map(drop))
+        for timers in self.both_timers() {
+            let removed = timers.remove(it, &is_own)?;
+            it.found.extend(removed.iter().map(|timer| timer[lineage_bytes..].to_vec()));
+        }
+        Ok(())
     }
 
     /// Those by the clock, and then any by the watermark.
