@@ -6,7 +6,9 @@
 
 **Cause.** The client knew one address, forgot between requests that the job had answered, and spent all its patience on one silent request.
 
-**Fix.** Coordinators name each other in a header. A command that reaches one at its own address goes on at the next after a failure. What it has learnt lasts for the whole command, and its patience counts from the first failure.
+**Fix.** Coordinators name each other in a header. A command that reaches one at its own address goes on, after a failure, at whichever other answers a probe first. What it has learnt lasts for the whole command, and its patience counts from the first failure.
+
+**Turned down.** Trying the others in turn. A test of upgrades in `releases.rs` showed that one which is paused then uses up all the patience.
 
 **Cost.** None. Behind a proxy, a tunnel or another name a command keeps to its `--url`, since the other addresses may lead elsewhere.
 

@@ -8,6 +8,7 @@ use axum::body::{Body, Bytes};
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use connector::{Connector, Trusted, connector};
+use futures::stream::{FuturesUnordered, StreamExt};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy;
 use hyper_util::rt::TokioExecutor;
@@ -27,6 +28,7 @@ use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
 
 /// How long a server may take to start its answer.
 const PATIENCE: Duration = Duration::from_secs(15);
+const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 const DOCUMENT_BYTES_MAX: usize = 64 << 20;
 
 /// Which job to talk to.
@@ -256,7 +258,7 @@ impl Client {
             Err(
                 failure @ (Failure::Absent(_) | Failure::Unanswered(_) | Failure::Spare(Problem { leader: None, .. })),
             ) => {
-                self.known.lock().coordinators.sort_by_key(|url| *url == base);
+                self.turn_from(&base).await;
                 Err(failure)
             }
             Err(Failure::Spare(Problem { leader: Some(leader), .. })) if self.has_tls => {
@@ -271,6 +273,13 @@ impl Client {
             answer => answer,
         };
         document(body?).await
+    }
+
+    /// Has the next request go to whichever other coordinator answers first. Tried in turn, a silent one would take all the time.
+    async fn turn_from(&self, failed: &str) {
+        let others = self.known.lock().coordinators.clone().into_iter().filter(|url| url != failed);
+        let probes = others.map(async |url| self.get(&format!("{url}/healthz")).await.is_ok());
+        let _ = tokio::time::timeout(PROBE_PATIENCE, FuturesUnordered::from_iter(probes).any(std::future::ready)).await;
     }
 
     /// The body of the answer to a request that has none.
