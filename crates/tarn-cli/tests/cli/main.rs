@@ -34,6 +34,7 @@ mod measure;
 mod messages;
 mod operations;
 mod optimizing;
+mod outages;
 mod people;
 mod record_recovery;
 mod refusals;
