@@ -58,9 +58,10 @@ A time with no zone is refused until `--time-zone` is given. pandas and DuckDB w
 | Skip the records up to the last row's time | It loses ties and late records that the files lack |
 | End the backfill a lag before the last row | It loses those rows if the stream begins where the files end |
 | Remember every row | State grows with the files |
-| **Remember the latest rows by a hash, and go by time before those** | A record that is later than 262,144 others, is in no file, and was sent before the backfill, is skipped |
+| Remember the latest rows by a hash, and go by time before those | [It loses old records that no file has, and counts rounded rows twice](bugs/boundary-old-and-rounded-rows.md) |
+| **Remember the latest rows by two hashes, and set aside a record that is older or matches only one** | Large files need `--until` if the stream repeats them. [Equal records in two partitions](bugs/boundary-twins-equal-records-in-two-partitions.md) can share a row |
 
-The hash is of the decoded record, so it does not matter that the file is Parquet and the stream Avro. It fails if the lake has other values than the messages, which is what `--until` is for.
+The hash is of the decoded record, so it does not matter that the file is Parquet and the stream Avro. If the lake has other values than the messages, only `--until` can divide the two.
 The hashes are rows of the source's state, so cuts, rescaling and later savepoints carry them with no new mechanism.
 
 ## Results that are not finished

@@ -1,5 +1,6 @@
 //! One source's rows: checked by the job, sorted, and then given out in order.
 
+use crate::counted::{Counted, KNOWN_ROWS_MAX};
 use crate::input::{Chunk, Chunks, InputFile};
 use crate::sort::{Merge, Run, SortKey, Unsorted};
 use crate::spool::Spool;
@@ -8,14 +9,13 @@ use crate::{Order, Progress};
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use tarn::backfill::mistaken_unit;
-use tarn::backfill::wire::{Edge, Examined, Request, Source, SourceKind, TimeIn, entries};
+use tarn::backfill::wire::{Edge, Examined, Fields, KnownRow, Matching, Request, Source, SourceKind, TimeIn, entries};
 
-/// The live job knows at least this many of the latest rows by their identities, and all within the lag of the last.
-const KNOWN_ROWS_MIN: usize = 1 << 18;
-/// Each task of the live source keeps eight bytes for each.
-const KNOWN_ROWS_MAX: usize = 1 << 22;
+/// How many rows are searched for a field that tells them apart.
+const SAMPLE_ROWS: u64 = 4096;
+const SAMPLE_BYTES_MAX: usize = 4 << 20;
 /// For a source that is not timed, as a timed one has it by default.
 const AHEAD_MAX_US: u64 = 3600 * 1_000_000;
 
@@ -28,10 +28,8 @@ pub(crate) struct Feed {
     pub has_times: bool,
     spool: Spool,
     rows: Merge,
-    /// If the live job needs one.
-    edge: Option<Edge>,
-    /// The times and the identities of the latest rows that it has given out.
-    known: VecDeque<SortKey>,
+    /// If the live job needs a boundary.
+    counted: Option<Counted>,
 }
 
 /// What the threads that load one source share.
@@ -42,6 +40,8 @@ struct Loading<'a> {
     spool: &'a Spool,
     has_times: bool,
     future_us: u64,
+    id_field: Option<&'a str>,
+    progress: &'a dyn Progress,
     found: Mutex<Found>,
 }
 
@@ -50,6 +50,9 @@ struct Found {
     runs: Vec<Run>,
     row_count: u64,
     latest_us: u64,
+    fields: Fields,
+    /// Many files may have the same columns.
+    warnings: BTreeSet<String>,
 }
 
 impl Feed {
@@ -65,7 +68,7 @@ impl Feed {
         let has_times = source.timing.is_some() || time.is_some() && source.kind != SourceKind::Table;
         let future_us = now_us + source.timing.map_or(AHEAD_MAX_US, |timing| timing.ahead_max_us);
         let may_run_ahead = source.timing.is_some_and(|timing| timing.ahead_max_us > now_us);
-        let has_boundary = order.save.is_some() && has_times && source.kind == SourceKind::Events;
+        let has_boundary = order.save.is_some() && has_times && source.kind != SourceKind::Table;
         ensure!(
             !has_boundary || may_run_ahead || order.until_us.is_none_or(|until_us| until_us <= now_us),
             "--until is in the future, so the live job would skip every record until then; give a time before which the \
@@ -74,21 +77,52 @@ impl Feed {
         if !files.is_empty() {
             progress.begin(&format!("reading {}", source.stream), files.iter().map(|file| file.size_bytes).sum());
         }
-        let chunks = Mutex::new(Chunks::new(files, progress));
-        let loading = Loading { source, order, chunks, spool: &spool, has_times, future_us, found: Mutex::default() };
-        let Found { runs, row_count, latest_us } = loading.run(workers)?;
+        let id_field = match source.kind {
+            SourceKind::Requests => Some("id".to_owned()),
+            _ if has_boundary => find_id(source, files, time.clone(), &workers.all[0])?,
+            _ => None,
+        };
+        let loading = Loading {
+            source,
+            order,
+            chunks: Mutex::new(Chunks::new(files, Some(progress))),
+            spool: &spool,
+            has_times,
+            future_us,
+            id_field: id_field.as_deref(),
+            progress,
+            found: Mutex::default(),
+        };
+        let Found { runs, row_count, latest_us, fields, .. } = loading.run(workers)?;
+        if has_boundary && row_count > KNOWN_ROWS_MAX && order.until_us.is_none() {
+            progress.note(&format!(
+                "the live job will know only the last {KNOWN_ROWS_MAX} rows of stream {:?}, and cannot take a record from \
+                 before those. If the stream has any, give --until a time before which the files have every record",
+                source.stream
+            ));
+        }
         let rows = Merge::new(runs, &spool)?;
-        let edge = has_boundary.then(|| Edge {
-            known_from_us: 0,
-            until_us: order.until_us.unwrap_or(0),
-            end_us: latest_us,
-            last_us: 0,
-            made_us: now_us,
-            time_field: time.map(|(TimeIn::Field(name) | TimeIn::Column(name))| name),
-            zone: order.zone.clone(),
+        let counted = has_boundary.then(|| {
+            let edge = Edge {
+                known_from_us: 0,
+                until_us: order.until_us.unwrap_or(0),
+                end_us: latest_us,
+                last_us: 0,
+                made_us: now_us,
+                time_field: if let Some(TimeIn::Field(name)) = time { Some(name) } else { None },
+                zone: order.zone.clone(),
+            };
+            let matching = Matching {
+                first_us: rows.next_key().map_or(u64::MAX, |(time_us, _)| time_us),
+                ragged_from_us: latest_us.saturating_sub(source.timing.map_or(0, |timing| timing.lag_us)),
+                unit_us: if source.kind == SourceKind::Requests { Matching::FOR_REQUESTS } else { 1 },
+                id_field,
+                fields,
+                ..Matching::default()
+            };
+            Counted::new(edge, matching, row_count)
         });
-        let feed =
-            Feed { source: source.clone(), row_count, latest_us, has_times, spool, rows, edge, known: [].into() };
+        let feed = Feed { source: source.clone(), row_count, latest_us, has_times, spool, rows, counted };
         feed.check_times(now_us).map(|()| feed)
     }
 
@@ -116,33 +150,25 @@ impl Feed {
     }
 
     pub fn pop(&mut self) -> Result<Bytes> {
-        let ((time_us, identity), row) = self.rows.pop(&self.spool)?.expect("it has a next key");
-        let Some(edge) = self.edge.as_mut().filter(|edge| time_us >= edge.known_from_us) else { return Ok(row) };
-        edge.last_us = time_us;
-        self.known.push_back((time_us, identity));
-        let ragged_from_us = self.latest_us.saturating_sub(self.source.timing.map_or(0, |timing| timing.lag_us));
-        if self.known.len() > KNOWN_ROWS_MIN
-            && let Some((oldest_us, _)) =
-                self.known.pop_front_if(|(time_us, _)| *time_us < ragged_from_us.max(edge.until_us))
-        {
-            edge.known_from_us = oldest_us + 1;
-        }
-        ensure!(
-            self.known.len() <= KNOWN_ROWS_MAX,
-            "stream {:?} has over {KNOWN_ROWS_MAX} rows within its lag of the last, which is too many for the live job to \
-             remember; give --until a time before which the files have every record",
-            self.source.stream
-        );
+        let ((time_us, [_, identity, likeness]), row) = self.rows.pop(&self.spool)?.expect("it has a next key");
+        self.counted.iter_mut().for_each(|counted| counted.push(Examined { time_us, identity, likeness }));
         Ok(row)
     }
 
     /// Once all rows have been given out, what the live job needs in order to skip them.
-    pub fn boundary(&self) -> Option<(Edge, Vec<u64>)> {
-        let edge = self.edge.clone()?;
-        let known =
-            self.known.iter().filter(|(time_us, _)| *time_us >= edge.known_from_us).map(|(_, identity)| *identity);
-        Some((edge.clone(), known.collect()))
+    pub fn boundary(&self) -> Option<(Edge, Matching, Vec<KnownRow>)> {
+        self.counted.as_ref().map(Counted::boundary)
     }
+}
+
+/// The field that tells the first rows apart. A mistake in those is left for the reading of all rows to report.
+fn find_id(source: &Source, files: &[InputFile], time: Option<TimeIn>, worker: &Worker) -> Result<Option<String>> {
+    let (mut chunks, mut rows) = (Chunks::new(files, None), Vec::new());
+    let is_wanted = |chunk: &Chunk<'_>| chunk.rows_before < SAMPLE_ROWS;
+    while let Some(chunk) = chunks.next().ok().flatten().filter(|it| is_wanted(it) && rows.len() < SAMPLE_BYTES_MAX) {
+        rows.extend_from_slice(&chunk.rows);
+    }
+    worker.ask(&Request::FindId { source: source.stage.clone(), time, rows: rows.into() })
 }
 
 impl Loading<'_> {
@@ -173,6 +199,7 @@ impl Loading<'_> {
             let chunk = self.chunks.lock().next()?;
             if let Some(chunk) = &chunk {
                 *place = chunk.rows_before;
+                self.bind(chunk, worker)?;
                 self.examine(chunk, worker, &mut unsorted)?;
             }
             if chunk.is_none() || unsorted.size_bytes() >= share_bytes {
@@ -185,26 +212,39 @@ impl Loading<'_> {
         }
     }
 
+    fn bind(&self, chunk: &Chunk<'_>, worker: &Worker) -> Result<()> {
+        let Some((columns, row)) = chunk.first.clone() else { return Ok(()) };
+        let (source, time, file) = (self.source.stage.clone(), self.order.time_of(self.source), chunk.file_name());
+        let answer: Result<Option<String>, String> = worker.ask(&Request::Bind { source, time, columns, row })?;
+        let warning = answer.map_err(|reason| anyhow!("cannot read {file}: {reason}"))?;
+        if let Some(warning) = warning.filter(|warning| self.found.lock().warnings.insert(warning.clone())) {
+            self.progress.note(&format!("in {file} {warning}"));
+        }
+        Ok(())
+    }
+
     fn examine(&self, chunk: &Chunk<'_>, worker: &Worker, unsorted: &mut Unsorted) -> Result<()> {
         let (source, time) = (self.source.stage.clone(), self.order.time_of(self.source));
-        let answer: Result<Vec<Examined>, (usize, String)> =
-            worker.ask(&Request::Examine { source, time, rows: chunk.rows.clone() })?;
-        let examined = answer.map_err(|(index, reason)| {
+        let id_field = self.id_field.map(String::from);
+        let answer: Result<(Vec<Examined>, Fields), (usize, String)> =
+            worker.ask(&Request::Examine { source, time, id_field, rows: chunk.rows.clone() })?;
+        let (examined, fields) = answer.map_err(|(index, reason)| {
             anyhow!("{}{} {reason}", chunk.place_of(index), if reason.starts_with("field ") { "," } else { ":" })
         })?;
         let (mut row_count, mut latest_us) = (0, 0);
-        for ((number, (_, row)), Examined { time_us, identity }) in
+        for ((number, (place, row)), Examined { time_us, identity, likeness }) in
             (chunk.rows_before..).zip(entries(&chunk.rows)).zip(examined)
         {
             if self.has_times && self.order.until_us.is_some_and(|until_us| time_us >= until_us) {
                 continue;
             }
-            // Records of one time go by their contents, so that the order of the files makes no difference.
-            unsorted.push((time_us, if self.has_times { identity } else { number }), row);
+            // Between files, records of one time go by their contents, so that the files' order makes no difference.
+            unsorted.push((time_us, [if self.has_times { place.serial } else { number }, identity, likeness]), row);
             row_count += 1;
             latest_us = if time_us <= self.future_us { latest_us.max(time_us) } else { latest_us };
         }
         let found = &mut *self.found.lock();
+        found.fields.add(fields);
         (found.row_count, found.latest_us) = (found.row_count + row_count, found.latest_us.max(latest_us));
         Ok(())
     }

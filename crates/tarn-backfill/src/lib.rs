@@ -9,6 +9,7 @@
 //! The workers are processes of the job, and `tarn::backfill` is their side. `docs/backfills.md` is the manual, and
 //! `journal/backfills.md` has the reasons. Calls block, and must be made inside a Tokio runtime that has threads of its own.
 
+mod counted;
 mod feed;
 mod input;
 mod order;
@@ -62,7 +63,7 @@ pub fn run(order: &Order, job: &dyn Fn() -> Command, progress: &dyn Progress) ->
     draft.iter().try_for_each(|draft| draft.begin().and_then(|()| draft.abandon()))?;
 
     // A mistyped pattern is found before any file is read.
-    let files = workers.profile.sources.iter().map(|source| input::find(order, source, dir.path()));
+    let files = workers.profile.sources.iter().map(|source| input::find(order, source, dir.path(), progress));
     let files = files.collect::<Result<Vec<_>>>()?;
     let feeds = workers.profile.sources.iter().zip(files);
     let feeds = feeds.map(|(source, files)| Feed::load(source, &files, order, &workers, now_us, progress));

@@ -24,6 +24,8 @@ pub struct Order {
     pub stubs: Vec<(String, String)>,
     /// That of the times that name none.
     pub zone: Option<String>,
+    /// What CSV files have for a null.
+    pub null: Option<String>,
     /// Rows from this time on are left to the live job.
     pub until_us: Option<u64>,
     /// The job's clock shows whole multiples of this.

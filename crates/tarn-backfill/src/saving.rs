@@ -23,7 +23,7 @@ pub(crate) fn save(
     progress: &dyn Progress,
 ) -> Result<()> {
     progress.begin("saving the state", workers.plan.topology().task_count() as u64);
-    let is_continued = |feed: &&Feed| feed.source.kind == SourceKind::Events && order.reads(&feed.source);
+    let is_continued = |feed: &&Feed| feed.source.kind != SourceKind::Table && order.reads(&feed.source);
     let boundaries = feeds.iter().filter(is_continued).filter_map(|feed| Some((feed.source.vertex, feed.boundary()?)));
     let boundaries = BTreeMap::from_iter(boundaries);
     let checkpoints = std::path::absolute(dir)?.join("checkpoint").display().to_string();

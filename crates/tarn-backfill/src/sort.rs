@@ -12,7 +12,7 @@ const BLOCK_BYTES: usize = 256 << 10;
 const RUNS_MAX: usize = if cfg!(test) { 4 } else { 128 };
 
 /// A row's time, and what decides between rows of the same time.
-pub(crate) type SortKey = (u64, u64);
+pub(crate) type SortKey = (u64, [u64; 3]);
 
 /// Rows in order.
 pub(crate) type Run = VecDeque<Block>;
@@ -59,7 +59,7 @@ impl Unsorted {
 
 impl RunWriter {
     fn push(&mut self, (time_us, tie): SortKey, row: &[u8], spool: &Spool) -> Result<()> {
-        [time_us, tie, row.len() as u64].into_iter().for_each(|word| self.block.put_u64_le(word));
+        [time_us].into_iter().chain(tie).chain([row.len() as u64]).for_each(|word| self.block.put_u64_le(word));
         self.block.extend_from_slice(row);
         if self.block.len() >= BLOCK_BYTES {
             self.run.push_back(spool.write(&self.block)?);
@@ -113,7 +113,7 @@ fn take_key((run, block): &mut (Run, Bytes), spool: &Spool) -> Result<Option<Sor
     if block.is_empty() {
         *block = run.pop_front().map(|next| spool.read(next)).transpose()?.unwrap_or_default().into();
     }
-    Ok((!block.is_empty()).then(|| (block.get_u64_le(), block.get_u64_le())))
+    Ok((!block.is_empty()).then(|| (block.get_u64_le(), std::array::from_fn(|_| block.get_u64_le()))))
 }
 
 #[cfg(test)]
@@ -126,7 +126,10 @@ mod tests {
         let (mut expected, mut runs, mut unsorted) = (Vec::new(), Vec::new(), Unsorted::default());
         for row_count in (0..30).map(|run| run * run) {
             for _ in 0..row_count {
-                let (key, row) = ((random.u64(..50), random.u64(..)), vec![random.u8(..); random.usize(..2000)]);
+                let (key, row) = (
+                    (random.u64(..50), [random.u64(..2), random.u64(..), 0]),
+                    vec![random.u8(..); random.usize(..2000)],
+                );
                 unsorted.push(key, &row);
                 expected.push((key, Bytes::from(row)));
             }

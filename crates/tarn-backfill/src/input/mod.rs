@@ -1,22 +1,22 @@
 //! Reads users' files as rows of [cells](Cell). What those are to be is for the job's types to say.
 
+mod csv;
+mod listing;
 mod parquet;
 mod text;
 
-use crate::{Order, Progress};
-use anyhow::{Context, Result, bail, ensure};
+pub(crate) use listing::find;
+
+use crate::Progress;
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use percent_encoding::percent_decode_str;
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use tarn::backfill::wire::{Moment, Source, entries, put_entry};
-use tarn::backfill::{Cell, Field};
+use std::path::PathBuf;
+use tarn::backfill::wire::{Columns, Moment, entries, put_entry};
+use tarn::backfill::{Cell, Field, is_spelling_of};
 
 const CHUNK_BYTES: usize = 256 << 10;
-/// Spark and its kin keep their own notes in files whose names start with `_` or `.`.
-const IN_FOLDER: &str = "**/[!_]*";
 
 pub(crate) struct InputFile {
     /// What people call it.
@@ -25,6 +25,8 @@ pub(crate) struct InputFile {
     pub size_bytes: u64,
     /// The columns that are in its path, as in `day=2030-01-31/part-0.parquet`.
     partition: Vec<Field<'static>>,
+    /// See [`Order::null`](crate::Order::null).
+    null: Option<String>,
 }
 
 /// Some rows of one file.
@@ -36,6 +38,8 @@ pub(crate) struct Chunk<'a> {
     pub rows_before: u64,
     /// As [entries], whose serial numbers are their places in the file.
     pub rows: Bytes,
+    /// If it starts its file, a row that has the file's columns.
+    pub first: Option<(Columns, Bytes)>,
 }
 
 /// All of one source's rows.
@@ -44,7 +48,7 @@ pub(crate) struct Chunks<'a> {
     /// That of the first file, and how many of its bytes have been reported as read.
     open: Option<(Box<dyn Reader>, u64)>,
     row_count: u64,
-    progress: &'a dyn Progress,
+    progress: Option<&'a dyn Progress>,
 }
 
 trait Reader: Send {
@@ -56,6 +60,13 @@ trait Reader: Send {
 
     /// What the places of its rows count.
     fn unit(&self) -> &'static str;
+
+    fn columns(&self) -> Columns;
+
+    /// The line that it has taken for a header, if any.
+    fn header(&self) -> &[String] {
+        &[]
+    }
 }
 
 /// A chunk that is being read.
@@ -67,58 +78,20 @@ struct Rows<'a> {
     encoded: Vec<u8>,
 }
 
-/// The source's files, in the order of their flags and then of their names. Those in a bucket are downloaded to `dir`.
-pub(crate) fn find(order: &Order, source: &Source, dir: &Path) -> Result<Vec<InputFile>> {
-    let (mut files, mut seen) = (Vec::new(), BTreeSet::new());
-    for (number, (_, url)) in order.inputs.iter().enumerate().filter(|(_, (stream, _))| *stream == source.stream) {
-        let found = tarn_savepoint::find_files(url, IN_FOLDER, &dir.join(format!("download-{number}")))?;
-        for (name, path) in found {
-            if let Some(folder) =
-                name.split('/').find(|it| ["_temporary", "_delta_log"].contains(it) && !url.contains(it))
-            {
-                bail!(
-                    "{url} has a folder {folder}, so some of its files are unfinished or out of date; export it afresh"
-                );
-            }
-            let identity = if path.starts_with(dir) { name.clone().into() } else { path.canonicalize()? };
-            ensure!(
-                seen.insert(identity),
-                "{name} is given twice for stream {:?}, and would count twice",
-                source.stream
-            );
-            files.push(InputFile { size_bytes: path.metadata()?.len(), partition: partition_of(&name), name, path });
-        }
-    }
-    // Spark writes some empty files among the others.
-    if let Some(file) = files.first().filter(|_| files.iter().all(|file| file.size_bytes == 0)) {
-        bail!("{} is empty, as after an export that has failed; a stream with no rows needs no --input", file.name);
-    }
-    Ok(files)
-}
-
-fn partition_of(name: &str) -> Vec<Field<'static>> {
-    let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned().into();
-    let cell = |text| {
-        if ["__HIVE_DEFAULT_PARTITION__", "NULL"].contains(&text) { Cell::Null } else { Cell::Untyped(decoded(text)) }
-    };
-    let pairs = name.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
-    pairs.map(|(column, value)| Field(decoded(column), cell(value))).collect()
-}
-
 impl InputFile {
     fn open(&self) -> Result<Box<dyn Reader>> {
         ensure!(!self.name.contains(crate::output::UNFINISHED), "it marks the output of a backfill that has not ended");
         let (file, mut magic) = (File::open(&self.path)?, [0; 4]);
         file.read_at(&mut magic, 0)?;
         match magic == *b"PAR1" || self.name.ends_with(".parquet") {
-            true => parquet::open(file).context("it is no sound Parquet file"),
-            false => text::open(file, magic, &self.name),
+            true => parquet::open(file),
+            false => text::open(file, magic, &self.name, self.null.as_deref()),
         }
     }
 }
 
 impl<'a> Chunks<'a> {
-    pub fn new(files: &'a [InputFile], progress: &'a dyn Progress) -> Chunks<'a> {
+    pub fn new(files: &'a [InputFile], progress: Option<&'a dyn Progress>) -> Chunks<'a> {
         Chunks { files, open: None, row_count: 0, progress }
     }
 
@@ -128,6 +101,7 @@ impl<'a> Chunks<'a> {
     }
 
     fn read(&mut self, file: &'a InputFile) -> Result<Chunk<'a>> {
+        let starts_file = self.open.is_none();
         let (mut reader, reported_bytes) = self.open.take().map_or_else(|| file.open().map(|it| (it, 0)), Ok)?;
         let mut rows = Rows { partition: &file.partition, ..Rows::default() };
         let mut has_more = true;
@@ -135,8 +109,17 @@ impl<'a> Chunks<'a> {
             has_more = reader.read(&mut rows)?;
         }
         let read_bytes = if has_more { (reader.share_read() * file.size_bytes as f64) as u64 } else { file.size_bytes };
-        self.progress.advance(read_bytes.saturating_sub(reported_bytes));
-        let chunk = Chunk { file, unit: reader.unit(), rows_before: self.row_count, rows: rows.entries.into() };
+        self.progress.inspect(|progress| progress.advance(read_bytes.saturating_sub(reported_bytes)));
+        let first = match (entries(&rows.entries).next(), reader.header()) {
+            _ if !starts_file => None,
+            (Some((_, row)), _) => Some((reader.columns(), Bytes::copy_from_slice(row))),
+            (None, []) => None,
+            (None, header) => {
+                let row = Cell::Fields(header.iter().map(|name| Field(name.into(), Cell::Null)).collect());
+                Some((Columns::InOnlyLine, postcard::to_stdvec(&row)?.into()))
+            }
+        };
+        let chunk = Chunk { file, unit: reader.unit(), rows_before: self.row_count, rows: rows.entries.into(), first };
         self.row_count += rows.count;
         (self.open, self.files) = (has_more.then_some((reader, read_bytes)), &self.files[usize::from(!has_more)..]);
         Ok(chunk)
@@ -149,6 +132,10 @@ impl<'a> Chunks<'a> {
 }
 
 impl Chunk<'_> {
+    pub fn file_name(&self) -> &str {
+        &self.file.name
+    }
+
     pub fn place_of(&self, index: usize) -> String {
         let place = entries(&self.rows).nth(index).map_or(0, |(moment, _)| moment.serial);
         format!("{}, {} {place}", self.file.name, self.unit)
@@ -159,7 +146,7 @@ impl Rows<'_> {
     fn push(&mut self, place: u64, mut row: Cell<'_>) -> Result<()> {
         if let Cell::Fields(fields) = &mut row {
             for column in self.partition {
-                if fields.iter().all(|field| field.0 != column.0) {
+                if fields.iter().all(|field| !is_spelling_of(&field.0, &column.0)) {
                     fields.push(column.clone());
                 }
             }

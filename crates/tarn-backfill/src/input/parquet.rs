@@ -1,32 +1,120 @@
 //! Parquet files, by way of Arrow's arrays.
 
 use super::{Reader, Rows};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use arrow_array::cast::AsArray;
 use arrow_array::types::*;
 use arrow_array::{Array, StructArray};
-use arrow_schema::{DataType, TimeUnit};
-use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use arrow_schema::{DataType, FieldRef, Schema, TimeUnit};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader};
+use parquet::basic::{Compression, LogicalType, Type};
+use parquet::schema::types::ColumnDescPtr;
 use std::borrow::Cow;
 use std::fs::File;
+use std::sync::Arc;
+use tarn::backfill::wire::Columns;
 use tarn::backfill::{Cell, Field};
 
 struct ParquetFile {
     batches: ParquetRecordBatchReader,
     rows_read: u64,
     row_count: u64,
+    notes: Notes,
+}
+
+/// What a file says of a column, or of a part of one, that its plain Arrow type does not.
+#[derive(Default)]
+struct Notes {
+    is_uuid: bool,
     /// Spark's timestamps are instants, but their type does not say so.
-    has_int96: bool,
+    is_int96: bool,
+    /// For timestamps whose writer has noted a zone.
+    offset_at: Option<Box<dyn Fn(i128) -> Option<i32> + Send>>,
+    parts: Vec<Notes>,
 }
 
 pub(super) fn open(file: File) -> Result<Box<dyn Reader>> {
-    let metadata = tarn_savepoint::metadata_of(&file)?;
-    let has_int96 =
-        metadata.parquet_schema().columns().iter().any(|it| it.physical_type() == parquet::basic::Type::INT96);
-    let (row_count, groups) =
-        (metadata.metadata().file_metadata().num_rows() as u64, metadata.metadata().num_row_groups());
-    let batches = tarn_savepoint::batches(file, metadata, (0..groups).collect())?;
-    Ok(Box::new(ParquetFile { batches, rows_read: 0, row_count, has_int96 }))
+    let mut metadata = tarn_savepoint::metadata_of(&file).context("it is no sound Parquet file")?;
+    let footer = metadata.metadata().clone();
+    let mut chunks = footer.row_groups().iter().flat_map(|group| group.columns());
+    ensure!(chunks.all(|it| it.compression() != Compression::LZO), "it is compressed with LZO; use any other codec");
+
+    let as_written = ArrowReaderMetadata::try_new(footer.clone(), ArrowReaderOptions::new()).ok();
+    let whole = |metadata: &ArrowReaderMetadata| DataType::Struct(metadata.schema().fields().clone());
+    let (mut plain, written) = (whole(&metadata), as_written.as_ref().map(whole));
+    let mut leaves = footer.file_metadata().schema_descr().columns().iter().enumerate();
+    let notes = Notes::of(&mut plain, written.as_ref(), &mut leaves, &file)?;
+    if let Some(DataType::Struct(fields)) = Some(plain).filter(|plain| *plain != whole(&metadata)) {
+        let options = ArrowReaderOptions::new().with_schema(Schema::new(fields).into());
+        metadata = ArrowReaderMetadata::try_new(footer.clone(), options)?;
+    }
+    let batches = tarn_savepoint::batches(file, metadata, (0..footer.num_row_groups()).collect())?;
+    Ok(Box::new(ParquetFile { batches, rows_read: 0, row_count: footer.file_metadata().num_rows() as u64, notes }))
+}
+
+impl Notes {
+    /// Takes the next of the file's `leaves` for each of this type's. It gives `plain` a coarser unit where a time needs one.
+    fn of(
+        plain: &mut DataType,
+        written: Option<&DataType>,
+        leaves: &mut dyn Iterator<Item = (usize, &ColumnDescPtr)>,
+        file: &File,
+    ) -> Result<Notes> {
+        let (mut notes, mut parts) = (Notes::default(), parts_of(plain).to_vec());
+        for (index, part) in parts.iter_mut().enumerate() {
+            let (mut kind, written) = (part.data_type().clone(), written.and_then(|it| parts_of(it).get(index)));
+            notes.parts.push(Notes::of(&mut kind, written.map(|it| it.data_type()), leaves, file)?);
+            Arc::make_mut(part).set_data_type(kind);
+        }
+        match plain {
+            DataType::Struct(fields) => *fields = parts.into(),
+            DataType::List(item) | DataType::Map(item, _) => *item = parts.remove(0),
+            _ => {
+                let (index, leaf) = leaves.next().context("its schema has too few columns")?;
+                notes.is_uuid = leaf.logical_type_ref() == Some(&LogicalType::Uuid);
+                notes.is_int96 = leaf.physical_type() == Type::INT96;
+                if notes.is_int96 && exceeds_nanoseconds(file, index).context("it is damaged")? {
+                    *plain = DataType::Timestamp(TimeUnit::Microsecond, None);
+                }
+                if let Some(DataType::Timestamp(_, Some(zone))) = written {
+                    let unknown = || format!("its column {} is in the zone {zone:?}, which is unknown", leaf.path());
+                    notes.offset_at = Some(Box::new(tarn::backfill::offsets_in(zone).with_context(unknown)?));
+                }
+            }
+        }
+        Ok(notes)
+    }
+}
+
+fn parts_of(kind: &DataType) -> &[FieldRef] {
+    match kind {
+        DataType::Struct(fields) => fields,
+        DataType::List(item)
+        | DataType::LargeList(item)
+        | DataType::FixedSizeList(item, _)
+        | DataType::Map(item, _) => std::slice::from_ref(item),
+        _ => &[],
+    }
+}
+
+/// Whether this INT96 column has a time that 64 bits of nanoseconds cannot hold. Arrow would wrap that around.
+fn exceeds_nanoseconds(file: &File, column: usize) -> Result<bool> {
+    use parquet::file::reader::{FileReader, SerializedFileReader};
+    let reader = SerializedFileReader::new(file.try_clone()?)?;
+    for group in 0..reader.num_row_groups() {
+        let column = reader.get_row_group(group)?.get_column_reader(column)?;
+        let mut column = parquet::column::reader::get_typed_column_reader::<parquet::data_type::Int96Type>(column);
+        loop {
+            let (mut times, mut depths, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
+            if column.read_records(8192, Some(&mut depths), Some(&mut repeats), &mut times)?.0 == 0 {
+                break;
+            }
+            if times.iter().any(|time| time.to_seconds().abs() >= i64::MAX / 1_000_000_000) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 impl Reader for ParquetFile {
@@ -36,7 +124,7 @@ impl Reader for ParquetFile {
         let batch = StructArray::from(batch);
         for index in 0..batch.len() {
             self.rows_read += 1;
-            rows.push(self.rows_read, self.cell_of(&batch, index))?;
+            rows.push(self.rows_read, self.notes.cell_of(&batch, index))?;
         }
         Ok(true)
     }
@@ -48,9 +136,13 @@ impl Reader for ParquetFile {
     fn unit(&self) -> &'static str {
         "row"
     }
+
+    fn columns(&self) -> Columns {
+        Columns::InSchema
+    }
 }
 
-impl ParquetFile {
+impl Notes {
     fn cell_of<'a>(&self, array: &'a dyn Array, index: usize) -> Cell<'a> {
         macro_rules! value {
             ($type:ty) => {
@@ -78,7 +170,12 @@ impl ParquetFile {
             DataType::UInt32 => Cell::Integer(value!(UInt32Type)),
             DataType::UInt64 => Cell::Integer(value!(UInt64Type)),
             DataType::Float16 => Cell::Float(value!(Float16Type)),
-            DataType::Float32 => Cell::Float(value!(Float32Type)),
+            // It stands for the shortest decimal that gives it, as in CSV or JSON: 12.34, and not 12.34000015258789.
+            DataType::Float32 => {
+                let shortest = array.as_primitive::<Float32Type>().value(index).to_string();
+                let exact: f64 = value!(Float32Type);
+                Cell::Float(if exact.fract() == 0.0 { exact } else { shortest.parse().unwrap_or(exact) })
+            }
             DataType::Float64 => Cell::Float(array.as_primitive::<Float64Type>().value(index)),
             DataType::Decimal32(..) => Cell::Decimal(array.as_primitive::<Decimal32Type>().value_as_string(index)),
             DataType::Decimal64(..) => Cell::Decimal(array.as_primitive::<Decimal64Type>().value_as_string(index)),
@@ -88,7 +185,7 @@ impl ParquetFile {
             DataType::Binary => Cell::Bytes(array.as_binary::<i32>().value(index)),
             DataType::FixedSizeBinary(_) => {
                 let bytes = array.as_fixed_size_binary().value(index);
-                bytes.try_into().map_or(Cell::Bytes(bytes), Cell::Uuid)
+                bytes.try_into().ok().filter(|_| self.is_uuid).map_or(Cell::Bytes(bytes), Cell::Uuid)
             }
             DataType::Date32 => Cell::Date(array.as_primitive::<Date32Type>().value(index)),
             DataType::Time32(TimeUnit::Millisecond) => time_of_day!(Time32MillisecondType),
@@ -101,23 +198,27 @@ impl ParquetFile {
                     TimeUnit::Microsecond => (value!(TimestampMicrosecondType), 1000),
                     TimeUnit::Nanosecond => (value!(TimestampNanosecondType), 1),
                 };
-                let is_instant = zone.is_some() || self.has_int96 && unit_ns == 1;
-                if is_instant { Cell::Instant(count * unit_ns) } else { Cell::LocalTime(count * unit_ns) }
+                let time_ns = count * unit_ns;
+                match self.offset_at.as_ref().and_then(|offset_at| offset_at(time_ns)) {
+                    Some(offset_s) => Cell::Zoned(time_ns, offset_s),
+                    None if zone.is_some() || self.is_int96 => Cell::Instant(time_ns),
+                    None => Cell::LocalTime(time_ns),
+                }
             }
             DataType::List(_) => {
                 let list = array.as_list::<i32>();
                 let items = list.value_offsets()[index]..list.value_offsets()[index + 1];
-                Cell::List(items.map(|item| self.cell_of(list.values(), item as usize)).collect())
+                Cell::List(items.map(|item| self.parts[0].cell_of(list.values(), item as usize)).collect())
             }
             DataType::Struct(fields) => {
-                let columns = fields.iter().zip(array.as_struct().columns());
-                Cell::Fields(columns.map(|(field, it)| Field(field.name().into(), self.cell_of(it, index))).collect())
+                let cells = self.parts.iter().zip(array.as_struct().columns()).map(|(its, it)| its.cell_of(it, index));
+                Cell::Fields(fields.iter().zip(cells).map(|(field, cell)| Field(field.name().into(), cell)).collect())
             }
             DataType::Map(..) => {
-                let map = array.as_map();
+                let (map, pair) = (array.as_map(), &self.parts[0].parts);
                 let entry = |at: i32| {
-                    let key = name_of(self.cell_of(map.keys(), at as usize))?;
-                    Some(Field(key, self.cell_of(map.values(), at as usize)))
+                    let key = name_of(pair[0].cell_of(map.keys(), at as usize))?;
+                    Some(Field(key, pair[1].cell_of(map.values(), at as usize)))
                 };
                 let entries: Option<_> =
                     (map.value_offsets()[index]..map.value_offsets()[index + 1]).map(entry).collect();

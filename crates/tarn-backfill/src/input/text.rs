@@ -1,20 +1,27 @@
 //! CSV and JSON lines, compressed or not.
 
+use super::csv::Csv;
 use super::{Reader, Rows};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Cursor, Read, Seek};
-use tarn::backfill::{Cell, Field};
+use std::io::{BufRead, BufReader, Cursor, Read, Seek};
+use tarn::backfill::Cell;
+use tarn::backfill::wire::Columns;
 
 /// A quote that is never closed would otherwise take the rest of the file into memory.
-const ROW_BYTES_MAX: u64 = 64 << 20;
-/// It is put after a CSV file. The parser would take the end of the file for a closing quote, but this then shows in the cell.
-const LAST_ROW: &str = "\n\0end of file\0";
-const DELIMITERS: [u8; 4] = *b"|\t;,";
-const NOT_UTF8: &str = "it is not text in UTF-8; save the file as UTF-8 or as Parquet";
-
-type Text = io::Take<Box<dyn BufRead + Send>>;
+pub(super) const ROW_BYTES_MAX: usize = 64 << 20;
+pub(super) const NOT_UTF8: &str = "it is not text in UTF-8; save the file as UTF-8 or as Parquet";
+/// How some files start that are no text at all.
+const UNREAD: [(&[u8], &str); 8] = [
+    (b"PK\x03\x04", "a zip archive, or an Excel workbook"),
+    (b"\xd0\xcf\x11\xe0", "an Excel workbook"),
+    (b"BZh91AY", "compressed with bzip2"),
+    (b"\xfd7zXZ", "compressed with xz"),
+    (b"\x04\x22\x4d\x18", "compressed with lz4"),
+    (b"7z\xbc\xaf", "a 7z archive"),
+    (b"Obj\x01", "an Avro container"),
+    (b"ARROW1\0", "an Arrow file"),
+];
 
 struct TextFile {
     /// It shares its position with the file that is being read.
@@ -23,11 +30,11 @@ struct TextFile {
 }
 
 enum Lines {
-    Json { text: Text, line: String, number: u64 },
-    Csv { reader: csv::Reader<Text>, header: Vec<String>, record: StringRecord, is_padded: bool },
+    Json { text: Box<dyn BufRead + Send>, line: String, number: u64 },
+    Csv(Box<Csv>),
 }
 
-pub(super) fn open(file: File, magic: [u8; 4], name: &str) -> Result<Box<dyn Reader>> {
+pub(super) fn open(file: File, magic: [u8; 4], name: &str, null: Option<&str>) -> Result<Box<dyn Reader>> {
     let plain = file.try_clone()?;
     let text: Box<dyn Read + Send> = match magic {
         [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(plain)),
@@ -35,7 +42,7 @@ pub(super) fn open(file: File, magic: [u8; 4], name: &str) -> Result<Box<dyn Rea
         _ => Box::new(plain),
     };
     let is_json = name.rsplit('/').take(1).any(|name| name.contains(".json") || name.contains(".ndjson"));
-    Ok(Box::new(TextFile { file, rows: Lines::new(text, is_json)? }))
+    Ok(Box::new(TextFile { file, rows: Lines::new(text, is_json, null)? }))
 }
 
 impl Reader for TextFile {
@@ -50,51 +57,38 @@ impl Reader for TextFile {
     fn unit(&self) -> &'static str {
         if let Lines::Json { .. } = self.rows { "line" } else { "row" }
     }
+
+    fn columns(&self) -> Columns {
+        if let Lines::Json { .. } = self.rows { Columns::InEachRow } else { Columns::InHeader }
+    }
+
+    fn header(&self) -> &[String] {
+        if let Lines::Csv(csv) = &self.rows { &csv.header } else { &[] }
+    }
 }
 
 impl Lines {
-    fn new(mut text: impl Read + Send + 'static, is_json: bool) -> Result<Lines> {
+    fn new(mut text: impl Read + Send + 'static, is_json: bool, null: Option<&str>) -> Result<Lines> {
         let mut start = Vec::new();
         text.by_ref().take(64 << 10).read_to_end(&mut start)?;
         let start = tarn::format::without_byte_order_mark(&start).to_vec();
         let first_line =
             start.trim_ascii_start().split(|byte| b"\r\n".contains(byte)).next().unwrap_or_default().to_vec();
+        if let Some((_, kind)) = UNREAD.iter().find(|(magic, _)| start.starts_with(magic)) {
+            bail!("it is {kind}; give Parquet, or else CSV or JSON lines that are plain or in gzip or zstd");
+        }
+        ensure!(start.get(257..262) != Some(b"ustar") || !start.contains(&0), "it is a tar archive; unpack it");
         ensure!(!first_line.contains(&0), NOT_UTF8);
-        let followed_by = |end: &'static str| {
-            let whole = BufReader::new(Cursor::new(start).chain(text).chain(end.as_bytes()));
-            (Box::new(whole) as Box<dyn BufRead + Send>).take(ROW_BYTES_MAX)
-        };
+        let text = Box::new(BufReader::new(Cursor::new(start).chain(text)));
         let is_number = serde_json::from_slice::<f64>(&first_line).is_ok();
         match first_line[..] {
             [b'['] | [b'[', b'{', ..] => bail!("it is one JSON array; save it with one record on each line"),
             // A bare number is no header.
             _ if first_line.starts_with(b"{") || first_line.starts_with(b"[") || is_json || is_number => {
-                Ok(Lines::Json { text: followed_by(""), line: String::new(), number: 0 })
+                Ok(Lines::Json { text, line: String::new(), number: 0 })
             }
-            _ => Lines::of_csv(followed_by(LAST_ROW), &first_line),
+            _ => Ok(Lines::Csv(Csv::new(text, &first_line, null)?.into())),
         }
-    }
-
-    fn of_csv(text: Text, header: &[u8]) -> Result<Lines> {
-        let has_quote = header.contains(&b'"');
-        // What is within quotes says nothing of the layout.
-        let header = Vec::from_iter(header.split(|byte| *byte == b'"').step_by(2)).join(&b'"');
-        let count = |delimiter: &u8| header.iter().filter(|byte| *byte == delimiter).count();
-        let delimiter = DELIMITERS.iter().copied().max_by_key(count).expect("there are four");
-        // Whoever types a space after each comma of the header does so in the rows too.
-        let is_padded = header.windows(2).any(|pair| pair == [delimiter, b' '] || pair == [b' ', delimiter]);
-        let trim = if is_padded { Trim::All } else { Trim::Headers };
-        let mut reader = ReaderBuilder::new().delimiter(delimiter).trim(trim).flexible(true).from_reader(text);
-        let header = Vec::from_iter(reader.headers().map_err(explain)?.iter().map(String::from));
-        // An empty file has only that last row, and no quote.
-        let is_cut_off = has_quote && header.last().is_some_and(|name| name.ends_with(LAST_ROW.trim_start()));
-        ensure!(!is_cut_off && reader.get_ref().limit() > 0, "its header has a quote that is never closed");
-        if let Some(index) =
-            (0..header.len()).find(|at| !header[*at].is_empty() && header[..*at].contains(&header[*at]))
-        {
-            bail!("its header has the column {:?} twice; rename one", header[index]);
-        }
-        Ok(Lines::Csv { reader, header, record: StringRecord::new(), is_padded })
     }
 
     fn read(&mut self, rows: &mut Rows<'_>) -> Result<bool> {
@@ -102,67 +96,22 @@ impl Lines {
             Lines::Json { text, line, number } => {
                 line.clear();
                 *number += 1;
-                text.set_limit(ROW_BYTES_MAX);
-                let has_line = text.read_line(line).with_context(|| format!("line {number}"))? > 0;
+                let has_line =
+                    text.take(ROW_BYTES_MAX as u64).read_line(line).with_context(|| format!("line {number}"))? > 0;
                 // Files that have been joined may each have had a byte order mark.
                 let json = line.trim_start_matches('\u{feff}').trim();
                 if !json.is_empty() {
                     let unfit = |why: serde_json::Error| {
-                        anyhow!(
-                            "line {number} is not one whole JSON record ({})",
-                            why.to_string().replace("line 1 ", "")
-                        )
+                        let rest = &json[json.floor_char_boundary(why.column().saturating_sub(1))..];
+                        let why = why.to_string().replace("line 1 ", "");
+                        anyhow!("line {number} is not one whole JSON record ({why}, which has `{rest:.20}`)")
                     };
                     rows.push(*number, Cell::of_json(json).map_err(unfit)?)?;
                 }
                 Ok(has_line)
             }
-            Lines::Csv { reader, header, record, is_padded } => {
-                reader.get_mut().set_limit(ROW_BYTES_MAX);
-                if !reader.read_record(record).map_err(explain)? || record.as_slice() == LAST_ROW.trim_start() {
-                    return Ok(false);
-                }
-                // As a spreadsheet counts them, with the header as the first.
-                let row = reader.position().record();
-                let is_cut_off = record.as_slice().ends_with(LAST_ROW.trim_start());
-                let is_open = is_cut_off || record.iter().any(|cell| holds_rows(cell, header.len()));
-                ensure!(!is_open && reader.get_ref().limit() > 0, "row {row} has a quote that is never closed");
-                if !record.as_slice().trim().is_empty() {
-                    ensure!(
-                        record.len() == header.len(),
-                        "row {row} has {} cells, and the header {}; the first line must name the columns, and a cell \
-                         that has the delimiter in it needs quotes",
-                        record.len(),
-                        header.len()
-                    );
-                    // The parser would keep those quotes as a part of the value.
-                    ensure!(
-                        !*is_padded || !record.iter().any(|cell| cell.starts_with('"') && cell.ends_with('"')),
-                        "row {row} has a space before a quoted cell; remove the spaces around the delimiters"
-                    );
-                    let fields =
-                        header.iter().zip(&*record).map(|(name, it)| Field(name.into(), Cell::Untyped(it.into())));
-                    rows.push(row, Cell::Fields(fields.collect()))?;
-                }
-                Ok(true)
-            }
+            Lines::Csv(csv) => csv.read(rows),
         }
-    }
-}
-
-/// Whether the cell's quote was left open, and a later row's opening quote has closed it. The parser then keeps that row's
-/// closing quote, and the delimiters of all the rows between.
-fn holds_rows(cell: &str, columns: usize) -> bool {
-    let count = |wanted: u8| cell.bytes().filter(|byte| *byte == wanted).count();
-    cell.ends_with('"') && count(b'\n') > 0 && DELIMITERS.iter().any(|it| count(*it) == count(b'\n') * (columns - 1))
-}
-
-fn explain(error: csv::Error) -> anyhow::Error {
-    match error.kind() {
-        csv::ErrorKind::Utf8 { pos, err } => {
-            anyhow!("row {}, column {}: {NOT_UTF8}", pos.as_ref().map_or(0, csv::Position::record) + 1, err.field() + 1)
-        }
-        _ => error.into(),
     }
 }
 
@@ -171,7 +120,7 @@ mod tests {
     use super::*;
 
     fn read(text: &[u8], is_json: bool) -> Result<Rows<'static>> {
-        let (mut lines, mut rows) = (Lines::new(Cursor::new(text.to_vec()), is_json)?, Rows::default());
+        let (mut lines, mut rows) = (Lines::new(Cursor::new(text.to_vec()), is_json, None)?, Rows::default());
         while lines.read(&mut rows)? {}
         Ok(rows)
     }
@@ -198,6 +147,44 @@ mod tests {
         let merged = read(b"cents,shop\n1,\"a\n2,b\n3,\"c\"\n", false);
         assert!(merged.is_err_and(|error| error.to_string().contains("row 2 has a quote that is never closed")));
         assert_eq!(row_count("cents,shop\n1,\"a\n2,b\"\n3,\"c\n\"\"d\"\"\"\n", false), 2);
+    }
+
+    #[test]
+    fn stray_quotes_swallow_no_rows() {
+        for (one, other) in [("\"shop", "\"shop"), ("\"shop", "shop\""), ("\"", "\""), ("\"a\\\"", "\"b\"")] {
+            let text = format!("id,note,cents\n1,{one},5\n2,shop,5\n3,{other},5\n4,shop,5\n");
+            assert!(
+                read(text.as_bytes(), false)
+                    .map_or_else(|it| it.to_string().starts_with("row 2 has a quote"), |it| it.count == 4),
+                "{text}"
+            );
+        }
+        let escaped = read(
+            br#"id,shop
+1,"The \"Anchor\" Inn""#,
+            false,
+        );
+        assert!(escaped.is_err_and(|error| error.to_string().contains("backslash")));
+    }
+
+    #[test]
+    fn any_text_in_sound_quotes_is_read_as_it_was_written() {
+        let (mut random, alphabet) = (fastrand::Rng::with_seed(1), ['a', 'é', ',', ' ', '"', '\n', '\r', '\\']);
+        for _ in 0..2000 {
+            let length = [8, 20_000][usize::from(random.u8(..) == 0)];
+            let cells = [(); 2]
+                .map(|()| String::from_iter((0..random.usize(..length)).map(|_| random.choice(alphabet).unwrap())));
+            let [one, other] = cells.each_ref().map(|cell| cell.replace('"', "\"\""));
+            let end = random.choice(["\n", "\r\n", "\r"]).unwrap();
+            let text = format!("one,other{end}\"a{one}\",\"{other}\"{}", if random.bool() { end } else { "" });
+            let rows = read(text.as_bytes(), false).unwrap().entries;
+            let other = if cells[1].is_empty() { Cell::EmptyText } else { Cell::Untyped(cells[1].as_str().into()) };
+            let expected = [("one", Cell::Untyped(format!("a{}", cells[0]).into())), ("other", other)];
+            let expected = Cell::Fields(expected.map(|(name, cell)| tarn::backfill::Field(name.into(), cell)).into());
+            let rows =
+                tarn::backfill::wire::entries(&rows).map(|(_, row)| postcard::from_bytes::<Cell<'_>>(row).unwrap());
+            assert_eq!(Vec::from_iter(rows), [expected]);
+        }
     }
 
     /// `tarn-fuzz` cannot be linked here, since it and `tarn` each set the allocator.

@@ -15,10 +15,11 @@ pub(super) enum Kind {
     #[default]
     Unknown,
     Boolean,
-    /// Whether any is below zero, and whether any is too large for an `i64`.
+    /// Whether any is below zero, too large for an `i64`, or one that a float would round.
     Integer {
         has_negative: bool,
         has_huge: bool,
+        has_long: bool,
     },
     Float,
     Text,
@@ -53,14 +54,25 @@ impl Kind {
         kind
     }
 
+    fn of_integer(number: i128) -> Kind {
+        let has_long = number.unsigned_abs() > 1 << f64::MANTISSA_DIGITS;
+        Kind::Integer { has_negative: number < 0, has_huge: i64::try_from(number).is_err(), has_long }
+    }
+
     pub fn and(self, other: Kind) -> Kind {
         match (self, other) {
             (Kind::Unknown, only) | (only, Kind::Unknown) => only,
             (Kind::Bytes, _) | (_, Kind::Bytes) => Kind::Bytes,
-            (Kind::Integer { has_negative, has_huge }, Kind::Integer { has_negative: negative, has_huge: huge }) => {
-                Kind::Integer { has_negative: has_negative || negative, has_huge: has_huge || huge }
-            }
-            (Kind::Integer { .. }, Kind::Float) | (Kind::Float, Kind::Integer { .. }) => Kind::Float,
+            (
+                Kind::Integer { has_negative, has_huge, has_long },
+                Kind::Integer { has_negative: negative, has_huge: huge, has_long: long },
+            ) => Kind::Integer {
+                has_negative: has_negative || negative,
+                has_huge: has_huge || huge,
+                has_long: has_long || long,
+            },
+            (Kind::Integer { has_long: false, .. }, Kind::Float)
+            | (Kind::Float, Kind::Integer { has_long: false, .. }) => Kind::Float,
             (Kind::List(one), Kind::List(other)) => Kind::List(one.and(*other).into()),
             (Kind::Fields(mut fields), Kind::Fields(others)) => {
                 for (guess, (name, other)) in others.into_iter().enumerate() {
@@ -114,11 +126,11 @@ impl<'de> Visitor<'de> for &mut Kind {
     }
 
     fn visit_i64<E>(self, number: i64) -> Result<(), E> {
-        self.visit(Kind::Integer { has_negative: number < 0, has_huge: false })
+        self.visit(Kind::of_integer(number.into()))
     }
 
     fn visit_u64<E>(self, number: u64) -> Result<(), E> {
-        self.visit(Kind::Integer { has_negative: false, has_huge: i64::try_from(number).is_err() })
+        self.visit(Kind::of_integer(number.into()))
     }
 
     fn visit_f64<E>(self, _: f64) -> Result<(), E> {

@@ -42,6 +42,9 @@ pub struct Options {
     /// The zone of the files' times that name none, such as UTC or Europe/Copenhagen
     #[arg(long, value_name = "ZONE", allow_hyphen_values = true)]
     time_zone: Option<String>,
+    /// What CSV files have for a null, such as '\N', NULL or ''. It is needed only where a cell could be read in two ways
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    null: Option<String>,
     /// Take only the rows before this time, and have the live job take only the records from then on
     #[arg(long, value_name = "TIME", value_parser = parse_time_us)]
     until: Option<u64>,
@@ -90,6 +93,7 @@ pub fn run(options: Options) -> Result<()> {
         keys: options.keys,
         stubs: options.stubs,
         zone: options.time_zone,
+        null: options.null,
         until_us: options.until,
         clock_step_us: options.clock_step.unwrap_or_default().as_micros() as u64,
         watermark_step_us: options.watermark_step.as_micros() as u64,

@@ -1,7 +1,7 @@
 //! The formats of sources and sinks, which in a backfill read and write the rows of files and ask no schema registry.
 
-use super::wire::Examined;
-use super::{Examine, identity};
+use super::Examine;
+use super::identity::Shown;
 use crate::Error;
 use crate::encoding::Data;
 use crate::format::row::{Conventions, Row};
@@ -37,10 +37,9 @@ impl<F> SourceFormat<F> {
     where
         F: Decode<T>,
     {
-        Box::new(move |row, time_field| {
+        Box::new(move |row| {
             let record = format.decode_row(row)?;
-            let examined = identity::examine(&*format, &record, time_field, row.conventions())?;
-            Ok(Examined { time_us: time_of.as_ref().map_or(examined.time_us, |time_of| time_of(&record)), ..examined })
+            Ok(Shown::of(&*format, &record, time_of.as_ref().map(|time_of| time_of(&record))))
         })
     }
 }

@@ -4,13 +4,14 @@
 //! `docs/backfills.md` says what a backfill does, and `journal/backfills.md` why.
 
 pub(crate) mod boundary;
+mod examiner;
 mod formats;
-pub(crate) mod identity;
+mod identity;
 mod task;
 pub mod wire;
 mod worker;
 
-pub use crate::format::row::{Cell, Field, Wanted};
+pub use crate::format::row::{Cell, Field, NULL_MARKERS, Wanted, is_spelling_of};
 pub(crate) use formats::{SinkFormat, SourceFormat};
 pub(crate) use worker::serve;
 
@@ -20,7 +21,7 @@ use crate::wall_clock::Zone;
 use crate::{Error, Stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
-use wire::{Examined, Setup};
+use wire::Setup;
 
 /// The watermark of a backfill that has no live job after it, once its files have ended.
 pub const END_US: u64 = u64::MAX - 1;
@@ -30,8 +31,15 @@ pub fn mistaken_unit(time: u64, now_us: u64) -> Option<&'static str> {
     crate::operators::time_unit::mistaken_unit(time, now_us).map(|(name, _)| name)
 }
 
-/// Decodes one of a source's rows. If a field is named, that has the record's time.
-type Examine = Box<dyn Fn(Row<'_>, Option<&str>) -> Result<Examined, Error> + Send + Sync>;
+/// What gives the offset of the zone with this name, in seconds, at an instant in nanoseconds.
+pub fn offsets_in(zone: &str) -> Option<impl Fn(i128) -> Option<i32> + Send + use<>> {
+    let rules = Zone::named(zone).rules?;
+    let instant = |time_ns: i128| jiff::Timestamp::from_second(time_ns.div_euclid(1_000_000_000).try_into().ok()?).ok();
+    Some(move |time_ns| Some(rules.to_offset(instant(time_ns)?).seconds()))
+}
+
+/// Decodes one of a source's rows.
+type Examine = Box<dyn Fn(Row<'_>) -> Result<identity::Shown, Error> + Send + Sync>;
 /// Says whether this JSON is an answer that a lookup could get.
 type VetStub = Box<dyn Fn(&str) -> Result<(), Error> + Send + Sync>;
 

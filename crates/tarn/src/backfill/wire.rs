@@ -3,15 +3,20 @@
 //! A worker first sends its [`Release`](tarn_runtime::Release) as JSON, and a [`Profile`]. It then answers each [`Request`]
 //! with a `Result` whose error is text.
 
+pub use crate::format::row::Columns;
+
 use crate::format::row::Cell;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use tarn_protocol::{TaskId, Tick, VertexId, Watermark};
+
+/// Records with more fields than this have a map in them.
+const PATHS_MAX: usize = 1024;
 
 /// What a backfill must know of a job.
 #[derive(Serialize, Deserialize)]
@@ -60,12 +65,16 @@ pub struct Timing {
 pub enum Request {
     /// Comes first. The answer is the JSON of the plan and of the description of the state, as a pair.
     Start(Setup),
-    /// The answer is each row's [`Examined`], or else the index of the first that does not fit and the reason.
-    Examine { source: String, time: Option<TimeIn>, rows: Bytes },
+    /// To check a file's columns, by its first row. The answer is perhaps a warning, or else why they do not fit.
+    Bind { source: String, time: Option<TimeIn>, columns: Columns, row: Bytes },
+    /// The answer is the field that tells these rows' records apart, if one does.
+    FindId { source: String, time: Option<TimeIn>, rows: Bytes },
+    /// The answer is each row's [`Examined`] and their [`Fields`], or else the index of the first that does not fit and the reason.
+    Examine { source: String, time: Option<TimeIn>, id_field: Option<String>, rows: Bytes },
     /// The answer is a [`Made`] for each.
     Run(Vec<Work>),
     /// To write the tasks' parts of the checkpoint `tick`. The boundaries go by the sources' vertices.
-    Save { checkpoints: String, tick: Tick, boundaries: BTreeMap<VertexId, (Edge, Vec<u64>)> },
+    Save { checkpoints: String, tick: Tick, boundaries: BTreeMap<VertexId, (Edge, Matching, Vec<KnownRow>)> },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -104,12 +113,13 @@ pub enum TimeIn {
 pub struct Examined {
     pub time_us: u64,
     pub identity: u64,
+    pub likeness: u64,
 }
 
 /// Where one source's files end. It is stored in that source's memo.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Edge {
-    /// The identities of all rows from this time on are known.
+    /// All rows from this time on are known.
     pub known_from_us: u64,
     /// The user says that the files have every record before this time.
     pub until_us: u64,
@@ -122,6 +132,96 @@ pub struct Edge {
     /// Unless the source is timed.
     pub time_field: Option<String>,
     pub zone: Option<String>,
+}
+
+/// How a live record is compared with one source's rows. It is stored in that source's memo.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Matching {
+    /// The time of the earliest row.
+    pub first_us: u64,
+    /// From this time on, the files may lack records that were not even late.
+    pub ragged_from_us: u64,
+    /// Every row's time is a multiple of this, so an export may have rounded it. See also [`Self::FOR_REQUESTS`].
+    pub unit_us: u64,
+    pub id_field: Option<String>,
+    pub fields: Fields,
+    pub twins: Twins,
+}
+
+/// Whether two records of a stream can be equal.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub enum Twins {
+    /// They have ids or exact times.
+    #[default]
+    Unlikely,
+    Possible,
+    /// The files have some.
+    Seen,
+}
+
+/// The fields of some rows' records, as hashes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Fields {
+    /// The paths at which any has a value.
+    paths: BTreeSet<u64>,
+    /// The names that all have, if there are any rows.
+    pub(super) in_all: Option<Vec<u64>>,
+}
+
+/// A row that has been counted: eight bytes for its likeness and its time, and four for its identity.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KnownRow(pub(super) [u8; 12]);
+
+impl Matching {
+    /// The unit for an endpoint's requests. They go by their ids alone, since a row's time is not its message's.
+    pub const FOR_REQUESTS: u64 = u64::MAX;
+
+    pub fn is_for_requests(&self) -> bool {
+        self.unit_us == Matching::FOR_REQUESTS
+    }
+
+    pub fn known_row(&self, time_us: u64, identity: u64, likeness: u64) -> KnownRow {
+        let words = [likeness, time_us / self.unit_us].map(u64::to_le_bytes);
+        KnownRow::new(xxhash_rust::xxh3::xxh3_64(words.as_flattened()), identity as u32)
+    }
+}
+
+impl Fields {
+    pub fn add(&mut self, Fields { paths, in_all }: Fields) {
+        in_all.into_iter().for_each(|names| self.add_row(&names, &paths));
+    }
+
+    pub(super) fn add_row<'a>(&mut self, names: &[u64], paths: impl IntoIterator<Item = &'a u64>) {
+        let in_all = self.in_all.get_or_insert_with(|| names[..names.len().min(PATHS_MAX)].to_vec());
+        if in_all != names {
+            in_all.retain(|name| names.contains(name));
+        }
+        for path in paths {
+            if self.paths.len() <= PATHS_MAX {
+                self.paths.insert(*path);
+            }
+        }
+    }
+
+    /// The paths at which any has a value, unless those are too many to keep.
+    pub(super) fn in_any(&self) -> Option<&BTreeSet<u64>> {
+        Some(&self.paths).filter(|paths| paths.len() <= PATHS_MAX)
+    }
+}
+
+impl KnownRow {
+    fn new(likeness: u64, identity: u32) -> KnownRow {
+        let bytes = (u128::from(likeness) | u128::from(identity) << 64).to_le_bytes();
+        KnownRow(*bytes.first_chunk().expect("it has 16"))
+    }
+
+    pub(super) fn of_format_23(identity: u64) -> KnownRow {
+        KnownRow::new(identity, 0)
+    }
+
+    pub(super) fn likeness(&self) -> &[u8] {
+        &self.0[..size_of::<u64>()]
+    }
 }
 
 /// A place in the backfill's order. All that a task gets for one moment goes into one step.

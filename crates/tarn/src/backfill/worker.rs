@@ -1,10 +1,9 @@
 //! The process that `tarn backfill` starts for each share of the tasks.
 
 use super::boundary::Boundary;
+use super::examiner::Examiner;
 use super::task::BackfillTask;
-use super::wire::{self, Examined, Link, Profile, Request, Setup, Source, SourceKind, Stub, TimeIn, Timing};
-use crate::fault::{Fault, catch};
-use crate::format::row::{Misfit, Row};
+use super::wire::{self, Link, Profile, Request, Setup, Source, SourceKind, Stub, Timing};
 use crate::graph::Graph;
 use crate::interpreter::repeat;
 use crate::time::micros;
@@ -29,6 +28,8 @@ struct Worker<'a> {
     setup: &'a Setup,
     plan: Arc<Plan>,
     tasks: BTreeMap<TaskId, BackfillTask>,
+    /// By the names of the sources.
+    examiners: BTreeMap<&'a str, Examiner<'a>>,
     pool: Pool,
     runtime: Runtime,
 }
@@ -126,13 +127,24 @@ impl<'a> Worker<'a> {
             let state = State::create(&pool, setup.dir.join(format!("task-{task}")));
             tasks.insert(task, BackfillTask::new(graph, setting, topology.consumers(task), state)?);
         }
-        Ok(Worker { graph, setup, plan, tasks, pool, runtime })
+        let examiners = graph.backfill.sources.iter().map(|(source, decode)| {
+            (source.as_str(), Examiner::new(decode, graph.backfill.conventions(source).expect("it has its setup")))
+        });
+        Ok(Worker { graph, setup, plan, tasks, examiners: examiners.collect(), pool, runtime })
     }
 
     fn handle(&mut self, request: Request, link: &Link) {
         match request {
             Request::Start(_) => unreachable!("a worker is started once"),
-            Request::Examine { source, time, rows } => answer(link, Ok(self.examine(&source, time.as_ref(), &rows))),
+            Request::Bind { source, time, columns, row } => {
+                answer(link, Ok(self.examine(&source, |it| it.bind(&row, columns, time.as_ref()))));
+            }
+            Request::FindId { source, time, rows } => {
+                answer(link, Ok(self.examine(&source, |it| it.id_field(&rows, time.as_ref()))));
+            }
+            Request::Examine { source, time, id_field, rows } => {
+                answer(link, Ok(self.examine(&source, |it| it.examine(&rows, time.as_ref(), id_field.as_deref()))));
+            }
             Request::Run(works) => {
                 let run = |work: &wire::Work| self.tasks.get_mut(&work.task).expect("it is this worker's").run(work);
                 answer(link, works.iter().map(run).collect::<Result<Vec<_>>>());
@@ -141,7 +153,8 @@ impl<'a> Worker<'a> {
             Request::Save { checkpoints, tick, boundaries } => {
                 let save = |(id, task): (TaskId, BackfillTask)| {
                     let boundary = boundaries.get(&self.plan.topology().locate(id).0);
-                    let (state, saved) = task.save(boundary.map(|(edge, known)| Boundary::new(edge.clone(), known)))?;
+                    let boundary = boundary.map(|(edge, it, rows)| Boundary::new(edge.clone(), it.clone(), rows));
+                    let (state, saved) = task.save(boundary)?;
                     let store = SpreadCheckpoints::new(&checkpoints, &self.plan.name, self.setup.instance)?;
                     upload_task(&store, id, tick, state, saved.into_part(tick), self.runtime.handle())
                 };
@@ -151,26 +164,8 @@ impl<'a> Worker<'a> {
         }
     }
 
-    fn examine(&self, source: &str, time: Option<&TimeIn>, rows: &[u8]) -> Result<Vec<Examined>, (usize, String)> {
-        let conventions = self.graph.backfill.conventions(source).expect("the worker has started");
-        let decode = &self.graph.backfill.sources[source];
-        let examine = |encoded| -> Result<Examined, crate::Error> {
-            let cell = wire::cell_of(encoded)?;
-            let row = Row::new(&cell, &conventions);
-            match time {
-                None => decode(row, None),
-                Some(TimeIn::Field(name)) => decode(row, Some(name)),
-                Some(TimeIn::Column(name)) => {
-                    let column = row.column(name).ok_or_else(|| Misfit::new("--time names it, and the row lacks it"));
-                    let time_us = column.and_then(Row::any_time_us).map_err(|misfit| misfit.within(name))?;
-                    Ok(Examined { time_us, ..decode(row, None)? })
-                }
-            }
-        };
-        let examine_one = |(index, (_, encoded))| {
-            let reason = |fault: Fault| fault.blame_record().record_reason().unwrap_or_default().to_owned();
-            catch(|| examine(encoded).map_err(Fault::of_record)).map_err(|fault| (index, reason(fault)))
-        };
-        repeat(self.graph.interpreter.as_deref(), 0, || wire::entries(rows).enumerate().map(examine_one).collect())
+    fn examine<T>(&mut self, source: &str, work: impl FnOnce(&mut Examiner<'a>) -> T) -> T {
+        let examiner = self.examiners.get_mut(source).expect("it is one of the job's sources");
+        repeat(self.graph.interpreter.as_deref(), 0, || work(examiner))
     }
 }

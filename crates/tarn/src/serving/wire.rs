@@ -53,6 +53,12 @@ impl<T, R: Decode<T>, W: Encode<T>> Decode<Request<T>> for Requests<R, W> {
         Ok(Request { id, digest, sent_us: u64::MAX, missed: None, record: Ok(record) })
     }
 
+    /// Only what a file has of a request, with its id under the name by which a backfill's boundary knows it.
+    fn json_of(&self, Request { id, record, .. }: &Request<T>) -> Option<Vec<u8>> {
+        let body = record.as_ref().ok().and_then(|record| with_id(record, &self.writing, &self.id_field).ok());
+        Some(format!(r#"{{"id":{id},"body":{}}}"#, body.as_ref().map_or("null", |(_, json)| json)).into())
+    }
+
     fn decode(&self, message: Message<'_>) -> Result<Request<T>, Error> {
         let Identity { id, digest } = Identity::of(message.payload()?, &self.id_field)?;
         // The answer will have the id as the job's type writes it, which for a UUID may be in another case.

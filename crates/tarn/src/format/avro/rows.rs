@@ -15,7 +15,9 @@ pub(super) fn datum_of<'a>(row: Row<'_>, own: Place<'a>) -> Result<Datum<'a>, Mi
     match own.schema {
         Schema::Union(_) => {
             let has_null = own.branches().any(|branch| *branch.schema == Schema::Null);
-            let is_wanted = |branch: &Place<'_>| (*branch.schema == Schema::Null) == (has_null && row.is_empty());
+            let has_text = own.branches().any(|branch| *branch.schema == Schema::String);
+            let is_empty = if has_text { row.is_empty() } else { row.is_empty_unless_text() };
+            let is_wanted = |branch: &Place<'_>| (*branch.schema == Schema::Null) == (has_null && is_empty);
             let mut outcome = Err(row.is_not("null"));
             for (index, branch) in own.branches().enumerate().filter(|(_, branch)| is_wanted(branch)) {
                 let in_union = |value| Datum::Branch { union: own, index, value: Box::new(value) };
@@ -37,6 +39,7 @@ pub(super) fn datum_of<'a>(row: Row<'_>, own: Place<'a>) -> Result<Datum<'a>, Mi
                 .collect::<Result<_, _>>()
                 .map(Datum::Array),
             (Schema::Record(record), Cell::Fields(_)) => {
+                row.expect_fields(record.fields.iter().map(|field| name_in(row, field)));
                 let fields = record.fields.iter().map(|it| Ok((it.name.as_str().into(), field_of(row, it, own)?)));
                 fields.collect::<Result<_, _>>().map(Datum::Fields)
             }
@@ -52,15 +55,20 @@ pub(super) fn datum_of<'a>(row: Row<'_>, own: Place<'a>) -> Result<Datum<'a>, Mi
     }
 }
 
+/// The field's name, or its alias if the row has only that.
+fn name_in<'a>(row: Row<'_>, field: &'a RecordField) -> &'a str {
+    [&field.name].into_iter().chain(&field.aliases).find(|name| row.column(name).is_some()).unwrap_or(&field.name)
+}
+
 fn field_of<'a>(row: Row<'_>, field: &'a RecordField, record: Place<'a>) -> Result<Datum<'a>, Misfit> {
     let own = record.at(&field.schema);
     let default =
         || field.default.as_ref().and_then(|json| from_default(json, own)).ok_or(Misfit::missing(&field.name));
-    let Some(column) = [&field.name].into_iter().chain(&field.aliases).find_map(|name| row.column(name)) else {
+    let Some(column) = row.column(name_in(row, field)) else {
         return default();
     };
     let datum = datum_of(column.at(&field.name, column.cell), own);
-    datum.or_else(|misfit| if column.is_empty() { default() } else { Err(misfit.within(&field.name)) })
+    datum.or_else(|misfit| if column.is_empty_unless_text() { default() } else { Err(misfit.within(&field.name)) })
 }
 
 fn scalar_of<'a>(row: Row<'_>, own: Place<'a>) -> Result<Datum<'a>, Misfit> {

@@ -9,6 +9,10 @@ use std::fmt;
 const DEPTH_MAX: usize = 64;
 const SHOWN_BYTES_MAX: usize = 60;
 
+/// What CSV files often have for a null, though any of them could be text.
+#[doc(hidden)]
+pub const NULL_MARKERS: [&str; 4] = ["", "\\N", "NULL", "null"];
+
 /// One value of a Parquet, CSV or JSON file. A row is a `Fields`.
 #[doc(hidden)]
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,10 +27,14 @@ pub enum Cell<'a> {
     Text(#[serde(borrow)] Cow<'a, str>),
     /// Text that may stand for any type, as in CSV.
     Untyped(#[serde(borrow)] Cow<'a, str>),
+    /// An empty cell of a CSV file that writes its nulls in another way.
+    EmptyText,
     Bytes(&'a [u8]),
     Uuid([u8; 16]),
     /// Nanoseconds since 1970 in UTC.
     Instant(i128),
+    /// The same, with the offset of its zone in seconds.
+    Zoned(i128, i32),
     /// Nanoseconds since 1970 by the clocks of a zone that the file does not name.
     LocalTime(i128),
     /// Days since 1970.
@@ -108,8 +116,9 @@ impl fmt::Display for Cell<'_> {
                 write!(f, "{:?}", &text[..text.floor_char_boundary(SHOWN_BYTES_MAX)])
             }
             Cell::Bytes(bytes) => write!(f, "a binary value of {} bytes", bytes.len()),
+            Cell::EmptyText => write!(f, "empty text"),
             Cell::Uuid(_) => write!(f, "a UUID"),
-            Cell::Instant(_) | Cell::LocalTime(_) => write!(f, "a timestamp"),
+            Cell::Instant(_) | Cell::Zoned(..) | Cell::LocalTime(_) => write!(f, "a timestamp"),
             Cell::Date(_) => write!(f, "a date"),
             Cell::List(_) => write!(f, "a list"),
             Cell::Fields(_) => write!(f, "an object with several fields"),

@@ -32,7 +32,8 @@ fn visit_integer<'de, V: Visitor<'de>>(number: i128, visitor: V) -> Result<V::Va
 impl<'de> Deserializer<'de> for Reader<'_> {
     type Error = Misfit;
 
-    /// Serde asks so for the fields of a flattened struct or a tagged enum. There a wrong guess is an error.
+    /// Serde asks so for the fields of a flattened struct or a tagged enum. A backfill refuses a guess that could be wrong
+    /// before the job runs, by trying the cell as text too.
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
         let row = self.0;
         match row.cell {

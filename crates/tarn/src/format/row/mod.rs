@@ -3,6 +3,7 @@
 //! The job's type says what each value is to be, and the value is converted only if that loses nothing. So `007` in a CSV
 //! file is text for a `String` and a number for a `u32`, and nothing is guessed from the look of a column.
 
+mod binding;
 mod cell;
 mod deserializer;
 mod scalars;
@@ -10,13 +11,15 @@ mod scalars;
 mod tests;
 mod wanted;
 
-pub use cell::{Cell, Field};
+pub use binding::Columns;
+pub use cell::{Cell, Field, NULL_MARKERS};
 pub use wanted::Wanted;
 
 use crate::Error;
 use jiff::tz::TimeZone;
 use serde::de::DeserializeOwned;
 use std::fmt;
+use std::sync::Mutex;
 
 /// How many empty cells of one row may give way to their fields' defaults.
 const OMITTED_MAX: usize = 1024;
@@ -30,6 +33,8 @@ pub struct Row<'a> {
     conventions: &'a Conventions,
     /// The addresses of the empty cells that count as missing.
     omitted: &'a [usize],
+    /// If it is a whole row whose columns are being [bound](Self::bind).
+    asked: Option<&'a Mutex<binding::Asked>>,
 }
 
 /// What the command line says about one source's files.
@@ -53,7 +58,7 @@ pub(crate) struct Misfit {
 
 impl<'a> Row<'a> {
     pub(crate) fn new(cell: &'a Cell<'a>, conventions: &'a Conventions) -> Row<'a> {
-        Row { cell, name: "", conventions, omitted: &[] }
+        Row { cell, name: "", conventions, omitted: &[], asked: None }
     }
 
     /// The value whose fields are this row's columns, by name. An error names the field.
@@ -63,6 +68,7 @@ impl<'a> Row<'a> {
 
     /// The value in the column of this name, if there is such a column.
     pub fn column(self, name: &str) -> Option<Row<'a>> {
+        self.expect_column(name);
         self.fields().find(|it| it.name == name).or_else(|| self.fields().find(|it| is_spelling_of(it.name, name)))
     }
 
@@ -71,11 +77,17 @@ impl<'a> Row<'a> {
         self.cell.is_empty()
     }
 
+    /// Only for text can an empty cell in quotes be anything but a null.
+    pub(crate) fn is_empty_unless_text(self) -> bool {
+        self.is_empty() || *self.cell == Cell::EmptyText
+    }
+
     /// What stands for a message's value: the column `value` if that has bytes or text, and otherwise the row as JSON.
     pub fn payload(self) -> Result<Vec<u8>, Error> {
         match self.column("value").map_or(self.cell, |value| value.cell) {
             Cell::Bytes(bytes) => Ok(bytes.to_vec()),
             Cell::Text(text) | Cell::Untyped(text) => Ok(text.as_bytes().to_vec()),
+            Cell::EmptyText => Ok(Vec::new()),
             _ => self.to_json(&Wanted::Any),
         }
     }
@@ -112,11 +124,7 @@ impl<'a> Row<'a> {
     where
         'a: 'b,
     {
-        Row { cell, name, conventions: self.conventions, omitted: self.omitted }
-    }
-
-    pub(crate) fn conventions(self) -> &'a Conventions {
-        self.conventions
+        Row { cell, name, conventions: self.conventions, omitted: self.omitted, asked: None }
     }
 
     pub(crate) fn name(self) -> &'a str {
@@ -131,6 +139,7 @@ impl<'a> Row<'a> {
 
     /// Its fields, under the names that the job's type has for them. A header may say `Card ID` for `card_id`.
     fn fields_named(self, names: impl Iterator<Item = &'a str> + Clone) -> impl Iterator<Item = Row<'a>> {
+        self.expect_fields(names.clone());
         self.fields().map(move |field| match names.clone().any(|name| name == field.name) {
             true => field,
             false => {
@@ -177,7 +186,7 @@ impl<'a> Row<'a> {
 
     #[cold]
     pub(crate) fn is_not(self, wanted: &str) -> Misfit {
-        match self.is_empty() {
+        match self.is_empty_unless_text() {
             true => {
                 Misfit { empty_cell: Some(self.address()), ..Misfit::new(format!("it is empty, and must be {wanted}")) }
             }
@@ -187,9 +196,11 @@ impl<'a> Row<'a> {
 }
 
 /// Whether two names differ only in case, spaces and punctuation.
-fn is_spelling_of(one: &str, other: &str) -> bool {
-    fn letters(name: &str) -> impl Iterator<Item = u8> {
-        name.bytes().filter(|byte| !b" _-".contains(byte)).map(|byte| byte.to_ascii_lowercase())
+#[doc(hidden)]
+pub fn is_spelling_of(one: &str, other: &str) -> bool {
+    // Capitals have fewer forms: ß and ss are both SS.
+    fn letters(name: &str) -> impl Iterator<Item = char> {
+        name.chars().filter(|it| !it.is_whitespace() && !matches!(it, '_' | '-')).flat_map(char::to_uppercase)
     }
     letters(one).eq(letters(other))
 }

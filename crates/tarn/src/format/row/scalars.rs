@@ -1,10 +1,10 @@
 //! Reading one cell as the number, text or time that the job wants.
 
 use super::{Cell, Misfit, Row};
-use jiff::Timestamp;
-use jiff::civil::{Date, DateTime};
+use jiff::civil::{Date, DateTime, date};
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
+use jiff::{SignedDuration, Timestamp};
 use std::borrow::Cow;
 
 /// From here on, a float stands for several whole numbers.
@@ -19,6 +19,15 @@ const UNITS: [(&[&str], i128); 4] = [
 ];
 /// A count of a unit is below this until the year 5138, and that of the next smaller unit is above it from 1974 on.
 const COUNT_MAX: i128 = 100_000_000_000;
+
+/// Whether it is like 20300131, perhaps with the hour and the minute, and perhaps the second.
+fn spells_date(number: i128) -> bool {
+    [1, 10_000, 1_000_000].into_iter().map(|rest| number / rest).any(|day| {
+        (19_700_101..21_000_000).contains(&day)
+            && (1..=12).contains(&(day / 100 % 100))
+            && (1..=31).contains(&(day % 100))
+    })
+}
 
 impl<'a> Row<'a> {
     /// Reads it with `read`. A whole row stands for its column `value`, or else its only one.
@@ -98,6 +107,12 @@ impl<'a> Row<'a> {
     /// In microseconds since 1970, for a column that no type describes. A number's unit goes by the name, or else its size.
     pub(crate) fn any_time_us(self) -> Result<u64, Misfit> {
         let time_ns = match (self.whole_number(), self.float()) {
+            (Some(number), _) if self.unit_ns().is_none() && spells_date(number) => {
+                return Err(Misfit::new(format!(
+                    "{number} could be a date, or a count since 1970; write dates like 2030-01-31, or end the name of \
+                     a count in _s or _ms"
+                )));
+            }
             (whole, Ok(count)) if count.is_finite() => {
                 let mut units = UNITS.iter().map(|(_, unit_ns)| *unit_ns);
                 let by_size = units.find(|unit_ns| (count as i128) < COUNT_MAX * UNITS[0].1 / unit_ns);
@@ -129,12 +144,13 @@ impl<'a> Row<'a> {
     pub(crate) fn text(self) -> Result<Cow<'a, str>, Misfit> {
         Ok(match self.cell {
             Cell::Text(text) | Cell::Untyped(text) => Cow::Borrowed(text),
-            Cell::Decimal(digits) => digits.into(),
+            Cell::EmptyText => "".into(),
+            Cell::Decimal(digits) if digits.contains('.') => digits.into(),
             Cell::Bytes(bytes) => str::from_utf8(bytes).map_err(|_| self.is_not("text in UTF-8"))?.into(),
             Cell::Uuid(bytes) => uuid::Uuid::from_bytes(*bytes).to_string().into(),
-            Cell::Instant(_) | Cell::LocalTime(_) => self.time_text()?.into(),
+            Cell::Instant(_) | Cell::Zoned(..) | Cell::LocalTime(_) => self.time_text()?.into(),
             Cell::Date(_) => self.date()?.to_string().into(),
-            Cell::Integer(_) | Cell::Float(_) | Cell::Number(_) => {
+            Cell::Integer(_) | Cell::Float(_) | Cell::Number(_) | Cell::Decimal(_) => {
                 return Err(self.is_not("text, and may have lost leading zeros; save the column as text"));
             }
             _ => return Err(self.is_not("text")),
@@ -145,6 +161,7 @@ impl<'a> Row<'a> {
         match self.cell {
             Cell::Bytes(bytes) => Ok(bytes),
             Cell::Uuid(bytes) => Ok(bytes),
+            Cell::EmptyText => Ok(&[]),
             Cell::Text(text) | Cell::Untyped(text) => Ok(text.as_bytes()),
             _ => Err(self.is_not("bytes")),
         }
@@ -161,14 +178,13 @@ impl<'a> Row<'a> {
     }
 
     pub(crate) fn time(self) -> Option<(DateTime, Option<Offset>)> {
-        let range = Timestamp::MIN.as_nanosecond()..=Timestamp::MAX.as_nanosecond();
-        let shown = |time_ns| {
-            let instant =
-                Some(time_ns).filter(|it| range.contains(it)).and_then(|it| Timestamp::from_nanosecond(it).ok());
-            instant.map(|instant| Offset::UTC.to_datetime(instant))
-        };
+        // A `Timestamp` ends a day before 9999-12-31, which warehouses write for "no end".
+        let shown =
+            |time_ns| date(1970, 1, 1).at(0, 0, 0, 0).checked_add(SignedDuration::try_from_nanos_i128(time_ns)?).ok();
         match *self.cell {
             Cell::Instant(time_ns) => shown(time_ns).zip(Some(Some(Offset::UTC))),
+            Cell::Zoned(time_ns, offset_s) => shown(time_ns.saturating_add(i128::from(offset_s) * UNITS[0].1))
+                .zip(Offset::from_seconds(offset_s).ok().map(Some)),
             Cell::LocalTime(time_ns) => shown(time_ns).zip(Some(None)),
             Cell::Date(days) => shown(i128::from(days) * DAY_NS).zip(Some(None)),
             // Eight digits would pass for a date.
@@ -199,6 +215,7 @@ impl<'a> Row<'a> {
     pub(crate) fn time_text(self) -> Result<String, Misfit> {
         match self.local_time()? {
             (time, None) if self.conventions.zone.is_none() => Ok(time.to_string()),
+            (time, Some(Offset::UTC)) => Ok(format!("{time}Z")),
             _ => self.instant().map(|(instant, offset)| match offset {
                 Offset::UTC => instant.to_string(),
                 _ => instant.display_with_offset(offset).to_string(),

@@ -81,22 +81,6 @@ fn an_id_that_could_be_text_or_a_number_is_refused() {
     assert_eq!(read("card=a1").unwrap()["card"], "a1".into());
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Serde reads such cells before it knows their fields' types, as it does for an untagged enum.
-    #[test]
-    #[should_panic(expected = "it is taken for a number")]
-    fn a_flattened_id_that_could_be_text_or_a_number_is_refused() {
-        #[derive(Deserialize)]
-        struct Flat {
-            #[serde(flatten)]
-            ids: BTreeMap<String, crate::Id>,
-        }
-        assert!(decode::<Flat>(Json, "card=4000").map(|it| it.ids).is_err(), "it is taken for a number");
-    }
-}
-
 mod fuzz {
     use super::*;
 

@@ -57,6 +57,9 @@ fn write(row: Row<'_>, wanted: &Wanted, json: &mut Vec<u8>) -> Result<(), Misfit
     match wanted {
         Wanted::Any => write_as_it_is(row, json),
         Wanted::Optional(_) if row.is_empty() => put((), json),
+        Wanted::Optional(inner) if row.is_empty_unless_text() && !matches!(**inner, Wanted::Text | Wanted::Any) => {
+            put((), json)
+        }
         Wanted::Optional(inner) => write(row, inner, json),
         Wanted::List(_)
         | Wanted::Tuple(_)
@@ -97,6 +100,7 @@ fn write_parts<'a>(row: Row<'a>, wanted: &'a Wanted, json: &mut Vec<u8>) -> Resu
             write_all(*b"{}", found.filter_map(|it| Some((it, find(fields, it.name)?))), json)
         }
         (Wanted::ListedFields(fields), Cell::Fields(_)) => {
+            row.expect_fields(fields.iter().map(|(name, _)| name.as_str()));
             let count = fields.iter().rposition(|(name, _)| row.column(name).is_some()).map_or(0, |last| last + 1);
             let find =
                 |(name, wanted): &'a (String, _)| Ok((row.column(name).ok_or_else(|| Misfit::missing(name))?, wanted));

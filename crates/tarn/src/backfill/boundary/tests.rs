@@ -1,0 +1,212 @@
+use super::*;
+use crate::backfill::identity::id_field_of;
+use crate::format::Json;
+use crate::operators::ENGINE_SLOT;
+use serde_json::{Value, json};
+use tarn_connectors::Message;
+use tarn_state::Pool;
+
+const BEFORE_MS: u64 = 1;
+const AFTER_MS: u64 = 3;
+
+#[derive(Debug, PartialEq)]
+enum Fate {
+    Counted,
+    Skipped,
+    SetAside,
+}
+use Fate::*;
+
+fn payment(at: u64, cents: u64) -> Value {
+    json!({"at": at, "cents": cents})
+}
+
+fn time_of(record: &Value) -> u64 {
+    record["at"].as_u64().unwrap()
+}
+
+fn edge() -> Edge {
+    Edge { known_from_us: 0, until_us: 0, end_us: 100, last_us: 100, made_us: 2000, time_field: None, zone: None }
+}
+
+fn boundary_of(rows: &[Value], edge: Edge, matching: Matching) -> Boundary {
+    let shown = || rows.iter().map(|row| (Shown::of(&Json, row, None), time_of(row)));
+    let mut matching = Matching { id_field: id_field_of(shown()), unit_us: matching.unit_us.max(1), ..matching };
+    let mut known = Vec::from_iter(shown().map(|(shown, time_us)| {
+        let hashed = shown.hashed(matching.id_field.as_deref());
+        matching.fields.add_row(&hashed.names, &hashed.paths);
+        matching.known_row(time_us, hashed.identity, hashed.likeness)
+    }));
+    known.sort();
+    Boundary::new(edge, matching, &known)
+}
+
+fn boundary() -> Boundary {
+    boundary_of(&[payment(10, 1), payment(100, 1)], edge(), Matching::default())
+}
+
+fn fate_of(task: &mut Boundary, record: &Value, message: Message<'_>, has_dead_letters: bool) -> Fate {
+    let fetched = Fetched { partition: 0, offset: 0, message, is_truncated: false };
+    match task.skips(&Json, record, record["at"].as_u64(), &fetched, has_dead_letters) {
+        Ok(is_skipped) => {
+            if is_skipped {
+                Skipped
+            } else {
+                Counted
+            }
+        }
+        Err(fault) => fault.record_reason().map(|_| SetAside).unwrap(),
+    }
+}
+
+fn fate(task: &mut Boundary, record: Value, sent_ms: u64) -> Fate {
+    fate_of(task, &record, Message { timestamp_ms: Some(sent_ms), ..Message::new(None, b"") }, true)
+}
+
+fn states<const N: usize>() -> ([State; N], tempfile::TempDir) {
+    let (pool, dir) = (Pool::new(16 << 20).unwrap(), tempfile::tempdir().unwrap());
+    (std::array::from_fn(|number| State::create(&pool, dir.path().join(number.to_string()))), dir)
+}
+
+fn restored(memo: &[u8]) -> Boundary {
+    Boundary::restore(memo).ok().flatten().unwrap()
+}
+
+#[test]
+fn a_record_whose_row_was_rounded_is_set_aside() {
+    assert_eq!(fate(&mut boundary(), payment(100, 2), BEFORE_MS), SetAside);
+    let mut task = boundary_of(&[payment(100, 1)], Edge { until_us: 101, ..edge() }, Matching::default());
+    assert_eq!([BEFORE_MS, AFTER_MS].map(|sent_ms| fate(&mut task, payment(100, 2), sent_ms)), [Skipped, Skipped]);
+}
+
+#[test]
+fn a_record_whose_time_was_rounded_is_set_aside_and_one_with_another_id_is_counted() {
+    let mut task = boundary_of(&[json!({"id": 1, "at": 100})], edge(), Matching { unit_us: 10, ..Matching::default() });
+    let fates = [(1, 96), (1, 104), (1, 110), (2, 100)].map(|(id, at)| fate(&mut task, json!({"id": id, "at": at}), 0));
+    assert_eq!(fates, [SetAside, SetAside, Counted, Counted]);
+}
+
+#[test]
+fn a_row_that_has_had_its_record_stands_for_no_other() {
+    let mut task = boundary();
+    assert_eq!([1, 1, 2].map(|cents| fate(&mut task, payment(100, cents), BEFORE_MS)), [Skipped, Counted, Counted]);
+}
+
+#[test]
+fn an_old_record_that_no_file_has_is_counted() {
+    assert_eq!(fate(&mut boundary(), payment(20, 1), BEFORE_MS), Counted);
+}
+
+#[test]
+fn an_old_record_that_is_the_first_to_be_sent_after_the_backfill_is_counted() {
+    assert_eq!(fate(&mut boundary(), payment(20, 1), AFTER_MS), Counted);
+}
+
+#[test]
+fn an_old_row_that_is_sent_after_the_backfill_and_after_a_new_record_is_skipped() {
+    let mut task = boundary();
+    assert_eq!([101, 10].map(|at| fate(&mut task, payment(at, 1), AFTER_MS)), [Counted, Skipped]);
+}
+
+#[test]
+fn a_record_from_before_the_known_rows_is_set_aside_unless_the_user_has_vouched_for_it() {
+    for (until_us, expected) in [(0, [SetAside, SetAside]), (101, [Skipped, SetAside])] {
+        let mut task =
+            boundary_of(&[payment(100, 1)], Edge { known_from_us: 50, until_us, ..edge() }, Matching::default());
+        for _before_and_after_a_new_record in 0..2 {
+            assert_eq!([BEFORE_MS, AFTER_MS].map(|sent_ms| fate(&mut task, payment(20, 1), sent_ms)), expected);
+            assert_eq!(fate(&mut task, payment(101, 1), AFTER_MS), Counted);
+        }
+    }
+}
+
+#[test]
+fn a_new_field_makes_no_difference_and_a_lost_one_is_noticed() {
+    let task = || boundary_of(&[json!({"at": 100, "card": "a", "shop": {"name": "b"}})], edge(), Matching::default());
+    let gained = json!({"at": 100, "card": "a", "channel": "web", "shop": {"name": "b", "is_open": true}});
+    let renamed = json!({"at": 100, "pan": "a", "shop": {"name": "b"}});
+    assert_eq!([gained, renamed].map(|record| fate(&mut task(), record, BEFORE_MS)), [Skipped, SetAside]);
+}
+
+#[test]
+fn a_request_is_skipped_with_its_retries_unless_a_caller_waits_for_it() {
+    let request = |id: u64, cents: u64| json!({"id": id, "at": 100, "cents": cents});
+    let matching = Matching { unit_us: Matching::FOR_REQUESTS, ..Matching::default() };
+    let mut task = boundary_of(&[request(1, 5)], edge(), matching);
+    let sent = [(1, 5, BEFORE_MS), (1, 5, BEFORE_MS), (1, 6, BEFORE_MS), (2, 5, BEFORE_MS), (1, 5, AFTER_MS)];
+    let fates = sent.map(|(id, cents, sent_ms)| fate(&mut task, request(id, cents), sent_ms));
+    assert_eq!(fates, [Skipped, Skipped, SetAside, Counted, Counted]);
+}
+
+/// What two tasks make of two equal records, of which the files have one.
+fn fates_of_twins(twins: Twins, key: &[u8], has_dead_letters: bool) -> [Fate; 2] {
+    let record = json!({"at": 100, "card": "a"});
+    [(); 2].map(|()| {
+        let task = boundary_of(std::slice::from_ref(&record), edge(), Matching { twins, ..Matching::default() });
+        fate_of(&mut Boundary { is_shared: true, ..task }, &record, Message::new(Some(key), b""), has_dead_letters)
+    })
+}
+
+#[test]
+fn equal_records_that_different_tasks_may_read_are_set_aside() {
+    assert_eq!(fates_of_twins(Twins::Possible, b"other", true), [SetAside, SetAside]);
+    assert_eq!(fates_of_twins(Twins::Seen, b"other", false), [SetAside, SetAside]);
+    // With that key, no other task would have read one.
+    assert_eq!(fates_of_twins(Twins::Seen, b"a", true)[0], Skipped);
+}
+
+#[test]
+fn what_any_former_task_has_skipped_stays_skipped() {
+    let rows = Vec::from_iter((0..10_000).map(|id| json!({"id": id, "at": 100})));
+    let ([mut one, mut other, mut own], _dir) = states();
+    let mut heir = None;
+    for (number, state) in [&mut one, &mut other].into_iter().enumerate() {
+        let mut task = boundary_of(&rows, edge(), Matching::default());
+        rows.iter().skip(number).step_by(3).for_each(|row| assert_eq!(fate(&mut task, row.clone(), 0), Skipped));
+        heir = restored(&task.cut(state).ok().unwrap()).inherit(state, heir, 1).ok();
+    }
+    let mut task = restored(&heir.unwrap().cut(&mut own).ok().unwrap());
+    while !task.load_slice(&mut own).ok().unwrap() {}
+    for (id, row) in rows.into_iter().enumerate() {
+        assert_eq!(fate(&mut task, row, 0), if id % 3 == 2 { Skipped } else { Counted });
+    }
+}
+
+#[test]
+fn a_boundary_of_stored_format_23_goes_on() {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Sale {
+        id: u8,
+        at: String,
+        price: String,
+        tags: Vec<char>,
+    }
+    let row = Sale { id: 1, at: "2030-01-01T00:00:00Z".into(), price: "1.5".into(), tags: vec!['a', 'b'] };
+    let identity = 15_105_925_373_016_333_093_u64;
+    // Rows are known from 50 on, and end at 100. The backfill began at 2000.
+    let memo = [50, 0, 100, 100, 0xd0, 0x0f, 0, 0, 0];
+    let ([mut one, mut other], _dir) = states();
+    let mut heir = None;
+    // The files had the row twice, and one of the tasks has skipped it once.
+    for (state, count) in [(&mut one, 1), (&mut other, 2)] {
+        let bucket = state.resolve_one(&[&b"\xffcounted"[..], &((identity % 4096) as u16).to_be_bytes()].concat());
+        state.set(bucket.unwrap(), ENGINE_SLOT, &identity.to_le_bytes().repeat(count));
+        heir = restored(&memo).inherit(state, heir, 2).ok();
+    }
+    let mut task = restored(&heir.unwrap().cut(&mut one).ok().unwrap());
+    while !task.load_slice(&mut one).ok().unwrap() {}
+    let fetched = Fetched { partition: 0, offset: 0, message: Message::new(None, b""), is_truncated: false };
+    let skipped = [100, 100, 20].map(|time_us| task.skips(&Json, &row, Some(time_us), &fetched, true).ok());
+    assert_eq!(skipped, [true, false, true].map(Some));
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Neither task can know of the other's record, and nothing shows that this stream has equal ones.
+    #[test]
+    #[should_panic(expected = "it is lost")]
+    fn one_row_stands_for_only_one_of_two_equal_records_that_different_tasks_read() {
+        assert_ne!(fates_of_twins(Twins::Possible, b"other", false), [Skipped, Skipped], "it is lost");
+    }
+}

@@ -1,0 +1,34 @@
+"""Shows the records of each stream in STREAMS. With HAS_GROWN, its types have a field that the backfill's lacked."""
+
+import os
+from datetime import UTC, datetime
+from typing import Any
+
+import tarn
+
+
+class Sale(tarn.Record, kw_only=True):
+    at: datetime
+    card: str
+    price: float
+    note: str | None = None
+    channel: str = "shop"
+    if "HAS_GROWN" in os.environ:
+        country: str = "DK"
+
+
+class Payment(Sale, kw_only=True):
+    id: int
+
+
+def show(it: Sale) -> dict[str, Any]:
+    return {"shown": f"{it.at.astimezone(UTC)} {it.card} {it.price} {it.note or None!r} {it.channel}"}
+
+
+job = tarn.Job("exports", dead_letters="failed", version=1 + ("HAS_GROWN" in os.environ))
+for stream in os.environ["STREAMS"].split():
+    records = job.source(stream, Sale if stream.endswith("sales") else Payment, time="at", lag=0)
+    records.map(show, name=f"show-{stream}").sink(f"{stream}-shown")
+
+if __name__ == "__main__":
+    job.main()
