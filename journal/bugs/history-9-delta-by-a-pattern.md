@@ -8,6 +8,6 @@
 
 **Fix.** Every folder above each file is checked for the marks of Delta, Hudi, Iceberg and Spark's streams.
 
-**Cost.** In a bucket, four listings for each folder.
+**Cost.** In a bucket, four listings for each folder that is no partition.
 
 **Test.** The case "delta" and the case "iceberg" in `python/tests/test_backfill_files.py`.

@@ -92,6 +92,17 @@ def test_each_record_is_counted_once_or_is_set_aside_if_its_row_was_rounded(monk
         assert sorted((it["stream"], shown(json.loads(it["value"]))) for it in letters) == sorted(rounded)
 
 
+def test_a_record_whose_row_was_read_in_a_wrong_zone_is_set_aside(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("STREAMS", "in")
+    job = JOBS / "backfilled_exports.py"
+    Path("in").write_text("id,at,card,price\n0,2024-03-01 10:00,a,5\n1,2024-03-01 13:00,a,5\n")
+    assert backfill("--input in=in --time-zone UTC --save warm --parallelism 1", job) is None
+    with Launcher(Path.cwd(), job, flags=LIVE) as launcher:
+        launcher.await_protection()
+        launcher.send("in", {"id": 1, "at": "2024-03-01T12:00:00Z", "card": "a", "price": 5})
+        assert "a row has the same `id`" in launcher.values("failed", 1)[0]["reason"]
+
+
 def test_an_endpoint_skips_the_requests_that_its_backfill_has_counted() -> None:
     sent_ms, job = int(time.time() - 1800) * 1000, EXAMPLES / "authorise.py"
     bodies = [{"id": f"p{n}", "card": "4000", "terminal": "quay", "cents": 100} for n in range(3)]

@@ -46,6 +46,12 @@ impl Counted {
             // The record of a forgotten row may be later than that row by what was rounded off.
             edge.known_from_us = edge.known_from_us.checked_next_multiple_of(matching.unit_us).unwrap_or(u64::MAX);
         }
+        // Any other name, such as `card_id`, may be that of something which has more records to come.
+        matching.ignores_time = matching.id_field.as_ref().is_some_and(|it| it.eq_ignore_ascii_case("id")) && {
+            let mut hashes = Vec::from_iter(self.known.iter().map(|row| (row.likeness, row.identity)));
+            hashes.sort_unstable();
+            hashes.windows(2).all(|pair| pair[0].0 != pair[1].0 || pair[0] == pair[1])
+        };
         let known_row = |it: &Examined| matching.known_row(it.time_us, it.identity, it.likeness);
         let mut rows = Vec::from_iter(self.known.iter().map(known_row));
         rows.sort_unstable();

@@ -67,6 +67,10 @@ pub(crate) fn find(order: &Order, source: &Source, dir: &Path, progress: &dyn Pr
 
 /// A folder above the files may be closed to the user, and is then no table of theirs.
 fn refuse_table(folder: &str, is_local: bool, url: &str) -> Result<()> {
+    // A partition is no table, and in a bucket each look is a request.
+    if !is_local && folder.rsplit('/').take(1).any(|name| name.contains('=')) {
+        return Ok(());
+    }
     for (kind, mark, endings) in TABLES {
         let mark = format!("{folder}/{mark}");
         if is_local && !Path::new(&mark).is_dir() {

@@ -144,6 +144,8 @@ pub struct Matching {
     /// Every row's time is a multiple of this, so an export may have rounded it. See also [`Self::FOR_REQUESTS`].
     pub unit_us: u64,
     pub id_field: Option<String>,
+    /// Whether a record resembles the row with its id whatever their times.
+    pub ignores_time: bool,
     pub fields: Fields,
     pub twins: Twins,
 }
@@ -181,7 +183,7 @@ impl Matching {
     }
 
     pub fn known_row(&self, time_us: u64, identity: u64, likeness: u64) -> KnownRow {
-        let words = [likeness, time_us / self.unit_us].map(u64::to_le_bytes);
+        let words = [likeness, if self.ignores_time { 0 } else { time_us / self.unit_us }].map(u64::to_le_bytes);
         KnownRow::new(xxhash_rust::xxh3::xxh3_64(words.as_flattened()), identity as u32)
     }
 }

@@ -129,7 +129,9 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                             }
                         }
                     }
-                    if self.boundary.as_mut().is_some_and(|it| it.skips(&*self.format, &record, event_us, fetched)) {
+                    if let Some(boundary) = &mut self.boundary
+                        && boundary.skips(&*self.format, &record, event_us, fetched, step.dead_letters.is_some())?
+                    {
                         return Ok(());
                     }
                     self.records.emit_decoded(
@@ -163,14 +165,14 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     fn load_slice(&mut self, state: &mut State) -> Result<bool> {
-        self.boundary.iter_mut().try_for_each(|boundary| boundary.load(state)).map(|()| true)
+        self.boundary.as_mut().map_or(Ok(true), |boundary| boundary.load_slice(state))
     }
 
     /// It waits for its turn again, since the new job may have more to load.
     fn inherit(&mut self, Bequest { memo, portion, state, .. }: Bequest<'_>) -> Result<()> {
         let ((former, _, dormant), early_times, boundary) = read_memo(memo)?;
         if let Some(boundary) = boundary {
-            self.boundary = Some(boundary.inherit(state, self.boundary.take())?);
+            self.boundary = Some(boundary.inherit(state, self.boundary.take(), portion.parallelism)?);
         }
         self.early_times = self.early_times.and(early_times);
         for (partition, watermark) in former.into_iter().flatten() {

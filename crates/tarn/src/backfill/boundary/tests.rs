@@ -87,6 +87,14 @@ fn a_record_whose_time_was_rounded_is_set_aside_and_one_with_another_id_is_count
 }
 
 #[test]
+fn a_record_with_a_rows_own_id_is_set_aside_whatever_its_time() {
+    let mut task =
+        boundary_of(&[json!({"id": 1, "at": 100})], edge(), Matching { ignores_time: true, ..Matching::default() });
+    let fates = [(1, 40), (2, 40), (1, 100)].map(|(id, at)| fate(&mut task, json!({"id": id, "at": at}), 0));
+    assert_eq!(fates, [SetAside, Counted, Skipped]);
+}
+
+#[test]
 fn a_row_that_has_had_its_record_stands_for_no_other() {
     let mut task = boundary();
     assert_eq!([1, 1, 2].map(|cents| fate(&mut task, payment(100, cents), BEFORE_MS)), [Skipped, Counted, Counted]);
