@@ -37,6 +37,12 @@ impl Place {
         if name.is_empty() { self.url.clone() } else { format!("{}/{name}", self.url) }
     }
 
+    fn call<T>(&self, request: impl Future<Output = T>) -> T {
+        #[cfg(test)]
+        crate::export::races::await_turn();
+        self.runtime.block_on(request)
+    }
+
     fn path(&self, name: &str) -> Result<Path> {
         Ok(Path::parse(format!("{}/{name}", self.root))?)
     }
@@ -46,19 +52,19 @@ impl Place {
         let name = |path: Path| path.as_ref()[self.root.as_ref().len()..].trim_start_matches('/').to_owned();
         let list =
             async { self.store.list(Some(&self.root)).take(limit).map_ok(|it| name(it.location)).try_collect().await };
-        self.runtime.block_on(list).with_context(|| format!("cannot list {}", self.url))
+        self.call(list).with_context(|| format!("cannot list {}", self.url))
     }
 
     /// Gives `None` if there is no such file.
     pub fn read(&self, name: &str) -> Result<Option<Bytes>> {
         let path = self.path(name)?;
-        self.unless_missing(name, self.runtime.block_on(async { self.store.get(&path).await?.bytes().await }))
+        self.unless_missing(name, self.call(async { self.store.get(&path).await?.bytes().await }))
     }
 
     /// Where a file is on this machine, if there is such a file. One in a bucket is downloaded to `spare` first.
     pub fn localize(&self, name: &str, spare: PathBuf) -> Result<Option<PathBuf>> {
         let path = self.path(name)?;
-        let found = self.unless_missing(name, self.runtime.block_on(self.store.get(&path)))?;
+        let found = self.unless_missing(name, self.call(self.store.get(&path)))?;
         let mut pieces = match found.map(|found| found.payload) {
             None => return Ok(None),
             Some(GetResultPayload::File(_, path)) => return Ok(Some(path)),
@@ -66,7 +72,7 @@ impl Place {
         };
         let mut download = || {
             let mut file = std::fs::File::create(&spare)?;
-            while let Some(piece) = self.runtime.block_on(pieces.try_next())? {
+            while let Some(piece) = self.call(pieces.try_next())? {
                 file.write_all(&piece)?;
             }
             anyhow::Ok(())
@@ -84,21 +90,18 @@ impl Place {
 
     /// The file is durable afterwards, and is never seen in part.
     pub fn write(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        let written = self.runtime.block_on(self.store.put(&self.path(name)?, bytes.into()));
+        let written = self.call(self.store.put(&self.path(name)?, bytes.into()));
         written.map(drop).with_context(|| format!("cannot write {}", self.address(name)))
     }
 
     /// As [`write`](Self::write), but fails if there is such a file already.
     pub fn create(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        let written =
-            self.runtime.block_on(self.store.put_opts(&self.path(name)?, bytes.into(), PutMode::Create.into()));
+        let written = self.call(self.store.put_opts(&self.path(name)?, bytes.into(), PutMode::Create.into()));
         written.map(drop).with_context(|| format!("cannot write {}", self.address(name)))
     }
 
     /// Deletes a file.
     pub fn remove(&self, name: &str) -> Result<()> {
-        self.runtime
-            .block_on(self.store.delete(&self.path(name)?))
-            .with_context(|| format!("cannot remove {}", self.address(name)))
+        self.call(self.store.delete(&self.path(name)?)).with_context(|| format!("cannot remove {}", self.address(name)))
     }
 }

@@ -2,16 +2,20 @@
 
 mod checkpoint;
 mod files;
+#[cfg(test)]
+pub(crate) mod races;
+mod reservation;
 
 pub use checkpoint::Checkpoint;
 
-use crate::manifest::{self, Manifest, SavedFile, SavedTable};
+use crate::manifest::{Manifest, SavedFile, SavedTable};
 use crate::place::Place;
 use crate::store::Workspace;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use files::Files;
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use reservation::Reservation;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use tarn::stored::{Description, Disassembly, Table};
@@ -31,33 +35,25 @@ pub struct Resources {
 
 /// A savepoint that has no manifest yet.
 pub struct Draft {
-    place: Place,
+    reservation: Reservation,
     tables: Mutex<BTreeMap<Table, SavedTable>>,
 }
 
 impl Draft {
     /// Refuses a place that has any file. Nothing is written yet.
     pub fn new(url: &str) -> Result<Draft> {
-        let place = Place::new(url)?;
-        if let Some(name) = place.list(1)?.first() {
-            bail!(
-                "{} exists already, and Tarn replaces no savepoint; give a new folder, or delete this one",
-                place.address(name)
-            );
-        }
-        Ok(Draft { place, tables: Mutex::default() })
+        Ok(Draft { reservation: Reservation::new(Place::new(url)?)?, tables: Mutex::default() })
     }
 
-    /// Shows that the place can be written, and keeps any other savepoint from it.
+    /// Keeps any other savepoint from the place, or fails if another has it by now.
     pub fn begin(&self) -> Result<()> {
-        self.place.write(manifest::UNFINISHED, b"This savepoint is being written, or was cut short.\n".into())
+        self.reservation.take()
     }
 
     /// Removes all that it has written.
     pub fn abandon(&self) -> Result<()> {
         let tables = std::mem::take(&mut *self.tables.lock());
-        tables.values().flat_map(|table| &table.files).try_for_each(|file| self.place.remove(&file.path))?;
-        self.place.remove(manifest::UNFINISHED)
+        self.reservation.abandon(tables.values().flat_map(|table| &table.files).map(|file| file.path.as_str()))
     }
 
     /// Writes the tables of every task, and calls `on_task` after each.
@@ -108,7 +104,7 @@ impl Draft {
     }
 
     fn save(&self, table: &Table, (file, bytes): (SavedFile, Vec<u8>)) -> Result<()> {
-        self.place.write(&file.path, bytes)?;
+        self.reservation.add(&file.path, bytes)?;
         self.tables.lock().get_mut(table).expect("a table is listed with its first row").files.push(file);
         Ok(())
     }
@@ -118,8 +114,7 @@ impl Draft {
         let mut tables = Vec::from_iter(self.tables.into_inner().into_values());
         tables.iter_mut().for_each(|table| table.files.sort_by(|one, other| one.path.cmp(&other.path)));
         let manifest = Manifest::new(checkpoint.origin, tables);
-        self.place.write(manifest::NAME, manifest.encode()?)?;
-        self.place.remove(manifest::UNFINISHED)?;
+        self.reservation.finish(manifest.encode()?)?;
         let sum_up = |SavedTable { table, files, .. }: &SavedTable| {
             (table.to_string(), files.iter().map(|it| it.rows).sum(), files.iter().map(|it| it.size_bytes).sum())
         };
