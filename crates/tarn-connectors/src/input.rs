@@ -4,6 +4,7 @@ use crate::{Continuity, Headers, InputPosition, Landmark, Message, Result, Start
 use async_trait::async_trait;
 use bytes::Bytes;
 use std::ops::Range;
+use std::time::Duration;
 
 /// A compressed message that unpacks to more than this is [truncated](Batch::is_truncated).
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -31,6 +32,16 @@ pub trait Input: Send + Sync {
         Ok(Compaction::Off)
     }
 
+    /// Whether compaction has removed any of a partition's offsets from this one on.
+    async fn has_gap(&self, _stream: &str, _partition: u32, _offset: u64) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// For how long compaction leaves a tombstone, at least.
+    async fn tombstone_retention(&self, _stream: &str) -> Result<Duration> {
+        Ok(Duration::MAX)
+    }
+
     /// What the stream holds now, for a job that may have lost its place in it.
     async fn extent(&self, stream: &str) -> Result<Extent>;
 
@@ -56,14 +67,10 @@ pub trait Input: Send + Sync {
     }
 
     /// What lies before an offset now, for a source that begins there.
-    async fn landmark_before(&self, _stream: &str, _partition: u32, _offset: u64) -> Result<Landmark> {
-        Ok(Landmark::default())
-    }
+    async fn landmark_before(&self, stream: &str, partition: u32, offset: u64) -> Result<Landmark>;
 
     /// What [`read_on`](Input::read_on) would find, for a job that may have lost its place.
-    async fn continuity(&self, _stream: &str, _partition: u32, _at: InputPosition) -> Result<Continuity> {
-        Ok(Continuity::Unbroken)
-    }
+    async fn continuity(&self, stream: &str, partition: u32, at: InputPosition) -> Result<Continuity>;
 
     /// Shows outside tools how far the job has read, as `(partition, next offset)`. Tarn never reads it back.
     async fn publish_offsets(&self, _stream: &str, _offsets: &[(u32, u64)]) -> Result<()> {
@@ -124,6 +131,9 @@ pub trait Reader: Send {
     /// Asks for batches of about this size from now on. What was written as one batch may still come whole.
     fn limit_batches(&mut self, _size_bytes: usize) {}
 
+    /// Has it make sure this often, before it says that there is nothing more, that the store is not holding up the producers.
+    fn confirm_quiet(&mut self, _every: Duration) {}
+
     /// Whether the store's last answer showed that it has more, so that the next [`poll`](Self::poll) will not wait.
     fn is_behind(&self) -> bool {
         false
@@ -143,6 +153,8 @@ pub struct Batch {
     end: u64,
     /// The epoch of the leader that wrote all of it, if the store has such things.
     pub(crate) leader_epoch: Option<i32>,
+    /// Whether compaction has removed any of the offsets that it passes.
+    pub(crate) has_gap: bool,
 }
 
 /// A [`Message`] whose parts are ranges of a batch's buffer.
@@ -162,7 +174,7 @@ pub(crate) struct Entry {
 impl Batch {
     /// An empty batch whose messages will point into `buffer`.
     pub fn new(buffer: Bytes) -> Batch {
-        Batch { buffer, entries: Vec::new(), end: 0, leader_epoch: None }
+        Batch { buffer, ..Batch::default() }
     }
 
     #[inline]

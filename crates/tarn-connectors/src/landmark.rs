@@ -2,7 +2,7 @@
 //! the same offsets to other messages.
 
 use crate::{Batch, Message};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// How far a partition has been read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,17 +15,57 @@ pub struct InputPosition {
 
 /// What a reader must find again before it goes on from a position. The default asks for nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Landmark {
     /// The epoch of the leader that wrote what was read last, if the store has such things.
     pub(crate) leader_epoch: Option<i32>,
     pub(crate) witness: Option<Witness>,
+    /// Whether compaction may have removed something between the witness and the position.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) follows_gap: bool,
+    /// In a [changelog](crate::ChangelogReader): no tombstone that is still to be read began to age before this time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) current_at_ms: Option<u64>,
+}
+
+/// A landmark in a memo. The first two variants are the bytes of stored formats up to 23, which begin with an optional epoch.
+#[derive(Serialize, Deserialize)]
+#[doc(hidden)]
+pub enum StoredLandmark {
+    WithoutEpoch(Option<Witness>),
+    WithEpoch(i32, Option<Witness>),
+    Whole(Option<i32>, Option<Witness>, bool, Option<u64>),
+}
+
+impl Serialize for Landmark {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Landmark::serialize(self, serializer);
+        }
+        StoredLandmark::Whole(self.leader_epoch, self.witness, self.follows_gap, self.current_at_ms)
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Landmark {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Landmark, D::Error> {
+        if deserializer.is_human_readable() {
+            return Landmark::deserialize(deserializer);
+        }
+        let (leader_epoch, witness, follows_gap, current_at_ms) = match StoredLandmark::deserialize(deserializer)? {
+            StoredLandmark::WithoutEpoch(witness) => (None, witness, false, None),
+            StoredLandmark::WithEpoch(epoch, witness) => (Some(epoch), witness, false, None),
+            StoredLandmark::Whole(epoch, witness, follows_gap, at_ms) => (epoch, witness, follows_gap, at_ms),
+        };
+        Ok(Landmark { leader_epoch, witness, follows_gap, current_at_ms })
+    }
 }
 
 /// The last message that was read. A lone Kafka 3 broker that has lost the end of its log comes back in the same leader
 /// epoch, so only another message at this one's offset shows what happened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Witness {
-    pub offset: u64,
+pub struct Witness {
+    pub(crate) offset: u64,
     checksum: u32,
 }
 
@@ -54,13 +94,40 @@ impl Landmark {
     pub fn pass(&mut self, batch: &Batch, index: usize) {
         self.leader_epoch = batch.leader_epoch.or(self.leader_epoch);
         self.witness = index.checked_sub(1).map(|last| Witness::of(batch, last)).or(self.witness);
+        self.follows_gap = batch.has_gap || self.follows_gap && index == 0;
+    }
+
+    /// Takes a changelog to have been read to its end at this time, unless the landmark says when it was.
+    pub fn assume_current_at(&mut self, time_ms: u64) {
+        self.current_at_ms = self.current_at_ms.or(self.witness.map(|_| time_ms));
     }
 }
 
 impl Witness {
-    pub fn of(batch: &Batch, index: usize) -> Witness {
+    pub(crate) fn of(batch: &Batch, index: usize) -> Witness {
         let Message { key, value, timestamp_ms, .. } = batch.message(index);
         let parts = [&timestamp_ms.unwrap_or_default().to_le_bytes(), key.unwrap_or_default(), value];
         Witness { offset: batch.offset(index), checksum: parts.into_iter().fold(0, crc32c::crc32c_append) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn landmarks_of_format_23_are_read_and_later_ones_keep_their_fields() {
+        let witness = Some(Witness { offset: 300, checksum: 7 });
+        for leader_epoch in [None, Some(4)] {
+            let former = Landmark { leader_epoch, witness, ..Landmark::default() };
+            let bytes = postcard::to_stdvec(&(leader_epoch, witness, "next")).unwrap();
+            assert_eq!(postcard::from_bytes(&bytes), Ok((former, "next")));
+            let json = serde_json::json!({"leader_epoch": leader_epoch, "witness": {"offset": 300, "checksum": 7}});
+            assert_eq!(serde_json::from_value::<Landmark>(json).unwrap(), former);
+
+            let later = Landmark { follows_gap: true, current_at_ms: Some(9), ..former };
+            assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&later).unwrap()), Ok(later));
+            assert_eq!(serde_json::from_str::<Landmark>(&serde_json::to_string(&later).unwrap()).unwrap(), later);
+        }
     }
 }

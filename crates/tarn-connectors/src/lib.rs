@@ -20,6 +20,7 @@ pub mod postgres;
 pub mod transport;
 
 mod brokers;
+mod changelog;
 mod claims;
 mod control;
 mod eager;
@@ -35,13 +36,14 @@ mod starting;
 mod tokens;
 
 pub use brokers::{Brokers, Renewal};
+pub use changelog::{ChangelogReader, may_lack_deletions, vet_changelog};
 pub use claims::{ClaimStore, StoredClaim};
 pub use control::{ControlStore, Stored};
 pub use eager::spawn_eagerly;
 pub use error::{Error, Result};
 pub use exchange::Exchange;
 pub use input::{Batch, Compaction, Extent, Input, MESSAGE_BYTES_MAX, Reader, UNREADABLE};
-pub use landmark::{Continuity, InputPosition, Landmark};
+pub use landmark::{Continuity, InputPosition, Landmark, StoredLandmark};
 pub use ledger::{Ledger, LedgerMark};
 pub use limits::{Limits, SizeLimit};
 pub use message::{Headers, Message, RESERVED_HEADER, without_byte_order_mark};

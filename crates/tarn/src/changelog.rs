@@ -149,6 +149,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         assert!(Rc::ptr_eq(&self.graph, &changes.graph), "a join needs two streams of the same job");
         changes.load_before(&self);
         let own_sources = &changes.sources() - &self.sources();
+        let shares_no_source = own_sources == changes.sources();
         let (graph, feeds) = (&mut *self.graph.borrow_mut(), changes.flow.feeds());
         let names = own_sources.iter().filter_map(|source| graph.vertices[source.0].stages().next());
         graph.succession.changelogs.insert(stage.to_owned(), names.map(str::to_owned).collect());
@@ -160,6 +161,9 @@ impl<T: Data, K: Data> Stream<T, K> {
         }
         let changes = Flow::new(feeds).place_in(graph, records.port.vertex);
         graph.ports.changelogs.insert(changes.port.number);
+        if shares_no_source && graph.ports.carries_changelog(changes.port.number) {
+            graph.ports.mirrors.insert(stage.to_owned(), graph.succession.changelogs[stage].clone());
+        }
         Stream::new(&self.graph, vec![records.merge(graph, changes, Either::Left, Either::Right)])
     }
 }

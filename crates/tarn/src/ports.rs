@@ -5,7 +5,7 @@ use crate::flow::Feed;
 use crate::gaps::{AnyKeyOf, any_key_of};
 use crate::graph::Port;
 use crate::operators::shuffle::Route;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Ports go by their numbers, which rise along every link.
 #[derive(Default)]
@@ -15,6 +15,8 @@ pub(crate) struct Ports {
     pub stateful: BTreeSet<usize>,
     /// Those at which a stage takes a changelog.
     pub changelogs: BTreeSet<usize>,
+    /// See [`Program::mirrors`](tarn_runtime::program::Program::mirrors).
+    pub mirrors: BTreeMap<String, Vec<String>>,
 }
 
 pub(crate) struct Link {

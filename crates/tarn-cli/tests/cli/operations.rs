@@ -146,6 +146,22 @@ fn a_drain_needs_a_worker_to_spare_and_a_spare_coordinator_names_the_leader() {
 }
 
 #[test]
+fn a_drain_that_its_worker_has_yet_to_hear_of_counts_against_the_next() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut tally(&dir, "--workers 3 --silence 10s", ""));
+    let status = eventually("it is protected", || Some(launcher.status()).filter(|it| it["protected"] == true));
+    let workers = status["workers"].as_array().unwrap();
+    let drain = |worker: &Value| {
+        launcher.request(&format!("POST /admin/drain/{}", worker["name"].as_str().unwrap()), &[], b"").0
+    };
+    let paused = workers[0]["pid"].as_u64().unwrap() as u32;
+    signal(paused, Signal::STOP);
+    let answers = [drain(&workers[0]), drain(&workers[1])];
+    signal(paused, Signal::CONT);
+    assert_eq!(answers, [202, 409]);
+}
+
+#[test]
 fn a_job_is_shown_as_protected_all_through_a_drain() {
     let dir = TempDir::new().unwrap();
     // So long a silence lets no busy machine cause a takeover.

@@ -2,10 +2,9 @@
 
 use super::Kafka;
 use super::append::Expiries;
-use super::client::{ScanEnd, Topic, TopicSettings};
+use super::client::{Topic, TopicSettings};
 use super::pins::{AllPins, Pin};
 use crate::{Error, Result};
-use bytes::Bytes;
 use futures::future::try_join_all;
 
 /// A rollback reads a whole partition of the ledger for each task, and so reads the ledger about this many times.
@@ -24,27 +23,9 @@ impl Kafka {
         self.adopt(self.claims_name(self.job.instance), TopicSettings::Kept { partitions: 1 }).await?;
         let pins = self.pins.all().await?;
         self.refuse_rivals(&pins).await?;
-        self.supersede_rivals(&pins).await?;
-        if let Err(error) = self.delete_abandoned_topics(&pins).await {
+        let fenced = self.shut_out_rivals(&pins).await?;
+        if let Err(error) = self.delete_abandoned_topics(&pins, &fenced).await {
             tracing::warn!("cannot delete the topics of an earlier run: {error}");
-        }
-        Ok(())
-    }
-
-    /// An instance whose claims have been deleted can never go on, so nothing will read its other topics. Any other
-    /// might: its control store may only be elsewhere.
-    async fn delete_abandoned_topics(&self, pins: &AllPins) -> Result<()> {
-        for pin in pins.values().filter(|pin| pin.instance != self.job.instance) {
-            let Some(claims) = pins.get(&(pin.instance, self.claims_name(pin.instance))) else { continue };
-            if self.own_topics(pin.instance).contains(&pin.name)
-                && self.exists(pin).await?
-                && !self.exists(claims).await?
-            {
-                if pin.name == self.bookmarks_name(pin.instance) {
-                    self.wires(pin.instance).delete_before(u32::MAX).await?;
-                }
-                self.client.delete_topic(&pin.topic()).await?;
-            }
         }
         Ok(())
     }
@@ -64,12 +45,22 @@ impl Kafka {
             self.client.expect(&pin.topic()).await?;
         }
         self.refuse_rivals(&pins).await?;
+        let mut has_adopted = false;
         for output in &self.job.outputs {
             let pin = pins.get(&(self.job.instance, output.clone()));
-            if pin.is_none_or(|pin| pin.generation < self.pins.generation) {
+            if let Some(pin) = pin.filter(|pin| pin.generation >= self.pins.generation) {
+                if self.client.describe(&Topic::named(output)).await?.is_some_and(|it| it.id.as_u128() != pin.id) {
+                    self.pin_anew(output).await?;
+                }
+            } else {
                 self.adopt_output(output).await?;
-                self.refuse_rivals(&self.pins.all().await?).await?;
+                has_adopted = true;
             }
+        }
+        if has_adopted {
+            let pins = self.pins.all().await?;
+            self.refuse_rivals(&pins).await?;
+            self.shut_out_rivals(&pins).await?;
         }
         Ok(())
     }
@@ -107,7 +98,7 @@ impl Kafka {
     }
 
     /// Each pin of one of this job's outputs that another instance has made, with that instance's pin of its claims.
-    fn rivals<'a>(&self, pins: &'a AllPins) -> Vec<(&'a Pin, &'a Pin)> {
+    pub(super) fn rivals<'a>(&self, pins: &'a AllPins) -> Vec<(&'a Pin, &'a Pin)> {
         let is_rival = |pin: &&Pin| pin.instance != self.job.instance && self.job.outputs.contains(&pin.name);
         let with_claims = |pin: &'a Pin| Some((pin, pins.get(&(pin.instance, self.claims_name(pin.instance)))?));
         pins.values().filter(is_rival).filter_map(with_claims).collect()
@@ -127,24 +118,6 @@ impl Kafka {
                      purpose, end that run and delete topic {:?}, or give the job another name",
                     self.job.name, output.name, claims.name
                 )));
-            }
-        }
-        Ok(())
-    }
-
-    /// An instance whose output was deleted would go on writing to the new topic of that name, so it loses its claim.
-    async fn supersede_rivals(&self, pins: &AllPins) -> Result<()> {
-        for (output, claims) in self.rivals(pins) {
-            if self.exists(output).await? || !self.exists(claims).await? {
-                continue;
-            }
-            let partition = claims.topic().partition(0);
-            loop {
-                let claim = self.claim_in(&partition, ScanEnd::Acknowledged).await?;
-                let is_lost = claim.version > 0 && claim.value.is_empty();
-                if is_lost || self.swap_claim_in(&partition, claim.version, Bytes::new()).await? {
-                    break;
-                }
             }
         }
         Ok(())

@@ -6,6 +6,7 @@ use super::reader::{KafkaReader, is_overwritten, landmark_before};
 use crate::{Compaction, Continuity, Error, Extent, Input, InputPosition, Landmark, Reader, Result, StartingOffsets};
 use async_trait::async_trait;
 use futures::future::try_join_all;
+use std::time::Duration;
 
 #[async_trait]
 impl Input for Kafka {
@@ -62,6 +63,24 @@ impl Input for Kafka {
         })
     }
 
+    async fn has_gap(&self, stream: &str, partition: u32, offset: u64) -> Result<bool> {
+        // Unlike a source's reader, this one pins no topic.
+        let mut reader = crate::Exchange::follow(self, stream, partition, offset);
+        loop {
+            let has_gap = reader.poll().await?.is_some_and(|batch| batch.has_gap);
+            if has_gap || !reader.is_behind() {
+                return Ok(has_gap);
+            }
+        }
+    }
+
+    async fn tombstone_retention(&self, stream: &str) -> Result<Duration> {
+        const RETENTION: &str = "delete.retention.ms";
+        const USUAL_MS: u64 = 86_400_000;
+        let settings = self.client.topic_settings(&Topic::named(stream), &[RETENTION]).await?;
+        Ok(Duration::from_millis(settings.and_then(|it| it.get(RETENTION)?.parse().ok()).unwrap_or(USUAL_MS)))
+    }
+
     async fn extent(&self, stream: &str) -> Result<Extent> {
         let mut offsets = Vec::new();
         for index in 0..self.partitions(stream).await? {
@@ -69,7 +88,7 @@ impl Input for Kafka {
             offsets.push(self.client.first_offset(&partition).await?..self.client.end_offset(&partition).await?);
         }
         let is_replaced = match self.pins.all().await?.get(&(self.job.instance, stream.to_owned())) {
-            Some(pin) => !self.exists(pin).await?,
+            Some(pin) => !self.exists(&pin.for_reading()).await?,
             None => false,
         };
         Ok(Extent { offsets, is_replaced })
@@ -77,7 +96,7 @@ impl Input for Kafka {
 
     async fn identity(&self, stream: &str) -> Result<Option<String>> {
         let id = match self.pins.peek().await?.get(&(self.job.instance, stream.to_owned())) {
-            Some(pin) => pin.topic().id,
+            Some(pin) => pin.for_reading().topic().id,
             None => self.client.describe(&Topic::named(stream)).await?.map(|layout| layout.id),
         };
         Ok(id.map(|id| id.to_string()))
@@ -99,9 +118,7 @@ impl Input for Kafka {
         let partition = Topic::named(stream).partition(partition);
         let place = Place { offset: at.offset, leader_epoch: at.landmark.leader_epoch };
         match self.client.continuity(&partition, place).await? {
-            Continuity::Unbroken
-                if is_overwritten(&self.client, &partition, at.offset, at.landmark.witness).await? =>
-            {
+            Continuity::Unbroken if is_overwritten(&self.client, &partition, at.offset, at.landmark).await? => {
                 Ok(Continuity::Overwritten)
             }
             Continuity::Unbroken => Ok(match self.client.next_readable(&partition, at.offset).await? {

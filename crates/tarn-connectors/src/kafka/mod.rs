@@ -32,7 +32,9 @@ mod positions;
 mod reader;
 mod receipts;
 mod records;
+mod recreated;
 mod renewal;
+mod retirement;
 mod tally;
 pub mod usage;
 
@@ -48,6 +50,7 @@ use lag::Publisher;
 use ledger::{APPENDS_AT_ONCE_MAX, Pairs};
 use output::OPENS_AT_ONCE_MAX;
 use pins::Pins;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_protocol::Epoch;
@@ -60,19 +63,22 @@ const JOB_NAME_BYTES_MAX: usize = 200;
 /// One job's [`Input`](crate::Input), [`Output`](crate::Output) and [`Ledger`](crate::Ledger) in a Kafka cluster.
 ///
 /// Nothing can be read or written until some process has made the job's [claim](crate::Output::claim).
+#[derive(Clone)]
 pub struct Kafka {
     client: Arc<Client>,
     job: JobIdentity,
     lag: Arc<Publisher>,
     pins: Arc<Pins>,
-    appends: Semaphore,
-    pairs: OnceCell<Pairs>,
-    opens: Semaphore,
+    /// The ids of the outputs that have been [created again](recreated), and that this process has found to be the job's.
+    won_outputs: Arc<parking_lot::Mutex<BTreeSet<u128>>>,
+    appends: Arc<Semaphore>,
+    pairs: Arc<OnceCell<Pairs>>,
+    opens: Arc<Semaphore>,
     is_transactional: bool,
     /// The epoch of the job's last waiver, which has given up whatever output Kafka had lost by then.
-    last_waiver: parking_lot::Mutex<Epoch>,
+    last_waiver: Arc<parking_lot::Mutex<Epoch>>,
     /// How long an idempotent sink stays open, and when the settings behind that were read.
-    lease_length: tokio::sync::Mutex<Option<(Duration, std::time::Instant)>>,
+    lease_length: Arc<tokio::sync::Mutex<Option<(Duration, std::time::Instant)>>>,
 }
 
 impl Kafka {
@@ -97,9 +103,10 @@ impl Kafka {
             job,
             lag,
             pins,
-            appends,
-            pairs: OnceCell::new(),
-            opens,
+            won_outputs: Arc::default(),
+            appends: appends.into(),
+            pairs: Arc::default(),
+            opens: opens.into(),
             is_transactional,
             last_waiver,
             lease_length,

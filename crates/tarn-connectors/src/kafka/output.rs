@@ -12,7 +12,7 @@ use super::tally::Transaction;
 use crate::{Error, Output, Position, Result, Writer, Written, partition_of};
 use async_trait::async_trait;
 use bytes::Bytes;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_protocol::{Epoch, Role, TaskId};
@@ -69,6 +69,7 @@ impl Output for Kafka {
             progress.ahead = Default::default();
         }
         let writer = KafkaWriter {
+            kafka: self.clone(),
             client: self.client.clone(),
             task: sink.task,
             topics,
@@ -134,11 +135,12 @@ impl Kafka {
 }
 
 struct KafkaWriter {
+    kafka: Kafka,
     client: Arc<Client>,
     task: TaskId,
     /// The output streams by number, and last the positions topic.
     topics: Vec<Topic>,
-    /// How many partitions each output stream had when the job began.
+    /// How many partitions each output stream's pin has.
     partition_counts: Vec<u32>,
     positions: Positions,
     progress: Progress,
@@ -177,14 +179,12 @@ impl Writer for KafkaWriter {
             tokio::task::consume_budget().await;
         }
         let outputs = outbox.partitions();
+        self.own_outputs(&outputs).await?;
         let all = outputs.iter().chain([&self.positions.partition]).cloned().collect();
         let ((), floors) = tokio::try_join!(producer.include(all), self.floors.of(&self.client, &outputs))?;
 
-        let mut intent = Intent { before: self.progress.clone(), first_frame, position, floors, ..Intent::default() };
-        for same in outputs.chunk_by(|a, b| a.topic == b.topic) {
-            let topic = &same[0].topic;
-            intent.topic_ids.insert(topic.name.to_string(), self.client.topic_id(topic).await?.as_u128());
-        }
+        let topic_ids = self.own_outputs(&outputs).await?;
+        let intent = Intent { before: self.progress.clone(), first_frame, position, floors, topic_ids };
         let (mut fulfilled, topic_ids, identity) = (intent.fulfilled(), intent.topic_ids.clone(), producer.identity());
         let (topic, partition) = (self.topics.len() - 1, self.positions.partition.index as u32);
         Positions::record(self.task, intent, |message| outbox.push(topic, partition, message));
@@ -195,8 +195,10 @@ impl Writer for KafkaWriter {
         let is_stale = |it: &Partition| self.seen_at.get(it).is_none_or(|at| at.elapsed() >= ELECTION_MIN);
         let replaced = fulfilled.receipts.filter(|it| is_stale(it) && outputs.contains(it));
         replaced.check(&self.client, None).await?;
+        // A transaction writes by name, so that check may be the first to see that a topic is another.
+        self.own_outputs(&outputs).await?;
         for (partition, last) in &appended {
-            let receipt = Receipt { offset: last.offset, producer: identity };
+            let receipt = Receipt { offset: last.offset, producer: identity, leader_epoch: None };
             fulfilled.receipts.insert(partition, topic_ids[partition.topic.name.as_str()], receipt);
             self.seen_at.insert(partition.clone(), began);
         }
@@ -225,9 +227,22 @@ impl Writer for KafkaWriter {
 }
 
 impl KafkaWriter {
+    /// The ids of these partitions' topics, which are [the job's](Kafka::own_output).
+    async fn own_outputs(&self, partitions: &[Partition]) -> Result<BTreeMap<String, u128>> {
+        let mut ids = BTreeMap::new();
+        for (topic, count) in self.topics.iter().zip(&self.partition_counts) {
+            if partitions.iter().any(|partition| partition.topic == *topic) {
+                ids.insert(topic.name.to_string(), self.kafka.own_output(topic, *count).await?);
+            }
+        }
+        Ok(ids)
+    }
+
     /// Without this, a change of coordinator would leave a quiet sink's last transaction in doubt.
     async fn settle(&mut self) -> Result<()> {
         if let Some(offset) = self.unsettled {
+            let dated = self.progress.receipts.dated(&self.client).await;
+            self.progress.receipts.update(&dated);
             self.positions.settle(offset, self.progress.clone()).await?;
             self.unsettled = None;
         }

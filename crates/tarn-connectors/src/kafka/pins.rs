@@ -2,7 +2,7 @@
 //!
 //! A topic's id tells it from a later one of the same name. Its number of partitions decides where keys and tasks go,
 //! however many are added in that generation. Pins are only ever appended, and the first for an instance, a generation and a topic counts.
-//! `renewal.rs` says when a job starts another generation.
+//! `renewal.rs` says when a job starts another generation, and `recreated.rs` how one pin of an output replaces another.
 
 use super::client::{Client, Partition, ScanEnd, Scanned, Topic, TopicSettings};
 use crate::{Error, JobIdentity, Message, Result};
@@ -15,7 +15,7 @@ use uuid::Uuid;
 
 const KEY: &[u8] = b"pin";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pin {
     pub instance: u64,
     pub generation: Epoch,
@@ -25,6 +25,10 @@ pub struct Pin {
     /// Whether each partition of its first half shared no broker with its counterpart in the second. For the ledger
     /// that decides where entries go, wherever the replicas are moved later.
     pub is_paired: bool,
+    /// For an output that has been created again: the id in the pin that this one replaces. It counts only in place of that.
+    pub replaces: Option<u128>,
+    /// And the id that the job first knew by this name.
+    pub first_id: Option<u128>,
     /// Where it was found, which tells who came first.
     #[serde(skip)]
     pub offset: u64,
@@ -34,6 +38,11 @@ impl Pin {
     /// This very topic, and no other of its name.
     pub fn topic(&self) -> Topic {
         Topic { id: Some(Uuid::from_u128(self.id)), ..Topic::named(&self.name) }
+    }
+
+    /// The pin of the topic to which a source's offsets belong. Only sinks go on in a topic that has been created again.
+    pub fn for_reading(&self) -> Pin {
+        Pin { id: self.first_id.unwrap_or(self.id), ..self.clone() }
     }
 
     /// The partition of one of Tarn's own topics that serves a task.
@@ -50,7 +59,7 @@ pub struct Pins {
     partition: Partition,
     instance: u64,
     pub generation: Epoch,
-    /// Some of this instance's pins. A pin never changes, so those of this generation are never out of date.
+    /// Some of this instance's pins. Of this generation's, only that of an output which has been deleted can be out of date.
     known: RwLock<BTreeMap<String, Pin>>,
 }
 
@@ -99,7 +108,8 @@ impl Pins {
         let (id, partitions) = (layout.id.as_u128(), layout.partitions());
         let (instance, generation) = (self.instance, self.generation);
         let is_paired = layout.is_paired();
-        self.add(&Pin { instance, generation, name: name.to_owned(), id, partitions, is_paired, offset: 0 }).await?;
+        self.add(&Pin { instance, generation, name: name.to_owned(), id, partitions, is_paired, ..Pin::default() })
+            .await?;
         // Another process may have got there first.
         self.load(ScanEnd::Acknowledged).await?;
         self.get(name).await
@@ -122,13 +132,16 @@ impl Pins {
 
     async fn load(&self, end: ScanEnd) -> Result<AllPins> {
         let note = |all: &mut AllPins, scanned: Scanned<'_>| {
-            // A pin from before there were pairs ends a field early.
+            // The pins of stored formats up to 23 end two or three fields early.
             let pin =
-                postcard::from_bytes::<Pin>(&[scanned.value, &[0]].concat()).ok().filter(|pin| pin.partitions > 0);
+                postcard::from_bytes::<Pin>(&[scanned.value, &[0; 3]].concat()).ok().filter(|pin| pin.partitions > 0);
             let pin = pin.ok_or_else(|| foreign(&self.partition, &scanned))?;
             let key = (pin.instance, pin.name.clone());
             let is_future = pin.instance == self.instance && pin.generation > self.generation;
-            if !is_future && all.get(&key).is_none_or(|held| held.generation < pin.generation) {
+            let gives_way = |held: &Pin| {
+                held.generation < pin.generation || held.generation == pin.generation && pin.replaces == Some(held.id)
+            };
+            if !is_future && all.get(&key).is_none_or(gives_way) {
                 // A copy keeps its original's place.
                 let offset = all.get(&key).filter(|held| held.id == pin.id).map_or(scanned.offset, |held| held.offset);
                 all.insert(key, Pin { offset, ..pin });
@@ -139,7 +152,7 @@ impl Pins {
         let mut known = self.known.write();
         for pin in all.values().filter(|pin| pin.instance == self.instance) {
             // An earlier scan may end later.
-            if known.get(&pin.name).is_none_or(|held| held.generation < pin.generation) {
+            if known.get(&pin.name).is_none_or(|held| (held.generation, held.offset) < (pin.generation, pin.offset)) {
                 known.insert(pin.name.clone(), pin.clone());
             }
         }

@@ -15,6 +15,8 @@ use tokio::time::Instant;
 
 /// No broker restarts in less, and no healthy fetch takes as long.
 const RESTART_MIN: Duration = Duration::from_secs(1);
+/// Healthy replicas copy a message in far less.
+const REPLICATION_TIME_MAX: Duration = Duration::from_secs(1);
 
 pub struct KafkaReader {
     client: Arc<Client>,
@@ -25,18 +27,31 @@ pub struct KafkaReader {
     partition: Option<Partition>,
     place: Place,
     /// Kept here so that a call to `next` that is dropped costs neither the fetch nor its connection.
-    fetching: Option<BoxFuture<'static, Result<(Fetched, bool)>>>,
+    fetching: Option<BoxFuture<'static, Result<Answer>>>,
     fetched_at: Option<Instant>,
     /// Whether the last fetch brought all that there was.
     is_caught_up: bool,
     /// Whether it showed more, which an open transaction keeps from being read.
     has_open_transaction: bool,
-    witness: Option<Witness>,
+    /// See [`Reader::confirm_quiet`].
+    confirm_every: Option<Duration>,
+    /// When the partition last had messages, or was found to be able to.
+    confirmed_at: Option<Instant>,
+    /// Since when it has been waiting for its replicas.
+    stalled_at: Option<Instant>,
+    landmark: Landmark,
     /// Whether the witness was last looked for by a fetch that brought something. An open transaction can hide what has
     /// taken its place, but then hides what follows too.
     is_proven: bool,
     batch_bytes: usize,
     backlog: Backlog,
+}
+
+struct Answer {
+    fetched: Fetched,
+    is_proven: bool,
+    /// Whether it has nothing only because the partition waits for its replicas, if that was asked.
+    is_stalled: Option<bool>,
 }
 
 impl KafkaReader {
@@ -52,7 +67,10 @@ impl KafkaReader {
             fetched_at: None,
             is_caught_up: false,
             has_open_transaction: false,
-            witness: from.landmark.witness,
+            confirm_every: None,
+            confirmed_at: None,
+            stalled_at: None,
+            landmark: from.landmark,
             is_proven: false,
             batch_bytes: FOLLOW_BYTES_MAX as usize,
             backlog: Backlog::default(),
@@ -69,24 +87,32 @@ impl KafkaReader {
             return Ok(partition.clone());
         }
         let pin = self.pins.get_or_pin(&self.stream).await?;
-        Ok(self.partition.insert(pin.topic().partition(self.index)).clone())
+        Ok(self.partition.insert(pin.for_reading().topic().partition(self.index)).clone())
     }
 
-    /// It also gives what `is_proven` is to be.
-    fn start_fetch(&self, partition: Partition) -> BoxFuture<'static, Result<(Fetched, bool)>> {
-        let (client, place, witness, fetched_at) = (self.client.clone(), self.place, self.witness, self.fetched_at);
+    fn start_fetch(&self, partition: Partition) -> BoxFuture<'static, Result<Answer>> {
+        let (client, place, landmark, fetched_at) = (self.client.clone(), self.place, self.landmark, self.fetched_at);
+        let (confirm_every, confirmed_at) = (self.confirm_every, self.confirmed_at);
         let (bytes_max, is_caught_up, is_proven) = (self.batch_bytes as i32, self.is_caught_up, self.is_proven);
         Box::pin(async move {
-            let (fetched, _turn) = client.follow(&partition, place, bytes_max, is_caught_up).await?;
+            let (fetched, turn) = client.follow(&partition, place, bytes_max, is_caught_up).await?;
             let (has_news, was_away) =
                 (!fetched.batches.is_empty(), fetched_at.is_none_or(|at| at.elapsed() > RESTART_MIN));
             if (was_away || has_news && !is_proven)
-                && Box::pin(is_overwritten(&client, &partition, place.offset, witness)).await?
+                && Box::pin(is_overwritten(&client, &partition, place.offset, landmark)).await?
             {
-                let lost_from = witness.map_or(place.offset, |witness| witness.offset);
+                let lost_from = landmark.witness.map_or(place.offset, |witness| witness.offset);
                 return Err(Error::Fatal(partition.truncated(place.offset, lost_from)));
             }
-            Ok((fetched, has_news || is_proven && !was_away))
+            drop(turn);
+            let seems_quiet = is_caught_up && fetched.is_caught_up && !has_news && !fetched.has_open_transaction;
+            let is_stalled = match confirm_every.filter(|every| confirmed_at.is_none_or(|at| at.elapsed() >= *every)) {
+                Some(age) if seems_quiet => {
+                    Some(Box::pin(client.awaits_replicas(&partition, place.offset, age)).await?)
+                }
+                _ => has_news.then_some(false),
+            };
+            Ok(Answer { fetched, is_proven: has_news || is_proven && !was_away, is_stalled })
         })
     }
 }
@@ -101,16 +127,25 @@ impl Reader for KafkaReader {
             self.fetching = None;
             // Only a reader that had caught up gave the broker time to come up with something.
             let has_waited = self.is_caught_up;
-            self.is_caught_up = fetched.as_ref().is_ok_and(|(fetched, _)| fetched.is_caught_up);
-            let (fetched, is_proven) = fetched?;
+            self.is_caught_up = fetched.as_ref().is_ok_and(|answer| answer.fetched.is_caught_up);
+            let Answer { fetched, is_proven, is_stalled } = fetched?;
+            self.place.leader_epoch.take_if(|_| fetched.is_epoch_gone);
             self.has_open_transaction = fetched.has_open_transaction;
             (self.backlog, self.fetched_at, self.is_proven) = (Backlog::new(fetched), Some(Instant::now()), is_proven);
+            match is_stalled {
+                Some(true) if self.stalled_at.get_or_insert_with(Instant::now).elapsed() < REPLICATION_TIME_MAX => {
+                    continue;
+                }
+                Some(true) => return Err(Error::Unavailable(format!("{partition} is waiting for its replicas"))),
+                Some(false) => (self.confirmed_at, self.stalled_at) = (self.fetched_at, None),
+                None => {}
+            }
             if has_waited && self.is_caught_up && self.backlog.batches.is_empty() {
                 return Ok(None);
             }
         }
         let batch = self.backlog.take(&mut self.place, self.batch_bytes);
-        self.witness = batch.len().checked_sub(1).map(|last| Witness::of(&batch, last)).or(self.witness);
+        self.landmark.pass(&batch, batch.len());
         if self.backlog.batches.is_empty() {
             // Its buffer would stay until the next fetch, counted by nobody.
             self.backlog = Backlog::default();
@@ -120,6 +155,10 @@ impl Reader for KafkaReader {
 
     fn limit_batches(&mut self, size_bytes: usize) {
         self.batch_bytes = size_bytes.clamp(1, FOLLOW_BYTES_MAX as usize);
+    }
+
+    fn confirm_quiet(&mut self, every: Duration) {
+        self.confirm_every = Some(every);
     }
 
     fn is_behind(&self) -> bool {
@@ -145,13 +184,8 @@ pub async fn landmark_before(client: &Client, partition: &Partition, next: u64) 
 
 /// Whether the offsets from the witness's up to `next` hold anything other than they did. What retention or compaction
 /// has since removed passes.
-pub async fn is_overwritten(
-    client: &Client,
-    partition: &Partition,
-    next: u64,
-    witness: Option<Witness>,
-) -> Result<bool> {
-    let Some(witness) = witness else { return Ok(false) };
+pub async fn is_overwritten(client: &Client, partition: &Partition, next: u64, landmark: Landmark) -> Result<bool> {
+    let Some(witness) = landmark.witness else { return Ok(false) };
     let differs_at = async |offset: u64, expected: Option<Witness>| {
         let mut backlog = Backlog::new(client.look_back(partition, offset).await?);
         let is_void = backlog.batches.front().is_some_and(|(batch, counts)| batch.offsets.contains(&offset) && !counts);
@@ -159,9 +193,9 @@ pub async fn is_overwritten(
         let found = (!again.is_empty()).then(|| Witness::of(&again, 0)).filter(|found| found.offset == offset);
         Ok::<_, Error>((found.is_some() || is_void) && found != expected)
     };
-    // After the witness there were only markers and aborted messages.
+    // After the witness there were only markers and aborted messages, unless another replica has what this one had compacted.
     Ok(differs_at(witness.offset, Some(witness)).await?
-        || witness.offset + 1 < next && differs_at(next - 1, None).await?)
+        || witness.offset + 1 < next && !landmark.follows_gap && differs_at(next - 1, None).await?)
 }
 
 /// What has been fetched and not yet handed out.
@@ -210,8 +244,11 @@ impl Backlog {
                 Err(sound) => limit = sound,
             }
         };
+        let void = self.batches.range(..taken).filter(|(_, counts)| !counts);
+        let void: u64 = void.map(|(it, _)| it.offsets.end.saturating_sub(it.offsets.start.max(place.offset))).sum();
         messages.skip_to(self.batches.drain(..taken).next_back().map_or(0, |(last, _)| last.offsets.end));
         messages.skip_to(place.offset);
+        messages.has_gap = messages.len() as u64 + void < messages.end() - place.offset;
         messages.leader_epoch = leader_epoch;
         *place = Place { offset: messages.end(), leader_epoch: leader_epoch.or(place.leader_epoch) };
         messages

@@ -13,23 +13,52 @@ use std::time::Duration;
 pub const PATROL_INTERVAL: Duration = Duration::from_secs(5);
 pub const PATROL_BATCHES_MAX: usize = 4;
 const CHECKS_AT_ONCE_MAX: usize = 64;
+const DATING_PATIENCE: Duration = Duration::from_secs(2);
 
 /// One batch that Kafka has acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredReceipt", into = "StoredReceipt")]
 pub struct Receipt {
     /// Its first.
     pub offset: u64,
     /// The id and epoch that it was written with.
     pub producer: (i64, i16),
+    /// That of the leader which appended it. Only reading the batch back tells that.
+    pub leader_epoch: Option<i32>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredReceipt {
+    /// The offset, and above its 64 bits one more than the leader's epoch, or 0. Up to stored format 23 it is the offset alone.
+    place: u128,
+    producer: (i64, i16),
+}
+
+impl From<Receipt> for StoredReceipt {
+    fn from(Receipt { offset, producer, leader_epoch }: Receipt) -> StoredReceipt {
+        let epoch = leader_epoch.map_or(0, |epoch| u128::from(epoch.cast_unsigned()) + 1);
+        StoredReceipt { place: epoch << 64 | u128::from(offset), producer }
+    }
+}
+
+impl From<StoredReceipt> for Receipt {
+    fn from(StoredReceipt { place, producer }: StoredReceipt) -> Receipt {
+        Receipt { offset: place as u64, producer, leader_epoch: (place >> 64).checked_sub(1).map(|it| it as i32) }
+    }
 }
 
 impl Receipt {
     pub fn of(batch: &RecordBatch) -> Receipt {
-        Receipt { offset: batch.offsets.start, producer: (batch.producer_id, batch.producer_epoch) }
+        let (offset, producer) = (batch.offsets.start, (batch.producer_id, batch.producer_epoch));
+        Receipt { offset, producer, leader_epoch: Some(batch.leader_epoch) }
+    }
+
+    pub fn is_of_same_batch(self, other: Receipt) -> bool {
+        (self.offset, self.producer) == (other.offset, other.producer)
     }
 
     fn is_of(self, batch: &RecordBatch) -> bool {
-        Receipt::of(batch) == self && matches!(batch.kind, Kind::Plain | Kind::Transactional)
+        self.is_of_same_batch(Receipt::of(batch)) && matches!(batch.kind, Kind::Plain | Kind::Transactional)
     }
 
     /// Gives the batch, unless retention or compaction has removed it, or it is only in a remote tier. It is fatal if
@@ -38,8 +67,15 @@ impl Receipt {
         let lost = || partition.lost_output(self.offset);
         match client.batch_at(partition, self.offset, lost).await? {
             Some(batch) if !self.is_of(&batch) => Err(Error::Fatal(lost())),
+            None if self.is_past_its_epoch(client, partition).await? => Err(Error::Fatal(lost())),
             batch => Ok(batch),
         }
+    }
+
+    /// Whether the partition now says that the batch's leader never got so far. Compaction leaves that history alone.
+    async fn is_past_its_epoch(self, client: &Client, partition: &Partition) -> Result<bool> {
+        let Some(epoch) = self.leader_epoch else { return Ok(false) };
+        Ok(client.end_of_epoch(partition, epoch).await?.is_some_and(|end| end <= self.offset))
     }
 
     /// Like [`find`](Self::find), and a transaction's batch must have been committed. `opened_as` is the producer id and
@@ -98,6 +134,26 @@ impl Receipts {
         self.iter().filter(|(partition, ..)| is_wanted(partition)).collect()
     }
 
+    /// Those that lacked their leader's epoch, with it, as far as their batches can be read promptly. With the epoch a receipt
+    /// shows a loss even after compaction has removed what took the batch's place.
+    pub async fn dated(&self, client: &Client) -> Receipts {
+        let date = |(partition, topic_id, receipt): (Partition, u128, Receipt)| async move {
+            if client.describe(&partition.topic).await.ok()??.id.as_u128() != topic_id {
+                return None;
+            }
+            let batch = receipt.find(client, &partition).await.ok()??;
+            Some((partition, topic_id, Receipt::of(&batch)))
+        };
+        let dates = Vec::from_iter(self.iter().filter(|(.., receipt)| receipt.leader_epoch.is_none()).map(date));
+        let dates = stream::iter(dates).buffer_unordered(CHECKS_AT_ONCE_MAX);
+        let dated: Vec<_> = dates.take_until(tokio::time::sleep(DATING_PATIENCE)).collect().await;
+        dated.into_iter().flatten().collect()
+    }
+
+    pub fn update(&mut self, newer: &Receipts) {
+        newer.iter().for_each(|(partition, topic_id, receipt)| self.insert(&partition, topic_id, receipt));
+    }
+
     /// Fails for good if Kafka has lost any of these batches. A topic that its owner has deleted has lost nothing.
     pub async fn check(&self, client: &Client, opened_as: Option<(i64, i16)>) -> Result<()> {
         let mut checks = Vec::new();
@@ -131,5 +187,19 @@ impl FromIterator<(Partition, u128, Receipt)> for Receipts {
         let mut receipts = Receipts::default();
         all.into_iter().for_each(|(partition, topic_id, receipt)| receipts.insert(&partition, topic_id, receipt));
         receipts
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_receipt_of_format_23_has_no_epoch_and_a_later_one_keeps_its_own() {
+        let former = Receipt { offset: u64::MAX, producer: (7, 3), leader_epoch: None };
+        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&(u64::MAX, 7i64, 3i16)).unwrap()), Ok(former));
+        for receipt in [-1, 0, i32::MAX].map(|epoch| Receipt { leader_epoch: Some(epoch), ..former }) {
+            assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&receipt).unwrap()), Ok(receipt));
+        }
     }
 }

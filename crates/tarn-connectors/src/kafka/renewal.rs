@@ -1,6 +1,6 @@
 //! Letting a job take to other topics of the same names.
 //!
-//! A pin never changes, so every process may cache it. A job that is reshaped, or goes on by a waiver, starts a new
+//! Every process caches the pins. A job that is reshaped, or goes on by a waiver, starts a new
 //! *generation* of pins instead. Its leader copies the old ones into that, but for those which the operator gave up.
 
 use super::Kafka;
@@ -34,11 +34,12 @@ impl Kafka {
             let is_dropped = match own_topics.contains(&pin.name) {
                 true => renewal.replaces_missing && !self.exists(pin).await?,
                 // A topic that is an output too keeps its pin while it exists.
-                false => renewal.forgotten_inputs.contains(&pin.name) && !self.exists(pin).await?,
+                false => renewal.forgotten_inputs.contains(&pin.name) && !self.exists(&pin.for_reading()).await?,
             };
             if !is_dropped {
                 let gained = if renewal.widens_outputs { self.gained_partitions(pin).await? } else { 0 };
-                self.pins.add(&Pin { generation, partitions: pin.partitions + gained, ..pin.clone() }).await?;
+                let partitions = pin.partitions + gained;
+                self.pins.add(&Pin { generation, partitions, replaces: None, ..pin.clone() }).await?;
             }
         }
         if renewal.replaces_missing {

@@ -8,7 +8,7 @@ use crate::transport::Transport;
 use crate::{
     Batch, ClaimStore, ControlStore, Error, Input, JobIdentity, Ledger, LedgerMark, Output, Position, StoredClaim,
 };
-use crate::{Extent, Reader, Result, StartingOffsets, Stored, Writer};
+use crate::{Continuity, Extent, InputPosition, Landmark, Reader, Result, StartingOffsets, Stored, Writer};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -131,6 +131,34 @@ impl Input for Client {
             offset,
             batch_bytes: usize::MAX,
             poll: None,
+        })
+    }
+
+    async fn landmark_before(&self, stream: &str, partition: u32, offset: u64) -> Result<Landmark> {
+        let (mut landmark, Some(last)) = (Landmark::default(), offset.checked_sub(1)) else {
+            return Ok(Landmark::default());
+        };
+        if self.end_offsets(stream).await?.get(partition as usize).is_some_and(|end| last < *end) {
+            let mut reader = Input::read(self, stream, partition, last);
+            reader.limit_batches(1);
+            match reader.next().await {
+                Err(Error::Fatal(_)) if self.first_offset(stream, partition).await? > last => {}
+                batch => landmark.pass(&batch?, 1),
+            }
+        }
+        Ok(landmark)
+    }
+
+    /// A folder that is put back from a backup gives the offsets since then to other messages.
+    async fn continuity(&self, stream: &str, partition: u32, at: InputPosition) -> Result<Continuity> {
+        let (held, ends) = (self.extent(stream).await?.offsets, self.end_offsets(stream).await?);
+        let end = held.iter().zip(ends).nth(partition as usize).map_or(0, |(held, end)| end.min(held.end));
+        if end < at.offset {
+            return Ok(Continuity::CutBackTo(end));
+        }
+        Ok(match at.landmark.witness.zip(self.landmark_before(stream, partition, at.offset).await?.witness) {
+            Some((read, found)) if read != found => Continuity::Overwritten,
+            _ => Continuity::Unbroken,
         })
     }
 

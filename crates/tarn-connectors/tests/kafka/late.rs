@@ -389,15 +389,38 @@ async fn the_first_trip_of_an_hour_deletes_the_topics_whose_wires_no_batch_can_b
 }
 
 #[tokio::test]
-async fn a_fresh_start_deletes_the_wires_of_a_run_that_has_been_retired() {
+async fn a_fresh_start_deletes_those_wires_of_a_retired_run_that_no_batch_can_bear_any_more() {
     let job = Job { options: Vec::new(), ..Job::on(&SHARED.endpoints) };
     let kafka = job.claim().await;
     drop(write(&kafka, 0..1, false).await);
     write(&kafka, 0..1, true).await;
-    assert_ne!(trips(&job), []);
+    let (hour, _) = trips(&job)[0];
+    job.outsider.create_topic(&job.own_topic(&format!("wires-{}", hour - 5)), 2, &[]);
     job.outsider.delete_topic(&job.own_topic("claims"));
     let mut fresh = job.clone();
     fresh.identity.instance += 1;
     fresh.claim().await;
-    eventually("the wires are deleted", async || trips(&job).is_empty().then_some(())).await;
+    let oldest = async || Some(trips(&job)[0].0).filter(|oldest| *oldest > hour - 5);
+    assert_eq!(eventually("the old wires are deleted", oldest).await, hour);
+}
+
+#[tokio::test]
+async fn a_late_batch_of_a_run_that_has_lost_its_claim_or_its_output_is_refused_once_the_next_run_has_claimed() {
+    let network = Network::start();
+    for change in ["taken from a retired run", "taken, emptied and moved", "created again before Kafka 4.1"] {
+        network.proxy.is_old.store(change.ends_with("4.1"), SeqCst);
+        let mut job = network.new_job();
+        job.identity.outputs.truncate(1);
+        drop(network.hold_a_batch(&job, HELD).await);
+        match change.starts_with("taken") {
+            true => job.outsider.delete_topic(&job.own_topic("claims")),
+            false => create_output_again(&job),
+        }
+        job.identity.instance += 1;
+        job.claim().await;
+        if change.ends_with("moved") {
+            network.empty_and_move_output(&job).await;
+        }
+        network.assert_refused(&job, change);
+    }
 }

@@ -6,7 +6,7 @@ use crate::output::leave_transaction_open;
 use crate::servers::{Servers, assert_fatal, eventually, script, settled};
 use crate::{Job, SHARED};
 use tarn_connectors::kafka::Kafka;
-use tarn_connectors::{Brokers, Continuity, Input, InputPosition, Output, Result, Writer};
+use tarn_connectors::{Brokers, Continuity, Exchange, Input, InputPosition, Message, Output, Result, Writer};
 use tarn_protocol::Epoch;
 
 fn lone_broker() -> Servers {
@@ -284,4 +284,63 @@ async fn a_reader_goes_on_from_any_offset_among_markers_and_aborted_messages_als
     go_on().await;
     compact_away(&job).await;
     go_on().await;
+}
+
+#[tokio::test]
+async fn lost_output_is_noticed_though_compaction_has_removed_what_took_its_place() {
+    let servers = Servers::start(
+        "kafka",
+        &["--heap", "256m", "--set", "num.partitions=1", "--set", "log.cleaner.backoff.ms=100"],
+    );
+    let mut sinks = Vec::new();
+    for kind in ["idempotent", "transactional"] {
+        let mut sink = Sink::start(&servers, kind).await;
+        sink.close().await;
+        sinks.push((sink.job, sink.kept_bytes));
+    }
+    servers.cut_logs(&Vec::from_iter(sinks.iter().map(|(job, kept_bytes)| (job.output(0), *kept_bytes))));
+    for (job, _) in &sinks {
+        let (outsider, output) = (&job.outsider, job.output(0));
+        outsider.produce(output, &["other:filler"; 20], &[]);
+        let eager = "cleanup.policy=compact,segment.ms=1,min.cleanable.dirty.ratio=0";
+        outsider.alter("ConfigCommand", &["--alter", "--topic", output, "--add-config", eager]);
+        eventually("the place is compacted", async || {
+            outsider.produce(output, &["other:other"], &[]);
+            (!outsider.consume_uncommitted(output, "%s").contains(&"filler".into())).then_some(())
+        })
+        .await;
+        assert_fatal(settled(async || job.process().open(role(0, 2)).await).await, LOST);
+    }
+}
+
+#[tokio::test]
+async fn a_sink_reads_bookmarks_that_the_broker_has_compressed() {
+    let job = Job { options: Vec::new(), ..Job::new().await };
+    let (kafka, bookmarks) = (job.claim().await, job.own_topic("bookmarks"));
+    job.outsider.alter("ConfigCommand", &["--alter", "--topic", &bookmarks, "--add-config", "compression.type=lz4"]);
+    write(&kafka, 0..1, true).await;
+    write(&kafka, 1..2, true).await;
+    assert_eq!(job.outsider.consume(job.output(0), "%s"), ["0", "1"]);
+}
+
+/// Two topics stand for two replicas, of which only one has been compacted.
+#[tokio::test]
+async fn a_message_that_only_the_former_leader_had_compacted_is_not_taken_for_another_log() {
+    let job = Job::new().await;
+    let [compacted, whole] = [0, 1].map(|stream| job.output(stream));
+    job.outsider.create_topic(compacted, 1, &EAGER_COMPACTION);
+    job.outsider.create_topic(whole, 1, &[]);
+    let (kafka, timestamp_ms) = (job.claim().await, Some(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64));
+    let batch = [b"row", b"key"].map(|key| Message { timestamp_ms, ..Message::new(Some(key), key) });
+    for topic in [compacted, whole] {
+        Exchange::send(&kafka, topic, &batch).await.unwrap();
+    }
+    eventually("the batch's end is compacted", async || {
+        job.outsider.produce(compacted, &["key:other"], &[]);
+        (!job.outsider.consume(compacted, "%s").contains(&"key".into())).then_some(())
+    })
+    .await;
+    let mut at = InputPosition::starting_at(2);
+    at.landmark.pass(&settled(async || kafka.read(compacted, 0, 0).next().await).await.unwrap(), 1);
+    assert_eq!(settled(async || kafka.continuity(whole, 0, at).await).await, Ok(Continuity::Unbroken));
 }

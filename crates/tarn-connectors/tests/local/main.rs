@@ -5,6 +5,7 @@ mod appends;
 mod conformance;
 mod connections;
 mod durability;
+mod restores;
 mod retention;
 
 use conformance::{Clients, Controls, Streams};

@@ -39,6 +39,8 @@ pub(crate) struct Line {
     pub warnings: Vec<String>,
     /// As its last report said.
     pub is_leaving: bool,
+    /// Whether a drain of it has been accepted. Its reports and the record show that only later.
+    pub is_asked_to_leave: bool,
     orders: mpsc::Sender<Bytes>,
     /// The epoch of the last assignment sent on it.
     told: Option<Epoch>,
@@ -71,7 +73,8 @@ impl Line {
     }
 
     /// It may be lost, like any order.
-    pub fn ask_to_leave(&self) {
+    pub fn ask_to_leave(&mut self) {
+        self.is_asked_to_leave = true;
         let _ = self.orders.try_send(wire::encode(&ToWorker::Leave));
     }
 }
@@ -145,8 +148,9 @@ async fn attend(process: &Arc<Process>, number: u64, tcp: TcpStream, ticket: Tic
 
     let (worker, name, (orders, mut unsent)) = (member.id, member.name.clone(), mpsc::channel(UNSENT_ORDERS_MAX));
     tracing::debug!("{name} has connected");
-    let (measures, warnings, is_leaving, told, told_ban) = Default::default();
-    let line = Line { number, member, clock, measures, warnings, is_leaving, orders, told, told_ban };
+    let (measures, warnings, is_leaving, is_asked_to_leave, told, told_ban) = Default::default();
+    let line =
+        Line { number, member, clock, measures, warnings, is_leaving, is_asked_to_leave, orders, told, told_ban };
     process.notes.send(Note::Joined(line)).await?;
     let listen = async {
         while let Ok(said) = timeout(ABANDON_AFTER, net::read(&mut reader, net::CONTROL_BYTES_MAX)).await {

@@ -1,6 +1,6 @@
 //! A coordinator's dealings with the stores.
 
-use super::fencing::{claiming, former_sinks, input_check};
+use super::fencing::{claiming, deletions, former_sinks, input_check};
 use super::input::release::release_input;
 use super::operations::resuming::{await_vacancy, renew_topics};
 use super::{Note, Process};
@@ -53,7 +53,9 @@ impl TidyingWarnings {
 /// Waits until the control store shows that this job may use it. Until then this coordinator keeps out of sight, since
 /// a worker that met it would exit.
 pub(crate) async fn check_in(job: &Job) -> anyhow::Result<Record> {
-    Ok(await_vacancy(job).await?)
+    let record = await_vacancy(job).await?;
+    deletions::vet(job, &record).await?;
+    Ok(record)
 }
 
 pub(crate) async fn read(process: Arc<Process>) {

@@ -47,6 +47,7 @@ impl Kafka {
         let (producer, found, wire, now_ms) = Box::pin(opening.run(&transactional_id, self)).await?;
         let position = Position { count: found.count, frontier: found.frontier };
         let destination = Destination {
+            kafka: self.clone().into(),
             client: self.client.clone(),
             task,
             generation: self.pins.generation,
@@ -59,6 +60,14 @@ impl Kafka {
             outputs: outputs.iter().map(|Pin { name, partitions, .. }| (Topic::named(name), *partitions)).collect(),
         };
         Ok((Box::new(AppendWriter::new(destination, producer, found)), position))
+    }
+
+    /// Fences a sink of either kind, of the instance that has these `bookmarks`. Gives the wires that its batches may bear.
+    pub(in crate::kafka) async fn fence_sink(&self, bookmarks: &Pin, task: TaskId) -> Result<Vec<Wire>> {
+        let (wires, transactional_id) = (self.wires(bookmarks.instance), self.own_name(bookmarks.instance, task));
+        let (bookmarks, markers) = (bookmarks.partition_for(task), HashMap::new());
+        let mut opening = Opening { client: &self.client, task, wires: &wires, bookmarks, markers };
+        Ok(opening.shut_out(&transactional_id, self).await?.1.wires)
     }
 
     /// How long a sink stays open. It refuses brokers and topics on which the fence would not last.
@@ -85,9 +94,9 @@ struct Opening<'a> {
 }
 
 impl Opening<'_> {
-    /// Gives the producer to write as, the bookmark brought up to date, the wire to begin with, and the brokers' time.
-    async fn run(mut self, transactional_id: &str, kafka: &Kafka) -> Result<(Producer, Bookmark, Wire, i64)> {
-        let init = || Producer::init(kafka.client.clone(), transactional_id.to_owned());
+    /// Fences the earlier writers. Gives the producer that did it, their last bookmark, and the marker after that.
+    async fn shut_out(&mut self, transactional_id: &str, kafka: &Kafka) -> Result<(Producer, Bookmark, Marker)> {
+        let init = Producer::init(kafka.client.clone(), transactional_id.to_owned());
         // The last writer may name more partitions or wires until it is fenced, but seldom does, so one fence usually serves.
         let peek = async {
             let offsets =
@@ -97,11 +106,11 @@ impl Opening<'_> {
             ends.push((self.bookmarks.clone(), offsets.end));
             Ok((bookmark, offsets.end, ends))
         };
-        let (producer, (peeked, peeked_until, ends)) = tokio::try_join!(init(), peek)?;
+        let (producer, (peeked, peeked_until, ends)) = tokio::try_join!(init, peek)?;
         let tripped = peeked.as_ref().map(|it| it.wires.clone()).unwrap_or_default();
         self.fence(&producer, ends, &tripped).await?;
         let marker = self.markers[&self.bookmarks];
-        let mut bookmark = last_bookmark(self.client, &self.bookmarks, self.task, peeked_until..marker.offset)
+        let bookmark = last_bookmark(self.client, &self.bookmarks, self.task, peeked_until..marker.offset)
             .await?
             .or(peeked)
             .unwrap_or_default();
@@ -113,10 +122,17 @@ impl Opening<'_> {
         }
         ends.extend(self.ends_of_unfenced(Some(&bookmark)).await?);
         self.fence(&producer, ends, &bookmark.wires).await?;
+        Ok((producer, bookmark, marker))
+    }
+
+    /// Gives the producer to write as, the bookmark brought up to date, the wire to begin with, and the brokers' time.
+    async fn run(mut self, transactional_id: &str, kafka: &Kafka) -> Result<(Producer, Bookmark, Wire, i64)> {
+        let (producer, mut bookmark, marker) = self.shut_out(transactional_id, kafka).await?;
         let lowest = bookmark.wires.iter().map(|wire| wire.next()).fold(Wire::first_at(marker.timestamp_ms), Wire::max);
 
         let (producer_id, epoch) = producer.identity();
         if epoch > WRITING_EPOCH_MAX {
+            let init = || Producer::init(kafka.client.clone(), transactional_id.to_owned());
             while init().await?.identity().0 == producer_id {}
             return Err(Error::Unavailable(format!("task {}'s sink has been given a new producer id", self.task)));
         }
@@ -245,7 +261,10 @@ async fn last_bookmark(
 ) -> Result<Option<Bookmark>> {
     let pick = |batch: &RecordBatch, buffer: &[u8]| {
         let damaged = || Error::Fatal(format!("offset {} of {} is not Tarn's", batch.offsets.start, bookmarks));
-        let mut records = batch.records(buffer, batch.body.clone()).filter(|_| batch.kind == Kind::Plain);
+        // A broker may compress what it is given.
+        let mut plain = Vec::new();
+        let (body, buffer) = (batch.decompress(buffer, &mut plain).map_err(|_| damaged())?, &plain);
+        let mut records = batch.records(buffer, body).filter(|_| batch.kind == Kind::Plain);
         let Some(record) = records.next().transpose().map_err(|_| damaged())? else { return Ok(None) };
         let is_own = record.key.is_some_and(|key| buffer[key] == task.0.to_be_bytes());
         is_own.then(|| Bookmark::decode(&buffer[record.value]).ok_or_else(damaged)).transpose()

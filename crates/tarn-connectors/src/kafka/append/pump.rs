@@ -12,7 +12,6 @@ use crate::kafka::client::{Deadline, Partition};
 use crate::kafka::receipts::{PATROL_BATCHES_MAX, PATROL_INTERVAL, Receipt, Receipts};
 use crate::kafka::records::{BatchBuilder, Stamp};
 use crate::{Error, Message, Result, Written, partition_of};
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -48,8 +47,9 @@ enum Done {
     /// Each lane's topic id and end, for lanes that are to be listed.
     Located(Vec<(LaneId, u128, u64)>),
     Refloored(Vec<(LaneId, u128, u64)>),
-    Bookmarked,
-    Patrolled,
+    /// These two bring receipts that have been [dated](Receipts::dated).
+    Bookmarked(Receipts),
+    Patrolled(Receipts),
 }
 
 pub(super) struct Pump {
@@ -228,13 +228,30 @@ impl Pump {
                     |id| Error::Unavailable(format!("{} seems to have been cut back", self.to.partition_of(id)));
                 self.appender.on_refloored(now, ends.into_iter().map(|(id, _, end)| (id, end))).map_err(cut_back)?;
             }
-            Done::Patrolled => self.is_patrolling = false,
-            Done::Bookmarked => {
+            Done::Patrolled(dated) => {
+                self.is_patrolling = false;
+                self.appender.has_news |= self.take_dates(&dated);
+            }
+            Done::Bookmarked(dated) => {
+                self.take_dates(&dated);
                 self.appender.on_bookmarked();
                 self.recorded.send_replace(self.appender.recorded());
             }
         }
         Ok(())
+    }
+
+    /// Tells whether any of these receipts is still its partition's last.
+    fn take_dates(&mut self, dated: &Receipts) -> bool {
+        let mut is_news = false;
+        for (partition, _, dated) in dated.iter() {
+            let id = self.to.lane_of(partition.topic.name.as_str(), partition.index as u32);
+            let last = id.and_then(|id| self.partitions.get_mut(&id)?.receipt.as_mut());
+            if let Some(last) = last.filter(|last| last.is_of_same_batch(dated)) {
+                (*last, is_news) = (dated, true);
+            }
+        }
+        is_news
     }
 
     /// Lets the appender `decide` on a bookmark, and begins all that it has asked for.
@@ -272,7 +289,8 @@ impl Pump {
             client: self.to.client.clone(),
             partition: known.partition.clone().with_topic_id(known.topic_id),
             count: messages.count(),
-            batch: self.finish(self.to.client.compressed_for(&known.partition.topic, messages), sequence)?,
+            batch: (self.to.client.compressed_for(&known.partition.topic, messages))
+                .finish(Some(self.stamp(sequence)), self.to.lease.timestamp_ms()?),
             floor,
             receipt: known.receipt,
             history: History::new(known.receipt_trusted_until),
@@ -285,7 +303,7 @@ impl Pump {
         let delivery = self.partitions[&id].delivery.clone().expect("a batch is kept until Kafka has it");
         let (wires, lease, producer) = (self.to.wires.clone(), self.to.lease, self.to.producer);
         async move {
-            let place = |offset| (Receipt { offset, producer }, offset + delivery.count as u64);
+            let place = |offset| (Receipt { offset, producer, leader_epoch: None }, offset + delivery.count as u64);
             Ok(match delivery.send(&wires, wire, lease).await? {
                 Delivered::Appended(offset, trusted_until) => Done::Written(id, offset.map(place), trusted_until),
                 Delivered::NeedsWire => Done::Tripped(id),
@@ -293,21 +311,25 @@ impl Pump {
         }
     }
 
-    fn finish(&self, batch: BatchBuilder, first_sequence: i32) -> Result<Bytes> {
+    fn stamp(&self, first_sequence: i32) -> Stamp {
         let (producer_id, producer_epoch) = self.to.producer;
-        let stamp = Stamp { producer_id, producer_epoch, first_sequence, is_transactional: false };
-        Ok(batch.finish(Some(stamp), self.to.lease.timestamp_ms()?))
+        Stamp { producer_id, producer_epoch, first_sequence, is_transactional: false }
     }
 
     /// Asks for these lanes' topic ids and ends.
     fn locate(&self, ids: Vec<LaneId>) -> impl Future<Output = Result<Vec<(LaneId, u128, u64)>>> + use<> {
-        let client = self.to.client.clone();
+        let (kafka, client) = (self.to.kafka.clone(), self.to.client.clone());
         let partitions = Vec::from_iter(ids.iter().map(|id| self.to.partition_of(*id)));
+        let outputs = BTreeMap::from_iter(ids.iter().map(|id| (id.0, self.to.outputs[usize::from(id.0)].clone())));
         async move {
+            // A topic that has been created again may lack the partitions.
+            for (topic, count) in outputs.values() {
+                kafka.own_output(topic, *count).await?;
+            }
             let mut located = Vec::new();
             for (partition, end) in client.end_offsets(&Vec::from_iter(&partitions)).await? {
                 let id = ids[partitions.iter().position(|asked| asked == partition).expect("it was asked about")];
-                located.push((id, client.topic_id(&partition.topic).await?.as_u128(), end));
+                located.push((id, kafka.own_output(&partition.topic, outputs[&id.0].1).await?, end));
             }
             Ok(located)
         }
@@ -341,7 +363,8 @@ impl Pump {
         self.requests.push(Box::pin(async move {
             delivery::doubt_if_lost(receipts.check(&client, None).await)?;
             // The sink has long dropped frames that are so old.
-            receipts.check_remote(&client).await.map(|()| Done::Patrolled)
+            receipts.check_remote(&client).await?;
+            Ok(Done::Patrolled(receipts.dated(&client).await))
         }));
     }
 
@@ -359,15 +382,22 @@ impl Pump {
         };
         let (listed, receipts) = (listed.into_iter().map(name).collect(), self.receipts_where(|_| true));
         let (generation, producer_id) = (self.to.generation, self.to.producer.0);
-        let bookmark = Bookmark { generation, producer_id, count, frontier, listed, receipts, wires };
-        let mut batch = BatchBuilder::new();
-        batch.push(Message::new(Some(&self.to.task.0.to_be_bytes()), &bookmark.encode()));
-        let batch = self.finish(batch, self.bookmark_sequence)?;
+        let mut bookmark = Bookmark { generation, producer_id, count, frontier, listed, receipts, wires };
+        let (key, stamp) = (self.to.task.0.to_be_bytes(), self.stamp(self.bookmark_sequence));
         let news = self.receipts_where(|known| self.bookmarked_receipts.get(&known.partition) != known.receipt);
-        (self.bookmarked_receipts, self.bookmark_sequence) = (bookmark.receipts, self.bookmark_sequence + 1);
+        (self.bookmarked_receipts, self.bookmark_sequence) = (bookmark.receipts.clone(), self.bookmark_sequence + 1);
         let (client, partition, lease) = (self.to.client.clone(), self.to.bookmarks.clone(), self.to.lease);
         let trusted_until = delivery::trust_from_now();
         Ok(async move {
+            // This may be the last bookmark for a long time. No partition is in use, so no output waits for the dates.
+            let mut dated = Receipts::default();
+            if bookmark.listed.is_empty() {
+                dated = bookmark.receipts.dated(&client).await;
+                bookmark.receipts.update(&dated);
+            }
+            let mut batch = BatchBuilder::new();
+            batch.push(Message::new(Some(&key), &bookmark.encode()));
+            let batch = batch.finish(Some(stamp), lease.timestamp_ms()?);
             let may_send = || async {
                 // Kafka has been away, and may have come back with less. The sink can mend that until this is recorded.
                 if trusted_until.has_passed() {
@@ -376,7 +406,7 @@ impl Pump {
                 lease.deadline()
             };
             // Bookmarks are never emptied, so their fence needs no wire.
-            client.append_once(&partition, &batch, 1, None, may_send).await.map(|_| Done::Bookmarked)
+            client.append_once(&partition, &batch, 1, None, may_send).await.map(|_| Done::Bookmarked(dated))
         })
     }
 }

@@ -30,7 +30,7 @@ const PAUSE_PER_TRIP: Duration = Duration::from_millis(20);
 
 /// One of the job's wires. A writer only ever goes on to a higher one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Wire {
+pub(in crate::kafka) struct Wire {
     /// Since 1970, by the brokers' clock.
     hour: u32,
     index: u32,
@@ -83,7 +83,7 @@ impl Wires {
     }
 
     /// Returns once none of these partitions can accept a batch that bears the wire.
-    pub(super) async fn trip(&self, wire: Wire, partitions: &[Partition]) -> Result<()> {
+    pub async fn trip(&self, wire: Wire, partitions: &[Partition]) -> Result<()> {
         if self.client.trip(&self.tripwire(wire), partitions).await? {
             let wires = self.clone();
             tokio::spawn(async move {
@@ -95,13 +95,18 @@ impl Wires {
         Ok(())
     }
 
+    /// Deletes the topics whose wires no request can bear at this time of the brokers'.
+    pub async fn delete_outlived_at(&self, now_ms: u64) -> Result<()> {
+        self.delete_outlived(Wire::first_at(now_ms as i64).hour).await
+    }
+
     async fn delete_outlived(&self, hour_now: u32) -> Result<()> {
         let lifetime = Expiries::read(&self.client).await?.batch_lifetime();
         self.delete_before(hour_now.saturating_sub(lifetime.div_duration_f64(HOUR).ceil() as u32)).await
     }
 
     /// Deletes the topics of earlier hours than this. Their wires are then as if they had never been tripped.
-    pub async fn delete_before(&self, hour: u32) -> Result<()> {
+    async fn delete_before(&self, hour: u32) -> Result<()> {
         let prefix = self.prefix();
         for topic in self.client.topics_beginning(&prefix).await? {
             if topic.name[prefix.len()..].parse().is_ok_and(|its_hour: u32| its_hour < hour) {

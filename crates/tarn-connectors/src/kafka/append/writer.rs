@@ -6,6 +6,7 @@ use super::pace::Pace;
 use super::pump::Pump;
 use super::search::await_marker;
 use super::wires::{Wire, Wires};
+use crate::kafka::Kafka;
 use crate::kafka::client::{Client, Deadline, Partition, Producer, Topic};
 use crate::{Error, Position, Result, Writer};
 use async_trait::async_trait;
@@ -24,6 +25,7 @@ const SLOW_AFTER: Duration = Duration::from_millis(100);
 
 /// Where one sink writes, and by what right.
 pub(super) struct Destination {
+    pub kafka: Arc<Kafka>,
     pub client: Arc<Client>,
     pub task: TaskId,
     pub generation: Epoch,
@@ -36,7 +38,7 @@ pub(super) struct Destination {
     /// Until when the receipts that its open has checked need no other check.
     pub receipts_trusted_until: Deadline,
     pub bookmarks: Partition,
-    /// The output streams by number, each with how many partitions it had when the job began.
+    /// The output streams by number, each with how many partitions its pin has.
     pub outputs: Vec<(Topic, u32)>,
 }
 

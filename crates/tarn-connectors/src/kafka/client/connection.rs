@@ -68,9 +68,11 @@ spoken! {
     FindCoordinatorRequest: 4..=6,
     InitProducerIdRequest: 4..=5,
     ListOffsetsRequest: 6..=9,
+    ListTransactionsRequest: 0..=0,
     MetadataRequest: 10..=12,
     OffsetCommitRequest: 8..=9,
     OffsetFetchRequest: 7..=7,
+    OffsetForLeaderEpochRequest: 4..=4,
 }
 
 // Logging in is never throttled.

@@ -56,6 +56,8 @@ pub struct Fetched {
     pub is_caught_up: bool,
     /// Whether it had more than that, which may not be read until an open transaction ends.
     pub has_open_transaction: bool,
+    /// Whether the reader is to ask again without its leader epoch, of which compaction has left no trace.
+    pub is_epoch_gone: bool,
 }
 
 /// Where a scan stops.
@@ -133,6 +135,9 @@ impl Client {
             Some(answer) => answer.await?,
             None => self.fetch_alone(partition, &route, wanted, Isolation::Committed, wait_ms).await?,
         };
+        if self.is_epoch_gone(&data, partition, place).await? {
+            return Ok((Fetched { is_epoch_gone: true, ..Fetched::default() }, turn));
+        }
         let Some(fetched) = unpack(data, partition, place.offset)? else {
             return Err(self.out_of_range(partition, place).await?);
         };
@@ -140,6 +145,17 @@ impl Client {
             self.refresh_if_older(QUIET_METADATA_AGE).await?;
         }
         Ok((fetched, turn))
+    }
+
+    /// Whether an answer denies the epoch of `place` only for want of its batches. A new replica learns epochs from the batches
+    /// that it copies. A log that has really diverged ends earlier, or has another epoch's batch just before the place.
+    async fn is_epoch_gone(&self, data: &PartitionData, partition: &Partition, place: Place) -> Attempt<bool> {
+        if data.error_code != 0 || data.diverging_epoch.end_offset < place.offset.max(1) as i64 {
+            return Ok(false);
+        }
+        let before = Place { offset: place.offset - 1, leader_epoch: None };
+        let fetched = Box::pin(self.fetch(partition, before, Isolation::Uncommitted, 1)).await?;
+        Ok(fetched.is_some_and(|it| it.batches.first().is_none_or(|batch| batch.offsets.start > before.offset)))
     }
 
     /// What the leader makes of the epoch in which a partition was read up to `place`.
@@ -159,8 +175,8 @@ impl Client {
             check(data.error_code, format_args!("read {partition}"))?;
             Ok(match u64::try_from(data.diverging_epoch.end_offset) {
                 Ok(end) if end < place.offset => Continuity::CutBackTo(end),
-                Ok(_) => Continuity::Overwritten,
-                Err(_) => Continuity::Unbroken,
+                Ok(_) if !self.is_epoch_gone(&data, partition, place).await? => Continuity::Overwritten,
+                _ => Continuity::Unbroken,
             })
         })
         .await
@@ -522,7 +538,7 @@ fn unpack(data: PartitionData, partition: &Partition, offset: u64) -> Attempt<Op
     let is_caught_up = batches.last().map_or(offset, |batch| batch.offsets.end) as i64 >= data.last_stable_offset;
     let has_open_transaction = data.high_watermark > data.last_stable_offset;
     let aborted = data.aborted_transactions.unwrap_or_default();
-    Ok(Some(Fetched { buffer, batches, aborted, is_caught_up, has_open_transaction }))
+    Ok(Some(Fetched { buffer, batches, aborted, is_caught_up, has_open_transaction, is_epoch_gone: false }))
 }
 
 fn end_of_unreadable(data: &PartitionData) -> Option<u64> {

@@ -93,6 +93,7 @@ pub struct Layout {
     pub id: Uuid,
     leaders: Vec<Leader>,
     replicas: Vec<Vec<BrokerId>>,
+    in_sync: Vec<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -109,6 +110,11 @@ impl Layout {
     /// The brokers that should have a partition, the preferred leader first.
     pub fn replicas(&self, index: u32) -> &[BrokerId] {
         self.replicas.get(index as usize).map_or(&[], Vec::as_slice)
+    }
+
+    /// How many of them are in sync.
+    pub fn in_sync(&self, index: u32) -> usize {
+        self.in_sync.get(index as usize).copied().unwrap_or(0)
     }
 
     /// Whether each partition of the first half shares no broker with its counterpart in the second.
@@ -134,6 +140,7 @@ impl Layout {
         Layout {
             id,
             leaders,
+            in_sync: topic.partitions.iter().map(|partition| partition.isr_nodes.len()).collect(),
             replicas: topic.partitions.into_iter().map(|partition| partition.replica_nodes).collect(),
         }
     }

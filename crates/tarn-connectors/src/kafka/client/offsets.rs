@@ -3,12 +3,14 @@
 use super::failure::{Attempt, check, only};
 use super::gather::Gatherings;
 use super::metadata::Broker;
-use super::{Client, Partition};
+use super::{Client, IN_SYNC_MIN, Partition, in_sync_wanted};
 use crate::Result;
 use futures::future::try_join_all;
-use kafka_protocol::messages::ListOffsetsRequest;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::offset_for_leader_epoch_request::{OffsetForLeaderPartition, OffsetForLeaderTopic};
+use kafka_protocol::messages::{ListOffsetsRequest, OffsetForLeaderEpochRequest};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// In place of a replica's id. A consumer is told only of what is replicated, and a debugger of the leader's whole log.
 const CONSUMER: i32 = -1;
@@ -76,6 +78,40 @@ impl Client {
     /// The offset after the last that the leader has appended, whether or not that is replicated.
     pub async fn log_end(&self, partition: &Partition) -> Result<u64> {
         self.retry(|| self.gathered_offset(&self.gathered_offsets.log_ends, partition, End::Appended)).await
+    }
+
+    /// Whether a partition that has nothing to read at `offset` owes that to its replicas, and not to its producers: it has
+    /// messages that are not replicated yet, or too few replicas to take any. It goes by metadata of up to this `age`.
+    pub async fn awaits_replicas(&self, partition: &Partition, offset: u64, age: Duration) -> Result<bool> {
+        let _turn = self.await_turn(partition).await?;
+        if self.log_end(partition).await? > offset {
+            return Ok(true);
+        }
+        self.retry(|| self.refresh_if_older(age)).await?;
+        let (layout, index) = (self.retry(|| self.existing_layout(&partition.topic)).await?, partition.index as u32);
+        let (in_sync, replicas) = (layout.in_sync(index), layout.replicas(index).len());
+        if in_sync >= replicas {
+            return Ok(false);
+        }
+        let settings = self.topic_settings(&partition.topic, &[IN_SYNC_MIN]).await?;
+        let needed = settings.and_then(|settings| settings.get(IN_SYNC_MIN)?.parse().ok());
+        Ok(in_sync < needed.unwrap_or(in_sync_wanted(replicas)))
+    }
+
+    /// Where the first leader after this epoch began, if the partition knows.
+    pub async fn end_of_epoch(&self, partition: &Partition, epoch: i32) -> Result<Option<u64>> {
+        self.retry(|| async {
+            let route = self.route(partition).await?;
+            let wanted = OffsetForLeaderPartition::default().with_partition(partition.index).with_leader_epoch(epoch);
+            let topic = OffsetForLeaderTopic::default().with_topic(partition.topic.name.clone());
+            let topic = topic.with_partitions(vec![wanted.with_current_leader_epoch(route.leader_epoch)]);
+            let request = OffsetForLeaderEpochRequest::default().with_replica_id(CONSUMER.into());
+            let response = self.send(&route.broker, &request.with_topics(vec![topic])).await?;
+            let result = only(only(response.topics)?.partitions)?;
+            check(result.error_code, format_args!("tell the leaders of {partition}"))?;
+            Ok(result.end_offset.try_into().ok())
+        })
+        .await
     }
 
     async fn gathered_offset(

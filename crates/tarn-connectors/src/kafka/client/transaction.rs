@@ -12,7 +12,8 @@ use crate::{Error, Result};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
 use kafka_protocol::messages::{
-    AddPartitionsToTxnRequest, EndTxnRequest, InitProducerIdRequest, ProducerId, TransactionalId,
+    AddPartitionsToTxnRequest, EndTxnRequest, InitProducerIdRequest, ListTransactionsRequest, ProducerId,
+    TransactionalId,
 };
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -189,6 +190,21 @@ impl Producer {
 }
 
 impl Client {
+    /// The ids that the coordinators remember, and that this client may describe.
+    pub async fn transactional_ids(&self) -> Result<Vec<String>> {
+        self.retry(|| async {
+            self.refresh().await?;
+            let mut ids = Vec::new();
+            for broker in self.brokers() {
+                let response = self.send(&broker, &ListTransactionsRequest::default()).await?;
+                check(response.error_code, "list its transactional ids")?;
+                ids.extend(response.transaction_states.iter().map(|it| it.transactional_id.to_string()));
+            }
+            Ok(ids)
+        })
+        .await
+    }
+
     /// Whether it would use a release of Kafka that leaves markers out. A transactional sink otherwise refuses those.
     pub fn may_drop_markers(&self) -> bool {
         self.options.trusts_transactions || !self.options.is_transactional

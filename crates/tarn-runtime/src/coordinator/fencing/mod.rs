@@ -3,6 +3,7 @@
 //! If most hosts do not agree on one, the rollback waits until they do. To fail the job would take back state that it has shown.
 
 pub(crate) mod claiming;
+pub(crate) mod deletions;
 pub(crate) mod former_sinks;
 pub(crate) mod input_check;
 pub(crate) mod store_probe;

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use tarn_connectors::{Continuity, Error, Extent, InputPosition, Ledger, Position};
+use tarn_connectors::{Continuity, Error, Extent, InputPosition, Ledger, Position, may_lack_deletions};
 use tarn_protocol::{
     CutBack, JobPhase, LEDGER_LOSS, LedgerKey, Outline, Record, Repairs, Role, TaskId, Tick, VertexId, Waiver,
     memo_of_part, uncommitted_in_part,
@@ -193,6 +193,13 @@ impl Assessment<'_> {
                  and have no effect on state"
             ));
         }
+        let lacks_deletions =
+            self.record.progress.halt.as_ref().is_some_and(|it| it.contains(&may_lack_deletions(name)));
+        if lacks_deletions {
+            self.losses.push(format!(
+                "input {name:?}: a key whose tombstone Kafka has dropped stays in the job's state, until its table is loaded again"
+            ));
+        }
         for (partition, reading) in readings {
             let held = offsets.get(partition as usize).filter(|_| !is_replaced);
             let continuity = match held {
@@ -200,6 +207,8 @@ impl Assessment<'_> {
                 None => Continuity::Unbroken,
             };
             let (next, fates) = reading.fates(held, continuity);
+            // A seek forgets when the partition was last read to its end.
+            let next = next.or(held.filter(|_| lacks_deletions).map(|_| reading.at_checkpoint.offset));
             self.repairs.seeks.extend(next.map(|offset| (reading.task, partition, offset)));
             self.losses.extend(fates.iter().map(|fate| format!("input {name:?}, partition {partition}: {fate}")));
         }

@@ -208,7 +208,7 @@ impl<L: Data + Timed, R: Data + Timed> Operator for IntervalJoin<L, R> {
         step.attempt_borrowed(records, &mut self.pipes.output.write(), |step, output, arrival @ (tag, _), record| {
             // A pair has the same lineage whichever of the two came first.
             let mut pair = |(left_lineage, left): (Lineage, L), (right_lineage, right): (Lineage, R)| {
-                output.push(Tag { lineage: left_lineage.child(right_lineage.0), ..tag }, Joined { left, right });
+                output.push(Tag { lineage: left_lineage.pair(right_lineage), ..tag }, Joined { left, right });
             };
             match record {
                 Either::Left(left) => buckets.meet(step, arrival, (left, &self.keepers.0), pages, |lineage, right| {

@@ -1,0 +1,64 @@
+//! The tables that a job takes from their topics alone, and not from a backfill.
+//!
+//! A compacted topic holds its whole table, but soon shows no trace of a key that has been deleted. Read over the rows of an
+//! older export, it would leave that key in the table for good.
+
+use crate::job::{Instance, Job};
+use crate::program::Plan;
+use crate::refusal::Refusal;
+use crate::retry::persist;
+use crate::savepoint::Origin;
+use crate::settings::StartAt;
+use tarn_connectors::{Compaction, Input, StartingOffsets};
+
+/// Takes those tables out of the `former` job's state, and gives what to tell the operator.
+pub(super) async fn drop_backfilled(
+    job: &Job,
+    instance: &Instance,
+    origin: Option<&Origin>,
+    former: &mut Plan,
+) -> Result<Vec<String>, Refusal> {
+    let (start, mut news) = (&job.settings.start, Vec::new());
+    if origin.is_none_or(|origin| origin.inputs.values().any(|input| input.backfill.is_none())) {
+        return Ok(news);
+    }
+    for (stage, sources) in job.program.mirrors() {
+        let is_imported = start.imports.iter().any(|(table, _)| table.split('/').next() == Some(&stage));
+        let streams =
+            sources.iter().map(|source| read_whole(job, source).filter(|_| !former.state.contains_key(source)));
+        let Some(streams) = streams.collect::<Option<Vec<_>>>().filter(|_| !is_imported) else { continue };
+        let look = || hold_a_table(&*instance.stores.input, &streams);
+        if former.state.contains_key(&stage) && persist("look at the job's input", look).await.map_err(Refusal)? {
+            former.state.remove(&stage);
+            news.extend(streams.iter().map(|stream| {
+                format!(
+                    "stage {stage:?} is filled from the compacted topic {stream:?}, without the backfill's rows; if that \
+                     topic has only changes, give --start-at {stream}=earliest"
+                )
+            }));
+        }
+    }
+    Ok(news)
+}
+
+/// A new source's stream, if it is read from its start. To name it in `--start-at` is to say that it goes on from the files.
+fn read_whole<'a>(job: &'a Job, source: &str) -> Option<&'a str> {
+    let stream = job.plan.vertices.iter().find(|vertex| vertex.stages[0] == source)?.source.as_deref()?;
+    let start = match job.settings.start.start_of(stream) {
+        Some(StartAt::Afresh(start)) => start.clone(),
+        _ => job.program.starting_offsets(source),
+    };
+    let is_named = job.settings.start.start_at.iter().any(|(name, _)| name.as_deref() == Some(stream));
+    (start == StartingOffsets::Earliest && !is_named).then_some(stream)
+}
+
+async fn hold_a_table(input: &dyn Input, streams: &[&str]) -> tarn_connectors::Result<bool> {
+    let mut has_messages = false;
+    for stream in streams {
+        if input.compaction(stream).await? == Compaction::Off {
+            return Ok(false);
+        }
+        has_messages |= input.end_offsets(stream).await?.iter().any(|end| *end > 0);
+    }
+    Ok(has_messages)
+}

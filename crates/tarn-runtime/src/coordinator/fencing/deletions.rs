@@ -1,0 +1,64 @@
+//! Refusing to go on from a stopping point whose tables may have missed deletions.
+//!
+//! Their sources would fail the job. But by then it could have joined records with the stale tables, and would no longer be at
+//! the stopping point, from which other code can load them again.
+
+use super::input_check::sound_part;
+use crate::job::Job;
+use crate::program::Plan;
+use crate::refusal::Refusal;
+use crate::worker::TaskMeta;
+use anyhow::{Result, anyhow};
+use std::collections::BTreeSet;
+use std::time::{Duration, UNIX_EPOCH};
+use tarn_connectors::{Error, may_lack_deletions, vet_changelog};
+use tarn_protocol::{Record, VertexId, memo_of_part};
+
+/// A store that is away must not keep a coordinator from starting.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub(crate) async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
+    let is_recovering = record.progress.halt.is_some() || record.waiver_of_checkpoint().is_some();
+    if job.settings.kafka.is_none() || !record.progress.phase.is_at_stopping_point() || is_recovering {
+        return Ok(());
+    }
+    match tokio::time::timeout(PATIENCE, find_refusal(job, record)).await {
+        Ok(Ok(Some(refusal))) => Err(refusal),
+        // Any other trouble is for the job to report.
+        _ => Ok(()),
+    }
+}
+
+async fn find_refusal(job: &Job, record: &Record) -> Result<Option<Refusal>> {
+    let former: Plan = serde_json::from_str(record.job_of_checkpoint())?;
+    let (heirs, mirrors) = (job.program.heirs(&former).map_err(|why| anyhow!(why))?, job.program.mirrors());
+    for (vertex, planned) in former.vertices.iter().enumerate() {
+        let Some((stream, source)) = planned.source.as_ref().zip(planned.stages.first()) else { continue };
+        let tables = BTreeSet::from_iter(mirrors.iter().filter(|(_, it)| it.contains(source)).map(|(table, _)| table));
+        if tables.is_empty() || !heirs.contains(source) {
+            continue;
+        }
+        let instance = job.instance_of(&record.assignment)?;
+        for task in former.topology().tasks_of(VertexId(vertex)) {
+            let Some(part) = sound_part(&instance, task, record.progress.checkpoint).await? else { continue };
+            let memo: TaskMeta = postcard::from_bytes(&memo_of_part(&part).map_err(|why| anyhow!(why))?)?;
+            for (partition, mut at) in memo.positions {
+                at.landmark.assume_current_at(memo.clock_us / 1000);
+                let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+                match vet_changelog(&*instance.stores.input, stream, partition, at, now_ms).await {
+                    Err(Error::Fatal(why)) if why.starts_with(&may_lack_deletions(stream)) => {
+                        let next = job.plan.version.max(former.version + 1);
+                        let discards =
+                            [source].into_iter().chain(tables).map(|it| format!("job.discard({it:?}, {next})"));
+                        return Ok(Some(Refusal(format!(
+                            "{why}. The job has not gone on. To load the table again, say job.version({next}), {}",
+                            Vec::from_iter(discards).join(" and ")
+                        ))));
+                    }
+                    vetted => vetted?,
+                }
+            }
+        }
+    }
+    Ok(None)
+}

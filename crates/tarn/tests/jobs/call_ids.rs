@@ -1,0 +1,63 @@
+//! Records that come from the same places, and must still have different call ids.
+
+use crate::{Outcome, send};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tarn::format::Json;
+use tarn::testing::TestRun;
+use tarn::{CallId, Job, Lookup, Service};
+
+#[derive(Clone, Default)]
+struct Ids(Arc<Mutex<BTreeSet<CallId>>>);
+
+impl Service for Ids {
+    type Request = u8;
+    type Answer = ();
+
+    async fn call(&self, _: &u8, id: CallId) -> Result<(), tarn::Error> {
+        self.0.lock().unwrap().insert(id);
+        Ok(())
+    }
+}
+
+#[test]
+fn another_message_at_the_same_offset_has_another_id() -> Outcome {
+    let ids = Ids::default();
+    for (number, expected) in [(1, 1), (1, 1), (2, 2)] {
+        let job = Job::new("test");
+        let keyed = job.source::<u8>("read", "in", Json).key_by(|_| ());
+        keyed.lookup("ask", Lookup::new(ids.clone()), |_| Some(0), |_, _| ()).sink("out", Json);
+        let mut run = TestRun::new(job, 1)?;
+        send(&mut run, "in", [number]);
+        run.step_until(|run| run.written("out") == 1)?;
+        assert_eq!(ids.0.lock().unwrap().len(), expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn each_pair_of_a_stream_that_is_joined_with_itself_has_its_own_id_however_many_stages_either_side_has() -> Outcome {
+    #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    struct At(u64);
+
+    impl tarn::Timed for At {
+        fn event_time_us(&self) -> u64 {
+            self.0
+        }
+    }
+
+    for (lefts, rights) in (0..9).map(|it| (it / 3, it % 3)) {
+        let (job, ids, minute) = (Job::new("test"), Ids::default(), Duration::from_secs(60));
+        let events = job.timed_source("read", "in", Json, tarn::Watermarks::lagging(minute)).key_by(|_: &At| ());
+        let side = |name, count| (0..count).fold(events.clone(), |it, n| it.map(&format!("{name}-{n}"), |it, _| it));
+        let (pairs, _) = side("left", lefts).interval_join("join", side("right", rights), minute, minute);
+        pairs.lookup("ask", Lookup::new(ids.clone()), |_| Some(0), |_, _| ()).sink("out", Json);
+        drop(events);
+        let mut run = TestRun::new(job, 1)?;
+        send(&mut run, "in", [1, 2, 3, 4, 5]);
+        run.step_until(|run| run.written("out") == 25)?;
+        assert_eq!(ids.0.lock().unwrap().len(), 25, "{lefts} and {rights} stages");
+    }
+    Ok(())
+}

@@ -1,0 +1,88 @@
+"""A key that is deleted from a compacted topic, whose tombstone Kafka drops before the job has read it."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from support import JOBS, PROGRAMS, SERVERS, Launcher, server, wait_for
+
+JOB = JOBS / "limits_of_cards.py"
+EAGER = ["cleanup.policy=compact", "segment.ms=100", "min.cleanable.dirty.ratio=0", "delete.retention.ms=100"]
+
+
+class Topics:
+    def __init__(self, broker: str) -> None:
+        self.broker, self.flag = broker, f"--kafka={broker}"
+        for topic, settings in {"limits": EAGER, "payments": []}.items():
+            create = [str(SERVERS), "tool", "TopicCommand", "--bootstrap-server", broker, "--create", "--topic", topic]
+            subprocess.run([*create, *(f"--config={it}" for it in settings)], check=True)
+        self.kcat("-PZK:", "limits", "stolen:5000\nsound:100\n")
+
+    def kcat(self, flags: str, topic: str, lines: str = "") -> list[str]:
+        command = ["kcat", "-b", self.broker, flags, "-t", topic]
+        return subprocess.run(command, input=lines, check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+
+    def delete_without_trace(self) -> None:
+        def is_gone() -> bool:
+            self.kcat("-PZK:", "limits", "sound:100\n")
+            return not any(it.startswith("stolen") for it in self.kcat("-CeqK:", "limits"))
+
+        self.kcat("-PZK:", "limits", "stolen:\n")
+        wait_for(is_gone)
+
+    def limit_of(self, card: str) -> Any:
+        count = len(self.kcat("-Ceq", "out"))
+        self.kcat("-P", "payments", json.dumps({"card": card}) + "\n")
+        return json.loads(wait_for(lambda: self.kcat("-Ceq", "out")[count:])[0])[1]
+
+
+@pytest.fixture
+def topics(tmp_path: Path, worker_id: str) -> Iterator[Topics]:
+    settings = ["--set", "log.cleaner.backoff.ms=100", "--set", "num.partitions=1"]
+    port = 28400 + 10 * int(worker_id.removeprefix("gw").replace("master", "0"))
+    with server("kafka", tmp_path, port, "--heap", "512m", *settings) as broker:
+        yield Topics(broker)
+
+
+def test_a_stopped_job_that_may_have_missed_a_deletion_must_load_its_table_again(
+    tmp_path: Path, topics: Topics
+) -> None:
+    with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
+        job.await_protection()
+        assert topics.limit_of("stolen") == 5000
+        job.tarn("stop")
+    topics.delete_without_trace()
+    with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
+        wait_for(job.process.poll)
+        assert 'job.discard("limits", 1) and job.discard("limit", 1)' in job.log.read_text()
+    (tmp_path / "reload").touch()
+    with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
+        job.await_protection()
+        assert [topics.limit_of("stolen"), topics.limit_of("sound")] == [None, 100]
+
+
+def test_a_killed_job_that_may_have_missed_a_deletion_fails_until_that_is_waived(
+    tmp_path: Path, topics: Topics
+) -> None:
+    with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
+        job.await_protection()
+        assert topics.limit_of("stolen") == 5000
+    topics.delete_without_trace()
+    with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
+        assert 'missed deletions in input "limits"' in wait_for(lambda: job.status().get("error"))
+        assert "stays in the job's state" in job.tarn("recover", "--yes")
+        topics.kcat("-PZK:", "limits", "new:7\n")
+        wait_for(lambda: topics.limit_of("new") == 7)
+
+
+def test_a_compacted_topic_replaces_the_rows_of_a_backfill(tmp_path: Path, topics: Topics) -> None:
+    (tmp_path / "limits.csv").write_text("key,value\nstolen,5000\nsound,100\n")
+    backfill = ["backfill", "--input=limits=limits.csv", "--save=warm", "--", str(PROGRAMS / "python"), str(JOB)]
+    subprocess.run([str(PROGRAMS / "tarn"), *backfill], cwd=tmp_path, check=True)
+    topics.delete_without_trace()
+    with Launcher(tmp_path, JOB, flags=[topics.flag, "--from=warm"]) as job:
+        job.await_protection()
+        assert [topics.limit_of("stolen"), topics.limit_of("sound")] == [None, 100]
