@@ -38,6 +38,9 @@ pub trait Program: Send + Sync {
     /// The stages whose state it would take on from a job that has stopped, or why it cannot go on from that job.
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String>;
 
+    /// The tables and broadcast states that reading some sources from the start would fill completely, each with those sources.
+    fn mirrors(&self) -> BTreeMap<String, Vec<String>>;
+
     /// What the `tarn` command must know, beside the plan, in order to export or import the stages' state.
     fn describe_state(&self) -> serde_json::Value;
 

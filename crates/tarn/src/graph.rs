@@ -344,6 +344,10 @@ impl Program for Graph {
         self.succession.heirs(former)
     }
 
+    fn mirrors(&self) -> BTreeMap<String, Vec<String>> {
+        self.ports.mirrors.clone()
+    }
+
     fn describe_state(&self) -> serde_json::Value {
         let hints = self.interpreter.as_ref().map(|interpreter| interpreter.type_hints());
         serde_json::to_value(Description { processes: self.processes.clone(), hints }).expect("it is plain data")

@@ -5,6 +5,7 @@
 
 use crate::service::CallId;
 use serde::{Deserialize, Serialize};
+use tarn_connectors::Message;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 /// It crosses between tasks only on the way to a lookup. Elsewhere it is meaningless, so a record that
@@ -22,6 +23,18 @@ impl Lineage {
     #[inline]
     pub fn message(self, partition: u32, offset: u64) -> Lineage {
         Lineage(self.0 ^ u64::from(partition).reverse_bits() ^ offset)
+    }
+
+    /// That of a message here with these contents. A log that has lost its end gives the same offsets to other messages.
+    pub fn holding(self, message: Message<'_>) -> Lineage {
+        let parts =
+            [&message.timestamp_ms.unwrap_or_default().to_le_bytes(), message.key.unwrap_or_default(), message.value];
+        parts.into_iter().fold(self, |lineage, part| lineage.pair(Lineage(xxh3_64(part))))
+    }
+
+    /// That of the pair of this record and `right`. As an index, `right` could cancel the scrambling of a [`child`](Self::child).
+    pub fn pair(self, right: Lineage) -> Lineage {
+        Lineage(xxh3_64([self.0, right.0].map(u64::to_le_bytes).as_flattened()))
     }
 
     /// That of the record at `index` among those that this one gives rise to.

@@ -33,7 +33,7 @@ pub trait Service: Send + Sync + 'static {
 
 /// An idempotency key: the same for every call about one record, and different for any other record, stage or job.
 ///
-/// It comes from the stream, partition and offset of the record's message, and from the way that the record took from there.
+/// It comes from the stream, partition, offset and contents of the record's message, and from the way that the record took from there.
 /// So no error, takeover or rollback changes it, even when the step that made the first call is lost.
 ///
 /// Such a step is taken afresh, though. A request that holds a clock reading, a random word or state may then differ

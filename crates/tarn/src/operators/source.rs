@@ -94,8 +94,10 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             runs.for_each(|run| _ = self.dormant.remove(&run[0].partition));
         }
         let origin = Lineage::of_stream(&self.stream, step.input.origin);
+        let keeps_lineage = step.made_up_lineage.is_none();
         let arrivals = (0..).zip(messages).map(|(index, fetched)| {
             let lineage = origin.message(fetched.partition, fetched.offset);
+            let lineage = if keeps_lineage { lineage.holding(fetched.message) } else { lineage };
             (Tag { rank: Rank::of_input(index), key, lineage }, Arrival { stream: &self.stream, fetched })
         });
         let show = dead_letter::shown;

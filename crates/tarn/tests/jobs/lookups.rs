@@ -195,7 +195,10 @@ fn calls_in_steps_of(step_size: usize) -> Result<BTreeSet<(u64, CallId)>, tarn::
     let mut run = TestRun::new(job, 2)?;
     gate.release(0..10);
     for numbers in [3, 1, 4, 2].chunks(step_size) {
-        send(&mut run, "in", numbers);
+        for value in numbers.iter().map(|number: &u64| number.to_string().into_bytes()) {
+            // With the clock's time as its timestamp, it would be another message in each run.
+            run.send_message("in", &tarn::format::RawMessage { value, timestamp_ms: Some(1), ..Default::default() });
+        }
         run.step()?;
         run.cut()?;
         run.crash()?;

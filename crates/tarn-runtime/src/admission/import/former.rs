@@ -92,6 +92,7 @@ pub(super) async fn make_up(
         }
         plan.state.remove(*stage);
     }
+    news.extend(super::tables::drop_backfilled(job, instance, origin, &mut plan).await?);
     let heirs = heirs_of(&plan)?;
     for (stage, stream, saved) in shared.into_iter().filter(|(stage, ..)| heirs.contains(*stage)) {
         if matches!(job.settings.start.start_of(stream), Some(StartAt::Afresh(_))) {

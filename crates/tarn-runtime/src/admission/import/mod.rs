@@ -7,6 +7,7 @@ mod former;
 mod lease;
 mod outputs;
 pub(crate) mod shares;
+mod tables;
 
 use crate::job::{Instance, Job, plan_of};
 use crate::refusal::Refusal;

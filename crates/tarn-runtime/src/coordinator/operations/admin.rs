@@ -86,16 +86,19 @@ impl CoordinatorLoop {
 
     fn drain(&mut self, name: &str) -> Outcome {
         let (Record { assignment, .. }, tolerate) = (self.coordinator.record(), self.process.job.settings.tolerate);
-        let Some(line) = self.lines.values().filter(|line| line.member.name == name).max_by_key(|line| line.number)
+        let mut foreseen = tarn_protocol::Assignment::clone(assignment);
+        let leavers = self.lines.values().filter(|line| line.is_leaving || line.is_asked_to_leave);
+        foreseen.leaving.extend(leavers.map(|line| line.member.id));
+        let Some(line) = self.lines.values_mut().filter(|line| line.member.name == name).max_by_key(|line| line.number)
         else {
             return Err((StatusCode::NOT_FOUND, format!("no worker named {name:?} is up; `tarn status` lists them")));
         };
         let (id, is_member) = (line.member.id, assignment.member(line.member.id).is_some());
-        let is_cramped = is_member && !assignment.has_room_without(id, tolerate as usize);
+        let is_cramped = is_member && !foreseen.has_room_without(id, tolerate as usize);
         match (line.is_leaving, is_member) {
             (true, false) => return done(format!("{name} has no tasks, and takes none until it is restarted")),
             (true, true) if is_cramped => return under_way("waiting for a worker on another host"),
-            (false, _) if is_cramped => {
+            (false, _) if is_cramped && !line.is_asked_to_leave => {
                 let why = format!(
                     "with tolerate = {tolerate}, the tasks of {name} need workers on {} other hosts; add one first",
                     tolerate + 1

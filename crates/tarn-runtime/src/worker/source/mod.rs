@@ -6,6 +6,7 @@ pub(crate) mod checkpoint_wait;
 pub(crate) mod idleness;
 pub(crate) mod logged_input;
 pub(crate) mod read_ahead;
+pub(crate) mod readers;
 pub(crate) mod starting_offsets;
 
 use super::Process;
@@ -94,6 +95,7 @@ struct Origin {
     /// Set once the task wants messages for a step.
     is_needed: Arc<SetOnce<()>>,
     compaction: CompactionWatch,
+    checks: readers::Checks,
 }
 
 struct Partition {
@@ -139,10 +141,11 @@ impl Source {
         role: Role,
         (index, parallelism): (u32, u32),
         positions: Positions,
-        starting: Starting,
+        (starting, checks): (Starting, readers::Checks),
     ) -> Source {
         let (is_needed, compaction) = Default::default();
-        let origin = Origin { process: process.clone(), input, stream: stream.to_owned(), role, is_needed, compaction };
+        let origin =
+            Origin { process: process.clone(), input, stream: stream.to_owned(), role, is_needed, compaction, checks };
         // The last primary may have died before it published these, and a full backlog admits no message to move them.
         let published = Arc::new(Mutex::new(positions.iter().map(|(number, at)| (*number, at.offset)).collect()));
         let (finder, found) = mpsc::channel(64);
@@ -605,7 +608,7 @@ impl Origin {
             }
         }
         let mut at = InputPosition { offset, landmark: *landmark.lock() };
-        let (mut reader, mut backoff) = (self.input.read_on(&self.stream, partition, at), Backoff::new("read input"));
+        let (mut reader, mut backoff) = (self.reader(partition, at, &landmark), Backoff::new("read input"));
         let (mut next_loan, mut end_watch) = (None, EndWatch::default());
         loop {
             let asked_at = Instant::now();
@@ -633,7 +636,7 @@ impl Origin {
                         account.end_urge();
                     } else {
                         drop(batch);
-                        reader = self.input.read_on(&self.stream, partition, at);
+                        reader = self.reader(partition, at, &landmark);
                     }
                     self.process.inbox.call(Call::Input);
                     backoff.reset();

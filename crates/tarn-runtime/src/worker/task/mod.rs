@@ -177,11 +177,13 @@ impl TaskRunner {
         check_ban(process, &planned.stages)?;
         memo.repair(repairs, role.task, planned.source.as_ref(), instance.generation);
         let (input, share) = (instance.stores.input.clone(), (index, planned.shape.parallelism));
+        let mut stages = job.program.instantiate(setting_of(process, instance, role));
         let mut source = planned.source.as_ref().map(|name| {
             let starting = Starting::new(job, instance, vertex, memo.began);
-            Source::open(process, input, name, role, share, memo.positions, starting)
+            let checks =
+                super::source::readers::Checks::new(job, stages.event_time(), &mut memo.positions, memo.clock_us);
+            Source::open(process, input, name, role, share, memo.positions, (starting, checks))
         });
-        let mut stages = job.program.instantiate(setting_of(process, instance, role));
         if stages.event_time().is_some_and(|event_time| event_time.is_loaded_first) {
             source.iter_mut().for_each(Source::find_ends);
         }
@@ -733,7 +735,7 @@ pub(crate) fn stop_job(failure: Failure) -> String {
 
 #[cfg(all(test, feature = "kafka"))]
 tarn_fuzz::golden!(Stored, golden_task:
-    Began, TaskMeta, tarn_connectors::kafka::Compression, tarn_connectors::SizeLimit, InputDetail, Decisions, Timing
+    Began, tarn_connectors::StoredLandmark, TaskMeta, tarn_connectors::kafka::Compression, tarn_connectors::SizeLimit, InputDetail, Decisions, Timing
 );
 
 #[cfg(test)]
