@@ -9,6 +9,7 @@ mod lease;
 mod outputs;
 pub(crate) mod shares;
 mod starts;
+mod tables;
 
 use super::shadow;
 use crate::job::{Instance, Job, plan_of};
