@@ -41,5 +41,5 @@ record that it unpacks, and tests a flag for each that waits. Any other steps tw
 **Checked.** Three workers took 120,000 payments at about 3,000 a second, over uneven keys, of which 1,176 became dead letters that showed neither key nor number. Nine workers were killed, which made
 eight takeovers and a rollback. All 118,824 others came out once and in order (one run).
 
-**Limits.** Input that is more than five seconds out of order can come out so, once its key is suspect. Those are seconds of the job's
-clock, so a stop between two records counts. A stage of the job's own that keeps a record in state for longer does not hold the read mark back.
+**Limits.** Input that is more than five seconds out of order can come out so, once its key is suspect. A stop between two records
+[no longer counts](bugs/known-109-reorder-after-a-stop.md). A stage of the job's own that keeps a record in state for longer does not hold the read mark back.

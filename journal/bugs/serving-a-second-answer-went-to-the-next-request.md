@@ -6,6 +6,6 @@
 
 **Fix.** A further answer is dropped until `remember` has ended. If the last stage's clock is behind, an id that is used again within that error can lose an answer that overtakes its letter. That caller gets the fallback, which is marked, in place of a wrong answer, which is not.
 
-**Not chosen.** Storing when the held answer came would also drop those between the end of `remember` and the next request. One that comes after that request still cannot be told from its answer, since answers carry only the id. So the manual states the limit.
+**Later.** An answer that came after `remember` could still go to the id's next request. Answers now carry their [cause](known-108-answers-matched-by-id.md), which says which request they are for.
 
-**Test.** `a_second_answer_is_not_kept_for_the_next_request_with_its_id`, in `crates/tarn/tests/serving.rs`.
+**Test.** `a_second_answer_is_not_kept_for_the_next_request_with_its_id` and `a_second_answer_goes_to_no_later_request_whenever_it_comes`, in `crates/tarn/tests/serving.rs`.

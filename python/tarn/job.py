@@ -131,6 +131,7 @@ class Job:
         fallback: object = None,
         remember: Duration | None = None,
         id_field: str = "id",
+        answered_by_streams: bool = False,
     ) -> Stream[T]:
         """Serves `POST /serve/NAME`, and gives the requests. End their stream with `reply(name)`.
 
@@ -141,13 +142,16 @@ class Job:
         A caller who has no committed answer by the `deadline` (1 s) gets the fields of `fallback`, with the id and
         `"fallback": true`. No caller may stop the job, so unless it has `dead_letters`, the stages that requests reach
         write theirs to `JOB-failed`.
+
+        An answer that comes of another source's record is a dead letter, since its id may equal a request's by chance.
+        With `answered_by_streams` it answers that request, as when a request waits for a confirmation from a stream.
         """
         format = self._formats["read", f"{name}-requests"] = Json(request)
         self._names.update(f"{name}-{stage}" for stage in ("read", "admit", "dispatch", "answer"))
         self._key_types |= {f"{name}-admit": str, f"{name}-answer": str}
         self._function(f"{name}-read", format.decode)
         waits, keeps = (None if it is None else to_timedelta(it) for it in (deadline, remember))
-        endpoint = name, id_field, _json.encode({} if fallback is None else fallback), waits, keeps
+        endpoint = name, id_field, _json.encode({} if fallback is None else fallback), waits, keeps, answered_by_streams
         return Stream(self, self._add(lambda job, _: job.serve(endpoint, format._reader(), format._writer())), request)
 
     def model(self, path: str | os.PathLike[str], load: Callable[[Path], T]) -> Model[T]:

@@ -6,12 +6,15 @@ use crate::rounds::{Rounds, SourceRows};
 use crate::workers::Workers;
 use crate::{Order, Progress};
 use anyhow::Result;
+use std::collections::VecDeque;
 use tarn::backfill::END_US;
 use tarn::backfill::wire::Moment;
 use tarn_protocol::Watermark;
 
 const ROUND_ROWS_MAX: u64 = 16_384;
 const ROUND_BYTES_MAX: usize = 4 << 20;
+/// The read mark stays this many rows behind the clock, so that a few mistyped dates make no stage forget the rest.
+const MISTAKEN_ROWS_MAX: usize = 7;
 
 struct Replay<'a> {
     feeds: &'a mut [Feed],
@@ -23,6 +26,8 @@ struct Replay<'a> {
     moment_us: u64,
     /// The latest time of any row so far, but for those from the far future.
     reached_us: u64,
+    /// The read mark, and then the clock at each later row.
+    marks_us: VecDeque<u64>,
 }
 
 /// Gives the watermark that the live job is to go on from, if there is one.
@@ -37,7 +42,15 @@ pub(crate) fn run(
     progress.begin("running the job", feeds.iter().map(|feed| feed.row_count).sum());
     let firsts = feeds.iter().filter(|feed| feed.has_times).filter_map(Feed::next_key);
     let moment = Moment { clock_us: firsts.fold(now_us, |first_us, (time_us, _)| first_us.min(time_us)), serial: 0 };
-    let mut replay = Replay { feeds, order, now_us, moment, moment_us: 0, reached_us: 0 };
+    let mut replay = Replay {
+        feeds,
+        order,
+        now_us,
+        moment,
+        moment_us: 0,
+        reached_us: 0,
+        marks_us: [0; MISTAKEN_ROWS_MAX + 1].into(),
+    };
     let mut rounds = Rounds::new(workers, outputs);
     while let Some(turn) = replay.turn() {
         let (rows, count) = replay.take_round(turn)?;
@@ -82,7 +95,8 @@ impl Replay<'_> {
                 if time_us >= *end_us.get_or_insert(time_us.saturating_add(self.order.watermark_step_us.max(1))) {
                     break;
                 }
-                self.reached_us = self.reached_us.max(time_us.min(self.feeds[index].latest_us));
+                let time_us = time_us.min(self.feeds[index].latest_us);
+                self.reached_us = self.reached_us.max(time_us);
                 self.move_clock(time_us);
             }
             let row = self.feeds[index].pop()?;
@@ -98,12 +112,16 @@ impl Replay<'_> {
             let Moment { clock_us, serial } = self.moment;
             self.moment = Moment { clock_us: clock_us.max(time_us.min(self.now_us)), serial: serial + 1 };
         }
+        self.marks_us.pop_front();
+        self.marks_us.push_back(self.moment.clock_us);
     }
 
     /// The sources' own watermarks would wait for a source that is quiet. Here it is known what each has yet to give.
     fn watermark_of(&self, feed: &Feed) -> Watermark {
         let loaded = self.turn().unwrap_or(Watermark::ALL_LOADED);
-        let read_us = if feed.source.has_read_mark { self.moment.clock_us } else { 0 };
+        // A source whose turn has not come may have rows that are behind the clock.
+        let unread_us = feed.next_key().filter(|_| feed.has_times).map_or(u64::MAX, |(time_us, _)| time_us);
+        let read_us = if feed.source.has_read_mark { self.marks_us[0].min(unread_us) } else { 0 };
         let Some(timing) = feed.source.timing.filter(|_| feed.row_count > 0) else {
             return Watermark { loaded, read_us, ..Watermark::ABSENT };
         };

@@ -34,12 +34,14 @@ impl Bytes {
 }
 
 /// Makes a test that fails when the layout of any of the types changes. An enum must be listed even if another type holds it.
+///
+/// With `; u64 = VALUE`, each `u64` is read as that, for a type that has more fields after some value.
 #[macro_export]
 macro_rules! golden {
-    ($bytes:ident, $name:ident: $($type:ty),+ $(,)?) => {
+    ($bytes:ident, $name:ident: $($type:ty),+ $(,)? $(; u64 = $word:expr)?) => {
         #[test]
         fn $name() {
-            let mut layout = $crate::Layout::default();
+            let mut layout = $crate::Layout::default()$(.reading_u64_as($word))?;
             $(layout.add::<$type>(stringify!($type));)+
             layout.assert_pinned($crate::Bytes::$bytes, env!("CARGO_MANIFEST_DIR"), stringify!($name));
         }
@@ -59,6 +61,11 @@ impl Default for Layout {
 }
 
 impl Layout {
+    /// Call it before any type is added.
+    pub fn reading_u64_as(self, word: u64) -> Layout {
+        Layout { tracer: Tracer::new(TracerConfig::default().default_u64_value(word)), ..self }
+    }
+
     /// Adds a type, and all that it holds.
     pub fn add<T: Deserialize<'static>>(&mut self, name: &str) {
         let samples = Box::leak(Box::new(Samples::new()));

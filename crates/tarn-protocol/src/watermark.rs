@@ -14,8 +14,8 @@ pub struct Watermark {
     pub is_idle: bool,
     /// Where sources take turns to be loaded: the stream has passed on all that those of lower turns held at first.
     pub loaded: u8,
-    /// The *read mark*: the stream has passed on all that its sources had read by this time of the job's clock. It is 0
-    /// unless a later stage needs to know that a record is no longer on its way.
+    /// The *read mark*: the stream has passed on all that its sources' stores had at this time of the job's clock. It is
+    /// 0 unless a later stage needs to know that a record is no longer on its way. It goes back when a source moves.
     pub read_us: u64,
 }
 

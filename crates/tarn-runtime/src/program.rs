@@ -314,6 +314,8 @@ pub struct EventTime {
     pub idle_after: Option<Duration>,
     /// For a source, whether others wait until it has been read to its end.
     pub is_loaded_first: bool,
+    /// Whether one of its stages, or a later one, goes by the [read mark](Watermark::read_us).
+    pub has_read_mark: bool,
 }
 
 /// What a source may read.
@@ -383,7 +385,7 @@ pub struct StepInput<'a> {
     /// For a source that goes by event time: all its partitions, when they are first known and whenever they change.
     pub shares: Option<&'a [Share]>,
     /// For any other task that does: the watermark of its inputs, after `frames`. It may be lower than the last.
-    /// For a source, see [`Pace::Waiting`].
+    /// For a source, see [`Pace::Waiting`], but the read mark is its own, after `messages`.
     pub watermark: Watermark,
     /// Whether to check a few of its records for stages that are not repeatable. That must change nothing it makes.
     pub is_sampled: bool,

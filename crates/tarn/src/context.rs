@@ -3,6 +3,7 @@
 use crate::collections::Store;
 use crate::counters::Counters;
 use crate::encoding::{Data, decode_key};
+use crate::lineage::Cause;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::RngCore;
 use std::marker::PhantomData;
@@ -120,6 +121,18 @@ pub struct TimerContext<'a, K> {
     pub(crate) context: StateContext<'a, K>,
     pub(crate) new_timers: &'a mut Vec<Timer>,
     pub(crate) fired: Option<Timer>,
+    pub(crate) progress: TimerProgress,
+    /// That of the records that this call gives.
+    pub(crate) cause: Cause,
+}
+
+/// How far a stage's timers by the clock have come.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TimerProgress {
+    /// In the timer function: any timer that is due by this may fire now.
+    pub reached_us: u64,
+    /// If they wait for the read mark: when the latest was due that has ever fired, for any key.
+    pub fired_us: u64,
 }
 
 impl<K> TimerContext<'_, K> {

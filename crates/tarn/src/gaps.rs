@@ -107,9 +107,10 @@ impl Graph {
         self.dead_letters.is_some() || self.gaps.diversions.iter().any(is_lossy)
     }
 
-    /// The vertices in which a `reorder` goes by the read mark.
+    /// The vertices in which a stage goes by the read mark.
     pub fn mark_readers(&self) -> impl Iterator<Item = VertexId> {
-        self.guarded().map(|(_, reorder)| self.renumbered[reorder.vertex.0])
+        let reorders = self.guarded().map(|(_, reorder)| &reorder.vertex);
+        reorders.chain(&self.forgetting).map(|vertex| self.renumbered[vertex.0])
     }
 
     /// For an edge that ends at `port`: the reorders that it leads to, and for each whether it is the last edge.

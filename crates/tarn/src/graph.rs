@@ -82,6 +82,8 @@ pub(crate) struct Graph {
     pub paths: Paths,
     pub ports: Ports,
     pub gaps: Gaps,
+    /// The vertices of the stages whose timers wait for the read mark, as they were numbered at first.
+    pub forgetting: Vec<VertexId>,
     pub backfill: crate::backfill::Notes,
     port_count: usize,
 }
@@ -98,6 +100,8 @@ pub(crate) struct Vertex {
     pub spell_key: Option<crate::queryable::SpellKey>,
     pub has_unkeyed_input: bool,
     pub has_lookup: bool,
+    /// Whether it has an endpoint's last stage.
+    pub has_answers: bool,
     /// For a timed source.
     pub watermarks: Option<Watermarks>,
     /// Whether it has a stage that goes by event time.
@@ -176,9 +180,9 @@ impl Graph {
         self.vertices[vertex.0].nodes.push(Node { label, operator });
     }
 
-    /// Whether a lookup may yet see what comes of the records in `vertex`, which must then keep their lineages.
-    pub fn leads_to_lookup(&self, vertex: VertexId) -> bool {
-        self.onward_from(vertex).any(|later| later.has_lookup)
+    /// Whether a lookup or an endpoint may yet see what comes of the records in `vertex`, which must then keep their lineages.
+    pub fn needs_lineage(&self, vertex: VertexId) -> bool {
+        self.onward_from(vertex).any(|later| later.has_lookup || later.has_answers)
     }
 
     /// Whether a watermark reaches `vertex`.
@@ -463,7 +467,7 @@ pub(crate) struct Wiring<'a> {
 
 impl Wiring<'_> {
     pub fn keeps_lineage(&self) -> bool {
-        self.graph.leads_to_lookup(self.setting.vertex)
+        self.graph.needs_lineage(self.setting.vertex)
     }
 
     /// Whether this task's stages, or any after them, go by event time, or else sources wait to hear how far it has loaded.

@@ -6,7 +6,7 @@ use crate::fault::{Fault, Result};
 use crate::operators::lookup::LookupStage;
 use crate::operators::reorder::{self, Reorder};
 use crate::operators::roles::Roles;
-use crate::operators::stateful::{self, Stateful};
+use crate::operators::stateful::{self, Stateful, TimerKind};
 use crate::service::{Lookup, Outcome, Service};
 use crate::stored::Clocks;
 use crate::stream::Stream;
@@ -38,7 +38,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     ) -> Stream<I::Item, K> {
         self.add_stateful(
             name,
-            false,
+            None,
             #[inline(always)]
             move |record, state, cx| Ok(on_record(record, state, cx)),
             |_, _| None,
@@ -54,7 +54,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     ) -> Stream<I::Item, K> {
         self.add_stateful(
             name,
-            false,
+            None,
             #[inline(always)]
             move |record, state, cx| on_record(record, state, cx).map_err(Fault::of_record),
             |_, _| None,
@@ -105,9 +105,25 @@ impl<T: Data, K: Data> Stream<T, K> {
         I: IntoIterator<Item = U>,
         J: IntoIterator<Item = U>,
     {
+        self.process_with_timers_of(TimerKind::Clock, name, on_record, on_timer)
+    }
+
+    pub(crate) fn process_with_timers_of<S, U, I, J>(
+        self,
+        kind: TimerKind,
+        name: &str,
+        on_record: impl Fn(T, &mut S, &mut TimerContext<K>) -> I + Send + Sync + 'static,
+        on_timer: impl Fn(&mut S, &mut TimerContext<K>) -> J + Send + Sync + 'static,
+    ) -> Stream<U, K>
+    where
+        S: Data + Default,
+        U: Data,
+        I: IntoIterator<Item = U>,
+        J: IntoIterator<Item = U>,
+    {
         self.add_stateful(
             name,
-            true,
+            Some(kind),
             #[inline(always)]
             move |record, state, cx| Ok(on_record(record, state, cx)),
             on_timer,
@@ -117,7 +133,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     fn add_stateful<S: Data + Default, U: Data, I: IntoIterator<Item = U>, J: IntoIterator<Item = U>>(
         self,
         name: &str,
-        has_timers: bool,
+        timer_kind: Option<TimerKind>,
         on_record: impl Fn(T, &mut S, &mut TimerContext<K>) -> Result<I> + Send + Sync + 'static,
         on_timer: impl Fn(&mut S, &mut TimerContext<K>) -> J + Send + Sync + 'static,
     ) -> Stream<U, K> {
@@ -127,6 +143,8 @@ impl<T: Data, K: Data> Stream<T, K> {
         let is_timed = graph.has_timed_source(vertex);
         graph.vertices[vertex.0].reads_watermark |= is_timed;
         graph.editor(name).allow_value::<S>();
+        graph.forgetting.extend((timer_kind == Some(TimerKind::ReadMark)).then_some(vertex));
+        let has_timers = timer_kind.is_some();
         if has_timers {
             graph.editor(name).allow_timers(is_timed);
         }
@@ -135,7 +153,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         let clocks = Clocks { processing_time: has_timers, event_time: has_timers && is_timed };
         self.graph.borrow_mut().processes.insert(name.to_owned(), clocks);
         self.add_stage(name, move |input, output, wiring| {
-            Roles::receiver(input, Stateful::new(output, functions.clone(), wiring, is_timed, has_timers))
+            Roles::receiver(input, Stateful::new(output, functions.clone(), wiring, is_timed, timer_kind))
         })
     }
 
@@ -214,7 +232,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     /// before it have come. One whose number has been seen before is released too: nothing is dropped.
     ///
     /// It does not wait for a record that Tarn has taken out on the way: a [dead letter](crate::Job::dead_letters), a
-    /// reject or a late record. From then on, that key's records wait only for what the sources have read by five seconds
+    /// reject or a late record. From then on, that key's records wait only for what was in the input five seconds
     /// after they came. If the record had not passed its last `key_by`, Tarn cannot be sure of its key. Then the same holds
     /// for all keys, with 35 seconds for those that it seemed not to have.
     ///

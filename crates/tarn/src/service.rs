@@ -98,8 +98,7 @@ impl<S: Service> Lookup<S> {
 
     /// How long a call may take, from its first attempt. The default is 10 s.
     ///
-    /// It goes on through a takeover, counted from the step that took the record. But the new primary gives each call
-    /// at least a tenth of it, so that a service which had answered the old one can answer again.
+    /// A call that is made again after a takeover, a rollback or a restart gets the whole of it again.
     pub fn timeout(mut self, timeout: Duration) -> Self {
         self.limits.timeout = timeout;
         self

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 use tarn::format::{Json, Message, RawMessage};
 use tarn::testing::{Response, TestRun};
-use tarn::{Either, Endpoint, Id, Job};
+use tarn::{DeadLetter, Either, Endpoint, Id, Job};
 
 type Outcome = Result<(), tarn::Error>;
 
@@ -149,16 +149,56 @@ fn an_id_is_free_after_the_stated_time_and_its_state_goes() -> Outcome {
     Ok(())
 }
 
+fn send_at(run: &mut TestRun, sent_us: u64, id: u8) {
+    let request = Message::new(None, json!({"id": id, "page": 2}).to_string().as_bytes()).into();
+    run.send_message("visit-requests", &RawMessage { timestamp_ms: Some(sent_us / 1000), ..request });
+}
+
+fn reasons(run: &mut TestRun) -> Vec<String> {
+    Vec::from_iter(
+        run.take_text("visits-failed").iter().map(|it| serde_json::from_str::<DeadLetter>(it).unwrap().reason),
+    )
+}
+
 #[test]
 fn a_retry_that_was_sent_in_time_is_not_scored_however_long_the_job_stood_still() -> Outcome {
+    for seconds in (60..200).step_by(3).chain([6000]) {
+        let mut run = TestRun::new(visits(), 2)?;
+        let (first, sent_us) = (visit(&mut run, 1, 2), run.now_us() + 50_000);
+        send_at(&mut run, sent_us, 1);
+        run.advance(seconds * SECOND);
+        run.step()?;
+        assert_eq!(run.take_text("visit-replies"), vec![first.body.to_string(); 2]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_retry_that_reaches_the_store_after_its_id_was_forgotten_is_a_dead_letter() -> Outcome {
+    let mut run = TestRun::with_faults(visits(), 2, 1)?;
+    let sent_us = run.now_us();
+    visit(&mut run, 1, 2);
+    run.advance(10 * REMEMBER);
+    run.step()?;
+    for parallelism in [3, 1, 2] {
+        // The last moment at which it is a retry.
+        send_at(&mut run, sent_us + REMEMBER.as_micros() as u64, 1);
+        run.step()?;
+        assert!(reasons(&mut run)[0].contains("may have been scored and forgotten"));
+        run = run.restart_as(visits(), parallelism)?;
+    }
+    assert_eq!(visit(&mut run, 2, 2).body["count"], 2);
+    Ok(())
+}
+
+#[test]
+fn a_corrected_request_is_answered_once_its_id_is_free() -> Outcome {
     let mut run = TestRun::new(visits(), 2)?;
-    let (first, sent_ms) = (visit(&mut run, 1, 2), run.now_us() / 1000 + 50);
-    run.advance(100 * REMEMBER);
-    run.step()?;
-    let retry = Message::new(None, br#"{"id": 1, "page": 2}"#).into();
-    run.send_message("visit-requests", &RawMessage { timestamp_ms: Some(sent_ms), ..retry });
-    run.step()?;
-    assert_eq!(run.take_text("visit-replies"), vec![first.body.to_string(); 2]);
+    assert!(visit(&mut run, 1, 1).is_fallback);
+    pass(&mut run, REMEMBER + 5 * SECOND)?;
+    for _retry in 0..2 {
+        assert_eq!(visit(&mut run, 1, 2).body["count"], 1);
+    }
     Ok(())
 }
 
@@ -179,10 +219,13 @@ fn an_answer_that_comes_after_its_id_was_used_again_goes_to_nobody() -> Outcome 
     let mut run = TestRun::new(job, 2)?;
     assert!(visit(&mut run, 1, 2).is_fallback);
     pass(&mut run, 5 * REMEMBER / 2)?;
-    for _ in 0..6 {
-        assert_eq!(visit(&mut run, 1, 3).status, 409);
+    // The first request's answer comes between these two.
+    for _ in 0..2 {
+        assert!(visit(&mut run, 1, 3).is_fallback);
         pass(&mut run, 40 * SECOND)?;
     }
+    pass(&mut run, 3 * REMEMBER)?;
+    assert_eq!(run.take_text("visit-replies"), [r#"{"id":1,"page":3}"#]);
     Ok(())
 }
 
@@ -198,6 +241,87 @@ fn a_second_answer_is_not_kept_for_the_next_request_with_its_id() -> Outcome {
     run.step()?;
     pass(&mut run, 10 * SECOND)?;
     assert_eq!(visit(&mut run, 7, 3).body["page"], 3);
+    Ok(())
+}
+
+#[test]
+fn a_second_answer_goes_to_no_later_request_whenever_it_comes() -> Outcome {
+    // The second request comes after 65 s, and is answered after 75.
+    for second_after in [30, 62, 65, 70, 75] {
+        let job = || {
+            let job = Job::new("visits");
+            job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER))
+                .key_by(|visit| visit.page)
+                .process_with_timers(
+                    "twice",
+                    move |visit, held: &mut Option<Visit>, cx| {
+                        [10, second_after].into_iter().for_each(|seconds| cx.set_timer(seconds * SECOND));
+                        held.replace(visit)
+                    },
+                    |held, _| held.clone(),
+                )
+                .reply("visit");
+            job
+        };
+        let mut run = TestRun::with_faults(job(), 2, 2)?;
+        visit(&mut run, 7, 2);
+        run = run.restart_as(job(), 3)?;
+        pass(&mut run, REMEMBER + 5 * SECOND)?;
+        assert!(visit(&mut run, 7, 3).is_fallback);
+        pass(&mut run, 10 * SECOND)?;
+        assert_eq!(visit(&mut run, 7, 3).body["page"], 3);
+    }
+    Ok(())
+}
+
+/// Requests for page 0 get no answer of their own. All others wait in a `reorder` for page 1.
+fn with_a_stream(endpoint: Endpoint) -> Job {
+    let job = Job::new("visits");
+    let visits = job.serve::<Visit>(endpoint).filter("open", |visit, _| visit.page > 0);
+    let all = visits.union(job.source("read", "offline", Json));
+    all.key_by(|_| ()).reorder("in-turn", 1, |visit| visit.page.into()).reply("visit");
+    job
+}
+
+#[test]
+fn another_sources_record_answers_no_request_that_has_its_id() -> Outcome {
+    let mut run = TestRun::with_faults(with_a_stream(Endpoint::new("visit")), 2, 3)?;
+    assert!(visit(&mut run, 8, 0).is_fallback);
+    for (id, page) in [(7, 2), (8, 3)] {
+        run.send("offline", None, json!({"id": id, "page": page}).to_string().as_bytes());
+    }
+    assert!(visit(&mut run, 7, 4).is_fallback);
+    run.cut()?;
+    run.crash()?;
+    visit(&mut run, 1, 1);
+    assert_eq!(visit(&mut run, 7, 4).body["page"], 4);
+    assert!(visit(&mut run, 8, 0).is_fallback);
+    assert_eq!(reasons(&mut run).iter().filter(|it| it.contains("another source's record")).count(), 2);
+    Ok(())
+}
+
+#[test]
+fn where_streams_may_answer_they_answer_only_the_requests_that_came_before() -> Outcome {
+    let mut run = TestRun::with_faults(with_a_stream(Endpoint::new("visit").answered_by_streams(true)), 2, 4)?;
+    run.send("offline", None, br#"{"id": 7, "page": 1}"#);
+    run.step()?;
+    run.advance(2 * SECOND);
+    assert!(visit(&mut run, 7, 0).is_fallback);
+    run.send("offline", None, br#"{"id": 7, "page": 2}"#);
+    assert_eq!(visit(&mut run, 7, 0).body["page"], 2);
+    Ok(())
+}
+
+#[test]
+fn a_stage_may_keep_a_request_and_answer_it_when_another_comes() -> Outcome {
+    let job = Job::new("visits");
+    job.serve::<Visit>(Endpoint::new("visit"))
+        .key_by(|_| ())
+        .process("swap", |visit, held: &mut Option<Visit>, _| held.replace(visit))
+        .reply("visit");
+    let mut run = TestRun::with_faults(job, 2, 5)?;
+    assert!(visit(&mut run, 1, 5).is_fallback && visit(&mut run, 2, 6).is_fallback);
+    assert_eq!(visit(&mut run, 1, 5).body["page"], 5);
     Ok(())
 }
 
@@ -235,23 +359,5 @@ fn mistakes_in_an_endpoint_are_named() {
         ["needs a name", "deadline of 0ns", "no JSON object", "would forget", "HashMap", "spelling", "nothing answers"]
     {
         assert!(error.contains(words), "{words}: {error}");
-    }
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the caller got an answer to the id's former request")]
-    fn a_second_answer_after_the_id_was_forgotten_is_not_given_to_its_next_request() {
-        let job = Job::new("visits");
-        job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER)).reply("visit");
-        job.source::<Visit>("read", "afterthoughts", Json).reply("visit");
-        let mut run = TestRun::new(job, 2).unwrap();
-        assert_eq!(visit(&mut run, 7, 2).body["page"], 2);
-        pass(&mut run, REMEMBER + 5 * SECOND).unwrap();
-        run.send("afterthoughts", None, br#"{"id": 7, "page": 2}"#);
-        run.step().unwrap();
-        assert_eq!(visit(&mut run, 7, 3).body["page"], 3, "the caller got an answer to the id's former request");
     }
 }

@@ -1,16 +1,19 @@
 //! One endpoint's way to the job and back: it appends requests in batches, and hands each reply to those who wait for it.
 
+mod stamper;
+
 use super::Served;
 use super::backlog::Backlog;
-use super::messages::{Digest, Identity, Label, MISSED_HEADER, Missed, REPLY_HEADER, Verdict};
+use super::messages::{Digest, Identity, Label, MISSED_HEADER, Missed, REPLY_HEADER, SENT_HEADER, Staleness, Verdict};
 use crate::retry::{Backoff, persist};
 use crate::status::{Delays, RECENT};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use stamper::Stamper;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use tarn_connectors::{Batch, Error, Exchange, Headers, Message, Reader};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::task::JoinSet;
@@ -41,11 +44,13 @@ struct Shared {
 }
 
 struct Traffic {
-    unsent: Vec<Request>,
+    /// Each with its stamp.
+    unsent: Vec<(Request, u64)>,
+    stamper: Stamper,
     /// Set once those are in the store.
     are_stored: Arc<AtomicBool>,
     /// By what they asked, and a number that tells concurrent retries apart.
-    callers: BTreeMap<(Digest, u64), oneshot::Sender<(Verdict, Bytes)>>,
+    callers: BTreeMap<(Digest, u64), Caller>,
     numbers_given: u64,
     backlog: Backlog,
     /// The deadline of the latest request, by which answers count as late.
@@ -53,6 +58,11 @@ struct Traffic {
     tally: Tally,
     /// What the job has yet to be told, and when that last grew.
     missed: Option<(Missed, Instant)>,
+}
+
+struct Caller {
+    sent_us: u64,
+    reply: oneshot::Sender<(Verdict, Bytes)>,
 }
 
 impl Traffic {
@@ -80,7 +90,7 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub const OUTCOMES: [&str; 6] = ["answered", "repeated", "fallback", "invalid", "conflict", "overloaded"];
+    pub const OUTCOMES: [&str; 7] = ["answered", "repeated", "fallback", "invalid", "conflict", "stale", "overloaded"];
 }
 
 /// A caller's place among those who wait. The request goes to the job even if this is dropped.
@@ -106,7 +116,7 @@ impl Drop for Call<'_> {
 
 impl Line {
     pub fn open(exchange: Arc<dyn Exchange>, job: &str, served: &Served) -> Line {
-        let (unsent, are_stored, callers, numbers_given, tally) = Default::default();
+        let (unsent, stamper, are_stored, callers, numbers_given, tally) = Default::default();
         let (backlog, deadline) = (Backlog::new(Instant::now()), served.deadline);
         let shared = Arc::new(Shared {
             exchange,
@@ -115,6 +125,7 @@ impl Line {
             replies: served.replies.clone(),
             traffic: Mutex::new(Traffic {
                 unsent,
+                stamper,
                 are_stored,
                 callers,
                 numbers_given,
@@ -143,8 +154,9 @@ impl Line {
         }
         (traffic.numbers_given, traffic.deadline) = (traffic.numbers_given + 1, deadline);
         let (key, (caller, reply)) = ((digest, traffic.numbers_given), oneshot::channel());
-        traffic.callers.insert(key, caller);
-        traffic.unsent.push(request);
+        let sent_us = traffic.stamper.now_us();
+        traffic.callers.insert(key, Caller { sent_us, reply: caller });
+        traffic.unsent.push((request, sent_us));
         if traffic.unsent.len() == 1 {
             self.shared.has_unsent.notify_one();
         }
@@ -185,21 +197,25 @@ impl Shared {
         loop {
             self.has_unsent.notified().await;
             let pause = tokio::time::sleep(APPEND_INTERVAL);
-            let mut headers = Vec::new();
-            let (requests, are_stored) = {
+            let (requests, are_stored, mut untold) = {
                 let traffic = &mut *self.traffic.lock();
-                if let Some(missed) = traffic.untold() {
+                let untold = traffic.untold();
+                traffic.missed = None;
+                (std::mem::take(&mut traffic.unsent), std::mem::take(&mut traffic.are_stored), untold)
+            };
+            let headers = Vec::from_iter(requests.iter().map(|(_, sent_us)| {
+                let mut headers = Vec::new();
+                Headers::append(&mut headers, SENT_HEADER, Some(sent_us.to_string().as_bytes()));
+                if let Some(missed) = untold.take() {
                     Headers::append(&mut headers, MISSED_HEADER, Some(missed.to_string().as_bytes()));
                 }
-                traffic.missed = None;
-                (std::mem::take(&mut traffic.unsent), std::mem::take(&mut traffic.are_stored))
-            };
-            let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed().ok().map(|time| time.as_millis() as u64);
-            let mut messages = Vec::from_iter(requests.iter().map(|Request { identity, body, .. }| Message {
-                timestamp_ms,
-                ..Message::new(Some(identity.id.as_bytes()), body)
+                headers
             }));
-            messages.first_mut().into_iter().for_each(|first| first.headers = Headers::from_encoded(&headers));
+            let messages = Vec::from_iter(requests.iter().zip(&headers).map(|((request, sent_us), headers)| Message {
+                timestamp_ms: Some(sent_us / 1000),
+                headers: Headers::from_encoded(headers),
+                ..Message::new(Some(request.identity.id.as_bytes()), &request.body)
+            }));
             match persist("append requests", || self.exchange.send(&self.requests, &messages)).await {
                 Ok(()) => are_stored.store(true, Relaxed),
                 Err(why) => {
@@ -266,9 +282,14 @@ impl Shared {
                 Verdict::Answered => traffic.backlog.note_answer(digest, traffic.deadline, now),
                 _ => traffic.backlog.note_shortcut(digest),
             }
-            for (_, caller) in traffic.callers.extract_if((digest, 0)..=(digest, u64::MAX), |_, _| true) {
+            let stale =
+                (verdict == Verdict::Stale).then(|| serde_json::from_slice::<Staleness>(message.value).ok()).flatten();
+            stale.into_iter().for_each(|stale| traffic.stamper.hear(stale.job_us));
+            // A later try of the same request is not stale, and gets a reply of its own.
+            let is_meant = |_: &_, caller: &mut Caller| stale.is_none_or(|stale| stale.sent_us == caller.sent_us);
+            for (_, caller) in traffic.callers.extract_if((digest, 0)..=(digest, u64::MAX), is_meant) {
                 // The caller may be hanging up just now.
-                let _ = caller.send((verdict, Bytes::copy_from_slice(message.value)));
+                let _ = caller.reply.send((verdict, Bytes::copy_from_slice(message.value)));
             }
         }
     }

@@ -15,6 +15,8 @@ use tarn_connectors::without_byte_order_mark;
 pub const REPLY_HEADER: &str = "tarn-reply";
 /// A header that some requests have. Its value is a [`Missed`].
 pub const MISSED_HEADER: &str = "tarn-missed";
+/// A request's header that says when it came to its gateway, in microseconds since 1970. A broker may replace its timestamp.
+pub const SENT_HEADER: &str = "tarn-sent";
 
 const ID_BYTES_MAX: usize = 1024;
 const DEPTH_MAX: usize = 64;
@@ -30,6 +32,12 @@ pub struct Digest(pub(super) u64, pub(super) u64);
 impl From<u128> for Digest {
     fn from(bits: u128) -> Digest {
         Digest((bits >> 64) as u64, bits as u64)
+    }
+}
+
+impl From<Digest> for u128 {
+    fn from(Digest(high, low): Digest) -> u128 {
+        u128::from(high) << 64 | u128::from(low)
     }
 }
 
@@ -141,6 +149,29 @@ pub enum Verdict {
     Invalid,
     /// Its id belongs to a request with another body.
     Conflict,
+    /// It is so old that the job may have scored it and forgotten that. The reply's body is a [`Staleness`].
+    Stale,
+}
+
+/// The times by which a request was found [stale](Verdict::Stale), in microseconds since 1970.
+#[derive(Clone, Copy, Deserialize)]
+pub struct Staleness {
+    /// When its gateway says that it came.
+    pub sent_us: u64,
+    /// When the job read it.
+    pub job_us: u64,
+}
+
+impl Staleness {
+    /// For the caller and the dead letter.
+    pub const REASON: &str = "this try of the request is not scored, since it seems to have taken over two minutes to \
+        reach the job's input, and an earlier try may have been scored and forgotten. Its gateway was cut off or frozen, \
+        or that one's clock is behind";
+
+    /// The reply's body.
+    pub fn body(self) -> String {
+        serde_json::json!({"error": Staleness::REASON, "sent_us": self.sent_us, "job_us": self.job_us}).to_string()
+    }
 }
 
 impl Verdict {
@@ -150,6 +181,7 @@ impl Verdict {
             Verdict::Answered | Verdict::Repeated => 200,
             Verdict::Invalid => 400,
             Verdict::Conflict => 409,
+            Verdict::Stale => 429,
         }
     }
 }

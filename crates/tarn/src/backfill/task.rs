@@ -42,7 +42,7 @@ impl BackfillTask {
         let mut stages = graph.task(setting);
         stages.restore(&[], &mut state)?;
         state.end_step();
-        stages.go_live(0);
+        stages.go_live();
         let frames = vec![Vec::new(); consumers.len()];
         Ok(BackfillTask {
             stages,
@@ -112,9 +112,8 @@ impl BackfillTask {
         Ok(())
     }
 
-    /// A source's only timer moves its read mark, and in a backfill the command does that.
     fn due_by(&self, moment: Moment) -> Option<u64> {
-        self.stages.next_timer_us().filter(|due_us| *due_us <= moment.clock_us && !self.is_source)
+        self.stages.next_timer_us().filter(|due_us| *due_us <= moment.clock_us)
     }
 
     /// Each timer fires in a step whose clock shows the very time that it was set for.

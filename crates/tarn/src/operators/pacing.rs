@@ -11,8 +11,6 @@ use tarn_runtime::program::Pace;
 /// a timer in memory. A bound in event time would suit only one rate of records, and so would need a setting.
 const AHEAD_RECORDS_MAX: usize = 1 << 17;
 const BATCH_RECORDS_MAX: usize = 1024;
-/// How often the read mark moves. Each move costs every later task a step, even if the job is idle.
-const MARK_INTERVAL_US: u64 = 500_000;
 
 pub(crate) struct Pacing {
     pub turn: Turn,
@@ -26,8 +24,6 @@ pub(crate) struct Pacing {
     group_us: u64,
     /// By partition. It is lost with the primary, and a new one may read as much again.
     leads: BTreeMap<u32, Lead>,
-    /// If a later stage goes by the [read mark](Watermark::read_us), when that should move next.
-    pub next_mark_us: Option<u64>,
 }
 
 /// What has been read from a partition, and the watermark has not yet reached.
@@ -50,16 +46,8 @@ impl Pacing {
         // Unless it hands over, a partition that has been loaded and is quiet would keep the rest from their end.
         group.retain(|source| turn_of(source) == turn.number && hands_over == turn.is_awaited);
         let predecessors = met.into_iter().filter(|source| turn_of(source) < turn.number).collect();
-        let (has_started, next_mark_us) = (turn.number == 0, wiring.follows_read_mark().then_some(0));
-        Pacing { turn, has_started, hands_over, predecessors, group, group_us: 0, leads: BTreeMap::new(), next_mark_us }
-    }
-
-    /// The read mark after a step at `clock_us`.
-    pub fn mark(&mut self, clock_us: u64) -> u64 {
-        let Some(next_mark_us) = &mut self.next_mark_us else { return 0 };
-        let mark_us = clock_us - clock_us % MARK_INTERVAL_US;
-        *next_mark_us = mark_us + MARK_INTERVAL_US;
-        mark_us
+        let has_started = turn.number == 0;
+        Pacing { turn, has_started, hands_over, predecessors, group, group_us: 0, leads: BTreeMap::new() }
     }
 
     /// A record has been read that would give its partition this watermark.

@@ -340,4 +340,4 @@ impl<T> Line<T> {
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_reorder: Line<u8>);
+tarn_fuzz::golden!(Stored, golden_reorder: Line<u8>; u64 = crate::lineage::HAS_CAUSE);

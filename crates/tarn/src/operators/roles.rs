@@ -67,7 +67,7 @@ pub(crate) trait Reading {
 
 /// A lookup's dealings with its service.
 pub(crate) trait Calling {
-    fn go_live(&mut self, now_us: u64);
+    fn go_live(&mut self);
 
     fn has_room(&self) -> bool;
 

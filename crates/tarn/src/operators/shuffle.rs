@@ -2,7 +2,7 @@
 //!
 //! A frame is a run of `key, record`, each after its length. Only where several edges join the same two vertices does
 //! each also have `edge, rank` in front, from which the receiver restores the order that they had across edges.
-//! And only on the way to a lookup does each have its lineage behind. On the way to a table or to broadcast state, a
+//! And only on the way to a lookup or a reply does each have its lineage behind. On the way to a table or to broadcast state, a
 //! record starts with its [stamp](super::stamps). A [`Notice`] is laid out as a record whose key is [`NO_KEY`].
 
 use super::Operator;
@@ -82,6 +82,8 @@ struct Channels {
     /// Its number among the edges to the same vertex, if there are several.
     edge: Option<u64>,
     sends_lineage: bool,
+    /// Only a reply needs that, and a request gets its cause as it is admitted.
+    sends_cause: bool,
     first: usize,
     /// That of the record at hand, encoded, if records have one.
     stamp: Vec<u8>,
@@ -105,7 +107,7 @@ impl Channels {
         encode_measured(record, measure, frame)?;
         let end = frame.len();
         if self.sends_lineage {
-            frame.extend_from_slice(&tag.lineage.0.to_le_bytes());
+            (if self.sends_cause { tag.lineage } else { tag.lineage.0.into() }).put(frame);
         }
         if measure.may_have_unordered
             && let print = fingerprint::of(record, Tolerance::Sent)
@@ -131,7 +133,7 @@ impl Channels {
         frame.extend(NO_KEY);
         put_field(&postcard::to_stdvec(notice)?, frame);
         if self.sends_lineage {
-            frame.extend(Lineage::default().0.to_le_bytes());
+            Lineage::default().put(frame);
         }
         Ok(())
     }
@@ -147,7 +149,9 @@ impl<T: Data> Exit<T> {
             route,
             channels: Channels {
                 edge: (edges > 1).then_some(edge as u64),
-                sends_lineage: wiring.graph.leads_to_lookup(to),
+                sends_lineage: wiring.graph.needs_lineage(to),
+                sends_cause: wiring.graph.onward_from(to).any(|later| later.has_answers)
+                    && !wiring.graph.reads_requests(from),
                 first: earlier.map(|vertex| vertex.shape.parallelism as usize).sum(),
                 stamp: Vec::new(),
             },
@@ -361,7 +365,7 @@ impl Entry {
         let (is_notice, lineage) = (frame.starts_with(NO_KEY), Lineage::default());
         let mut packed = Packed { key: take_field(frame)?, record: take_field(frame)?, lineage, is_notice };
         if self.gets_lineage {
-            packed.lineage = Lineage(u64::from_le_bytes(*frame.split_off(..size_of::<u64>())?.first_chunk()?));
+            packed.lineage = Lineage::take(frame)?;
         }
         Some(packed)
     }

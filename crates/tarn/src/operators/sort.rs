@@ -320,4 +320,4 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_sort: Header);
+tarn_fuzz::golden!(Stored, golden_sort: Header; u64 = crate::lineage::HAS_CAUSE);

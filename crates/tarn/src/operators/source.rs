@@ -149,7 +149,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
         })?;
         drop(rejects);
         shares.into_iter().for_each(|shares| self.note_loaded(shares));
-        step.watermark = Watermark { read_us: self.pacing.mark(step.input.clock_us), ..self.watermark() };
+        step.watermark = Watermark { read_us: step.input.watermark.read_us, ..self.watermark() };
         Ok(())
     }
 
@@ -194,10 +194,6 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             None if has_memo => postcard::to_stdvec(&memo)?,
             None => Vec::new(),
         })
-    }
-
-    fn next_timer_us(&self) -> Option<u64> {
-        self.pacing.next_mark_us
     }
 }
 

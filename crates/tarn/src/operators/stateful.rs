@@ -7,7 +7,7 @@ use super::timers::{Purpose, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Order, Restore};
 use crate::collections::{Catalog, Purges, Store, catalog, chain};
-use crate::context::{Context, StateContext, Timer, TimerContext};
+use crate::context::{Context, StateContext, Timer, TimerContext, TimerProgress};
 use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, afresh, decode, fingerprint};
 use crate::fault::{Fault, Result};
@@ -34,15 +34,25 @@ pub(crate) struct Stateful<U, K, S, F, G> {
     due: Due,
     /// How many records it has had in this round.
     record_count: usize,
-    /// Whether the job gave it a function for timers.
-    has_timers: bool,
+    /// If the job gave it a function for timers.
+    timer_kind: Option<TimerKind>,
     interpreter: Option<Arc<dyn Interpreter>>,
+}
+
+/// When a stage's timers by the clock fire.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum TimerKind {
+    /// When they are due, and before any input that waits.
+    Clock,
+    /// Only once the [read mark](tarn_protocol::Watermark::read_us) has reached them too. They are for forgetting.
+    ReadMark,
 }
 
 /// Timers that are about to fire. They have no record for a dead letter to show.
 type Due = Vec<((Tag, Timer), ())>;
 
 /// Its timers by the clock, its purges, its watermark and timers by that, and the shapes of its collections.
+/// [`TimerProgress::fired_us`] follows, unless that is 0.
 pub(crate) type Memo<'a> = (&'a [u8], &'a [u8], &'a [u8], Vec<catalog::Entry>);
 
 /// All that the stage keeps.
@@ -50,6 +60,7 @@ struct Memory<K, S> {
     slot: u8,
     values: Values<S>,
     timers: Timers,
+    progress: TimerProgress,
     /// If a timed source leads here.
     deadlines: Option<Deadlines>,
     /// Whether each of those has its lineage in front of its key.
@@ -67,13 +78,14 @@ impl<U, K, S: Data + Default, F, G> Stateful<U, K, S, F, G> {
         functions: Arc<(F, G)>,
         wiring: &Wiring<'_>,
         is_timed: bool,
-        has_timers: bool,
+        timer_kind: Option<TimerKind>,
     ) -> Self {
-        let (slot, values, timers, new_timers, purges, catalog, key) = Default::default();
+        let (slot, values, timers, progress, new_timers, purges, catalog, key) = Default::default();
         let (deadlines, keeps_lineage) = (is_timed.then(Deadlines::default), wiring.keeps_lineage());
-        let memory = Memory { slot, values, timers, deadlines, keeps_lineage, new_timers, purges, catalog, key };
+        let memory =
+            Memory { slot, values, timers, progress, deadlines, keeps_lineage, new_timers, purges, catalog, key };
         let (due, interpreter) = (Vec::new(), wiring.graph.interpreter.clone());
-        Stateful { output, functions, memory, due, record_count: 0, has_timers, interpreter }
+        Stateful { output, functions, memory, due, record_count: 0, timer_kind, interpreter }
     }
 }
 
@@ -102,7 +114,8 @@ impl<K, S: Data + Default> Memory<K, S> {
         };
         self.new_timers.clear();
         let context = StateContext { context, store, watermark_us };
-        Ok((value, TimerContext { context, new_timers: &mut self.new_timers, fired }))
+        let (progress, cause) = (self.progress, tag.lineage.cause());
+        Ok((value, TimerContext { context, new_timers: &mut self.new_timers, fired, progress, cause }))
     }
 
     #[inline(always)]
@@ -128,7 +141,7 @@ impl<K, S: Data + Default> Memory<K, S> {
             let key = step.keys.bytes(tag.key);
             step.rows.note_kept(key, fingerprint::of_value(timer));
             match self.keeps_lineage {
-                true => timers.set(due_us, &[&tag.lineage.timer(index).0.to_le_bytes(), key].concat()),
+                true => timers.set(due_us, &tag.lineage.timer(index).before(key)),
                 false => timers.set(due_us, key),
             }
         }
@@ -145,13 +158,14 @@ impl<K, S: Data + Default> Memory<K, S> {
         call: impl Fn(&mut S, &mut TimerContext<K>) -> Result<I> + 'static,
     ) -> Result<()> {
         let (slot, stored) = (self.slot, self.values.encoded(&step.rows, step.keys.resolved(tag.key))?);
-        let watermark_us = self.watermark_us(step, tag);
+        let (watermark_us, progress, cause) = (self.watermark_us(step, tag), self.progress, tag.lineage.cause());
         step.spot_check(tag.key, move |sandbox| {
             let (mut value, mut purges, mut new_timers) = (decode(&stored)?, Purges::default(), Vec::new());
             let (context, rows) = sandbox.context_and_rows();
             let context =
                 StateContext { context, store: Store { rows, slot, purges: &mut purges, catalog: None }, watermark_us };
-            let records = call(&mut value, &mut TimerContext { context, new_timers: &mut new_timers, fired })?;
+            let mut cx = TimerContext { context, new_timers: &mut new_timers, fired, progress, cause };
+            let records = call(&mut value, &mut cx)?;
             sandbox.emit(records);
             sandbox.store(&(value, new_timers));
             Ok(())
@@ -159,7 +173,7 @@ impl<K, S: Data + Default> Memory<K, S> {
     }
 
     fn take_due(&mut self, step: &mut Step<'_>, limit: usize, due: &mut Due) -> Result<()> {
-        self.timers.fire_with_times(step.rows.unwatched(), step.input.clock_us, limit, |due_us, timer| {
+        self.timers.fire_with_times(step.rows.unwatched(), self.progress.reached_us, limit, |due_us, timer| {
             due.push((
                 (tag_of(timer, self.keeps_lineage, |key| step.keys.add(key)), Timer::ProcessingTime(due_us)),
                 (),
@@ -233,9 +247,8 @@ impl<K, S: Data + Default> Memory<K, S> {
 
 #[inline]
 fn tag_of(timer: &[u8], has_lineage: bool, mention: impl FnOnce(&[u8]) -> KeyId) -> Tag {
-    let split = timer.split_first_chunk().filter(|_| has_lineage);
-    let (lineage, key) = split.map_or((0, timer), |(lineage, key)| (u64::from_le_bytes(*lineage), key));
-    Tag { rank: Rank::FIRST, key: mention(key), lineage: Lineage(lineage) }
+    let (lineage, key) = Lineage::of_stored_timer(timer, has_lineage);
+    Tag { rank: Rank::FIRST, key: mention(key), lineage: lineage.unwrap_or_default() }
 }
 
 impl<T: Data, U: Data, K, S: Data + Default, F, G, I, J> Receiver<T> for Stateful<U, K, S, F, G>
@@ -255,7 +268,8 @@ where
         }
         let (value, mut cx) = memory.open(step, tag, None)?;
         let records = (self.functions.0)(record.take(), value, &mut cx)?;
-        self.output.emit_all(step, tag, records, |step| memory.close(step, tag))
+        let onward = Tag { lineage: tag.lineage.with_cause(cx.cause), ..tag };
+        self.output.emit_all(step, onward, records, |step| memory.close(step, tag))
     }
 
     fn find_rows(&mut self, step: &mut Step<'_>) -> Result<()> {
@@ -283,18 +297,41 @@ where
     }
 }
 
+impl<U: Data, K, S: Data + Default, F: 'static, G, J> Stateful<U, K, S, F, G>
+where
+    G: Fn(&mut S, &mut TimerContext<K>) -> J + 'static,
+    J: IntoIterator<Item = U>,
+{
+    /// Fires the timers by the clock that are due by `until_us`, or as many as one step may.
+    fn fire_until(&mut self, step: &mut Step<'_>, until_us: u64) -> Result<()> {
+        self.memory.progress.reached_us = until_us;
+        self.memory.take_due(step, step.timers_max(step.output.records as usize), &mut self.due)?;
+        step.count_timers(self.due.len());
+        if let (Some(TimerKind::ReadMark), Some(((_, Timer::ProcessingTime(due_us)), ()))) =
+            (self.timer_kind, self.due.last())
+        {
+            self.memory.progress.fired_us = self.memory.progress.fired_us.max(*due_us);
+        }
+        self.memory.fire(step, &mut self.due, &self.functions, &self.output)
+    }
+}
+
 impl<U: Data, K, S: Data + Default, F: 'static, G, J> Operator for Stateful<U, K, S, F, G>
 where
     G: Fn(&mut S, &mut TimerContext<K>) -> J + 'static,
     J: IntoIterator<Item = U>,
 {
     fn begin(&mut self, step: &mut Step<'_>) -> Result<()> {
-        self.memory.take_due(step, step.timers_max(step.output.records as usize), &mut self.due)?;
-        step.count_timers(self.due.len());
-        self.memory.fire(step, &mut self.due, &self.functions, &self.output)
+        match self.timer_kind {
+            Some(TimerKind::ReadMark) => self.memory.values.begin_step(step),
+            _ => self.fire_until(step, step.input.clock_us),
+        }
     }
 
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        if self.timer_kind == Some(TimerKind::ReadMark) {
+            self.fire_until(step, step.watermark.read_us.min(step.input.clock_us))?;
+        }
         let (memory, record_count) = (&mut self.memory, std::mem::take(&mut self.record_count));
         // The step's watermark comes after its records.
         memory.deadlines.iter_mut().for_each(|deadlines| _ = deadlines.follow(step));
@@ -320,8 +357,9 @@ where
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let (slot, memory) = (from.slots.claim(from.stage)?, &mut self.memory);
-        let (timers, purges, deadlines, shapes): Memo =
-            if from.memo.is_empty() { Default::default() } else { postcard::from_bytes(from.memo)? };
+        let ((timers, purges, deadlines, shapes), fired_us) =
+            if from.memo.is_empty() { Default::default() } else { read_memo(from.memo)? };
+        memory.progress.fired_us = fired_us;
         (memory.slot, memory.values) =
             (slot, Values::migrating(Migration::of(from.stage, from.slots, from.succession))?);
         memory.catalog = Catalog::new(from.succession);
@@ -339,16 +377,15 @@ where
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
         let Bequest { memo, state, former_slot, slot, had_lineage, former_portion, portion } = from;
-        let (timers, purges, deadlines, shapes): Memo = postcard::from_bytes(memo)?;
+        let ((timers, purges, deadlines, shapes), fired_us) = read_memo(memo)?;
         let (memory, mut count) = (&mut self.memory, 0);
         memory.catalog.absorb(shapes)?;
+        memory.progress.fired_us = memory.progress.fired_us.max(fired_us);
         let mut adopt = |due_us, timer: &[u8]| {
             count += 1;
-            let split = timer.split_first_chunk().filter(|_| had_lineage).map(|(lineage, key)| (*lineage, key));
-            let (lineage, key) =
-                split.unwrap_or_else(|| (Lineage::of_window(timer, due_us).timer(count).0.to_le_bytes(), timer));
-            let lineage = if memory.keeps_lineage { &lineage[..] } else { &[] };
-            portion.has_key(key).then(|| [lineage, key].concat())
+            let (lineage, key) = Lineage::of_stored_timer(timer, had_lineage);
+            let lineage = || lineage.unwrap_or_else(|| Lineage::of_key(key, due_us).timer(count));
+            portion.has_key(key).then(|| if memory.keeps_lineage { lineage().before(key) } else { key.to_vec() })
         };
         memory.timers.inherit(Timers::restore(former_slot, Purpose::Stage, timers)?, state, &mut adopt)?;
         let former = Deadlines::load(former_slot, deadlines)?;
@@ -374,13 +411,16 @@ where
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         let deadlines = self.memory.deadlines.as_mut().map_or(Ok(Vec::new()), |deadlines| deadlines.cut(state))?;
         let timers = (self.memory.timers.cut(state)?, self.memory.purges.timers.cut(state)?, deadlines);
-        let shapes = &self.memory.catalog.entries;
-        let is_empty = timers == Default::default() && shapes.is_empty();
-        Ok(if is_empty { Vec::new() } else { postcard::to_stdvec(&(timers, shapes))? })
+        let (shapes, fired_us) = (&self.memory.catalog.entries, self.memory.progress.fired_us);
+        Ok(match fired_us {
+            0 if timers == Default::default() && shapes.is_empty() => Vec::new(),
+            0 => postcard::to_stdvec(&(timers, shapes))?,
+            _ => postcard::to_stdvec(&(timers, shapes, fired_us))?,
+        })
     }
 
     fn order(&self) -> Order {
-        if self.has_timers && self.memory.deadlines.is_some() { Order::Fires } else { Order::Keeps }
+        if self.timer_kind.is_some() && self.memory.deadlines.is_some() { Order::Fires } else { Order::Keeps }
     }
 
     fn next_event_timer_us(&self) -> Option<u64> {
@@ -394,8 +434,18 @@ where
 
     fn next_timer_us(&self) -> Option<u64> {
         let overdue = self.memory.deadlines.as_ref().and_then(Deadlines::next_timer_us);
-        [self.memory.timers.next_us(), self.memory.purges.timers.next_us(), overdue].into_iter().flatten().min()
+        let is_reached =
+            |due_us: &u64| self.timer_kind != Some(TimerKind::ReadMark) || *due_us <= self.memory.progress.reached_us;
+        [self.memory.timers.next_us().filter(is_reached), self.memory.purges.timers.next_us(), overdue]
+            .into_iter()
+            .flatten()
+            .min()
     }
+}
+
+fn read_memo(bytes: &[u8]) -> Result<(Memo<'_>, u64)> {
+    let (memo, rest) = postcard::take_from_bytes(bytes)?;
+    Ok((memo, if rest.is_empty() { 0 } else { postcard::from_bytes(rest)? }))
 }
 
 /// Shows the key's value, which is null while it is the default.

@@ -1,9 +1,12 @@
 //! The settings of one endpoint.
 
+use super::memory::Rules;
+use crate::time::micros;
 use serde::Serialize;
 use serde_json::{Map, Value};
 use std::time::Duration;
 use tarn_runtime::gateway::{DEADLINE_MAX, Served};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// An HTTP endpoint for [`Job::serve`](crate::Job::serve). All but its name and its id field may change in any upgrade.
 #[derive(Clone, Debug)]
@@ -14,7 +17,8 @@ pub struct Endpoint {
     deadline: Duration,
     /// Unless it is no JSON object.
     fallback: Option<Map<String, Value>>,
-    pub(super) remember: Duration,
+    remember: Duration,
+    is_answered_by_streams: bool,
 }
 
 impl Endpoint {
@@ -26,6 +30,7 @@ impl Endpoint {
             deadline: Duration::from_secs(1),
             fallback: Some(Map::new()),
             remember: Duration::from_mins(10),
+            is_answered_by_streams: false,
         }
     }
 
@@ -47,6 +52,17 @@ impl Endpoint {
     /// The field of a request, and of its answer, that has the id. By default it is `id`.
     pub fn id_field(self, field: &str) -> Endpoint {
         Endpoint { id_field: field.to_owned(), ..self }
+    }
+
+    /// Whether what the job makes of another source's record may answer the request that has its id, as when a request
+    /// waits for a confirmation from a stream. By default that is a dead letter, since the ids may be equal by chance.
+    pub fn answered_by_streams(self, is_answered_by_streams: bool) -> Endpoint {
+        Endpoint { is_answered_by_streams, ..self }
+    }
+
+    pub(super) fn rules(&self) -> Rules {
+        let (remember_us, salt) = (micros(self.remember), xxh3_64(self.name.as_bytes()));
+        Rules { remember_us, is_answered_by_streams: self.is_answered_by_streams, salt }
     }
 
     pub(super) fn mistakes(&self) -> impl Iterator<Item = String> {

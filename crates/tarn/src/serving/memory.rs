@@ -1,25 +1,46 @@
 //! What an endpoint remembers of each id, in its first stage and in its last.
 //!
 //! The first stage alone decides whether a request is new. It tells the last of each request, and those letters arrive in
-//! order. An answer takes another way, so it may arrive before or after them, and it has only the id. The last stage gives
-//! an answer to a request only where it cannot be that of an earlier request with the same id and another body.
+//! order. An answer takes another way, so it may arrive before or after them. Its [`Cause`] says which request it is for.
+//! But a stage may keep a request, and answer it when another comes. Such an answer has only the id, and counts only where
+//! it cannot be that of an earlier request with the same id and another body.
+//!
+//! Both stages' timers wait for the read mark, so no id is forgotten while a retry waits in the input.
 
+use crate::interpreter::fail_record;
+use crate::lineage::Cause;
 use crate::{Either, Timer, TimerContext};
 use serde::{Deserialize, Serialize};
-use tarn_runtime::gateway::messages::{Digest, Missed, Verdict, error_json};
+use tarn_runtime::gateway::DEADLINE_MAX;
+use tarn_runtime::gateway::messages::{Digest, Missed, Staleness, Verdict, error_json};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// How much longer each stage remembers than the one before it, for requests on their way and for clocks that differ.
-const GRACE_US: u64 = 10_000_000;
-/// How long an unanswered request's id is kept from other requests, after it would have been forgotten.
-const OVERDUE_US: u64 = 600_000_000;
+/// How long a request may take from its gateway to the store. Ids are kept for this much longer than `remember`. It is well
+/// over any deadline, so no request is stale whose caller was told that it is stored.
+const TRANSIT_US: u64 = 2 * DEADLINE_MAX.as_micros() as u64;
+/// How far two workers' clocks may differ.
+const SKEW_US: u64 = 1_000_000;
+/// How much longer an unanswered request is kept. That is until ten minutes after `remember`.
+const OVERDUE_US: u64 = 600_000_000 - TRANSIT_US;
+/// An id that is used again and again would otherwise gather the late answers of all its requests.
+const EARLY_ANSWERS_MAX: usize = 8;
 
 type Cx<'a, 'b> = &'a mut TimerContext<'b, String>;
+
+/// An endpoint's settings, as far as its stages need them.
+#[derive(Clone, Copy)]
+pub struct Rules {
+    pub remember_us: u64,
+    pub is_answered_by_streams: bool,
+    /// Keeps its causes apart from those of the job's other endpoints.
+    pub salt: u64,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Request<T> {
     pub id: String,
     pub digest: Digest,
-    /// By the gateway's clock.
+    /// When it came to its gateway, by that one's clock.
     pub sent_us: u64,
     /// What its gateway says of earlier callers.
     pub missed: Option<Missed>,
@@ -72,82 +93,158 @@ pub struct Admission {
 pub struct Outcome {
     request: Option<Seen>,
     answer: Option<String>,
-    /// An answer that has overtaken the letter of its request's admission.
+    /// The answers that may have overtaken the letters of their requests' admissions, as a JSON array of [`Early`].
     early_answer: Option<String>,
     /// Whether it is kept only because its answer may still come.
     is_overdue: bool,
-    /// Whether another request was admitted while this one had no answer. An answer could be for either, so none counts.
+    /// Whether it was admitted while one with another body had no answer. An answer with only the id could be for either.
     is_ambiguous: bool,
     forget_at_us: u64,
 }
 
-pub fn admit<T>(
-    Request { id, digest, sent_us, record, .. }: Request<T>,
-    state: &mut Admission,
-    remember_us: u64,
-    cx: Cx,
-) -> impl Iterator<Item = Either<Letter, T>> + use<T> {
-    // A retry that was sent in time is a retry, however long it has waited for the job.
-    let earlier = state.request.filter(|earlier| sent_us.min(cx.now_us()) <= earlier.until_us);
-    let (event, record) = match (earlier, record) {
-        // Even if this version of the job could not read it.
-        (Some(earlier), _) if earlier.digest == digest => (Event::Retried(digest), None),
-        (_, Err(why)) => (Event::Refused(Reply { digest, verdict: Verdict::Invalid, body: error_json(&why) }), None),
-        (Some(_), Ok(_)) => (Event::Refused(conflict(&id, digest)), None),
-        (None, Ok(record)) => {
-            let seen = *state.request.insert(Seen { digest, until_us: cx.now_us() + remember_us });
-            keep_until(seen.until_us + GRACE_US, &mut state.forget_at_us, cx);
-            (Event::Admitted(seen), Some(record))
-        }
-    };
-    std::iter::once(Either::Left(Letter { id, event })).chain(record.map(Either::Right))
+#[derive(Serialize, Deserialize)]
+struct Early {
+    /// None if it has only the id.
+    cause: Option<Cause>,
+    came_us: u64,
+    json: String,
 }
 
-pub fn forget_request<T>(state: &mut Admission, remember_us: u64, cx: Cx) -> Option<T> {
-    if is_time_to_forget(&mut state.forget_at_us, remember_us + GRACE_US, cx) {
+/// What the first stage gives.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Decision<T> {
+    Letter(Letter),
+    Admitted(T),
+    /// It may be the retry of a request that has been forgotten.
+    Stale(T),
+}
+
+impl Rules {
+    pub fn admit<T>(
+        self,
+        Request { id, digest, sent_us, record, .. }: Request<T>,
+        state: &mut Admission,
+        cx: Cx,
+    ) -> impl Iterator<Item = Decision<T>> + use<T> {
+        let refusal = |verdict, body| Event::Refused(Reply { digest, verdict, body });
+        // A retry that was sent in time is a retry, however long it has waited for the job.
+        let earlier = state.request.filter(|earlier| sent_us.min(cx.now_us()) <= earlier.until_us);
+        let (event, decision) = match (earlier, record) {
+            // Even if this version of the job could not read it.
+            (Some(earlier), _) if earlier.digest == digest => (Event::Retried(digest), None),
+            (_, Err(why)) => (refusal(Verdict::Invalid, error_json(&why)), None),
+            (Some(_), Ok(_)) => (refusal(Verdict::Conflict, conflict(&id)), None),
+            (None, Ok(record)) if sent_us.saturating_add(TRANSIT_US) <= cx.progress.fired_us.min(cx.now_us()) => {
+                let staleness = Staleness { sent_us, job_us: cx.now_us() };
+                (refusal(Verdict::Stale, staleness.body()), Some(Decision::Stale(record)))
+            }
+            (None, Ok(record)) => {
+                let seen = *state.request.insert(Seen { digest, until_us: cx.now_us() + self.remember_us });
+                keep_until(seen.until_us + TRANSIT_US, &mut state.forget_at_us, cx);
+                cx.cause = self.cause_of(&id, seen);
+                (Event::Admitted(seen), Some(Decision::Admitted(record)))
+            }
+        };
+        std::iter::once(Decision::Letter(Letter { id, event })).chain(decision)
+    }
+
+    pub fn answer(self, Letter { id, event }: Letter, state: &mut Outcome, cx: Cx) -> Option<Reply> {
+        let verdict = match event {
+            Event::Refused(reply) => return Some(reply),
+            Event::Retried(digest) => (state.request?.digest == digest).then_some(Verdict::Repeated)?,
+            Event::Admitted(request) => {
+                self.note_admission(&id, request, state, cx);
+                Verdict::Answered
+            }
+            Event::Answer(json) => self.take_answer(&id, json, state, cx).then_some(Verdict::Answered)?,
+        };
+        Some(Reply { digest: state.request?.digest, verdict, body: state.answer.clone()? })
+    }
+
+    fn note_admission(self, id: &str, request: Seen, state: &mut Outcome, cx: Cx) {
+        let is_unanswered = |old: Seen| state.answer.is_none() && old.digest != request.digest;
+        let is_ambiguous = state.is_ambiguous || state.request.is_some_and(is_unanswered);
+        let is_own = |early: &Early| match early.cause {
+            Some(cause) => cause == self.cause_of(id, request),
+            // What came before the request was admitted cannot be its answer.
+            None => !is_ambiguous && early.came_us + SKEW_US + self.remember_us >= request.until_us,
+        };
+        let mut early = state.early();
+        let answer = early.iter().position(is_own).map(|place| early.remove(place).json);
+        *state = Outcome { request: Some(request), answer, is_ambiguous, ..Outcome::default() };
+        early.retain(|it| it.cause.is_some());
+        state.set_early(&early);
+        keep_until(request.until_us + TRANSIT_US, &mut state.forget_at_us, cx);
+    }
+
+    /// Gives whether it has become the answer of the id's request.
+    fn take_answer(self, id: &str, json: String, state: &mut Outcome, cx: Cx) -> bool {
+        if cx.cause == Cause::STREAM && !self.is_answered_by_streams {
+            fail_record(format!(
+                "the answer with the id {id} comes of another source's record, and not of a request, so no caller gets it. \
+                 Filter such records out before reply or, if they are meant to answer requests, give the endpoint \
+                 answered_by_streams"
+            ));
+        }
+        let cause = Some(cx.cause).filter(|cause| cause.has_id(id));
+        if let Some(request) = state.request {
+            let is_own = cause.map_or(!state.is_ambiguous, |cause| cause == self.cause_of(id, request));
+            if is_own && state.answer.is_none() {
+                state.answer = Some(json);
+                return true;
+            }
+            // If the id cannot have been admitted again yet, this is a second answer too.
+            if cause.map_or(cx.now_us() <= request.until_us, |_| is_own) {
+                return false;
+            }
+        }
+        // Of those that have only the id, the older ones are for no request that is still to be heard of.
+        let (mut early, came_us) = (state.early(), cx.now_us());
+        early.retain(|it| it.cause.is_some() || cause.is_some() || it.came_us + SKEW_US >= came_us);
+        if early.iter().all(|it| it.cause != cause) {
+            early.push(Early { cause, came_us, json });
+            state.set_early(&early);
+            keep_until(state.forget_at_us.max(came_us + TRANSIT_US), &mut state.forget_at_us, cx);
+        }
+        false
+    }
+
+    fn cause_of(self, id: &str, Seen { digest, until_us }: Seen) -> Cause {
+        Cause::of_request(id, xxh3_64_with_seed(&u128::from(digest).to_le_bytes(), self.salt ^ until_us))
+    }
+}
+
+impl Outcome {
+    /// Stored formats up to 23 had one bare answer here. No letter is on its way in a stopped job, so that is for nobody.
+    fn early(&self) -> Vec<Early> {
+        self.early_answer.as_ref().and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default()
+    }
+
+    fn set_early(&mut self, early: &[Early]) {
+        let latest = &early[early.len().saturating_sub(EARLY_ANSWERS_MAX)..];
+        self.early_answer = (!early.is_empty()).then(|| serde_json::to_string(latest).expect("it is numbers and text"));
+    }
+}
+
+pub fn dispatch<T>(decision: Decision<T>) -> Either<Letter, T> {
+    match decision {
+        Decision::Letter(letter) => Either::Left(letter),
+        Decision::Admitted(record) => Either::Right(record),
+        Decision::Stale(_) => fail_record(Staleness::REASON.to_owned()),
+    }
+}
+
+pub fn forget_request<T>(state: &mut Admission, cx: Cx) -> Option<T> {
+    if is_time_to_forget(state.request, &mut state.forget_at_us, cx) {
         *state = Admission::default();
     }
     None
 }
 
-pub fn answer(Letter { id, event }: Letter, state: &mut Outcome, remember_us: u64, cx: Cx) -> Option<Reply> {
-    let verdict = match (event, state.request) {
-        (Event::Refused(reply), _) => return Some(reply),
-        (Event::Retried(digest), Some(request)) if request.digest == digest => Verdict::Repeated,
-        (Event::Retried(digest), Some(_)) => return Some(conflict(&id, digest)),
-        (Event::Retried(_), None) => return None,
-        (Event::Admitted(new), Some(old))
-            if state.is_ambiguous || state.answer.is_none() && new.digest != old.digest =>
-        {
-            (state.is_ambiguous, state.is_overdue) = (true, false);
-            keep_until(new.until_us + 2 * GRACE_US, &mut state.forget_at_us, cx);
-            return Some(conflict(&id, new.digest));
-        }
-        (Event::Admitted(request), _) => {
-            *state = Outcome { request: Some(request), answer: state.early_answer.take(), ..Outcome::default() };
-            keep_until(request.until_us + 2 * GRACE_US, &mut state.forget_at_us, cx);
-            Verdict::Answered
-        }
-        (Event::Answer(_), _) if state.is_ambiguous => return None,
-        (Event::Answer(json), Some(_)) if state.answer.is_none() => {
-            state.answer = Some(json);
-            Verdict::Answered
-        }
-        // The id cannot have been admitted again yet, so this is a second answer to one request. If this clock is behind,
-        // a new request may lose its answer by this. Any allowance for that would give it the old request's answer.
-        (Event::Answer(_), Some(request)) if cx.now_us() <= request.until_us => return None,
-        (Event::Answer(json), _) => {
-            state.early_answer.get_or_insert(json);
-            keep_until(cx.now_us() + remember_us + 2 * GRACE_US, &mut state.forget_at_us, cx);
-            return None;
-        }
-    };
-    Some(Reply { digest: state.request?.digest, verdict, body: state.answer.clone()? })
-}
-
-pub fn forget_answer(state: &mut Outcome, remember_us: u64, cx: Cx) -> Option<Reply> {
-    if is_time_to_forget(&mut state.forget_at_us, remember_us + 2 * GRACE_US, cx) {
-        if state.request.is_some() && state.answer.is_none() && !state.is_overdue {
+pub fn forget_answer(state: &mut Outcome, cx: Cx) -> Option<Reply> {
+    if is_time_to_forget(state.request, &mut state.forget_at_us, cx) {
+        if state.request.is_some() && (state.answer.is_none() || state.is_ambiguous) && !state.is_overdue {
             state.is_overdue = true;
             keep_until(cx.now_us() + OVERDUE_US, &mut state.forget_at_us, cx);
         } else {
@@ -157,28 +254,25 @@ pub fn forget_answer(state: &mut Outcome, remember_us: u64, cx: Cx) -> Option<Re
     None
 }
 
-fn conflict(id: &str, digest: Digest) -> Reply {
-    let error =
-        format!("the id {id} was used for a request with another body; retry that one unchanged, or use a new id");
-    Reply { digest, verdict: Verdict::Conflict, body: error_json(&error) }
+fn conflict(id: &str) -> String {
+    error_json(&format!(
+        "the id {id} was used for a request with another body; retry that one unchanged, or use a new id"
+    ))
 }
 
 fn keep_until(time_us: u64, forget_at_us: &mut u64, cx: Cx) {
-    *forget_at_us = time_us;
-    cx.set_timer_at_us(time_us);
+    if std::mem::replace(forget_at_us, time_us) != time_us {
+        cx.set_timer_at_us(time_us);
+    }
 }
 
-/// A timer that is late shows that the job has stood still. Retries may then be waiting in its input, so the id is kept for
-/// `again_us` more.
-fn is_time_to_forget(forget_at_us: &mut u64, again_us: u64, cx: Cx) -> bool {
+fn is_time_to_forget(request: Option<Seen>, forget_at_us: &mut u64, cx: Cx) -> bool {
     if cx.timer() != Some(Timer::ProcessingTime(*forget_at_us)) {
         return false;
     }
-    let is_late = cx.now_us() > *forget_at_us + GRACE_US / 2;
-    if is_late {
-        keep_until(cx.now_us() + again_us, forget_at_us, cx);
-    }
-    !is_late
+    // Stored formats up to 23 have earlier timers.
+    let later_us = request.map(|it| it.until_us + TRANSIT_US).filter(|later_us| *later_us > *forget_at_us);
+    later_us.inspect(|later_us| keep_until(*later_us, forget_at_us, cx)).is_none()
 }
 
 #[cfg(test)]

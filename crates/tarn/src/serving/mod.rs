@@ -21,9 +21,9 @@ use crate::format::{Decode, Encode, Json};
 use crate::graph::Graph;
 use crate::interpreter::fail_record;
 use crate::operators::shuffle::Route;
-use crate::time::micros;
+use crate::operators::stateful::TimerKind;
 use crate::{Job, Stream};
-use memory::{Event, Letter};
+use memory::{Event, Letter, Rules};
 use tarn_protocol::VertexId;
 use tarn_runtime::gateway::Served;
 use tarn_runtime::gateway::messages::Missed;
@@ -32,7 +32,7 @@ use wire::{ExplainedJson, Replies, Requests};
 /// An endpoint of a job that is being described.
 pub(crate) struct Serving {
     served: Served,
-    remember_us: u64,
+    rules: Rules,
     /// What goes to its last stage, until that is added: from its first stage, and from each call of `reply`.
     feeds: Vec<Feed<Letter>>,
 }
@@ -90,12 +90,13 @@ impl Job {
         writing: impl Encode<T>,
     ) -> Stream<T> {
         self.graph.borrow_mut().mistakes.extend(endpoint.mistakes());
-        let (remember_us, served) = (micros(endpoint.remember), endpoint.into_served());
+        let (rules, served) = (endpoint.rules(), endpoint.into_served());
         let (name, id_field) = (&served.name, served.id_field.clone());
         let (letters, requests) = self
             .source(&format!("{name}-read"), &served.requests, Requests { id_field, reading, writing })
             .key_by(|request| request.id.clone())
-            .process_with_timers(
+            .process_with_timers_of(
+                TimerKind::ReadMark,
                 &served.admitting_stage(),
                 move |request, seen, cx| {
                     if let Some(Missed { fallbacks, overloaded }) = request.missed {
@@ -104,14 +105,14 @@ impl Job {
                             .zip([fallbacks, overloaded])
                             .for_each(|(name, count)| cx.count_by(name, count));
                     }
-                    memory::admit(request, seen, remember_us, cx)
+                    rules.admit(request, seen, cx)
                 },
-                move |seen, cx| memory::forget_request(seen, remember_us, cx),
+                memory::forget_request,
             )
-            .split(&format!("{name}-dispatch"), |either, _| either);
+            .split(&format!("{name}-dispatch"), |decision, _| memory::dispatch(decision));
         let graph = &mut *self.graph.borrow_mut();
         graph.dead_letters.get_or_insert(format!("{}-failed", graph.name));
-        graph.endpoints.push(Serving { served, remember_us, feeds: letters.flow.feeds() });
+        graph.endpoints.push(Serving { served, rules, feeds: letters.flow.feeds() });
         let unkeyed = requests.flow.feeds().into_iter().map(|feed| Feed { route: Route::Forward, ..feed });
         Stream::new(&self.graph, unkeyed.collect())
     }
@@ -122,7 +123,7 @@ impl Job {
         for index in 0..count {
             let mut graph = self.graph.borrow_mut();
             let serving = &mut graph.endpoints[index];
-            let (feeds, remember_us) = (std::mem::take(&mut serving.feeds), serving.remember_us);
+            let (feeds, rules) = (std::mem::take(&mut serving.feeds), serving.rules);
             let Served { name, replies, .. } = serving.served.clone();
             match feeds.len() {
                 0 => continue,
@@ -132,14 +133,16 @@ impl Job {
                 _ => {}
             }
             drop(graph);
-            Stream::<Letter>::new(&self.graph, feeds)
-                .key_by(|letter| letter.id.clone())
-                .process_with_timers(
+            let answered =
+                Stream::<Letter>::new(&self.graph, feeds).key_by(|letter| letter.id.clone()).process_with_timers_of(
+                    TimerKind::ReadMark,
                     &format!("{name}-answer"),
-                    move |letter, kept, cx| memory::answer(letter, kept, remember_us, cx),
-                    move |kept, cx| memory::forget_answer(kept, remember_us, cx),
-                )
-                .sink(&replies, Replies::default());
+                    move |letter, kept, cx| rules.answer(letter, kept, cx),
+                    memory::forget_answer,
+                );
+            let vertex = answered.flow.feeds()[0].port.vertex;
+            self.graph.borrow_mut().vertices[vertex.0].has_answers = true;
+            answered.sink(&replies, Replies::default());
         }
     }
 }
@@ -148,7 +151,8 @@ impl<T: Data, K: 'static> Stream<T, K> {
     /// Answers the requests of an [endpoint](Job::serve). Each record must be a JSON object that has its request's id.
     ///
     /// Several streams may answer one endpoint, and the first answer to a request counts. A request that gets none, because
-    /// it is filtered out or becomes a dead letter, gets the fallback.
+    /// it is filtered out or becomes a dead letter, gets the fallback. An answer that comes of another source's record is a
+    /// dead letter, unless the endpoint is [answered by streams](Endpoint::answered_by_streams).
     pub fn reply(self, endpoint: &str) {
         if has_hash_map::<T>() {
             self.graph.borrow_mut().mistakes.push(format!(
@@ -178,10 +182,13 @@ impl<T: Data, K: 'static> Stream<T, K> {
 impl Graph {
     /// Whether the requests of any endpoint reach `vertex`.
     pub fn gets_requests(&self, vertex: VertexId) -> bool {
+        self.sources().any(|source| self.reads_requests(source) && self.reaches(source, vertex))
+    }
+
+    /// Whether `vertex` is an endpoint's source.
+    pub fn reads_requests(&self, vertex: VertexId) -> bool {
         let is_requests = |stream: &str| self.endpoints.iter().any(|it| self.real_name(&it.served.requests) == stream);
-        let mut sources =
-            self.vertices.iter().enumerate().filter(|(_, it)| it.source.as_deref().is_some_and(is_requests));
-        sources.any(|(source, _)| self.reaches(VertexId(source), vertex))
+        self.vertices[vertex.0].source.as_deref().is_some_and(is_requests)
     }
 
     /// Its endpoints, with the names that their streams have in this run.

@@ -141,9 +141,9 @@ impl Assembly {
                     }
                 };
                 stage.timer_count += 1;
-                let lineage = lineage.unwrap_or_else(|| Lineage::of_window(key, due_us).timer(stage.timer_count).0);
-                let lineage = if self.memo.keeps_lineage { &lineage.to_le_bytes()[..] } else { &[] };
-                timers.set(due_us, &[lineage, key].concat());
+                let lineage =
+                    lineage.map_or_else(|| Lineage::of_key(key, due_us).timer(stage.timer_count), Lineage::from);
+                timers.set(due_us, &if self.memo.keeps_lineage { lineage.before(key) } else { key.to_vec() });
             }
             (contents, [key, id @ .., expires_us, value]) if let Some(label) = contents.label() => {
                 let expires_us = decode::<Option<u64>>(expires_us)?.unwrap_or(NEVER);

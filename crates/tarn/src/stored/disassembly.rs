@@ -3,6 +3,7 @@
 use super::{Clock, Contents, Description, Table, in_stage};
 use crate::collections::chain::{self, Chain, NEVER};
 use crate::encoding::encode;
+use crate::lineage::Lineage;
 use crate::operators::deadlines::Deadlines;
 use crate::operators::sliding::layout;
 use crate::operators::timers::{self, Purpose, Timers};
@@ -211,7 +212,7 @@ impl Disassembly {
     /// collections are set again with the elements.
     fn take_timers(&mut self, stage: &str, slot: u8, state: &mut State, visit: Visit<'_>) -> Result<()> {
         let Some(part) = self.memo.parts.remove(stage) else { return Ok(()) };
-        let (by_clock, _, by_watermark, catalog): stateful::Memo = postcard::from_bytes(&part)?;
+        let ((by_clock, _, by_watermark, catalog), after): (stateful::Memo, _) = postcard::take_from_bytes(&part)?;
         let mut timers = in_stage(stage, || Timers::restore(slot, Purpose::Stage, by_clock))?;
         let mut deadlines = in_stage(stage, || Deadlines::load(slot, by_watermark))?;
         let is_own = |(table, _): &(Table, _)| table.stage == stage && table.contents == Contents::Timers;
@@ -223,9 +224,8 @@ impl Disassembly {
                 in_stage(stage, || timers.fire_with_times(state, u64::MAX, ROWS_PER_STEP, note))?;
                 state.absorb()?;
                 for (due_us, timer) in due {
-                    let split = timer.split_first_chunk().filter(|_| self.memo.keeps_lineage);
-                    let (lineage, key) =
-                        split.map_or((None, &timer[..]), |(it, key)| (Some(u64::from_le_bytes(*it)), key));
+                    let (lineage, key) = Lineage::of_stored_timer(&timer, self.memo.keeps_lineage);
+                    let lineage = lineage.map(|it| it.0);
                     visit(table, &[key, &due_us.to_le_bytes(), &cell(&clock), &cell(&lineage)])?;
                 }
             }
@@ -233,7 +233,7 @@ impl Disassembly {
         deadlines.timers = Timers::default();
         let watermark = if by_watermark.is_empty() { Vec::new() } else { in_stage(stage, || deadlines.cut(state))? };
         let rest: stateful::Memo = (&[], &[], &watermark, catalog);
-        self.memo.parts.insert(stage.to_owned(), postcard::to_stdvec(&rest)?.into());
+        self.memo.parts.insert(stage.to_owned(), [&postcard::to_stdvec(&rest)?, after].concat().into());
         Ok(())
     }
 }

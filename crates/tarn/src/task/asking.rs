@@ -5,8 +5,8 @@ use crate::format::Schemas;
 use tarn_runtime::program::Asking;
 
 impl Asking for Task {
-    fn go_live(&mut self, now_us: u64) {
-        self.lookups().for_each(|mut lookup| lookup.go_live(now_us));
+    fn go_live(&mut self) {
+        self.lookups().for_each(|mut lookup| lookup.go_live());
         self.schemas.iter_mut().for_each(Schemas::go_live);
     }
 

@@ -170,9 +170,11 @@ impl Task {
             next_timer_us: OnceCell::new(),
             keeps_lineage: wiring.keeps_lineage(),
             dead_letters: graph.dead_letter_id(wiring.setting.vertex),
-            event_time: wiring
-                .follows_event_time()
-                .then_some(EventTime { idle_after, is_loaded_first: vertex.turn.is_awaited }),
+            event_time: wiring.follows_event_time().then_some(EventTime {
+                idle_after,
+                is_loaded_first: vertex.turn.is_awaited,
+                has_read_mark: wiring.follows_read_mark(),
+            }),
             watermark: is_awaited.then(Watermark::default),
             records: 0,
             key_sample: vertex.spell_key.map(|_| KeySample::new(salt, vertex.has_unkeyed_input)),
@@ -258,7 +260,7 @@ impl Stages for Task {
         self.randoms.splice(.., seeds.map(Xoshiro256PlusPlus::seed_from_u64));
         let (rows, keys, dead_letters) = (Rows::new(state, &mut self.watch), &mut self.keys, self.dead_letters);
         let (watermark, checks) = (input.watermark, &mut self.checks);
-        let made_up_lineage = (!self.keeps_lineage).then_some(Lineage(input.seed ^ self.salt));
+        let made_up_lineage = (!self.keeps_lineage).then_some(Lineage::from(input.seed ^ self.salt));
         let stations = &self.circuit.stations[..];
         let mut step = Step {
             input,

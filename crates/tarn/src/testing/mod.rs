@@ -275,6 +275,9 @@ impl TestRun {
         inbox.share = (self.topology.input_count(id) == 0).then_some(Share { partition, is_idle, is_at_end });
         let news = if let Pace::Waiting(news) = pace { news } else { watermarks.before(&self.topology, id) };
         inbox.watermark = news.unwrap_or_default();
+        if inbox.share.is_some() {
+            inbox.watermark.read_us = if event_time.has_read_mark && held.is_empty() { self.clock_us } else { 0 };
+        }
         held
     }
 

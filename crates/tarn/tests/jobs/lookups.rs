@@ -111,25 +111,20 @@ fn an_error_is_retried_under_the_same_id() -> Outcome {
 }
 
 #[test]
-fn a_timeout_goes_on_through_a_takeover_and_never_ends_early() -> Outcome {
-    // The timeout is 6 s, of which so much has passed, and at least a tenth is left.
-    for (passed_ms, left_ms) in [(5000, 1000), (60_000, 600)] {
-        let (mut run, gate) = start(|lookup| lookup.timeout(Duration::from_secs(6)))?;
-        send(&mut run, "in", [('a', 1)]);
-        run.step_until(|_| gate.attempts().len() == 1)?;
-        run.cut()?;
-        run.advance(Duration::from_millis(passed_ms));
-        send(&mut run, "in", [('b', 2)]);
-        run.step_until(|_| gate.attempts().len() == 2)?;
-        let crashed = Instant::now();
-        run.crash()?;
-        assert_eq!(next_numbers(&mut run, 1)?, [1]);
-        assert!(crashed.elapsed() >= Duration::from_millis(left_ms));
-        // Had the first call's timeout begun again, the second's would have ended with it.
-        gate.release([2]);
-        run.step_until(|run| run.written("out") == 1)?;
-        assert!(matches!(take::<Finished>(&mut run, "out")[..], [(2, tarn::Outcome::Answered(_))]));
-    }
+fn a_call_that_has_waited_for_its_turn_gets_its_whole_timeout_after_a_takeover() -> Outcome {
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    let (mut run, gate) = start(|lookup| lookup.timeout(TIMEOUT).concurrency(1))?;
+    send(&mut run, "in", [('a', 1), ('b', 2)]);
+    run.step_until(|_| gate.attempts().len() == 1)?;
+    run.advance(10 * TIMEOUT);
+    gate.release([1]);
+    assert_eq!(next_numbers(&mut run, 1)?, [1]);
+    run.cut()?;
+    let crashed = Instant::now();
+    run.crash()?;
+    run.step_until(|run| run.written("out") == 1)?;
+    assert_eq!(take::<Finished>(&mut run, "out"), [(2, tarn::Outcome::TimedOut)]);
+    assert!(crashed.elapsed() >= TIMEOUT);
     Ok(())
 }
 

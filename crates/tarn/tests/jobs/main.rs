@@ -16,6 +16,7 @@ mod http;
 mod lookups;
 mod messages;
 mod mistakes;
+mod outages;
 mod registries;
 mod replays;
 mod requests;

@@ -6,6 +6,7 @@ pub(crate) mod checkpoint_wait;
 pub(crate) mod idleness;
 pub(crate) mod logged_input;
 pub(crate) mod read_ahead;
+mod read_mark;
 pub(crate) mod starting_offsets;
 
 use super::Process;
@@ -20,6 +21,7 @@ use idleness::Quiet;
 use logged_input::{CompactionWatch, InputLogging, LoggedRead};
 use parking_lot::Mutex;
 use read_ahead::{Account, Charge};
+use read_mark::ReadMark;
 use serde::{Deserialize, Serialize};
 use starting_offsets::Starting;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -83,6 +85,7 @@ pub(crate) struct Source {
     failing: Option<CheckpointWait>,
     /// Whether each partition is to be told where it ends.
     finds_ends: bool,
+    read_mark: Option<ReadMark>,
 }
 
 #[derive(Clone)]
@@ -172,6 +175,7 @@ impl Source {
             load_guard: process.job.settings.kafka.is_some().then(LoadGuard::default),
             failing: None,
             finds_ends: false,
+            read_mark: None,
         }
     }
 
@@ -179,6 +183,17 @@ impl Source {
     pub fn find_ends(&mut self) {
         self.finds_ends = true;
         self.partitions.iter_mut().for_each(|(number, partition)| partition.find_end(&self.origin, *number));
+    }
+
+    /// Has it keep a read mark from now on. `share` is as for [`open`](Self::open).
+    pub fn keep_read_mark(&mut self, share: (u32, u32)) {
+        self.read_mark = Some(ReadMark::start(&self.origin, share));
+    }
+
+    /// Its [read mark](Watermark::read_us) after the steps so far.
+    pub fn read_us(&self) -> u64 {
+        let position = |number| self.partitions.get(&number).map(|it| &it.position).or(self.awaited.get(&number));
+        self.read_mark.as_ref().map_or(0, |mark| mark.at(|number| position(number).copied().unwrap_or(0)))
     }
 
     /// Takes the partitions that have had no message since they were idle, as a replay has left them.

@@ -185,6 +185,9 @@ impl TaskRunner {
         if stages.event_time().is_some_and(|event_time| event_time.is_loaded_first) {
             source.iter_mut().for_each(Source::find_ends);
         }
+        if stages.event_time().is_some_and(|event_time| event_time.has_read_mark) {
+            source.iter_mut().for_each(|source| source.keep_read_mark(share));
+        }
         stages.restore(&memo.stages, state).map_err(stop_job)?;
         state.end_step();
         let channels = vec![Vec::new(); job.topology.consumers(role.task).len()];
@@ -246,7 +249,7 @@ impl TaskRunner {
     pub fn go_live(&mut self) {
         self.is_live = true;
         self.source.iter_mut().for_each(|source| source.go_live(&self.stages.dormant_partitions()));
-        self.stages.go_live(self.process.clock.unix_us());
+        self.stages.go_live();
     }
 
     pub fn room_bytes(&self) -> usize {
@@ -413,7 +416,8 @@ impl TaskRunner {
     ) -> Option<(Timing, bool)> {
         let (event_time, told) = self.timing.as_mut()?;
         let shares = self.source.as_ref().and_then(|source| source.shares(reads, event_time.idle_after));
-        let now = Timing { watermark: watermark.unwrap_or(told.watermark), shares, as_of: None };
+        let mut now = Timing { watermark: watermark.unwrap_or(told.watermark), shares, as_of: None };
+        self.source.iter().for_each(|source| now.watermark.read_us = source.read_us());
         let before = std::mem::replace(told, now.clone());
         let is_news = now != before;
         let as_of = as_of.filter(|_| now.watermark.time_us != before.watermark.time_us);

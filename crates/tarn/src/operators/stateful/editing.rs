@@ -38,11 +38,11 @@ impl<K, S> Memory<K, S> {
             }
             Setting::Timers(NewTimers { processing_us, event_us }) => {
                 self.remove_timers(it)?;
-                let (lineage_bytes, mut lineage) = (self.lineage_bytes(), Lineage::of_window(key, it.clock_us));
+                let (keeps_lineage, mut lineage) = (self.keeps_lineage, Lineage::of_key(key, it.clock_us));
                 for (timers, times_us) in self.both_timers().zip([processing_us, event_us]) {
                     for due_us in times_us {
                         lineage = lineage.child(*due_us);
-                        timers.set(*due_us, &[&lineage.0.to_le_bytes()[..lineage_bytes], key].concat());
+                        timers.set(*due_us, &if keeps_lineage { lineage.before(key) } else { key.to_vec() });
                     }
                 }
                 Ok(())
@@ -52,17 +52,13 @@ impl<K, S> Memory<K, S> {
     }
 
     fn remove_timers(&mut self, it: &mut Editing<'_>) -> Result<()> {
-        let (keys, lineage_bytes) = (it.keys, self.lineage_bytes());
-        let is_own = |timer: &[u8]| timer.get(lineage_bytes..).is_some_and(|key| keys.contains(key));
+        let (keys, keeps_lineage) = (it.keys, self.keeps_lineage);
+        let is_own = |timer: &[u8]| keys.contains(Lineage::of_stored_timer(timer, keeps_lineage).1);
         self.both_timers().try_for_each(|timers| timers.remove(it, &is_own).map(drop))
     }
 
     /// Those by the clock, and then any by the watermark.
     fn both_timers(&mut self) -> impl Iterator<Item = &mut Timers> {
         [&mut self.timers].into_iter().chain(self.deadlines.as_mut().map(|deadlines| &mut deadlines.timers))
-    }
-
-    fn lineage_bytes(&self) -> usize {
-        if self.keeps_lineage { size_of::<Lineage>() } else { 0 }
     }
 }
