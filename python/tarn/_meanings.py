@@ -1,18 +1,21 @@
 """What a feature's function takes from a record, in words that an upgrade can compare.
 
 The words are stored, so they must be the same under every version of Python. Bytecode is not, so they come from the
-source: its fields, global names, constants and operators, in no order.
+source: its fields, global names, constants and operators, in no order. A checksum covers their order too, and the
+functions that it calls.
 """
 
 import ast
 import enum
 import functools
+import hashlib
 import inspect
 import linecache
 import operator
+import sys
 import typing
-from collections.abc import Iterator
-from types import CellType, CodeType, UnionType
+from collections.abc import Callable, Iterable, Iterator
+from types import CellType, CodeType, FunctionType, ModuleType, UnionType
 from typing import Any
 
 from tarn import _hints
@@ -34,6 +37,35 @@ def of(getter: Any) -> str:
     words = sorted(set(code.co_names if source is None else _of_function(function, source)))
     # One that only takes a field means the same as that field's name.
     return words[0] if len(words) == 1 else "a function of " + " ".join(words)
+
+
+def checksum(*getters: Any) -> str | None:
+    """Of the code of those that are functions, and of the job's own functions that they name."""
+    seen: list[FunctionType] = []
+
+    def code_of(getter: Any) -> Iterator[str]:
+        function = _function_in(getter)
+        if function and function not in seen and (source := _find_source(function.__code__)):
+            seen.append(function)
+            yield from _of_function(function, source, lambda it: code_of(it) if _is_the_jobs(it) else ())
+
+    text = " ".join(word for getter in getters for word in code_of(getter))
+    return hashlib.sha256(text.encode()).hexdigest()[:12] if text else None
+
+
+def _function_in(value: Any) -> FunctionType | None:
+    while isinstance(value, functools.partial):
+        value = value.func
+    function = inspect.unwrap(getattr(value, "__func__", value)) if inspect.isroutine(value) else None
+    return function if isinstance(function, FunctionType) else None
+
+
+def _is_the_jobs(value: Any) -> bool:
+    """Whether it is a function of no library's. Those change with their releases."""
+    if (function := _function_in(value)) is None:
+        return False
+    is_standard = (function.__module__ or "").partition(".")[0] in sys.stdlib_module_names
+    return not is_standard and "-packages/" not in function.__code__.co_filename
 
 
 def _of_arguments(argument: object) -> Iterator[str]:
@@ -73,23 +105,38 @@ def _body(source: ast.Lambda | ast.FunctionDef) -> list[Any]:
     return source.body[ast.get_docstring(source) is not None :] or source.body
 
 
-def _of_function(function: Any, source: ast.Lambda | ast.FunctionDef) -> Iterator[str]:
+def _of_function(
+    function: Any, source: ast.Lambda | ast.FunctionDef, code_of: Callable[[Any], Iterable[str]] | None = None
+) -> Iterator[str]:
+    """With `code_of`, which spells out a value that it names, the words also show its structure."""
     names = [it for it in ast.walk(source) if isinstance(it, ast.Name) and not isinstance(it.ctx, ast.Load)]
     own = {it.id for it in names} | {it.arg for it in ast.walk(source) if isinstance(it, ast.arg)}
     values = {name: value for name, value in function.__globals__.items() if name not in own}
+    parameters = list(inspect.signature(function).parameters)
     values |= {name: it.default for name, it in inspect.signature(function).parameters.items()}
     for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
         own.add(name)
         values[name] = None if cell == CellType() else cell.cell_contents
 
     nodes: list[ast.AST | None] = list(_body(source))
+    variables: dict[str, int] = {}
     while nodes:
         match node := nodes.pop():
             # A number means the same whether or not it has a name. Any other value may be large, or a secret.
             case ast.Name(name) if type(number := values.get(name)) in (int, float):
                 nodes.append(ast.parse(repr(number)))
+            case ast.Name(name) if code_of and (code := list(code_of(values.get(name)))):
+                yield from ["(", *code, ")"]
             case ast.Name(name) if name not in own:
                 yield name
+            case ast.Name(name) if code_of:
+                yield (
+                    f"${parameters.index(name)}"
+                    if name in parameters
+                    else f"#{variables.setdefault(name, len(variables))}"
+                )
+            case ast.Attribute(ast.Name(name), field) if code_of and isinstance(values.get(name), ModuleType):
+                yield from [name, field, *code_of(vars(values[name]).get(field))]
             case ast.Attribute(owner, field) | ast.Subscript(owner, ast.Constant(str(field))):
                 yield field
                 nodes.append(owner)
@@ -103,4 +150,6 @@ def _of_function(function: Any, source: ast.Lambda | ast.FunctionDef) -> Iterato
             case ast.boolop() | ast.cmpop() | ast.operator() | ast.unaryop():
                 yield type(node).__name__
             case ast.AST():
+                if code_of and isinstance(node, ast.expr | ast.stmt) and not isinstance(node, ast.Expr | ast.Return):
+                    yield type(node).__name__
                 nodes.extend(ast.iter_child_nodes(node))

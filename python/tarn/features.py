@@ -37,8 +37,8 @@ class Feature:
     With `where`, a feature takes only the records of that class or union, or those for which that field or function is
     true. The others are still answered. `over` gives it ranges of its own, in place of the stage's.
 
-    An upgrade is refused if a feature keeps its name but not its meaning: its class, its fields, and the attributes,
-    constants and operators in its functions. `meaning` says it in your own words, in place of the fields and functions.
+    An upgrade is refused if a feature keeps its name but not its meaning: its class, its fields, and the code of its
+    functions and of yours that they call. `meaning` says it in your own words, in place of the fields and functions.
     """
 
     _kind: ClassVar[str]
@@ -123,6 +123,7 @@ def _describe(
                 for it in (ranges if isinstance(ranges, Sequence) and not isinstance(ranges, str) else [ranges])
             ],
             "meaning": " ".join(parts) if feature.meaning is None else feature.meaning,
+            "code": _meanings.checksum(value, where) if feature.meaning is None else None,
         }
 
     return [describe(name, feature) for name, feature in features.items()]

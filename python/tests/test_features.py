@@ -4,7 +4,7 @@ import functools
 import math
 import operator
 import random
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
@@ -141,6 +141,27 @@ def test_a_function_that_is_only_tidied_keeps_its_meaning_and_any_other_does_not
     assert all(len(it) == 1 for it in meanings) and len(set.union(*meanings)) == len(groups), meanings
 
 
+def test_an_upgrade_is_refused_if_only_the_order_of_a_functions_words_or_a_function_that_it_calls_has_changed() -> None:
+    def calling(other: Callable[[Any, Any], Any]) -> tarn.Feature:
+        return tarn.Sum(lambda it: other(it.value, 1))
+
+    def restart(old: tarn.Feature, new: tarn.Feature) -> None:
+        TestRun(cards({"net": old})).restart_as(functools.partial(cards, {"net": new}))
+
+    less_one = tarn.Sum(lambda it: it.value - 1)
+    for old, new in [
+        (less_one, tarn.Sum(lambda it: 1 - it.value)),
+        (tarn.Count(where=lambda it: it.value > 1), tarn.Count(where=lambda it: 1 > it.value)),  # noqa: SIM300
+        (calling(lambda one, other: one - other), calling(lambda one, other: other - one)),
+    ]:
+        with pytest.raises(JobFailed, match='the meaning of feature "net" in its code has changed'):
+            restart(old, new)
+    restart(less_one, tarn.Sum(lambda payment: payment.value - 1))
+    restart(less_one, tarn.Sum(lambda it: -1 + it.value, meaning="a function of 1 Sub value"))
+    # It is stored, so it must be the same under every Python.
+    assert _meanings.checksum(cleaned) == "a058636e9835"
+
+
 def test_where_takes_several_classes(tarn_run: Start) -> None:
     features = {"all": tarn.Count(where=Payment | Chargeback), "paid": tarn.Count(where=(Payment, int))}
     run = tarn_run(functools.partial(cards, features))
@@ -185,7 +206,7 @@ def assert_equal_to_a_query(output: list[Any]) -> None:
             "spent": "coalesce(sum(e.cents) {}, 0)",
             "most": "coalesce(max(e.cents) {}, 0)",
         }
-        sure = f"FILTER (e.at_us BETWEEN greatest(a.at_us - {seconds * SECOND_US} + slack, kept) AND a.at_us)"
+        sure = f"FILTER (e.at_us BETWEEN greatest(a.at_us - {seconds * SECOND_US} + slack, kept) AND a.at_us - early OR e.n = a.n)"
         checks = [
             f"coalesce(a.{it}_{name}, 0) BETWEEN {of.format(sure)} AND {of.format('')}" for it, of in bounds.items()
         ]
@@ -200,11 +221,12 @@ def assert_equal_to_a_query(output: list[Any]) -> None:
             WITH timed AS (SELECT *, max(at_us) OVER (PARTITION BY card ORDER BY n) - at_us AS late FROM answers),
             a AS (
                 SELECT *, if(late = 0, 0.05, 0.1) * ({seconds * SECOND_US} + late) + 1 AS slack,
+                       if(late = 0, 0, 0.1) * greatest(late, {5 * SECOND_US}) AS early,
                        at_us + late - 0.95 * {31 * 86_400 * SECOND_US} AS kept
                 FROM timed WHERE count_{name} IS NOT NULL)
             SELECT a.id, [{", ".join(checks)}]
             FROM a JOIN answers e ON e.card = a.card AND e.n <= a.n
-                AND e.at_us BETWEEN a.at_us - {seconds * SECOND_US} - slack AND a.at_us + slack
+                AND e.at_us BETWEEN a.at_us - {seconds * SECOND_US} - slack AND a.at_us
             GROUP BY a.id, {", ".join(f"a.{it}_{name}" for it in [*bounds, "terminals", "mean", "p90"])}"""
         verdicts = database.execute(query).fetchall()
         assert len(verdicts) >= 2000

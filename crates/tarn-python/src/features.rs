@@ -38,6 +38,7 @@ struct GivenFeature {
     condition: Option<Function>,
     over: Vec<GivenRange>,
     meaning: String,
+    code: Option<String>,
 }
 
 #[derive(FromPyObject)]
@@ -83,7 +84,7 @@ fn source_time_us(record: &Record) -> u64 {
 
 pub fn features(py: Python<'_>, stream: Keyed, stage: &str, given: Given) -> PyResult<Stream> {
     let mut all = Features::over(None::<Range>).precision(given.precision);
-    for GivenFeature { name, kind, value, rank, condition, over, meaning } in given.features {
+    for GivenFeature { name, kind, value, rank, condition, over, meaning, code } in given.features {
         let feature = match (kind.as_str(), value) {
             ("count", _) => Feature::count(),
             ("sum", Some(value)) => Feature::sum(getter(value, number)),
@@ -99,7 +100,8 @@ pub fn features(py: Python<'_>, stream: Keyed, stage: &str, given: Given) -> PyR
             }
         };
         let conditions = condition.map(|condition| getter(condition, |result| result.is_truthy()));
-        all = all.with(&name, conditions.into_iter().fold(feature, Feature::when).over(over).meaning(&meaning));
+        all = all
+            .with(&name, conditions.into_iter().fold(feature, Feature::when).over(over).meaning(&meaning).code(code));
     }
     let all = match given.time {
         Some(time) => all.time(getter(time, |time_us| time_us.extract())),

@@ -113,7 +113,7 @@ fn keep_values(job: &Job, paid: Stream<Payment, String>) {
     write(checked, "limits", |it| it);
 
     let features = Features::over(["1d"]).by_arrival().with("count", Feature::count());
-    let features = features.with("turns", Feature::distinct(|it: &Payment| it.turn));
+    let features = features.with("turns", Feature::distinct(|it: &Payment| it.turn).meaning("turn"));
     write(paid.clone().features("features", features), "features", |it| it.features);
     write(paid.clone().reorder("reorder", 0, |it| it.turn), "reorder", |it| it.turn);
     let ask = |it: &Payment| Some(it.card).filter(|_| it.turn == 0);

@@ -31,6 +31,7 @@ fn main() -> std::process::ExitCode {
         };
         let features = features
             .time(|it| it.at_us)
+            .unchanged_in(release)
             .with("count", Feature::count().when(|it: &Event| it.cents.is_some()))
             .with("chargebacks", Feature::count().when(|it: &Event| it.cents.is_none()))
             .with("spent", Feature::sum(cents))

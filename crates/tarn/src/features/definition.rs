@@ -3,7 +3,9 @@
 use super::cell::Cell;
 use super::number::ToNumber;
 use super::schema::{Aggregate, Range, Schema};
+use super::unseen::Unseen;
 use crate::encoding::{Data, SelfDescribing, encode_key};
+use crate::succession::Succession;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -11,6 +13,8 @@ const PRECISION: f64 = 0.05;
 const EVENT_TIME_LAG: Duration = Duration::from_secs(86_400);
 /// MessagePack's null.
 const NULL: &[u8] = &[0xc0];
+
+const COUNT: &str = "a count";
 
 type Getter<T, U> = Box<dyn Fn(&T) -> U + Send + Sync>;
 
@@ -21,6 +25,8 @@ pub struct Feature<T> {
     /// It is part of the feature's meaning, which is stored.
     kind: &'static str,
     meaning: String,
+    /// A checksum of the code of its functions, in a language that can read that.
+    code: Option<String>,
     cell_of: Getter<T, Cell>,
     conditions: Vec<Getter<T, bool>>,
     ranges: Option<Vec<Range>>,
@@ -28,8 +34,8 @@ pub struct Feature<T> {
 
 impl<T> Feature<T> {
     fn new(kind: &'static str, aggregate: Aggregate, cell_of: impl Fn(&T) -> Cell + Send + Sync + 'static) -> Self {
-        let (meaning, conditions, ranges) = Default::default();
-        Feature { aggregate, kind, meaning, cell_of: Box::new(cell_of), conditions, ranges }
+        let (meaning, code, conditions, ranges) = Default::default();
+        Feature { aggregate, kind, meaning, code, cell_of: Box::new(cell_of), conditions, ranges }
     }
 
     fn numeric<N: ToNumber>(
@@ -42,7 +48,7 @@ impl<T> Feature<T> {
 
     /// How many records there are.
     pub fn count() -> Self {
-        Feature::numeric("a count", Aggregate::Sum, |_| 1)
+        Feature::numeric(COUNT, Aggregate::Sum, |_| 1)
     }
 
     /// The sum of their values, which is exact if they are integers.
@@ -102,9 +108,16 @@ impl<T> Feature<T> {
     /// Says in words what its functions take from a record, such as `"euro cents of approved payments"`.
     ///
     /// An upgrade is refused if a feature keeps its name but has other words, another aggregate, or has gained or lost
-    /// its condition. Tarn cannot see into the functions themselves.
+    /// its condition. Tarn cannot see into the functions themselves, so without words each higher version must say
+    /// that they are [unchanged](Features::unchanged_in).
     pub fn meaning(self, words: &str) -> Self {
         Feature { meaning: words.to_owned(), ..self }
+    }
+
+    /// For another language: a checksum of the code of its functions, which later versions must repeat if they have one.
+    #[doc(hidden)]
+    pub fn code(self, code: Option<String>) -> Self {
+        Feature { code, ..self }
     }
 
     fn describe(&self) -> String {
@@ -128,13 +141,21 @@ pub struct Features<T> {
     time: Time<T>,
     precision: f64,
     lag: Option<Duration>,
+    unchanged_in: u32,
 }
 
 impl<T> Features<T> {
     /// No features yet, and the ranges of those to come. A range includes both its ends.
     pub fn over(ranges: impl IntoIterator<Item: Into<Range>>) -> Self {
         let ranges = ranges.into_iter().map(Into::into).collect();
-        Features { features: Vec::new(), ranges, time: Time::NotChosen, precision: PRECISION, lag: None }
+        Features {
+            features: Vec::new(),
+            ranges,
+            time: Time::NotChosen,
+            precision: PRECISION,
+            lag: None,
+            unchanged_in: 0,
+        }
     }
 
     /// Adds a feature. Its state is found by `name`, and its values are called `NAME_RANGE`.
@@ -157,8 +178,8 @@ impl<T> Features<T> {
     /// Lets the start of a range be off by this share of its length, instead of 0.05. Halving it doubles a busy key's
     /// state and the cost of its records.
     ///
-    /// For a record that is some time behind its key's newest, both ends may be off by twice this share of the range and
-    /// that time together.
+    /// For a record that is some time behind its key's newest, the start may be off by twice this share of the range and
+    /// that time together. The end may be early by twice this share of that time, and is never late.
     pub fn precision(self, precision: f64) -> Self {
         Features { precision, ..self }
     }
@@ -167,9 +188,33 @@ impl<T> Features<T> {
     /// otherwise no longer.
     ///
     /// A record that is further behind its key's newest still counts for the others, but its own answer lacks what has
-    /// been dropped. It is also how long a job that was down has to read its backlog before it forgets idle keys.
+    /// been dropped. An idle key is kept for this much longer too.
     pub fn lag(self, lag: Duration) -> Self {
         Features { lag: Some(lag), ..self }
+    }
+
+    /// Says that in `version` the features without a [meaning](Feature::meaning) take from a record what they took in the
+    /// version that it takes over from. **Tarn cannot check this.** A call that is left in the code covers no later version.
+    pub fn unchanged_in(self, version: u32) -> Self {
+        Features { unchanged_in: version, ..self }
+    }
+
+    /// Notes what a later version must know of each feature's functions, to tell whether it may go on with its history.
+    pub(super) fn note_meanings(&self, stage: &str, succession: &mut Succession) {
+        for (name, it) in &self.features {
+            succession.note_meaning(stage, name, &it.describe());
+            if it.meaning.is_empty() && (it.kind != COUNT || !it.conditions.is_empty()) {
+                let (stage, feature) = (stage.to_owned(), name.clone());
+                succession.unseen_features.push(Unseen { stage, feature, unchanged_in: self.unchanged_in });
+            }
+            if let Some(code) = &it.code {
+                succession.note_words(
+                    stage,
+                    &format!("feature {name:?} in its code"),
+                    &format!("{code} ({})", it.meaning),
+                );
+            }
+        }
     }
 
     pub(super) fn goes_by_records(&self) -> bool {
@@ -185,7 +230,7 @@ impl<T> Features<T> {
         let usual_lag = if matches!(self.time, Time::Event(_)) { EVENT_TIME_LAG } else { Duration::ZERO };
         let mut schema = Schema::new(self.precision, self.lag.unwrap_or(usual_lag));
         for (name, it) in &self.features {
-            schema.add(name, it.aggregate, it.describe(), it.ranges.as_ref().unwrap_or(&self.ranges));
+            schema.add(name, it.aggregate, &it.describe(), it.ranges.as_ref().unwrap_or(&self.ranges));
         }
         let mistakes = schema.mistakes();
         (schema, mistakes)

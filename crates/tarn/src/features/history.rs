@@ -2,7 +2,10 @@
 //!
 //! A record comes as a bucket of its own, mostly at the end of the list, so a cut carries little more than that bucket.
 //! Every few records, neighbours are merged as far as their age allows: the older a bucket is, the more time it may span.
-//! So the number of buckets goes by the logarithm of the longest range over the shortest, and not by the key's traffic.
+//! So the number of buckets goes by the logarithm of the longest range, and not by the key's traffic.
+//!
+//! Three things always hold. The buckets are in the order of their middles. An answer has no bucket with a record that is
+//! later than its own. And no bucket is dropped that is still in a range by the job's clock, whatever times others claim.
 
 use super::cell::{Cell, Sample, Total};
 use super::number::Number;
@@ -23,6 +26,9 @@ const EXACT_BUCKETS_MAX: usize = 32;
 const SAMPLE_VALUES_MAX: usize = 16;
 /// The same once the feature's answers come from sketches, since each answer must then add all loose values to one.
 const LOOSE_VALUES_MAX: usize = 4;
+
+/// Marks a range's second union, to which nothing is added. It serves any late record whose oldest sketches are its contents.
+const FOR_LATE_RECORDS: u64 = u64::MAX;
 
 /// What is stored for a key. Only the buckets change in length from one record to the next, so they are last.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,6 +61,7 @@ struct Heading {
 struct Union {
     range_us: u64,
     /// Where the range started when it was made. Later values are added to it as they go into their buckets' sketches.
+    /// Or else [`FOR_LATE_RECORDS`].
     start_us: u64,
     sketch: SketchRef,
     /// What its row holds, for the key's other records in the same step.
@@ -80,14 +87,10 @@ impl Bucket {
         self.cells.get(index).unwrap_or(&Cell::Empty)
     }
 
-    fn has_sketch(&self) -> bool {
-        self.cells.iter().any(|cell| !cell.sketches().is_empty())
-    }
-
     /// Takes in the records of `other`, unless the two would span too much time for their age.
-    fn absorb(&mut self, other: &Bucket, schema: &Schema, present_us: u64) -> bool {
+    fn absorb(&mut self, other: &Bucket, schema: &Schema, age_of: impl Fn(u64) -> u64) -> bool {
         let (first_us, last_us) = (self.first_us.min(other.first_us), self.last_us.max(other.last_us));
-        let fits = last_us.saturating_sub(first_us) <= schema.width_us(present_us.saturating_sub(last_us));
+        let fits = last_us.saturating_sub(first_us) <= schema.width_us(age_of(last_us));
         if fits {
             (self.first_us, self.last_us) = (first_us, last_us);
             for ((own, other), column) in self.cells.iter_mut().zip(&other.cells).zip(&schema.columns) {
@@ -108,12 +111,17 @@ fn draw(serial: &mut u64) -> u64 {
 }
 
 impl History {
-    pub fn is_empty(&self) -> bool {
-        self.buckets.is_empty()
+    /// Each feature's name, and the checksum of its meaning.
+    pub fn headings(&self) -> impl Iterator<Item = (&str, Option<u32>)> {
+        self.features.iter().map(|it| (it.name.as_str(), it.meaning))
+    }
+
+    pub fn oldest_us(&self) -> Option<u64> {
+        self.buckets.first().map(|bucket| bucket.first_us)
     }
 
     pub fn newest_us(&self) -> Option<u64> {
-        self.buckets.last().map(|bucket| bucket.last_us.min(MICROS_MAX))
+        self.buckets.iter().map(|bucket| bucket.last_us.min(MICROS_MAX)).max()
     }
 
     /// Adds a record, which has a cell for each of the schema's features.
@@ -129,8 +137,11 @@ impl History {
         Ok(())
     }
 
-    /// Gives it the features of `schema`, if another version of the job or an import wrote it. New ones start empty.
+    /// Sorts it and gives it the features of `schema`, in case another version or an import wrote it. New ones start empty.
     pub fn align(&mut self, schema: &Schema, rows: &mut dyn SketchRows) {
+        if !self.buckets.is_sorted_by_key(Bucket::middle_us) {
+            self.buckets.sort_by_key(Bucket::middle_us);
+        }
         let own = self.features.iter().map(|it| (&it.name, it.meaning));
         if own.eq(schema.columns.iter().map(|it| (&it.name, Some(it.checksum)))) {
             return;
@@ -146,18 +157,19 @@ impl History {
             bucket.cells.extend(places.iter().map(take).map(Option::unwrap_or_default));
             old.iter_mut().for_each(|cell| clear(cell, rows));
         }
-        self.buckets.sort_by_key(Bucket::middle_us);
         self.features.drain(..).flat_map(|it| it.unions).for_each(|union| rows.delete(union.sketch.id));
         let heading = |it: &Column| Heading { name: it.name.clone(), meaning: Some(it.checksum), unions: Vec::new() };
         self.features.extend(schema.columns.iter().map(heading));
     }
 
     fn compact(&mut self, schema: &Schema, rows: &mut dyn SketchRows) -> Result<()> {
-        // Records that are dated ahead of the job's clock age only each other, however many of them there are.
+        // Records that are dated ahead of the job's clock do not age the others, however many of them there are.
         let (mut past, near_us) = (std::mem::take(&mut self.buckets), self.seen_us.saturating_add(schema.shortest_us));
         let future = past.split_off(past.partition_point(|bucket| bucket.middle_us() <= near_us));
         self.buckets = merged(past, schema, self.seen_us, rows);
-        self.buckets.extend(merged(future, schema, u64::MAX, rows));
+        self.buckets.extend(merged_ahead(future, schema, self.seen_us));
+        // Buckets that overlap may have changed places by merging.
+        self.buckets.sort_by_key(Bucket::middle_us);
         let sampled = schema.columns.iter().enumerate().filter(|(_, column)| column.aggregate.needs_sample());
         sampled.into_iter().try_for_each(|(index, column)| self.sketch_samples(index, column, rows))
     }
@@ -208,27 +220,24 @@ impl History {
         let after = self.buckets.partition_point(|bucket| bucket.middle_us() <= time_us);
         let History { buckets, features, serial, .. } = self;
         for (index, (column, heading)) in schema.columns.iter().zip(features).enumerate() {
-            let (mut total, mut end) = (Total::EMPTY, buckets.len());
+            let (mut total, mut end) = (Total::EMPTY, after);
             sample.values.clear();
             sample.sketches.clear();
+            let is_later_sketch = |it: &Bucket| it.last_us > time_us && !it.cell(index).sketches().is_empty();
+            let is_late = column.aggregate.needs_sample() && buckets.iter().rev().any(is_later_sketch);
             // Each range goes on from the total or the sample of the shorter one.
-            let mut reached_us = time_us;
             for &(range_us, place) in &column.ranges {
                 let start_us = time_us.saturating_sub(range_us);
                 let start = buckets[..end].partition_point(|bucket| bucket.middle_us() < start_us);
-                let earlier = buckets[start..end].iter().rev().filter(|bucket| bucket.first_us <= time_us);
-                // Sketched buckets just after the range count too, or a record that is barely late could use no union.
-                let near_us = reached_us + 1..=time_us + schema.width_us(range_us);
-                (end, reached_us) = (start, *near_us.end());
-                let is_near = |it: &&Bucket| it.first_us > time_us && near_us.contains(&it.last_us) && it.has_sketch();
-                let near = buckets[after..].iter().filter(is_near);
-                let (earlier, near) = (earlier.map(|it| it.cell(index)), near.map(|it| it.cell(index)));
+                let earlier =
+                    buckets[start..end].iter().rev().filter(|it| it.last_us <= time_us).map(|it| it.cell(index));
+                end = start;
                 values[place] = if column.aggregate.needs_sample() {
                     earlier.for_each(|cell| sample.add(cell));
-                    near.for_each(|cell| sample.add(cell));
+                    let start_us = if is_late { FOR_LATE_RECORDS } else { start_us };
                     heading.estimate(column.aggregate, (range_us, start_us), &mut sample, serial, rows)?
                 } else {
-                    total = total.and_all(earlier, column.aggregate).and_all(near, column.aggregate);
+                    total = total.and_all(earlier, column.aggregate);
                     total.answer(column.aggregate)
                 };
             }
@@ -248,17 +257,27 @@ impl Heading {
         rows: &mut dyn SketchRows,
     ) -> Result<Option<Number>> {
         let (unions, contents) = (&mut self.unions, contents_of(&sample.sketches));
-        let place = unions.iter().position(|union| union.range_us == range_us);
+        let is_late = start_us == FOR_LATE_RECORDS;
         if sample.sketches.is_empty() {
-            place.into_iter().for_each(|place| rows.delete(unions.remove(place).sketch.id));
+            let unused = unions.extract_if(.., |union| union.range_us == range_us && !is_late);
+            unused.for_each(|union| rows.delete(union.sketch.id));
             return Ok(sample.answer(aggregate));
         }
-        let mut sketch = match place.map(|place| &mut unions[place]) {
-            Some(Union { sketch, decoded, .. }) if sketch.contents == contents => match decoded {
+        let place =
+            unions.iter().position(|it| it.range_us == range_us && (it.start_us == FOR_LATE_RECORDS) == is_late);
+        // The sample's newest sketches are first.
+        let newer = place.and_then(|place| {
+            let mut splits =
+                (0..if is_late { sample.sketches.len() } else { 1 }).map(|it| sample.sketches.split_at(it));
+            Some(splits.find(|(_, older)| contents_of(older) == unions[place].sketch.contents)?.0)
+        });
+        let mut sketch = match (place.map(|place| &mut unions[place]), newer) {
+            (Some(Union { sketch, decoded, .. }), Some([])) => match decoded {
                 Some(decoded) => Sketch::clone(decoded),
                 None => Sketch::clone(decoded.insert(Box::new(Sketch::union_of(&[*sketch], aggregate, rows)?))),
             },
-            stale => {
+            (Some(union), Some(newer)) => Sketch::union_of(&[&[union.sketch], newer].concat(), aggregate, rows)?,
+            (stale, _) => {
                 let sketch = Sketch::union_of(&sample.sketches, aggregate, rows)?;
                 let id = stale.map_or_else(|| draw(serial), |union| union.sketch.id);
                 rows.write(id, sketch.encode()?);
@@ -288,7 +307,24 @@ fn merged(mut buckets: Vec<Bucket>, schema: &Schema, clock_us: u64, rows: &mut d
     }
     buckets.drain(..expired_count(&buckets, schema.longest_us));
     if buckets.len() > EXACT_BUCKETS_MAX {
-        buckets.dedup_by(|later, earlier| earlier.absorb(later, schema, present_us));
+        buckets.dedup_by(|later, earlier| earlier.absorb(later, schema, |last_us| present_us.saturating_sub(last_us)));
+    }
+    buckets.extend(newest);
+    buckets
+}
+
+/// Merges buckets that are dated ahead of `clock_us`, and drops none, since each is to count when its time comes.
+///
+/// One is the coarser the further off that is. But it stays as fine as the answers to the newest of them need.
+fn merged_ahead(mut buckets: Vec<Bucket>, schema: &Schema, clock_us: u64) -> Vec<Bucket> {
+    let newest = buckets.split_off(buckets.len().saturating_sub(NEWEST_COUNT));
+    let present_us = newest.first().map_or(0, Bucket::middle_us);
+    let age_of = |last_us: u64| {
+        let (ahead_us, behind_us) = (last_us.saturating_sub(clock_us), present_us.saturating_sub(last_us));
+        if behind_us > schema.longest_us + schema.lag_us { ahead_us } else { ahead_us.min(behind_us) }
+    };
+    if buckets.len() > EXACT_BUCKETS_MAX {
+        buckets.dedup_by(|later, earlier| earlier.absorb(later, schema, age_of));
     }
     buckets.extend(newest);
     buckets

@@ -37,11 +37,13 @@
 mod cell;
 mod definition;
 mod history;
+mod imports;
 mod number;
 mod schema;
 mod sketches;
 #[cfg(test)]
 mod tests;
+mod unseen;
 mod values;
 
 pub use definition::{Feature, Features};
@@ -53,17 +55,21 @@ use crate::collections::chain::chain_name;
 use crate::context::{Timer, TimerContext};
 use crate::encoding::{Data, decode_element};
 use crate::fault::{Fault, Result};
-use crate::operators::time_unit::mistaken_unit;
+use crate::operators::stateful::TimerKind;
+use crate::operators::time_unit::{is_early, mistaken_unit};
 use crate::queryable::Inspection;
 use crate::stream::Stream;
 use crate::time::MICROS_MAX;
 use cell::Cell;
 use history::History;
+#[doc(hidden)]
+pub use imports::ImportedFeatures;
 use schema::Schema;
 use sketches::SKETCHES;
 pub(crate) use sketches::SKETCHES_NAME;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+pub(crate) use unseen::Unseen;
 
 impl<T: Data, K: Data> Stream<T, K> {
     /// Gives each record, at once, the [`features`](crate::features) of its key up to the record's time. The record
@@ -78,12 +84,15 @@ impl<T: Data, K: Data> Stream<T, K> {
         }
         let mut graph = self.graph.borrow_mut();
         graph.mistakes.extend(mistakes.iter().map(|mistake| format!("in stage \"{name}\" {mistake}")));
-        schema.columns.iter().for_each(|it| graph.succession.note_meaning(name, &it.name, &it.meaning));
+        features.note_meanings(name, &mut graph.succession);
         drop(graph);
 
         let schema = Arc::new(schema);
         let (for_records, for_timers) = (schema.clone(), schema.clone());
-        let answered = self.process_with_timers(
+        // By the clock, a record that is still unread has no use for a history that is too old now.
+        let timers = if features.goes_by_records() { TimerKind::ReadMark } else { TimerKind::Clock };
+        let answered = self.process_with_timers_of(
+            timers,
             name,
             move |record, history: &mut History, cx| {
                 // All of the job's code runs before the history changes, so a dead letter leaves nothing to undo.
@@ -119,7 +128,8 @@ fn add_and_answer<K>(
 ) -> Result<FeatureValues> {
     // Workers' clocks differ, and a key's must not go back when its task moves.
     let now_us = cx.now_us().max(history.seen_us);
-    if let Some(time) = event_time_us.filter(|_| history.is_empty())
+    let has_made_up_times = history.oldest_us().is_some_and(|oldest_us| is_early(oldest_us.max(1)));
+    if let Some(time) = event_time_us.filter(|_| !has_made_up_times)
         && let Some((unit, micros)) = mistaken_unit(time, now_us)
     {
         return Err(Fault::of_record(format!(
@@ -142,14 +152,14 @@ fn set_timer<K>(history: &mut History, due_us: u64, cx: &mut TimerContext<K>) {
     cx.set_timer_at_us(due_us);
 }
 
-/// A key is first found idle, and forgotten only the schema's lag later. A job that has been down fires its timers
-/// before it reads its backlog, and that backlog still needs the history.
+/// A key is first found idle, and forgotten only the schema's lag later. After an outage or a backfill, its
+/// producers may have a backlog of their own, which no read mark knows of.
 fn expire_if_idle<K>(schema: &Schema, history: &mut History, cx: &mut TimerContext<K>) {
     if cx.timer() != Some(Timer::ProcessingTime(history.timer_us)) {
         return;
     }
     let idle_at_us = history.seen_us.saturating_add(schema.idle_us());
-    if idle_at_us > cx.now_us() {
+    if idle_at_us > cx.progress.reached_us {
         history.is_idle = false;
         set_timer(history, idle_at_us, cx);
     } else if schema.lag_us > 0 && !history.is_idle {
@@ -166,8 +176,9 @@ fn show(schema: &Schema, it: &mut Inspection<'_>) -> Result<()> {
     let mut history: History = it.value(it.key)?.unwrap_or_default();
     let chain = chain_name(it.slot, it.key, &[b"map ", SKETCHES_NAME.as_bytes()]);
     let (_, rows) = it.chain(&chain, usize::MAX, |id, row| Ok((decode_element(id)?, decode_element(row)?)))?;
-    let (mut rows, time_us) = (BTreeMap::from_iter(rows), history.newest_us());
+    let mut rows = BTreeMap::from_iter(rows);
     history.align(schema, &mut rows);
+    let time_us = history.newest_us();
     it.add("features", &history.answer(schema, time_us.unwrap_or(0), &mut rows)?);
     it.add("as_of_us", &time_us);
     Ok(())

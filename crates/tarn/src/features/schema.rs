@@ -7,6 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
+/// Buckets are fine enough for a range as short as this, since an upgrade may add one.
+const ADDED_RANGE_MIN_US: u64 = 5_000_000;
+
 /// A length of time, and its name in the names of features. It is made from text such as `"90s"`, `"5m"`, `"24h"` or
 /// `"30d"`, or from a `Duration`, which is named by the largest of those units that divides it.
 #[derive(Clone, Debug)]
@@ -45,12 +48,16 @@ pub(super) enum Aggregate {
     Quantile(f64),
 }
 
+/// What a key's history has of a feature's meaning.
+pub(super) fn checksum_of(meaning: &str) -> u32 {
+    xxh3_64(meaning.as_bytes()) as u32
+}
+
 /// One feature.
 pub(super) struct Column {
     pub name: String,
     pub aggregate: Aggregate,
-    /// What is known of what it takes from a record, in words.
-    pub meaning: String,
+    /// Of what is known of what it takes from a record, in words.
     pub checksum: u32,
     /// Each range's length, and the place of its value among all the stage's. The shortest is first.
     pub ranges: Vec<(u64, usize)>,
@@ -79,7 +86,7 @@ impl Schema {
         Schema { columns, names, value_count, precision, lag_us: micros(lag), shortest_us: u64::MAX, longest_us }
     }
 
-    pub fn add(&mut self, name: &str, aggregate: Aggregate, meaning: String, given: &[Range]) {
+    pub fn add(&mut self, name: &str, aggregate: Aggregate, meaning: &str, given: &[Range]) {
         let mut ranges = Vec::from_iter(given.iter().map(|range| range.length_us).zip(self.value_count..));
         ranges.sort_unstable();
         for range in given {
@@ -88,8 +95,8 @@ impl Schema {
             self.shortest_us = self.shortest_us.min(range.length_us);
             self.longest_us = self.longest_us.max(range.length_us);
         }
-        let checksum = xxh3_64(meaning.as_bytes()) as u32;
-        self.columns.push(Column { name: name.to_owned(), aggregate, meaning, checksum, ranges });
+        let checksum = checksum_of(meaning);
+        self.columns.push(Column { name: name.to_owned(), aggregate, checksum, ranges });
     }
 
     pub fn mistakes(&self) -> Vec<String> {
@@ -130,7 +137,7 @@ impl Schema {
     ///
     /// A bucket counts for a range if its middle is in the range, so at most half of this is on the wrong side.
     pub fn width_us(&self, age_us: u64) -> u64 {
-        (2.0 * self.precision * age_us.max(self.shortest_us) as f64) as u64
+        (2.0 * self.precision * age_us.max(self.shortest_us.min(ADDED_RANGE_MIN_US)) as f64) as u64
     }
 
     /// After this long without a record, none of a key's records is in any range.

@@ -59,6 +59,7 @@ impl Key {
 fn assert_within_error(events: &[Event], answer: &FeatureValues) {
     let time_us = events.last().unwrap().0;
     let late_us = events.iter().map(|it| it.0).max().unwrap() - time_us;
+    let early_us = if late_us == 0 { 0 } else { late_us.max(5 * SECOND_US) / 10 };
     for (range, seconds) in RANGES {
         let (range_us, get) = (seconds * SECOND_US, |name: &str| answer.float(&format!("{name}_{range}")));
         let slack_us = if late_us == 0 { range_us / 20 } else { (range_us + late_us) / 10 } + 1;
@@ -66,8 +67,8 @@ fn assert_within_error(events: &[Event], answer: &FeatureValues) {
             let chosen = events.iter().filter(move |it| (from_us..=to_us).contains(&it.0));
             (chosen.clone().count() as f64, Vec::from_iter(chosen.filter_map(|it| it.1)))
         };
-        let (least, inner) = within(time_us - range_us + slack_us, time_us);
-        let (most, outer) = within(time_us - range_us - slack_us, time_us + slack_us);
+        let (least, inner) = within(time_us - range_us + slack_us, time_us - early_us);
+        let (most, outer) = within(time_us - range_us - slack_us, time_us);
         let between = |name: &str, none: f64, low: f64, high: f64| {
             let value = get(name).unwrap_or(none);
             assert!((low..=high).contains(&value), "{name}_{range} is {value}, and not from {low} to {high}");
@@ -144,6 +145,42 @@ fn records_from_the_future_neither_wipe_the_history_nor_pile_up() {
             assert!(answer.integer("count_1m").unwrap().abs_diff(number.min(60) as i128 + 1) <= 3);
         }
         assert!(key.stored().len() < 8000, "{} bytes", key.stored().len());
+    }
+}
+
+#[test]
+fn records_that_are_a_little_ahead_count_when_their_time_comes_whatever_is_further_ahead() {
+    let mut key = Key::new();
+    key.history.seen_us = START_US;
+    (0..8).for_each(|number| drop(key.add((3 * START_US + number, None))));
+    (0..400).for_each(|number| drop(key.add((START_US + (100 + number) * SECOND_US, None))));
+    key.history.seen_us += 500 * SECOND_US;
+    assert_eq!(key.add((key.history.seen_us, None)).integer("count_1h"), Some(401));
+}
+
+#[test]
+fn no_answer_depends_on_a_record_that_is_dated_later() {
+    for seed in 0..6 {
+        let (mut rng, mut key, mut events) = (fastrand::Rng::with_seed(seed), Key::new(), Vec::new());
+        key.history.seen_us = START_US;
+        for _ in 0..600 {
+            key.history.seen_us += rng.u64(..10u64.pow(3 + seed as u32));
+            let time_us = match rng.u8(..4) {
+                0 => key.history.seen_us - rng.u64(..600 * SECOND_US),
+                1 => key.history.seen_us + 3000 * SECOND_US,
+                _ => key.history.seen_us,
+            };
+            // Each value is its record's time, so a later record would show in the answer.
+            let value = time_us as i64 - START_US as i64;
+            let answer = key.add((time_us, Some(value)));
+            events.push(time_us);
+            let earlier = events.iter().filter(|other_us| **other_us <= time_us).count();
+            assert_eq!(answer.integer("max_1d"), Some(value.into()), "seed {seed}");
+            assert!(answer.float("p90_1d").unwrap() <= value as f64 + value.abs() as f64 / 90.0, "seed {seed}");
+            assert!(answer.integer("count_1d").unwrap() <= earlier as i128, "seed {seed}");
+        }
+        key.history.seen_us += 3000 * SECOND_US;
+        assert_eq!(key.add((key.history.seen_us, None)).integer("count_1d"), Some(601), "seed {seed}");
     }
 }
 

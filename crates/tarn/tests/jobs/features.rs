@@ -73,6 +73,29 @@ fn a_job_that_was_down_for_longer_than_its_ranges_reads_its_backlog_with_the_his
 }
 
 #[test]
+fn a_time_in_milliseconds_is_a_dead_letter_for_a_key_that_has_history_too() -> Outcome {
+    let features = Features::over(["1h"]).time(|it: &Payment| it.1.unwrap() as u64).with("n", Feature::count());
+    let mut run = TestRun::new(job(features), 1)?;
+    let now_us = run.now_us() as i64;
+    assert_eq!(pay(&mut run, [now_us, now_us, now_us / 1000 - 12_345]), json!({"n_1h": 2}));
+    assert!(take::<DeadLetter>(&mut run, "failed")[0].reason.contains("seems to count milliseconds"));
+    Ok(())
+}
+
+#[test]
+fn a_shorter_range_that_an_upgrade_adds_has_its_history() -> Outcome {
+    let counting = |ranges: &[&str]| job(Features::over(ranges.iter().copied()).with("n", Feature::count()));
+    let mut run = TestRun::new(counting(&["30d"]), 1)?;
+    for _ in 0..720 {
+        pay(&mut run, [1]);
+        run.advance(HOUR / 6);
+    }
+    let answer = pay(&mut run.restart_as(counting(&["1d", "30d"]), 1)?, [1]);
+    assert!(answer["n_30d"] == 721 && answer["n_1d"].as_u64().unwrap().abs_diff(145) <= 7, "{answer}");
+    Ok(())
+}
+
+#[test]
 fn sums_of_integers_are_exact_and_missing_values_are_left_out() -> Outcome {
     let features = Features::over(["1h"])
         .with("sum", Feature::sum(amount))
@@ -130,6 +153,22 @@ fn an_upgrade_keeps_the_features_that_remain_and_refuses_another_meaning() -> Ou
         assert!(refusal.contains(r#"feature "shops" has changed: it was a distinct count (shop)"#), "{refusal}");
     }
     Ok(())
+}
+
+#[test]
+fn a_higher_version_must_vouch_for_functions_that_have_no_meaning() -> Outcome {
+    let upgrade = |feature: fn() -> Feature<Payment>, name: &str, unchanged_in| {
+        let later = job(Features::over(["1h"]).with(name, feature()).unchanged_in(unchanged_in));
+        later.version(2);
+        TestRun::new(job(Features::over(["1h"]).with("it", feature())), 1)?.restart_as(later, 1).map(drop)
+    };
+    for feature in [|| Feature::sum(amount), || Feature::count().when(|_| true)] {
+        assert!(upgrade(feature, "it", 1).unwrap_err().to_string().contains("say Features::unchanged_in(2)"));
+        upgrade(feature, "it", 2)?;
+        upgrade(feature, "new", 0)?;
+    }
+    upgrade(Feature::count, "it", 0)?;
+    upgrade(|| Feature::sum(amount).meaning("cents"), "it", 0)
 }
 
 #[test]
