@@ -221,7 +221,7 @@ def assert_equal_to_a_query(output: list[Any]) -> None:
             WITH timed AS (SELECT *, max(at_us) OVER (PARTITION BY card ORDER BY n) - at_us AS late FROM answers),
             a AS (
                 SELECT *, if(late = 0, 0.05, 0.1) * ({seconds * SECOND_US} + late) + 1 AS slack,
-                       if(late = 0, 0, 0.1) * greatest(late, {5 * SECOND_US}) AS early,
+                       if(late = 0, 0, 0.1) * greatest(late, {20 * SECOND_US}) AS early,
                        at_us + late - 0.95 * {31 * 86_400 * SECOND_US} AS kept
                 FROM timed WHERE count_{name} IS NOT NULL)
             SELECT a.id, [{", ".join(checks)}]

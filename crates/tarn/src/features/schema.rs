@@ -8,7 +8,9 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Buckets are fine enough for a range as short as this, since an upgrade may add one.
-const ADDED_RANGE_MIN_US: u64 = 5_000_000;
+const ADDED_RANGE_MIN_US: u64 = 1_000_000;
+/// The same in a stage with sketches, where each bucket may take kilobytes.
+const SKETCHED_RANGE_MIN_US: u64 = 20_000_000;
 
 /// A length of time, and its name in the names of features. It is made from text such as `"90s"`, `"5m"`, `"24h"` or
 /// `"30d"`, or from a `Duration`, which is named by the largest of those units that divides it.
@@ -137,7 +139,9 @@ impl Schema {
     ///
     /// A bucket counts for a range if its middle is in the range, so at most half of this is on the wrong side.
     pub fn width_us(&self, age_us: u64) -> u64 {
-        (2.0 * self.precision * age_us.max(self.shortest_us.min(ADDED_RANGE_MIN_US)) as f64) as u64
+        let has_sketches = self.columns.iter().any(|column| column.aggregate.needs_sample());
+        let range_min_us = if has_sketches { SKETCHED_RANGE_MIN_US } else { ADDED_RANGE_MIN_US };
+        (2.0 * self.precision * age_us.max(self.shortest_us.min(range_min_us)) as f64) as u64
     }
 
     /// After this long without a record, none of a key's records is in any range.

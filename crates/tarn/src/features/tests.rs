@@ -59,7 +59,7 @@ impl Key {
 fn assert_within_error(events: &[Event], answer: &FeatureValues) {
     let time_us = events.last().unwrap().0;
     let late_us = events.iter().map(|it| it.0).max().unwrap() - time_us;
-    let early_us = if late_us == 0 { 0 } else { late_us.max(5 * SECOND_US) / 10 };
+    let early_us = if late_us == 0 { 0 } else { late_us.max(20 * SECOND_US) / 10 };
     for (range, seconds) in RANGES {
         let (range_us, get) = (seconds * SECOND_US, |name: &str| answer.float(&format!("{name}_{range}")));
         let slack_us = if late_us == 0 { range_us / 20 } else { (range_us + late_us) / 10 } + 1;
