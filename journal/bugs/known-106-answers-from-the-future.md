@@ -6,7 +6,7 @@
 
 **Cause.** An answer took the bucket that its time fell in, and sketched buckets just after it, so that it could use the cached union.
 
-**Fix.** An answer has only buckets that end by its time. Buckets [are finer](serving-4-a-shorter-range.md) near the present, so a late record misses at most a tenth of its lateness, or of five seconds. Each range has a second cached union, of the oldest sketches, which late records share.
+**Fix.** An answer has only buckets that end by its time. Buckets [are finer](serving-4-a-shorter-range.md) near the present, so a late record misses at most a tenth of its lateness, or of a second, or with sketches of 20 s. Each range has a second cached union, of the oldest sketches, which late records share.
 
 **Cost.** A late record on a busy key may count too few, and reads more sketches.
 

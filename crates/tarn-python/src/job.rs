@@ -160,16 +160,18 @@ impl Job {
         self.0.timed_source(name, stream, Reading(format.clone(), Some(Arc::new(time_of))), watermarks).into()
     }
 
-    /// `endpoint` has the name, the id's field, the fallback's JSON, the deadline and the time to remember.
+    /// `endpoint` has the name, the id's field, the fallback's JSON, the deadline, the time to remember, and whether
+    /// streams may answer.
     fn serve(
         &self,
-        endpoint: (String, String, Vec<u8>, Option<Duration>, Option<Duration>),
+        endpoint: (String, String, Vec<u8>, Option<Duration>, Option<Duration>, bool),
         reader: &Format,
         writer: &Format,
     ) -> PyResult<Stream> {
-        let (name, id_field, fallback, deadline, remember) = endpoint;
+        let (name, id_field, fallback, deadline, remember, answered_by_streams) = endpoint;
         let fallback: serde_json::Value = serde_json::from_slice(&fallback).map_err(invalid)?;
-        let endpoint = Endpoint::new(&name).id_field(&id_field).fallback(fallback);
+        let endpoint =
+            Endpoint::new(&name).id_field(&id_field).fallback(fallback).answered_by_streams(answered_by_streams);
         let endpoint = deadline.into_iter().fold(endpoint, Endpoint::deadline);
         let endpoint = remember.into_iter().fold(endpoint, Endpoint::remember);
         Ok(self.0.serve_with(endpoint, Reading(reader.clone(), None), Writing(writer.clone())).into())

@@ -78,8 +78,7 @@ pub trait Inheriting {
 /// A task's dealings with services and schema registries, whose answers are logged.
 pub trait Asking {
     /// Replay is over: start the lookups that are still unanswered. Until now no service may be called.
-    /// `now_us` is what a step's clock would read.
-    fn go_live(&mut self, now_us: u64);
+    fn go_live(&mut self);
 
     /// Whether it can take more records. False while too many wait for lookups, which pushes back.
     fn has_room(&self) -> bool;

@@ -15,7 +15,8 @@ use anyhow::Result;
 use deal::Dealt;
 use pieces::Piece;
 use rayon::prelude::*;
-use tarn::stored::{Assembly, Conflict, Contents, Description};
+use tarn::features::ImportedFeatures;
+use tarn::stored::{Assembly, Conflict, Contents, Description, Table};
 use tarn_columns::Misfit;
 use tarn_protocol::TaskId;
 use tarn_runtime::savepoint::{Import, Origin, SavedTask};
@@ -63,7 +64,13 @@ pub fn import(order: &Import) -> Result<Vec<u64>> {
                 // Together, the looks for earlier rows of the same keys wait for the disk only once.
                 state.resolve(&Vec::from_iter(rows.iter().map(|(_, cells)| cells[0])), &mut Vec::new())?;
             }
+            let is_named = |name| Table::importable(name, &order.plan, &description).as_ref() == Ok(table);
+            let is_replaced = order.replacements.iter().any(|(name, _)| is_named(name));
+            let features = ImportedFeatures::of(table, &order.plan).filter(|_| is_replaced);
             for &(row, cells) in rows {
+                if let Some(reason) = features.as_ref().and_then(|it| it.refusal(cells[1])) {
+                    return Err(Misfit::new(reason).within("features").in_file(file, row));
+                }
                 if let Some(Conflict { cell, reason }) = assembly.add(&mut state, table, cells)? {
                     return Err(Misfit::new(reason).within(cell).in_file(file, row));
                 }

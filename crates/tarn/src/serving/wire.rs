@@ -4,7 +4,7 @@ use super::memory::{Reply, Request};
 use crate::Error;
 use crate::format::{Decode, Draft, Encode, Json, Message, Row, Schemas, without_byte_order_mark};
 use serde::de::DeserializeOwned;
-use tarn_runtime::gateway::messages::{Identity, Label, MISSED_HEADER, Missed, REPLY_HEADER, id_in};
+use tarn_runtime::gateway::messages::{Identity, Label, MISSED_HEADER, Missed, REPLY_HEADER, SENT_HEADER, id_in};
 
 /// A decoder's error may quote a value of any length.
 const REASON_BYTES_MAX: usize = 1024;
@@ -66,7 +66,8 @@ impl<T, R: Decode<T>, W: Encode<T>> Decode<Request<T>> for Requests<R, W> {
             reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
             (id, Err(reason))
         });
-        let sent_us = message.timestamp_ms.map_or(u64::MAX, |sent_ms| sent_ms.saturating_mul(1000));
+        let stamp_us = message.headers.get(SENT_HEADER).and_then(|it| str::from_utf8(it).ok()?.parse().ok());
+        let sent_us = stamp_us.or(message.timestamp_ms.map(|sent_ms| sent_ms.saturating_mul(1000))).unwrap_or(u64::MAX);
         let missed = message.headers.get(MISSED_HEADER).and_then(Missed::parse);
         Ok(Request { id, digest, sent_us, missed, record })
     }

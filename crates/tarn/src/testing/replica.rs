@@ -31,8 +31,6 @@ pub(super) struct Replicated {
     awaits_schema: bool,
     /// Whether a crash has begun a wait anew, for that or for a lookup, and no answer has come since.
     pub is_waiting_again: bool,
-    /// That of its last step.
-    clock_us: u64,
 }
 
 struct Recipe {
@@ -96,7 +94,7 @@ impl Replicated {
     ) -> Result<Replicated, Error> {
         let mut recipe = Recipe { program, setting, consumers, pool, dir, incarnation: 0 };
         let mut primary = recipe.promote(&[], &[])?;
-        primary.stages.go_live(0);
+        primary.stages.go_live();
         Ok(Replicated {
             recipe,
             primary,
@@ -107,7 +105,6 @@ impl Replicated {
             has_stepped: false,
             awaits_schema: false,
             is_waiting_again: false,
-            clock_us: 0,
         })
     }
 
@@ -167,7 +164,6 @@ impl Replicated {
         if !inbox.has_records() && !has_news && answers.is_empty() && !timer_is_due {
             return Ok(None);
         }
-        self.clock_us = clock_us;
         let step = Logged { clock_us, seed, answers, inbox };
         let output = self.primary.run(&step, is_sampled)?;
         let StepOutput { channels, sink, .. } = &self.primary.output;
@@ -243,7 +239,7 @@ impl Replicated {
 
     pub fn crash(&mut self) -> Result<(), Error> {
         self.primary = self.replay()?;
-        self.primary.stages.go_live(self.clock_us);
+        self.primary.stages.go_live();
         self.is_waiting_again = self.awaits_schema || self.primary.stages.awaits_answers();
         Ok(())
     }
