@@ -2,8 +2,8 @@
 //! any failure that the job does.
 
 use super::revert;
-use crate::run::{Order, Shell};
 use crate::client::{Client, Target, escape};
+use crate::run::{Order, Shell};
 use anyhow::{Context, Result, bail, ensure};
 use axum::body::Bytes;
 use axum::http::Method;

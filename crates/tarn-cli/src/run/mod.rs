@@ -9,15 +9,15 @@ mod leader;
 mod log;
 mod narrator;
 mod port;
-mod shell;
 mod retired;
+mod shell;
 mod supervisor;
 mod upgrade;
 
 pub use job::Job;
 pub use leader::Leader;
-pub use shell::Shell;
 pub use retired::remove_retired;
+pub use shell::Shell;
 pub use upgrade::{Order, Upgrades};
 
 use crate::client::Client;

@@ -17,6 +17,7 @@ mod http;
 mod lookups;
 mod messages;
 mod mistakes;
+mod outages;
 mod registries;
 mod replays;
 mod requests;
