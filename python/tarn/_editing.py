@@ -1,13 +1,18 @@
 """Reads the JSON that `tarn state set` gives, as the type that the job's hints have for it."""
 
 import collections
+import contextlib
 import dataclasses
 import json
 import typing
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import msgspec
 from tarn import _hints, context
+
+MAPPINGS = (dict, collections.Counter, collections.OrderedDict, collections.defaultdict)
+SEQUENCES = (list, set, frozenset, collections.deque)
 
 
 def element_type(label: str, is_map_key: bool) -> Any:
@@ -25,16 +30,46 @@ def entry_types(*hints: Any) -> tuple[Any, Any]:
 
 def parse_state(given: str, hint: Any, initial: object) -> object:
     """Where the hint says less than the value that the state starts with, it goes by that value."""
-    if initial is not None and type(initial) is not typing.get_origin(hint) and not typing.is_typeddict(hint):
-        hint = int | float if hint is Any and type(initial) is int else float if hint is float else type(initial)
-    value = parse(given, hint)
-    if hint is dict and isinstance(initial, dict):
-        for name, start in initial.items():
-            if name not in value:
-                raise ValueError(f"it lacks the field `{name}`; give the whole value")
-            if start is not None:
-                value[name] = parse(json.dumps(value[name]), int | float if type(start) is int else type(start))
+    cls = type(initial)
+    if initial is None or typing.is_typeddict(hint):
+        return _like(initial, parse(given, hint))
+    if cls not in (*MAPPINGS, *SEQUENCES):
+        if cls is not typing.get_origin(hint):
+            hint = int | float if hint is Any and cls is int else float if hint is float else cls
+        return _like(initial, parse(given, hint))
+    container: Any = cls
+    if parts := _parts_of(hint, cls in MAPPINGS):
+        return _like(initial, parse(given, container[parts]))
+    value, fields = parse(given, cls), initial if cls is dict and isinstance(initial, dict) else {}
+    for name, start in fields.items():
+        if name not in value:
+            raise ValueError(f"it lacks the field `{name}`; give the whole value")
+        if start is not None:
+            value[name] = parse_state(json.dumps(value[name]), Any, start)
+    _refuse_guesses({name: it for name, it in value.items() if name not in fields} if cls in MAPPINGS else list(value))
     return _like(initial, value)
+
+
+def _parts_of(hint: Any, is_mapping: bool) -> tuple[Any, ...]:
+    """What a container's hint says of its keys and values, or of its elements, whichever class that hint names."""
+    for member in _hints.members(hint):
+        cls, parts = typing.get_origin(member), typing.get_args(member)
+        if cls is typing.Annotated:
+            return _parts_of(parts[0], is_mapping)
+        if isinstance(cls, type) and issubclass(cls, Collection) and issubclass(cls, Mapping) == is_mapping:
+            return (*parts, int) if cls is collections.Counter and parts else parts[: 1 + is_mapping]
+    return ()
+
+
+def _refuse_guesses(plain: dict[str, Any] | list[Any]) -> None:
+    """For the contents of a container whose hint says nothing of them. JSON spells 7 and "7" alike as keys."""
+    remedy = "give the state a type hint with parameters, such as dict[int, int] or list[Payment]"
+    for key in plain if isinstance(plain, dict) else ():
+        with contextlib.suppress(json.JSONDecodeError):
+            json.loads(key)
+            raise TypeError(f"the job does not say whether the key `{key}` is text; {remedy}")
+    if any(isinstance(it, dict | list) for it in (plain.values() if isinstance(plain, dict) else plain)):
+        raise TypeError(f"the job does not say which class its elements are; {remedy}")
 
 
 def parse(given: str, hint: Any) -> Any:
@@ -55,7 +90,7 @@ def _container(hint: Any, plain: Any) -> object:
     if cls is collections.deque:
         return cls(parse(json.dumps(plain), sequence[parts or Any]))
     if cls in (collections.Counter, collections.OrderedDict):
-        parts = (*(parts or [Any]), int) if cls is collections.Counter else parts or (Any, Any)
+        parts = (*(parts or [Any]), int)[:2] if cls is collections.Counter else parts or (Any, Any)
         return cls(parse(json.dumps(plain), mapping[parts]))
     if cls is collections.defaultdict:
         return cls(None, parse(json.dumps(plain), mapping[parts or (Any, Any)]))

@@ -1,9 +1,10 @@
 """Finds stages that bring together keys which can never be equal, such as `42` and `"42"`.
 
 Rust's compiler refuses those. Here the job is refused if type hints show it, and otherwise the status warns once samples
-of the keys do.
+of the keys do. An upgrade holds the stored keys against the hints by the same rule.
 """
 
+import functools
 import itertools
 import types
 import typing
@@ -65,6 +66,35 @@ class Meeting:
             f'stage "{self.stage}" brings together keys of type {one} and keys of type {other}, which are never equal; '
             "convert one to the other, or if both are meant, say so in the type hint of one key's function"
         )
+
+
+class StoredKeys:
+    """Finds stored keys that none of a stage's origins could give again."""
+
+    def __init__(self, origins: Sequence[Origin]) -> None:
+        self.hints = [it for origin in origins for it in _hints.members(origin.hint) if it is not types.NoneType]
+        self._mismatch_of = functools.lru_cache(SAMPLED_TYPES_MAX)(self._compare)
+
+    def mismatch(self, key: object, is_same_version: bool) -> str | None:
+        return self._mismatch_of(_type_of(key), is_same_version)
+
+    def _compare(self, stored: Any, is_same_version: bool) -> str | None:
+        # Code that is only started again must not be refused for a hint that any type checker would pass.
+        if not self.hints or any(
+            _may_be_one_key(stored, it) or (is_same_version and _fits(stored, it)) for it in self.hints
+        ):
+            return None
+        now = " | ".join(dict.fromkeys(map(_hints.describe, self.hints)))
+        return f"it has state for a key of type {_hints.describe(stored)}, and its keys are now of type {now}"
+
+
+def _fits(stored: Any, hint: Any) -> bool:
+    """Whether the hint allows that type, as `float` does `int`, and any class its subclasses."""
+    cls, wanted = _class_of(stored) or object, _class_of(hint) or object
+    if cls is wanted is tuple and len(typing.get_args(stored)) == len(typing.get_args(hint)):
+        pairs = zip(typing.get_args(stored), typing.get_args(hint), strict=True)
+        return all(any(_fits(part, it) for it in _hints.members(of_part)) for part, of_part in pairs)
+    return not cls is wanted is tuple and issubclass(cls, int | float if wanted is float else wanted)
 
 
 def meet(stage: str, origins: Sequence[Origin]) -> None:

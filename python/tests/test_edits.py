@@ -4,8 +4,9 @@ import collections
 import dataclasses
 import hashlib
 import json
+from collections.abc import Mapping, MutableSequence
 from pathlib import Path
-from typing import Any, TypedDict
+from typing import Annotated, Any, TypedDict
 
 import pytest
 from support import JOBS, Launcher, wait_for
@@ -77,6 +78,13 @@ class Named(TypedDict):
         ('{"a": 2}', collections.Counter[str], collections.Counter(), "Counter({'a': 2})"),
         ('{"a": 2}', Any, collections.defaultdict(int), "defaultdict(<class 'int'>, {'a': 2})"),
         ("2.5", float, 0, "2.5"),
+        ('{"7": 3}', dict[int, int], collections.Counter(), "Counter({7: 3})"),
+        ('{"7": 0.5}', Mapping[int, float], collections.Counter(), "Counter({7: 0.5})"),
+        ('{"7": 3}', dict[int, int], collections.defaultdict(int), "defaultdict(<class 'int'>, {7: 3})"),
+        ('{"7": 3}', Annotated[dict[int, int], ""], {}, "{7: 3}"),
+        ('[{"last": []}]', MutableSequence[Card], [], "[Card(last=deque([]))]"),
+        ("[[1, 2]]", list[tuple[int, int]] | None, [], "[(1, 2)]"),
+        ("[[1, 2]]", MutableSequence[tuple[int, int]], collections.deque(maxlen=1), "deque([(1, 2)], maxlen=1)"),
     ],
 )
 def test_json_gets_the_types_that_the_state_has(given: str, hint: Any, initial: object, expected: str) -> None:
@@ -90,3 +98,11 @@ def test_json_gets_the_types_that_the_state_has(given: str, hint: Any, initial: 
 def test_json_that_the_stage_would_trip_over_is_refused(given: str, hint: Any, initial: object) -> None:
     with pytest.raises(Exception, match=r"field|Expected"):
         _editing.parse_state(given, hint, initial)
+
+
+@pytest.mark.parametrize(
+    ("given", "initial"), [('{"7": 3}', collections.Counter()), ('[{"a": 1}]', []), ('{"by": {"7": 3}}', {"by": {}})]
+)
+def test_contents_whose_type_nothing_gives_are_refused(given: str, initial: object) -> None:
+    with pytest.raises(TypeError, match="hint with parameters"):
+        _editing.parse_state(given, Any, initial)

@@ -34,6 +34,8 @@ struct CPython {
     parse_value: Py<PyAny>,
     /// Gives the refusal of [`Interpreter::check_default`], if there is one.
     check_default: Py<PyAny>,
+    /// The same for [`Interpreter::check_key`], by the type of the key.
+    check_key: Py<PyAny>,
     /// Gives [`Interpreter::type_hints`] as JSON.
     type_hints: Py<PyAny>,
 }
@@ -93,19 +95,22 @@ impl Interpreter for CPython {
         json.and_then(|json| serde_json::from_str(&json).ok()).unwrap_or_else(|| serde_json::json!({}))
     }
 
-    fn check_key(&self, key: &[u8]) -> Result<(), String> {
-        keys::check(key)
+    fn check_key(&self, stage: &str, version: u32, key: &[u8]) -> Result<(), String> {
+        keys::check(key)?;
+        unless_refused(|py| self.check_key.bind(py).call1((stage, version, keys::decode(py, key)?))?.extract())
     }
 
     fn check_default(&self, stage: &str, version: u32, former: &[u8]) -> Result<(), String> {
-        let check = |py: Python<'_>| self.check_default.bind(py).call1((stage, version, former))?.extract();
-        let refusal: Option<String> = python(|py| check(py).map_err(|error: PyErr| error.to_string()))?;
-        refusal.map_or(Ok(()), Err)
+        unless_refused(|py| self.check_default.bind(py).call1((stage, version, former))?.extract())
     }
 
     fn check_element(&self, collection: &str, element: &[u8]) -> Result<(), String> {
         python(|py| crate::collections::check_element(py, collection, element).map_err(|error| error.to_string()))
     }
+}
+
+fn unless_refused(refusal: impl FnOnce(Python<'_>) -> PyResult<Option<String>>) -> Result<(), String> {
+    python(|py| refusal(py).map_err(|error| error.to_string()))?.map_or(Ok(()), Err)
 }
 
 #[pyclass(unsendable)]
@@ -125,13 +130,13 @@ impl Job {
         version: u32,
         dead_letters: Option<&str>,
         parsers: (Py<PyAny>, Py<PyAny>),
-        check_default: Py<PyAny>,
+        checks: (Py<PyAny>, Py<PyAny>),
         type_hints: Py<PyAny>,
     ) -> Job {
         Class::forget_ids();
         let job = tarn::Job::new(name);
-        let (parse_key, parse_value) = parsers;
-        job.interpreter(CPython { parse_key, parse_value, check_default, type_hints });
+        let ((parse_key, parse_value), (check_default, check_key)) = (parsers, checks);
+        job.interpreter(CPython { parse_key, parse_value, check_default, check_key, type_hints });
         job.version(version);
         dead_letters.into_iter().for_each(|stream| job.dead_letters(stream));
         Job(job)

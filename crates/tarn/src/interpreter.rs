@@ -42,8 +42,9 @@ pub trait Interpreter: Send + Sync + 'static {
     /// In an upgrade: fails if the job has a collection of this name, and could not read this key or element of it.
     fn check_element(&self, collection: &str, element: &[u8]) -> Result<(), String>;
 
-    /// In an upgrade: fails if the job could not make this key again, so that nothing would find its state.
-    fn check_key(&self, key: &[u8]) -> Result<(), String>;
+    /// In an upgrade: fails if the job could not make this key of `stage` again, so that nothing would find the state that
+    /// `version` left for it.
+    fn check_key(&self, stage: &str, version: u32, key: &[u8]) -> Result<(), String>;
 
     /// In an upgrade from `version`, which [described](Job::describe_default) the default of `stage` as `former`: fails
     /// if the keys that had that default, and so were not stored, would get other values unasked.

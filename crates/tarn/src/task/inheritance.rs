@@ -161,7 +161,7 @@ impl Task {
         let Some((heir, own_key)) = heirs.owner_of(key, slot).filter(|(_, key)| self.portion.has_key(key)) else {
             return Ok(());
         };
-        blame(heir.stage, || self.succession.check_key(own_key))?;
+        blame(heir.stage, || self.succession.check_key(heir.stage, heir.version, own_key))?;
         let own_slots = || self.slots.of(heir.stage).map(|(slot, _)| slot);
         let Some((first_slot, newest_slot)) = own_slots().next().zip(own_slots().last()) else { return Ok(()) };
         blame(heir.stage, || match slot {
@@ -275,7 +275,7 @@ impl<'a> Heirs<'a> {
             let Some(left) = wanted.get_mut(stage).filter(|_| is_opaque || slot != ENGINE_SLOT) else {
                 return Ok(true);
             };
-            blame(stage, || succession.check_key(own_key))?;
+            blame(stage, || succession.check_key(stage, former_version, own_key))?;
             blame(stage, || match slot {
                 ENGINE_SLOT => operator.borrow().check_entry(key, value),
                 _ => operator.borrow().check_value(key, &succession.convert(stage, version, value)?),
