@@ -108,7 +108,7 @@ class Job:
         version: int,
         dead_letters: str | None,
         parsers: tuple[Callable[[str, str], tuple[object, str]], Callable[[str, str | None, bool, str], object]],
-        check_default: Callable[[str, int, bytes], str | None],
+        checks: tuple[Callable[[str, int, bytes], str | None], Callable[[str, int, object], str | None]],
         type_hints: Callable[[], str],
     ) -> None: ...
     def source(self, name: str, stream: str, format: Format) -> object: ...

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, Literal, NoReturn, TypeVar
 
 import msgspec
-from tarn import _ambient, _classes, _columns, _editing, _hints, _json, _native, _process, _sources, _vetting
+from tarn import _ambient, _classes, _columns, _editing, _hints, _json, _keys, _native, _process, _sources, _vetting
 from tarn._initial import Initial, Migration
 from tarn._time import Duration, Time, to_micros, to_timedelta
 from tarn.context import CONTEXT
@@ -57,6 +57,7 @@ class Job:
         self._functions: list[tuple[str, Callable[..., Any]]] = []
         self._names: set[str] = set()
         self._key_types: dict[str, Any] = {}
+        self._key_checks: dict[str, _keys.StoredKeys] = {}
         # For each stage, the hint of what it keeps, and the value that this starts with.
         self._value_types: dict[str, tuple[Any, object]] = {}
         # For each broadcast state, the hints of its keys and of its values.
@@ -263,8 +264,8 @@ class Job:
         if mistakes := [it for stage, function in self._functions for it in _vetting.mistakes(stage, function)]:
             raise _native.PlanError(f'job "{self.name}" cannot run: {"; and ".join(mistakes)}')
         hints = functools.partial(_columns.describe, self._key_types, self._value_types)
-        parsers = self._parse_key, self._parse_value
-        job = _native.Job(self.name, self.version, self.dead_letters, parsers, self._check_default, hints)
+        parsers, checks = (self._parse_key, self._parse_value), (self._check_default, self._check_key)
+        job = _native.Job(self.name, self.version, self.dead_letters, parsers, checks, hints)
         made: list[Any] = []
         for call in self._calls:
             made.append(call(job, made))
@@ -295,6 +296,15 @@ class Job:
         return change and (
             f"its default may have changed ({change}). A key that has the old defaults is not stored, so it would get "
             f'the new ones; put them back, or if that is wanted say job.change_default("{stage}", since={self.version})'
+        )
+
+    def _check_key(self, stage: str, version: int, key: object) -> str | None:
+        """See `Interpreter::check_key`."""
+        check = self._key_checks.get(stage)
+        mismatch = check.mismatch(key, version == self.version) if check else None
+        return mismatch and (
+            f"{mismatch}, so no record would find that state. Keys cannot be migrated, so convert them to the old type in "
+            "key_by, correct its type hint, or discard the stage's state"
         )
 
     def _function_modules(self) -> set[str]:
