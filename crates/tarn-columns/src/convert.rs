@@ -17,7 +17,9 @@ impl Type {
                 out.extend_from_slice(stored.split_off(..self.fixed_bytes()?)?)
             }
             Type::Bool => out.push(*stored.split_off_first().filter(|it| **it <= 1)?),
-            Type::Text | Type::Decimal => put_sized(str::from_utf8(take_sized(stored)?).ok()?.as_bytes(), out),
+            Type::Text | Type::Decimal | Type::Id | Type::UsersId => {
+                put_sized(str::from_utf8(take_sized(stored)?).ok()?.as_bytes(), out)
+            }
             Type::Bytes => put_sized(take_sized(stored)?, out),
             Type::Option(inner) => {
                 Type::Bool.project(stored, out)?;

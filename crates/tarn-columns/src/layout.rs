@@ -1,18 +1,19 @@
 //! How a table's cells become columns.
 //!
 //! Columns cannot hold every stored value exactly: a Python field may not fit its hint, and JSON has no tuples. Such a
-//! row also has its cells as they are stored, in the column [`EXACT`]. An import takes a cell from there for as long as
-//! its columns are as they were exported.
+//! row also has its cells as they are stored, in the column [`EXACT`]. An import takes from there whatever
+//! is still as it was exported.
 
 use crate::columns::{Builder, Reader, reader};
 use crate::misfit::Misfit;
-use crate::python::{Hint, Hints};
+use crate::python::{Hint, Hints, check_key, check_key_column};
 use crate::types::{PythonForm, Type, put_sized, take_sized, with_length};
 use anyhow::Result;
 use arrow_array::{ArrayRef, RecordBatch, StructArray, make_array, new_null_array};
 use arrow_schema::{DataType, FieldRef, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use tarn_runtime::python_values::NOT_TEXT;
 use tarn_runtime::savepoint::{Cell, Role};
 use tarn_runtime::shape::Kind;
 
@@ -31,6 +32,9 @@ struct Form {
     framing: Framing,
     #[serde(rename = "type")]
     stored: Type,
+    /// For a key: see [`Hints::lookalikes`].
+    #[serde(skip)]
+    lookalikes: Vec<Hint>,
 }
 
 /// How a cell differs from a value of its type.
@@ -55,7 +59,9 @@ impl Layout {
                 None => (Framing::Bare, Type::Bytes),
             };
             hints.inspect(|hints| hints.apply(&mut stored, stage, table, *role));
-            Form { name: (*name).to_owned(), role: *role, framing, stored }
+            let lookalikes =
+                hints.filter(|_| matches!(role, Role::Key | Role::MapKey)).map_or(Vec::new(), Hints::lookalikes);
+            Form { name: (*name).to_owned(), role: *role, framing, stored, lookalikes }
         };
         Layout(cells.iter().map(form).collect())
     }
@@ -185,6 +191,8 @@ struct CellReader {
     read: Reader,
     is_plain: bool,
     is_spread: bool,
+    /// Whether it is a Python key whose type goes by its column.
+    is_guessed_key: bool,
 }
 
 impl RowReader {
@@ -199,11 +207,19 @@ impl RowReader {
             let (fields, columns): (Vec<_>, _) = left.unzip();
             let left = StructArray::try_new_with_length(fields.into(), columns, None, batch.num_rows());
             let (left, own) = (Arc::new(left.map_err(Misfit::new)?) as ArrayRef, batch.column_by_name(&form.name));
-            if let Type::Python(_, hint) = &mut form.stored
+            if !names.contains(&EXACT) {
+                form.stored.expect_users_ids();
+            }
+            let mut is_guessed_key = false;
+            if let Type::Python(python_form, hint) = &mut form.stored
                 && let Some(found) = own.or(Some(&left).filter(|_| form.role == Role::Value)).map(|it| it.data_type())
                 && !matches!(found, DataType::Struct(fields) if fields.is_empty())
                 && (*hint == Hint::Unknown || *hint == Hint::Json && found.is_nested())
             {
+                is_guessed_key = *python_form != PythonForm::Value;
+                if is_guessed_key {
+                    check_key_column(found).map_err(|it| it.within(&form.name))?;
+                }
                 *hint = Hint::of_column(found);
             }
             let plain = form.stored.plain();
@@ -222,7 +238,7 @@ impl RowReader {
                         .within(form.name));
                 }
             };
-            readers.push(CellReader { is_plain: plain == form.stored, form, read, is_spread });
+            readers.push(CellReader { is_plain: plain == form.stored, form, read, is_spread, is_guessed_key });
         }
         let is_surplus = |name: &&&str| layout.other_names(usize::MAX).all(|known| known != **name);
         if let Some(name) = names.iter().find(is_surplus).filter(|_| readers.iter().all(|it| !it.is_spread)) {
@@ -257,7 +273,7 @@ impl CellReader {
     fn read(&self, row: usize, original: Option<&[u8]>, plain: &mut Vec<u8>, cell: &mut Vec<u8>) -> Result<(), Misfit> {
         let (Form { framing, stored, .. }, read) = (&self.form, (self.read)(row, plain));
         let mut framed = Vec::new();
-        let value = original.and_then(|original| framing.open(original, &mut framed));
+        let mut value = original.and_then(|original| framing.open(original, &mut framed));
         if let Some(original) = original {
             let mut exported = Vec::new();
             let had_columns =
@@ -272,16 +288,20 @@ impl CellReader {
                 cell.extend_from_slice(original);
                 return Ok(());
             }
+            value = value.filter(|_| had_columns);
         }
         read?;
-        match (stored, value.and_then(|mut value| take_sized(&mut value))) {
+        match value {
             _ if self.is_plain => std::mem::swap(plain, cell),
-            (Type::Python(PythonForm::Value, hint), Some(value)) => {
-                with_length(cell, |out| hint.mend(plain, value, out))?
-            }
-            _ => stored.restore(&mut &plain[..], cell)?,
+            Some(value) => stored.mend(&mut &plain[..], value, cell)?,
+            None => stored.restore(&mut &plain[..], cell)?,
         }
         framing.close(cell);
+        if self.is_guessed_key {
+            let key = if *framing == Framing::Bare { &cell[..] } else { &cell[size_of::<u64>()..] };
+            let is_bare_text = matches!(stored, Type::Python(PythonForm::Key, _)) && key.first() != Some(&NOT_TEXT);
+            check_key(key.strip_prefix(&[NOT_TEXT]).unwrap_or(key), is_bare_text, &self.form.lookalikes)?;
+        }
         Ok(())
     }
 }

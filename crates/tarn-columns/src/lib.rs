@@ -11,8 +11,11 @@ mod convert;
 #[cfg(test)]
 mod fuzz;
 mod layout;
+mod mend;
 mod misfit;
 mod python;
+#[cfg(test)]
+mod tests;
 mod types;
 
 pub use layout::{Layout, RowReader, RowWriter};

@@ -22,6 +22,11 @@ pub enum Type {
     Text,
     /// A number of any precision, as text.
     Decimal,
+    /// The JSON of a `tarn::Id`, as text.
+    Id,
+    /// The same in a file that no export has made, where text may be meant as it is.
+    #[serde(skip)]
+    UsersId,
     Bytes,
     Option(Box<Type>),
     List(Box<Type>),
@@ -71,6 +76,7 @@ impl Type {
             Kind::Scalar(name) => match name.as_str() {
                 "bool" => Type::Bool,
                 "char" => Type::Char,
+                "String" if names == &["tarn::Id"] => Type::Id,
                 "String" | "a bare String" => Type::Text,
                 "a bare Vec<u8>" => Type::Bytes,
                 number => match (number.get(..1)?, number[1..].parse::<usize>().ok()? / 8) {
@@ -90,6 +96,16 @@ impl Type {
             Kind::Tuple | Kind::Struct => Type::Struct(named(parts)),
             Kind::Enum => Type::Enum(named(parts)),
         })
+    }
+
+    /// Makes each id in it a [`Type::UsersId`].
+    pub fn expect_users_ids(&mut self) {
+        match self {
+            Type::Id => *self = Type::UsersId,
+            Type::Option(part) | Type::List(part) | Type::Map(part) | Type::Array(_, part) => part.expect_users_ids(),
+            Type::Struct(parts) | Type::Enum(parts) => parts.iter_mut().for_each(|(_, part)| part.expect_users_ids()),
+            _ => {}
+        }
     }
 
     pub fn entry(key: Type, value: Type) -> Type {
@@ -118,7 +134,9 @@ impl Type {
 
     /// Not all readers take a map whose keys have parts, so that is a list of its entries.
     pub fn plain_map(entry: Type) -> Type {
-        let is_simple = |key: &Type| matches!(key, Type::Text | Type::Bytes | Type::Signed(_) | Type::Unsigned(_));
+        let is_simple = |key: &Type| {
+            matches!(key, Type::Text | Type::Id | Type::UsersId | Type::Bytes | Type::Signed(_) | Type::Unsigned(_))
+        };
         let has_simple_key =
             matches!(&entry, Type::Struct(fields) if fields.first().is_some_and(|it| is_simple(&it.1)));
         if has_simple_key { Type::Map(entry.into()) } else { Type::List(entry.into()) }

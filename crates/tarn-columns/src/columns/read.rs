@@ -3,6 +3,7 @@
 //! A column of another type than the state's is taken where that loses nothing, and is otherwise refused at its first value.
 
 use super::numbers;
+use crate::convert::WELL_FORMED;
 use crate::misfit::Misfit;
 use crate::types::{Type, numbered, put_length, put_sized};
 use arrow_array::cast::AsArray;
@@ -47,6 +48,19 @@ fn of_values(plain: &Type, name: &str, array: &ArrayRef) -> Option<Reader> {
         (Type::Text | Type::Decimal, DataType::Utf8) => {
             of_array(array.as_string::<i32>(), |it, row, out| put_sized(it.value(row).as_bytes(), out))
         }
+        (Type::Id | Type::UsersId, DataType::Utf8) => {
+            let (texts, is_exported) = (array.as_string::<i32>().clone(), *plain == Type::Id);
+            Some(Box::new(move |row, out| id_of(texts.value(row), is_exported).map(|id| put_sized(id.as_bytes(), out))))
+        }
+        (Type::Id | Type::UsersId, _) => {
+            let read = numbers::reader(&Type::Signed(size_of::<i128>()), "", array)?;
+            Some(Box::new(move |row, out| {
+                let mut number = Vec::new();
+                read(row, &mut number)?;
+                put_sized(i128::from_le_bytes(number.try_into().expect(WELL_FORMED)).to_string().as_bytes(), out);
+                Ok(())
+            }))
+        }
         (Type::Bytes, DataType::Binary) => {
             of_array(array.as_binary::<i32>(), |it, row, out| put_sized(it.value(row), out))
         }
@@ -83,6 +97,20 @@ fn of_values(plain: &Type, name: &str, array: &ArrayRef) -> Option<Reader> {
             }))
         }
         _ => numbers::reader(plain, name, array),
+    }
+}
+
+/// An id's JSON. An export writes that, so text that is JSON already stays as it is.
+fn id_of(text: &str, is_exported: bool) -> Result<String, Misfit> {
+    use serde_json::Value;
+    match text.parse() {
+        Ok(Value::Number(_)) if is_exported => Ok(text.trim().into()),
+        Ok(Value::Number(_)) => Err(Misfit::new(format!(
+            "{text:?} could be a string or a number, which are different ids; give strings in JSON's quotes, as \
+             DuckDB's to_json does, and numbers in a column of integers"
+        ))),
+        Ok(string @ Value::String(_)) => Ok(string.to_string()),
+        _ => Ok(Value::from(text).to_string()),
     }
 }
 

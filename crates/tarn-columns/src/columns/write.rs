@@ -49,7 +49,7 @@ impl Builder {
             Type::Unsigned(size_bytes) => fixed(*size_bytes, [UInt8, UInt16, UInt32, UInt64]),
             Type::Float(size_bytes) => fixed(*size_bytes, [Null, Float16, Float32, Float64]),
             Type::Timestamp => (Kind::Fixed(size_of::<i64>()), Timestamp(TimeUnit::Microsecond, Some("UTC".into()))),
-            Type::Text | Type::Decimal => (Kind::Sized, Utf8),
+            Type::Text | Type::Decimal | Type::Id => (Kind::Sized, Utf8),
             Type::Bytes => (Kind::Sized, Binary),
             Type::List(item) => {
                 parts.push(Builder::new(item));

@@ -1,8 +1,12 @@
 //! Columns for the values of Python jobs, which have no shapes. Type hints stand in for those, or else the first value seen.
 
+mod guessed_keys;
 mod json;
+mod mend;
 mod project;
 mod restore;
+
+pub use guessed_keys::{check_key, check_key_column};
 
 use crate::types::{PythonForm, Type, numbered, take_length, take_sized};
 use arrow_schema::DataType;

@@ -19,7 +19,7 @@ impl Hint {
         }
     }
 
-    fn project(&self, value: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    pub(super) fn project(&self, value: &[u8], out: &mut Vec<u8>) -> Option<()> {
         let (head, parts) = split(value)?;
         match (self, head.tag) {
             (Hint::Unknown | Hint::Json, _) => {
@@ -73,7 +73,7 @@ impl Hint {
     }
 
     /// It is null if the value is `None`, or does not fit.
-    pub(super) fn project_field(&self, value: &[u8], out: &mut Vec<u8>) {
+    fn project_field(&self, value: &[u8], out: &mut Vec<u8>) {
         let start = out.len();
         out.push(1);
         if value == [NONE] || self.required().project(value, out).is_none() {

@@ -1,6 +1,6 @@
 //! From a plain form to the Python value that it stands for.
 
-use super::{ClassId, Hint, id_bytes, is_class, json, split};
+use super::{ClassId, Hint, id_bytes, json};
 use crate::convert::{WELL_FORMED, parse_json, take_flag, take_text};
 use crate::misfit::Misfit;
 use crate::types::{PythonForm, take_array, take_length, take_sized};
@@ -21,50 +21,7 @@ impl Hint {
         Ok(())
     }
 
-    /// Like `restore_whole` for a value, but each field that is still as it was exported stays as `original` has it.
-    pub fn mend(&self, mut plain: &[u8], original: &[u8], out: &mut Vec<u8>) -> Result<(), Misfit> {
-        match (self, split(original)) {
-            (Hint::Object(id, fields), Some((head, parts)))
-                if head.tag == OBJECT && is_class(id, head.bytes) && parts.len() >= fields.len() =>
-            {
-                put_head(OBJECT, head.number, out);
-                out.extend(head.bytes);
-                for ((name, hint), part) in fields.iter().zip(&parts) {
-                    hint.mend_field(&mut plain, part, out).map_err(|it| it.within(name))?;
-                }
-                out.extend(parts[fields.len()..].concat());
-            }
-            (Hint::Fields(fields), Some((Head { tag: DICT, .. }, parts))) => {
-                let mut entries = Vec::from_iter(parts.chunks(2).map(<[_]>::concat));
-                for (name, hint) in fields {
-                    let mut entry = Vec::new();
-                    put_field(TEXT, name.as_bytes(), &mut entry);
-                    let (key_bytes, old) = (entry.len(), entries.iter_mut().find(|old| old.starts_with(&entry)));
-                    let value = old.as_ref().map_or(&[NONE][..], |old| &old[key_bytes..]);
-                    hint.mend_field(&mut plain, value, &mut entry).map_err(|it| it.within(name))?;
-                    match old {
-                        Some(old) => *old = entry,
-                        None => entries.extend((entry[key_bytes..] != [NONE]).then_some(entry)),
-                    }
-                }
-                put_dict(entries, false, out);
-            }
-            _ => return self.restore(false, &mut plain, out),
-        }
-        Ok(())
-    }
-
-    fn mend_field(&self, plain: &mut &[u8], original: &[u8], out: &mut Vec<u8>) -> Result<(), Misfit> {
-        let mut exported = Vec::new();
-        self.project_field(original, &mut exported);
-        // No plain value is the start of another of its type.
-        let Some(rest) = plain.strip_prefix(&exported[..]) else { return self.restore_field(false, plain, out) };
-        *plain = rest;
-        out.extend(original);
-        Ok(())
-    }
-
-    fn restore(&self, is_key: bool, plain: &mut &[u8], out: &mut Vec<u8>) -> Result<(), Misfit> {
+    pub(super) fn restore(&self, is_key: bool, plain: &mut &[u8], out: &mut Vec<u8>) -> Result<(), Misfit> {
         match self {
             Hint::Unknown | Hint::Json => json::put_value(&parse_json(take_text(plain))?, is_key, out),
             Hint::Bool => out.push(if take_flag(plain) { TRUE } else { FALSE }),
@@ -125,7 +82,7 @@ impl Hint {
         Ok(())
     }
 
-    fn restore_field(&self, is_key: bool, plain: &mut &[u8], out: &mut Vec<u8>) -> Result<(), Misfit> {
+    pub(super) fn restore_field(&self, is_key: bool, plain: &mut &[u8], out: &mut Vec<u8>) -> Result<(), Misfit> {
         match (take_flag(plain), self) {
             (true, _) => return self.required().restore(is_key, plain, out),
             (false, Hint::Optional(_) | Hint::Json) => out.push(NONE),

@@ -212,7 +212,13 @@ impl<'de> Deserializer<'de> for Walker<'_> {
         deserialize_i8 "i8", deserialize_i16 "i16", deserialize_i32 "i32", deserialize_i64 "i64", deserialize_i128 "i128",
         deserialize_u8 "u8", deserialize_u16 "u16", deserialize_u32 "u32", deserialize_u64 "u64", deserialize_u128 "u128",
         deserialize_f32 "f32", deserialize_f64 "f64", deserialize_bool "bool", deserialize_char "char",
-        deserialize_str "String", deserialize_string "String",
+        deserialize_str "String",
+    }
+
+    /// An id is laid out as a string is. Its name is for imports, and makes no difference to an upgrade.
+    fn deserialize_string<V: Visitor<'de>>(self, _: V) -> Made<'de, V> {
+        let names: &[_] = if type_name::<V::Value>() == type_name::<crate::Id>() { &["tarn::Id"] } else { &[] };
+        self.by::<V>().stop(Found::Part(Part { names, ..Part::leaf(Kind::Scalar("String".to_owned())) }))
     }
 
     fn is_human_readable(&self) -> bool {

@@ -44,7 +44,39 @@ impl<'de> Deserialize<'de> for Id {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Id, D::Error> {
         match deserializer.is_human_readable() {
             true => id_json(&Value::deserialize(deserializer)?).map(Id).map_err(de::Error::custom),
-            false => String::deserialize(deserializer).map(Id),
+            false => deserializer.deserialize_string(Stored),
         }
+    }
+}
+
+/// By this visitor, a shape tells an id from any other string.
+struct Stored;
+
+impl de::Visitor<'_> for Stored {
+    type Value = Id;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a string")
+    }
+
+    fn visit_str<E>(self, json: &str) -> Result<Id, E> {
+        Ok(Id(json.into()))
+    }
+
+    fn visit_string<E>(self, json: String) -> Result<Id, E> {
+        Ok(Id(json))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encoding::shape_of;
+
+    #[test]
+    fn its_shape_names_it_for_imports_but_is_that_of_a_string_for_upgrades() {
+        let (own, former) = (shape_of::<(String, Option<Id>)>(), shape_of::<(String, Option<String>)>());
+        assert_eq!(Vec::from_iter(own.0.iter().flat_map(|node| &node.names)), ["tarn::Id"]);
+        assert_eq!(own.check_reads(&former).and(former.check_reads(&own)), Ok(()));
     }
 }
