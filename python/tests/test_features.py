@@ -206,7 +206,8 @@ def assert_equal_to_a_query(output: list[Any]) -> None:
             "spent": "coalesce(sum(e.cents) {}, 0)",
             "most": "coalesce(max(e.cents) {}, 0)",
         }
-        sure = f"FILTER (e.at_us BETWEEN greatest(a.at_us - {seconds * SECOND_US} + slack, kept) AND a.at_us - early OR e.n = a.n)"
+        start = f"greatest(a.at_us - {seconds * SECOND_US} + slack, kept)"
+        sure = f"FILTER (e.at_us BETWEEN {start} AND a.at_us - early OR e.n = a.n)"
         checks = [
             f"coalesce(a.{it}_{name}, 0) BETWEEN {of.format(sure)} AND {of.format('')}" for it, of in bounds.items()
         ]

@@ -202,3 +202,18 @@ fn mistakes_are_refused_with_their_remedies() {
         assert!(refusal.contains(expected), "{refusal}");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it was answered without its history")]
+    fn a_record_that_is_later_than_the_lag_is_answered_rightly_or_set_aside() {
+        let features = Features::over(["1h"]).time(|it: &Payment| it.1.unwrap() as u64).with("n", Feature::count());
+        let mut run = TestRun::new(job(features), 1).unwrap();
+        let now_us = run.now_us() as i64;
+        let then_us = now_us - (30 * HOUR).as_micros() as i64;
+        let answer = pay(&mut run, [then_us].into_iter().chain([now_us; 100]).chain([then_us]));
+        assert!(answer["n_1h"] == 2 || run.written("failed") == 1, "it was answered without its history");
+    }
+}

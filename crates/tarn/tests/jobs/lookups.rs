@@ -348,3 +348,26 @@ fn records_that_waited_while_an_upgrade_added_the_lookup_have_ids_of_their_own()
     }
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the call was made again under another id")]
+    fn a_rollback_keeps_the_id_of_a_call_whose_key_was_chosen_by_chance() {
+        // A step that is taken afresh has another seed.
+        let first_call = |seed| {
+            let (job, gate) = (Job::new("test"), Gate::default());
+            job.source::<u64>("read", "in", Json)
+                .map("route", |number, cx| (cx.random(), number))
+                .key_by(|(bank, _)| *bank)
+                .lookup("charge", Lookup::new(gate.clone()), |(_, number)| Some(*number), |record, _| record)
+                .sink("out", Json);
+            let mut run = TestRun::with_faults(job, 1, seed).unwrap();
+            send(&mut run, "in", [1]);
+            run.step_until(|_| !gate.attempts().is_empty()).unwrap();
+            gate.attempts()[0]
+        };
+        assert_eq!(first_call(1), first_call(2), "the call was made again under another id");
+    }
+}

@@ -1,0 +1,11 @@
+# A rollback changes the id of a call whose key was chosen by chance (open)
+
+**Found by** the check of clients' requests at dd40b911.
+
+**Showed.** A lookup was keyed by an earlier lookup's answer, and all workers were killed four times. In two runs, 52 and 28 payments were charged under two idempotency keys.
+
+**Cause.** A call's id hashes the record's present key, and a call leaves before the step that chose that key is final.
+
+**Not chosen.** Leaving the key out. A lineage has 64 bits, so by the birthday bound, two of ten billion calls would probably share an id, with no fault at all. That needs a wider lineage first, in every frame, timer and savepoint.
+
+**Test.** `a_rollback_keeps_the_id_of_a_call_whose_key_was_chosen_by_chance`, in `crates/tarn/tests/jobs/lookups.rs`, is expected to fail.
