@@ -44,12 +44,12 @@ impl Lineage {
     pub fn holding(self, message: Message<'_>) -> Lineage {
         let parts =
             [&message.timestamp_ms.unwrap_or_default().to_le_bytes(), message.key.unwrap_or_default(), message.value];
-        parts.into_iter().fold(self, |lineage, part| lineage.pair(Lineage(xxh3_64(part))))
+        parts.into_iter().fold(self, |lineage, part| lineage.pair(Lineage::from(xxh3_64(part))))
     }
 
     /// That of the pair of this record and `right`. As an index, `right` could cancel the scrambling of a [`child`](Self::child).
     pub fn pair(self, right: Lineage) -> Lineage {
-        Lineage(xxh3_64([self.0, right.0].map(u64::to_le_bytes).as_flattened()))
+        Lineage(xxh3_64([self.0, right.0].map(u64::to_le_bytes).as_flattened()), self.1)
     }
 
     /// That of the record at `index` among those that this one gives rise to.
