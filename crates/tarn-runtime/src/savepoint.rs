@@ -62,6 +62,22 @@ pub struct Origin {
     /// How that run began.
     #[serde(default)]
     pub provenance: Provenance,
+    /// What its tables have been given up to the checkpoint. A job that starts from here does not write that again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub table_sinks: Vec<TableSink>,
+}
+
+/// How far a task that writes a table had come.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TableSink {
+    /// The table's name.
+    pub table: String,
+    /// The task's number.
+    pub task: TaskId,
+    /// How many frames it had made.
+    pub count: u64,
+    /// The generation in which it counted those.
+    pub since: Epoch,
 }
 
 impl Origin {

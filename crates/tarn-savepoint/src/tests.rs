@@ -172,6 +172,7 @@ fn manifest() -> String {
         plan,
         state,
         provenance: Default::default(),
+        table_sinks: Vec::new(),
     };
     String::from_utf8(Manifest::new(origin, Vec::new()).encode().unwrap()).unwrap()
 }

@@ -222,6 +222,58 @@ fn rows_that_are_lost_after_the_upgrade_stop_the_job_too_until_they_are_given_up
 }
 
 #[test]
+fn a_backup_from_before_a_waiver_is_noticed() {
+    let dir = TempDir::new().unwrap();
+    let database = Database::with_backups(&dir);
+    database.query("ALTER TABLE numbers RENAME TO away");
+    let launcher = database.launch(&dir, "", "--table");
+    launcher.await_state("failed");
+    database.query("ALTER TABLE away RENAME TO numbers");
+    launcher.give_up("no output is repeated");
+    launcher.end("stop");
+    database.restore("half");
+    database.launch(&dir, "", "--table").await_error(LOST);
+}
+
+#[test]
+fn so_is_one_from_before_a_savepoint() {
+    let dir = TempDir::new().unwrap();
+    let (database, moved) = (Database::with_backups(&dir), TempDir::new().unwrap());
+    let launcher = database.launch(&dir, "", "--table");
+    launcher.await_state("running");
+    let flags = format!("--yes --from {}", savepoints::save(&launcher, &dir, "savepoint"));
+    launcher.end("stop");
+    database.restore("half");
+    for dir in [&dir, &moved] {
+        let mut command = job(dir, &flags, "--table");
+        histories::assert_turned_away(command.env("TARN_POSTGRES", database.url()), "table numbers has lost rows");
+    }
+    database.restore("whole");
+    let launcher = database.launch(&dir, &flags, "--table");
+    launcher.send_numbers(20..30);
+    database.assert_numbers(0..30);
+}
+
+#[test]
+fn a_tables_loss_is_shown_though_kafka_has_lost_its_positions_too() {
+    let (kafka, database, dir) = (Broker::with_topic("in", 1), Database::start(), TempDir::new().unwrap());
+    let flags = format!("--kafka {}", kafka.0.endpoints);
+    let first = database.launch(&dir, &flags, "--table");
+    first.await_state("running");
+    database.back_up("empty");
+    kafka.send("in", &lines_of(0..10));
+    database.assert_numbers(0..10);
+    first.end("stop");
+    database.restore("empty");
+    let topics = "tarn-.*-(positions|bookmarks)";
+    script(&["tool", "TopicCommand", "--bootstrap-server", &kafka.0.endpoints, "--delete", "--topic", topics]);
+
+    let second = database.launch(&dir, &flags, "--table");
+    second.await_state("failed");
+    second.give_up("table numbers: the store has lost output");
+}
+
+#[test]
 fn a_new_version_notices_that_kafka_has_lost_what_the_sinks_had_committed() {
     let (kafka, dir) = (Broker::with_topic("in", 1), TempDir::new().unwrap());
     let flags = format!("--kafka {}", kafka.0.endpoints);

@@ -188,3 +188,11 @@ fn input_that_a_launcher_confirms_after_an_import_is_later_than_its_latest() {
     launcher.send(500..600);
     assert_counts(&launcher, 500..600);
 }
+
+#[test]
+fn an_import_that_a_migration_would_convert_in_vain_is_refused() {
+    let [dir, next] = [(); 2].map(|()| TempDir::new().unwrap());
+    let (_, savepoint) = saved_tally(&dir);
+    let flags = format!("--from {savepoint} --import other={savepoint}/count/values");
+    assert_turned_away(&mut tally(&next, &flags, "--release 2 --stage other"), "imported values that need none");
+}

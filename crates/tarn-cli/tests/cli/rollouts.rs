@@ -11,19 +11,21 @@ fn a_rollout_takes_over_once_all_its_workers_wait_and_restarted_old_processes_do
 
     let start = |name, words| cluster.start(&binary, name, &format!("{words} --rollout"));
     let abandoned = start("abandoned", "--note abandoned worker");
-    let _first = start("three", "--note new worker");
+    let first = start("three", "--note new worker");
     ["abandoned", "three"].iter().for_each(|name| wait_for_text(&cluster.log(name), "it could go on"));
-    let _coordinator = start("successor", "--note new coordinator");
+    let coordinator = start("successor", "--note new coordinator");
     wait_for_text(&cluster.log("leader"), "1 of 2 are ready");
     cluster.pass(1000..1500);
     assert!(old.iter_mut().all(|process| process.0.try_wait().unwrap().is_none()));
 
     drop(abandoned);
-    let _second = start("four", "--note new worker");
+    let second = start("four", "--note new worker");
     old.iter_mut().for_each(|process| _ = process.await_exit());
     cluster.pass(1500..2000);
     cluster.assert_refuses(&binary, "leader", "coordinator --rollout", "has replaced this one");
     cluster.launcher.assert_tallied(2000);
+    drop((first, second, coordinator));
+    cluster.assert_refuses(&binary, "leader", "coordinator --rollout", "has replaced this one");
 }
 
 #[test]

@@ -27,18 +27,22 @@ fn note_path(job: &Job) -> Option<PathBuf> {
     Some(job.settings.dir.join(format!("rollout-{:016x}", id(job)?)))
 }
 
-/// Whether any process of the other version in `record` is left to hand the job over. Refuses a coordinator whose turn is past.
+/// Whether any process of the other version in `record` is left to hand the job over.
 pub(super) async fn has_predecessor(job: &Job, record: &Record) -> Result<bool, Refusal> {
-    if find_stranger(job, record, &read_notices(job).await?).await.is_none() {
-        return Ok(false);
-    }
-    match note_path(job).filter(|note| note.exists() && !has_failed_at_start(record)) {
+    Ok(find_stranger(job, record, &read_notices(job).await?).await.is_some())
+}
+
+/// Refuses a coordinator whose turn is past, even while no process of the version in `record` is up.
+pub(super) fn refuse_past_turn(job: &Job, record: &Record) -> Result<(), Refusal> {
+    // An import changes the record's plan, but not whose turn it is.
+    let is_replaced = is_other(job, record) && record.assignment.versions.last() != Some(&job.build().version());
+    match note_path(job).filter(|note| is_replaced && !has_failed_at_start(record) && note.exists()) {
         Some(note) => Err(Refusal(format!(
             "another version of the job has replaced this one, and runs on. To go back to this one, delete {}, or on \
              Kubernetes this pod",
             note.display()
         ))),
-        None => Ok(true),
+        None => Ok(()),
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use std::ops::Range;
 use tarn_protocol::{Epoch, frames_in_flight, uncommitted_in_part};
 use tarn_runtime::Release;
-use tarn_runtime::savepoint::{Origin, Pinned, SavedTask};
+use tarn_runtime::savepoint::{Origin, Pinned, SavedTask, TableSink};
 
 /// One of a job's checkpoints, without its rows.
 pub struct Checkpoint {
@@ -51,7 +51,15 @@ impl Checkpoint {
             }
             origin.clock_us = origin.clock_us.max(clock_us);
             awaits_answers |= tarn::stored::note_waiting_lookups(&mut origin.plan, &memo)?;
-            uncommitted.push(uncommitted_in_part(&topology, task, part).map_err(|why| anyhow!(why))?);
+            let frames = uncommitted_in_part(&topology, task, part).map_err(|why| anyhow!(why))?;
+            let table = origin.plan.vertices[topology.locate(task).0.0].table.as_ref().filter(|_| frames.end > 0);
+            origin.table_sinks.extend(table.map(|it| TableSink {
+                table: it.name.clone(),
+                task,
+                count: frames.end,
+                since: generation,
+            }));
+            uncommitted.push(frames);
             memos.push(memo);
         }
         Ok(Checkpoint { origin, has_frames_in_flight, awaits_answers, store, memos, uncommitted, generation })

@@ -48,6 +48,17 @@ pub(super) async fn make_up(
     };
     for (stage, kept) in job.plan.state.iter().filter(|(stage, _)| is_imported(stage)) {
         if !plan.state.contains_key(stage) {
+            // Its files are in this code's types, but all of a stopping point is of one version.
+            let mut migrations = job.plan.changes.iter().filter(|it| it.stage == *stage && !it.is_discard);
+            if let Some(migration) = migrations.find(|it| it.since > plan.version) {
+                bail!(
+                    "the savepoint, of version {}, lacks stage {stage:?}, so the migration of version {} would convert \
+                     imported values that need none. Nothing has been changed. Leave that migration out, or start from the \
+                     savepoint alone, take another, and import into that",
+                    plan.version,
+                    migration.since
+                );
+            }
             plan.state.insert(stage.clone(), kept.clone());
             plan.shapes.insert(stage.clone(), job.plan.shapes.get(stage).cloned().unwrap_or_default());
         }

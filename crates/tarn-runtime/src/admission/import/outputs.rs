@@ -6,10 +6,11 @@ use crate::admission::{STANDSTILL_SILENCES, find_survivor};
 use crate::job::{Instance, Job};
 use crate::refusal::Refusal;
 use crate::retry::persist;
-use crate::savepoint::Origin;
+use crate::savepoint::{Origin, TableSink};
 use crate::{history, record_recovery, stores};
 use anyhow::{Result, bail, ensure};
-use tarn_protocol::{Epoch, Record};
+use tarn_connectors::Position;
+use tarn_protocol::{Epoch, Record, Role};
 use tokio::time::sleep;
 
 /// In silences: how long brokers get to learn that a run has been retired.
@@ -68,6 +69,24 @@ pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin:
     );
     let counts_from = claims.iter().filter_map(history::claim_in).map(|claim| claim.counts_from).max();
     Ok(Takeover::Retiring(original.into(), counts_from.unwrap_or_default()))
+}
+
+/// One of the job's tables that no longer has all that was committed to it before the savepoint.
+pub(super) async fn find_lacking_table<'a>(job: &Job, origin: &'a Origin) -> Result<Option<&'a str>> {
+    let output = job.stores(origin.instance, Epoch::default())?.output;
+    for TableSink { table, task, count, since } in &origin.table_sinks {
+        if job.plan.tables().all(|(_, own)| own.name != *table) {
+            continue;
+        }
+        let look = || output.former_position(Role { task: *task, since: Epoch::default() }, true);
+        let is_short = |found: Position| {
+            found.frontier <= origin.checkpoint && (found.frontier.epoch < *since || found.count < *count)
+        };
+        if persist("look at the job's tables", look).await.map_err(Refusal)?.is_some_and(is_short) {
+            return Ok(Some(table));
+        }
+    }
+    Ok(None)
 }
 
 impl Takeover {

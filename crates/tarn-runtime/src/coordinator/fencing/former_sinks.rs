@@ -54,6 +54,7 @@ pub(crate) async fn check(job: &Job, instance: &Instance, record: &Record) -> Re
             let lacking = Vec::from_iter(lacking.iter().map(Lacking::to_string)).join(" and ");
             return Err(Error::Fatal(format!("{STORE_LOSS}: what an earlier version of the job wrote to {lacking}")));
         }
+        former.note_tables_at_waiver(job, instance, record, &stored).await?;
         // In Kafka the new sinks overwrite their forebears' positions as soon as they open.
         let has_heir = |task: TaskId| job.topology.tasks().any(|it| it == task) && job.topology.is_sink(task);
         former.sinks.retain(|(task, is_table), _| *is_table || instance.stores.kafka.is_none() || !has_heir(*task));
@@ -108,8 +109,38 @@ impl FormerSinks {
             }
             (self.stopping_point, self.outputs) = (at, former.outputs);
         }
-        self.sinks.retain(|_, sink| assignment.waivers.last().is_none_or(|waiver| waiver.epoch < sink.until));
+        self.sinks.retain(|_, sink| assignment.waivers.last().is_none_or(|waiver| waiver.epoch <= sink.until));
         Ok(self)
+    }
+
+    /// A waiver has sinks count afresh too. It covers only what the tables lacked then, so what they had is noted.
+    async fn note_tables_at_waiver(
+        &mut self,
+        job: &Job,
+        instance: &Instance,
+        record: &Record,
+        stored: &FormerSinks,
+    ) -> tarn_connectors::Result<()> {
+        let Some(waiver) = record.waiver_of_checkpoint() else { return Ok(()) };
+        let mut tables =
+            BTreeMap::from_iter(stored.sinks.iter().filter_map(|((task, _), it)| Some((*task, it.table.clone()?))));
+        for (vertex, table) in job.plan.tables() {
+            tables.extend(job.topology.tasks_of(vertex).map(|task| (task, table.name.clone())));
+        }
+        tables.retain(|task, _| !self.sinks.contains_key(&(*task, true)));
+        for (task, table) in tables {
+            let found =
+                instance.stores.output.former_position(Role { task, since: record.assignment.rollback }, true).await;
+            // The waiver has covered a position that is damaged.
+            let found = if let Err(Error::Fatal(_)) = found { None } else { found? };
+            if let Some(Position { count: count @ 1.., frontier }) = found {
+                self.sinks.insert(
+                    (task, true),
+                    FormerSink { table: Some(table), count, since: frontier.epoch, until: waiver.epoch },
+                );
+            }
+        }
+        Ok(())
     }
 
     /// It may fence a task as the incarnation `since`, so that must be no later than the next to open its sink.

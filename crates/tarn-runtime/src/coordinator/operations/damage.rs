@@ -16,7 +16,9 @@ pub(crate) async fn assess(
 ) -> Result<Vec<String>> {
     let plan = if record.reshapes_another() { &plan_of(record.job_of_checkpoint())? } else { &*job.plan };
     let (checkpoint, tasks) = (record.progress.checkpoint, plan.topology().task_count());
-    if checkpoint == Tick::ZERO {
+    let failed = record.progress.halt.as_deref().and_then(unrestorable_task);
+    // A job that is reshaping gives up a task only for a failure that names one.
+    if checkpoint == Tick::ZERO || record.reshapes_another() && failed.is_none() {
         return Ok(Vec::new());
     }
     let flaws = instance.checkpoints.flaws(checkpoint, tasks as u32).await?;
@@ -24,7 +26,6 @@ pub(crate) async fn assess(
     // Nothing would be kept, and it is likelier that this is the wrong store.
     ensure!(repairs.lost_parts.len() < tasks, "no task's part is there: {}", flaws[0].error);
     // Wrong bytes are found only by the worker that downloads them, one failure at a time.
-    let failed = record.progress.halt.as_deref().and_then(unrestorable_task);
     let earlier =
         record.waiver_of_checkpoint().into_iter().flat_map(|waiver| waiver.repairs.lost_states.iter().copied());
     let lost: BTreeSet<TaskId> = flaws.iter().map(|flaw| flaw.task).chain(failed).chain(earlier).collect();

@@ -65,6 +65,7 @@ pub(crate) async fn pin(process: &Process, record: &Record) -> Result<Pinned> {
         plan,
         state: process.savepoints.state.get_or_init(|| job.program.describe_state()).clone(),
         provenance: assignment.provenance.clone(),
+        table_sinks: Vec::new(),
     };
     Ok(Pinned {
         checkpoints: urls.collect::<Result<Vec<_>, _>>()?.join(","),
