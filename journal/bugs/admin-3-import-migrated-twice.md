@@ -8,6 +8,6 @@
 
 **Fix.** That import is refused, with two ways on. To accept it, a stopping point would need a version for each stage.
 
-**Cost and limits.** One more refusal.
+**Cost and limits.** One more refusal. The script that found the bug expects the value, so it now stops at that refusal.
 
 **Tests.** `an_import_that_a_migration_would_convert_in_vain_is_refused`.
