@@ -40,6 +40,7 @@ pub(crate) fn save(
         plan: workers.plan.clone(),
         state: workers.state.clone(),
         provenance: Default::default(),
+        table_sinks: Vec::new(),
     };
     let pinned = Pinned { checkpoints, is_stopping: false, has_stopped: true, generation: TICK.epoch, origin };
     let mut checkpoint = Checkpoint::read(pinned)?;

@@ -123,7 +123,9 @@ impl Assessment<'_> {
             let (found, frontier) = position.filter(|(_, frontier)| frontier.epoch >= counts_from).unwrap_or_default();
             let (count, is_partial) = (found.end, found.end > found.start.max(uncommitted.start));
             target = target.max(frontier);
-            if is_lost || is_partial || count > uncommitted.end || frontier > progress.checkpoint {
+            // A table has its position beside its rows, whatever the streams' store has lost.
+            let is_unknown = is_lost && self.table_of(sink).is_none();
+            if is_unknown || is_partial || count > uncommitted.end || frontier > progress.checkpoint {
                 repeated.extend(self.outputs_of(sink));
             } else if count < uncommitted.start && progress.phase != JobPhase::Reshaping {
                 incomplete.extend(self.outputs_of(sink));
