@@ -6,7 +6,7 @@
 
 **Cause.** Positions had a checksum of the last message, but the embedded log answered every question about continuity with the trait's default, "unbroken".
 
-**Fix.** The embedded log compares that message. `Input::continuity` and `landmark_before` have no defaults.
+**Fix.** The embedded log compares that message. `Input::continuity` and `landmark_before` have no defaults. `--start-at saved` waives the comparison there, since messages that are copied in get new timestamps.
 
 **Cost.** One read for each partition, in an import or in `tarn recover`.
 
