@@ -2,7 +2,7 @@
 
 **Found by** the test of Kafka with real brokers, at dd40b911.
 
-**Showed.** After two partitions had become six, 39 of 60 keys were not where Java puts them, even after an upgrade.
+**Showed.** After two partitions had become six, 39 of 60 keys were not where Java puts them, even after an upgrade. With fewer partitions, the sinks stalled (clients-110).
 
 **Cause.** The stale pin of [brokers-2](brokers-2-a-second-run-took-a-recreated-output.md).
 

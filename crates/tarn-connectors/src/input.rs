@@ -24,6 +24,11 @@ pub trait Input: Send + Sync {
     /// Where `start` is now, in each partition. Only a group can have no offset, and its fallback is left to the caller.
     async fn starting_offsets(&self, stream: &str, start: &StartingOffsets) -> Result<Vec<Option<u64>>>;
 
+    /// Binds the job to the stream that has this name now, as a first read would. Offsets mean nothing in a later one.
+    async fn pin(&self, _stream: &str) -> Result<()> {
+        Ok(())
+    }
+
     /// The offset after each partition's newest message, committed or not. A reader gets there once open transactions end.
     async fn end_offsets(&self, stream: &str) -> Result<Vec<u64>>;
 

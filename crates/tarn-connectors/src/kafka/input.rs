@@ -6,7 +6,24 @@ use super::reader::{KafkaReader, is_overwritten, landmark_before};
 use crate::{Compaction, Continuity, Error, Extent, Input, InputPosition, Landmark, Reader, Result, StartingOffsets};
 use async_trait::async_trait;
 use futures::future::try_join_all;
+use std::ops::Range;
 use std::time::Duration;
+
+impl Kafka {
+    /// The first committed message among `offsets` of this time or later, or else their end. Kafka's own search also stops at
+    /// aborted messages, and at markers, which bear the time of their commit.
+    async fn find_time(&self, stream: &str, partition: u32, mut offsets: Range<u64>, time_ms: u64) -> Result<u64> {
+        let mut reader = crate::Exchange::follow(self, stream, partition, offsets.start);
+        while !offsets.is_empty() {
+            let batch = reader.next().await?;
+            if let Some(index) = (0..batch.len()).find(|index| batch.message(*index).timestamp_ms >= Some(time_ms)) {
+                return Ok(batch.offset(index).min(offsets.end));
+            }
+            offsets.start = batch.end().min(offsets.end);
+        }
+        Ok(offsets.start)
+    }
+}
 
 #[async_trait]
 impl Input for Kafka {
@@ -26,7 +43,12 @@ impl Input for Kafka {
         let offsets = match start {
             StartingOffsets::Earliest => try_join_all(partitions.iter().map(|it| self.client.first_offset(it))).await?,
             StartingOffsets::Latest => self.client.stable_offsets(&partitions).await?,
-            StartingOffsets::Timestamp(time_ms) => self.client.offsets_at(&partitions, *time_ms).await?,
+            StartingOffsets::Timestamp(time_ms) => {
+                let ends = self.client.stable_offsets(&partitions).await?;
+                let found = (0..).zip(self.client.offsets_at(&partitions, *time_ms).await?).zip(ends);
+                try_join_all(found.map(|((index, from), end)| self.find_time(stream, index, from..end, *time_ms)))
+                    .await?
+            }
             StartingOffsets::Group { group, .. } => {
                 let offsets = self.client.committed_offsets(group, &topic, partitions.len() as u32).await?;
                 for (partition, offset) in partitions.iter().zip(&offsets) {
@@ -42,6 +64,10 @@ impl Input for Kafka {
             }
         };
         Ok(offsets.into_iter().map(Some).collect())
+    }
+
+    async fn pin(&self, stream: &str) -> Result<()> {
+        self.pins.get_or_pin(stream).await.map(drop)
     }
 
     async fn end_offsets(&self, stream: &str) -> Result<Vec<u64>> {

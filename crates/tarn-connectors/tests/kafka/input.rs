@@ -177,3 +177,27 @@ async fn the_usual_lag_tool_sees_published_offsets() {
     let row: Vec<_> = table.lines().find(|line| line.contains(&topic)).unwrap().split_whitespace().collect();
     assert_eq!(row[2..6], ["0", "3", "5", "2"], "{table}");
 }
+
+#[tokio::test]
+async fn a_start_at_a_time_goes_by_messages_and_not_by_the_markers_of_their_transactions() {
+    let job = Job::new().await;
+    job.outsider.create_topic(job.output(0), 1, &[("retention.ms", "-1")]);
+    let kafka = job.claim().await;
+    let (mut writer, _) = kafka.open(role(0, 1)).await.unwrap();
+    for time_ms in 1..=4 {
+        let (mut frame, message) = (Vec::new(), tarn_connectors::Message::new(None, b"value"));
+        let message = tarn_connectors::Message { timestamp_ms: Some(time_ms), ..message };
+        tarn_connectors::Written { stream: 0, message }.append(&mut frame);
+        writer.commit(&[frame.into()], crate::conformance::streams::position(time_ms)).await.unwrap();
+    }
+    assert_eq!(kafka.starting_offsets(job.output(0), &StartingOffsets::Timestamp(3)).await, Ok(vec![Some(4)]));
+}
+
+#[tokio::test]
+async fn an_input_that_is_created_again_between_its_pin_and_its_first_read_is_refused() {
+    let (job, kafka, topic) = start(&[]).await;
+    kafka.pin(&topic).await.unwrap();
+    job.outsider.delete_topic(&topic);
+    job.outsider.create_topic(&topic, 1, &[]);
+    assert_fatal(job.process().read(&topic, 0, 0).poll().await, "has been deleted");
+}

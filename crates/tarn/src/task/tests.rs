@@ -399,6 +399,24 @@ fn a_former_primary_frees_the_broadcast_values_that_are_replaced() {
 
 /// The other pair's primary never changes. Both must also keep each entry in the same row, or the next cut would differ.
 #[test]
+fn broadcast_state_is_inherited_from_a_whole_copy_and_not_from_one_that_a_waiver_has_emptied() {
+    let copy = |keys: std::ops::Range<u32>| {
+        let mut pair = Pair::new();
+        pair.change(keys.map(|key| (key, Some(1))).collect());
+        pair
+    };
+    let heirs = BTreeSet::from(["table", "check"].map(str::to_owned));
+    for forebears in [[2..3, 0..3], [0..3, 2..3]] {
+        let mut heir = Pair::new();
+        for mut forebear in forebears.map(copy) {
+            let legacy = Legacy { version: 0, heirs: &heirs, memo: &forebear.memo, state: &mut forebear.primary.1 };
+            heir.primary.0.inherit(legacy, &mut heir.primary.1).unwrap();
+        }
+        assert!(heir.step(1, b"1") == copy(0..3).step(1, b"1"));
+    }
+}
+
+#[test]
 fn broadcast_state_is_the_same_after_a_takeover_however_far_the_standby_had_decoded_it() {
     let rows = |state: &mut State| {
         let mut rows = BTreeSet::new();

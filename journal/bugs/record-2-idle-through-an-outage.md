@@ -1,0 +1,13 @@
+# record-2: an idle partition stayed idle while its broker was out of reach
+
+**Found by** the test of the core's record, at dd40b911.
+
+**Showed.** Up to half of the punctual records of an 8 s cut were late.
+
+**Cause.** Idleness went by the store's last answer, however old, and a reader tries for 12 s before it gives an error.
+
+**Fix.** An answer vouches for a second.
+
+**Cost.** Windows wait while an idle partition's broker is slow. With a lag of under a second, records of the cut's first second can still be late.
+
+**Test.** `a_store_that_stands_still_makes_no_partition_quiet` in `worker/source/idleness.rs`.
