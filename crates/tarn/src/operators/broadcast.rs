@@ -327,12 +327,13 @@ impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
         Some(Box::new(std::mem::take(&mut self.copy)))
     }
 
-    /// At a stopping point every task has had every change, so any one copy will do.
+    /// At a stopping point every task has had every change. But one that a waiver has emptied holds only a part of the
+    /// others' entries, so the largest copy counts.
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        if std::mem::replace(&mut self.has_inherited, true) {
+        let ((mut numbers, purges), mut keys) = (open_memo(from.memo)?, Vec::new());
+        if std::mem::replace(&mut self.has_inherited, true) && numbers.len() <= self.copy.keys.len() {
             return Ok(());
         }
-        let ((mut numbers, purges), mut keys) = (open_memo(from.memo)?, Vec::new());
         self.winners.purges.inherit(
             Timers::restore(from.former_slot, Purpose::Purges, purges)?,
             from.state,

@@ -98,17 +98,14 @@ pub(super) async fn make_up(
         if matches!(job.settings.start.start_of(stream), Some(StartAt::Afresh(_))) {
             continue;
         }
-        // The embedded log notes nothing by which to tell its messages from those of another folder.
+        // Messages that are copied to another folder get new timestamps, so nothing would show that they are the same.
         let is_other_log = instance.stores.kafka.is_none() && origin.is_some_and(|it| it.instance != instance.id);
         let is_vouched_for = job.settings.start.start_of(stream).is_some() || saved.backfill.is_some();
         let doubt = match is_other_log && !is_vouched_for {
             true => Some("it is in another folder than the job that the savepoint was taken of".to_owned()),
-            false => {
-                let is_trusted = is_vouched_for || instance.stores.kafka.is_none();
-                persist("look at the job's input", || find_break(instance, stream, saved, is_trusted))
-                    .await
-                    .map_err(Refusal)?
-            }
+            false => persist("look at the job's input", || find_break(instance, stream, saved, is_vouched_for))
+                .await
+                .map_err(Refusal)?,
         };
         if let Some(why) = doubt {
             bail!(
@@ -128,15 +125,16 @@ fn has_never_run(record: &Record) -> bool {
 
 /// Why a source could not go on in `stream` from the `saved` positions, if it could not.
 ///
-/// In the very stream that was saved, or one that `is_trusted` to be like it, it goes on unless something shows a break. In any
+/// In the very stream that was saved, or one that `is_vouched_for`, it goes on unless something shows a break. In any
 /// other, an offset proves nothing, so each partition must show the last message that was read.
 async fn find_break(
     instance: &Instance,
     stream: &str,
     saved: &Input,
-    is_trusted: bool,
+    is_vouched_for: bool,
 ) -> tarn_connectors::Result<Option<String>> {
-    let input = &instance.stores.input;
+    let (input, is_embedded) = (&instance.stores.input, instance.stores.kafka.is_none());
+    let is_trusted = is_vouched_for || is_embedded;
     let Extent { offsets: held, is_replaced } = input.extent(stream).await?;
     let is_same = !is_replaced && saved.stream_id.is_some() && input.identity(stream).await? == saved.stream_id;
     for (&partition, &at) in &saved.partitions {
@@ -155,6 +153,7 @@ async fn find_break(
             }
             _ => match input.continuity(stream, partition, at).await? {
                 Continuity::Unbroken | Continuity::UnreadableUntil(_) => continue,
+                Continuity::Overwritten if is_embedded && is_vouched_for => continue,
                 _ => format!("partition {partition} has other messages before offset {offset}"),
             },
         }));

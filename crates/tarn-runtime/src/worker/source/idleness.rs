@@ -22,7 +22,8 @@ enum Answers {
     /// The last had messages or was an error, or there has been none.
     #[default]
     Other,
-    NothingMoreFor(Duration),
+    /// With the time of the last.
+    NothingMoreFor(Duration, Instant),
     HeldByTransaction,
 }
 
@@ -34,15 +35,16 @@ impl Quiet {
         let waited = asked_at.elapsed().min(ANSWER_TIME_MAX);
         *answers = match (&outcome, *answers) {
             (Ok(_), _) if reader.is_held_by_transaction() => Answers::HeldByTransaction,
-            (Ok(None), Answers::NothingMoreFor(before)) => Answers::NothingMoreFor(before + waited),
-            (Ok(None), _) => Answers::NothingMoreFor(waited),
+            (Ok(None), Answers::NothingMoreFor(before, _)) => Answers::NothingMoreFor(before + waited, Instant::now()),
+            (Ok(None), _) => Answers::NothingMoreFor(waited, Instant::now()),
             _ => Answers::Other,
         };
         outcome
     }
 
+    /// A reader may try a silent store for long before it says so, and the partition may have woken meanwhile.
     pub fn has_lasted(&self, time: Duration) -> bool {
-        matches!(*self.0.lock(), Answers::NothingMoreFor(quiet) if quiet >= time)
+        matches!(*self.0.lock(), Answers::NothingMoreFor(quiet, at) if quiet >= time && at.elapsed() < ANSWER_TIME_MAX)
     }
 
     pub fn is_held_by_transaction(&self) -> bool {
@@ -99,6 +101,8 @@ mod tests {
         store.send(None).unwrap();
         assert!(tokio::time::timeout(Duration::ZERO, &mut next).await.is_err());
         assert!(quiet.has_lasted(ANSWER_TIME_MAX) && !quiet.has_lasted(wait));
+        // Nor does it leave one quiet.
+        assert!(tokio::time::timeout(wait, &mut next).await.is_err() && !quiet.has_lasted(Duration::ZERO));
 
         store.send(Some(Batch::default())).unwrap();
         assert!(next.await.is_ok() && !quiet.has_lasted(Duration::ZERO));

@@ -176,6 +176,8 @@ impl Starting {
     /// A time is known to start where it should only if an earlier message is left, or none has been deleted. Otherwise
     /// it may lie anywhere in what is gone, so the source asks for all of that, and its reader fails the job.
     async fn look_up(&self, input: &dyn Input, stream: &str, start: &StartingOffsets) -> Result<Vec<Option<u64>>> {
+        // A source that waits for a table reads only much later.
+        input.pin(stream).await?;
         let mut offsets = input.starting_offsets(stream, start).await?;
         let has_come = |time_ms| UNIX_EPOCH.elapsed().is_ok_and(|now| Duration::from_millis(time_ms) <= now);
         if !matches!(start, StartingOffsets::Timestamp(time_ms) if has_come(*time_ms)) {
