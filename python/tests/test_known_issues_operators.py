@@ -1,0 +1,330 @@
+"""Open bugs in event time, timers and operators; see docs/known-issues.md."""
+
+import dataclasses
+from datetime import timedelta
+from typing import Any
+
+import tarn
+from known_issues import expect, known_issue, no_failure, running
+from support import wait_for
+
+START_S = 1_700_000_040
+
+
+def time_us(second: int) -> int:
+    return (START_S + second) * 10**6
+
+
+def seconds_of(job: tarn.Job, stream: str = "in", lag: int = 0) -> Any:
+    """A stream whose records are their own times."""
+    return job.source(stream, int, time=time_us, lag=lag)
+
+
+def one_key(_: object) -> str:
+    return "all"
+
+
+def count(total: int, _: object) -> int:
+    return total + 1
+
+
+def add(total: int, more: int) -> int:
+    return total + more
+
+
+def sink_values(windows: Any, late: Any) -> None:
+    windows.map(lambda it: it.value, name="value").sink("out")
+    late.sink("late")
+
+
+@known_issue("operators-101")
+def test_records_that_reorder_holds_are_not_late() -> None:
+    def check(second: int) -> int:
+        assert second != 10
+        return second
+
+    job = tarn.Job("counts", dead_letters="failed")
+    in_turn = seconds_of(job, lag=2).key_by(one_key).map(check).reorder(lambda it: it, first=0, name="in-turn")
+    sink_values(*in_turn.window(60, count))
+    with running(job) as run:
+        run.send("in", *range(180))
+        for _ in range(3):
+            run.advance(60)
+        run.step()
+        run.end_input()
+        expect(run.take("out"), [59, 60, 60], symptom=[10, 60])
+
+
+@known_issue("operators-102")
+def test_a_zone_that_is_named_by_its_offset_keeps_its_sign() -> None:
+    job = tarn.Job("days")
+    days, _ = seconds_of(job).key_by(one_key).window(timedelta(days=1), count, time_zone="UTC+05:30")
+    days.map(lambda it: f"{it.start:%H:%M}").sink("out")
+    with running(job) as run:
+        run.send("in", 0, 200_000)
+        expect(run.take("out"), ["18:30"], symptom=["05:30"])
+
+
+@known_issue("operators-103")
+def test_over_64_sliding_windows_are_merged_in_the_order_of_time() -> None:
+    def append(seconds: list[int], second: int) -> None:
+        seconds.append(second)
+
+    def extend(earlier: list[int], later: list[int]) -> None:
+        earlier.extend(later)
+
+    job = tarn.Job("panes")
+    sink_values(*seconds_of(job, lag=10).key_by(one_key).window(300, append, every=1, merge=extend))
+    with running(job) as run:
+        run.send("in", 1, 0, 5000)
+        expect({tuple(it) for it in run.take("out") if len(it) == 2}, {(0, 1)}, symptom={(0, 1), (1, 0)})
+
+
+@known_issue("operators-104")
+def test_a_window_refuses_a_source_without_times() -> None:
+    job = tarn.Job("counts")
+    try:
+        windows, _ = seconds_of(job).union(job.source("untimed", int)).key_by(one_key).window(60, count)
+        windows.map(lambda it: it.start.year).sink("out")
+        with running(job) as run:
+            run.send("untimed", 1)
+            run.step()
+            run.send("in", 0)
+            outcome: object = run.take("out")
+    except tarn.PlanError:
+        outcome = "refused"
+    expect(outcome, "refused", symptom=[1970])
+
+
+@known_issue("rust-9")
+def test_a_clock_timers_output_is_no_earlier_than_its_record() -> None:
+    def hold(_: int, __: None, cx: tarn.Context) -> None:
+        cx.set_timer(1)
+
+    job = tarn.Job("clicks")
+    released = seconds_of(job, lag=30).key_by(one_key).process(hold, on_timer=lambda _: 1)
+    released.window(60, count)[0].map(lambda it: it.start_us // 10**6 - START_S).sink("out")
+    with running(job) as run:
+        run.send("in", 10)
+        run.advance(2)
+        run.step()
+        run.end_input()
+        expect(run.take("out"), [0], symptom=[-60])
+
+
+@known_issue("rust-14")
+def test_a_timer_for_a_punctual_records_own_time_is_not_late() -> None:
+    def wait(second: int, _: None, cx: tarn.Context) -> None:
+        cx.set_event_timer_at(time_us(second))
+
+    job = tarn.Job("echoes")
+    sink_values(*seconds_of(job).key_by(one_key).process(wait, on_timer=lambda _: 1).session_window(30, count, add))
+    with running(job) as run:
+        for second in 1, 1, 1, 1000:
+            run.send("in", second)
+            run.step()
+        expect((run.take("out"), len(run.take("late"))), ([3], 0), symptom=([1], 2))
+
+
+@known_issue("rust-10")
+def test_a_window_does_not_wait_for_a_source_that_does_not_feed_it() -> None:
+    job = tarn.Job("orders")
+    orders = seconds_of(job).key_by(one_key)
+    orders.interval_join(seconds_of(job, "refunds").key_by(one_key), before=0, after=60, name="join")[0].sink("pairs")
+    sink_values(*orders.window(60, count))
+    with running(job) as run:
+        run.send("in", 0, 60)
+        expect(run.take("out"), [1], symptom=[])
+
+
+@known_issue("rust-19")
+def test_a_stream_that_is_loaded_first_closes_its_own_windows() -> None:
+    job = tarn.Job("orders")
+    orders = seconds_of(job).load_first().key_by(one_key)
+    sink_values(*orders.window(60, count))
+    orders.interval_join(seconds_of(job, "refunds").key_by(one_key), before=0, after=60, name="join")[0].sink("pairs")
+    with running(job) as run:
+        run.advance(1)
+        run.send("in", 0, 60)
+        run.send("refunds", 0, 60)
+        expect(run.take("out"), [1], symptom=[])
+
+
+@known_issue("rust-21")
+def test_a_table_may_be_joined_with_another_table_and_with_its_stream() -> None:
+    job = tarn.Job("shops")
+    countries, shops, payments = (job.source(it, tuple[str, str]) for it in ("countries", "shops", "in"))
+    with no_failure(symptom="in a circle"):
+        places = shops.key_by(lambda it: it[1]).join_table(countries, lambda it, name: (it[0], name), name="place")
+        cards = payments.key_by(lambda it: it[0]).join_table(countries, lambda it, _: it[1], name="card")
+        cards.key_by(lambda it: it).join_table(places, lambda _, name: name, name="shop").sink("out")
+        with running(job) as run:
+            run.send("countries", ("dk", "Denmark"))
+            run.send("shops", ("quay", "dk"))
+            run.send("in", ("dk", "quay"))
+            assert run.take("out") == ["Denmark"]
+
+
+@known_issue("rust-16")
+def test_two_sinks_of_one_stream_keep_a_keys_order() -> None:
+    job = tarn.Job("branches")
+    for branch in job.source("in", int).key_by(one_key).split(lambda it: it % 2 == 1, name="odd"):
+        branch.sink("out")
+    with running(job) as run:
+        run.send("in", 0, 1, 2, 3)
+        expect(run.take("out"), [0, 1, 2, 3], symptom=[1, 3, 0, 2])
+
+
+@known_issue("rust-22")
+def test_overdue_clock_timers_fire_in_the_order_in_which_they_are_due() -> None:
+    def start(_: int, started: list[int], cx: tarn.Context) -> None:
+        started.append(cx.now_us())
+        cx.set_timer(1)
+        cx.set_timer(3)
+
+    def tick(started: list[int], cx: Any) -> Any:
+        second = (cx.timer.due_us - started[0]) // 10**6
+        if second == 1:
+            cx.set_timer_at(cx.timer.due_us + 10**6)
+        return second
+
+    job = tarn.Job("meter")
+    job.source("in", int).key_by(one_key).process(start, on_timer=tick).sink("out")
+    with running(job) as run:
+        run.send("in", 0)
+        run.advance(10)
+        expect(run.take("out") + run.take("out"), [1, 2, 3], symptom=[1, 3, 2])
+
+
+@known_issue("known-117")
+def test_any_number_of_earlier_timers_fire_before_a_sorted_record() -> None:
+    def take(second: int, seen: dict[str, int], cx: tarn.Context) -> int | None:
+        if seen:
+            return seen["timers"]
+        seen["timers"] = 0
+        for ago in range(20_000):
+            cx.set_event_timer_at(time_us(second - ago - 1))
+        return None
+
+    def tick(seen: dict[str, int]) -> None:
+        seen["timers"] += 1
+
+    job = tarn.Job("readings")
+    seconds_of(job, lag=1).key_by(one_key).sort_by_time(name="sort")[0].process(take, on_timer=tick).sink("out")
+    with running(job) as run:
+        run.send("in", 0, 0, 10)
+        run.step_until("out", 1)
+        expect(run.take("out"), [20_000], symptom=[16_386])
+
+
+@known_issue("known-106-lag")
+def test_a_record_that_is_later_than_a_features_lag_is_counted_rightly_or_set_aside() -> None:
+    job = tarn.Job("cards", dead_letters="failed")
+    counted = job.source("in", int).key_by(one_key).features({"n": tarn.Count()}, over=["1h"], time=time_us, name="f")
+    counted.map(lambda it: it.features["n_1h"]).sink("out")
+    with running(job) as run:
+        run.send("in", 0, *(30 * 3600 + 600 * it for it in range(16)))
+        assert len(run.take("out")) == 17
+        run.send("in", 60)
+        expect((run.take("out"), len(run.take("failed"))), ([2], 0), ([], 1), symptom=([1], 0))
+
+
+@known_issue("known-127")
+def test_a_merge_that_fails_gives_a_dead_letter() -> None:
+    def merge(earlier: int, later: int) -> int:
+        assert not (earlier and later), "two currencies"
+        return earlier + later
+
+    job = tarn.Job("sums", dead_letters="failed")
+    sink_values(*seconds_of(job).key_by(one_key).window(60, count, every=1, merge=merge))
+    with no_failure(symptom="two currencies"), running(job) as run:
+        run.send("in", 0, 10, 500)
+        assert run.take("failed")
+
+
+@known_issue("rust-3")
+def test_an_object_that_a_state_holds_twice_stays_one() -> None:
+    def fill(amount: int, book: dict[str, list[int]]) -> int:
+        if not book:
+            book["queue"] = book["index"] = []
+        book["index"].append(amount)
+        return sum(book["queue"])
+
+    job = tarn.Job("book", dead_letters="failed")
+    job.source("in", int).key_by(one_key).process(fill).sink("out")
+    with running(job) as run:
+        run.send("in", 10, 10)
+        expect((run.take("out"), len(run.take("failed"))), ([10, 20], 0), ([], 2), symptom=([10, 10], 0))
+
+
+@dataclasses.dataclass
+class Declined(Exception):
+    card: int
+
+
+@known_issue("rust-20")
+def test_a_record_that_is_an_exception_does_not_fail_the_job() -> None:
+    job = tarn.Job("cards", dead_letters="failed")
+    job.source("in", int).map(lambda it: Declined(it), name="decline").map(lambda it: it.card, name="card").sink("out")
+    with no_failure(symptom="is not safe"), running(job) as run:
+        run.send("in", 7)
+        assert run.take("out") == [7] or run.take("failed")
+
+
+@known_issue("rust-11")
+def test_an_answer_that_cannot_be_stored_is_no_timeout() -> None:
+    async def flags_of(_: int) -> set[str]:
+        return {"stolen"}
+
+    job = tarn.Job("cards", dead_letters="failed")
+    cards = job.source("in", int).key_by(one_key)
+    cards.lookup(flags_of, ask=lambda it: it, finish=lambda _, it: it is tarn.TIMED_OUT, timeout=1).sink("out")
+    with running(job) as run:
+        run.send("in", 7)
+        outcome = wait_for(lambda: ("set aside" if run.take("failed") else run.take("out") == [True] and "timed out"))
+        expect(outcome, "set aside", symptom="timed out")
+
+
+@known_issue("record-1")
+def test_a_calls_id_does_not_depend_on_an_earlier_answer() -> None:
+    def id_of_charge(bank: str) -> Any:
+        """Each run is one history of the same payment, as before and after a rollback."""
+
+        async def route(_: int) -> str:
+            return bank
+
+        async def charge(_: int, idempotency_key: str) -> str:
+            return idempotency_key
+
+        job = tarn.Job("pay")
+        routed = job.source("in", int).key_by(one_key).lookup(route, ask=lambda it: it, finish=lambda it, to: (it, to))
+        routed.key_by(lambda it: it[1]).lookup(charge, ask=lambda it: it[0], finish=lambda _, id: id).sink("out")
+        with running(job) as run:
+            run.send_message("in", b"7", timestamp_ms=START_S * 1000)
+            run.step_until("out", 1)
+            return run.take("out")[0]
+
+    first = id_of_charge("visa")
+    assert id_of_charge("visa") == first
+    expect(len({first, id_of_charge("nets")}), 1, symptom=2)
+
+
+@known_issue("known-110")
+def test_a_deleted_key_does_not_come_back_from_another_partition() -> None:
+    job = tarn.Job("limits")
+    limits: Any = job.source("limits", tuple[str, int | None])
+    job.source("in", str).key_by(lambda it: it).join_table(limits, lambda _, it: [it], name="limit").sink("out")
+    with running(job, parallelism=2) as run:
+
+        def limit_after_an_older_value() -> list[Any]:
+            run.send_message("limits", b'["stolen", 5000]', key="d", timestamp_ms=START_S * 1000 - 1)
+            run.step()
+            run.send("in", "stolen")
+            return run.take("out")
+
+        run.send_message("limits", b'["stolen", null]', key="a", timestamp_ms=START_S * 1000)
+        run.advance(50 * 60)
+        assert limit_after_an_older_value() == [[None]], "the two message keys must have different partitions"
+        run.advance(11 * 60)
+        run.step()
+        expect(limit_after_an_older_value(), [[None]], symptom=[[5000]])

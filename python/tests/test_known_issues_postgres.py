@@ -1,0 +1,271 @@
+"""Open bugs in the PostgreSQL sink; see docs/known-issues.md."""
+
+import contextlib
+import os
+import subprocess
+import tempfile
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from known_issues import expect, known_issue, launch, settled, stop
+from support import PATIENCE_S, Launcher, server, wait_for
+
+JOB = """
+import typing
+from datetime import *
+from zoneinfo import ZoneInfo
+class Card(tarn.Record, omit_defaults=True):
+    id: int
+    it: int = 0
+class Sale(typing.NamedTuple):
+    it: int
+def rows(n):
+    yield from {rows}
+job = tarn.Job("rows", dead_letters={letters!r})
+job.source("in", int).flat_map(rows).sink_to_table("t", upsert={upsert})
+"""
+
+
+class Database:
+    """Has the table `t`, whose column `it` the tests look at."""
+
+    def __init__(self, address: str, name: str) -> None:
+        self.url = f"postgres://tarn:tarn-secret@{address}/{name}"
+
+    def query(self, sql: str) -> list[str]:
+        return subprocess.check_output(["psql", self.url, "-XAtqc", sql], text=True).splitlines()
+
+    def values(self) -> list[str]:
+        return self.query("SELECT coalesce(it::text, 'null') FROM t ORDER BY 1")
+
+    def launch(self, folder: Path, rows: str, *flags: str, upsert: bool = False, letters: str | None = "failed") -> Launcher:
+        return launch(folder, JOB.format(rows=rows, upsert=upsert, letters=letters), "--postgres", self.url, *flags)
+
+
+@pytest.fixture(scope="module")
+def address() -> Iterator[str]:
+    port = 27800 + 10 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    # PostgreSQL may run as a user who cannot reach `tmp_path`.
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder).chmod(0o755)
+        with server("postgres", Path(folder), port) as address:
+            yield address
+
+
+def create(address: str, tables: str, options: str = "") -> Database:
+    name = f"test_{uuid.uuid4().hex}"
+    Database(address, "tarn").query(f"CREATE DATABASE {name} {options}")
+    database = Database(address, name)
+    database.query(tables)
+    return database
+
+
+def write(database: Database, folder: Path, rows: str, upsert: bool = False) -> Any:
+    """Writes the rows in one commit. Gives the table's values and how many rows were set aside, or else a complaint."""
+    with database.launch(folder, rows, upsert=upsert) as job:
+
+        def outcome() -> Any:
+            status = job.status()
+            outages = [it for it in status.get("warnings", []) if "PostgreSQL is unavailable" in str(it)]
+            if complaint := status.get("error") or outages:
+                return str(complaint)
+            if not database.query("SELECT 1 FROM pg_tables WHERE tablename = 'tarn_refused'"):
+                return None
+            letters = len(job.tarn("tail", "failed", "--no-follow").splitlines())
+            if letters or database.query("SELECT 1 FROM t UNION SELECT 1 FROM tarn_refused"):
+                return database.values(), letters + len(database.query("SELECT 1 FROM tarn_refused"))
+            return None
+
+        if refusal := settled(job):
+            return refusal
+        job.send("in", 0)
+        return wait_for(outcome)
+
+
+def case(id: str, *values: object) -> Any:
+    return pytest.param(*values, id=id, marks=known_issue(id))
+
+
+@pytest.mark.parametrize(
+    ("column", "value", "right", "symptom"),
+    [
+        case("postgres-101", "timestamp", "'2027-01-09 05:00:00 EST'", "2027-01-09 10:00:00", "2027-01-09 05:00:00"),
+        case("formats-5", "timestamp", "1799490102", "2027-01-09 10:21:42", "179949-01-02 00:00:00"),
+        case("formats-9", "tsrange", "'[2027-01-09T12:00:00+02:00,)'", '["2027-01-09 10:00:00",)', '["2027-01-09 12:00:00",)'),
+        case("clients-109", "interval", "__import__('numpy').timedelta64(5 * 10**9, 'ns')", "00:00:05", "1388888:53:20"),
+        case("clients-109", "timetz", "time(12, tzinfo=ZoneInfo('Asia/Tokyo'))", "12:00:00+09", "12:00:00+00"),
+        case("clients-109", "jsonb[]", "[[], []]", "{[],[]}", "{}"),
+    ],
+)
+def test_a_value_arrives_unchanged_or_is_set_aside(
+    address: str, tmp_path: Path, column: str, value: str, right: str, symptom: str
+) -> None:
+    got = write(create(address, f"CREATE TABLE t (it {column})"), tmp_path, f"[dict(it={value})]")
+    expect(got, ([right], 0), ([], 1), symptom=([symptom], 0))
+
+
+@pytest.mark.parametrize(
+    ("columns", "row", "right", "symptom"),
+    [
+        case("clients-107", "id int, it int DEFAULT 7", "Card(1, 0)", "0", (["7"], 0)),
+        case("clients-112", "it int", "Sale(5)", "5", ([], 1)),
+        case("formats-19", "it interval", "dict(it=timedelta(seconds=-90))", "-00:01:30", ([], 1)),
+        case("postgres-108", "it int, unit currency DEFAULT 'EUR'", "dict(it=5)", "5", ([], 1)),
+    ],
+)
+def test_a_valid_row_is_written(
+    address: str, tmp_path: Path, columns: str, row: str, right: str, symptom: object
+) -> None:
+    database = create(address, f"CREATE DOMAIN currency AS text NOT NULL; CREATE TABLE t ({columns})")
+    expect(write(database, tmp_path, f"[{row}]"), ([right], 0), symptom=symptom)
+
+
+def trigger(when: str, body: str) -> str:
+    return f"""CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN NEW; END $$;
+        CREATE TRIGGER f {when} ON t FOR EACH ROW EXECUTE FUNCTION f()"""
+
+
+@known_issue("postgres-102")
+def test_a_trigger_sees_every_upsert(address: str, tmp_path: Path) -> None:
+    guard = trigger("BEFORE UPDATE", "IF NEW.it < OLD.it THEN RAISE EXCEPTION 'stale'; END IF")
+    database = create(address, f"CREATE TABLE t (id int PRIMARY KEY, it int); {guard}")
+    got = write(database, tmp_path, "[dict(id=0, it=it) for it in (1, 9, 3)]", upsert=True)
+    expect(got, (["9"], 1), symptom=(["3"], 0))
+
+
+@known_issue("postgres-103")
+def test_a_bad_upsert_is_set_aside_though_its_key_has_a_later_one(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (id int PRIMARY KEY, it int CHECK (it > 0))")
+    got = write(database, tmp_path, "[dict(id=0, it=it) for it in (1, -2, 3)]", upsert=True)
+    expect(got, (["3"], 1), symptom=(["3"], 0))
+
+
+@known_issue("clients-106")
+def test_a_deferred_constraint_stays_deferred_beside_a_bad_row(address: str, tmp_path: Path) -> None:
+    tables = f"""CREATE TABLE parents (id int PRIMARY KEY);
+        CREATE TABLE t (it int CHECK (it > 0) REFERENCES parents DEFERRABLE INITIALLY DEFERRED);
+        {trigger("AFTER INSERT", "INSERT INTO parents VALUES (NEW.it)")}"""
+    expect(write(create(address, tables), tmp_path, "[dict(it=1), dict(it=0)]"), (["1"], 1), symptom=([], 2))
+
+
+@known_issue("formats-21")
+def test_an_upsert_keeps_a_serial_whose_sequence_is_another_tables(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE s (id int PRIMARY KEY, n int, it serial); CREATE TABLE t (LIKE s INCLUDING ALL)")
+    database.query("INSERT INTO t VALUES (0, 0)")
+    with database.launch(tmp_path, "[dict(id=0, n=n)]", upsert=True) as job:
+        job.await_protection()
+        job.send("in", 5)
+        expect(wait_for(lambda: database.query("SELECT it FROM t WHERE n = 5")), ["1"], symptom=["2"])
+
+
+def expect_no_complaint(got: Any, *right: object, symptom: str) -> None:
+    expect(symptom if symptom in got else got, *right, symptom=symptom)
+
+
+@known_issue("postgres-104")
+def test_upserts_are_made_in_their_order(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (id int PRIMARY KEY, it int UNIQUE); INSERT INTO t VALUES (5, 1)")
+    with database.launch(tmp_path, "[dict(id=7, it=3), dict(id=5, it=2), dict(id=4, it=1)]", upsert=True, letters=None) as job:
+        job.await_protection()
+        job.send("in", 0)
+        got = wait_for(lambda: job.status().get("error") or database.query("SELECT it FROM t WHERE id = 4"))
+        expect_no_complaint(got, ["1"], symptom="violates unique constraint")
+
+
+@known_issue("postgres-105")
+def test_a_triggers_own_error_code_is_no_outage(address: str, tmp_path: Path) -> None:
+    guard = trigger("BEFORE INSERT", "RAISE EXCEPTION 'no' USING ERRCODE = '45000'")
+    got = write(create(address, f"CREATE TABLE t (it int); {guard}"), tmp_path, "[dict(it=1)]")
+    expect_no_complaint(got, ([], 1), symptom="PostgreSQL is unavailable")
+
+
+@known_issue("postgres-106")
+def test_a_value_with_a_syntax_error_is_set_aside(address: str, tmp_path: Path) -> None:
+    got = write(create(address, "CREATE TABLE t (it tsvector)"), tmp_path, """[dict(it="'tis the season")]""")
+    expect_no_complaint(got, ([], 1), symptom="syntax error in tsvector")
+
+
+@known_issue("postgres-107")
+def test_a_primary_key_may_include_other_columns(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (id int, it int, PRIMARY KEY (id) INCLUDE (it))")
+    expect_no_complaint(write(database, tmp_path, "[dict(id=0, it=1)]", upsert=True), (["1"], 0), symptom="ON CONFLICT")
+
+
+@known_issue("formats-13")
+def test_a_character_that_the_database_lacks_is_set_aside(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (it text)", "ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0")
+    expect_no_complaint(write(database, tmp_path, r"[dict(it='Joe\u2019s')]"), ([], 1), symptom="LATIN1")
+
+
+@known_issue("clients-105")
+def test_an_unlogged_table_is_refused(address: str, tmp_path: Path) -> None:
+    got = write(create(address, "CREATE UNLOGGED TABLE t (it int)"), tmp_path, "[dict(it=1)]")
+    expect("refused" if "unlogged" in str(got).lower() else got, "refused", symptom=(["1"], 0))
+
+
+@contextlib.contextmanager
+def losing_a_row(database: Database, folder: Path) -> Iterator[Launcher]:
+    """Gives a job that has written two rows. At the end, the database is put back to where it had only one."""
+    with database.launch(folder, "[dict(it=n)]") as job:
+        job.await_protection()
+        job.send("in", 1)
+        wait_for(database.values)
+        database.query("CREATE TABLE backup AS TABLE tarn_sinks")
+        job.send("in", 2)
+        wait_for(lambda: "2" in database.values())
+        yield job
+    database.query("DELETE FROM t WHERE it = 2; DELETE FROM tarn_sinks; INSERT INTO tarn_sinks TABLE backup")
+
+
+def expect_loss_is_noticed(database: Database, folder: Path, *flags: str) -> None:
+    with database.launch(folder, "[dict(it=n)]", *flags) as job:
+        if not (outcome := settled(job)):
+            job.send("in", 3)
+            outcome = wait_for(lambda: job.status().get("error") or "3" in database.values() and "runs on")
+    expect("refused" if "has lost" in outcome else outcome, "refused", symptom="runs on")
+
+
+@known_issue("admin-1")
+def test_a_start_from_a_savepoint_notices_lost_rows(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (it int)")
+    with losing_a_row(database, tmp_path) as job:
+        job.tarn("savepoint", "--stop", str(tmp_path / "saved"))
+        job.process.wait(PATIENCE_S)
+    expect_loss_is_noticed(database, tmp_path, "--from", "saved", "--yes")
+
+
+@known_issue("admin-5")
+def test_a_start_after_a_recovery_notices_lost_rows(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (it int)")
+    with losing_a_row(database, tmp_path) as job:
+        stop(job)
+        database.query("ALTER TABLE t RENAME TO away")
+        with database.launch(tmp_path, "[dict(it=n)]") as job:
+            wait_for(lambda: job.status().get("state") == "failed")
+            database.query("ALTER TABLE away RENAME TO t")
+            job.tarn("recover", "--yes")
+            job.await_protection()
+            stop(job)
+    expect_loss_is_noticed(database, tmp_path)
+
+
+ORDERS = """
+class Order(tarn.Record):
+    id: int
+    it: str
+job = tarn.Job("orders")
+job.source("in", Order).key_by("it").sink_to_table("t", upsert=True)
+"""
+
+
+@known_issue("known-115")
+def test_an_upsert_whose_writers_may_race_for_a_row_is_refused(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (id int PRIMARY KEY, it text)")
+    with launch(tmp_path, ORDERS, "--postgres", database.url, parallelism=2) as job:
+        if not (outcome := settled(job)):
+            job.send("in", *({"id": 0, "it": it} for it in ("new", "paid", "packed", "sent", "delivered")))
+            outcome = wait_for(lambda: job.status().get("error") or database.values() and "runs")
+    expect("refused" if "key" in outcome else outcome, "refused", symptom="runs")
