@@ -14,4 +14,4 @@ It said only that output "may be repeated", but rows 3 and 4 were gone. If Kafka
 
 **Cause,** by reading. In `assess_outputs`, in coordinator/operations/losses.rs, a stream's `is_lost` skips the check of tables.
 
-**Test.** None yet.
+**Test.** It is marked `admin-13` in [test_known_issues_postgres.py](../../python/tests/test_known_issues_postgres.py), and is expected to fail.

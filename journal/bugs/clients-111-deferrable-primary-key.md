@@ -13,4 +13,4 @@ After 15 s there was no row, and the status said "PostgreSQL is unavailable".
 
 **Cause,** by reading. As in postgres-105, postgres/server.rs takes any SQLSTATE that it does not list for an outage. `Target::look_up` should also refuse the key.
 
-**Test.** It is marked `postgres-105` in [test_known_issues_postgres.py](../../python/tests/test_known_issues_postgres.py), and is expected to fail.
+**Test.** It is marked `clients-111` in [test_known_issues_postgres.py](../../python/tests/test_known_issues_postgres.py), and is expected to fail.

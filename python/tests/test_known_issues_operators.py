@@ -281,7 +281,7 @@ def test_an_answer_that_cannot_be_stored_is_no_timeout() -> None:
     cards.lookup(flags_of, ask=lambda it: it, finish=lambda _, it: it is tarn.TIMED_OUT, timeout=1).sink("out")
     with running(job) as run:
         run.send("in", 7)
-        outcome = wait_for(lambda: ("set aside" if run.take("failed") else run.take("out") == [True] and "timed out"))
+        outcome = wait_for(lambda: "set aside" if run.take("failed") else run.take("out") == [True] and "timed out")
         expect(outcome, "set aside", symptom="timed out")
 
 

@@ -2,15 +2,16 @@
 
 import contextlib
 import os
+import re
 import subprocess
 import tempfile
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues import expect, known_issue, launch, settled, stop
+from known_issues import broker, expect, known_issue, launch, settled, stop
 from support import PATIENCE_S, Launcher, server, wait_for
 
 JOB = """
@@ -41,7 +42,19 @@ class Database:
     def values(self) -> list[str]:
         return self.query("SELECT coalesce(it::text, 'null') FROM t ORDER BY 1")
 
-    def launch(self, folder: Path, rows: str, *flags: str, upsert: bool = False, letters: str | None = "failed") -> Launcher:
+    def write_around_a_backup(self, send: Callable[[str, int], None]) -> None:
+        send("in", 1)
+        wait_for(self.values)
+        self.query("CREATE TABLE backup AS TABLE tarn_sinks")
+        send("in", 2)
+        wait_for(lambda: "2" in self.values())
+
+    def restore(self) -> None:
+        self.query("DELETE FROM t WHERE it = 2; DELETE FROM tarn_sinks; INSERT INTO tarn_sinks TABLE backup")
+
+    def launch(
+        self, folder: Path, rows: str, *flags: str, upsert: bool = False, letters: str | None = "failed"
+    ) -> Launcher:
         return launch(folder, JOB.format(rows=rows, upsert=upsert, letters=letters), "--postgres", self.url, *flags)
 
 
@@ -94,8 +107,16 @@ def case(id: str, *values: object) -> Any:
     [
         case("postgres-101", "timestamp", "'2027-01-09 05:00:00 EST'", "2027-01-09 10:00:00", "2027-01-09 05:00:00"),
         case("formats-5", "timestamp", "1799490102", "2027-01-09 10:21:42", "179949-01-02 00:00:00"),
-        case("formats-9", "tsrange", "'[2027-01-09T12:00:00+02:00,)'", '["2027-01-09 10:00:00",)', '["2027-01-09 12:00:00",)'),
-        case("clients-109", "interval", "__import__('numpy').timedelta64(5 * 10**9, 'ns')", "00:00:05", "1388888:53:20"),
+        case(
+            "formats-9",
+            "tsrange",
+            "'[2027-01-09T12:00:00+02:00,)'",
+            '["2027-01-09 10:00:00",)',
+            '["2027-01-09 12:00:00",)',
+        ),
+        case(
+            "clients-109", "interval", "__import__('numpy').timedelta64(5 * 10**9, 'ns')", "00:00:05", "1388888:53:20"
+        ),
         case("clients-109", "timetz", "time(12, tzinfo=ZoneInfo('Asia/Tokyo'))", "12:00:00+09", "12:00:00+00"),
         case("clients-109", "jsonb[]", "[[], []]", "{[],[]}", "{}"),
     ],
@@ -153,7 +174,9 @@ def test_a_deferred_constraint_stays_deferred_beside_a_bad_row(address: str, tmp
 
 @known_issue("formats-21")
 def test_an_upsert_keeps_a_serial_whose_sequence_is_another_tables(address: str, tmp_path: Path) -> None:
-    database = create(address, "CREATE TABLE s (id int PRIMARY KEY, n int, it serial); CREATE TABLE t (LIKE s INCLUDING ALL)")
+    database = create(
+        address, "CREATE TABLE s (id int PRIMARY KEY, n int, it serial); CREATE TABLE t (LIKE s INCLUDING ALL)"
+    )
     database.query("INSERT INTO t VALUES (0, 0)")
     with database.launch(tmp_path, "[dict(id=0, n=n)]", upsert=True) as job:
         job.await_protection()
@@ -168,7 +191,9 @@ def expect_no_complaint(got: Any, *right: object, symptom: str) -> None:
 @known_issue("postgres-104")
 def test_upserts_are_made_in_their_order(address: str, tmp_path: Path) -> None:
     database = create(address, "CREATE TABLE t (id int PRIMARY KEY, it int UNIQUE); INSERT INTO t VALUES (5, 1)")
-    with database.launch(tmp_path, "[dict(id=7, it=3), dict(id=5, it=2), dict(id=4, it=1)]", upsert=True, letters=None) as job:
+    with database.launch(
+        tmp_path, "[dict(id=7, it=3), dict(id=5, it=2), dict(id=4, it=1)]", upsert=True, letters=None
+    ) as job:
         job.await_protection()
         job.send("in", 0)
         got = wait_for(lambda: job.status().get("error") or database.query("SELECT it FROM t WHERE id = 4"))
@@ -211,20 +236,16 @@ def losing_a_row(database: Database, folder: Path) -> Iterator[Launcher]:
     """Gives a job that has written two rows. At the end, the database is put back to where it had only one."""
     with database.launch(folder, "[dict(it=n)]") as job:
         job.await_protection()
-        job.send("in", 1)
-        wait_for(database.values)
-        database.query("CREATE TABLE backup AS TABLE tarn_sinks")
-        job.send("in", 2)
-        wait_for(lambda: "2" in database.values())
+        database.write_around_a_backup(job.send)
         yield job
-    database.query("DELETE FROM t WHERE it = 2; DELETE FROM tarn_sinks; INSERT INTO tarn_sinks TABLE backup")
+    database.restore()
 
 
 def expect_loss_is_noticed(database: Database, folder: Path, *flags: str) -> None:
     with database.launch(folder, "[dict(it=n)]", *flags) as job:
         if not (outcome := settled(job)):
             job.send("in", 3)
-            outcome = wait_for(lambda: job.status().get("error") or "3" in database.values() and "runs on")
+            outcome = wait_for(lambda: job.status().get("error") or ("runs on" if "3" in database.values() else ""))
     expect("refused" if "has lost" in outcome else outcome, "refused", symptom="runs on")
 
 
@@ -267,5 +288,39 @@ def test_an_upsert_whose_writers_may_race_for_a_row_is_refused(address: str, tmp
     with launch(tmp_path, ORDERS, "--postgres", database.url, parallelism=2) as job:
         if not (outcome := settled(job)):
             job.send("in", *({"id": 0, "it": it} for it in ("new", "paid", "packed", "sent", "delivered")))
-            outcome = wait_for(lambda: job.status().get("error") or database.values() and "runs")
+            outcome = wait_for(lambda: job.status().get("error") or ("runs" if database.values() else ""))
     expect("refused" if "key" in outcome else outcome, "refused", symptom="runs")
+
+
+@known_issue("clients-111")
+def test_a_deferrable_primary_key_is_no_outage(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (it int PRIMARY KEY DEFERRABLE)")
+    got, outage = write(database, tmp_path, "[dict(it=1)]", upsert=True), "PostgreSQL is unavailable"
+    is_refusal = outage not in got and "deferrable" in str(got).lower()
+    expect_no_complaint("refused" if is_refusal else got, (["1"], 0), "refused", symptom=outage)
+
+
+BOTH = """
+job = tarn.Job("both")
+numbers = job.source("in", int).key_by(lambda _: 0)
+numbers.sink("out")
+numbers.map(lambda it: dict(it=it)).sink_to_table("t")
+"""
+
+
+@known_issue("admin-13")
+def test_a_recovery_shows_lost_rows_beside_lost_positions(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (it int)")
+    with broker(tmp_path, 27770) as kafka:
+        kafka.manage("--create", "in")
+        with launch(tmp_path, BOTH, kafka.flag, "--postgres", database.url) as job:
+            job.await_protection()
+            database.write_around_a_backup(kafka.send)
+            stop(job)
+        database.restore()
+        topics = subprocess.check_output(["kcat", "-b", kafka.address, "-L"], text=True)
+        kafka.manage("--delete", ",".join(re.findall(r'"(\S+-(?:positions|bookmarks))"', topics)))
+        with launch(tmp_path, BOTH, kafka.flag, "--postgres", database.url) as job:
+            wait_for(lambda: job.status().get("state") == "failed")
+            losses = job.tarn("recover", "--yes").split("without replaying")[1]
+    expect("t: the store has lost" in losses, True, symptom=False)

@@ -9,11 +9,11 @@ from pathlib import Path
 from typing import Any
 
 import duckdb
-import pytest
 import tarn
 from known_issues import expect, known_issue, launch, running, script, settled, stop
-from support import PATIENCE_S, Launcher, wait_for
+from support import PATIENCE_S, Launcher, server, wait_for
 from tarn.testing import JobFailed
+
 
 def after_upgrade(old: tarn.Job, new: tarn.Job, before: dict[str, object], after: dict[str, object]) -> object:
     """What `new` gives within a minute, or "refused". `before` and `after` have a record for each of some streams."""
@@ -23,12 +23,24 @@ def after_upgrade(old: tarn.Job, new: tarn.Job, before: dict[str, object], after
         run.take("out")
         try:
             run.restart_as(new)
+            for stream, record in after.items():
+                run.send(stream, record)
+            run.advance(60)
+            return run.take("out")
         except (JobFailed, tarn.PlanError):
             return "refused"
-        for stream, record in after.items():
-            run.send(stream, record)
-        run.advance(60)
-        return run.take("out")
+
+
+@known_issue("unhinted_keys")
+def test_an_upgrade_to_another_type_of_unhinted_key_is_refused() -> None:
+    def count(_: int, seen: list[int]) -> int:
+        seen.append(0)
+        return len(seen)
+
+    old, new = tarn.Job("cards", version=1), tarn.Job("cards", version=2)
+    old.source("in", int).key_by(lambda it: it).process(count).sink("out")
+    new.source("in", int).key_by(lambda it: str(it)).process(count).sink("out")
+    expect(after_upgrade(old, new, {"in": 7}, {"in": 7}), "refused", symptom=[1])
 
 
 @known_issue("admin-12")
@@ -268,3 +280,18 @@ def test_a_task_that_is_given_up_gets_the_broadcast_state_of_the_others(tmp_path
         job.tarn("recover", "--yes")
         job.await_protection()
         expect(lengths(job), {1}, symptom={0, 1})
+
+
+@known_issue("admin-11")
+def test_a_job_on_the_embedded_log_moves_to_another_etcd(tmp_path: Path) -> None:
+    with server("etcd", tmp_path / "old", 27750) as etcd, launch(tmp_path, NUMBERED, "--etcd", etcd) as job:
+        job.await_protection()
+        ask(job, 0)
+        job.tarn("savepoint", "--stop", str(tmp_path / "saved"))
+        job.process.wait(PATIENCE_S)
+    with (
+        server("etcd", tmp_path / "new", 27760) as etcd,
+        launch(tmp_path, NUMBERED, "--etcd", etcd, "--from", "saved", "--yes") as job,
+    ):
+        refusal = settled(job)
+        expect("refused" if "another run" in refusal else refusal or ask(job, 0), 2, symptom="refused")
