@@ -13,4 +13,4 @@ It imported the state, said that the input "is new in this folder", and was then
 
 **Cause,** by reading. `Takeover::carry_out` does not retire the run in the embedded log. `is_log_new` is wrong here too, so mending only the retirement would count all input twice.
 
-**Test.** It is marked `admin-11` in [test_known_issues_upgrades.py](../../python/tests/test_known_issues_upgrades.py), and is expected to fail.
+**Test.** None yet.

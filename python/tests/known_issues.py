@@ -1,13 +1,12 @@
 """What the tests of open bugs share; see docs/known-issues.md."""
 
 import contextlib
-import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 import tarn
-from support import PATIENCE_S, SERVERS, Launcher, server, wait_for
+from support import PATIENCE_S, Launcher, wait_for
 from tarn.testing import JobFailed, TestRun
 
 
@@ -70,27 +69,3 @@ def settled(job: Launcher) -> str:
 def stop(job: Launcher) -> None:
     job.tarn("stop")
     job.process.wait(PATIENCE_S)
-
-
-class Broker:
-    def __init__(self, address: str) -> None:
-        self.address, self.flag = address, f"--kafka={address}"
-
-    def manage(self, verb: str, topic: str) -> None:
-        command = [str(SERVERS), "tool", "TopicCommand", "--bootstrap-server", self.address]
-        subprocess.run([*command, verb, "--topic", topic], check=True)
-
-    def send(self, topic: str, *values: object) -> None:
-        lines = "".join(f"{it}\n" for it in values)
-        subprocess.run(["kcat", "-b", self.address, "-Pt", topic], input=lines, text=True, check=True)
-
-    def read(self, topic: str) -> list[int]:
-        """A topic that does not exist yet has nothing."""
-        done = subprocess.run(["kcat", "-b", self.address, "-Ceqt", topic], capture_output=True)
-        return list(map(int, done.stdout.split()))
-
-
-@contextlib.contextmanager
-def broker(folder: Path, port: int) -> Iterator[Broker]:
-    with server("kafka", folder, port, "--heap", "512m", "--set", "num.partitions=1") as address:
-        yield Broker(address)

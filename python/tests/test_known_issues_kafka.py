@@ -1,13 +1,40 @@
 """Open bugs in where a Kafka source starts; see docs/known-issues.md."""
 
+import contextlib
+import subprocess
 import time
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 
-from known_issues import broker, expect, known_issue, launch
-from support import wait_for
+from known_issues import expect, known_issue, launch
+from support import SERVERS, server, wait_for
 
 DAY_S = 86_400
+
+
+class Broker:
+    def __init__(self, address: str) -> None:
+        self.address, self.flag = address, f"--kafka={address}"
+
+    def manage(self, verb: str, topic: str) -> None:
+        command = [str(SERVERS), "tool", "TopicCommand", "--bootstrap-server", self.address]
+        subprocess.run([*command, verb, "--topic", topic], check=True)
+
+    def send(self, topic: str, *values: object) -> None:
+        lines = "".join(f"{it}\n" for it in values)
+        subprocess.run(["kcat", "-b", self.address, "-Pt", topic], input=lines, text=True, check=True)
+
+    def read(self, topic: str) -> list[int]:
+        """A topic that does not exist yet has nothing."""
+        done = subprocess.run(["kcat", "-b", self.address, "-Ceqt", topic], capture_output=True)
+        return list(map(int, done.stdout.split()))
+
+
+@contextlib.contextmanager
+def broker(folder: Path, port: int) -> Iterator[Broker]:
+    with server("kafka", folder, port, "--heap", "512m", "--set", "num.partitions=1") as address:
+        yield Broker(address)
 
 
 @known_issue("clients-102")

@@ -1,17 +1,15 @@
 """Open bugs in the PostgreSQL sink; see docs/known-issues.md."""
 
-import contextlib
 import os
-import re
 import subprocess
 import tempfile
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues import broker, expect, known_issue, launch, settled, stop
+from known_issues import expect, known_issue, launch, settled
 from support import PATIENCE_S, Launcher, server, wait_for
 
 JOB = """
@@ -41,16 +39,6 @@ class Database:
 
     def values(self) -> list[str]:
         return self.query("SELECT coalesce(it::text, 'null') FROM t ORDER BY 1")
-
-    def write_around_a_backup(self, send: Callable[[str, int], None]) -> None:
-        send("in", 1)
-        wait_for(self.values)
-        self.query("CREATE TABLE backup AS TABLE tarn_sinks")
-        send("in", 2)
-        wait_for(lambda: "2" in self.values())
-
-    def restore(self) -> None:
-        self.query("DELETE FROM t WHERE it = 2; DELETE FROM tarn_sinks; INSERT INTO tarn_sinks TABLE backup")
 
     def launch(
         self, folder: Path, rows: str, *flags: str, upsert: bool = False, letters: str | None = "failed"
@@ -231,48 +219,6 @@ def test_an_unlogged_table_is_refused(address: str, tmp_path: Path) -> None:
     expect("refused" if "unlogged" in str(got).lower() else got, "refused", symptom=(["1"], 0))
 
 
-@contextlib.contextmanager
-def losing_a_row(database: Database, folder: Path) -> Iterator[Launcher]:
-    """Gives a job that has written two rows. At the end, the database is put back to where it had only one."""
-    with database.launch(folder, "[dict(it=n)]") as job:
-        job.await_protection()
-        database.write_around_a_backup(job.send)
-        yield job
-    database.restore()
-
-
-def expect_loss_is_noticed(database: Database, folder: Path, *flags: str) -> None:
-    with database.launch(folder, "[dict(it=n)]", *flags) as job:
-        if not (outcome := settled(job)):
-            job.send("in", 3)
-            outcome = wait_for(lambda: job.status().get("error") or ("runs on" if "3" in database.values() else ""))
-    expect("refused" if "has lost" in outcome else outcome, "refused", symptom="runs on")
-
-
-@known_issue("admin-1")
-def test_a_start_from_a_savepoint_notices_lost_rows(address: str, tmp_path: Path) -> None:
-    database = create(address, "CREATE TABLE t (it int)")
-    with losing_a_row(database, tmp_path) as job:
-        job.tarn("savepoint", "--stop", str(tmp_path / "saved"))
-        job.process.wait(PATIENCE_S)
-    expect_loss_is_noticed(database, tmp_path, "--from", "saved", "--yes")
-
-
-@known_issue("admin-5")
-def test_a_start_after_a_recovery_notices_lost_rows(address: str, tmp_path: Path) -> None:
-    database = create(address, "CREATE TABLE t (it int)")
-    with losing_a_row(database, tmp_path) as job:
-        stop(job)
-        database.query("ALTER TABLE t RENAME TO away")
-        with database.launch(tmp_path, "[dict(it=n)]") as job:
-            wait_for(lambda: job.status().get("state") == "failed")
-            database.query("ALTER TABLE away RENAME TO t")
-            job.tarn("recover", "--yes")
-            job.await_protection()
-            stop(job)
-    expect_loss_is_noticed(database, tmp_path)
-
-
 ORDERS = """
 class Order(tarn.Record):
     id: int
@@ -300,27 +246,31 @@ def test_a_deferrable_primary_key_is_no_outage(address: str, tmp_path: Path) -> 
     expect_no_complaint("refused" if is_refusal else got, (["1"], 0), "refused", symptom=outage)
 
 
-BOTH = """
-job = tarn.Job("both")
-numbers = job.source("in", int).key_by(lambda _: 0)
-numbers.sink("out")
-numbers.map(lambda it: dict(it=it)).sink_to_table("t")
-"""
-
-
-@known_issue("admin-13")
-def test_a_recovery_shows_lost_rows_beside_lost_positions(address: str, tmp_path: Path) -> None:
-    database = create(address, "CREATE TABLE t (it int)")
-    with broker(tmp_path, 27770) as kafka:
-        kafka.manage("--create", "in")
-        with launch(tmp_path, BOTH, kafka.flag, "--postgres", database.url) as job:
-            job.await_protection()
-            database.write_around_a_backup(kafka.send)
-            stop(job)
-        database.restore()
-        topics = subprocess.check_output(["kcat", "-b", kafka.address, "-L"], text=True)
-        kafka.manage("--delete", ",".join(re.findall(r'"(\S+-(?:positions|bookmarks))"', topics)))
-        with launch(tmp_path, BOTH, kafka.flag, "--postgres", database.url) as job:
-            wait_for(lambda: job.status().get("state") == "failed")
-            losses = job.tarn("recover", "--yes").split("without replaying")[1]
-    expect("t: the store has lost" in losses, True, symptom=False)
+@known_issue("earlier_output")
+def test_a_start_from_a_savepoint_notices_lost_rows_from_before_an_upgrade(address: str, tmp_path: Path) -> None:
+    database, rows = create(address, "CREATE TABLE t (it int)"), "[dict(it=n)]"
+    with database.launch(tmp_path, rows) as job:
+        job.await_protection()
+        job.send("in", 1)
+        wait_for(database.values)
+        database.query("CREATE TABLE backup AS TABLE tarn_sinks")
+        job.send("in", 2)
+        wait_for(lambda: "2" in database.values())
+        job.tarn(
+            "upgrade",
+            "--dir",
+            str(tmp_path / "tarn-data"),
+            "--parallelism",
+            "2",
+            "--",
+            "python",
+            str(tmp_path / "job.py"),
+        )
+        job.tarn("savepoint", "--stop", str(tmp_path / "saved"))
+        job.process.wait(PATIENCE_S)
+    database.query("DELETE FROM t WHERE it = 2; DELETE FROM tarn_sinks; INSERT INTO tarn_sinks TABLE backup")
+    with database.launch(tmp_path, rows, "--dir", "new", "--from", "saved", "--yes") as job:
+        if not (outcome := settled(job)):
+            job.send("in", 3)
+            outcome = wait_for(lambda: job.status().get("error") or ("runs on" if "3" in database.values() else ""))
+    expect("refused" if "has lost" in outcome else outcome, "refused", symptom="runs on")

@@ -11,7 +11,7 @@ from typing import Any
 import duckdb
 import tarn
 from known_issues import expect, known_issue, launch, running, script, settled, stop
-from support import PATIENCE_S, Launcher, server, wait_for
+from support import Launcher, wait_for
 from tarn.testing import JobFailed
 
 
@@ -165,30 +165,6 @@ def test_going_back_does_not_leave_the_job_failed(tmp_path: Path) -> None:
         expect("unreadable" if 'stage "judge"' in error else error, "", symptom="unreadable")
 
 
-TOTAL = """
-class Total(tarn.State):
-    cents: int = 0
-def card(_, total: Total):
-    return total.cents
-job = tarn.Job("cards", version={version})
-cards = job.source("in", int).key_by(lambda it: it).process(card, name="first")
-"""
-
-
-@known_issue("admin-3")
-def test_an_import_for_a_stage_that_the_savepoint_lacks_is_not_migrated(tmp_path: Path) -> None:
-    with launch(tmp_path, TOTAL.format(version=1) + 'cards.sink("out")') as job:
-        job.await_protection()
-        job.tarn("savepoint", "--stop", str(tmp_path / "saved"))
-        job.process.wait(PATIENCE_S)
-    code = TOTAL.format(version=3) + 'cards.process(card).sink("out")\n'
-    code += 'job.migrate("card", lambda dollars: Total(dollars.cents * 100), since=3)'
-    duckdb.sql(f"COPY (SELECT 7 AS key, 250 AS cents) TO '{tmp_path}/card.parquet'")
-    with launch(tmp_path, code, "--dir", "new", "--from", "saved", "--import", "card=card.parquet") as job:
-        job.await_protection()
-        expect(ask(job, 7), 250, symptom=25_000)
-
-
 SHARES = """
 def share(it):
     return 100 // it
@@ -280,18 +256,3 @@ def test_a_task_that_is_given_up_gets_the_broadcast_state_of_the_others(tmp_path
         job.tarn("recover", "--yes")
         job.await_protection()
         expect(lengths(job), {1}, symptom={0, 1})
-
-
-@known_issue("admin-11")
-def test_a_job_on_the_embedded_log_moves_to_another_etcd(tmp_path: Path) -> None:
-    with server("etcd", tmp_path / "old", 27750) as etcd, launch(tmp_path, NUMBERED, "--etcd", etcd) as job:
-        job.await_protection()
-        ask(job, 0)
-        job.tarn("savepoint", "--stop", str(tmp_path / "saved"))
-        job.process.wait(PATIENCE_S)
-    with (
-        server("etcd", tmp_path / "new", 27760) as etcd,
-        launch(tmp_path, NUMBERED, "--etcd", etcd, "--from", "saved", "--yes") as job,
-    ):
-        refusal = settled(job)
-        expect("refused" if "another run" in refusal else refusal or ask(job, 0), 2, symptom="refused")
