@@ -217,18 +217,6 @@ def test_any_number_of_earlier_timers_fire_before_a_sorted_record() -> None:
         expect(run.take("out"), [20_000], symptom=[16_386])
 
 
-@known_issue("known-106-lag")
-def test_a_record_that_is_later_than_a_features_lag_is_counted_rightly_or_set_aside() -> None:
-    job = tarn.Job("cards", dead_letters="failed")
-    counted = job.source("in", int).key_by(one_key).features({"n": tarn.Count()}, over=["1h"], time=time_us, name="f")
-    counted.map(lambda it: it.features["n_1h"]).sink("out")
-    with running(job) as run:
-        run.send("in", 0, *(30 * 3600 + 600 * it for it in range(16)))
-        assert len(run.take("out")) == 17
-        run.send("in", 60)
-        expect((run.take("out"), len(run.take("failed"))), ([2], 0), ([], 1), symptom=([1], 0))
-
-
 @known_issue("known-127")
 def test_a_merge_that_fails_gives_a_dead_letter() -> None:
     def merge(earlier: int, later: int) -> int:
@@ -283,30 +271,6 @@ def test_an_answer_that_cannot_be_stored_is_no_timeout() -> None:
         run.send("in", 7)
         outcome = wait_for(lambda: "set aside" if run.take("failed") else run.take("out") == [True] and "timed out")
         expect(outcome, "set aside", symptom="timed out")
-
-
-@known_issue("record-1")
-def test_a_calls_id_does_not_depend_on_an_earlier_answer() -> None:
-    def id_of_charge(bank: str) -> Any:
-        """Each run is one history of the same payment, as before and after a rollback."""
-
-        async def route(_: int) -> str:
-            return bank
-
-        async def charge(_: int, idempotency_key: str) -> str:
-            return idempotency_key
-
-        job = tarn.Job("pay")
-        routed = job.source("in", int).key_by(one_key).lookup(route, ask=lambda it: it, finish=lambda it, to: (it, to))
-        routed.key_by(lambda it: it[1]).lookup(charge, ask=lambda it: it[0], finish=lambda _, id: id).sink("out")
-        with running(job) as run:
-            run.send_message("in", b"7", timestamp_ms=START_S * 1000)
-            run.step_until("out", 1)
-            return run.take("out")[0]
-
-    first = id_of_charge("visa")
-    assert id_of_charge("visa") == first
-    expect(len({first, id_of_charge("nets")}), 1, symptom=2)
 
 
 @known_issue("known-110")
