@@ -374,3 +374,36 @@ The tests of protocol-6, wide-33, wide-34, wide-39, audit-65, waits-42, waits-43
 | The console's test of tokens | It has `--silence=2s` | Looser in timing. Every assertion is kept |
 | `test_an_erasure_does_not_claim_keys_…` | A misspelt key replaces a quoted one, which is now refused | None |
 | `await_state`, `delete_from`, and Protobuf's test types | One prints what it saw, one moved, and the types derive serde's traits | None |
+
+## Since dd40b911
+
+The second reader read the changes, and ran nothing.
+
+### Tests that ask for less in some respect
+
+| test | what changed, and why | second reader |
+| --- | --- | --- |
+| The features' `assert_within_error` and `assert_equal_to_a_query` | A late record's range may end early, and never late ([known-106](bugs/known-106-answers-from-the-future.md)) | Stricter above, but **looser below**, as the promise now is. A late record's answer may lack the last tenth of its lateness, or two seconds if that is more. Records in order are checked as before |
+| `a_timeout_goes_on_through_a_takeover_…` | `a_call_that_has_waited_for_its_turn_…` replaces it ([rust-1](bugs/rust-1-false-timeouts.md)) | The old test asked for the bug. The new lower bound is stricter. **It no longer checks** that a second call is answered after the first has timed out |
+| `a_retry_that_was_sent_in_time_…` | The retry waits in the input during the outage, of which there are 48 lengths ([edges-101](bugs/edges-101-forgotten-by-the-clock.md)) | Stricter for that order. The old order is in `a_retry_that_reaches_the_store_after_…`, which **asks for a dead letter in place of the first answer**. Neither allows a second scoring |
+| The boundary's `a_record_whose_row_was_rounded_…` | It was expected to fail, and now passes ([boundary](bugs/boundary-old-and-rounded-rows.md)) | **It asks for less:** the record is set aside, and is skipped only with `--until`. It may still not be counted twice |
+| The boundary's three tests of old records and rows | The same | The same assertions on **an easier case**, since every row is now known. Their old case is in `a_record_from_before_the_known_rows_…`, which asks that the record be set aside |
+
+### The others
+
+| test | what changed, and why | second reader |
+| --- | --- | --- |
+| `one_row_stands_for_only_one_of_two_equal_records_…` | It has the new interface, and is still expected to fail | It shows the same loss. Setting a twin aside would now satisfy it too |
+| `a_flattened_id_that_could_be_text_or_a_number_…` | It moved from the decoder to the backfill's examiner, and passes ([backfill-1](bugs/backfill-1-silently-wrong-input.md)) | As strict for backfills. It adds a tagged enum, and checks the message |
+| `a_second_answer_after_the_id_was_forgotten_…` | `a_second_answer_is_not_kept_…` replaces it, and passes. Its second answer comes ten seconds sooner, before the id is free | Not the same case alone. As strict with `another_sources_record_answers_no_request_…`, whose record comes for a free id, and `a_second_answer_goes_to_no_later_request_…` |
+| `an_answer_that_comes_after_its_id_was_used_again_…` | The second request gets a fallback, and not 409 ([known-107](bugs/known-107-scored-despite-409.md)) | The old test asked for the bug. As strict: the only reply must be the second request's |
+| `calls_in_steps_of` | Its messages have a fixed timestamp, which is now part of a call id ([tools-4](bugs/tools-4-a-call-id-came-again.md)) | As strict |
+| `checkpoints.rs`, two tests of stops | The one that gave `--verify` gives no flag, and the other gives `--no-verify` ([known-103](bugs/known-103-stop-on-a-damaged-checkpoint.md)) | As strict: the same assertions |
+| `edits.rs`, `check_erasure` | A worker that was away shows as a failure with other words ([known-120-absent](bugs/known-120-absent-disks.md)) | As strict. Exactly one of "done" and those words must be said, and no file may keep the key |
+| `test_an_erasure_does_not_claim_keys_…` | It moved to `test_leftovers.py`, and passes | Stricter: both keys must be named rightly |
+| `kafka/options.rs`, the case of GSSAPI | It expects the list of mechanisms, since no value is quoted ([guards-10](bugs/guards-10-joined-kafka-options.md)) | As strict, with three more cases |
+| `a_fresh_start_deletes_…_wires_…` | Outlived wires must go, and live ones stay ([stores-1](bugs/stores-1-a-retired-run-wrote-on.md)) | The old test asked for the bug. As strict: it checks both |
+| `a_rollout_takes_over_…` | The old coordinator is tried again while the new processes are down | Stricter |
+| The backfill's test of sorting | Its keys have more parts, so its seed draws other rows | As strict |
+| The layouts of bookmarks, pins, positions, tasks, the boundary, `reorder` and sorts | They are pinned anew for stored format 24. Those of formats 19 to 21 differ only in one type's path | As strict for format 24. Those of `reorder` and sorts now pin only a lineage's long form |
+| The tests of text files, shares, migrations, edits, manifests and retention; the job `edited`; the bucket's relay; helpers in `savepoints.rs` | New signatures and fields, a feature's `meaning`, and an ETag | As strict: the same assertions |
