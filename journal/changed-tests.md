@@ -406,4 +406,4 @@ The second reader read the changes, and ran nothing.
 | `a_rollout_takes_over_…` | The old coordinator is tried again while the new processes are down | Stricter |
 | The backfill's test of sorting | Its keys have more parts, so its seed draws other rows | As strict |
 | The layouts of bookmarks, pins, positions, tasks, the boundary, `reorder` and sorts | They are pinned anew for stored format 24. Those of formats 19 to 21 differ only in one type's path | As strict for format 24. Those of `reorder` and sorts now pin only a lineage's long form |
-| The tests of text files, shares, migrations, edits, manifests and retention; the job `edited`; the bucket's relay; helpers in `savepoints.rs` | New signatures and fields, a feature's `meaning`, and an ETag | As strict: the same assertions |
+| The tests of text files, shares, migrations, edits, manifests and retention; the jobs `edited` and `velocity`; the bucket's relay; helpers in `savepoints.rs` | New signatures and fields, a feature's `meaning`, `unchanged_in`, and an ETag | As strict: the same assertions |
