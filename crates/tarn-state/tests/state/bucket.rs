@@ -230,8 +230,12 @@ async fn a_refused_reading_is_not_taken_for_damage() {
     task.refuse(DENIED, |request| request.starts_with("PUT") && request.contains("/files/"));
     upload().await.expect("no file is sent again");
 
-    // The remedy that the error gives.
-    task.refuse(DENIED, reads_a_file);
+    // The remedy that the error gives. The store refuses only the old object, and the new one must be read back.
+    let is_replaced = Mutex::new(false);
+    task.refuse(DENIED, move |request| {
+        *is_replaced.lock() |= request.starts_with("PUT") && request.contains("/files/");
+        reads_a_file(request) && !*is_replaced.lock()
+    });
     task.outside.delete(&object).await.unwrap();
     upload().await.unwrap();
     assert_eq!(task.objects("files").await, [object]);
@@ -244,7 +248,7 @@ async fn an_object_that_goes_missing_as_it_is_read_back_is_sent_again() {
     let shared = sent.clone();
     task.refuse((404, "<Error><Code>NoSuchKey</Code></Error>"), move |request| {
         *shared.lock() |= request.starts_with("PUT") && request.contains("/files/");
-        reads_a_file(request)
+        reads_a_file(request) && !*shared.lock()
     });
     store.upload(TASK, tick(1, 2), tick(1, 1), &task.snapshot, META).await.unwrap();
     assert!(*sent.lock());
