@@ -47,7 +47,8 @@ def checksum(*getters: Any) -> str | None:
         function = _function_in(getter)
         if function and function not in seen and (source := _find_source(function.__code__)):
             seen.append(function)
-            yield from _of_function(function, source, lambda it: code_of(it) if _is_the_jobs(it) else ())
+            is_helper = function not in map(_function_in, getters)
+            yield from _of_function(function, source, lambda it: code_of(it) if _is_the_jobs(it) else (), is_helper)
 
     text = " ".join(word for getter in getters for word in code_of(getter))
     return hashlib.sha256(text.encode()).hexdigest()[:12] if text else None
@@ -106,7 +107,10 @@ def _body(source: ast.Lambda | ast.FunctionDef) -> list[Any]:
 
 
 def _of_function(
-    function: Any, source: ast.Lambda | ast.FunctionDef, code_of: Callable[[Any], Iterable[str]] | None = None
+    function: Any,
+    source: ast.Lambda | ast.FunctionDef,
+    code_of: Callable[[Any], Iterable[str]] | None = None,
+    is_helper: bool = False,
 ) -> Iterator[str]:
     """With `code_of`, which spells out a value that it names, the words also show its structure."""
     names = [it for it in ast.walk(source) if isinstance(it, ast.Name) and not isinstance(it.ctx, ast.Load)]
@@ -123,7 +127,10 @@ def _of_function(
     while nodes:
         match node := nodes.pop():
             # A number means the same whether or not it has a name. Any other value may be large, or a secret.
-            case ast.Name(name) if type(number := values.get(name)) in (int, float):
+            # A helper's may differ between processes, as a process id in a log line does. `inf` has only its name.
+            case ast.Name(name) if (
+                type(number := values.get(name)) in (int, float) and not is_helper and name not in ("inf", "nan")
+            ):
                 nodes.append(ast.parse(repr(number)))
             case ast.Name(name) if code_of and (code := list(code_of(values.get(name)))):
                 yield from ["(", *code, ")"]
