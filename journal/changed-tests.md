@@ -407,3 +407,8 @@ The second reader read the changes, and ran nothing.
 | The backfill's test of sorting | Its keys have more parts, so its seed draws other rows | As strict |
 | The layouts of bookmarks, pins, positions, tasks, the boundary, `reorder` and sorts | They are pinned anew for stored format 24. Those of formats 19 to 21 differ only in one type's path | As strict for format 24. Those of `reorder` and sorts now pin only a lineage's long form |
 | The tests of text files, shares, migrations, edits, manifests and retention; the jobs `edited` and `velocity`; the bucket's relay; helpers in `savepoints.rs` | New signatures and fields, a feature's `meaning`, `unchanged_in`, and an ETag | As strict: the same assertions |
+
+## Two tests of a verified upload
+
+`a_refused_reading_is_not_taken_for_damage` and `an_object_that_goes_missing_as_it_is_read_back_is_sent_again` wanted a full scrub to succeed while the store refused every reading, which is stores-3.
+Their store now refuses readings until the object has been written again. Their assertions are unchanged.

@@ -256,3 +256,18 @@ def test_a_task_that_is_given_up_gets_the_broadcast_state_of_the_others(tmp_path
         job.tarn("recover", "--yes")
         job.await_protection()
         expect(lengths(job), {1}, symptom={0, 1})
+
+
+@known_issue("fixes-3")
+def test_a_key_that_fits_its_hint_only_loosely_goes_through_an_upgrade() -> None:
+    def price(record: int) -> float:
+        return record
+
+    def count(_: int, seen: list[int]) -> int:
+        seen.append(0)
+        return len(seen)
+
+    old, new = tarn.Job("prices", version=1), tarn.Job("prices", version=2)
+    for job in old, new:
+        job.source("in", int).key_by(price).process(count).sink("out")
+    expect(after_upgrade(old, new, {"in": 7}, {"in": 7}), [2], symptom="refused")

@@ -193,6 +193,10 @@ impl Starting {
                 }
                 return Ok(record.into_starts());
             }
+            // A source that waits for a table reads only much later. An import has no claim yet, and cannot pin.
+            if self.setting != StartingOffsets::Earliest {
+                input.pin(stream).await?;
+            }
             let record = Record { setting: setting.clone(), offsets: self.resolve(input, stream).await? };
             let bytes = postcard::to_stdvec(&record).expect("a record is plain data");
             if store.swap(0, None, bytes.into()).await? && self.setting != StartingOffsets::Earliest {
@@ -236,8 +240,6 @@ impl Starting {
     /// A time is known to start where it should only if an earlier message is left, or none has been deleted. Otherwise
     /// it may lie anywhere in what is gone, so the source asks for all of that, and its reader fails the job.
     async fn look_up(&self, input: &dyn Input, stream: &str, start: &StartingOffsets) -> Result<Vec<Option<u64>>> {
-        // A source that waits for a table reads only much later.
-        input.pin(stream).await?;
         let mut offsets = input.starting_offsets(stream, start).await?;
         let has_come = |time_ms| UNIX_EPOCH.elapsed().is_ok_and(|now| Duration::from_millis(time_ms) <= now);
         if !matches!(start, StartingOffsets::Timestamp(time_ms) if has_come(*time_ms)) {
