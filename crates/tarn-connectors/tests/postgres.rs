@@ -117,6 +117,52 @@ async fn fields_fill_their_columns_in_order_and_an_upsert_keeps_the_last() {
 }
 
 #[tokio::test]
+async fn a_batch_of_upserts_has_the_effect_of_its_records_one_by_one() {
+    let (database, output) = Database::start(&["--set", "fsync=off"]).await;
+    let output = WithTables { sets_aside: true, ..output };
+    output.claim(false).await.unwrap();
+    let trigger = "CREATE FUNCTION rising() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF NEW.n < OLD.n THEN RAISE 'stale'; END IF;
+            RETURN NEW;
+        END $$;
+        CREATE TRIGGER rising BEFORE UPDATE ON latest FOR EACH ROW EXECUTE FUNCTION rising()";
+    let (mut random, mut count) = (fastrand::Rng::with_seed(103), 0);
+    // Refusals are rare, so that long stretches go through whole. A few keys have a second spelling.
+    let rows = Vec::from_iter((0..1200).map(|place| {
+        let n = if place % 400 == 300 { -1 } else { place - i32::from(place % 200 == 101) * 2 };
+        format!(r#"{{"shop":{}{},"n":{n}}}"#, random.i32(0..5 + place / 100), if place % 500 == 7 { ".0" } else { "" })
+    }));
+    let rows = Vec::from_iter(rows.iter().map(String::as_str));
+    for rule in ["ALTER TABLE latest ADD CHECK (n >= 0)", "ALTER TABLE latest ADD UNIQUE (n)", trigger] {
+        let table = "DROP TABLE latest; CREATE TABLE latest (shop numeric PRIMARY KEY, n bigint, place serial)";
+        database.query(&format!("{table}; {rule}")).await;
+        let mut effects = Vec::new();
+        for size in [1, rows.len()] {
+            database.query("TRUNCATE latest, tarn_refused").await;
+            let (mut latest, _) = output.open(role(1, 1)).await.unwrap();
+            for batch in rows.chunks(size) {
+                count += 1;
+                commit(&mut latest, batch, count).await.unwrap();
+            }
+            let refused = database.query("SELECT record FROM tarn_refused ORDER BY 1").await;
+            assert!(!refused.is_empty(), "{rule}, in batches of {size}");
+            effects.push((database.query("SELECT (shop, n) FROM latest ORDER BY place").await, refused));
+        }
+        assert_eq!(effects[0], effects[1], "{rule}");
+    }
+}
+
+#[tokio::test]
+async fn upserts_keep_their_order_and_may_spell_a_key_in_two_ways_without_dead_letters() {
+    let (database, output) = Database::start(&[]).await;
+    database.query("ALTER TABLE latest ALTER shop TYPE numeric USING 0, ADD UNIQUE (n)").await;
+    let (mut latest, _) = output.open(role(1, 1)).await.unwrap();
+    let rows = [("5", 1), ("5", 2), ("4", 1), ("4.0", 3)].map(|(shop, n)| format!(r#"{{"shop":{shop},"n":{n}}}"#));
+    commit(&mut latest, &rows.each_ref().map(String::as_str), 1).await.unwrap();
+    assert_eq!(database.query("SELECT n FROM latest ORDER BY shop").await, ["3", "2"]);
+}
+
+#[tokio::test]
 async fn an_upsert_takes_its_key_from_a_rows_sorted_form_and_nothing_else() {
     let (database, output) = Database::start(&[]).await;
     database.query("ALTER TABLE latest DROP shop, ADD cards int[] PRIMARY KEY, ADD seen int[]").await;

@@ -6,6 +6,7 @@
 mod claim;
 mod inserts;
 mod password;
+mod repeats;
 mod rows;
 mod server;
 mod sink;

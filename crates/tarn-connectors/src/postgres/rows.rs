@@ -1,12 +1,13 @@
 //! From JSON objects to rows. The server converts each field to its column's type, once `values.rs` has looked at it.
 
 use super::Table;
+use super::repeats::Keyed;
 use super::server::Failure;
 use crate::{Error, Message, Result, Written};
 use bytes::Bytes;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use tokio_postgres::Client;
 use tokio_postgres::types::{Field, Kind};
 
@@ -84,6 +85,19 @@ impl Target {
         frames.iter().map(rewrite).collect::<serde_json::Result<_>>().map_err(|_| malformed())
     }
 
+    /// Numbers the primary keys of these records.
+    pub fn keyed<'a>(&self, records: &[&'a str]) -> Result<Vec<Keyed<'a>>> {
+        let mut numbers = HashMap::new();
+        let keyed = |&text: &&'a str| {
+            let Some(columns) = &self.upsert_key else { return Ok(Keyed { key: None, text }) };
+            let row: BTreeMap<String, &'a RawValue> = serde_json::from_str(text).map_err(|_| malformed())?;
+            let key = Vec::from_iter(columns.iter().map(|column| row.get(column).copied().map(RawValue::get)));
+            let next = numbers.len();
+            Ok(Keyed { key: Some(*numbers.entry(key).or_insert(next)), text })
+        };
+        records.iter().map(keyed).collect()
+    }
+
     /// The statement that writes a JSON array of objects with these `fields`. Other columns get their defaults.
     pub fn insert(&self, fields: &[String]) -> Result<String, Failure> {
         let (table, columns, values) = (&self.name, listed("", fields), listed("made.", fields));
@@ -106,11 +120,10 @@ impl Target {
         let replaced =
             Vec::from_iter(names.into_iter().filter(|it| fields.contains(it) || !self.generated.contains(it)));
         let (replaced, replacements) = (listed("", &replaced), listed("excluded.", &replaced));
-        // One statement may not change a row twice, so it takes only the last record for each key.
-        let (key, key_values) = (listed("", key), listed("made.", key));
+        let key = listed("", key);
         Ok(format!(
-            "INSERT INTO {table} ({columns}) SELECT DISTINCT ON ({key_values}) {values} FROM {rows} \
-             ORDER BY {key_values}, given.place DESC ON CONFLICT ({key}) DO UPDATE SET ({replaced}) = ROW({replacements})"
+            "INSERT INTO {table} ({columns}) SELECT {values} FROM {rows} \
+             ORDER BY given.place ON CONFLICT ({key}) DO UPDATE SET ({replaced}) = ROW({replacements})"
         ))
     }
 }

@@ -7,6 +7,7 @@ use crate::{Error, Result};
 use std::pin::pin;
 use std::time::Duration;
 use tokio::time::timeout;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, Transaction};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -121,6 +122,8 @@ pub(super) async fn in_time<T>(call: impl Future<Output = Result<T>>) -> Result<
 pub(super) enum Failure {
     /// The table refuses one of the rows, for this reason.
     Row(String),
+    /// A statement may have met one row twice, under two spellings of its key. If it had only one record, this stands.
+    Repeat(Error),
     Other(Error),
 }
 
@@ -150,6 +153,7 @@ fn sort(error: tokio_postgres::Error) -> Failure {
         Some(refusal) if ROW_CLASSES.iter().any(|class| refusal.code().code().starts_with(class)) => {
             Failure::Row(format!("PostgreSQL refuses: {}", refusal.message()))
         }
+        Some(refusal) if *refusal.code() == SqlState::CARDINALITY_VIOLATION => Failure::Repeat(error.into()),
         _ => Failure::Other(error.into()),
     }
 }
@@ -166,7 +170,7 @@ impl From<Failure> for Error {
             Failure::Row(why) => Error::Fatal(format!(
                 "{why}; put the table right, or call Job::dead_letters to set such rows aside, and start again"
             )),
-            Failure::Other(error) => error,
+            Failure::Repeat(error) | Failure::Other(error) => error,
         }
     }
 }

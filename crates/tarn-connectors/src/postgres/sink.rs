@@ -103,7 +103,12 @@ impl Writer for Sink {
     async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
         let frames = self.inserts.target.with_sorted_keys(frames)?;
         let runs = rows::runs(&frames)?;
-        let outcome = match self.transact(&runs, position, false).await {
+        let mut outcome = self.transact(&runs, position, false).await;
+        if let Err(Failure::Repeat(_)) = outcome {
+            self.inserts.has_hidden_repeats = true;
+            outcome = self.transact(&runs, position, false).await;
+        }
+        let outcome = match outcome {
             // A row is not to blame for what its table was before.
             Err(Failure::Row(_)) if self.sets_aside && self.is_table_altered().await? => {
                 return Err(altered(&self.table));
