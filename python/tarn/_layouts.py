@@ -14,7 +14,7 @@ from uuid import UUID, SafeUUID
 from zoneinfo import ZoneInfo
 
 import msgspec
-from tarn import _native
+from tarn import _native, _numpy
 
 Function = Callable[..., Any]
 Parts = tuple[Any, ...]
@@ -130,7 +130,8 @@ def of(cls: Any) -> Layout | None:
             ("<message>",), lambda raw: cls.FromString(raw), lambda it: (it.SerializeToString(deterministic=True),)
         )
     if "numpy.generic" in bases:
-        return Layout((), None, lambda number: number.item())
+        # A key keeps the bytes under which earlier releases stored its state.
+        return Layout((), None, _numpy.to_python, lambda number: number.item())
     if bases == {"numpy.ndarray", "builtins.object"}:
         return Layout((), _build_array, _dump_array)
     return None
