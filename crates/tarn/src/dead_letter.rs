@@ -250,7 +250,7 @@ impl Step<'_> {
 pub(crate) fn shown(record: &impl Serialize) -> Rendered {
     // Written to a buffer that cannot grow, since a record may be of any size.
     let mut json = std::io::Cursor::new(vec![0; RECORD_BYTES_MAX].into_boxed_slice());
-    let written = serde_json::to_writer(&mut json, record);
+    let written = serde_json::to_writer(&mut json, &crate::table::NamedFloats(record));
     let print = fingerprint::of(record, Tolerance::Kept);
     let json = &json.get_ref()[..json.position() as usize];
     let text = match written {

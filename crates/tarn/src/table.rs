@@ -16,7 +16,7 @@ use crate::operators::roles::Roles;
 use crate::operators::stateless::FlatMap;
 use crate::pipe::Reader;
 use crate::step::Step;
-use floats::NamedFloats;
+pub(crate) use floats::NamedFloats;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 use std::sync::Arc;

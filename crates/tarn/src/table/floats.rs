@@ -3,7 +3,7 @@
 use serde::ser::{self, Serialize, Serializer};
 
 /// Around a value, writes it so. Around a serializer or a part of one, does that to all that passes through.
-pub(super) struct NamedFloats<T>(pub T);
+pub(crate) struct NamedFloats<T>(pub T);
 
 impl<T: Serialize + ?Sized> Serialize for NamedFloats<&T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
