@@ -1,16 +1,15 @@
-# A Rust `Json` source rounds integers beyond 64 bits
+# clients-108: a Rust `Json` source rounded integers beyond 64 bits
 
-It is open. It was found by the test of clients and connectors at dd40b911.
+**Found by** the test of clients and connectors at dd40b911.
 
-**Promise.** Output is what a run without failures gives for the input. The job follows `SelfDescribing`'s documentation.
+**Showed.** In a `serde_json::Value`, the ids 89445001021983048260 and 89445001021983048261 became one key.
 
-**Trigger.** Ids of 20 digits in a `serde_json::Value`.
+**Cause.** serde_json makes a float of such a number for a type that takes anything.
 
-1. Read `SelfDescribing<Value>` with `Json`, key by `visit["user"].to_string()`, and count.
-2. Send `{"user": 89445001021983048260}` and `{"user": 89445001021983048261}`.
+**Fix.** `format/wide_integers.rs` looks at every 19th byte for such an integer. If there is one, it watches the decoding, and refuses the message if the number goes to such a type. An `i128`, an `f64`, a `RawValue` and an ignored field take it as before. A lookup's answer is read the same way.
 
-Both came out as 8.944500102198305e19, with the counts 1 and 2. Python keeps them exact.
+**Turned down.** serde_json's `arbitrary_precision`, which changes how every `Value` is stored.
 
-**Cause,** by reading. `Json::decode` follows serde_json's own rule, which makes a float of such a number. It should keep the number, or refuse it.
+**Cost.** Under `flatten`, `tag` or `untagged` serde takes anything first, so such a number is refused there even in a field that is ignored. COST
 
-**Test.** None yet.
+**Test.** `an_integer_is_rounded_only_for_a_float`.

@@ -9,7 +9,7 @@
 **Fix.** Mending descends through classes, options, tuples, lists and maps, in Rust's types too. A map's entries are found by key. A list's are found by their columns, and the changed ones by their order.
 If items were both changed and added or removed, and one of the candidates is not exact in its columns, the import is refused.
 
-**Turned down.** Exporting the instant of a time with a named zone. The null in an earlier savepoint would then look like a change by the user. So that column is still null.
+That null was [a bug of its own](named-zone-exported-as-null.md).
 
 **Cost.** A changed row is projected once for each level of its depth.
 

@@ -23,8 +23,6 @@ from tarn._time import EPOCH
 BRANCH = "-type"
 LOGICAL_TYPES = (bytes, date, datetime, time, Decimal, UUID)
 LOCAL_EPOCH = EPOCH.replace(tzinfo=None)
-# As fastavro counts them.
-DAYS_PER_MONTH = 30
 
 to_uuid = UUID
 
@@ -35,7 +33,9 @@ def to_decimal(unscaled: bytes, scale: int) -> Decimal:
 
 def to_duration(parts: bytes) -> timedelta:
     months, days, milliseconds = struct.unpack("<III", parts)
-    return timedelta(days=months * DAYS_PER_MONTH + days, milliseconds=milliseconds)
+    if months:
+        raise ValueError("a timedelta cannot hold months; leave `duration` out of the job's schema, to get its bytes")
+    return timedelta(days=days, milliseconds=milliseconds)
 
 
 def to_date(days: int) -> date:
@@ -56,29 +56,15 @@ def to_timestamp(count: int, unit_ns: int, is_local: bool) -> datetime | int:
     return (LOCAL_EPOCH if is_local else EPOCH) + timedelta(0, 0, count * unit_ns // 1000)
 
 
-def converter(record_type: Any, schema: Any, named: Mapping[str, Any]) -> Callable[[Any], Any]:
-    """What makes a `record_type` of a value of `schema`. `named` has the schemas that are referred to by name."""
-    records = {name for name, it in named.items() if "fields" in it}
-    if record_type is Any or not _has_union_of_records([schema, *named.values()], records):
+def converter(record_type: Any, record_names: list[str] | None) -> Callable[[Any], Any]:
+    """What makes a `record_type` of a value. There are `record_names` if its schema has a union of records."""
+    if record_type is Any or record_names is None:
         return functools.partial(_convert, hint=record_type)
-    return functools.partial(_Classes({it.rpartition(".")[2] for it in records}).make, hint=record_type)
+    return functools.partial(_Classes(set(record_names)).make, hint=record_type)
 
 
 def _convert(value: Any, hint: Any) -> Any:
     return msgspec.convert(value, hint, builtin_types=LOGICAL_TYPES)
-
-
-def _has_union_of_records(schemas: list[Any], records: set[str]) -> bool:
-    def is_in(schema: Any) -> bool:
-        if isinstance(schema, list):
-            names = [it.get("name") if isinstance(it, dict) else it for it in schema]
-            return sum(it in records for it in names) > 1 or any(map(is_in, schema))
-        if not isinstance(schema, dict):
-            return False
-        parts = [schema.get("items"), schema.get("values"), *(it["type"] for it in schema.get("fields", ()))]
-        return any(map(is_in, parts))
-
-    return any(map(is_in, schemas))
 
 
 def _branch_of(value: dict[str, Any]) -> str:

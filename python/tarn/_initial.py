@@ -131,7 +131,7 @@ def _leaves(path: str, value: Any) -> Iterator[tuple[str, str]]:
         yield path, EMPTY
     else:
         try:
-            text = _json.shown(value)
+            text = _json.planned(value)
         except TypeError:
             text = repr(value)
         yield (

@@ -2,23 +2,24 @@
 
 import math
 import re
-from collections.abc import Callable
-from datetime import datetime, time
+from collections.abc import Callable, Iterable
+from datetime import UTC, datetime, time
 from typing import Any
 
 import msgspec
+from tarn import _numpy
 
 # These have a JSON form of their own.
 WELL_KNOWN_MESSAGES = {
     f"google.protobuf.{name}" for name in ("Any", "Duration", "FieldMask", "ListValue", "Struct", "Timestamp", "Value")
 }
-# The end of a time whose offset is no whole quarter of an hour.
-ODD_OFFSET = re.compile(rb':(?<=[+-]\d\d:)(?!00|15|30|45)\d\d"')
+# What may be within a time. Its first character is plain, which lets the search skip ahead.
+CLOCK = re.compile(rb":\d\d:")
 
 
 def to_builtin(value: Any) -> Any:
-    if type(value).__module__ == "numpy":
-        return value.tolist()
+    if _numpy.is_numpy(value):
+        return _numpy.to_python(value)
     if type(value).__name__ == "deque":
         return list(value)
     if is_message(value):
@@ -33,16 +34,33 @@ _encode = msgspec.json.Encoder(enc_hook=to_builtin).encode
 
 
 def encode(value: object) -> bytes:
-    """Refuses what msgspec would change: it writes NaN and the infinities as null, and rounds an offset to minutes."""
+    """Refuses what msgspec would change: it writes NaN and the infinities as null, and keeps only a zone's minutes."""
     json = _encode(value)
-    if b"null" in json or ODD_OFFSET.search(json):
-        _map_leaves(msgspec.to_builtins(value, builtin_types=(datetime, time), enc_hook=to_builtin), _refuse_if_changed)
+    if b"null" in json or CLOCK.search(json):
+        _refuse_changes([msgspec.to_builtins(value, builtin_types=(datetime, time), enc_hook=to_builtin)])
     return json
 
 
 def shown(value: object) -> str:
-    """For dead letters, keys and `tarn state`, which must not refuse a number."""
-    return _encode(_map_leaves(msgspec.to_builtins(value, enc_hook=to_builtin), _spell_unless_finite)).decode()
+    """For dead letters, keys and `tarn state`, which must not refuse a number or a time."""
+
+    def to_plain(value: Any) -> Any:
+        try:
+            return to_builtin(value)
+        except ValueError:
+            return str(value)
+
+    plain = msgspec.to_builtins(value, builtin_types=(datetime, time), enc_hook=to_plain)
+    return _encode(_map_leaves(plain, _spell)).decode()
+
+
+def planned(value: object) -> str:
+    """For a job's plan. That is compared with what earlier releases stored, so this text must never change."""
+
+    def to_plain(value: Any) -> Any:
+        return value.tolist() if _numpy.is_numpy(value) else to_builtin(value)
+
+    return _encode(_map_leaves(msgspec.to_builtins(value, enc_hook=to_plain), _spell_unless_finite)).decode()
 
 
 def row(record: object) -> str:
@@ -90,19 +108,42 @@ def _field_value(field: Any, value: Any) -> Any:
 
 def _map_leaves(plain: Any, change: Callable[[Any], Any]) -> Any:
     if isinstance(plain, dict):
-        return {key: _map_leaves(item, change) for key, item in plain.items()}
+        keys = (change(key) if isinstance(key, datetime | time) else key for key in plain)
+        return {key: _map_leaves(item, change) for key, item in zip(keys, plain.values(), strict=True)}
     return [_map_leaves(item, change) for item in plain] if isinstance(plain, list | tuple) else change(plain)
 
 
 def _has_odd_offset(value: Any) -> bool:
-    return isinstance(value, datetime | time) and bool((offset := value.utcoffset()) and offset.seconds % 60)
+    """Refuses a time whose zone gives it no offset at all."""
+    if not isinstance(value, datetime | time) or value.tzinfo is None:
+        return False
+    if (offset := value.utcoffset()) is None:
+        raise ValueError(
+            f"the time {value} has no offset in the zone {value.tzinfo}; give it a date, or a fixed offset"
+        )
+    return bool(offset.seconds % 60 or offset.microseconds)
 
 
-def _refuse_if_changed(value: Any) -> None:
-    if _has_odd_offset(value):
-        raise ValueError(f"JSON has no way to write the offset of {value}; convert it to UTC")
-    if isinstance(value, float) and not math.isfinite(value):
-        raise ValueError(f"JSON has no number {value}; write None or text in its place")
+def _refuse_changes(values: Iterable[Any]) -> None:
+    for value in values:
+        if (cls := type(value)) is str or cls is int:
+            continue
+        if cls is dict:
+            _refuse_changes(value)
+            _refuse_changes(value.values())
+        elif cls is list or cls is tuple:
+            _refuse_changes(value)
+        elif cls is float and not math.isfinite(value):
+            raise ValueError(f"JSON has no number {value}; write None or text in its place")
+        elif (cls is datetime or cls is time) and value.tzinfo is not UTC and _has_odd_offset(value):
+            raise ValueError(f"JSON has no way to write the offset of {value}; convert it to UTC")
+
+
+def _spell(value: Any) -> Any:
+    """In full, where JSON's own form would change it."""
+    if isinstance(value, time) and value.tzinfo and value.utcoffset() is None:
+        return f"{value}[{value.tzinfo}]"
+    return value.isoformat() if _has_odd_offset(value) else _spell_unless_finite(value)
 
 
 def _spell_unless_finite(value: Any) -> Any:

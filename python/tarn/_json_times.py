@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 from msgspec import Raw
 from msgspec import inspect as types
+from tarn import _surrogates
 
 # What may be a time that would be rounded up.
 ROUNDS_UP = re.compile(rb"\.\d{6}[5-9]")
@@ -24,7 +25,18 @@ _join = msgspec.json.Encoder().encode
 
 
 def decoder(record_type: Any) -> Callable[[bytes], Any]:
-    decode, root = msgspec.json.Decoder(record_type).decode, types.type_info(record_type)
+    decode_whole = _cutting_times(msgspec.json.Decoder(record_type).decode, types.type_info(record_type))
+
+    def decode(payload: bytes) -> Any:
+        try:
+            return decode_whole(payload)
+        except msgspec.DecodeError as error:
+            return _surrogates.decode_again(decode_whole, payload, error)
+
+    return decode
+
+
+def _cutting_times(decode: Callable[[bytes], Any], root: Any) -> Callable[[bytes], Any]:
     if not _has_times(root, set()):
         return decode
     cut, search = _Cutters().of(root), ROUNDS_UP.search

@@ -54,6 +54,11 @@ class Registry:
         unknown_id_timeout: timedelta,
     ) -> None: ...
 
+class Avro:
+    def __init__(self, registry: Registry, schema: str, subject: str | None) -> None: ...
+    def datum_of(self, record: object) -> bytes: ...
+    def records_to_tell_apart(self) -> list[str] | None: ...
+
 class Format:
     def with_rows(self, wanted: str, decode: Callable[[bytes], Any]) -> Format: ...
     @staticmethod
@@ -61,11 +66,9 @@ class Format:
     @staticmethod
     def json_reader(function: Callable[[bytes], Any]) -> Format: ...
     @staticmethod
-    def avro_reader(registry: Registry, schema: str, logical: object, convert: Callable[[Any], Any]) -> Format: ...
+    def avro_reader(avro: Avro, logical: object, convert: Callable[[Any], Any]) -> Format: ...
     @staticmethod
-    def avro_writer(
-        registry: Registry, schema: str, subject: str | None, function: Callable[[Any], bytes]
-    ) -> Format: ...
+    def avro_writer(avro: Avro, function: Callable[[Any], bytes]) -> Format: ...
     @staticmethod
     def protobuf_reader(
         registry: Registry, name: str, aliases: list[str], function: Callable[[bytes], Any]
@@ -76,7 +79,7 @@ class Format:
     def protobuf_writer(
         registry: Registry,
         schema: str,
-        name: str,
+        name_and_file: tuple[str, bytes],
         subject: str | None,
         references: list[tuple[str, str, int]],
         function: Callable[[Any], bytes],

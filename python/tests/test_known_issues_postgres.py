@@ -102,10 +102,6 @@ def case(id: str, *values: object) -> Any:
             '["2027-01-09 10:00:00",)',
             '["2027-01-09 12:00:00",)',
         ),
-        case(
-            "clients-109", "interval", "__import__('numpy').timedelta64(5 * 10**9, 'ns')", "00:00:05", "1388888:53:20"
-        ),
-        case("clients-109", "timetz", "time(12, tzinfo=ZoneInfo('Asia/Tokyo'))", "12:00:00+09", "12:00:00+00"),
         case("clients-109", "jsonb[]", "[[], []]", "{[],[]}", "{}"),
     ],
 )

@@ -130,13 +130,17 @@ def is_same(one: Any, other: Any) -> bool:
 LEAVES = made(values.any_leaf, 600) + made(values.any_float, 100)
 
 
+def has_zone_but_no_offset(value: object) -> bool:
+    return isinstance(value, time) and value.tzinfo is not None and value.utcoffset() is None
+
+
 def test_json_holds_a_value_as_it_is_or_refuses_it() -> None:
     written = passed([values.Parcel([it]) for it in LEAVES], tarn.Json())
     for index, value in enumerate(LEAVES):
         has_seconds = isinstance(value, datetime) and (value.utcoffset() or timedelta()).seconds % 60
-        assert (index not in written) == bool(has_seconds or (isinstance(value, float) and not math.isfinite(value)))
-        # JSON has no way to name the zone of a time of day, and Python gives it no offset.
-        if index in written and not (isinstance(value, time) and value.utcoffset() is None):
+        is_not_finite = isinstance(value, float) and not math.isfinite(value)
+        assert (index not in written) == bool(has_seconds or is_not_finite or has_zone_but_no_offset(value))
+        if index in written:
             [back] = msgspec.json.decode(written[index], type=dict[str, list[type(value)]])["inside"]  # type: ignore[misc]
             assert is_same(back, value)
 
@@ -149,8 +153,9 @@ def test_bytes_and_text_are_written_as_they_are_and_nothing_else_is(format: tarn
 
 def test_a_row_has_bytes_and_numbers_as_postgresql_reads_them() -> None:
     written = passed([values.Crate(it) for it in LEAVES], None)
-    for index, value in enumerate(LEAVES):
-        column = json.loads(written[index])["inside"]
+    assert list(written) == [index for index, value in enumerate(LEAVES) if not has_zone_but_no_offset(value)]
+    for index, row in written.items():
+        value, column = LEAVES[index], json.loads(row)["inside"]
         if isinstance(value, bytes | bytearray):
             assert column == f"\\x{value.hex()}"
         elif isinstance(value, float | Decimal):

@@ -18,6 +18,9 @@ use tarn_runtime::savepoint::{Cell, Role};
 use tarn_runtime::shape::Kind;
 
 const EXACT: &str = "_exact";
+/// Starts the [`EXACT`] of a row whose columns show a time with a named zone. Stored format 23 exported a null there,
+/// which must not pass for a user's change. It is no length, so that release refuses the row, and does not drop the zone.
+const SHOWS_NAMED_ZONES: [u8; 8] = u64::MAX.to_le_bytes();
 /// pandas adds this column to a frame from which rows have been dropped.
 const PANDAS_INDEX: &str = "__index_level_0__";
 
@@ -119,10 +122,27 @@ impl Framing {
     }
 }
 
+/// See [`SHOWS_NAMED_ZONES`].
+fn without_named_zones(stored: &Type) -> Type {
+    fn forget(stored: &mut Type) {
+        match stored {
+            Type::Python(_, hint) => hint.forget_named_zones(),
+            Type::Option(part) | Type::List(part) => forget(part),
+            Type::Struct(fields) => fields.iter_mut().for_each(|(_, field)| forget(field)),
+            _ => {}
+        }
+    }
+    let mut former = stored.clone();
+    forget(&mut former);
+    former
+}
+
 /// Makes batches of a table's rows.
 pub struct RowWriter {
     /// For each cell, its form, whether that [is lossy](Type::is_lossy), and its columns.
     cells: Vec<(Form, bool, Vec<Builder>)>,
+    /// Each cell that may hold times, with its type [without named zones](without_named_zones).
+    timed: Vec<(usize, Type)>,
     exact: Builder,
     /// That of its batches.
     pub schema: SchemaRef,
@@ -140,7 +160,9 @@ impl RowWriter {
             cells.push((form.clone(), form.stored.is_lossy(), builders));
         }
         fields.push(exact.field(EXACT));
-        RowWriter { cells, exact, schema: Schema::new(fields).into(), buffers: Default::default() }
+        let former = layout.0.iter().map(|form| without_named_zones(&form.stored)).enumerate();
+        let timed = former.filter(|(cell, former)| *former != layout.0[*cell].stored).collect();
+        RowWriter { cells, timed, exact, schema: Schema::new(fields).into(), buffers: Default::default() }
     }
 
     /// Adds a row, given its stored cells.
@@ -164,8 +186,17 @@ impl RowWriter {
         if is_exact {
             return self.exact.push_null();
         }
+        let shows_named_zones = self.timed.iter().any(|(cell, former)| {
+            let (form, mut shown) = (&self.cells[*cell].0, [Vec::new(), Vec::new()]);
+            let value = form.framing.open(row[*cell], framed).unwrap_or_default();
+            form.stored.project(&mut { value }, &mut shown[0]).is_some()
+                && (former.project(&mut { value }, &mut shown[1]).is_none() || shown[0] != shown[1])
+        });
         plain.clear();
-        with_length(plain, |out| row.iter().for_each(|cell| put_sized(cell, out)));
+        with_length(plain, |out| {
+            out.extend(SHOWS_NAMED_ZONES.iter().filter(|_| shows_named_zones));
+            row.iter().for_each(|cell| put_sized(cell, out));
+        });
         self.exact.push(&mut &plain[..]);
     }
 
@@ -188,6 +219,7 @@ pub struct RowReader {
 
 struct CellReader {
     form: Form,
+    without_named_zones: Type,
     read: Reader,
     is_plain: bool,
     is_spread: bool,
@@ -238,7 +270,8 @@ impl RowReader {
                         .within(form.name));
                 }
             };
-            readers.push(CellReader { is_plain: plain == form.stored, form, read, is_spread, is_guessed_key });
+            let (is_plain, without_named_zones) = (plain == form.stored, without_named_zones(&form.stored));
+            readers.push(CellReader { is_plain, form, without_named_zones, read, is_spread, is_guessed_key });
         }
         let is_surplus = |name: &&&str| layout.other_names(usize::MAX).all(|known| known != **name);
         if let Some(name) = names.iter().find(is_surplus).filter(|_| readers.iter().all(|it| !it.is_spread)) {
@@ -254,14 +287,17 @@ impl RowReader {
         let [exact, plain] = &mut self.buffers;
         exact.clear();
         (self.exact)(row, exact).map_err(|it| it.within(EXACT))?;
-        let mut originals = take_sized(&mut &exact[1..]);
+        let originals = take_sized(&mut &exact[1..]);
+        let after_mark = originals.and_then(|all| all.strip_prefix(&SHOWS_NAMED_ZONES));
+        let mut originals = after_mark.or(originals);
         for (reader, cell) in self.readers.iter().zip(&mut self.cells) {
             let damaged =
                 || Misfit::new("it is not as it was exported; leave it as it was, or make it null").within(EXACT);
             let original = originals.as_mut().map(|all| take_sized(all).ok_or_else(damaged)).transpose()?;
             cell.clear();
             plain.clear();
-            let read = reader.read(row, original, plain, cell);
+            let stored = if after_mark.is_some() { &reader.form.stored } else { &reader.without_named_zones };
+            let read = reader.read(row, stored, original, plain, cell);
             read.map_err(|it| if reader.is_spread { it } else { it.within(&reader.form.name) })?;
         }
         Ok(())
@@ -269,9 +305,17 @@ impl RowReader {
 }
 
 impl CellReader {
-    /// `original` is the cell as it was stored, if the row has that. `plain` and `cell` are empty.
-    fn read(&self, row: usize, original: Option<&[u8]>, plain: &mut Vec<u8>, cell: &mut Vec<u8>) -> Result<(), Misfit> {
-        let (Form { framing, stored, .. }, read) = (&self.form, (self.read)(row, plain));
+    /// `original` is the cell as it was stored, if the row has that, and `stored` is the type that it was exported by.
+    /// `plain` and `cell` are empty.
+    fn read(
+        &self,
+        row: usize,
+        stored: &Type,
+        original: Option<&[u8]>,
+        plain: &mut Vec<u8>,
+        cell: &mut Vec<u8>,
+    ) -> Result<(), Misfit> {
+        let (Form { framing, .. }, read) = (&self.form, (self.read)(row, plain));
         let mut framed = Vec::new();
         let mut value = original.and_then(|original| framing.open(original, &mut framed));
         if let Some(original) = original {

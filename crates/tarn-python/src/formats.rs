@@ -1,6 +1,6 @@
 //! Formats. The engine handles keys, headers, tombstones and schema registries, and Python turns payloads into objects.
 
-use crate::avro::Objects;
+use crate::avro::{self, Objects};
 use crate::function::{Function, OrFail, python};
 use crate::helper;
 use crate::record::Record;
@@ -28,7 +28,7 @@ pub fn invalid(error: impl ToString) -> PyErr {
 }
 
 #[pyclass(frozen)]
-pub struct Registry(SchemaRegistry);
+pub struct Registry(pub SchemaRegistry);
 
 #[pymethods]
 impl Registry {
@@ -94,14 +94,13 @@ impl Format {
     }
 
     #[staticmethod]
-    fn avro_reader(registry: &Registry, schema: &str, logical: Object, convert: Object) -> PyResult<Format> {
-        Ok(Kind::AvroReader(Avro::new(&registry.0, schema).map_err(invalid)?, (logical, convert).into()).into())
+    fn avro_reader(avro: &avro::Avro, logical: Object, convert: Object) -> Format {
+        Kind::AvroReader(avro.0.clone(), (logical, convert).into()).into()
     }
 
     #[staticmethod]
-    fn avro_writer(registry: &Registry, schema: &str, subject: Option<&str>, function: Object) -> PyResult<Format> {
-        let avro = subject.into_iter().fold(Avro::new(&registry.0, schema).map_err(invalid)?, Avro::subject);
-        Ok(Kind::AvroWriter(avro, function.into()).into())
+    fn avro_writer(avro: &avro::Avro, function: Object) -> Format {
+        Kind::AvroWriter(avro.0.clone(), function.into()).into()
     }
 
     #[staticmethod]
@@ -119,12 +118,14 @@ impl Format {
     fn protobuf_writer(
         registry: &Registry,
         schema: &str,
-        name: &str,
+        name_and_file: (String, Vec<u8>),
         subject: Option<&str>,
         references: Vec<(String, String, i32)>,
         function: Object,
     ) -> PyResult<Format> {
-        let writer = Protobuf::writer(&registry.0, schema, name).map_err(invalid)?;
+        let (name, file) = name_and_file;
+        let writer = Protobuf::writer(&registry.0, schema, &name).map_err(invalid)?;
+        writer.check_against(&file, &name).map_err(invalid)?;
         let writer = subject.into_iter().fold(writer, ProtobufWriter::subject);
         let writer =
             references.iter().fold(writer, |it, (import, subject, version)| it.reference(import, subject, *version));

@@ -31,6 +31,7 @@ use pyo3::prelude::*;
 mod _native {
     #[pymodule_export]
     use crate::{
+        avro::Avro,
         collections::{Collection, broadcast_get, broadcast_keys},
         context::{count, key, now_us, random_word, secret, set_timer, suspend_checks, timer, watermark_us},
         fields::blank_struct,

@@ -22,6 +22,7 @@
 //! ```
 
 use crate::encoding::{Rendered, fingerprint};
+use crate::format::{NOT_FINITE, from_json, without_byte_order_mark};
 use crate::{CallId, Data, Error, Service};
 use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
 use reqwest::{Client, StatusCode, Url};
@@ -116,10 +117,12 @@ impl Request {
         Request { segments, query: Vec::new(), body: None }
     }
 
-    /// Like [`get`](Self::get), but a POST of `body` as JSON.
+    /// Like [`get`](Self::get), but a POST of `body` as JSON. A body with NaN or an infinity gets a [`Refusal`].
     pub fn post(segments: impl IntoIterator<Item: ToString>, body: &impl Serialize) -> Request {
+        let print = fingerprint::of_json(body);
         let body = match serde_json::to_string(body) {
-            Ok(text) => Ok(Rendered::new(text, fingerprint::of_json(body))),
+            Ok(_) if print.has_non_finite => Err(format!("the request's body is not JSON: {NOT_FINITE}")),
+            Ok(text) => Ok(Rendered::new(text, print)),
             Err(error) => Err(format!("the request's body is not JSON: {error}")),
         };
         Request { body: Some(body), ..Request::get(segments) }
@@ -138,7 +141,7 @@ impl<A: Data + Send> Service for Http<A> {
 
     /// `json` is the body of a success.
     fn stub(&self, json: &str) -> Result<Self::Answer, Error> {
-        Ok(Ok(serde_json::from_str(json)?))
+        Ok(Ok(from_json(json.as_bytes())?))
     }
 
     async fn call(&self, request: &Request, id: CallId) -> Result<Self::Answer, Error> {
@@ -175,7 +178,7 @@ fn read_answer<A: Data>(status: StatusCode, body: &[u8]) -> Result<A, String> {
         return Err(format!("the body is longer than {BODY_BYTES_MAX} bytes"));
     }
     let document = if body.is_empty() { b"null" } else { body };
-    serde_json::from_slice(crate::format::without_byte_order_mark(document))
+    from_json(without_byte_order_mark(document))
         .map_err(|error| format!("the body is not the JSON that was expected: {error}"))
 }
 
@@ -189,6 +192,14 @@ pub(crate) fn describe(error: reqwest::Error) -> Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_body_with_a_number_that_json_lacks_is_not_sent_and_a_dead_letter_names_it() {
+        for (number, name) in [(f64::INFINITY, "Infinity"), (f64::NAN, "NaN")] {
+            assert!(Request::post(["risk"], &[Some(number)]).body.unwrap().unwrap_err().contains("NaN or an infinity"));
+            assert_eq!(crate::dead_letter::shown(&[Some(number)]).text, format!("[\"{name}\"]"));
+        }
+    }
 
     /// Undoes a path's escapes, as a server does.
     fn unescape(segment: &str) -> String {

@@ -27,7 +27,7 @@ pub trait Service: Send + Sync + 'static {
 
     /// The answer that `tarn backfill --stub STAGE=JSON` gives in place of each call.
     fn stub(&self, json: &str) -> Result<Self::Answer, Error> {
-        Ok(serde_json::from_str(json)?)
+        Ok(crate::format::from_json(json.as_bytes())?)
     }
 }
 

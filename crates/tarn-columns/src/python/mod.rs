@@ -47,6 +47,9 @@ pub enum Hint {
     Wrapper(ClassId, Box<Hint>),
     /// With the classes `datetime`, `timezone` and `timedelta`.
     Timestamp([ClassId; 3]),
+    /// The same as stored format 23 exported it, where a time with a named zone did not fit.
+    #[serde(skip)]
+    FormerTimestamp([ClassId; 3]),
 }
 
 /// All that a job's code says of its types.
@@ -170,7 +173,7 @@ impl Hint {
             Hint::Int => Type::Signed(size_of::<i64>()),
             Hint::Float => Type::Float(size_of::<f64>()),
             Hint::Bytes => Type::Bytes,
-            Hint::Timestamp(_) => Type::Timestamp,
+            Hint::Timestamp(_) | Hint::FormerTimestamp(_) => Type::Timestamp,
             Hint::Optional(inner) => inner.plain().optional(),
             Hint::List(item) | Hint::TupleOf(item) => Type::List(item.plain().into()),
             Hint::Tuple(parts) => Type::Struct(numbered(parts.iter().map(Hint::plain))),

@@ -36,7 +36,7 @@ mod registry;
 mod schemas;
 
 #[cfg(feature = "avro")]
-pub use avro::{Avro, AvroBuilder, AvroScalar};
+pub use avro::{Avro, AvroBuilder, AvroScalar, AvroShape, AvroValue};
 #[cfg(feature = "protobuf")]
 pub use protobuf::{Protobuf, ProtobufReader, ProtobufWriter};
 pub use registry::SchemaRegistry;
@@ -55,6 +55,7 @@ mod kafka_key;
 mod message;
 mod rejected;
 pub(crate) mod row;
+mod wide_integers;
 
 pub use changelog::Changelog;
 pub use envelope::{Envelope, WithMetadata};
@@ -62,6 +63,10 @@ pub use kafka_key::KafkaKey;
 pub use message::{Header, Message, RawMessage};
 pub use rejected::Rejected;
 pub use row::Row;
+pub(crate) use wide_integers::from_json;
+
+pub(crate) const NOT_FINITE: &str =
+    "it has NaN or an infinity, which JSON cannot hold; put None or a number in its place";
 
 /// A format that a source can read.
 pub trait Decode<T>: Send + Sync + 'static {
@@ -199,6 +204,7 @@ impl Draft {
 }
 
 /// One JSON document in each message's value. A record with NaN or an infinity cannot be written.
+/// An integer beyond 64 bits cannot be read into a `serde_json::Value`, which would round it.
 #[derive(Clone, Copy, Debug)]
 pub struct Json;
 
@@ -208,7 +214,7 @@ impl<T: DeserializeOwned> Decode<T> for Json {
     }
 
     fn decode(&self, message: Message<'_>) -> Result<T, Error> {
-        Ok(serde_json::from_slice(without_byte_order_mark(message.payload()?))?)
+        Ok(from_json(without_byte_order_mark(message.payload()?))?)
     }
 }
 
@@ -219,7 +225,7 @@ impl<T: Serialize> Encode<T> for Json {
             serde_json::to_writer(draft.value(), record)?;
         }
         if print.has_non_finite {
-            return Err("it has NaN or an infinity, which JSON cannot hold; put None or a number in its place".into());
+            return Err(NOT_FINITE.into());
         }
         Ok(())
     }

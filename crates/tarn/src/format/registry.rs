@@ -17,8 +17,9 @@ const BODY_BYTES_MAX: usize = 8 << 20;
 const REFERENCES_MAX: usize = 1000;
 const EXCERPT_BYTES: usize = 300;
 const UNKNOWN_ID_TIMEOUT: Duration = Duration::from_secs(30);
-/// The API's error for a schema that is not there. Any other 404 may come of a wrong URL, or from a proxy.
-const SCHEMA_NOT_FOUND: &str = "40403";
+/// The API's errors for a subject, a version or a schema that is not there, and for the first two if they are soft-deleted.
+/// Any other 404 may come of a wrong URL, or from a proxy.
+const DENIALS: [u32; 5] = [40401, 40402, 40403, 40404, 40406];
 
 /// A schema registry with Confluent's API, such as Confluent's own, Karapace, Redpanda's or Apicurio's.
 ///
@@ -66,11 +67,19 @@ pub(crate) enum RegistryError {
     #[error("the schema registry does not answer ({0})")]
     Unreachable(Error),
     #[error("the schema registry answers {status} ({excerpt}); {}", remedy(*status))]
-    Refused { status: StatusCode, excerpt: String },
+    Refused { status: StatusCode, excerpt: String, code: Option<u32> },
     #[error("the schema registry's answer makes no sense ({0}); check its URL")]
     Garbled(Error),
-    #[error("the schema registry does not have it; register or restore it{}", or_reject(*id))]
+    #[error("the schema registry does not have it, or a schema that it refers to; register or restore it{}", or_reject(*id))]
     UnknownId { id: WriterId, is_certain: bool },
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Weight {
+    Stranger,
+    Away,
+    Refusal,
+    Final,
 }
 
 fn or_reject(id: WriterId) -> String {
@@ -97,6 +106,29 @@ impl RegistryError {
         let is_busy =
             |status: &StatusCode| [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(status);
         matches!(self, RegistryError::Refused { status, .. } if status.is_client_error() && !is_busy(status))
+    }
+
+    fn is_denial(&self) -> bool {
+        self.is_not_found() && matches!(self, RegistryError::Refused { code: Some(code), .. } if DENIALS.contains(code))
+    }
+
+    /// How much it says of the request, and not just of one URL. The API's own judgement is the same at every URL.
+    fn weight(&self) -> Weight {
+        match self {
+            _ if self.is_denial() => Weight::Final,
+            RegistryError::Refused { status, code: Some(_), .. } if matches!(status.as_u16(), 409 | 422) => {
+                Weight::Final
+            }
+            RegistryError::Garbled(_) => Weight::Stranger,
+            _ if self.is_not_found() => Weight::Stranger,
+            _ if self.is_verdict() => Weight::Refusal,
+            _ => Weight::Away,
+        }
+    }
+
+    /// For the error of any request that the schema with this id needs.
+    fn of_id(self, id: WriterId) -> RegistryError {
+        if self.is_not_found() { RegistryError::UnknownId { id, is_certain: self.is_denial() } } else { self }
     }
 
     fn is_not_found(&self) -> bool {
@@ -181,12 +213,7 @@ impl SchemaRegistry {
 
     async fn definition(&self, id: WriterId) -> Result<Definition, RegistryError> {
         let kind = if matches!(id, WriterId::Guid(_)) { "guids" } else { "ids" };
-        match self.request(&["schemas", kind, &id.to_string()], None).await {
-            Err(RegistryError::Refused { status: StatusCode::NOT_FOUND, excerpt }) => {
-                Err(RegistryError::UnknownId { id, is_certain: excerpt.contains(SCHEMA_NOT_FOUND) })
-            }
-            answer => answer,
-        }
+        self.request(&["schemas", kind, &id.to_string()], None, None).await.map_err(|error| error.of_id(id))
     }
 
     pub(crate) async fn schema(&self, id: WriterId) -> Result<WriterSchema, RegistryError> {
@@ -199,14 +226,18 @@ impl SchemaRegistry {
             }
             answer => answer?,
         };
-        let (mut wanted, mut seen, mut referenced) = (root.references.unwrap_or_default(), BTreeSet::new(), Vec::new());
-        while let Some(Reference { name, subject, version }) = wanted.pop() {
+        // A Protobuf source needs only the names of the file's own types.
+        let references = root.references.filter(|_| root.schema_type.as_deref() != Some("PROTOBUF"));
+        let (mut wanted, mut seen, mut referenced) = (references.unwrap_or_default(), BTreeSet::new(), Vec::new());
+        while let Some(Reference { subject, version, .. }) = wanted.pop() {
             if seen.len() > REFERENCES_MAX {
                 return Err(RegistryError::Garbled(format!("it refers to over {REFERENCES_MAX} schemas").into()));
             }
-            if seen.insert(name) {
+            if seen.insert((subject.clone(), version)) {
                 let path = ["subjects", &subject, "versions", &version.to_string()];
-                let Definition { schema, references, .. } = self.request(&path, None).await?;
+                // Old messages may need a version that has been soft-deleted since.
+                let answer = self.request(&path, Some("deleted=true"), None).await;
+                let Definition { schema, references, .. } = answer.map_err(|error| error.of_id(id))?;
                 wanted.extend(references.unwrap_or_default());
                 referenced.push(schema);
             }
@@ -220,39 +251,38 @@ impl SchemaRegistry {
         struct Registered {
             id: u32,
         }
-        let registered: Registered = match self.request(&["subjects", subject], Some(definition)).await {
+        let registered: Registered = match self.request(&["subjects", subject], None, Some(definition)).await {
             Err(error) if error.is_not_found() && self.may_register => {
-                self.request(&["subjects", subject, "versions"], Some(definition)).await?
+                self.request(&["subjects", subject, "versions"], None, Some(definition)).await?
             }
             answer => answer?,
         };
         Ok(registered.id)
     }
 
-    async fn request<A: DeserializeOwned>(&self, path: &[&str], body: Option<&Definition>) -> Result<A, RegistryError> {
-        let mut outcome = self.exchange(&self.urls[0], path, body).await;
-        for url in &self.urls[1..] {
-            if outcome.as_ref().is_ok_and(|(status, _)| !status.is_server_error()) {
-                break;
+    /// Tries each URL until the API itself has answered. Otherwise it gives the error that says most.
+    async fn request<A: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        query: Option<&str>,
+        body: Option<&Definition>,
+    ) -> Result<A, RegistryError> {
+        let mut errors = Vec::new();
+        for mut url in self.urls.iter().cloned() {
+            url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(path);
+            if let Some(query) = query {
+                url.set_query(Some(&url.query().map_or(query.to_owned(), |own| format!("{own}&{query}"))));
             }
-            outcome = self.exchange(url, path, body).await;
+            match self.exchange(url, body).await.map_err(RegistryError::Unreachable).and_then(read_answer) {
+                Err(error) if error.weight() < Weight::Final => errors.push(error),
+                answer => return answer,
+            }
         }
-        let (status, body) = outcome.map_err(RegistryError::Unreachable)?;
-        if !status.is_success() {
-            let excerpt = String::from_utf8_lossy(&body[..body.len().min(EXCERPT_BYTES)]).into_owned();
-            return Err(RegistryError::Refused { status, excerpt });
-        }
-        serde_json::from_slice(&body).map_err(|error| RegistryError::Garbled(error.into()))
+        Err(errors.into_iter().max_by_key(RegistryError::weight).expect("a registry has a URL"))
     }
 
-    async fn exchange(
-        &self,
-        url: &Url,
-        path: &[&str],
-        body: Option<&Definition>,
-    ) -> Result<(StatusCode, Vec<u8>), Error> {
-        let (client, mut url) = (self.client()?, url.clone());
-        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(path);
+    async fn exchange(&self, url: Url, body: Option<&Definition>) -> Result<(StatusCode, Vec<u8>), Error> {
+        let client = self.client()?;
         let mut request = match body {
             Some(body) => client.post(url).header(CONTENT_TYPE, MEDIA_TYPE).body(serde_json::to_vec(body)?),
             None => client.get(url),
@@ -284,4 +314,17 @@ impl SchemaRegistry {
         };
         self.client.get_or_init(build).as_ref().map_err(String::as_str)
     }
+}
+
+fn read_answer<A: DeserializeOwned>((status, body): (StatusCode, Vec<u8>)) -> Result<A, RegistryError> {
+    #[derive(Deserialize)]
+    struct Failure {
+        error_code: u32,
+    }
+    if status.is_success() {
+        return serde_json::from_slice(&body).map_err(|error| RegistryError::Garbled(error.into()));
+    }
+    let excerpt = String::from_utf8_lossy(&body[..body.len().min(EXCERPT_BYTES)]).into_owned();
+    let code = serde_json::from_slice(&body).ok().map(|failure: Failure| failure.error_code);
+    Err(RegistryError::Refused { status, excerpt, code })
 }

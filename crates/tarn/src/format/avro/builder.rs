@@ -5,7 +5,6 @@ use super::place::Place;
 use super::units::{Clock, unit_of};
 use crate::Error;
 use apache_avro::Schema;
-use apache_avro::schema::UuidSchema;
 
 /// A value that has no parts, with the logical type that the job's schema gives it. See [`AvroBuilder`].
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -57,11 +56,9 @@ pub trait AvroBuilder {
 
 pub(super) fn build<B: AvroBuilder>(datum: &Datum<'_>, own: Place<'_>, builder: &B) -> Result<B::Value, Error> {
     let (datum, own, branch) = match datum {
-        Datum::Branch { union, index, value } => {
-            let is_record = |place: &Place<'_>| matches!(place.schema, Schema::Record(_));
+        Datum::Branch { union, index, value, .. } => {
             let own = union.branches().nth(*index).expect("resolution chose this branch");
-            let name = own.name().filter(|_| is_record(&own) && union.branches().filter(is_record).count() > 1);
-            (&**value, own, name.map(AsRef::as_ref))
+            (&**value, own, own.name().filter(|_| own.is_record() && union.is_union_of_records()))
         }
         datum => (datum, own, None),
     };
@@ -92,9 +89,9 @@ pub(super) fn build<B: AvroBuilder>(datum: &Datum<'_>, own: Place<'_>, builder: 
         },
         (Datum::Float(number), _) => AvroScalar::Float((*number).into()),
         (Datum::Double(number), _) => AvroScalar::Float(*number),
-        (Datum::Text(text) | Datum::TextOrBytes(text, _), Schema::Uuid(UuidSchema::String)) => AvroScalar::Uuid(text),
+        (Datum::Text(text) | Datum::TextOrBytes(text, _), Schema::Uuid(_)) => AvroScalar::Uuid(text),
         (Datum::Text(text), _) | (Datum::TextOrBytes(text, _), Schema::String) => AvroScalar::Text(text),
-        (Datum::Bytes(bytes) | Datum::TextOrBytes(_, bytes), schema) => match schema {
+        (Datum::Bytes(bytes, _) | Datum::TextOrBytes(_, bytes), schema) => match schema {
             Schema::Decimal(decimal) => AvroScalar::Decimal { unscaled: bytes, scale: decimal.scale },
             Schema::Duration(_) => AvroScalar::Duration(bytes),
             _ => AvroScalar::Bytes(bytes),

@@ -3,6 +3,10 @@
 //! A registered schema cannot be corrected, and its messages stay. So only what decides how its bytes are read may be a
 //! reason to refuse them.
 
+use super::NESTING_MAX;
+use super::defaults;
+use super::linking::{NO_NAMESPACE, readings};
+use super::place::Linked;
 use crate::Error;
 use crate::format::registry::WriterSchema;
 use apache_avro::validator::{
@@ -10,7 +14,7 @@ use apache_avro::validator::{
 };
 use apache_avro::{AvroResult, Schema};
 use serde_json::Value as Json;
-use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Once;
 
 /// Defaults and aliases count only in a reader's schema.
 const NEEDED: [&str; 10] =
@@ -37,81 +41,61 @@ macro_rules! any_name {
 
 any_name!(SchemaNamespaceValidator, EnumSymbolNameValidator, RecordFieldNameValidator);
 
-/// Debezium has made namespaces with hyphens, and Java takes any letter in a name. The library's rules for names can be
-/// set once in a process, so they stay as they are if the job's own code has used it already.
-pub(super) fn allow_any_names() {
-    let _ = validator::set_schema_name_validator(Box::new(AnyName));
-    let _ = validator::set_schema_namespace_validator(Box::new(AnyName));
-    let _ = validator::set_enum_symbol_name_validator(Box::new(AnyName));
-    let _ = validator::set_record_field_name_validator(Box::new(AnyName));
+/// The library's settings can be made once in a process, so they stay as they are if the job's own code has used it already.
+fn configure_library() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        // Debezium has made namespaces with hyphens, and Java takes any letter in a name.
+        let _ = validator::set_schema_name_validator(Box::new(AnyName));
+        let _ = validator::set_schema_namespace_validator(Box::new(AnyName));
+        let _ = validator::set_enum_symbol_name_validator(Box::new(AnyName));
+        let _ = validator::set_record_field_name_validator(Box::new(AnyName));
+        // It also counts the union and the name that may stand before each value, and the bytes within a decimal.
+        apache_avro::util::max_decode_recursion_depth(3 * (NESTING_MAX + 1) + 1);
+    });
 }
 
-/// A writer's schema, and those that it refers to.
-pub(super) fn parse(writer: &WriterSchema) -> Result<(Schema, Vec<Schema>), Error> {
-    let referenced =
-        writer.referenced.iter().map(|text| serde_json::from_str(text)).collect::<Result<Vec<Json>, _>>()?;
-    let by_name = BTreeMap::from_iter(referenced.iter().filter_map(|schema| Some((name_of(schema, "")?, schema))));
-    let mut trimmer = Trimmer { defined: by_name.keys().cloned().collect(), referenced: by_name };
-    let mut trimmed = |mut schema: Json| {
-        trimmer.trim(&mut schema, "");
-        schema.to_string()
+/// Each [reading](readings) of a writer's schema.
+pub(super) fn parse_writers(writer: &WriterSchema) -> Result<Vec<Linked>, String> {
+    parse(&writer.text, &writer.referenced, trim)
+}
+
+pub(super) fn parse_own(text: &str) -> Result<Linked, String> {
+    let [own] = <[Linked; 1]>::try_from(parse(text, &[], defaults::hide_from_library)?)
+        .map_err(|_| "it declares two different types with one name")?;
+    defaults::check(&own)?;
+    Ok(own)
+}
+
+fn parse(text: &str, referenced: &[String], prepare: fn(&mut Json)) -> Result<Vec<Linked>, String> {
+    configure_library();
+    let json = |text: &str| serde_json::from_str::<Json>(text.trim_start_matches('\u{feff}'));
+    let parse = || -> Result<Vec<Linked>, Error> {
+        let referenced = referenced.iter().map(|text| json(text)).collect::<Result<_, _>>()?;
+        readings(json(text)?, referenced, prepare)?.into_iter().map(|it| Ok(Linked::new(Schema::parse(it)?)?)).collect()
     };
-    let others = Vec::from_iter(referenced.iter().cloned().map(&mut trimmed));
-    Ok(Schema::parse_str_with_list(&trimmed(serde_json::from_str(&writer.text)?), others)?)
+    parse().map_err(|error| error.to_string().replace(NO_NAMESPACE, ""))
 }
 
-struct Trimmer<'a> {
-    /// By full name.
-    referenced: BTreeMap<String, &'a Json>,
-    defined: BTreeSet<String>,
-}
-
-impl Trimmer<'_> {
-    /// Leaves of a type, a field or a list of either only what reading needs.
-    fn trim(&mut self, schema: &mut Json, namespace: &str) {
-        // Java looks for a name outside all namespaces too. The library does not, so that type is defined here again.
-        if let Json::String(name) = &*schema
-            && let Some(&outside) = self.referenced.get(name)
-            && !self.defined.contains(&full_name(name, namespace))
-        {
-            *schema = outside.clone();
-            schema["namespace"] = namespace.into();
+/// Leaves of a type or a field only what reading needs.
+fn trim(schema: &mut Json) {
+    let is_text = schema["type"] == "string";
+    let Json::Object(parts) = schema else { return };
+    parts.retain(|key, _| NEEDED.contains(&&**key));
+    match parts.get("logicalType").and_then(Json::as_str) {
+        // With a wrong precision or a negative scale the library would forget the scale. See `units::scale_of`.
+        Some("decimal") => {
+            let scale = match parts.get("scale") {
+                None | Some(Json::Null) => Some(0.0),
+                Some(scale) => scale.as_f64().or_else(|| scale.as_str()?.parse().ok()),
+            };
+            // No number can be converted from a scale that makes no sense.
+            let scale = scale.filter(|it| it.fract() == 0.0).map_or(i64::MAX, |it| it as i64).cast_unsigned();
+            parts.extend([("scale".into(), scale.into()), ("precision".into(), scale.max(1).into())]);
         }
-        let kind = schema["type"].as_str().unwrap_or_default().to_owned();
-        let name = name_of(schema, namespace).filter(|_| matches!(&*kind, "record" | "error" | "enum" | "fixed"));
-        self.defined.extend(name.clone());
-        let namespace = name.as_ref().map_or(namespace, |name| name.rsplit_once('.').unwrap_or_default().0);
-        let parts = match schema {
-            Json::Array(list) => return list.iter_mut().for_each(|item| self.trim(item, namespace)),
-            Json::Object(parts) => parts,
-            _ => return,
-        };
-        parts.retain(|key, _| NEEDED.contains(&&**key));
-        if kind == "error" && parts.contains_key("fields") {
-            parts.insert("type".into(), "record".into());
-        }
-        match parts.get("logicalType").and_then(Json::as_str) {
-            // With a wrong precision the library would forget the scale, and no precision is needed.
-            Some("decimal") => {
-                let scale = parts.get("scale").and_then(|it| it.as_u64().or_else(|| it.as_str()?.parse().ok()));
-                let scale = scale.unwrap_or(0);
-                parts.extend([("scale".into(), scale.into()), ("precision".into(), scale.max(1).into())]);
-            }
-            // Its text need only be a UUID if the job reads it as one.
-            Some("uuid") if kind == "string" => drop(parts.remove("logicalType")),
-            Some(_) => {}
-            None => drop(parts.remove("logicalType")),
-        }
-        for key in ["type", "fields", "items", "values"] {
-            parts.get_mut(key).into_iter().for_each(|part| self.trim(part, namespace));
-        }
+        // Its text need only be a UUID if the job reads it as one.
+        Some("uuid") if is_text => drop(parts.remove("logicalType")),
+        Some(_) => {}
+        None => drop(parts.remove("logicalType")),
     }
-}
-
-fn name_of(schema: &Json, namespace: &str) -> Option<String> {
-    Some(full_name(schema["name"].as_str()?, schema["namespace"].as_str().unwrap_or(namespace)))
-}
-
-fn full_name(name: &str, namespace: &str) -> String {
-    if name.contains('.') || namespace.is_empty() { name.to_owned() } else { format!("{namespace}.{name}") }
 }

@@ -1,13 +1,19 @@
 //! Avro values in Confluent's wire format.
 
+mod branches;
 mod builder;
-mod by_name;
 mod datum;
+mod defaults;
 mod lenient;
+mod linking;
 mod place;
 mod resolution;
 mod rows;
+mod scalars;
+mod serializer;
 mod units;
+mod value;
+mod writer;
 
 use super::framing::{Framed, WriterId, put_id};
 use super::registry::{Definition, SchemaRegistry, WriterSchema};
@@ -16,21 +22,22 @@ use super::{Decode, Draft, Encode, Json, Message, Row};
 use crate::Error;
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{in_format, write_stand_in};
-use apache_avro::Schema;
 use apache_avro::error::Details;
 use apache_avro::reader::datum::GenericDatumReader;
-use apache_avro::schema::{Names, ResolvedSchema};
-use apache_avro::writer::datum::GenericDatumWriter;
+use apache_avro::types::Value;
 pub use builder::{AvroBuilder, AvroScalar};
-use by_name::ByName;
 use datum::Datum;
-use place::{Place, names_in};
+use place::{Linked, Place};
 use resolution::resolve;
 use self_cell::self_cell;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fmt::Display;
 use std::sync::Arc;
+pub use value::{AvroShape, AvroValue};
+
+/// How many records, arrays and maps may be within each other, as in JSON. Reading and writing are recursive.
+const NESTING_MAX: usize = 128;
 
 /// One Avro datum in each message's value, after the id of its schema in a [`SchemaRegistry`].
 ///
@@ -69,29 +76,17 @@ pub struct Avro {
 /// The schema that the job was written for.
 struct OwnSchema {
     definition: Definition,
-    writer: Writer,
-    names: Names,
+    linked: Linked,
 }
 
-/// Reads what one writer's schema has written.
-struct Decoder {
-    reader: Reader,
-    names: Names,
-}
+/// Reads what one writer's schema has written, with a reader for each of its [readings](linking::readings).
+struct Decoder(Vec<Reader>);
 
 self_cell!(
     struct Reader {
-        owner: (Schema, Vec<Schema>),
+        owner: Linked,
         #[covariant]
         dependent: GenericDatumReader,
-    }
-);
-
-self_cell!(
-    struct Writer {
-        owner: Schema,
-        #[covariant]
-        dependent: GenericDatumWriter,
     }
 );
 
@@ -118,6 +113,22 @@ impl Avro {
     /// As [`build`](Self::build), for [a row of a file](Decode::decode_row).
     pub fn build_row<B: AvroBuilder>(&self, row: Row<'_>, builder: &B) -> Result<B::Value, Error> {
         builder::build(&rows::datum_of(row, self.own.root())?, self.own.root(), builder)
+    }
+
+    /// For a language that has no serde: the datum of a record.
+    #[doc(hidden)]
+    pub fn datum_of(&self, record: &AvroValue) -> Result<Vec<u8>, Error> {
+        let mut datum = Vec::new();
+        writer::write(record, self.own.root(), &mut datum)?;
+        Ok(datum)
+    }
+
+    /// For such a language: the names of the schema's records, without namespaces, if any union has several records.
+    #[doc(hidden)]
+    pub fn records_to_tell_apart(&self) -> Option<Vec<&str>> {
+        let types = || self.own.linked.types();
+        let names = types().filter(|it| it.is_record()).filter_map(Place::short_name);
+        types().any(Place::is_union_of_records).then(|| names.collect())
     }
 
     /// For a format that wraps this one and decodes by other means: a message's schema id, and its datum.
@@ -180,58 +191,47 @@ impl<T: Serialize> Encode<T> for Avro {
 
 impl OwnSchema {
     fn parse(text: &str) -> Result<OwnSchema, Error> {
-        lenient::allow_any_names();
         let text = text.trim_start_matches('\u{feff}');
-        let schema = Schema::parse_str(text)?;
-        Ok(OwnSchema {
-            definition: Definition { schema: text.to_owned(), schema_type: None, references: None },
-            names: names_in(vec![&schema])?,
-            writer: Writer::try_new(schema, |schema| GenericDatumWriter::builder(schema).build())?,
-        })
+        let definition = Definition { schema: text.to_owned(), schema_type: None, references: None };
+        Ok(OwnSchema { definition, linked: lenient::parse_own(text)? })
     }
 
     fn root(&self) -> Place<'_> {
-        Place::new(self.writer.borrow_owner(), &self.names)
+        self.linked.root()
     }
 
     fn write(&self, record: &impl Serialize, datum: &mut Vec<u8>) -> Result<(), Error> {
         if write_stand_in(fingerprint::of(record, Tolerance::Sent), datum) {
             return Ok(());
         }
-        let record = ByName(record, Some(self.root()));
-        let Err(error) = in_format(|| self.writer.borrow_dependent().write_ser(datum, &record)) else { return Ok(()) };
-        // The library's own words for these list the whole schema before they come to the point.
-        let misfit = match error.details() {
-            Details::SerializeRecordFieldWithSchema { field_name, error, .. } => {
-                format!("field {field_name:?}: {error}")
-            }
-            Details::MissingDefaultForSkippedField { field_name, .. } => format!("it has no field {field_name:?}"),
-            _ => error.to_string(),
-        };
-        // It also asks for a `fixed` of its own invention, which no other language reads as a number.
-        let remedy = match misfit.contains("org.apache.avro.rust.") {
-            true => "; Avro's widest integer is a long, so make the field an i64",
-            false => "",
-        };
-        Err(format!("the job's type does not fit its Avro schema ({misfit}){remedy}").into())
+        let value = in_format(|| serializer::value_of(record)).map_err(|error| error.to_string());
+        value.and_then(|value| writer::write(&value, self.root(), datum)).map_err(|misfit| {
+            let (cause, remedy) = misfit.split_at(misfit.rfind("; ").unwrap_or(misfit.len()));
+            format!("the job's type does not fit its Avro schema ({cause}){remedy}").into()
+        })
+    }
+}
+
+impl Reader {
+    fn read(&self, id: WriterId, mut datum: &[u8]) -> Result<Value, Error> {
+        let value = self.borrow_dependent().read_value(&mut datum).map_err(|error| match error.details() {
+            Details::DecodeRecursionLimit { .. } => format!("{} (its schema id is {id})", too_deep()).into(),
+            _ => explain("it is no Avro datum", id, error),
+        })?;
+        if !datum.is_empty() {
+            return Err(format!("bytes are left over after its datum (its schema id is {id})").into());
+        }
+        Ok(value)
     }
 }
 
 impl Decoder {
     fn new(id: WriterId, writer: &WriterSchema) -> Result<Decoder, String> {
-        let parse = || -> Result<Decoder, Error> {
-            let schemas = lenient::parse(writer)?;
-            let names = names_in(in_order_of_use(&schemas))?;
-            let reader = Reader::try_new(schemas, |schemas| {
-                GenericDatumReader::builder(&schemas.0).writer_schemata(in_order_of_use(schemas))?.build()
-            })?;
-            Ok(Decoder { reader, names })
+        let reader = |linked| {
+            Reader::try_new(linked, |it| GenericDatumReader::builder(&it.schema).build()).map_err(|it| it.to_string())
         };
-        parse().map_err(|error| {
-            // Which of several mistakes the library finds first depends on a hash map's order.
-            tracing::warn!("schema {id} is no valid Avro schema: {error}");
-            format!("schema {id} is no valid Avro schema")
-        })
+        let readers = lenient::parse_writers(writer).and_then(|readings| readings.into_iter().map(reader).collect());
+        readers.map(Decoder).map_err(|error| format!("schema {id} is no valid Avro schema ({error})"))
     }
 
     fn decode<T: DeserializeOwned>(&self, id: WriterId, datum: &[u8], own: &OwnSchema) -> Result<T, Error> {
@@ -240,29 +240,32 @@ impl Decoder {
             .map_err(|error| explain("the job's type does not fit its schema", id, error))
     }
 
-    fn resolve<'a>(&self, id: WriterId, mut datum: &[u8], own: &'a OwnSchema) -> Result<Datum<'a>, Error> {
-        let reader = self.reader.borrow_dependent();
-        let value = reader.read_value(&mut datum).map_err(|error| explain("it is no Avro datum", id, error))?;
-        if !datum.is_empty() {
-            return Err(format!("bytes are left over after its datum (its schema id is {id})").into());
+    fn resolve<'a>(&self, id: WriterId, datum: &[u8], own: &'a OwnSchema) -> Result<Datum<'a>, Error> {
+        let (mut agreed, mut damage) = (None, None);
+        for reader in &self.0 {
+            // A reading under which the bytes are no datum is not the one that wrote them.
+            let Ok(value) = reader.read(id, datum).map_err(|error| damage = Some(error)) else { continue };
+            let resolved = resolve(value, reader.borrow_owner().root(), own.root());
+            if agreed.as_ref().is_some_and(|earlier| *earlier != resolved) {
+                return Err(format!(
+                    "its schema's references lead to several versions of one type, which read it differently (its \
+                     schema id is {id}); have the writer refer to one version throughout"
+                )
+                .into());
+            }
+            agreed = Some(resolved);
         }
-        resolve(value, Place::new(&self.reader.borrow_owner().0, &self.names), own.root())
-            .map_err(|error| explain("it cannot be resolved to the job's schema", id, error))
+        let resolved = agreed.ok_or_else(|| damage.expect("a schema has at least one reading"))?;
+        resolved.map_err(|error| explain("it cannot be resolved to the job's schema", id, error))
     }
+}
+
+fn too_deep() -> String {
+    format!("it has over {NESTING_MAX} records, arrays and maps within each other")
 }
 
 fn explain(what: &str, id: WriterId, error: impl Display) -> Error {
     format!("{what} (its schema id is {id}): {error}").into()
-}
-
-/// The library wants each schema after those that it refers to. The registry gave them in roughly the opposite order.
-fn in_order_of_use((root, schemas): &(Schema, Vec<Schema>)) -> Vec<&Schema> {
-    let (mut left, mut ordered) = (Vec::from_iter(schemas), Vec::new());
-    while let Some(next) = left.iter().rposition(|it| ResolvedSchema::try_from([&ordered[..], &[*it]].concat()).is_ok())
-    {
-        ordered.push(left.remove(next));
-    }
-    [ordered, left, vec![root]].concat()
 }
 
 #[cfg(test)]

@@ -1,15 +1,16 @@
-//! Turns a value of the writer's schema into one of the job's, by Avro's rules.
+//! Turns a value of the writer's schema into one of the job's. [`fit`] lists the conversions, and any other is refused.
 //!
 //! A value alone does not tell its record's name, its scale or its unit, so both schemas are followed beside it.
 
 use super::datum::Datum;
+use super::defaults::default_of;
 use super::place::{Place, only};
-use super::units;
+use super::units::{SCALE_DIFFERENCE_MAX, check_precision, count_of, rescale, scale_of, unit_of};
 use apache_avro::Schema;
-use apache_avro::schema::{DecimalSchema, InnerDecimalSchema, RecordField, RecordSchema, SchemaKind, UuidSchema};
+use apache_avro::schema::{RecordField, RecordSchema, SchemaKind};
 use apache_avro::types::Value;
 use bytes::Bytes;
-use serde_json::Value as Json;
+use num_bigint::BigInt;
 
 /// How well one of the job's types suits one of the writer's, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,8 +18,10 @@ enum Fit {
     Same,
     Alias,
     OtherNamespace,
-    /// A time in another unit, or a decimal of another scale.
+    /// A time in another unit, or a decimal or a UUID in another form.
     Converted,
+    /// The type under the writer's logical type.
+    Bare,
     Promoted,
     /// Avro has no such rule, but a `long` that an `int` can hold loses nothing.
     Narrowed,
@@ -32,72 +35,48 @@ pub(super) fn resolve<'a>(value: Value, writer: Place<'_>, own: Place<'a>) -> Re
     // What is a type of its own to the writer is not another's in a different namespace.
     let is_taken = |own: Place<'_>| writer.branches().any(|branch| branch.name() == own.name());
     let suits = |own| fit(written, own).filter(|fit| *fit != Fit::OtherNamespace || !is_taken(own));
-    let misfit = || format!("{} is not {}", describe(written), describe(own));
+    let misfit = || format!("the writer's {written} cannot be read as {own}");
     if !matches!(own.schema, Schema::Union(_)) {
         return suits(own).ok_or_else(misfit).and_then(|_| convert(value, written, own));
     }
     let fits = own.branches().enumerate().filter_map(|(index, branch)| Some((suits(branch)?, index, branch)));
     let (best, index, branch) = fits.clone().min_by_key(|(fit, ..)| *fit).ok_or_else(misfit)?;
-    if matches!(best, Fit::Alias | Fit::OtherNamespace) && only(fits.filter(|(fit, ..)| *fit == best)).is_none() {
-        return Err(format!("{} could be several branches of a union", describe(written)));
+    if matches!(best, Fit::Alias | Fit::OtherNamespace) && only(fits.clone().filter(|it| it.0 == best)).is_none() {
+        return Err(format!("the writer's {written} could be several branches of a union"));
     }
-    Ok(Datum::Branch { union: own, index, value: Box::new(convert(value, written, branch)?) })
+    let in_union = |index, value| Datum::Branch { union: own, index, value: Box::new(value), is_in_option: false };
+    // Another branch may hold an integer that the best would round.
+    let integer = matches!(value, Value::Int(_) | Value::Long(_)).then(|| value.clone());
+    convert(value, written, branch).map(|datum| in_union(index, datum)).or_else(|error| {
+        let other = |(_, index, branch)| Some(in_union(index, convert(integer.clone()?, written, branch).ok()?));
+        fits.clone().find_map(other).ok_or(error)
+    })
 }
 
 fn fit(writer: Place<'_>, own: Place<'_>) -> Option<Fit> {
-    use SchemaKind::{Bytes, Double, Float, Int, Long, String};
-    let (from, to) = (underlying(writer.schema), underlying(own.schema));
-    // A plain type claims no unit, and so contradicts none.
-    if from != SchemaKind::from(writer.schema) && to != SchemaKind::from(own.schema) {
-        match (writer.schema, own.schema) {
-            (writer, own) if units::differ(writer, own) => return Some(Fit::Converted),
-            _ if SchemaKind::from(writer.schema) != SchemaKind::from(own.schema) => return None,
-            _ if from != to => return Some(Fit::Promoted),
-            _ => {}
+    use SchemaKind::{Bytes, Date, Decimal, Double, Float, Int, Long, String, TimeMillis, Uuid};
+    let clock = |place: Place<'_>| unit_of(place.schema).map(|(clock, _)| clock);
+    let by_kind = match (SchemaKind::from(writer.schema), SchemaKind::from(own.schema)) {
+        (Decimal, Decimal) | (Uuid | String, Uuid) | (Uuid, String) if writer.underlying() != own.underlying() => {
+            Fit::Converted
         }
+        (from, to) if from == to => Fit::Same,
+        _ if clock(writer).is_some() && clock(writer) == clock(own) => Fit::Converted,
+        // A plain type claims no meaning, and so contradicts none.
+        _ if writer.underlying() == own.underlying() && !writer.is_logical() => Fit::Same,
+        _ if writer.underlying() == own.underlying() && !own.is_logical() => Fit::Bare,
+        (Int | Date | TimeMillis, Long) | (Int | Long, Float) | (Int | Long | Float, Double) => Fit::Promoted,
+        (String, Bytes) | (Bytes, String) => Fit::Promoted,
+        (Long, Int) => Fit::Narrowed,
+        _ => return None,
+    };
+    if writer.name().zip(own.name()).is_none_or(|(name, own_name)| name == own_name) {
+        return Some(by_kind);
     }
-    match (from, to, writer.name().zip(own.name())) {
-        (Int, Long, _) | (Int | Long, Float, _) | (Int | Long | Float, Double, _) => Some(Fit::Promoted),
-        (String, Bytes, _) | (Bytes, String, _) => Some(Fit::Promoted),
-        (Long, Int, _) => Some(Fit::Narrowed),
-        _ if from != to => None,
-        (.., Some((name, own_name))) if name != own_name => {
-            let mut aliases = own.schema.aliases().into_iter().flatten();
-            match aliases.any(|alias| alias.name() == name.name()) {
-                true => Some(Fit::Alias),
-                false => (name.name() == own_name.name()).then_some(Fit::OtherNamespace),
-            }
-        }
-        _ => Some(Fit::Same),
-    }
-}
-
-/// The type without its logical type.
-fn underlying(schema: &Schema) -> SchemaKind {
-    match schema {
-        Schema::Date | Schema::TimeMillis => SchemaKind::Int,
-        Schema::TimeMicros
-        | Schema::TimestampMillis
-        | Schema::TimestampMicros
-        | Schema::TimestampNanos
-        | Schema::LocalTimestampMillis
-        | Schema::LocalTimestampMicros
-        | Schema::LocalTimestampNanos => SchemaKind::Long,
-        Schema::Uuid(UuidSchema::String) => SchemaKind::String,
-        Schema::BigDecimal
-        | Schema::Uuid(UuidSchema::Bytes)
-        | Schema::Decimal(DecimalSchema { inner: InnerDecimalSchema::Bytes, .. }) => SchemaKind::Bytes,
-        Schema::Uuid(_) | Schema::Decimal(_) | Schema::Duration(_) => SchemaKind::Fixed,
-        _ => schema.into(),
-    }
-}
-
-fn describe(place: Place<'_>) -> String {
-    match (place.schema, place.name()) {
-        (Schema::Union(_), _) => Vec::from_iter(place.branches().map(describe)).join(" or "),
-        (Schema::Decimal(decimal), _) => format!("a decimal of scale {}", decimal.scale),
-        (_, Some(name)) => format!("the type {name}"),
-        (schema, None) => format!("{:?}", SchemaKind::from(schema)),
+    let aliases = own.fixed().map_or(own.schema.aliases().map(|it| &it[..]), |fixed| fixed.aliases.as_deref());
+    match aliases.into_iter().flatten().any(|alias| Some(alias.name()) == writer.short_name()) {
+        true => Some(Fit::Alias),
+        false => (writer.short_name() == own.short_name()).then_some(Fit::OtherNamespace),
     }
 }
 
@@ -110,8 +89,7 @@ fn convert<'a>(value: Value, writer: Place<'_>, own: Place<'a>) -> Result<Datum<
                 let found = source_of(field, index, written, record).and_then(|at| Some((at, values[at].take()?)));
                 let datum = match found {
                     Some((at, value)) => resolve(value, writer.at(&written.fields[at].schema), own.at(&field.schema)),
-                    None => (field.default.as_ref().and_then(|json| from_default(json, own.at(&field.schema))))
-                        .ok_or_else(|| "it is missing, and has no default".to_owned()),
+                    None => default_of(field, own).unwrap_or_else(|| Err("it is missing, and has no default".into())),
                 };
                 Ok((field.name.as_str().into(), datum.map_err(|error| format!("field {:?}: {error}", field.name))?))
             });
@@ -132,45 +110,24 @@ fn convert<'a>(value: Value, writer: Place<'_>, own: Place<'a>) -> Result<Datum<
         }
         (Value::Enum(_, symbol), _, Schema::Enum(known)) => {
             let found = known.symbols.iter().find(|it| **it == symbol).or(known.default.as_ref());
-            Datum::Text(found.ok_or_else(|| format!("{} has no symbol {symbol:?}", describe(own)))?.clone())
+            Datum::Text(found.ok_or_else(|| format!("the type {own} has no symbol {symbol:?}"))?.clone())
         }
-        (Value::Fixed(size, _), _, Schema::Fixed(fixed)) if size != fixed.size => {
-            return Err(format!("{} has {} bytes, and not {size}", describe(own), fixed.size));
-        }
-        (Value::String(text), _, Schema::Uuid(_)) => {
-            plain(Value::Uuid(text.parse().map_err(|_| "its text is no UUID")?))?
-        }
-        (value, from, to) if units::differ(from, to) => units::convert(plain(value)?, from, to)?,
-        (value, ..) => match (plain(value)?, underlying(own.schema)) {
-            (Datum::Integer(number), SchemaKind::Int) if i32::try_from(number).is_err() => {
-                return Err(format!("{number} is too large for an int"));
-            }
-            (Datum::Integer(number), SchemaKind::Float) => Datum::Float(number as f32),
-            (Datum::Integer(number), SchemaKind::Double) => Datum::Double(number as f64),
-            (Datum::Float(number), SchemaKind::Double) => Datum::Double(number.into()),
-            (Datum::Text(text), SchemaKind::Bytes) => Datum::Bytes(text.into_bytes()),
-            (Datum::Bytes(bytes), SchemaKind::String) => {
-                Datum::Text(String::from_utf8(bytes).map_err(|_| "its bytes are not UTF-8")?)
-            }
-            (datum, _) => datum,
-        },
+        (value, ..) => convert_scalar(value, writer, own)?,
     })
 }
 
-/// Which of the writer's fields has the value of `field`, which is at `index` in `own`.
-fn source_of(field: &RecordField, index: usize, writer: &RecordSchema, own: &RecordSchema) -> Option<usize> {
-    let named = |name: &String| writer.fields.iter().position(|it| it.name == *name);
-    let mut aliases = field.aliases.iter().filter(|alias| own.fields.iter().all(|it| it.name != **alias));
-    let in_place = writer.fields.get(index).filter(|it| it.name == field.name).map(|_| index);
-    in_place.or_else(|| named(&field.name)).or_else(|| aliases.find_map(named))
-}
-
-fn plain<'a>(value: Value) -> Result<Datum<'a>, String> {
+fn convert_scalar<'a>(value: Value, writer: Place<'_>, own: Place<'a>) -> Result<Datum<'a>, String> {
     let bytes = |value| apache_avro::from_value::<Bytes>(value).map(Vec::from).map_err(|error| error.to_string());
-    Ok(match value {
-        Value::Null => Datum::Null,
-        Value::Boolean(truth) => Datum::Boolean(truth),
-        Value::Int(number) | Value::Date(number) | Value::TimeMillis(number) => Datum::Integer(number.into()),
+    let integer = |number: i64| match unit_of(writer.schema).zip(unit_of(own.schema)) {
+        Some(((_, from_ns), (_, to_ns))) if from_ns != to_ns => {
+            Datum::of_integer(count_of(i128::from(number) * i128::from(from_ns), to_ns)?, own)
+        }
+        _ => Datum::of_integer(number, own),
+    };
+    match value {
+        Value::Null => Ok(Datum::Null),
+        Value::Boolean(truth) => Ok(Datum::Boolean(truth)),
+        Value::Int(number) | Value::Date(number) | Value::TimeMillis(number) => integer(number.into()),
         Value::Long(number)
         | Value::TimeMicros(number)
         | Value::TimestampMillis(number)
@@ -178,50 +135,47 @@ fn plain<'a>(value: Value) -> Result<Datum<'a>, String> {
         | Value::TimestampNanos(number)
         | Value::LocalTimestampMillis(number)
         | Value::LocalTimestampMicros(number)
-        | Value::LocalTimestampNanos(number) => Datum::Integer(number),
-        Value::Float(number) => Datum::Float(number),
-        Value::Double(number) => Datum::Double(number),
-        Value::String(text) => Datum::Text(text),
-        Value::Bytes(bytes) | Value::Fixed(_, bytes) => Datum::Bytes(bytes),
-        Value::Uuid(uuid) => Datum::TextOrBytes(uuid.to_string(), uuid.as_bytes().to_vec()),
-        Value::BigDecimal(ref number) => Datum::TextOrBytes(number.to_plain_string(), bytes(&value)?),
-        _ => Datum::Bytes(bytes(&value)?),
-    })
+        | Value::LocalTimestampNanos(number) => integer(number),
+        Value::Float(number) if matches!(own.schema, Schema::Double) => Ok(Datum::Double(number.into())),
+        Value::Float(number) => Ok(Datum::Float(number)),
+        Value::Double(number) => Ok(Datum::Double(number)),
+        Value::String(text) if matches!(own.schema, Schema::Bytes) => Datum::of_bytes(text.into_bytes(), own),
+        Value::String(text) => Datum::of_text(text, own),
+        Value::Bytes(bytes) if matches!(own.schema, Schema::String) => {
+            Ok(Datum::Text(String::from_utf8(bytes).map_err(|_| "its bytes are not UTF-8")?))
+        }
+        Value::Bytes(bytes) | Value::Fixed(_, bytes) => {
+            // Nothing else can show that plain bytes are no number.
+            if let Schema::Decimal(decimal) = own.schema {
+                check_precision(&bytes, decimal)?;
+            }
+            Datum::of_bytes(bytes, own)
+        }
+        Value::Uuid(uuid) => Ok(Datum::of_uuid(uuid)),
+        Value::BigDecimal(number) if number.fractional_digit_count().unsigned_abs() > SCALE_DIFFERENCE_MAX => {
+            Err(format!("the scale of this big-decimal is beyond {SCALE_DIFFERENCE_MAX}"))
+        }
+        Value::BigDecimal(ref number) => Ok(Datum::TextOrBytes(number.to_plain_string(), bytes(&value)?)),
+        _ => match (writer.schema, own.schema) {
+            (Schema::Decimal(from), Schema::Decimal(to)) if from.scale != to.scale => {
+                let (from, to) = (scale_of(from), scale_of(to));
+                let unscaled = rescale(BigInt::from_signed_bytes_be(&bytes(&value)?), from, to)
+                    .ok_or_else(|| format!("this decimal of scale {from} cannot be given with scale {to}"))?;
+                Datum::of_bytes(unscaled.to_signed_bytes_be(), own)
+            }
+            _ => Datum::of_bytes(bytes(&value)?, own),
+        },
+    }
 }
 
-pub(super) fn from_default<'a>(json: &Json, own: Place<'a>) -> Option<Datum<'a>> {
-    Some(match (own.schema, underlying(own.schema)) {
-        (Schema::Union(_), _) => own.branches().enumerate().find_map(|(index, branch)| {
-            Some(Datum::Branch { union: own, index, value: Box::new(from_default(json, branch)?) })
-        })?,
-        (Schema::Record(record), _) => {
-            let given = json.as_object()?;
-            let fields = record.fields.iter().map(|field| {
-                let json = given.get(&field.name).or(field.default.as_ref())?;
-                Some((field.name.as_str().into(), from_default(json, own.at(&field.schema))?))
-            });
-            Datum::Fields(fields.collect::<Option<_>>()?)
-        }
-        (Schema::Array(array), _) => {
-            let items = json.as_array()?.iter().map(|item| from_default(item, own.at(&array.items)));
-            Datum::Array(items.collect::<Option<_>>()?)
-        }
-        (Schema::Map(map), _) => {
-            let entry = |(key, json): (&String, _)| Some((key.clone().into(), from_default(json, own.at(&map.types))?));
-            Datum::Fields(json.as_object()?.iter().map(entry).collect::<Option<_>>()?)
-        }
-        (Schema::Enum(known), _) => Datum::Text(known.symbols.iter().find(|symbol| json == *symbol)?.clone()),
-        (Schema::Uuid(UuidSchema::String), _) => plain(Value::Uuid(json.as_str()?.parse().ok()?)).ok()?,
-        (_, SchemaKind::Null) => json.as_null().map(|()| Datum::Null)?,
-        (_, SchemaKind::Boolean) => Datum::Boolean(json.as_bool()?),
-        (_, SchemaKind::Int | SchemaKind::Long) => Datum::Integer(json.as_i64()?),
-        (_, kind @ (SchemaKind::Float | SchemaKind::Double)) => {
-            // JSON has no numbers for "NaN" and "Infinity".
-            let number = json.as_f64().or_else(|| json.as_str()?.parse().ok().filter(|it: &f64| !it.is_finite()))?;
-            if kind == SchemaKind::Float { Datum::Float(number as f32) } else { Datum::Double(number) }
-        }
-        (_, SchemaKind::String) => Datum::Text(json.as_str()?.to_owned()),
-        // Each character stands for the byte of its number.
-        _ => Datum::Bytes(json.as_str()?.chars().map(|it| it.try_into().ok()).collect::<Option<_>>()?),
-    })
+/// Which of the writer's fields has the value of `field`, which is at `index` in `own`.
+fn source_of(field: &RecordField, index: usize, writer: &RecordSchema, own: &RecordSchema) -> Option<usize> {
+    let in_place = writer.fields.get(index).filter(|it| it.name == field.name).map(|_| index);
+    in_place.or_else(|| names_of(field, own).find_map(|name| writer.fields.iter().position(|it| it.name == name)))
+}
+
+/// A field's name, and then those of its aliases that are no other field's name.
+pub(super) fn names_of<'a>(field: &'a RecordField, record: &'a RecordSchema) -> impl Iterator<Item = &'a str> {
+    let aliases = field.aliases.iter().filter(|alias| record.fields.iter().all(|it| it.name != **alias));
+    [&field.name].into_iter().chain(aliases).map(String::as_str)
 }

@@ -1,9 +1,9 @@
 //! Turns a file's row into a value of the job's schema, with that schema's defaults, aliases and units.
 
 use super::datum::Datum;
+use super::defaults::default_of;
 use super::place::Place;
-use super::resolution::from_default;
-use super::units::{Clock, rescale, unit_of};
+use super::units::{Clock, rescale, scale_of, unit_of};
 use crate::format::row::{Cell, Misfit, Row};
 use apache_avro::Schema;
 use apache_avro::schema::RecordField;
@@ -20,7 +20,7 @@ pub(super) fn datum_of<'a>(row: Row<'_>, own: Place<'a>) -> Result<Datum<'a>, Mi
             let is_wanted = |branch: &Place<'_>| (*branch.schema == Schema::Null) == (has_null && is_empty);
             let mut outcome = Err(row.is_not("null"));
             for (index, branch) in own.branches().enumerate().filter(|(_, branch)| is_wanted(branch)) {
-                let in_union = |value| Datum::Branch { union: own, index, value: Box::new(value) };
+                let in_union = |value| Datum::Branch { union: own, index, value: Box::new(value), is_in_option: false };
                 outcome = match (outcome, datum_of(row, branch)) {
                     (Ok(_), Ok(_)) if matches!(branch.schema, Schema::Record(_)) => {
                         return Err(Misfit::new(
@@ -62,8 +62,7 @@ fn name_in<'a>(row: Row<'_>, field: &'a RecordField) -> &'a str {
 
 fn field_of<'a>(row: Row<'_>, field: &'a RecordField, record: Place<'a>) -> Result<Datum<'a>, Misfit> {
     let own = record.at(&field.schema);
-    let default =
-        || field.default.as_ref().and_then(|json| from_default(json, own)).ok_or(Misfit::missing(&field.name));
+    let default = || default_of(field, record).ok_or(Misfit::missing(&field.name))?.map_err(Misfit::new);
     let Some(column) = row.column(name_in(row, field)) else {
         return default();
     };
@@ -94,23 +93,25 @@ fn scalar_of<'a>(row: Row<'_>, own: Place<'a>) -> Result<Datum<'a>, Misfit> {
         Schema::Float => Datum::Float(row.float()? as f32),
         Schema::Double => Datum::Double(row.float()?),
         Schema::Enum(known) if !own.has_symbol(&row.text()?) => {
-            Datum::Text(known.default.clone().ok_or_else(|| row.is_not(&format!("a symbol of {}", known.name)))?)
+            Datum::Text(known.default.clone().ok_or_else(|| row.is_not(&format!("a symbol of {own}")))?)
         }
         Schema::String | Schema::Enum(_) => Datum::Text(row.text()?.into()),
         Schema::BigDecimal => Datum::TextOrBytes(row.decimal()?.into(), Vec::new()),
-        Schema::Uuid(_) => {
-            let uuid: uuid::Uuid = row.text()?.parse().map_err(|_| row.is_not("a UUID"))?;
-            Datum::TextOrBytes(uuid.to_string(), uuid.as_bytes().to_vec())
-        }
+        Schema::Uuid(_) => Datum::of_uuid(row.text()?.parse().map_err(|_| row.is_not("a UUID"))?),
         Schema::Decimal(decimal) => {
             let digits = row.decimal()?;
             let (whole, fraction) = digits.split_once('.').unwrap_or((&digits, ""));
-            let unscaled =
-                [whole, fraction].concat().parse().ok().and_then(|it| rescale(it, fraction.len(), decimal.scale));
+            let unscaled = [whole, fraction]
+                .concat()
+                .parse()
+                .ok()
+                .and_then(|it| rescale(it, fraction.len() as i64, scale_of(decimal)));
             let inexact = || row.is_not(&format!("a decimal of scale {}", decimal.scale));
-            Datum::Bytes(unscaled.ok_or_else(inexact)?.to_signed_bytes_be())
+            Datum::Bytes(unscaled.ok_or_else(inexact)?.to_signed_bytes_be(), own)
         }
-        Schema::Bytes | Schema::Fixed(_) | Schema::Duration(_) => Datum::Bytes(row.bytes()?.to_vec()),
+        Schema::Bytes | Schema::Fixed(_) | Schema::Duration(_) => {
+            Datum::of_bytes(row.bytes()?.to_vec(), own).map_err(Misfit::new)?
+        }
         _ => long(row.integer()?)?,
     })
 }

@@ -334,3 +334,94 @@ proptest! {
         prop_assert_eq!(&read_as::<Payment>(&writer, &[], &own, &datum).unwrap(), &payment);
     }
 }
+
+#[test]
+fn a_sink_writes_each_default_as_a_source_reads_it() {
+    let decimal =
+        json!({"type": "fixed", "name": "D", "size": 2, "logicalType": "decimal", "precision": 4, "scale": 2});
+    let defaults: [(Json, Json, &[u8]); 5] = [
+        (decimal, json!("\0\u{96}"), &[0, 150]),
+        (json!({"type": "map", "values": ["bytes", "null"]}), json!({"k": "\u{ff}"}), b"\x02\x02k\0\x02\xff\0"),
+        (json!("float"), json!("Infinity"), &f32::INFINITY.to_le_bytes()),
+        (json!({"type": "array", "items": "A"}), json!([{"it": []}]), &[2, 0, 0]),
+        (json!([amount("Charge"), amount("Refund")]), json!({"cents": 1}), &[0, 2]),
+    ];
+    for (kind, default, datum) in defaults {
+        let own = record("A", json!([{"name": "it", "type": kind, "default": default}]));
+        assert_eq!(write(&own, &json!({})).unwrap(), datum);
+    }
+    for (kind, default) in [("A", json!({})), ("long", json!("5"))] {
+        assert!(OwnSchema::parse(&record("A", json!([{"name": "it", "type": kind, "default": default}]))).is_err());
+    }
+}
+
+#[test]
+fn bytes_are_a_number_or_a_text_only_if_their_type_says_so() {
+    let fixed = |name, size| json!({"type": "fixed", "name": name, "size": size});
+    let decimal = || json!({"type": "fixed", "name": "D", "size": 16, "logicalType": "decimal", "precision": 38});
+    assert_eq!(resolve(decimal(), decimal(), &(-1250i128).to_be_bytes()), Ok(-1250i128));
+    assert_eq!(resolve(decimal(), decimal(), &1250i128.to_be_bytes()), Ok(1250u64));
+    assert!(resolve::<u128>(decimal(), decimal(), &[255; 16]).is_err());
+    assert!(resolve::<String>(decimal(), decimal(), &49i128.to_be_bytes()).is_err());
+    assert!(resolve::<u64>(fixed("Id", 8), fixed("Id", 8), &[1; 8]).is_err());
+    let wide = || fixed("org.apache.avro.rust.u64", 8);
+    assert_eq!(resolve(wide(), wide(), &write(&wide().to_string(), &7u64).unwrap()), Ok(7u64));
+}
+
+#[test]
+fn a_field_that_serde_skips_never_takes_a_default_with_a_value() {
+    #[derive(Serialize)]
+    struct Account {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        limit: Option<i64>,
+    }
+    #[derive(Serialize)]
+    struct Flat {
+        #[serde(flatten)]
+        account: Account,
+    }
+    let both = |kind: Json, default: Json| {
+        let own = record("Account", json!([{"name": "limit", "type": kind, "default": default}]));
+        [write(&own, &Account { limit: None }).ok(), write(&own, &Flat { account: Account { limit: None } }).ok()]
+    };
+    assert_eq!(both(json!(["null", "long"]), Json::Null), [Some(vec![0]), Some(vec![0])]);
+    assert_eq!(both(json!(["long", "null"]), json!(500)), [None, None]);
+    assert_eq!(both(json!(["long", "null"]), json!(0)), [None, None]);
+    assert_eq!(both(json!("long"), json!(500)), [None, None]);
+}
+
+#[test]
+fn an_option_stands_for_the_null_of_any_union() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Code {
+        Text(String),
+        Number(i64),
+    }
+    fn check<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(others: Json, second: T, bytes: &[u8]) {
+        let values = [None, Some(second)];
+        for (null_at, second_at) in [(0, 2), (1, 2), (2, 1)] {
+            let mut own = others.clone();
+            own.as_array_mut().unwrap().insert(null_at, json!("null"));
+            for (value, datum) in values.iter().zip([vec![null_at as u8 * 2], [&[second_at * 2], bytes].concat()]) {
+                assert_eq!(write(&own.to_string(), value).unwrap(), datum);
+                assert_eq!(resolve(own.clone(), own.clone(), &datum).as_ref(), Ok(value));
+            }
+        }
+    }
+    check(json!([amount("Charge"), amount("Refund")]), REFUND, &[100]);
+    check(json!(["string", "long"]), Code::Number(7), &[14]);
+    check(json!(["long", {"type": "enum", "name": "Hue", "symbols": ["Red", "Green"]}]), Color::Green, &[2]);
+
+    assert!(write(&json!([amount("Refund"), "null"]).to_string(), &Some(Kind::Charge(Amount { cents: 1 }))).is_err());
+    let lacks_red = json!(["null", {"type": "enum", "name": "Color", "symbols": ["Green"]}]).to_string();
+    assert!(write(&lacks_red, &Color::Red).is_err() && write(&lacks_red, &Some(Color::Red)).is_err());
+}
+
+#[test]
+fn whatever_a_sink_may_nest_a_source_can_read() {
+    let own = record("Link", json!([{"name": "next", "type": ["null", "Link"]}]));
+    let chain = (0..NESTING_MAX).fold(Json::Null, |next, _| json!({"next": next}));
+    assert_eq!(read(&own, &[], &own, &write(&own, &chain).unwrap()).unwrap(), chain);
+    assert!(write(&own, &json!({"next": chain})).is_err());
+    assert!(read(&own, &[], &own, &[2; 100_000]).unwrap_err().to_string().contains("over 128 records"));
+}

@@ -1,11 +1,11 @@
 //! Times in other units and decimals of other scales. Avro's own rules would take the writer's number as it is.
 
-use super::datum::Datum;
 use apache_avro::Schema;
+use apache_avro::schema::DecimalSchema;
 use num_bigint::BigInt;
 
 /// Far more than any database has. It bounds what a schema can make one message cost.
-const SCALE_DIFFERENCE_MAX: usize = 1000;
+pub(super) const SCALE_DIFFERENCE_MAX: u64 = 1000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Clock {
@@ -29,32 +29,30 @@ pub(super) fn unit_of(schema: &Schema) -> Option<(Clock, i64)> {
     })
 }
 
-/// Whether the two types measure the same thing in different units.
-pub(super) fn differ(writer: &Schema, own: &Schema) -> bool {
-    match (writer, own) {
-        (Schema::Decimal(writer), Schema::Decimal(own)) => writer.scale != own.scale,
-        _ => unit_of(writer).zip(unit_of(own)).is_some_and(|(writer, own)| writer.0 == own.0 && writer.1 != own.1),
-    }
+/// A time is cut to its type's precision, so it stays in its day.
+pub(super) fn count_of(time_ns: i128, unit_ns: i64) -> Result<i64, String> {
+    i64::try_from(time_ns.div_euclid(unit_ns.into())).map_err(|_| "the time is out of its type's range".to_owned())
 }
 
-/// For two types that [`differ`]. A time is cut to the job's precision, so it stays in its day. A decimal loses no digit.
-pub(super) fn convert<'a>(datum: Datum<'a>, writer: &Schema, own: &Schema) -> Result<Datum<'a>, String> {
-    match (datum, writer, own) {
-        (Datum::Bytes(unscaled), Schema::Decimal(writer), Schema::Decimal(own)) => {
-            let unscaled = rescale(BigInt::from_signed_bytes_be(&unscaled), writer.scale, own.scale);
-            let inexact = || format!("this decimal of scale {} cannot be given with scale {}", writer.scale, own.scale);
-            Ok(Datum::Bytes(unscaled.ok_or_else(inexact)?.to_signed_bytes_be()))
-        }
-        (Datum::Integer(time), ..) if let Some(((_, from_ns), (_, to_ns))) = unit_of(writer).zip(unit_of(own)) => {
-            let converted = (i128::from(time) * i128::from(from_ns)).div_euclid(to_ns.into());
-            i64::try_from(converted).map(Datum::Integer).map_err(|_| format!("the time {time} is out of range"))
-        }
-        _ => unreachable!("a decimal is read as bytes, and a time as an integer"),
-    }
+/// A writer's scale may be negative, as Oracle's are. The library keeps it unsigned, so it is given the same bits.
+pub(super) fn scale_of(decimal: &DecimalSchema) -> i64 {
+    (decimal.scale as u64).cast_signed()
 }
 
-pub(super) fn rescale(unscaled: BigInt, from: usize, to: usize) -> Option<BigInt> {
+/// Gives nothing if a digit would be lost.
+pub(super) fn rescale(unscaled: BigInt, from: i64, to: i64) -> Option<BigInt> {
+    if unscaled == BigInt::ZERO {
+        return Some(unscaled);
+    }
     let digits = Some(from.abs_diff(to)).filter(|digits| *digits <= SCALE_DIFFERENCE_MAX)?;
     let factor = BigInt::from(10).pow(digits as u32);
     if to > from { Some(unscaled * factor) } else { (&unscaled % &factor == BigInt::ZERO).then(|| unscaled / factor) }
+}
+
+pub(super) fn check_precision(unscaled: &[u8], decimal: &DecimalSchema) -> Result<(), String> {
+    let (number, precision) = (BigInt::from_signed_bytes_be(unscaled), decimal.precision.get() as u64);
+    // A digit takes between three and four bits, so few numbers need to be written out.
+    let fits = number.bits().div_ceil(3) <= precision
+        || (number.bits() / 4 <= precision && number.magnitude().to_string().len() as u64 <= precision);
+    if fits && !unscaled.is_empty() { Ok(()) } else { Err(format!("it is no decimal of up to {precision} digits")) }
 }

@@ -1,5 +1,6 @@
 //! Message indexes: the path to a message type within a `.proto` file, which Confluent's serializers put before each message.
 
+use super::outline::outline;
 use crate::encoding::{put_number, take_number};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -43,23 +44,7 @@ impl Types {
         if let Ok(descriptor) = BASE64_STANDARD.decode(schema) {
             return FileDescriptorProto::decode(&descriptor[..]).map(Types).map_err(|error| error.to_string());
         }
-        // The parser knows no editions. Their types are declared as in proto3, and nothing else is needed here.
-        let statements =
-            schema.trim_start_matches('\u{feff}').lines().map(|line| match line.trim_start().split_once(';') {
-                // An edition has no quotes around a reserved name.
-                Some((statement, rest)) if statement.starts_with("reserved ") && !statement.contains(['=', '/']) => {
-                    format!("{rest}\n")
-                }
-                Some((statement, rest))
-                    if statement.split(['=', ' ']).next() == Some("edition") && statement.ends_with(['"', '\'']) =>
-                {
-                    format!("syntax = \"proto3\";{rest}\n")
-                }
-                _ => format!("{line}\n"),
-            });
-        protox_parse::parse("schema.proto", &String::from_iter(statements))
-            .map(Types)
-            .map_err(|error| error.to_string())
+        outline(schema).map(Types)
     }
 
     pub fn package(&self) -> &str {

@@ -1,6 +1,8 @@
 //! Protobuf messages in Confluent's wire format: a schema id, the path to a message type in that schema, and a message.
 
+mod agreement;
 mod indexes;
+mod outline;
 mod reader;
 
 use super::framing::put_id;
@@ -9,6 +11,7 @@ use super::schemas::{SchemaId, Schemas};
 use super::{Draft, Encode, Json};
 use crate::Error;
 use indexes::{encode_path, is_map_entry};
+use outline::outline;
 pub use reader::ProtobufReader;
 use serde::Serialize;
 
@@ -60,7 +63,7 @@ impl Protobuf {
     pub fn writer(registry: &SchemaRegistry, schema: &str, name: &str) -> Result<ProtobufWriter, Error> {
         let schema = schema.trim_start_matches('\u{feff}');
         let invalid = |error| format!("a Protobuf schema is invalid ({error}); correct it");
-        let file = protox_parse::parse("schema.proto", schema).map_err(invalid)?;
+        let file = outline(schema).map_err(invalid)?;
         let within_package = name.strip_prefix(&format!("{}.", file.package())).unwrap_or(name);
         let (mut types, mut path) = (&file.message_type, Vec::new());
         for part in within_package.split('.') {
@@ -100,6 +103,13 @@ impl ProtobufWriter {
         let reference = Reference { name: import.to_owned(), subject: subject.to_owned(), version };
         self.definition.references.get_or_insert_default().push(reference);
         self
+    }
+
+    /// For a language whose types know the file that they were made from: refuses the type with this full name, if that
+    /// file's encoded descriptor contradicts the sink's schema.
+    #[doc(hidden)]
+    pub fn check_against(&self, file: &[u8], name: &str) -> Result<(), Error> {
+        Ok(agreement::check(&prost::Message::decode(file)?, &outline(&self.definition.schema)?, name)?)
     }
 }
 

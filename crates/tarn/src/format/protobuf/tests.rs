@@ -119,6 +119,37 @@ fn a_schema_may_have_a_byte_order_mark_or_an_editions_reserved_names() {
 }
 
 #[test]
+fn only_the_outline_of_a_schema_matters() {
+    let schema = r#"/* message Old {} */ edition = "2024"; package a . b; // message Older {
+        option (note) = { text: "message X {\\" more: '}\'' };
+        enum Kind { message = 0; } service Till { rpc Pay(Refund) returns (stream Refund) { option x = 1; } }
+        local message Refund { group.Id id = 1; map.Point at = 2; string message = 3; reserved pin; }
+        export message Payment { int64 cents = 1 [default = 5, (rule) = { in: [1, 2] }]; oneof how { int32 a = 2; }
+            message Fee {} };"#;
+    for (name, indexes) in [("a.b.Refund", &[0][..]), ("a.b.Payment", &[2, 2]), ("a.b.Payment.Fee", &[4, 2, 0])] {
+        assert_eq!(read(schema, name, indexes), Ok(Vec::new()));
+        let writer = Protobuf::writer(&SchemaRegistry::new("http://localhost").unwrap(), schema, name).unwrap();
+        assert_eq!(writer.indexes, indexes);
+    }
+    tarn_fuzz::Fuzz::new("outlines of Protobuf schemas")
+        .examples([schema.as_bytes()])
+        .run(|input| outline(&String::from_utf8_lossy(input)).is_ok());
+}
+
+#[test]
+fn an_outline_has_its_types_where_a_whole_parser_puts_them() {
+    let schema = r#"syntax = "proto2"; extend A { optional group Top = 100 {} }
+        message A { optional group G = 1 { message In {} } map<int32, A> m = 2; oneof o { group H = 3 {} } message B {}
+            extensions 100 to max; extend A { repeated group E = 0x65 {} } message C {} }"#;
+    let descriptor = protox_parse::parse("a.proto", schema).unwrap().encode_to_vec();
+    let [ours, theirs] =
+        [schema, &base64::prelude::BASE64_STANDARD.encode(descriptor)].map(|it| Types::parse(it).unwrap());
+    for path in (0..7).flat_map(|index| [vec![index], vec![1, index], vec![1, index, 0]]) {
+        assert_eq!(ours.at(&path), theirs.at(&path), "{path:?}");
+    }
+}
+
+#[test]
 fn indexes_follow_an_id_that_is_in_a_header() {
     let reader = Protobuf::reader(&SchemaRegistry::new("http://localhost").unwrap(), "Refund");
     let read = |indexes: &[u8]| {
