@@ -8,6 +8,6 @@
 
 **Fix.** `_numpy.to_python` gives Python's time or refuses, for JSON, rows, Avro, records and state. A key keeps its former bytes, so that its state is found. JSON and rows refuse a zone with no offset, and JSON checks every time, as a dictionary's key too. A dead letter shows such times in full.
 
-**Cost.** COST
+**Cost.** JSON of five fields with a time takes 4.3 µs, and took 1.2 to 1.5, by `timeit` on a busy machine.
 
 **Test.** `test_a_json_sink_changes_no_time`, `test_a_row_changes_no_time` and `test_numpys_time_is_still_one_after_a_shuffle`.
