@@ -6,8 +6,10 @@
 
 **Cause.** The library takes a skipped field for one that the type lacks.
 
-**Fix.** A skipped field takes a default only if that is null, or is zero or empty in a field that is no union. With `flatten`, serde does not tell skipped fields from missing ones, so the rule holds for both.
+**Fix.** Serde never shows the value, so the sink reads such a record back, and refuses it unless the type skips the field again. With `flatten`, serde does not tell skipped fields from missing ones, so both are checked if their default is not empty. A type that cannot read its own datum may skip only a field whose default is null or empty.
 
-**Still open.** Serde never shows the skipped value. A type that skips `true` or "DKK" gets the empty default. Refusing every skipped field would end each job that skips `None`, and reading the record back needs `Deserialize`, which the format does not ask of a sink's type.
+**Turned down.** Allowing just the empty defaults. A type that skips `true` would get `false`, and one that skips "DKK" could not have that default.
 
-**Test.** `a_field_that_serde_skips_never_takes_a_default_with_a_value`.
+**Cost.** A record with a skipped field is written twice and read once. The format asks for `Deserialize`, which a job's records have.
+
+**Tests.** `a_field_that_serde_skips_never_takes_a_default_with_a_value` and `a_skipped_field_takes_only_a_default_that_would_be_skipped_too`.

@@ -11,6 +11,7 @@ mod resolution;
 mod rows;
 mod scalars;
 mod serializer;
+mod skipped;
 mod units;
 mod value;
 mod writer;
@@ -76,7 +77,7 @@ pub struct Avro {
 /// The schema that the job was written for.
 struct OwnSchema {
     definition: Definition,
-    linked: Linked,
+    reader: Reader,
 }
 
 /// Reads what one writer's schema has written, with a reader for each of its [readings](linking::readings).
@@ -126,7 +127,7 @@ impl Avro {
     /// For such a language: the names of the schema's records, without namespaces, if any union has several records.
     #[doc(hidden)]
     pub fn records_to_tell_apart(&self) -> Option<Vec<&str>> {
-        let types = || self.own.linked.types();
+        let types = || self.own.reader.borrow_owner().types();
         let names = types().filter(|it| it.is_record()).filter_map(Place::short_name);
         types().any(Place::is_union_of_records).then(|| names.collect())
     }
@@ -173,7 +174,7 @@ impl<T: DeserializeOwned> Decode<T> for Avro {
     }
 }
 
-impl<T: Serialize> Encode<T> for Avro {
+impl<T: Serialize + DeserializeOwned> Encode<T> for Avro {
     fn encode(&self, record: &T, draft: &mut Draft) -> Result<(), Error> {
         self.put_header(draft)?;
         self.own.write(record, draft.value())
@@ -193,19 +194,20 @@ impl OwnSchema {
     fn parse(text: &str) -> Result<OwnSchema, Error> {
         let text = text.trim_start_matches('\u{feff}');
         let definition = Definition { schema: text.to_owned(), schema_type: None, references: None };
-        Ok(OwnSchema { definition, linked: lenient::parse_own(text)? })
+        Ok(OwnSchema { definition, reader: Reader::of(lenient::parse_own(text)?)? })
     }
 
     fn root(&self) -> Place<'_> {
-        self.linked.root()
+        self.reader.borrow_owner().root()
     }
 
-    fn write(&self, record: &impl Serialize, datum: &mut Vec<u8>) -> Result<(), Error> {
+    fn write<T: Serialize + DeserializeOwned>(&self, record: &T, datum: &mut Vec<u8>) -> Result<(), Error> {
         if write_stand_in(fingerprint::of(record, Tolerance::Sent), datum) {
             return Ok(());
         }
-        let value = in_format(|| serializer::value_of(record)).map_err(|error| error.to_string());
-        value.and_then(|value| writer::write(&value, self.root(), datum)).map_err(|misfit| {
+        let start = datum.len();
+        let assumed = serializer::write(record, self.root(), datum);
+        assumed.and_then(|assumed| skipped::confirm::<T>(&assumed, &datum[start..], &self.reader)).map_err(|misfit| {
             let (cause, remedy) = misfit.split_at(misfit.rfind("; ").unwrap_or(misfit.len()));
             format!("the job's type does not fit its Avro schema ({cause}){remedy}").into()
         })
@@ -213,6 +215,10 @@ impl OwnSchema {
 }
 
 impl Reader {
+    fn of(linked: Linked) -> Result<Reader, String> {
+        Reader::try_new(linked, |it| GenericDatumReader::builder(&it.schema).build()).map_err(|it| it.to_string())
+    }
+
     fn read(&self, id: WriterId, mut datum: &[u8]) -> Result<Value, Error> {
         let value = self.borrow_dependent().read_value(&mut datum).map_err(|error| match error.details() {
             Details::DecodeRecursionLimit { .. } => format!("{} (its schema id is {id})", too_deep()).into(),
@@ -227,10 +233,8 @@ impl Reader {
 
 impl Decoder {
     fn new(id: WriterId, writer: &WriterSchema) -> Result<Decoder, String> {
-        let reader = |linked| {
-            Reader::try_new(linked, |it| GenericDatumReader::builder(&it.schema).build()).map_err(|it| it.to_string())
-        };
-        let readers = lenient::parse_writers(writer).and_then(|readings| readings.into_iter().map(reader).collect());
+        let readers =
+            lenient::parse_writers(writer).and_then(|readings| readings.into_iter().map(Reader::of).collect());
         readers.map(Decoder).map_err(|error| format!("schema {id} is no valid Avro schema ({error})"))
     }
 

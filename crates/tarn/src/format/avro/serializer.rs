@@ -1,6 +1,9 @@
-//! Makes an [`AvroValue`] of a serde type. It knows nothing of the schema.
+//! Makes an [`AvroValue`] of a serde type.
 
+use super::place::Place;
 use super::value::{AvroShape, AvroValue as V};
+use super::writer::{self, Assumed};
+use crate::encoding::in_format;
 use serde::de::value::Error;
 use serde::ser::{self, Error as _};
 use serde::{Serialize, Serializer};
@@ -8,7 +11,11 @@ use std::borrow::Cow;
 
 type Name = &'static str;
 
-pub(super) fn value_of<T: Serialize + ?Sized>(value: &T) -> Result<V, Error> {
+pub(super) fn write(record: &impl Serialize, own: Place<'_>, out: &mut Vec<u8>) -> Result<Vec<Assumed>, String> {
+    writer::write(&in_format(|| value_of(record)).map_err(|error| error.to_string())?, own, out)
+}
+
+fn value_of<T: Serialize + ?Sized>(value: &T) -> Result<V, Error> {
     value.serialize(Values)
 }
 

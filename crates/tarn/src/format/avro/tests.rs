@@ -53,11 +53,11 @@ fn the_reason_for_a_rejection_is_always_the_same() {
 
 #[test]
 fn a_record_that_does_not_fit_is_refused_by_the_name_of_its_field() {
-    #[derive(Serialize)]
+    #[derive(Serialize, Deserialize)]
     struct Count<T> {
         count: T,
     }
-    fn write(count: impl Serialize, names: &[&str]) -> Result<(), String> {
+    fn write(count: impl Serialize + DeserializeOwned, names: &[&str]) -> Result<(), String> {
         let fields = names.iter().map(|name| json!({"name": name, "type": "long"})).collect();
         let own = OwnSchema::parse(&record("Count", fields)).unwrap();
         own.write(&Count { count }, &mut Vec::new()).map_err(|error| error.to_string())
@@ -80,7 +80,7 @@ fn a_datum_that_is_cut_short_or_too_long_is_rejected() {
     }
 }
 
-fn write(own: &str, record: &impl Serialize) -> Result<Vec<u8>, Error> {
+fn write(own: &str, record: &(impl Serialize + DeserializeOwned)) -> Result<Vec<u8>, Error> {
     let mut datum = Vec::new();
     OwnSchema::parse(own)?.write(record, &mut datum).map(|()| datum)
 }
@@ -206,7 +206,7 @@ fn flaws_of_a_writers_schema_that_do_not_change_its_bytes_are_ignored() {
 #[test]
 fn the_jobs_schema_may_have_the_names_that_registries_take() {
     let own = format!("\u{feff}{}", record("db-1.public.Sale", json!([{"name": "größe", "type": "int"}])));
-    let datum = write(&own, &BTreeMap::from([("größe", 3)])).unwrap();
+    let datum = write(&own, &BTreeMap::from([("größe".to_owned(), 3)])).unwrap();
     assert_eq!(read(&own[3..], &[], &own, &datum).unwrap(), json!({"größe": 3}));
 }
 
@@ -370,12 +370,12 @@ fn bytes_are_a_number_or_a_text_only_if_their_type_says_so() {
 
 #[test]
 fn a_field_that_serde_skips_never_takes_a_default_with_a_value() {
-    #[derive(Serialize)]
+    #[derive(Serialize, Deserialize)]
     struct Account {
         #[serde(skip_serializing_if = "Option::is_none")]
         limit: Option<i64>,
     }
-    #[derive(Serialize)]
+    #[derive(Serialize, Deserialize)]
     struct Flat {
         #[serde(flatten)]
         account: Account,
@@ -388,6 +388,25 @@ fn a_field_that_serde_skips_never_takes_a_default_with_a_value() {
     assert_eq!(both(json!(["long", "null"]), json!(500)), [None, None]);
     assert_eq!(both(json!(["long", "null"]), json!(0)), [None, None]);
     assert_eq!(both(json!("long"), json!(500)), [None, None]);
+
+    let fields = json!([{"name": "limit", "type": "long"}, {"name": "fee", "type": "long", "default": 3}]);
+    assert_eq!(write(&record("Account", fields), &Flat { account: Account { limit: Some(1) } }).unwrap(), [2, 6]);
+}
+
+#[test]
+fn a_skipped_field_takes_only_a_default_that_would_be_skipped_too() {
+    #[derive(Serialize, Deserialize)]
+    struct Card {
+        #[serde(skip_serializing_if = "Clone::clone")]
+        is_open: bool,
+    }
+    let with = |kind: Json, default: Json| {
+        let own = record("Card", json!([{"name": "is_open", "type": kind, "default": default}]));
+        write(&own, &Card { is_open: true }).ok()
+    };
+    assert_eq!(with(json!("boolean"), json!(true)), Some(vec![1]));
+    assert_eq!(with(json!("boolean"), json!(false)), None);
+    assert_eq!(with(json!(["null", "boolean"]), Json::Null), None);
 }
 
 #[test]

@@ -22,12 +22,21 @@ const DERIVED_FROM_VARIANT: &str = "org.apache.avro.rust.union_of_records";
 type Outcome = Result<(), String>;
 type Fields = [(Cow<'static, str>, V)];
 
-pub(super) fn write(value: &V, own: Place<'_>, out: &mut Vec<u8>) -> Outcome {
-    Writer { out, depth: 0, tried: BTreeMap::new() }.write(value, own)
+/// A field that was written as its default, although it may have another value, which serde has skipped.
+pub(super) struct Assumed {
+    pub field: String,
+    /// Whether that default is what is skipped by custom: `None`, or else what is empty.
+    pub is_empty: bool,
+}
+
+pub(super) fn write(value: &V, own: Place<'_>, out: &mut Vec<u8>) -> Result<Vec<Assumed>, String> {
+    let mut writer = Writer { out, assumed: Vec::new(), depth: 0, tried: BTreeMap::new() };
+    writer.write(value, own).map(|()| writer.assumed)
 }
 
 struct Writer<'o> {
     out: &'o mut Vec<u8>,
+    assumed: Vec<Assumed>,
     depth: usize,
     /// What each value gave in each branch that it was tried in, or unions within unions would take exponential time.
     tried: BTreeMap<(*const V, *const Schema), Result<Vec<u8>, String>>,
@@ -130,29 +139,27 @@ impl Writer<'_> {
             return Err(format!("it has a field {name}, which {own} lacks; leave it out, or add it there"));
         }
         record.fields.iter().zip(sources).try_for_each(|(field, source)| match source {
-            Some(V::Skipped) => self.default(field, own, true),
-            Some(value) => within(field, self.write(value, own.at(&field.schema))),
-            None => self.default(field, own, shape == AvroShape::Flattened),
+            Some(value) if !matches!(value, V::Skipped) => within(field, self.write(value, own.at(&field.schema))),
+            _ => {
+                let is_empty = self.default(field, own)?;
+                let may_differ = source.is_some() || (shape == AvroShape::Flattened && !is_empty);
+                self.assumed.extend(may_differ.then(|| Assumed { field: field.name.clone(), is_empty }));
+                Ok(())
+            }
         })
     }
 
-    /// A skipped field has a value, which need not be the default. What is skipped by custom is `None`, or else empty.
-    fn default(&mut self, field: &RecordField, record: Place<'_>, may_be_skipped: bool) -> Outcome {
+    /// Gives whether what it has written [is empty](Assumed::is_empty).
+    fn default(&mut self, field: &RecordField, record: Place<'_>) -> Result<bool, String> {
         let own = record.at(&field.schema);
-        let value = match within(field, default_of(field, record).transpose())? {
-            Some(default) if may_be_skipped && !is_empty(&default) => {
-                return Err(format!(
-                    "serde does not give its field {:?}, whose value may not be the schema's default; have the type \
-                     always write that field, without skip_serializing_if",
-                    field.name
-                ));
-            }
-            Some(default) => V::of_default(default, own),
-            None if own.is_null() || own.branches().any(Place::is_null) => V::Null,
+        let (is_empty, value) = match within(field, default_of(field, record).transpose())? {
+            Some(default) => (is_empty(&default), V::of_default(default, own)),
+            None if own.is_null() || own.branches().any(Place::is_null) => (true, V::Null),
             None => return Err(format!("it has no field {:?}", field.name)),
         };
         // This value's address will be used again, so it must not get into `tried`.
-        within(field, Writer { out: self.out, depth: self.depth, tried: BTreeMap::new() }.write(&value, own))
+        let mut writer = Writer { out: self.out, assumed: Vec::new(), depth: self.depth, tried: BTreeMap::new() };
+        within(field, writer.write(&value, own)).map(|()| is_empty)
     }
 
     fn union(&mut self, value: &V, union: Place<'_>) -> Outcome {
