@@ -5,8 +5,10 @@ use super::workers::expect_takeover;
 use crate::clock::now_us;
 use crate::rig::{Bucket, Completion, Server, Status, Worker};
 use crate::run::{Options, Report, Run};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use std::net::Ipv4Addr;
+
+const BUSY_CHECKPOINTS_MAX: usize = 20;
 
 /// The state has spilled, and little of it changes in an interval. Each worker is killed in turn. In the end all of them
 /// lose their disks just after such a checkpoint, so that the rollback has nothing else to go by.
@@ -16,7 +18,12 @@ pub fn shared_files(name: &str, mut options: Options) -> Result<Report> {
     options.rate = Some(500);
     options.engine.extra_flags.push("--memory=96MiB".to_owned());
     Run::conduct(name, &options, |run| {
+        // The preload is still being merged, uploaded and fetched, so the next checkpoint is large whether or not anyone dies.
         await_checkpoint_after(run, now_us())?;
+        let status = run.engine.await_settled()?;
+        expect_takeover(&run.kill(&[&status.workers[0]])?)?;
+
+        await_calm_files(run)?;
         for Worker { name, .. } in run.engine.status()?.workers {
             let (status, struck_us) = (run.engine.await_settled()?, now_us());
             expect_takeover(&run.kill(&[status.worker(&name)?])?)?;
@@ -105,6 +112,19 @@ fn with_slow_copies(name: &str, mut options: Options, story: impl FnOnce(&mut Ru
         }
         story(run)
     })
+}
+
+/// Until little has been merged, uploaded or sent to standbys for a whole checkpoint.
+fn await_calm_files(run: &mut Run) -> Result<()> {
+    for _ in 0..BUSY_CHECKPOINTS_MAX {
+        let counters = ["compacted_bytes", "uploaded_bytes", "followed_bytes", "copied_bytes"];
+        let before = counters.map(|counter| (counter, count(run, counter)));
+        let size_bytes = await_checkpoint_after(run, now_us())?.size_bytes;
+        if before.iter().all(|(counter, before)| count(run, counter) - before < size_bytes / 20) {
+            return Ok(());
+        }
+    }
+    bail!("after {BUSY_CHECKPOINTS_MAX} checkpoints with few changes, much is still being merged, uploaded or sent")
 }
 
 fn count(run: &Run, counter: &str) -> u64 {

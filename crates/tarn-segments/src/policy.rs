@@ -27,6 +27,9 @@ const PATCH_PERCENT_WANTED: u64 = 4;
 const BEHIND_FACTOR: u64 = 2;
 /// A fold needs room for its output beside its input, so an image is about this fraction of the store.
 const IMAGES_WANTED: u64 = 32;
+/// A merge that only lowers the number of runs takes at most this fraction of the store. The smallest append can make one
+/// due, and all that it writes goes to the next checkpoint and to each standby. Of too many runs, two neighbours always fit.
+const MERGED_FRACTION_MAX: u64 = DEPTH_WANTED as u64 / 2;
 /// A large run is cut into this many files, so that folds can free it piece by piece.
 const RUN_FILES_WANTED: u64 = 8;
 pub(crate) const FILE_BYTES_MAX: u64 = 128 << 20;
@@ -110,7 +113,8 @@ pub(crate) fn next(view: &View, budget: &Budget) -> Option<Plan> {
     let run_bytes_max = (images.row_bytes / if is_short_of_memory { 4 } else { 1 }).max(budget.file_bytes_min);
 
     if are_too_many(&view.runs[mergeable.clone()], budget, 1) {
-        Some(merge(view, most_alike(&view.runs, mergeable), budget))
+        let size_bytes_max = (all.total_bytes() / MERGED_FRACTION_MAX).max(budget.file_bytes_min);
+        Some(merge(view, most_alike(&view.runs, mergeable, size_bytes_max), budget))
     } else if hides_too_much {
         let fold = fold(view, budget);
         let (folded, merged) = (sizes_in(&view.runs, fold.hashes), sizes_in(&view.runs[1..], Hashes::ALL));
@@ -128,8 +132,8 @@ pub(crate) fn next(view: &View, budget: &Budget) -> Option<Plan> {
 }
 
 /// The neighbours whose merging does the most sorting for each byte that it writes: many runs of much the same size.
-/// The measure is the entropy of their sizes.
-fn most_alike(runs: &[Arc<Run>], among: Range<usize>) -> Range<usize> {
+/// The measure is the entropy of their sizes. Together they have at most `size_bytes_max`.
+fn most_alike(runs: &[Arc<Run>], among: Range<usize>, size_bytes_max: u64) -> Range<usize> {
     let sizes = Vec::from_iter(runs.chunks(1).map(|run| sizes_in(run, Hashes::ALL).total_bytes().max(1) as f64));
     let mut best = (0.0, among.clone());
     for start in among.clone() {
@@ -138,7 +142,7 @@ fn most_alike(runs: &[Arc<Run>], among: Range<usize>) -> Range<usize> {
         for (end, size) in (start + 1..).zip(&sizes[start..among.end]).take(RUNS_WANTED) {
             (total, weighted) = (total + size, weighted + size * size.ln());
             let entropy = total.ln() - weighted / total;
-            if end - start > 1 && entropy > best.0 {
+            if end - start > 1 && total <= size_bytes_max as f64 && entropy > best.0 {
                 best = (entropy, start..end);
             }
         }

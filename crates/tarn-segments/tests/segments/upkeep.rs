@@ -112,6 +112,24 @@ fn a_few_hot_rows_do_not_have_the_images_rewritten() {
 }
 
 #[test]
+fn one_more_row_never_has_much_of_a_load_merged() {
+    for runs in [10, 19, 20, 21, 39] {
+        let (mut subject, _) = loaded(500, SMALL);
+        for run in 0..runs {
+            subject.put((KEYS + run..2 * KEYS - 200).step_by(runs as usize), 500);
+            subject.settle();
+        }
+        let stored_bytes = subject.store.view().stats().stored_bytes;
+        for number in 0..60 {
+            subject.put([number], 500);
+            let written_bytes = subject.settle();
+            assert!(written_bytes < stored_bytes / 9, "{written_bytes} of {stored_bytes} bytes, after {runs} runs");
+        }
+        subject.check(2 * KEYS);
+    }
+}
+
+#[test]
 fn deleting_rows_frees_their_disk() {
     let (mut subject, first_bytes) = loaded(1000, SMALL);
     for part in 0..10 {

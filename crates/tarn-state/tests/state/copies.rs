@@ -441,4 +441,15 @@ mod known_issues {
     async fn a_new_primarys_first_checkpoint_always_costs_only_what_has_changed() {
         expect_small_cost(SPILLING, async |task| task.checkpoint(true).await).await;
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "no change cost")]
+    async fn so_does_that_of_a_standby_that_had_yet_to_fetch_the_last_checkpoint() {
+        let mut task = Task::with_tidy_files(ROOMY).await;
+        task.change(KEYS..2 * KEYS, 1);
+        task.checkpoint(false).await;
+        task.trade();
+        let uploaded_bytes = task.checkpoint(false).await;
+        assert!(uploaded_bytes < task.primary.copy.size_bytes() / 50, "no change cost {uploaded_bytes} bytes");
+    }
 }
