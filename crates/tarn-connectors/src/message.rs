@@ -76,7 +76,7 @@ impl<'a> Headers<'a> {
     /// The headers in `encoded`, up to the first that is malformed.
     #[doc(hidden)]
     #[inline]
-    pub fn from_encoded(encoded: &'a [u8]) -> Headers<'a> {
+    pub const fn from_encoded(encoded: &'a [u8]) -> Headers<'a> {
         Headers(encoded)
     }
 

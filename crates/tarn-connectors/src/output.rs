@@ -1,7 +1,7 @@
 //! Output: fenced writers, whose every commit records how far its sink has come.
 
 use crate::local::packed;
-use crate::{Limits, Message, Result};
+use crate::{Headers, Limits, Message, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,11 @@ pub struct Table {
     pub name: String,
     /// Whether a row replaces one that has the same primary key.
     pub is_upsert: bool,
+}
+
+impl Table {
+    /// The headers of an upsert whose key in the stream has chosen one of several writers: `k`, with no value.
+    pub const KEYED: Headers<'static> = Headers::from_encoded(b"\x02k\x01");
 }
 
 /// What a sink's last transaction recorded beside its messages (rule 4). The default is "nothing committed".
@@ -100,7 +105,8 @@ pub trait Writer: Send {
     ///
     /// After any error the writer is spent, and only [`Output::open`] can tell whether the transaction happened. If a
     /// store has let half of it happen, `open` gives the count from before it and its frontier, and the new writer
-    /// leaves that half out when it is given the same frames.
+    /// leaves that half out when it is given the same frames. A store may also commit the first frames by themselves,
+    /// with their own count.
     ///
     /// A writer that has [`partial`](Writer::partial) progress uses no transaction, and may return before a slow
     /// partition has its messages. It goes on writing them.

@@ -1,6 +1,12 @@
 //! Tables as output, against a real PostgreSQL.
 
+#[path = "postgres/errors.rs"]
+mod errors;
+#[path = "postgres/one_by_one.rs"]
+mod one_by_one;
 mod servers;
+#[path = "postgres/values.rs"]
+mod values;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -8,7 +14,7 @@ use servers::{Servers, assert_fatal, eventually};
 use std::sync::Arc;
 use tarn_connectors::postgres::{Server, Table, WithTables};
 use tarn_connectors::{
-    ClaimStore, Error, JobIdentity, Message, Output, Position, Result, StoredClaim, Writer, Written,
+    ClaimStore, Error, Headers, JobIdentity, Message, Output, Position, Result, StoredClaim, Writer, Written,
 };
 use tarn_protocol::{Epoch, Role, TaskId, Tick};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
@@ -83,6 +89,41 @@ impl Database {
         };
         self.connect().await.simple_query(sql).await.unwrap().into_iter().filter_map(first).collect()
     }
+
+    /// Opens task 0 as the writer of any table, for a job that has dead letters.
+    async fn sink(&self, table: &str, is_upsert: bool) -> Result<Sink> {
+        let tables = [(TaskId(0), Table { name: table.into(), is_upsert })].into();
+        let output = WithTables { tables, sets_aside: true, ..self.output(1, "sslmode=disable") };
+        output.claim(false).await?;
+        output.open(role(0, 1)).await.map(|(writer, at)| Sink { writer, count: at.count })
+    }
+
+    /// The records that a table has refused, in order.
+    async fn refused(&self, table: &str) -> Vec<String> {
+        self.query(&format!("SELECT record FROM tarn_refused WHERE target = '{table}' ORDER BY at, cmin::text::int"))
+            .await
+    }
+}
+
+struct Sink {
+    writer: Box<dyn Writer>,
+    count: u64,
+}
+
+impl Sink {
+    async fn write(&mut self, records: &[impl AsRef<str>]) -> Result<()> {
+        self.count += 1;
+        self.writer.commit(&[frame(records, Headers::default())], position(self.count)).await
+    }
+}
+
+fn frame(records: &[impl AsRef<str>], headers: Headers<'_>) -> Bytes {
+    let mut frame = Vec::new();
+    for record in records {
+        let message = Message { headers, ..Message::new(None, record.as_ref().as_bytes()) };
+        Written { stream: 0, message }.append(&mut frame);
+    }
+    frame.into()
 }
 
 fn role(task: u32, since: u32) -> Role {
@@ -94,11 +135,7 @@ fn position(count: u64) -> Position {
 }
 
 async fn commit(writer: &mut Box<dyn Writer>, rows: &[&str], count: u64) -> Result<()> {
-    let mut frame = Vec::new();
-    for row in rows {
-        Written { stream: 0, message: Message::new(None, row.as_bytes()) }.append(&mut frame);
-    }
-    writer.commit(&[Bytes::from(frame)], position(count)).await
+    writer.commit(&[frame(rows, Headers::default())], position(count)).await
 }
 
 #[tokio::test]

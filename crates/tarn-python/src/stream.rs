@@ -248,7 +248,7 @@ impl Stream {
 
 fn row_of(record: Record) -> Json {
     python(|py| {
-        let row = crate::helper(py, "tarn._json", "row").and_then(|row| row.call1((record.open(py),))?.extract());
+        let row = crate::helper(py, "tarn._table_rows", "row").and_then(|row| row.call1((record.open(py),))?.extract());
         Json(row.and_then(|row| RawValue::from_string(row).map_err(invalid)).or_fail(py))
     })
 }

@@ -35,7 +35,7 @@ impl Table {
     }
 
     /// Each record replaces the row that has its primary key, or else adds one. The stream should be keyed by that key
-    /// or a part of it, since only records with equal keys keep their order.
+    /// or a part of it, since only records with equal keys keep their order. The job fails if it finds two writers racing for a row.
     pub fn upsert(name: &str) -> Table {
         Table { table: tarn_connectors::Table { name: name.to_owned(), is_upsert: true }, writers: None }
     }
@@ -88,6 +88,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
         let arrived = Flow::new(vec![Feed { port: rows, route: route.onward(), stage }]).place_in(graph, vertex);
         graph.add_node(vertex, Label::After(arrived.stage), move |wiring| Rows {
             input: wiring.reader(arrived.port),
+            may_race: is_upsert && wiring.setting.plan.vertices[vertex.0].shape.parallelism > 1,
             id: wiring.setting.plan.table_id(wiring.setting.vertex),
         });
     }
@@ -120,13 +121,18 @@ fn row_of(record: &impl Serialize, table: &str, is_upsert: bool) -> Result<Row> 
 struct Rows {
     input: Reader<Row>,
     id: StreamId,
+    /// Whether another task could write the same row.
+    may_race: bool,
 }
 
 impl Operator for Rows {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
-        for (_, Row { json, sorted }) in self.input.read().as_slice() {
+        for (tag, Row { json, sorted }) in self.input.read().as_slice() {
             let start = step.output.sink.len();
-            let message = Message::new(sorted.as_ref().map(|sorted| sorted.text.as_bytes()), json.text.as_bytes());
+            let mut message = Message::new(sorted.as_ref().map(|sorted| sorted.text.as_bytes()), json.text.as_bytes());
+            if self.may_race && !step.keys.bytes(tag.key).is_empty() {
+                message.headers = tarn_connectors::Table::KEYED;
+            }
             Written { stream: self.id, message }.append(&mut step.output.sink);
             if let Some(hash) = json.stand_in {
                 step.output.stand_ins.replace(None, start..step.output.sink.len(), hash);

@@ -176,6 +176,16 @@ impl Claims {
         let idle = self.idle.lock().take().filter(|session| !session.client.is_closed());
         if let Some(session) = idle { Ok(session) } else { self.server.connect("tarn").await }
     }
+
+    async fn read_on(&self, session: &Session) -> Result<StoredClaim> {
+        let row = match session.client.query_opt(READ, &[&self.instance]).await {
+            Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => None,
+            row => row?,
+        };
+        let Some(row) = row else { return Ok(StoredClaim::default()) };
+        let (version, value): (i64, Vec<u8>) = (row.try_get(0)?, row.try_get(1)?);
+        Ok(StoredClaim { version: version.cast_unsigned(), value: value.into() })
+    }
 }
 
 #[async_trait]
@@ -184,17 +194,15 @@ impl ClaimStore for Claims {
         in_time(async {
             // Workers read only when a sink opens, so they keep no session.
             let was_kept = self.idle.lock().is_some();
+            if !was_kept && let Some(session) = self.server.borrow() {
+                return self.read_on(&session).await;
+            }
             let session = self.session().await?;
-            let row = match session.client.query_opt(READ, &[&self.instance]).await {
-                Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => None,
-                row => row?,
-            };
+            let claim = self.read_on(&session).await?;
             if was_kept {
                 *self.idle.lock() = Some(session);
             }
-            let Some(row) = row else { return Ok(StoredClaim::default()) };
-            let (version, value): (i64, Vec<u8>) = (row.try_get(0)?, row.try_get(1)?);
-            Ok(StoredClaim { version: version.cast_unsigned(), value: value.into() })
+            Ok(claim)
         })
         .await
     }

@@ -1,9 +1,14 @@
-//! The statements that write a commit's rows: small enough to finish in time, and able to set aside what is refused.
+//! The statements that write a commit's rows, with the effect that the records would have had one by one. They are small
+//! enough to finish in time, and can set aside what is refused.
 
+use super::failure::{Failure, Refusal};
 use super::rows::{Run, Target};
-use super::server::{Failure, statement};
+use super::server::statement;
 use super::values;
+use crate::Error;
+use futures::FutureExt;
 use std::collections::HashMap;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 use tokio_postgres::{Statement, Transaction};
 
@@ -13,12 +18,18 @@ const STATEMENTS_MAX: usize = 64;
 const STATEMENT_TIME: Duration = Duration::from_secs(5);
 const ROWS_MAX: usize = 8192;
 const GROWTH_MAX: usize = 8;
+/// How many statements are sent before an answer is awaited. The server logs an error for each that follows a refusal.
+const PIPELINED_MAX: usize = 64;
 
 const SET_ASIDE: &str = "INSERT INTO tarn_refused (job, target, record, error) VALUES ($1, $2, $3, $4)";
+/// Does what a commit would do with deferred constraints and triggers. The next record's wait for the next check.
+const CHECK_DEFERRED: &str = "SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED";
 
 pub(super) struct Inserts {
     pub target: Target,
     job_name: String,
+    /// Whether a record that is refused goes to `tarn_refused`. Otherwise it fails the job.
+    sets_aside: bool,
     statements: HashMap<Vec<String>, Statement>,
     /// It starts at one, since the last writer may have been given up for a statement that was too large.
     rows_at_once: usize,
@@ -26,21 +37,18 @@ pub(super) struct Inserts {
 }
 
 impl Inserts {
-    pub fn new(target: Target, job_name: &str) -> Inserts {
-        Inserts { target, job_name: job_name.to_owned(), statements: HashMap::new(), rows_at_once: 1, refusals: 0 }
+    pub fn new(target: Target, job_name: &str, sets_aside: bool) -> Inserts {
+        let job_name = job_name.to_owned();
+        Inserts { target, job_name, sets_aside, statements: HashMap::new(), rows_at_once: 1, refusals: 0 }
     }
 
-    /// Writes all the records, in order. If it `sets_aside`, those that the table refuses go to `tarn_refused`.
-    pub async fn write(&mut self, within: &Transaction<'_>, runs: &[Run<'_>], sets_aside: bool) -> Result<(), Failure> {
-        if sets_aside {
-            // At the commit it would be too late to tell which row is at fault.
-            statement(within.batch_execute("SET CONSTRAINTS ALL IMMEDIATE")).await?;
-        }
+    /// Writes all the records, in order. If it `sifts`, it finds those that are refused.
+    pub async fn write(&mut self, within: &Transaction<'_>, runs: &[Run<'_>], sifts: bool) -> Result<(), Failure> {
         for Run { fields, records } in runs {
             let mut rest = &records[..];
             while !rest.is_empty() {
                 let some = rest.split_off(..self.rows_at_once.min(rest.len())).expect("it has that many");
-                match sets_aside {
+                match sifts {
                     true => self.sift(within, fields, some).await?,
                     false => self.insert(within, fields, some).await?,
                 }
@@ -54,26 +62,64 @@ impl Inserts {
         let mut untried = vec![records];
         while let Some(records) = untried.pop() {
             statement(within.batch_execute("SAVEPOINT rows")).await?;
-            let why = match self.insert(within, fields, records).await {
-                Err(Failure::Row(why)) => why,
+            let refusal = match self.insert(within, fields, records).await {
+                Err(Failure::Refused(refusal)) => refusal,
                 outcome => {
                     outcome?;
                     statement(within.batch_execute("RELEASE rows")).await?;
                     continue;
                 }
             };
-            statement(within.batch_execute("ROLLBACK TO rows; RELEASE rows")).await?;
             if let [record] = records {
-                let table = &self.target.name;
-                statement(within.execute(SET_ASIDE, &[&self.job_name, table, record, &why])).await?;
-                self.refusals += 1;
-                if self.refusals.is_power_of_two() {
-                    tracing::warn!("table {table} has refused records, which are in tarn_refused; the latest: {why}");
+                statement(within.batch_execute("ROLLBACK TO rows")).await?;
+                let is_to_blame = self.is_to_blame(within, fields, record, &refusal).await?;
+                statement(within.batch_execute("ROLLBACK TO rows; RELEASE rows")).await?;
+                if !is_to_blame {
+                    return Err(Failure::Refused(refusal));
                 }
+                self.set_aside(within, record, &refusal.why).await?;
             } else {
+                statement(within.batch_execute("ROLLBACK TO rows; RELEASE rows")).await?;
                 let (first, second) = records.split_at(records.len() / 2);
                 untried.extend([second, first]);
             }
+        }
+        Ok(())
+    }
+
+    /// Whether a `refusal` is for this record, and not for any that might come. The caller rolls back what this tries.
+    async fn is_to_blame(
+        &self,
+        within: &Transaction<'_>,
+        fields: &[String],
+        record: &str,
+        refusal: &Refusal,
+    ) -> Result<bool, Error> {
+        let Some(insert) = self.statements.get(fields) else { return Ok(true) };
+        let works = |outcome| match outcome {
+            Ok(_) => Ok(true),
+            Err(Failure::Refused(_)) => Ok(false),
+            Err(Failure::Other(error)) => Err(error),
+        };
+        if refusal.blames_database {
+            let json = self.array_of(&[record])?;
+            return Ok(!works(statement(within.execute(&self.target.conversion(), &[&json])).await)?);
+        }
+        works(statement(within.execute(insert, &[&"[]"])).await)
+    }
+
+    async fn set_aside(&mut self, within: &Transaction<'_>, record: &str, why: &str) -> Result<(), Error> {
+        if !self.sets_aside {
+            return Err(Error::Fatal(format!(
+                "{why}; put the table right, or call Job::dead_letters to set such rows aside, and start again"
+            )));
+        }
+        let table = &self.target.name;
+        let [record, reason] = [record, why].map(|it| if self.target.is_utf8 { it.to_owned() } else { in_ascii(it) });
+        statement(within.execute(SET_ASIDE, &[&self.job_name, table, &record, &reason])).await?;
+        self.refusals += 1;
+        if self.refusals.is_power_of_two() {
+            tracing::warn!("table {table} has refused records, which are in tarn_refused; the latest: {why}");
         }
         Ok(())
     }
@@ -83,14 +129,51 @@ impl Inserts {
             if self.statements.len() >= STATEMENTS_MAX {
                 self.statements.clear();
             }
-            self.statements.insert(fields.to_vec(), statement(within.prepare(&self.target.insert(fields)?)).await?);
+            // No record's values are to blame for a statement that cannot be prepared.
+            let insert = statement(within.prepare(&self.target.insert(fields)?)).await.map_err(Error::from)?;
+            self.statements.insert(fields.to_vec(), insert);
         }
-        let unfit = |why| Failure::Row(format!("a record does not fit table {}: {why}", self.target.name));
-        let (json, began) = (values::array_of(records, &self.target.columns).map_err(unfit)?, Instant::now());
-        statement(within.execute(&self.statements[fields], &[&json])).await?;
+        let (batching, began) = (self.target.batching, Instant::now());
+        let batches = Vec::from_iter(records.chunk_by(|one, next| batching.allows(one) && batching.allows(next)));
+        for batches in batches.chunks(PIPELINED_MAX) {
+            self.pipeline(within, &self.statements[fields], batches).await?;
+        }
         self.rows_at_once = next_size(self.rows_at_once, records.len(), began.elapsed());
         Ok(())
     }
+
+    /// Sends a statement for each batch, and then awaits the answers.
+    async fn pipeline(&self, within: &Transaction<'_>, insert: &Statement, batches: &[&[&str]]) -> Result<(), Failure> {
+        let mut calls = Vec::new();
+        for batch in batches {
+            let json = self.array_of(batch)?;
+            calls.push(async move { within.execute(insert, &[&json]).await.map(drop) }.boxed());
+            if self.target.database_defers {
+                calls.push(within.batch_execute(CHECK_DEFERRED).boxed());
+            }
+        }
+        // The library sends a statement when its call is first polled.
+        for call in &mut calls {
+            if let Poll::Ready(outcome) = futures::poll!(&mut *call) {
+                *call = std::future::ready(outcome).boxed();
+            }
+        }
+        for call in calls {
+            statement(call).await?;
+        }
+        Ok(())
+    }
+
+    fn array_of(&self, records: &[&str]) -> Result<String, Failure> {
+        let unfit = |why| Failure::of_record(format!("a record does not fit table {}: {why}", self.target.name));
+        values::array_of(records, &self.target.columns).map_err(unfit)
+    }
+}
+
+/// With JSON's escapes for the characters that a database's encoding may lack.
+fn in_ascii(text: &str) -> String {
+    let spell = |unit: u16| if unit < 128 { char::from(unit as u8).to_string() } else { format!("\\u{unit:04x}") };
+    text.encode_utf16().map(spell).collect()
 }
 
 /// How many rows the next statement may have, after one that was `allowed` so many, had so many, and `took` so long.

@@ -3,12 +3,17 @@
 //! A task commits to one store only, so each transaction is that store's own, and holds the task's rows, count and
 //! frontier (rule 4). A rollback opens every sink through the same [`Output`], whichever store it is in (rule 9).
 
+mod batching;
 mod claim;
+mod failure;
+mod hosts;
 mod inserts;
 mod password;
+mod races;
 mod rows;
 mod server;
 mod sink;
+mod times;
 mod url;
 mod values;
 

@@ -1,7 +1,8 @@
 //! From JSON objects to rows. The server converts each field to its column's type, once `values.rs` has looked at it.
 
 use super::Table;
-use super::server::Failure;
+use super::batching::Batching;
+use super::failure::Failure;
 use crate::{Error, Message, Result, Written};
 use bytes::Bytes;
 use serde::de::IgnoredAny;
@@ -12,12 +13,19 @@ use tokio_postgres::types::{Field, Kind};
 
 const LOOK_UP: &str = "
     SELECT found::text, ARRAY(
-        SELECT attname::text FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY(indkey)
-        WHERE indrelid = found AND indisprimary
+        SELECT attname::text FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY(conkey)
+        WHERE conrelid = found AND contype = 'p' ORDER BY attnum
     ), ARRAY(
-        SELECT attname::text FROM pg_attribute WHERE attrelid = found AND CASE WHEN attnum > 0 AND NOT attisdropped
-            THEN attgenerated <> '' OR pg_get_serial_sequence(found::text, attname) IS NOT NULL END
-    ), reltype::regtype::text
+        SELECT attname::text FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
+            LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+        WHERE attrelid = found AND (attgenerated <> '' OR attidentity <> ''
+            OR coalesce(pg_get_expr(adbin, adrelid), typdefault) LIKE '%nextval(%'
+            OR CASE WHEN attnum > 0 AND NOT attisdropped THEN pg_get_serial_sequence(found::text, attname) IS NOT NULL END)
+        ORDER BY attnum
+    ), reltype::regtype::text,
+        EXISTS (SELECT FROM pg_constraint WHERE conrelid = found AND contype = 'p' AND condeferrable) AS key_defers,
+        EXISTS (SELECT FROM pg_constraint WHERE condeferrable) AS database_defers,
+        current_setting('server_encoding') = 'UTF8' AS is_utf8
     FROM to_regclass($1) AS found JOIN pg_class ON oid = found WHERE reltype <> 0";
 
 /// A table as the server knows it.
@@ -31,7 +39,11 @@ pub(super) struct Target {
     /// The columns that the server computes or numbers.
     generated: Vec<String>,
     /// The primary key, if rows are to be replaced.
-    upsert_key: Option<Vec<String>>,
+    pub upsert_key: Option<Vec<String>>,
+    pub batching: Batching,
+    /// Whether any constraint may wait for the commit. A trigger can reach those of other tables.
+    pub database_defers: bool,
+    pub is_utf8: bool,
 }
 
 impl Target {
@@ -44,7 +56,14 @@ impl Target {
                 "table {name} has no primary key to upsert by; add one, and start again"
             )));
         }
+        if *is_upsert && row.try_get("key_defers")? {
+            return Err(Error::Fatal(format!(
+                "table {name} has a DEFERRABLE primary key, by which PostgreSQL cannot upsert; make it a plain one, and \
+                 start again"
+            )));
+        }
         let (name, row_type): (String, String) = (row.try_get(0)?, row.try_get(3)?);
+        let batching = Batching::read(&client.query_one(&Batching::query(&name, *is_upsert), &[]).await?)?;
         client.clear_type_cache();
         let described = client.prepare(&format!("SELECT NULL::{row_type}")).await?;
         let Kind::Composite(columns) = described.columns()[0].type_().kind() else { return Err(missing()) };
@@ -54,6 +73,9 @@ impl Target {
             columns: columns.clone(),
             generated: row.try_get(2)?,
             upsert_key: is_upsert.then_some(key),
+            batching,
+            database_defers: row.try_get("database_defers")?,
+            is_utf8: row.try_get("is_utf8")?,
         })
     }
 
@@ -77,7 +99,8 @@ impl Target {
                 let mut row: BTreeMap<String, &RawValue> = serde_json::from_slice(message.value)?;
                 let sorted: BTreeMap<String, &RawValue> = serde_json::from_slice(message.key.unwrap_or(b"{}"))?;
                 row.extend(sorted.into_iter().filter(|(column, _)| key.contains(column)));
-                Written { stream, message: Message::new(None, &serde_json::to_vec(&row)?) }.append(&mut rewritten);
+                let value = &serde_json::to_vec(&row)?;
+                Written { stream, message: Message { key: None, value, ..message } }.append(&mut rewritten);
             }
             Ok(rewritten.into())
         };
@@ -92,26 +115,51 @@ impl Target {
         if let Some(field) = fields.iter().find(|field| !names.contains(field)) {
             return Err(Error::Fatal(format!("table {table} has no column {field:?}; add it, and start again")).into());
         }
-        let rows = format!(
-            "json_array_elements($1::text::json) WITH ORDINALITY AS given (fields, place), \
-             json_populate_record(NULL::{}, given.fields) AS made",
-            self.row_type
-        );
+        let rows = self.rows();
         let Some(key) = &self.upsert_key else {
             return Ok(format!("INSERT INTO {table} ({columns}) SELECT {values} FROM {rows} ORDER BY given.place"));
         };
         if let Some(absent) = key.iter().find(|column| !fields.contains(column)) {
-            return Err(Failure::Row(format!("a record for {table} has no field {absent:?}, which is in its key")));
+            return Err(Failure::of_record(format!(
+                "a record for {table} has no field {absent:?}, which is in its key"
+            )));
         }
         let replaced =
             Vec::from_iter(names.into_iter().filter(|it| fields.contains(it) || !self.generated.contains(it)));
         let (replaced, replacements) = (listed("", &replaced), listed("excluded.", &replaced));
-        // One statement may not change a row twice, so it takes only the last record for each key.
         let (key, key_values) = (listed("", key), listed("made.", key));
+        let (insert, conflict) = (format!("INSERT INTO {table} ({columns})"), format!("ON CONFLICT ({key})"));
+        let update = format!("DO UPDATE SET ({replaced}) = ROW({replacements})");
+        if self.batching == Batching::None {
+            return Ok(format!("{insert} SELECT {values} FROM {rows} {conflict} {update}"));
+        }
+        // One statement may not change a row twice, so each row gets its last record, in the place of its first. The
+        // others come after that, and change nothing, but the server checks them before it finds their rows.
+        let numbered = Vec::from_iter((0..fields.len()).map(|number| format!("v{number}"))).join(", ");
         Ok(format!(
-            "INSERT INTO {table} ({columns}) SELECT DISTINCT ON ({key_values}) {values} FROM {rows} \
-             ORDER BY {key_values}, given.place DESC ON CONFLICT ({key}) DO UPDATE SET ({replaced}) = ROW({replacements})"
+            "WITH tarn_given (first, is_last, {numbered}) AS (
+                SELECT min(given.place) OVER same, lead(given.place) OVER same IS NULL, {values} FROM {rows}
+                WINDOW same AS (PARTITION BY {key_values} ORDER BY given.place)
+            ), tarn_written AS (
+                {insert} SELECT {numbered} FROM tarn_given WHERE is_last ORDER BY first {conflict} {update} RETURNING 1
+            )
+            {insert} SELECT {numbered} FROM tarn_given WHERE NOT is_last AND (SELECT count(*) FROM tarn_written) > 0
+            {conflict} DO NOTHING"
         ))
+    }
+
+    /// A query that only converts the values which [`insert`](Self::insert) would be given.
+    pub fn conversion(&self) -> String {
+        format!("SELECT made IS NULL FROM {}", self.rows())
+    }
+
+    /// Each starts as a row of nulls. If it started as null, the domains of the columns that it leaves out would be checked.
+    fn rows(&self) -> String {
+        format!(
+            "json_array_elements($1::text::json) WITH ORDINALITY AS given (fields, place), \
+             json_populate_record(ROW((NULL::{0}).*)::{0}, given.fields) AS made",
+            self.row_type
+        )
     }
 }
 
@@ -125,7 +173,7 @@ pub(super) struct Run<'a> {
     pub records: Vec<&'a str>,
 }
 
-fn malformed() -> Error {
+pub(super) fn malformed() -> Error {
     Error::Fatal("a task's output for a table is not a series of JSON objects".into())
 }
 

@@ -3,24 +3,34 @@
 //! Opening a sink raises the row's `opening`, and a commit starts by updating the row if that is still its own. The
 //! row's lock puts the two in order: a commit is either in the position that the opener reads, or never happens.
 
+use super::batching::Batching;
+use super::failure::Failure;
 use super::inserts::Inserts;
+use super::races::Sample;
 use super::rows::{self, Run, Target};
-use super::server::{Failure, Session, commit, in_time, statement};
+use super::server::{SharedSession, in_time, statement};
 use super::{Server, Table, WithTables};
 use crate::{Error, Position, Result, Writer};
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::try_join;
+use std::sync::Arc;
 use tarn_protocol::{Epoch, Role, TaskId, Tick};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::ToSql;
-use tokio_postgres::{Row, Statement};
+use tokio_postgres::{Client, Row, Statement};
 
+/// To find a row, the server walks past each version of it that the transaction has made. So where each record is written
+/// by itself, a transaction ends with the frame that brings it to this size, or a hot key would take quadratic time.
+const UNBATCHED_BYTES: usize = 32 << 10;
+
+const IS_SUCCESSOR: &str = "SELECT FROM tarn_sinks WHERE instance = $1 AND task = $2 AND incarnation <= $3";
 /// A writer that was paused in a transaction holds the lock, and would hold up its successor. It only costs time to
-/// miss one or to end the wrong one.
+/// miss one or to end the wrong one. Sessions belong to the login, and not to a role that it has taken on.
 const END_PREDECESSORS: &str = "
-    SELECT pg_terminate_backend(pid) FROM pg_stat_activity, tarn_sinks
-    WHERE instance = $1 AND task = $2 AND incarnation <= $3
-        AND application_name = current_setting('application_name') AND usename = session_user
+    SET LOCAL ROLE NONE;
+    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE application_name = current_setting('application_name') AND usename = session_user
         AND pid <> pg_backend_pid() AND backend_xid IS NOT NULL";
 /// If a predecessor takes the lock just after that, the next try ends it.
 const WAIT_BRIEFLY: &str = "SET lock_timeout = '250ms'";
@@ -34,19 +44,17 @@ const ADVANCE: &str = "
 const READ: &str = "SELECT count, frontier FROM tarn_sinks WHERE instance = $1 AND task = $2";
 
 struct Sink {
-    server: Server,
-    session: Session,
-    /// The session's.
-    label: String,
+    session: Arc<SharedSession>,
     instance: i64,
     task: i64,
     opening: i64,
     count: i64,
     table: Table,
-    sets_aside: bool,
     advance: Statement,
     guard: Statement,
+    batching: Statement,
     inserts: Inserts,
+    sample: Sample,
 }
 
 pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Result<(Box<dyn Writer>, Position)> {
@@ -56,27 +64,33 @@ pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Resu
     let (client, instance, task) = (&session.client, instance.cast_signed(), i64::from(role.task.0));
     let (target, advance) = (Target::look_up(client, table).await?, client.prepare(ADVANCE).await?);
     let guard = client.prepare(&target.guard()).await?;
+    let batching = client.prepare(&Batching::query(&target.name, table.is_upsert)).await?;
 
     let incarnation = i64::from(role.since.0);
-    client.execute(END_PREDECESSORS, &[&instance, &task, &incarnation]).await?;
+    if client.query_opt(IS_SUCCESSOR, &[&instance, &task, &incarnation]).await?.is_some()
+        && let Err(error) = client.batch_execute(END_PREDECESSORS).await
+    {
+        tracing::warn!("task {task} cannot end its former sessions: {:#}", anyhow::Error::from(error));
+    }
     client.batch_execute(WAIT_BRIEFLY).await?;
     let row = client.query_opt(FENCE, &[&instance, &task, &incarnation]).await?.ok_or(Error::Fenced)?;
     client.batch_execute("RESET lock_timeout").await?;
 
     let position = position_in(&row, role.task)?;
+    let session = Arc::new(SharedSession::new(session));
+    output.server.lend(&session);
     let sink = Sink {
-        server: output.server.clone(),
         session,
-        label,
         instance,
         task,
         opening: row.try_get("opening")?,
         count: position.count.cast_signed(),
         table: table.clone(),
-        sets_aside: output.sets_aside,
         advance,
         guard,
-        inserts: Inserts::new(target, &output.job.name),
+        batching,
+        inserts: Inserts::new(target, &output.job.name, output.sets_aside),
+        sample: Sample::default(),
     };
     Ok((Box::new(sink), position))
 }
@@ -102,51 +116,73 @@ fn position_of(count: i64, frontier: Vec<i64>) -> Option<Position> {
 impl Writer for Sink {
     async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
         let frames = self.inserts.target.with_sorted_keys(frames)?;
-        let runs = rows::runs(&frames)?;
-        let outcome = match self.transact(&runs, position, false).await {
-            // A row is not to blame for what its table was before.
-            Err(Failure::Row(_)) if self.sets_aside && self.is_table_altered().await? => {
-                return Err(altered(&self.table));
+        let mut session = self.session.clone().lock_owned().await;
+        let client = &mut session.client;
+        self.sample.add(client, &self.inserts.target, &frames, (self.instance, position.frontier.epoch)).await?;
+        let (mut rest, is_unbatched) = (&frames[..], self.inserts.target.batching == Batching::None);
+        loop {
+            let mut sizes = rest.iter().scan(0, |sum, frame| Some(std::mem::replace(sum, *sum + frame.len())));
+            let end = sizes.position(|before| is_unbatched && before >= UNBATCHED_BYTES).unwrap_or(rest.len());
+            let some = rest.split_off(..end).expect("it has that many");
+            self.write(client, some, Position { count: position.count - rest.len() as u64, ..position }).await?;
+            if rest.is_empty() {
+                return Ok(());
             }
-            // Savepoints cost time, so they wait until a row has been refused.
-            Err(Failure::Row(_)) if self.sets_aside => self.transact(&runs, position, true).await,
-            outcome => outcome,
-        };
-        match outcome.map_err(Error::from) {
-            Err(Error::Fatal(_)) if self.is_table_altered().await? => Err(altered(&self.table)),
-            outcome => outcome,
         }
     }
 }
 
 impl Sink {
-    async fn transact(&mut self, runs: &[Run<'_>], position: Position, sets_aside: bool) -> Result<(), Failure> {
-        let Position { count, frontier } = position;
+    async fn write(&mut self, client: &mut Client, frames: &[Bytes], position: Position) -> Result<()> {
+        let runs = rows::runs(frames)?;
+        let outcome = match self.transact(client, &runs, position, false).await {
+            // A row is not to blame for what its table was before.
+            Err(Failure::Refused(_)) if self.is_table_altered(client).await? => return Err(altered(&self.table)),
+            // Savepoints cost time, so they wait until a row has been refused.
+            Err(Failure::Refused(_)) => self.transact(client, &runs, position, true).await,
+            outcome => outcome,
+        };
+        match outcome.map_err(Error::from) {
+            Err(Error::Fatal(_)) if self.is_table_altered(client).await? => Err(altered(&self.table)),
+            outcome => outcome,
+        }
+    }
+
+    async fn transact(
+        &mut self,
+        client: &mut Client,
+        runs: &[Run<'_>],
+        to: Position,
+        sifts: bool,
+    ) -> Result<(), Failure> {
+        let Position { count, frontier } = to;
         let (count, frontier) = (count.cast_signed(), [frontier.epoch.0, frontier.span, frontier.beat].map(i64::from));
-        let transaction = statement(self.session.client.transaction()).await?;
+        let transaction = statement(client.transaction()).await?;
         let parameters: [&(dyn ToSql + Sync); 6] =
             [&self.instance, &self.task, &self.opening, &self.count, &count, &frontier.as_slice()];
         if statement(transaction.execute(&self.advance, &parameters)).await? == 0 {
             return Err(Error::Fenced.into());
         }
-        self.inserts.write(&transaction, runs, sets_aside).await?;
-        // The inserts have locked the table, so this tells whether their values were made for its present columns.
+        self.inserts.write(&transaction, runs, sifts).await?;
+        // The inserts have locked the table, so this tells whether they were made for it as it is now.
         if !runs.is_empty() {
-            match statement(async { Ok(transaction.execute(&self.guard, &[]).await) }).await? {
-                Err(error) if error.code() == Some(&SqlState::FEATURE_NOT_SUPPORTED) => {
-                    return Err(altered(&self.table).into());
-                }
-                outcome => outcome.map_err(Error::from)?,
+            let looks = try_join(transaction.execute(&self.guard, &[]), transaction.query_one(&self.batching, &[]));
+            let is_as_it_was = match statement(async { Ok(looks.await) }).await? {
+                Err(error) if error.code() == Some(&SqlState::FEATURE_NOT_SUPPORTED) => false,
+                outcome => Batching::read(&outcome?.1)? == self.inserts.target.batching,
             };
+            if !is_as_it_was {
+                return Err(altered(&self.table).into());
+            }
         }
-        commit(transaction, &self.server, &self.label).await?;
+        statement(transaction.commit()).await?;
         self.count = count;
         Ok(())
     }
 
-    /// Whether the statements were made for other columns than the table has now. The next writer looks afresh.
-    async fn is_table_altered(&self) -> Result<bool> {
-        Ok(in_time(Target::look_up(&self.session.client, &self.table)).await? != self.inserts.target)
+    /// Whether the statements were made for another table than it is now. The next writer looks afresh.
+    async fn is_table_altered(&self, client: &Client) -> Result<bool> {
+        Ok(in_time(Target::look_up(client, &self.table)).await? != self.inserts.target)
     }
 }
 

@@ -1,12 +1,15 @@
 //! The values that the server would change without a word, if it were given them as they are.
 //!
-//! It fills a `bytea` with the text of whatever JSON it gets, drops the fields that a composite type lacks, and ignores a
-//! time's offset if its column has no zone.
+//! It fills a `bytea` with the text of whatever JSON it gets, drops the fields that a composite type lacks, takes each list
+//! in a list for a dimension, cuts a `name` short, and guesses at [times](super::times).
 
+use super::times;
 use serde_json::value::{RawValue, to_raw_value};
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use tokio_postgres::types::{Field, Kind, Type};
+
+const NAME_BYTES_MAX: usize = 63;
 
 /// A JSON array of these `records`, fit for a table with these `columns`, or why one of them cannot be made so.
 pub(super) fn array_of(records: &[&str], columns: &[Field]) -> Result<String, String> {
@@ -17,12 +20,16 @@ pub(super) fn array_of(records: &[&str], columns: &[Field]) -> Result<String, St
     Ok(raw(&fitted).get().to_owned())
 }
 
-fn needs_care(kind_of_value: &Type) -> bool {
-    match kind_of_value.kind() {
-        Kind::Array(inner) | Kind::Domain(inner) => needs_care(inner),
-        Kind::Composite(_) => true,
-        _ => [Type::BYTEA, Type::TIMESTAMP, Type::TIME].contains(kind_of_value),
+fn needs_care(wanted: &Type) -> bool {
+    match wanted.kind() {
+        Kind::Domain(inner) | Kind::Range(inner) | Kind::Multirange(inner) => needs_care(inner),
+        Kind::Array(_) | Kind::Composite(_) => true,
+        _ => [Type::BYTEA, Type::INTERVAL, Type::NAME, Type::CHAR].contains(wanted) || times::TYPES.contains(wanted),
     }
+}
+
+fn without_domains(wanted: &Type) -> &Type {
+    if let Kind::Domain(inner) = wanted.kind() { without_domains(inner) } else { wanted }
 }
 
 fn fit_object(object: &str, columns: &[Field]) -> Result<Box<RawValue>, String> {
@@ -37,36 +44,85 @@ fn fit_object(object: &str, columns: &[Field]) -> Result<Box<RawValue>, String> 
 }
 
 fn fit(value: &RawValue, wanted: &Type) -> Result<Box<RawValue>, String> {
-    let json = value.get();
+    let (json, wanted) = (value.get(), without_domains(wanted));
     match wanted.kind() {
         _ if json == "null" || !needs_care(wanted) => Ok(value.to_owned()),
-        Kind::Domain(inner) => fit(value, inner),
         Kind::Composite(fields) if json.starts_with('{') => fit_object(json, fields),
-        Kind::Array(inner) if json.starts_with('[') => {
-            let items: Vec<&RawValue> = serde_json::from_str(json).map_err(|error| error.to_string())?;
-            // A list that is no element may be a further dimension.
-            let fit_item = |item: &RawValue| match fit(item, inner) {
-                Err(_) if item.get().starts_with('[') => fit(item, wanted),
-                fitted => fitted,
-            };
-            Ok(raw(&items.into_iter().map(fit_item).collect::<Result<Vec<_>, _>>()?))
-        }
-        Kind::Composite(_) | Kind::Array(_) if json.starts_with('"') => Ok(value.to_owned()),
-        Kind::Composite(_) | Kind::Array(_) => Err(format!("it is no {wanted}")),
+        Kind::Array(inner) if json.starts_with('[') => fit_list(json, without_domains(inner)),
+        Kind::Range(_) if json.starts_with('[') => check_text(json, wanted).map(|()| value.to_owned()),
         _ if *wanted == Type::BYTEA => fit_bytes(value),
-        _ if has_offset(json) => Err(format!("a {wanted} would drop the offset of {json}; convert it to UTC")),
-        _ => Ok(value.to_owned()),
+        _ => {
+            let text: String = serde_json::from_str(json).map_err(|_| format!("it is no {wanted}; give it as text"))?;
+            check_text(&text, wanted)?;
+            let signed = times::with_inner_signs(&text).filter(|_| *wanted == Type::INTERVAL);
+            Ok(signed.map_or_else(|| value.to_owned(), |signed| raw(&signed)))
+        }
     }
 }
 
-/// Whether a JSON string ends in a time of day and an offset from UTC that is not zero.
-fn has_offset(json: &str) -> bool {
-    let Some((time, offset)) = json.strip_suffix('"').and_then(|text| text.rsplit_once(['+', '-'])) else {
-        return false;
+fn fit_list(list: &str, element: &Type) -> Result<Box<RawValue>, String> {
+    let items: Vec<&RawValue> = serde_json::from_str(list).map_err(|error| error.to_string())?;
+    if [Type::JSON, Type::JSONB].contains(element) {
+        // Only an array's own syntax can say that a list is an element.
+        let quoted = |item: &RawValue| match item.get() {
+            "null" => "NULL".to_owned(),
+            json => format!("\"{}\"", json.replace('\\', r"\\").replace('"', "\\\"")),
+        };
+        return Ok(raw(&format!("{{{}}}", Vec::from_iter(items.into_iter().map(quoted)).join(","))));
+    }
+    let fit_item = |item: &RawValue| {
+        let Some(inside) = item.get().strip_prefix('[') else { return fit(item, element) };
+        match fit(item, element) {
+            Ok(fitted) if needs_care(element) => Ok(fitted),
+            // A list that is no element is a further dimension.
+            _ if inside.trim_ascii_start() == "]" => Err("an array cannot hold an empty list".to_owned()),
+            _ => fit_list(item.get(), element),
+        }
     };
-    let is_clock = |letter: char| letter.is_ascii_digit() || letter == ':';
-    let is_after_time = time.trim_end().rsplit([' ', 'T']).next().is_some_and(|it| it.contains(':'));
-    is_after_time && offset.chars().all(is_clock) && offset.contains(|letter| matches!(letter, '1'..='9'))
+    Ok(raw(&items.into_iter().map(fit_item).collect::<Result<Vec<_>, _>>()?))
+}
+
+/// Checks a value that is in the server's own syntax.
+fn check_text(text: &str, wanted: &Type) -> Result<(), String> {
+    let wanted = without_domains(wanted);
+    let check_part = |part: &str, wanted: &Type| match part.trim_ascii() {
+        absent if absent.is_empty() || ["null", "empty"].iter().any(|it| absent.eq_ignore_ascii_case(it)) => Ok(()),
+        _ => check_text(part, wanted),
+    };
+    match wanted.kind() {
+        Kind::Array(inner) | Kind::Range(inner) | Kind::Multirange(inner) => {
+            // An array may begin with its bounds.
+            let start = text.find('{').filter(|_| matches!(wanted.kind(), Kind::Array(_))).unwrap_or(0);
+            let marks = if matches!(wanted.kind(), Kind::Array(_)) { "{,}" } else { "{[(,)]}" };
+            split(&text[start..], marks).iter().try_for_each(|part| check_part(part, inner))
+        }
+        Kind::Composite(fields) => {
+            let parts = split(text, "(,)");
+            parts.iter().skip(1).zip(fields).try_for_each(|(part, field)| check_part(part, field.type_()))
+        }
+        _ if times::TYPES.contains(wanted) => times::check(text, wanted),
+        _ if *wanted == Type::NAME && text.len() > NAME_BYTES_MAX || *wanted == Type::CHAR && text.len() > 1 => {
+            Err(format!("a {wanted} would cut it short"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The parts of an array, a range or a composite value that lie between `marks`, without their quotes.
+fn split(text: &str, marks: &str) -> Vec<String> {
+    let (mut parts, mut part, mut is_quoted) = (Vec::new(), String::new(), false);
+    let mut letters = text.chars().peekable();
+    while let Some(letter) = letters.next() {
+        match letter {
+            '\\' => part.extend(letters.next()),
+            '"' if is_quoted && letters.next_if_eq(&'"').is_some() => part.push('"'),
+            '"' => is_quoted = !is_quoted,
+            _ if !is_quoted && marks.contains(letter) => parts.push(std::mem::take(&mut part)),
+            _ => part.push(letter),
+        }
+    }
+    parts.push(part);
+    parts
 }
 
 /// Takes a list of bytes, `\x` and their hex digits, or any other text as its UTF-8.

@@ -1,0 +1,79 @@
+//! Whose fault an error of the server's is, and whether it will pass.
+//!
+//! Only the errors that are listed here pass. Any other is a record's if the same statement works without that record,
+//! and otherwise fails the job.
+
+use crate::Error;
+use tokio_postgres::error::DbError;
+
+/// The connection, a standby that is read-only, an idle transaction, a conflict with another, the server's resources, a
+/// lock, a timeout or shutdown, the server's disk, and an old snapshot.
+const PASSING: &str = "08000 08001 08003 08004 08006 08007 08P01  25006  25P03 25P04  40000 40001 40003 40P01 \
+    53000 53100 53200 53300 53400  55006 55P03  57014 57P01 57P02 57P03 57P04 57P05  58000 58030  72000";
+/// A missing right, table, column, function, schema or file, a sequence that has run out, and damage. A trigger or a
+/// default shows these only when it is given a row, but would show them for every row.
+const OF_THE_DATABASE: &str = "42501 42P01 42703 42883 3F000 58P01  2200H  XX001 XX002";
+/// The server's routines that judge a row under any code: PL/pgSQL's `RAISE`, and the check of a policy.
+const VERDICTS: [&str; 2] = ["exec_stmt_raise", "ExecWithCheckOptions"];
+
+fn is_among(codes: &str, error: &DbError) -> bool {
+    codes.split_ascii_whitespace().any(|code| code == error.code().code())
+}
+
+/// Why a statement has failed.
+pub(super) enum Failure {
+    /// It would be refused again.
+    Refused(Refusal),
+    Other(Error),
+}
+
+pub(super) struct Refusal {
+    pub why: String,
+    /// Whether it says that the database lacks something. That is a record's fault only if a value names the thing.
+    pub blames_database: bool,
+}
+
+impl Failure {
+    pub fn of_record(why: String) -> Failure {
+        Failure::Refused(Refusal { why, blames_database: false })
+    }
+}
+
+impl From<tokio_postgres::Error> for Failure {
+    fn from(error: tokio_postgres::Error) -> Failure {
+        match error.as_db_error().filter(|it| !is_among(PASSING, it)) {
+            Some(it) => Failure::Refused(Refusal {
+                why: format!("PostgreSQL refuses: {}", it.message()),
+                blames_database: is_among(OF_THE_DATABASE, it) && !VERDICTS.contains(&it.routine().unwrap_or_default()),
+            }),
+            None => Failure::Other(unavailable(error)),
+        }
+    }
+}
+
+pub(super) fn unavailable(error: tokio_postgres::Error) -> Error {
+    Error::Unavailable(format!("PostgreSQL is unavailable: {:#}", anyhow::Error::from(error)))
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        Failure::Other(error)
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Error {
+        match failure {
+            Failure::Refused(Refusal { why, .. }) => {
+                Error::Fatal(format!("{why}; put the table or --postgres right, and start again"))
+            }
+            Failure::Other(error) => error,
+        }
+    }
+}
+
+impl From<tokio_postgres::Error> for Error {
+    fn from(error: tokio_postgres::Error) -> Error {
+        Failure::from(error).into()
+    }
+}

@@ -1,0 +1,119 @@
+//! Each error ends in a retry, a record that is set aside, or a failure that names its cause.
+
+use super::*;
+
+#[tokio::test]
+async fn a_triggers_error_is_its_records_unless_the_code_says_to_try_again() {
+    let (database, _) = Database::start(&["--set", "fsync=off"]).await;
+    let trigger = "CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            RAISE 'no' USING ERRCODE = NEW.shop;
+        END $$;
+        CREATE TRIGGER t BEFORE INSERT ON latest FOR EACH ROW EXECUTE FUNCTION refuse()";
+    database.query(trigger).await;
+    let record = |code: &str| format!(r#"{{"shop":"{code}"}}"#);
+    let mut records = Vec::from(["42501", "42P01", "55000", "0A000", "21000", "XX000", "U0001"].map(record));
+    records.extend((1..100).map(|class| record(&format!("{class:02}999"))));
+    database.sink("latest", false).await.unwrap().write(&records).await.unwrap();
+    for code in ["40001", "40P01", "53100", "55P03", "57014", "08006", "25006"] {
+        let outcome = database.sink("latest", false).await.unwrap().write(&[record(code)]).await;
+        assert!(matches!(outcome, Err(Error::Unavailable(_))), "{code}: {outcome:?}");
+    }
+    assert_eq!(database.refused("latest").await, records);
+}
+
+#[tokio::test]
+async fn no_record_is_blamed_for_what_would_refuse_them_all() {
+    let (database, _) = Database::start(&[]).await;
+    for (body, each, words) in [("INSERT INTO gone VALUES (1)", "ROW", "gone"), ("RAISE 'shut'", "STATEMENT", "shut")] {
+        let trigger = format!(
+            "CREATE OR REPLACE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; END $$;
+            CREATE OR REPLACE TRIGGER t BEFORE INSERT ON log FOR EACH {each} EXECUTE FUNCTION f()"
+        );
+        database.query(&trigger).await;
+        assert_fatal(database.sink("log", false).await.unwrap().write(&[r#"{"n":1}"#]).await, words);
+    }
+    assert!(database.refused("log").await.is_empty());
+}
+
+#[tokio::test]
+async fn a_table_that_cannot_keep_the_promises_is_refused_by_name() {
+    let (database, _) = Database::start(&[]).await;
+    let tables =
+        "CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE UNLOGGED TABLE part PARTITION OF whole DEFAULT;
+        CREATE VIEW front AS TABLE whole; CREATE TABLE lax (n int PRIMARY KEY DEFERRABLE)";
+    database.query(tables).await;
+    for table in ["part", "whole", "front"] {
+        assert_fatal(database.sink(table, false).await.map(drop), "table part is unlogged");
+    }
+    assert_fatal(database.sink("lax", true).await.map(drop), "DEFERRABLE");
+    let mut sink = database.sink("log", false).await.unwrap();
+    database.query("ALTER TABLE log SET UNLOGGED").await;
+    assert_fatal(sink.write(&[r#"{"n":1}"#]).await, "table log is unlogged");
+}
+
+#[tokio::test]
+async fn a_record_is_set_aside_with_escapes_for_what_the_encoding_lacks() {
+    let (database, output) = Database::start(&[]).await;
+    database.query("CREATE DATABASE latin ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0").await;
+    let url = format!("postgres://tarn:tarn-secret@{}/latin", database.0.endpoints);
+    let (client, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client.batch_execute(TABLES).await.unwrap();
+    let output = WithTables { server: Server::new(&url).unwrap(), sets_aside: true, ..output };
+    output.claim(true).await.unwrap();
+    let records = [r#"{"shop":"café"}"#, r#"{"shop":"Joe’s 😀"}"#];
+    commit(&mut output.open(role(1, 1)).await.unwrap().0, &records, 1).await.unwrap();
+    let row = client.query_one("SELECT shop, record FROM latest, tarn_refused", &[]).await.unwrap();
+    assert_eq!([row.get::<_, &str>(0), row.get(1)], ["café", r#"{"shop":"Joe\u2019s \ud83d\ude00"}"#]);
+}
+
+#[tokio::test]
+async fn a_frozen_host_does_not_hide_the_next() {
+    let (database, output) = Database::start(&[]).await;
+    let frozen = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("postgres://tarn:tarn-secret@{},{}/tarn", frozen.local_addr().unwrap(), database.0.endpoints);
+    let output = WithTables { server: Server::new(&url).unwrap(), ..output };
+    eventually("a host answers", async || output.server.greet().await.then_some(())).await;
+    commit(&mut output.open(role(0, 1)).await.unwrap().0, &[r#"{"n":1}"#], 1).await.unwrap();
+}
+
+/// A login with few rights, which takes on a role that has the tables.
+async fn as_loader(database: &Database, output: WithTables, connections: u32) -> WithTables {
+    let roles = format!(
+        "CREATE ROLE app; GRANT ALL ON ALL TABLES IN SCHEMA public TO app;
+        CREATE USER loader PASSWORD 'p' NOINHERIT IN ROLE app CONNECTION LIMIT {connections};
+        ALTER ROLE loader SET role = app"
+    );
+    database.query(&roles).await;
+    WithTables { server: Server::new(&format!("postgres://loader:p@{}/tarn", database.0.endpoints)).unwrap(), ..output }
+}
+
+#[tokio::test]
+async fn a_login_that_takes_on_a_role_ends_its_predecessor() {
+    let (database, output) = Database::start(&[]).await;
+    let output = as_loader(&database, output, 10).await;
+    let (mut stuck, _) = output.open(role(1, 1)).await.unwrap();
+    let obstacle = database.connect().await;
+    obstacle.batch_execute("BEGIN; LOCK latest IN SHARE MODE").await.unwrap();
+    let succeed = async {
+        let waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        eventually("the writer waits", async || database.query(waiting).await.pop()).await;
+        eventually("the successor opens", async || match output.open(role(1, 2)).await {
+            Err(Error::Unavailable(_)) => None,
+            outcome => Some(outcome.unwrap()),
+        })
+        .await
+    };
+    let (outcome, _) = tokio::join!(commit(&mut stuck, &[r#"{"shop":"a"}"#], 1), succeed);
+    assert!(matches!(outcome, Err(Error::Unavailable(why)) if why.contains("terminating") || why.contains("closed")));
+}
+
+#[tokio::test]
+async fn a_writer_needs_no_second_connection_to_read_the_claim() {
+    let (database, output) = Database::start(&[]).await;
+    let output = as_loader(&database, output, 1).await;
+    let claims = tarn_connectors::postgres::Claims::new(output.server.clone(), output.job.instance);
+    let (mut writer, _) = output.open(role(1, 1)).await.unwrap();
+    assert_eq!(claims.read_claim().await, Ok(StoredClaim::default()));
+    commit(&mut writer, &[r#"{"shop":"a"}"#], 1).await.unwrap();
+}
