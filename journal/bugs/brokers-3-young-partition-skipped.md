@@ -8,6 +8,6 @@
 
 **Fix.** The record lists them, an import and a savepoint keep their number, and any later partition begins at offset 0. Its reader then fails the job, and `tarn recover` names what is gone.
 
-**Cost and limits.** The number is unknown for a source that began at `earliest` or from a savepoint under an earlier release, or whose place `tarn recover` has given up. Those behave as before.
+**Cost and limits.** A source whose place `tarn recover` has given up gets a record of its own. For a job or a savepoint of an earlier release, the number is taken from the positions at its stopping point (`fencing/first_partitions.rs`).
 
 **Tests.** `what_retention_takes_from_a_partition_that_was_added_meanwhile_is_missed`.

@@ -1,16 +1,13 @@
-# A crash of PostgreSQL empties an `UNLOGGED` table unnoticed
+# clients-105: a crash of PostgreSQL emptied an `UNLOGGED` table unnoticed
 
-It is open. It was found by the test of clients and connectors at dd40b911.
+**Found by** the test of clients and connectors at dd40b911, and as admin-6 by that of the operator's tools.
 
-**Promise.** postgres.md: the job stops if the database has lost transactions.
+**Showed.** Only the rows from after the crash were left, with no warning.
 
-**Trigger.** The user has chosen an `UNLOGGED` table, which the manual does not rule out. The test of the operator's tools found this too, as admin-6.
+**Cause.** `tarn_sinks` is logged, and survived.
 
-1. `CREATE UNLOGGED TABLE`, and have a job write two rows to it.
-2. Kill the server with SIGKILL, start it, and send two more records.
+**Fix.** An unlogged or foreign table is refused, also as a partition or behind a view, at the start and in each commit.
 
-The table had only the last two rows, and the job gave no warning.
+**Cost.** A query of the catalog in each commit.
 
-**Cause,** by reading. `tarn_sinks` is logged, and survives. `Target::look_up` should refuse a table or a partition by its `relpersistence`.
-
-**Test.** It is marked `clients-105` in [test_known_issues_postgres.py](../../python/tests/test_known_issues_postgres.py), and is expected to fail.
+**Test.** `a_table_that_cannot_keep_the_promises_...` in `tarn-connectors/tests/postgres/errors.rs`.

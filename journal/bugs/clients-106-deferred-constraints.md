@@ -1,16 +1,13 @@
-# One bad record has valid rows refused under a deferred constraint
+# clients-106: one bad record had valid rows refused under a deferred constraint
 
-It is open. It was found by the test of clients and connectors at dd40b911.
+**Found by** the test of clients and connectors at dd40b911.
 
-**Promise.** postgres.md: only a row that is refused for its values goes to `tarn_refused`.
+**Showed.** A trigger added the parent of a deferred foreign key. Beside one bad record, up to nine good ones were refused.
 
-**Trigger.** A deferred foreign key, whose parent an `AFTER` trigger adds.
+**Cause.** The second try made all constraints immediate.
 
-1. Create `payments (account int REFERENCES accounts DEFERRABLE INITIALLY DEFERRED, cents int CHECK (cents > 0))`, with an `AFTER INSERT` trigger that adds the account.
-2. Send nine good records for new accounts and one of 0 cents together, to a job with dead letters.
+**Fix.** Deferred constraints are checked after each statement, and deferred again, in the first try too. So the outcome does not depend on where commits fall.
 
-Three records were refused in one run, and all ten in another, as the commits fell.
+**Cost.** A deferred constraint can no longer span two records. That had worked only if they fell into one commit.
 
-**Cause,** by reading. postgres/inserts.rs makes all constraints immediate before its second try. Check them after each statement, and defer them again.
-
-**Test.** It is marked `clients-106` in [test_known_issues_postgres.py](../../python/tests/test_known_issues_postgres.py), and is expected to fail.
+**Test.** `random_batches_have_the_effect_of_a_transaction_for_each_record` in `tarn-connectors/tests/postgres/one_by_one.rs`.

@@ -1,16 +1,13 @@
-# `omit_defaults` changes a row's values
+# clients-107: `omit_defaults` changed a row's values
 
-It is open. It was found by the test of clients and connectors at dd40b911.
+**Found by** the test of clients and connectors at dd40b911.
 
-**Promise.** postgres.md: "A record's fields go in the columns that have their names".
+**Showed.** `0` and `False` were stored as NULL and `true`.
 
-**Trigger.** A Python record with `omit_defaults=True` goes to a table.
+**Cause.** msgspec left the fields out, so the columns' defaults were used.
 
-1. Create `cards (id int, cents int, active bool DEFAULT true)`.
-2. Write `Card(id=1, cents=0, active=False)`, where the last two are the class's defaults.
+**Fix.** A row has all its fields, at any depth (`python/tarn/_table_rows.py`).
 
-The row was `(1, NULL, true)`.
+**Cost.** COSTPY
 
-**Cause,** by reading. python/tarn/_json.py lets msgspec leave the fields out. `fields_of` avoids that for Protobuf.
-
-**Test.** It is marked `clients-107` in [test_known_issues_postgres.py](../../python/tests/test_known_issues_postgres.py), and is expected to fail.
+**Test.** `test_a_valid_row_is_written` in `python/tests/test_postgres.py`.

@@ -1,16 +1,13 @@
-# A named tuple cannot be written to a table
+# clients-112: a named tuple could not be written to a table
 
-It is open. It was found by the test of clients and connectors at dd40b911.
+**Found by** the test of clients and connectors at dd40b911.
 
-**Promise.** `tarn.Record`: "Dataclasses and named tuples work too".
+**Showed.** It was a dead letter, for having no named fields.
 
-**Trigger.** A stage gives a `typing.NamedTuple` to `sink_to_table`.
+**Cause.** It became a list, as did a record with `array_like`.
 
-1. Create `sales (cents int)`.
-2. Write `Sale(cents=5)`, a named tuple.
+**Fix.** A row gets its fields by name. A named tuple inside a row stays a list.
 
-It was a dead letter: "it has no named fields".
+**Cost.** None.
 
-**Cause,** by reading. python/tarn/_json.py makes a list of it.
-
-**Test.** It is marked `clients-112` in [test_known_issues_postgres.py](../../python/tests/test_known_issues_postgres.py), and is expected to fail.
+**Test.** `test_a_valid_row_is_written` in `python/tests/test_postgres.py`.

@@ -41,6 +41,7 @@ pub(crate) fn save(
         state: workers.state.clone(),
         provenance: Default::default(),
         table_sinks: Vec::new(),
+        output_ends: Default::default(),
     };
     let pinned = Pinned { checkpoints, is_stopping: false, has_stopped: true, generation: TICK.epoch, origin };
     let mut checkpoint = Checkpoint::read(pinned)?;

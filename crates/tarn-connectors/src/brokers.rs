@@ -18,6 +18,9 @@ pub trait Brokers: Send + Sync {
     /// Whether this instance of the job has written to the cluster.
     async fn has_job(&self) -> Result<bool>;
 
+    /// The id of the topic that has this name now, if any has.
+    async fn topic_id(&self, name: &str) -> Result<Option<String>>;
+
     /// Removes this instance's claim, so that it can never go on and another may have its outputs.
     async fn retire(&self) -> Result<()>;
 

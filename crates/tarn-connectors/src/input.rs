@@ -18,6 +18,16 @@ pub trait Input: Send + Sync {
     /// How many partitions the stream has now. The number may grow.
     async fn partitions(&self, stream: &str) -> Result<u32>;
 
+    /// Whether it may have more than `count` now. It is cheap, and is answered whenever the partition `beside` can be read.
+    async fn has_grown(&self, _stream: &str, _count: u32, _beside: u32) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// The age at which the store deletes messages, if it deletes them for nothing else. Otherwise it is zero.
+    async fn retention(&self, _stream: &str) -> Result<Duration> {
+        Ok(Duration::ZERO)
+    }
+
     /// The oldest offset that a partition still holds.
     async fn first_offset(&self, stream: &str, partition: u32) -> Result<u64>;
 

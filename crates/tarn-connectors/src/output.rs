@@ -50,6 +50,17 @@ pub struct Position {
     pub frontier: Tick,
 }
 
+impl Position {
+    /// Takes the first of the `frames` that lead up to this position, until they have `size_bytes`, with their own position.
+    #[cfg(any(feature = "kafka", feature = "postgres"))]
+    pub(crate) fn split_off<'a>(self, frames: &mut &'a [Bytes], size_bytes: usize) -> (&'a [Bytes], Position) {
+        let mut sizes_before = frames.iter().scan(0, |sum, frame| Some(std::mem::replace(sum, *sum + frame.len())));
+        let end = sizes_before.position(|before| before >= size_bytes).unwrap_or(frames.len());
+        let first = frames.split_off(..end).expect("it has that many");
+        (first, Position { count: self.count - frames.len() as u64, ..self })
+    }
+}
+
 /// Where a job's sinks write.
 #[async_trait]
 pub trait Output: Send + Sync {

@@ -23,6 +23,7 @@ mod logs;
 mod migration;
 pub mod monitor;
 mod net;
+mod output_ends;
 mod polling;
 pub mod program;
 #[doc(hidden)]

@@ -3,6 +3,8 @@
 //! The command reads and writes the Parquet, so that no job is built with it. It exports from a checkpoint, and it
 //! imports by writing a stopping point, from which the job goes on as from any other.
 
+pub use crate::output_ends::OutputEnds;
+
 use crate::program::Plan;
 use crate::retry::Backoff;
 use crate::shape::Shape;
@@ -65,6 +67,9 @@ pub struct Origin {
     /// What its tables have been given up to the checkpoint. A job that starts from here does not write that again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub table_sinks: Vec<TableSink>,
+    /// The same for its streams, as they were once all that had been committed.
+    #[serde(default, skip_serializing_if = "OutputEnds::is_empty")]
+    pub output_ends: OutputEnds,
 }
 
 /// How far a task that writes a table had come.

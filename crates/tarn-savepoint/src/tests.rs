@@ -173,6 +173,7 @@ fn manifest() -> String {
         state,
         provenance: Default::default(),
         table_sinks: Vec::new(),
+        output_ends: Default::default(),
     };
     String::from_utf8(Manifest::new(origin, Vec::new()).encode().unwrap()).unwrap()
 }

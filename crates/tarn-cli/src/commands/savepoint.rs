@@ -94,7 +94,8 @@ async fn keep_pinning(client: Client, url: String) {
 
 impl Session {
     async fn export(&self, draft: &Draft) -> Result<Checkpoint> {
-        let checkpoint = if self.options.stop { self.stopping_point().await? } else { self.quiet_checkpoint().await? };
+        let mut checkpoint =
+            if self.options.stop { self.stopping_point().await? } else { self.quiet_checkpoint().await? };
         let threads = self.options.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
         let resources = Resources { threads, memory_bytes: self.options.memory, dir: std::env::temp_dir() };
         let (done, tasks) = (AtomicUsize::new(0), checkpoint.origin.plan.topology().task_count());
@@ -111,7 +112,9 @@ impl Session {
         while !is_committed {
             self.tell("waiting until the job has committed its output from before the savepoint");
             repeat_until_done(&self.options.target, "/admin/checkpoint".into(), || None).await?;
-            is_committed = checkpoint.is_committed_by(&self.read(self.post(PIN).await?)?);
+            let later = self.read(self.post(PIN).await?)?;
+            is_committed = checkpoint.is_committed_by(&later);
+            checkpoint.origin.output_ends = later.origin.output_ends;
             tokio::time::sleep(Duration::from_secs(u64::from(!is_committed))).await;
         }
         Ok(checkpoint)

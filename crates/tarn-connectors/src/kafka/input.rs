@@ -33,6 +33,20 @@ impl Input for Kafka {
         Ok(self.client.describe(&topic).await?.ok_or_else(missing)?.partitions())
     }
 
+    async fn has_grown(&self, stream: &str, count: u32, beside: u32) -> Result<bool> {
+        self.client.has_sibling(&Topic::named(stream).partition(beside), count).await
+    }
+
+    async fn retention(&self, stream: &str) -> Result<Duration> {
+        const LIMITS: [&str; 2] = ["retention.ms", "retention.bytes"];
+        let settings = self.client.topic_settings(&Topic::named(stream), &LIMITS).await?.unwrap_or_default();
+        // Under a time of -1 nothing should be missing, so it explains no deletion either.
+        Ok(match LIMITS.map(|name| settings.get(name)?.parse::<i64>().ok()) {
+            [Some(time_ms @ 0..), Some(..0)] => Duration::from_millis(time_ms as u64),
+            _ => Duration::ZERO,
+        })
+    }
+
     async fn first_offset(&self, stream: &str, partition: u32) -> Result<u64> {
         self.client.first_offset(&Topic::named(stream).partition(partition)).await
     }

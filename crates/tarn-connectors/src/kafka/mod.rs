@@ -35,6 +35,7 @@ mod records;
 mod recreated;
 mod renewal;
 mod retirement;
+mod surplus;
 mod tally;
 pub mod usage;
 
@@ -170,6 +171,10 @@ impl crate::Brokers for Kafka {
 
     async fn has_job(&self) -> Result<bool> {
         Kafka::has_job(self).await
+    }
+
+    async fn topic_id(&self, name: &str) -> Result<Option<String>> {
+        Ok(self.client.describe(&client::Topic::named(name)).await?.map(|layout| layout.id.to_string()))
     }
 
     async fn retire(&self) -> Result<()> {

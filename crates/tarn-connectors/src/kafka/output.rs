@@ -24,6 +24,11 @@ pub const OPENS_AT_ONCE_MAX: usize = 32;
 const ELECTION_MIN: Duration = Duration::from_secs(1);
 /// A sink that has had nothing to commit for this long records that its last commit was confirmed.
 const QUIET_AFTER: Duration = Duration::from_secs(1);
+/// A writer's first transaction ends with the frame that brings it to this size, since the last writer's may have timed out.
+const FIRST_TRANSACTION_BYTES: usize = 512 << 10;
+/// Later ones are sized to take this part of the timeout, by what the last one took.
+const TIMEOUT_SHARE: f64 = 1.0 / 6.0;
+const GROWTH_MAX: usize = 16;
 /// About what the readers and writers of one takeover need at once.
 const WARM_PER_BROKER: usize = 3;
 
@@ -57,6 +62,8 @@ impl Output for Kafka {
         let transactional_id = self.own_name(self.job.instance, sink.task);
         let producer = Producer::init(self.client.clone(), transactional_id).await?;
         let last = positions.last_transaction(sink.task).await?;
+        Box::pin(self.refuse_later_commits(sink.task, &positions.partition, last.as_ref(), producer.identity()))
+            .await?;
         let own = last.as_ref().map(Transaction::epoch).unwrap_or_default();
         let mut progress = match (self.inherit_from_bookmark(sink.task, own).await?, last) {
             (Some(inherited), _) => inherited,
@@ -79,6 +86,7 @@ impl Output for Kafka {
             floors: Floors::default(),
             seen_at: HashMap::new(),
             unsettled: None,
+            transaction_bytes: FIRST_TRANSACTION_BYTES,
             producer: Ok(producer),
         };
         Ok((Box::new(writer), position))
@@ -149,6 +157,7 @@ struct KafkaWriter {
     seen_at: HashMap<Partition, Instant>,
     /// Where its last intent is, until it has recorded that Kafka confirmed that.
     unsettled: Option<u64>,
+    transaction_bytes: usize,
     /// An error once a call has failed, or has been dropped half way.
     producer: Result<Producer>,
 }
@@ -168,7 +177,39 @@ impl Writer for KafkaWriter {
         .await;
     }
 
-    async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
+    async fn commit(&mut self, mut frames: &[Bytes], position: Position) -> Result<()> {
+        loop {
+            let ((some, reached), began) = (position.split_off(&mut frames, self.transaction_bytes), Instant::now());
+            self.transact(some, reached).await?;
+            let size_bytes: usize = some.iter().map(Bytes::len).sum();
+            let factor = self.client.transaction_timeout().div_duration_f64(began.elapsed()) * TIMEOUT_SHARE;
+            let most_bytes = self.transaction_bytes.max(size_bytes * GROWTH_MAX);
+            self.transaction_bytes = ((size_bytes as f64 * factor) as usize).clamp(FIRST_TRANSACTION_BYTES, most_bytes);
+            if frames.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn flush(&mut self, _count: u64, closes: bool) -> Result<()> {
+        self.producer.as_ref().map_err(Error::clone)?;
+        if closes { self.settle().await } else { Ok(()) }
+    }
+
+    async fn await_failure(&mut self) {
+        sleep(QUIET_AFTER).await;
+        loop {
+            if let Err(fatal @ Error::Fatal(_)) = self.settle().await.and(self.patrol().await) {
+                self.producer = Err(fatal);
+                return;
+            }
+            sleep(PATROL_INTERVAL).await;
+        }
+    }
+}
+
+impl KafkaWriter {
+    async fn transact(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
         let (mut producer, began) = (self.take_producer()?, Instant::now());
         let mut outbox = self.client.outbox(&self.topics);
         outbox.compression = self.client.compression();
@@ -209,24 +250,6 @@ impl Writer for KafkaWriter {
         Ok(())
     }
 
-    async fn flush(&mut self, _count: u64, closes: bool) -> Result<()> {
-        self.producer.as_ref().map_err(Error::clone)?;
-        if closes { self.settle().await } else { Ok(()) }
-    }
-
-    async fn await_failure(&mut self) {
-        sleep(QUIET_AFTER).await;
-        loop {
-            if let Err(fatal @ Error::Fatal(_)) = self.settle().await.and(self.patrol().await) {
-                self.producer = Err(fatal);
-                return;
-            }
-            sleep(PATROL_INTERVAL).await;
-        }
-    }
-}
-
-impl KafkaWriter {
     /// The ids of these partitions' topics, which are [the job's](Kafka::own_output).
     async fn own_outputs(&self, partitions: &[Partition]) -> Result<BTreeMap<String, u128>> {
         let mut ids = BTreeMap::new();

@@ -119,12 +119,11 @@ impl Writer for Sink {
         let mut session = self.session.clone().lock_owned().await;
         let client = &mut session.client;
         self.sample.add(client, &self.inserts.target, &frames, (self.instance, position.frontier.epoch)).await?;
-        let (mut rest, is_unbatched) = (&frames[..], self.inserts.target.batching == Batching::None);
+        let size_bytes = if self.inserts.target.batching == Batching::None { UNBATCHED_BYTES } else { usize::MAX };
+        let mut rest = &frames[..];
         loop {
-            let mut sizes = rest.iter().scan(0, |sum, frame| Some(std::mem::replace(sum, *sum + frame.len())));
-            let end = sizes.position(|before| is_unbatched && before >= UNBATCHED_BYTES).unwrap_or(rest.len());
-            let some = rest.split_off(..end).expect("it has that many");
-            self.write(client, some, Position { count: position.count - rest.len() as u64, ..position }).await?;
+            let (some, reached) = position.split_off(&mut rest, size_bytes);
+            self.write(client, some, reached).await?;
             if rest.is_empty() {
                 return Ok(());
             }

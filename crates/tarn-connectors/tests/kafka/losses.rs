@@ -344,3 +344,38 @@ async fn a_message_that_only_the_former_leader_had_compacted_is_not_taken_for_an
     at.landmark.pass(&settled(async || kafka.read(compacted, 0, 0).next().await).await.unwrap(), 1);
     assert_eq!(settled(async || kafka.continuity(whole, 0, at).await).await, Ok(Continuity::Unbroken));
 }
+
+#[tokio::test]
+async fn a_sink_notices_that_its_own_topic_has_lost_its_end_and_not_that_it_has_only_changed_leaders() {
+    let (servers, mut jobs, mut cuts) = (lone_broker(), Vec::new(), Vec::new());
+    for (kind, own) in [("idempotent", "bookmarks"), ("transactional", "positions")] {
+        for frames_kept in 0..=2 {
+            let mut job = Job { options: vec![("sink", kind)], ..Job::on(&servers.endpoints) };
+            job.identity.tasks = 1;
+            let kafka = job.claim().await;
+            // Each frame goes to a partition that the sink has not written before.
+            for number in 0..2 {
+                if number == frames_kept {
+                    cuts.push((job.own_topic(own), servers.size_of_log(&job.own_topic(own))));
+                }
+                let write = async || {
+                    let (mut writer, at) = kafka.open(role(0, 1)).await?;
+                    if at.count == number {
+                        writer.commit(&[frame(number as u16, b"key", ["value"])], position(number + 1)).await?;
+                    }
+                    writer.flush(number + 1, true).await
+                };
+                settled(write).await.unwrap();
+            }
+            jobs.push((job, frames_kept));
+        }
+    }
+    servers.cut_logs(&Vec::from_iter(cuts.iter().map(|(topic, size_bytes)| (&topic[..], *size_bytes))));
+    for (job, frames_kept) in jobs {
+        let found = settled(async || job.process().open(role(0, 1)).await).await.map(|(_, at)| at.count);
+        match frames_kept {
+            2 => assert_eq!(found, Ok(2)),
+            _ => assert_fatal(found, "has lost its end"),
+        }
+    }
+}

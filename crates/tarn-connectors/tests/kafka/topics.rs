@@ -88,3 +88,13 @@ async fn a_sink_is_taken_over_while_too_few_brokers_are_left_for_a_topic_of_thre
     script(&["tool", "ClusterTool", "unregister", "--bootstrap-server", &servers.endpoints, "--id", "3"]);
     take_over(&job).await;
 }
+
+#[tokio::test]
+async fn a_topic_with_one_replica_syncs_before_it_acknowledges() {
+    let job = Job::new().await;
+    job.claim().await;
+    for topic in [job.output(0), &job.own_topic("ledger")] {
+        let described = job.outsider.tool("TopicCommand", &["--describe", "--topic", topic]);
+        assert!(described.contains("flush.messages=1"), "{described}");
+    }
+}

@@ -98,6 +98,7 @@ pub(crate) async fn fence(
         persist("claim the output", || claiming::renew(&process, &instance)).await?;
         input_check::resume(&process.job, &instance, &record).await?;
         former_sinks::check(&process.job, &instance, &record).await?;
+        super::fencing::first_partitions::note(&process.job, &instance, &record).await?;
         // Even with no checkpoint, since one that is now being undone may have been backed up.
         if let Some(backups) = Backups::of(&instance).filter(|_| !is_new) {
             persist("back up the job's record", || backups.write_for_rollback(&process.job, &record)).await?;

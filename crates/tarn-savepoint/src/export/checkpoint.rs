@@ -53,6 +53,8 @@ impl Checkpoint {
             awaits_answers |= tarn::stored::note_waiting_lookups(&mut origin.plan, &memo)?;
             let frames = uncommitted_in_part(&topology, task, part).map_err(|why| anyhow!(why))?;
             let table = origin.plan.vertices[topology.locate(task).0.0].table.as_ref().filter(|_| frames.end > 0);
+            // The database keeps one position for each task number, so its forebear's is gone.
+            origin.table_sinks.retain(|former| former.task != task || table.is_none());
             origin.table_sinks.extend(table.map(|it| TableSink {
                 table: it.name.clone(),
                 task,

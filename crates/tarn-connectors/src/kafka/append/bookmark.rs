@@ -22,6 +22,9 @@ pub(super) struct Bookmark {
     pub receipts: Receipts,
     /// In order. No batch that may still arrive bears any other, or will until another bookmark names it.
     pub wires: Vec<Wire>,
+    /// Where it was found.
+    #[serde(skip)]
+    pub offset: u64,
 }
 
 /// One partition that the sink may be writing.

@@ -14,10 +14,11 @@ use crate::kafka::intent::Progress;
 use crate::kafka::pins::Pin;
 use crate::kafka::receipts::Receipt;
 use crate::kafka::records::{Kind, RecordBatch};
+use crate::kafka::surplus::LastRecord;
 use crate::{Error, Position, Result, Writer};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 use tarn_protocol::{Epoch, TaskId};
@@ -142,16 +143,31 @@ impl Opening<'_> {
         {
             bookmark = Bookmark { count: position.count, frontier: position.frontier, receipts, ..Bookmark::default() };
         }
-        let receipts = bookmark.receipts.clone();
         if bookmark.generation != kafka.pins.generation {
             bookmark.listed.clear();
         }
-        let (wire, (), ()) = tokio::try_join!(
+        let last = bookmark.clone();
+        let (wire, (), (), ()) = tokio::try_join!(
             self.wires.lowest_from(lowest),
-            receipts.check(self.client, None),
+            last.receipts.check(self.client, None),
+            self.refuse_unlisted_output(kafka, &last, producer.identity()),
             self.catch_up(&mut bookmark)
         )?;
         Ok((producer, bookmark, wire, marker.timestamp_ms))
+    }
+
+    /// Fails if a partition that the `last` bookmark does not list has messages of frames that it does not count.
+    async fn refuse_unlisted_output(&self, kafka: &Kafka, last: &Bookmark, opened_as: (i64, i16)) -> Result<()> {
+        let generation = kafka.pins.generation;
+        let count = if last.generation == generation { last.count } else { 0 };
+        let listed = HashSet::<Partition>::from_iter(last.listed.iter().map(Listing::partition));
+        let is_uncounted = |batch: &RecordBatch, buffer: &[u8]| {
+            let value = (batch.kind == Kind::Plain).then(|| batch.last_header(buffer, POSITION_HEADER).ok()?).flatten();
+            let header = value.and_then(|value| Header::decode(&value));
+            header.is_some_and(|it| it.frontier.epoch >= generation && it.end.frames_begun() > count)
+        };
+        let last = LastRecord { task: self.task, partition: &self.bookmarks, offset: last.offset, opened_as };
+        kafka.refuse_surplus(last, |partition, _| !listed.contains(partition), is_uncounted).await
     }
 
     /// Where each listed partition that has not been fenced ends now. One whose topic has been deleted needs no fence.
@@ -267,7 +283,8 @@ async fn last_bookmark(
         let mut records = batch.records(buffer, body).filter(|_| batch.kind == Kind::Plain);
         let Some(record) = records.next().transpose().map_err(|_| damaged())? else { return Ok(None) };
         let is_own = record.key.is_some_and(|key| buffer[key] == task.0.to_be_bytes());
-        is_own.then(|| Bookmark::decode(&buffer[record.value]).ok_or_else(damaged)).transpose()
+        let placed = |bookmark| Bookmark { offset: batch.offsets.start, ..bookmark };
+        is_own.then(|| Bookmark::decode(&buffer[record.value]).map(placed).ok_or_else(damaged)).transpose()
     };
     // Compaction removes only a bookmark that has a successor.
     Ok(find_last(client, bookmarks, offsets, pick).await?.found)

@@ -382,7 +382,7 @@ impl Pump {
         };
         let (listed, receipts) = (listed.into_iter().map(name).collect(), self.receipts_where(|_| true));
         let (generation, producer_id) = (self.to.generation, self.to.producer.0);
-        let mut bookmark = Bookmark { generation, producer_id, count, frontier, listed, receipts, wires };
+        let mut bookmark = Bookmark { generation, producer_id, count, frontier, listed, receipts, wires, offset: 0 };
         let (key, stamp) = (self.to.task.0.to_be_bytes(), self.stamp(self.bookmark_sequence));
         let news = self.receipts_where(|known| self.bookmarked_receipts.get(&known.partition) != known.receipt);
         (self.bookmarked_receipts, self.bookmark_sequence) = (bookmark.receipts.clone(), self.bookmark_sequence + 1);

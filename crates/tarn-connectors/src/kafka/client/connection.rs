@@ -64,6 +64,7 @@ spoken! {
     DeleteTopicsRequest: 6..=6,
     DescribeClusterRequest: 1..=1,
     DescribeConfigsRequest: 4..=4,
+    DescribeProducersRequest: 0..=0,
     FetchRequest: 13..=16,
     FindCoordinatorRequest: 4..=6,
     InitProducerIdRequest: 4..=5,

@@ -311,6 +311,16 @@ impl Client {
         floor: u64,
         mut judge: impl FnMut(&RecordBatch) -> Option<T>,
     ) -> Result<Search<T>> {
+        self.search_contents(partition, floor, |batch, _| judge(batch)).await
+    }
+
+    /// The same, and `judge` is also given the buffer that the batch is in.
+    pub async fn search_contents<T>(
+        &self,
+        partition: &Partition,
+        floor: u64,
+        mut judge: impl FnMut(&RecordBatch, &[u8]) -> Option<T>,
+    ) -> Result<Search<T>> {
         let end = self.end_offset(partition).await?;
         let mut offset = floor;
         while offset < end {
@@ -327,7 +337,7 @@ impl Client {
                 if batch.offsets.start > offset {
                     return Ok(Search::Deleted);
                 }
-                if let Some(found) = (batch.offsets.start >= floor).then(|| judge(batch)).flatten() {
+                if let Some(found) = (batch.offsets.start >= floor).then(|| judge(batch, &fetched.buffer)).flatten() {
                     return Ok(Search::Found(found));
                 }
                 offset = batch.offsets.end;

@@ -232,6 +232,11 @@ impl Client {
         Ok(self.retry(|| self.existing_layout(topic)).await?.partitions())
     }
 
+    /// The epoch that the partition's leader had at the last refresh.
+    pub async fn leader_epoch(&self, partition: &Partition) -> Result<i32> {
+        Ok(self.retry(|| self.route(partition)).await?.leader_epoch)
+    }
+
     /// Succeeds once any broker has answered.
     pub async fn reach(&self) -> Result<()> {
         self.retry(|| self.refresh()).await

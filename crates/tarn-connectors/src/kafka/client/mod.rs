@@ -11,6 +11,7 @@ mod fetch;
 #[cfg(test)]
 mod fuzz;
 mod gather;
+mod growth;
 mod idempotent;
 mod latency;
 mod metadata;
@@ -19,6 +20,7 @@ mod offsets;
 mod placement;
 mod pool;
 mod produce;
+mod producers;
 mod releases;
 mod sasl;
 mod settings;
@@ -36,6 +38,7 @@ pub use idempotent::{APPEND_PATIENCE, Sent};
 pub use metadata::{Partition, Topic};
 pub use oauth::{OidcClient, TokenSource, Tokens};
 pub use produce::{Appended, Outbox};
+pub use producers::LastWrite;
 pub use sasl::{Credentials, Login, Mechanism};
 pub use tls::Tls;
 pub use topics::{IN_SYNC_MIN, TopicSettings, UNCLEAN_ELECTIONS, in_sync_wanted};
@@ -93,6 +96,8 @@ pub struct Client {
     shared_fetches: SharedFetches,
     gathered_fetches: fetch::GatheredFetches,
     gathered_offsets: offsets::GatheredOffsets,
+    gathered_producers: producers::GatheredProducers,
+    absences: growth::Absences,
     fetch_turns: Turns,
     trips: tripwire::Trips,
     group_coordinator: Mutex<Option<Broker>>,
@@ -117,11 +122,17 @@ impl Client {
             shared_fetches: SharedFetches::default(),
             gathered_fetches: Default::default(),
             gathered_offsets: Default::default(),
+            gathered_producers: Default::default(),
+            absences: Default::default(),
             fetch_turns: Turns::default(),
             trips: Default::default(),
             group_coordinator: Mutex::default(),
             warming: Mutex::default(),
         }
+    }
+
+    pub fn transaction_timeout(&self) -> Duration {
+        Duration::from_millis(self.options.transaction_timeout_ms as u64)
     }
 
     pub fn latency(&self) -> Latency {

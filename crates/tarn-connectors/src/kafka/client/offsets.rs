@@ -36,6 +36,8 @@ pub(super) enum End {
     Stable,
     /// The first message before `Stable` with this timestamp or a later one. If there is none, the answer is `u64::MAX`.
     Time(u64),
+    /// The same before `Latest`.
+    UncommittedTime(u64),
 }
 
 impl End {
@@ -44,7 +46,7 @@ impl End {
             End::Earliest => -2,
             End::EarliestLocal => -4,
             End::Latest | End::Appended | End::Stable => -1,
-            End::Time(time_ms) => time_ms.try_into().unwrap_or(i64::MAX),
+            End::Time(time_ms) | End::UncommittedTime(time_ms) => time_ms.try_into().unwrap_or(i64::MAX),
         }
     }
 
@@ -149,6 +151,11 @@ impl Client {
         Ok(found.into_iter().zip(ends).map(|(found, end)| if found == u64::MAX { end } else { found }).collect())
     }
 
+    /// The first offset with this timestamp or a later one, committed or not, or else `u64::MAX`.
+    pub async fn first_offset_since(&self, partition: &Partition, time_ms: u64) -> Result<u64> {
+        self.retry(|| self.list_offset(partition, End::UncommittedTime(time_ms))).await
+    }
+
     async fn list_in_order(&self, partitions: &[Partition], end: End) -> Result<Vec<u64>> {
         let partitions = Vec::from_iter(partitions);
         let mut offsets = self.retry(|| self.list_offsets(&partitions, end)).await?;
@@ -203,7 +210,7 @@ impl Client {
             let result = only(topic.partitions.iter().filter(|result| result.partition_index == partition.index))?;
             check(result.error_code, format_args!("tell the offsets of {partition}"))?;
             let none = match end {
-                End::Time(_) => Some(u64::MAX),
+                End::Time(_) | End::UncommittedTime(_) => Some(u64::MAX),
                 // A broker from before remote tiers takes the question for one about a time.
                 End::EarliestLocal => Some(0),
                 _ => None,

@@ -50,7 +50,9 @@ impl Design {
         let named = CreatableTopic::default().with_name(topic.name.clone());
         let needed = named.with_num_partitions(partitions).with_replication_factor(replicas as i16);
         let design = Design { needed, preferred: Vec::new(), placement: None };
-        design.prefer(IN_SYNC_MIN, [in_sync]).prefer(UNCLEAN_ELECTIONS, [false])
+        let design = design.prefer(IN_SYNC_MIN, [in_sync]).prefer(UNCLEAN_ELECTIONS, [false]);
+        // Kafka acknowledges before it syncs, and counts on other replicas to outlive a power cut.
+        if replicas == 1 { design.prefer("flush.messages", [1]) } else { design }
     }
 
     fn need(self, name: &'static str, value: impl ToString) -> Design {

@@ -3,7 +3,7 @@
 //! `--from`, `--yes` and `--go-back` all stay in deployments. While the record is there, it shows that they have been
 //! carried out. Once it is lost, the same words look like a move to a new control store, and must not consent to that.
 
-use super::outputs::{Takeover, find_lacking_table};
+use super::outputs::{Takeover, find_loss};
 use super::{Ask, import_id, is_unused_import, sources};
 use crate::backup::Backups;
 use crate::job::{Instance, Job};
@@ -35,10 +35,10 @@ pub(super) async fn require(
     }
     // Only the run that the savepoint was taken of has the positions to compare.
     if let Some(origin) = origin.filter(|it| retired.is_some() || it.instance == record.assignment.instance)
-        && let Some(table) = find_lacking_table(job, origin).await?
+        && let Some(loss) = find_loss(job, origin).await?
     {
         bail!(
-            "table {table} has lost rows that were committed before the savepoint, and the job would not write them again. \
+            "{loss} that were committed before the savepoint, and the job would not write them again. \
              Start from an older savepoint, or restore a newer backup. {warning} Nothing has been changed. To consent to \
              both, start the job with --go-back {id}"
         );

@@ -71,19 +71,25 @@ pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin:
     Ok(Takeover::Retiring(original.into(), counts_from.unwrap_or_default()))
 }
 
-/// One of the job's tables that no longer has all that was committed to it before the savepoint.
-pub(super) async fn find_lacking_table<'a>(job: &Job, origin: &'a Origin) -> Result<Option<&'a str>> {
-    let output = job.stores(origin.instance, Epoch::default())?.output;
+/// Names one of the job's outputs that no longer has all that was committed to it before the savepoint.
+pub(super) async fn find_loss(job: &Job, origin: &Origin) -> Result<Option<String>> {
+    let stores = job.stores(origin.instance, Epoch::default())?;
+    for stream in &job.plan.outputs {
+        let look = || origin.output_ends.is_lacking(&stores, stream);
+        if persist("look at the job's outputs", look).await.map_err(Refusal)? {
+            return Ok(Some(format!("output {stream:?} has lost messages")));
+        }
+    }
     for TableSink { table, task, count, since } in &origin.table_sinks {
         if job.plan.tables().all(|(_, own)| own.name != *table) {
             continue;
         }
-        let look = || output.former_position(Role { task: *task, since: Epoch::default() }, true);
+        let look = || stores.output.former_position(Role { task: *task, since: Epoch::default() }, true);
         let is_short = |found: Position| {
             found.frontier <= origin.checkpoint && (found.frontier.epoch < *since || found.count < *count)
         };
         if persist("look at the job's tables", look).await.map_err(Refusal)?.is_some_and(is_short) {
-            return Ok(Some(table));
+            return Ok(Some(format!("table {table} has lost rows")));
         }
     }
     Ok(None)

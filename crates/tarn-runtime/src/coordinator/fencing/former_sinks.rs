@@ -7,6 +7,7 @@ use super::input_check::{sort, sound_part};
 use crate::job::{Instance, Job};
 use crate::program::Plan;
 use crate::retry::persist;
+use crate::savepoint::TableSink;
 use anyhow::{Result, anyhow};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,13 @@ pub(crate) async fn check(job: &Job, instance: &Instance, record: &Record) -> Re
 pub(crate) async fn find_lacking(job: &Job, instance: &Instance, record: &Record) -> Result<BTreeSet<Lacking>> {
     let former = FormerSinks::read(job, instance).await?.1.updated(instance, record).await?;
     Ok(former.find_lacking(instance, record.assignment.epoch).await?)
+}
+
+/// How far the tasks of earlier versions had come in their tables.
+pub(crate) async fn of_tables(job: &Job, instance: &Instance) -> Result<Vec<TableSink>> {
+    let of_table =
+        |((task, _), FormerSink { table, count, since, .. })| Some(TableSink { table: table?, task, count, since });
+    Ok(FormerSinks::read(job, instance).await?.1.sinks.into_iter().filter_map(of_table).collect())
 }
 
 fn store(job: &Job, instance: &Instance) -> Box<dyn ControlStore> {

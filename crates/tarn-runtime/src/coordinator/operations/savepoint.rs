@@ -3,12 +3,13 @@
 //! Safety rests on neither. The command checks the checkpoint for frames, and starts again if a file has gone.
 
 use super::admin::{Outcome, under_way};
+use crate::coordinator::fencing::former_sinks;
 use crate::coordinator::fencing::input_check::sound_part;
 use crate::coordinator::{CoordinatorLoop, Process};
 use crate::job::plan_of;
 use crate::net::InputHold;
 use crate::program::Plan;
-use crate::savepoint::{Input, Origin, Pinned};
+use crate::savepoint::{Input, Origin, OutputEnds, Pinned};
 use crate::status::{Answer, SavepointStatus};
 use crate::worker::{Starting, TaskMeta};
 use anyhow::{Result, anyhow};
@@ -30,6 +31,8 @@ pub(crate) struct Savepoints {
     state: OnceLock<serde_json::Value>,
     /// The last answer of [`unread_starts`], with its checkpoint. The command pins several times a second.
     starts: tokio::sync::Mutex<(Tick, BTreeMap<String, Input>)>,
+    /// The same for [`output_ends`].
+    ends: tokio::sync::Mutex<(Tick, OutputEnds)>,
 }
 
 impl Savepoints {
@@ -62,10 +65,11 @@ pub(crate) async fn pin(process: &Process, record: &Record) -> Result<Pinned> {
         checkpoint: progress.checkpoint,
         clock_us: 0,
         inputs: unread_starts(process, record, &plan).await?,
+        output_ends: output_ends(process, record, &plan).await?,
         plan,
         state: process.savepoints.state.get_or_init(|| job.program.describe_state()).clone(),
         provenance: assignment.provenance.clone(),
-        table_sinks: Vec::new(),
+        table_sinks: former_sinks::of_tables(job, &job.instance_of(assignment)?).await?,
     };
     Ok(Pinned {
         checkpoints: urls.collect::<Result<Vec<_>, _>>()?.join(","),
@@ -74,6 +78,15 @@ pub(crate) async fn pin(process: &Process, record: &Record) -> Result<Pinned> {
         generation: assignment.generation(),
         origin,
     })
+}
+
+async fn output_ends(process: &Process, record: &Record, plan: &Plan) -> Result<OutputEnds> {
+    let (mut known, checkpoint) = (process.savepoints.ends.lock().await, record.progress.checkpoint);
+    if known.0 != checkpoint {
+        let instance = process.job.instance_of(&record.assignment)?;
+        *known = (checkpoint, OutputEnds::find(&instance.stores, &plan.outputs).await?);
+    }
+    Ok(known.1.clone())
 }
 
 /// Where the tasks of sources that had read nothing by the last checkpoint are to begin. Only the control store knows that.

@@ -3,6 +3,8 @@
 
 mod age;
 pub(crate) mod checkpoint_wait;
+pub(crate) mod delay;
+mod growth;
 pub(crate) mod idleness;
 pub(crate) mod logged_input;
 pub(crate) mod read_ahead;
@@ -31,9 +33,9 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 use tarn_connectors::{Batch, Error, Input, InputPosition, Landmark, Message, UNREADABLE};
 use tarn_protocol::worker::{Backpressure, Offer, Waits};
-use tarn_protocol::{Role, Tick, Watermark};
+use tarn_protocol::{Role, STORE_LOSS, Tick, Watermark};
 use tokio::sync::{SetOnce, mpsc};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// How far each partition is read ahead, beyond the batch that is being fetched, if its [`Account`] allows that much.
 const AHEAD_BYTES: usize = 1 << 20;
@@ -41,6 +43,9 @@ const AHEAD_BYTES: usize = 1 << 20;
 const SMALL_BATCH_BYTES: usize = 64 << 10;
 const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a store must say that it has nothing more before a replay gives up. A leader that has just started shows too
+/// little until its followers have caught up or been dropped, which by default takes half a minute at most.
+const SHORT_INPUT_PATIENCE: Duration = Duration::from_secs(30);
 
 /// The offsets that one step took from one partition.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -99,6 +104,8 @@ struct Origin {
     is_needed: Arc<SetOnce<()>>,
     compaction: CompactionWatch,
     checks: readers::Checks,
+    starting: Arc<Starting>,
+    growth: Arc<growth::Growth>,
 }
 
 struct Partition {
@@ -146,18 +153,25 @@ impl Source {
         positions: Positions,
         (starting, checks): (Starting, readers::Checks),
     ) -> Source {
-        let (is_needed, compaction) = Default::default();
-        let origin =
-            Origin { process: process.clone(), input, stream: stream.to_owned(), role, is_needed, compaction, checks };
+        let ((is_needed, compaction, growth), starting) = (Default::default(), Arc::new(starting));
+        let origin = Origin {
+            process: process.clone(),
+            input,
+            stream: stream.to_owned(),
+            role,
+            is_needed,
+            compaction,
+            checks,
+            starting,
+            growth,
+        };
         // The last primary may have died before it published these, and a full backlog admits no message to move them.
         let published = Arc::new(Mutex::new(positions.iter().map(|(number, at)| (*number, at.offset)).collect()));
         let (finder, found) = mpsc::channel(64);
-        let starting = Arc::new(starting);
-        let watching = origin.clone().watch(index, parallelism, starting.clone(), finder.clone(), published.clone());
+        let watching = origin.clone().watch(index, parallelism, finder.clone(), published.clone());
         let at = origin.clone();
-        let refind = move |numbers| {
-            BackgroundTask::start(&at.process.stores, at.clone().refind(starting.clone(), numbers, finder.clone()))
-        };
+        let refind =
+            move |numbers| BackgroundTask::start(&at.process.stores, at.clone().refind(numbers, finder.clone()));
         Source {
             partitions: positions
                 .into_iter()
@@ -415,6 +429,15 @@ impl Source {
                 let _ = self.origin.is_needed.set(());
                 // A replay can take no checkpoint first.
                 damage.into_iter().for_each(|reason| self.origin.halt(reason));
+                if partition.has_waited(SHORT_INPUT_PATIENCE) {
+                    self.origin.halt(format!(
+                        "{STORE_LOSS}: the job has read partition {} of {} {:?} up to offset {end}, but it now ends at {}",
+                        read.partition,
+                        if self.origin.process.job.settings.kafka.is_some() { "topic" } else { "stream" },
+                        self.origin.stream,
+                        partition.fetched_end
+                    ));
+                }
                 partition.feed.want();
                 partition.feed.account.urge();
                 has_all = false;
@@ -617,7 +640,9 @@ impl Origin {
         damage: Arc<OnceLock<String>>,
     ) {
         if *landmark.lock() == Landmark::default() {
-            match persist("read input", || self.input.landmark_before(&self.stream, partition, offset)).await {
+            match persist("read input", || self.starting.landmark_before(&*self.input, &self.stream, partition, offset))
+                .await
+            {
                 Ok(found) => *landmark.lock() = found,
                 Err(reason) => return self.process.inbox.post(Note::Halt(self.role, reason)),
             }
@@ -645,6 +670,11 @@ impl Origin {
                     // A loan that was held while a partition is quiet would keep the others waiting.
                     let expected_bytes = if charge.is_none() || reader.is_behind() { size_bytes } else { 0 };
                     if let Some(charge) = charge {
+                        if self.checks.is_timed
+                            && let Err(reason) = Box::pin(self.await_new_partitions(partition)).await
+                        {
+                            return self.process.inbox.post(Note::Halt(self.role, reason));
+                        }
                         at.offset = batch.end();
                         at.landmark.pass(&batch, batch.len());
                         let Ok(()) = batches.send((batch, Receipt { window, _charge: charge })).await else { return };
@@ -693,8 +723,9 @@ impl Origin {
         }
     }
 
-    async fn refind(self, starting: Arc<Starting>, partitions: Vec<u32>, found: mpsc::Sender<Vec<(u32, u64)>>) {
-        match persist("find where an input starts", || starting.offsets(&*self.input, &self.stream, &partitions)).await
+    async fn refind(self, partitions: Vec<u32>, found: mpsc::Sender<Vec<(u32, u64)>>) {
+        match persist("find where an input starts", || self.starting.offsets(&*self.input, &self.stream, &partitions))
+            .await
         {
             Ok(offsets) => {
                 let _ = found.send(offsets).await;
@@ -710,7 +741,6 @@ impl Origin {
         self,
         index: u32,
         parallelism: u32,
-        starting: Arc<Starting>,
         found: mpsc::Sender<Vec<(u32, u64)>>,
         read: Arc<Mutex<Offsets>>,
     ) {
@@ -721,21 +751,33 @@ impl Origin {
         let work = async {
             loop {
                 let count = persist("find an input's partitions", || input.partitions(stream)).await?;
-                self.compaction.refresh(&**input, stream).await;
                 let mut new = Vec::new();
                 while next < count {
                     new.extend((!known.contains_key(&next)).then_some(next));
                     next += parallelism;
                 }
-                let new = persist("find where an input starts", || starting.offsets(&**input, stream, &new)).await?;
+                let counted = *self.growth.count.borrow();
+                if counted == 0 && new.is_empty() {
+                    self.growth.count.send_replace(count);
+                }
+                self.compaction.refresh(&**input, stream).await;
+                let new =
+                    persist("find where an input starts", || self.starting.offsets(&**input, stream, &new)).await?;
                 // All go together, or the first could move the watermark before the rest were known.
                 let _ = found.send(new).await;
                 self.process.inbox.wake();
+                if parallelism > 1 && (1..count).contains(&counted) {
+                    tokio::time::sleep(growth::OTHER_TASKS_TIME).await;
+                }
+                self.growth.count.send_if_modified(|known| std::mem::replace(known, count) != count);
+                let mut growth = Box::pin(self.await_growth(count, index));
                 // A primary that was replaced may have published older offsets since, which would pass for a backlog.
                 told.iter().for_each(|(partition, at)| _ = read.lock().entry(*partition).or_insert(*at));
                 let discovery_at = next_multiple_of(DISCOVERY_INTERVAL);
                 while Instant::now() < discovery_at {
-                    sleep_until(next_multiple_of(PUBLISH_INTERVAL)).await;
+                    if timeout_at(next_multiple_of(PUBLISH_INTERVAL), &mut growth).await.is_ok() {
+                        break;
+                    }
                     let offsets: Vec<(u32, u64)> = std::mem::take(&mut *read.lock()).into_iter().collect();
                     told.extend(offsets.iter().copied());
                     if !offsets.is_empty() && input.publish_offsets(stream, &offsets).await.is_err() {

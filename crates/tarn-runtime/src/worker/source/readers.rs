@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::{ChangelogReader, InputPosition, Landmark, Reader};
+use tarn_protocol::VertexId;
 
 const CONFIRMATION_INTERVAL_MAX: Duration = Duration::from_secs(2);
 
@@ -15,16 +16,25 @@ pub(crate) struct Checks {
     /// Whether it fills a table or the like, and so must see every deletion.
     is_changelog: bool,
     idle_after: Option<Duration>,
+    /// Whether later tasks wait for its watermark.
+    pub is_timed: bool,
 }
 
 impl Checks {
     /// For a source whose last step was at `clock_us`. Up to stored format 23, its `positions` have no better time than that.
-    pub fn new(job: &Job, event_time: Option<EventTime>, positions: &mut Positions, clock_us: u64) -> Checks {
+    pub fn new(
+        job: &Job,
+        source: VertexId,
+        event_time: Option<EventTime>,
+        positions: &mut Positions,
+        clock_us: u64,
+    ) -> Checks {
         let is_changelog = job.settings.kafka.is_some() && event_time.is_some_and(|it| it.is_loaded_first);
         if is_changelog {
             positions.values_mut().for_each(|at| at.landmark.assume_current_at(clock_us / 1000));
         }
-        Checks { is_changelog, idle_after: event_time.and_then(|it| it.idle_after) }
+        let is_timed = job.settings.kafka.is_some() && job.program.has_watermarks(source);
+        Checks { is_changelog, is_timed, idle_after: event_time.and_then(|it| it.idle_after) }
     }
 }
 

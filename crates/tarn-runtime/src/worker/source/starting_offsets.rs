@@ -11,10 +11,11 @@ use crate::program::PlannedVertex;
 use crate::savepoint::FixedStart;
 use crate::worker::TaskMeta;
 use bytes::Bytes;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
-use tarn_connectors::{ControlStore, Error, Input, InputPosition, Result, StartingOffsets, Stored};
+use tarn_connectors::{ControlStore, Error, Input, InputPosition, Landmark, Result, StartingOffsets, Stored};
 use tarn_protocol::{Epoch, VertexId};
 
 /// The version of a record that is not known to be backed up. Once it is, it is stored again as it was.
@@ -25,8 +26,8 @@ const FIRST_VERSION: u64 = 1;
 pub(crate) enum Began {
     /// The source was added to the job, or discarded its place, in this generation.
     In(Epoch),
-    /// None: a waiver has said that from this generation on its stream is read from the start, since that is a new one or
-    /// its offsets are lost.
+    /// One of `Earliest`: a waiver has said that from this generation on its stream is read from the start, since that is a
+    /// new one or its offsets are lost.
     Replaced(Epoch),
     /// None: an import has given it its positions. Any other of the stream's first `partitions` begins at its oldest message.
     Given { origin: u32, partitions: u32 },
@@ -63,21 +64,34 @@ struct Record {
     setting: String,
     /// By partition. `None` stands for the oldest message, whichever that is by the time it is read.
     offsets: Vec<Option<u64>>,
+    /// What lay before each of those. A source may wait long for its turn, and its stream lose its end meanwhile.
+    landmarks: Vec<Landmark>,
 }
 
 impl Record {
+    /// Up to stored format 23, a record ended before its landmarks.
+    fn decode(bytes: &[u8]) -> postcard::Result<Record> {
+        postcard::from_bytes(&[bytes, &[0]].concat())
+    }
+
+    fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a record is plain data").into()
+    }
+
     /// Up to stored format 23, a record of `Earliest` listed no partitions.
     fn into_starts(self) -> Starts {
-        Starts(Some(self.offsets).filter(|offsets| !offsets.is_empty()))
+        let landmarks = self.landmarks.into_iter().chain(std::iter::repeat(Landmark::default()));
+        let position = |(offset, landmark): (Option<u64>, _)| Some(InputPosition { offset: offset?, landmark });
+        Starts(Some(Vec::from_iter(self.offsets.into_iter().zip(landmarks).map(position))).filter(|it| !it.is_empty()))
     }
 }
 
 /// The offsets of the partitions that the stream had when the source began, as in a [`Record`], if those are known.
-struct Starts(Option<Vec<Option<u64>>>);
+struct Starts(Option<Vec<Option<InputPosition>>>);
 
 impl Starts {
-    fn of(&self, partition: u32) -> Option<u64> {
-        self.0.as_ref()?.get(partition as usize).copied().unwrap_or(Some(0))
+    fn of(&self, partition: u32) -> Option<InputPosition> {
+        self.0.as_ref()?.get(partition as usize).copied().unwrap_or(Some(InputPosition::starting_at(0)))
     }
 }
 
@@ -108,7 +122,7 @@ impl Starting {
         let starts = Starting::of_stage(job, instance, source.stages[0].clone(), memo.began).decided().await?;
         let count = count_partitions(instance, source.source.as_ref().expect("it is a source")).await?;
         let own = (index..count).step_by(source.shape.parallelism as usize);
-        let own = own.filter_map(|partition| Some((partition, InputPosition::starting_at(starts.of(partition)?))));
+        let own = own.filter_map(|partition| Some((partition, starts.of(partition)?)));
         Ok(own.chain(memo.positions).collect())
     }
 
@@ -139,12 +153,14 @@ impl Starting {
     }
 
     fn of_stage(job: &Job, instance: &Instance, stage: String, began: Began) -> Starting {
-        let name = match began {
-            Began::In(generation) => Some(name_of_starts(instance.id, generation, &stage)),
-            Began::Replaced(_) | Began::Given { .. } => None,
+        let name_in = |generation| name_of_starts(instance.id, generation, &stage);
+        let (name, setting) = match began {
+            Began::In(generation) => (Some(name_in(generation)), job.program.starting_offsets(&stage)),
+            Began::Replaced(generation) => (Some(format!("re{}", name_in(generation))), StartingOffsets::Earliest),
+            Began::Given { .. } => (None, StartingOffsets::Earliest),
         };
         let (store, backup) = (name.as_ref().map(|name| job.control.subrecord(name)), Backups::of(instance).zip(name));
-        Starting { setting: job.program.starting_offsets(&stage), stage, began, store, backup }
+        Starting { setting, stage, began, store, backup }
     }
 
     /// Each of `partitions`, with the first offset to read in it.
@@ -156,12 +172,45 @@ impl Starting {
         for &partition in partitions {
             // If retention has taken a recorded offset its reader says so, unless the task has already passed it.
             let offset = match recorded.of(partition) {
-                Some(offset) => offset,
+                Some(start) => start.offset,
                 None => input.first_offset(stream, partition).await?,
             };
             offsets.push((partition, offset));
         }
         Ok(offsets)
+    }
+
+    /// What lay before `offset` when it was chosen as the partition's start, or else what lies there now.
+    pub async fn landmark_before(
+        &self,
+        input: &dyn Input,
+        stream: &str,
+        partition: u32,
+        offset: u64,
+    ) -> Result<Landmark> {
+        let start = if offset > 0 { self.decided().await?.of(partition) } else { None };
+        match start.filter(|start| start.offset == offset && start.landmark != Landmark::default()) {
+            Some(start) => Ok(start.landmark),
+            None => input.landmark_before(stream, partition, offset).await,
+        }
+    }
+
+    /// Records that `source` began with `count` partitions at most, unless their number is known.
+    pub async fn bound_first_partitions(
+        job: &Job,
+        instance: &Instance,
+        source: &PlannedVertex,
+        began: Began,
+        count: u32,
+    ) -> Result<()> {
+        let starting = Starting::of_stage(job, instance, source.stages[0].clone(), began);
+        let Some(store) = &starting.store else { return Ok(()) };
+        let stored = store.read().await?;
+        if starting.decode(&stored)?.is_none_or(|record| record.offsets.is_empty()) {
+            let (setting, offsets) = (StartingOffsets::Earliest.to_string(), vec![None; count as usize]);
+            store.swap(stored.version, None, Record { setting, offsets, landmarks: Vec::new() }.encode()).await?;
+        }
+        Ok(())
     }
 
     /// What has been decided so far. It looks nothing up.
@@ -175,7 +224,7 @@ impl Starting {
 
     fn decode(&self, stored: &Stored) -> Result<Option<Record>> {
         let damaged = |why| Error::Fatal(format!("the starting offsets of source {:?} are damaged: {why}", self.stage));
-        (stored.version > 0).then(|| postcard::from_bytes(&stored.progress).map_err(damaged)).transpose()
+        (stored.version > 0).then(|| Record::decode(&stored.progress).map_err(damaged)).transpose()
     }
 
     /// Even `Earliest` is recorded, or a restart with `Latest` would skip the start of a partition that had been added.
@@ -197,9 +246,13 @@ impl Starting {
             if self.setting != StartingOffsets::Earliest {
                 input.pin(stream).await?;
             }
-            let record = Record { setting: setting.clone(), offsets: self.resolve(input, stream).await? };
-            let bytes = postcard::to_stdvec(&record).expect("a record is plain data");
-            if store.swap(0, None, bytes.into()).await? && self.setting != StartingOffsets::Earliest {
+            let offsets = self.resolve(input, stream).await?;
+            let before = |(partition, offset): (u32, &Option<u64>)| {
+                input.landmark_before(stream, partition, offset.unwrap_or(0))
+            };
+            let landmarks = try_join_all(Vec::from_iter((0..).zip(&offsets).map(before))).await?;
+            let record = Record { setting: setting.clone(), offsets, landmarks };
+            if store.swap(0, None, record.encode()).await? && self.setting != StartingOffsets::Earliest {
                 let in_words = |offset: &Option<u64>| offset.map_or("earliest".into(), |offset| offset.to_string());
                 let offsets = Vec::from_iter(record.offsets.iter().map(in_words)).join(", ");
                 tracing::info!("source {stage:?} starts at {setting}: offsets [{offsets}] of {stream:?}");
@@ -239,15 +292,21 @@ impl Starting {
 
     /// A time is known to start where it should only if an earlier message is left, or none has been deleted. Otherwise
     /// it may lie anywhere in what is gone, so the source asks for all of that, and its reader fails the job.
+    /// An empty partition is taken for a quiet one, if the time is too recent for retention.
     async fn look_up(&self, input: &dyn Input, stream: &str, start: &StartingOffsets) -> Result<Vec<Option<u64>>> {
         let mut offsets = input.starting_offsets(stream, start).await?;
-        let has_come = |time_ms| UNIX_EPOCH.elapsed().is_ok_and(|now| Duration::from_millis(time_ms) <= now);
-        if !matches!(start, StartingOffsets::Timestamp(time_ms) if has_come(*time_ms)) {
-            return Ok(offsets);
-        }
+        let StartingOffsets::Timestamp(time_ms) = start else { return Ok(offsets) };
+        let age = UNIX_EPOCH.elapsed().ok().and_then(|now| now.checked_sub(Duration::from_millis(*time_ms)));
+        let Some(age) = age else { return Ok(offsets) };
         let oldest = input.starting_offsets(stream, &StartingOffsets::Timestamp(0)).await?;
+        let ends = if age < input.retention(stream).await? { input.end_offsets(stream).await? } else { Vec::new() };
         for (partition, (offset, oldest)) in (0..).zip(offsets.iter_mut().zip(oldest)) {
-            if *offset <= oldest && input.first_offset(stream, partition).await? > 0 {
+            let first = if *offset <= oldest { input.first_offset(stream, partition).await? } else { 0 };
+            if first > 0 && ends.get(partition as usize) == Some(&first) {
+                tracing::warn!(
+                    "partition {partition} of {stream:?} has been emptied, and is taken to have had nothing since {start}"
+                );
+            } else if first > 0 {
                 tracing::warn!(
                     "source {:?} is to start at {start}, but partition {partition} of {stream:?} has no earlier message \
                      left, so some of those that have been deleted may be needed",
@@ -270,4 +329,19 @@ async fn count_partitions(instance: &Instance, stream: &str) -> Result<u32> {
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_starting_offsets: Record);
+tarn_fuzz::golden!(Stored, golden_starting_offsets: tarn_connectors::StoredLandmark, Record);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_format_23_has_no_landmarks() {
+        let bytes = postcard::to_stdvec(&("latest", vec![Some(7u64), None])).unwrap();
+        let starts = Record::decode(&bytes).unwrap().into_starts();
+        assert_eq!(
+            [0, 1, 2].map(|it| starts.of(it)),
+            [Some(7), None, Some(0)].map(|it| it.map(InputPosition::starting_at))
+        );
+    }
+}

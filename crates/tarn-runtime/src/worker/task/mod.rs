@@ -12,6 +12,7 @@ use super::inbox::Call;
 use super::net::connection::PACKET_BYTES_MAX;
 use super::pacing::step_budget::{Budget, STEP_BYTES_MAX};
 use super::sink::limits::LoggedLimits;
+use super::source::delay::WatermarkDelay;
 use super::source::logged_input::LoggedRead;
 use super::source::starting_offsets::{Began, Starting};
 use super::source::{Positions, Read, Source};
@@ -125,6 +126,8 @@ pub(crate) struct TaskRunner {
     vertex: VertexId,
     stages: Box<dyn Stages>,
     source: Option<Source>,
+    /// Only a live source has one, in a job with `idle_after`.
+    delay: Option<WatermarkDelay>,
     began: Began,
     output: StepOutput,
     budget: Budget,
@@ -182,8 +185,13 @@ impl TaskRunner {
         let mut stages = job.program.instantiate(setting_of(process, instance, role));
         let mut source = planned.source.as_ref().map(|name| {
             let starting = Starting::new(job, instance, vertex, memo.began);
-            let checks =
-                super::source::readers::Checks::new(job, stages.event_time(), &mut memo.positions, memo.clock_us);
+            let checks = super::source::readers::Checks::new(
+                job,
+                vertex,
+                stages.event_time(),
+                &mut memo.positions,
+                memo.clock_us,
+            );
             Source::open(process, input, name, role, share, memo.positions, (starting, checks))
         });
         if stages.event_time().is_some_and(|event_time| event_time.is_loaded_first) {
@@ -198,6 +206,7 @@ impl TaskRunner {
         let primaries = job.topology.task_count() as u32 / job.settings.workers;
         Ok(TaskRunner {
             budget: Budget::new(Instant::now(), source.is_some(), primaries),
+            delay: None,
             parts: Parts::new(memo.begun),
             limits: LoggedLimits::new(planned.shape.sink),
             key_encoding: KeyEncoding::of_first_format(instance.first_format),
@@ -254,6 +263,11 @@ impl TaskRunner {
         self.is_live = true;
         self.source.iter_mut().for_each(|source| source.go_live(&self.stages.dormant_partitions()));
         self.stages.go_live();
+        let job = &self.process.job;
+        let may_idle = |vertex| job.program.outline(VertexId(vertex)).has_idle_timeout;
+        if self.source.is_some() && job.settings.kafka.is_some() && (0..job.plan.vertices.len()).any(may_idle) {
+            self.delay = self.stages.watermark().map(WatermarkDelay::starting_at);
+        }
     }
 
     pub fn room_bytes(&self) -> usize {
@@ -298,7 +312,7 @@ impl TaskRunner {
     }
 
     pub fn watermark(&self) -> Option<Watermark> {
-        self.stages.watermark()
+        self.stages.watermark().map(|actual| self.delay.as_ref().map_or(actual, |delay| delay.apply(actual)))
     }
 
     pub fn counting(&self) -> &dyn Counting {
@@ -381,7 +395,8 @@ impl TaskRunner {
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);
         let (timing, is_news) = self.choose_timing(watermark, as_of, &reads).unzip();
-        let has_work = has_frames || is_news == Some(true) || !reads.is_empty() || timer_due;
+        let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(Instant::now()));
+        let has_work = has_frames || releases || is_news == Some(true) || !reads.is_empty() || timer_due;
         if !has_work && !self.stages.has_answers() && !self.edits.want_step() {
             return None;
         }
@@ -550,6 +565,9 @@ impl TaskRunner {
             _ => LastStep::TookInput,
         };
         self.was_full = self.budget.note(started, took.saturating_sub(excused), taken_bytes, timers) || has_timers_left;
+        if let Some(delay) = &mut self.delay {
+            delay.note(self.stages.watermark().unwrap_or_default(), started);
+        }
         self.warn_of_far_future(started);
         self.check_frame_sizes()?;
         Ok(StepResult { leaves_frame: part_bytes.is_some(), message_age, answer_age, ..self.take_output() })

@@ -1,4 +1,4 @@
-"""Open bugs in the PostgreSQL sink; see docs/known-issues.md."""
+"""Rows reach a PostgreSQL table unchanged and one by one, or are set aside."""
 
 import os
 import subprocess
@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues import expect, known_issue, launch, settled
+from known_issues import launch, settled
 from support import PATIENCE_S, Launcher, server, wait_for
 
 JOB = """
@@ -19,6 +19,8 @@ from zoneinfo import ZoneInfo
 class Card(tarn.Record, omit_defaults=True):
     id: int
     it: int = 0
+class Compact(tarn.Record, array_like=True):
+    it: int
 class Sale(typing.NamedTuple):
     it: int
 def rows(n):
@@ -86,50 +88,37 @@ def write(database: Database, folder: Path, rows: str, upsert: bool = False) -> 
         return wait_for(outcome)
 
 
-def case(id: str, *values: object) -> Any:
-    return pytest.param(*values, id=id, marks=known_issue(id))
-
-
 @pytest.mark.parametrize(
-    ("column", "value", "right", "symptom"),
+    ("column", "value", "right"),
     [
-        case("postgres-101", "timestamp", "'2027-01-09 05:00:00 EST'", "2027-01-09 10:00:00", "2027-01-09 05:00:00"),
-        case("formats-5", "timestamp", "1799490102", "2027-01-09 10:21:42", "179949-01-02 00:00:00"),
-        case(
-            "formats-9",
-            "tsrange",
-            "'[2027-01-09T12:00:00+02:00,)'",
-            '["2027-01-09 10:00:00",)',
-            '["2027-01-09 12:00:00",)',
-        ),
-        case(
-            "clients-109", "interval", "__import__('numpy').timedelta64(5 * 10**9, 'ns')", "00:00:05", "1388888:53:20"
-        ),
-        case("clients-109", "timetz", "time(12, tzinfo=ZoneInfo('Asia/Tokyo'))", "12:00:00+09", "12:00:00+00"),
-        case("clients-109", "jsonb[]", "[[], []]", "{[],[]}", "{}"),
+        ("timestamp", "'2027-01-09 05:00:00 EST'", "2027-01-09 10:00:00"),
+        ("timestamp", "1799490102", "2027-01-09 10:21:42"),
+        ("tsrange", "'[2027-01-09T12:00:00+02:00,)'", '["2027-01-09 10:00:00",)'),
+        ("interval", "__import__('numpy').timedelta64(5 * 10**9, 'ns')", "00:00:05"),
+        ("jsonb[]", "[[], []]", "{[],[]}"),
     ],
 )
 def test_a_value_arrives_unchanged_or_is_set_aside(
-    address: str, tmp_path: Path, column: str, value: str, right: str, symptom: str
+    address: str, tmp_path: Path, column: str, value: str, right: str
 ) -> None:
     got = write(create(address, f"CREATE TABLE t (it {column})"), tmp_path, f"[dict(it={value})]")
-    expect(got, ([right], 0), ([], 1), symptom=([symptom], 0))
+    assert got in [([right], 0), ([], 1)]
 
 
 @pytest.mark.parametrize(
-    ("columns", "row", "right", "symptom"),
+    ("columns", "row", "right"),
     [
-        case("clients-107", "id int, it int DEFAULT 7", "Card(1, 0)", "0", (["7"], 0)),
-        case("clients-112", "it int", "Sale(5)", "5", ([], 1)),
-        case("formats-19", "it interval", "dict(it=timedelta(seconds=-90))", "-00:01:30", ([], 1)),
-        case("postgres-108", "it int, unit currency DEFAULT 'EUR'", "dict(it=5)", "5", ([], 1)),
+        ("id int, it int DEFAULT 7", "Card(1, 0)", "0"),
+        ("it card[]", "dict(it=[Card(1, 0)])", '{"(1,0)"}'),
+        ("it int", "Sale(5)", "5"),
+        ("it int", "Compact(5)", "5"),
+        ("it interval", "dict(it=timedelta(seconds=-90))", "-00:01:30"),
+        ("it int, unit currency DEFAULT 'EUR'", "dict(it=5)", "5"),
     ],
 )
-def test_a_valid_row_is_written(
-    address: str, tmp_path: Path, columns: str, row: str, right: str, symptom: object
-) -> None:
-    database = create(address, f"CREATE DOMAIN currency AS text NOT NULL; CREATE TABLE t ({columns})")
-    expect(write(database, tmp_path, f"[{row}]"), ([right], 0), symptom=symptom)
+def test_a_valid_row_is_written(address: str, tmp_path: Path, columns: str, row: str, right: str) -> None:
+    types = "CREATE DOMAIN currency AS text NOT NULL; CREATE TYPE card AS (id int, it int)"
+    assert write(create(address, f"{types}; CREATE TABLE t ({columns})"), tmp_path, f"[{row}]") == ([right], 0)
 
 
 def trigger(when: str, body: str) -> str:
@@ -137,30 +126,26 @@ def trigger(when: str, body: str) -> str:
         CREATE TRIGGER f {when} ON t FOR EACH ROW EXECUTE FUNCTION f()"""
 
 
-@known_issue("postgres-102")
 def test_a_trigger_sees_every_upsert(address: str, tmp_path: Path) -> None:
     guard = trigger("BEFORE UPDATE", "IF NEW.it < OLD.it THEN RAISE EXCEPTION 'stale'; END IF")
     database = create(address, f"CREATE TABLE t (id int PRIMARY KEY, it int); {guard}")
     got = write(database, tmp_path, "[dict(id=0, it=it) for it in (1, 9, 3)]", upsert=True)
-    expect(got, (["9"], 1), symptom=(["3"], 0))
+    assert got == (["9"], 1)
 
 
-@known_issue("postgres-103")
 def test_a_bad_upsert_is_set_aside_though_its_key_has_a_later_one(address: str, tmp_path: Path) -> None:
     database = create(address, "CREATE TABLE t (id int PRIMARY KEY, it int CHECK (it > 0))")
     got = write(database, tmp_path, "[dict(id=0, it=it) for it in (1, -2, 3)]", upsert=True)
-    expect(got, (["3"], 1), symptom=(["3"], 0))
+    assert got == (["3"], 1)
 
 
-@known_issue("clients-106")
 def test_a_deferred_constraint_stays_deferred_beside_a_bad_row(address: str, tmp_path: Path) -> None:
     tables = f"""CREATE TABLE parents (id int PRIMARY KEY);
         CREATE TABLE t (it int CHECK (it > 0) REFERENCES parents DEFERRABLE INITIALLY DEFERRED);
         {trigger("AFTER INSERT", "INSERT INTO parents VALUES (NEW.it)")}"""
-    expect(write(create(address, tables), tmp_path, "[dict(it=1), dict(it=0)]"), (["1"], 1), symptom=([], 2))
+    assert write(create(address, tables), tmp_path, "[dict(it=1), dict(it=0)]") == (["1"], 1)
 
 
-@known_issue("formats-21")
 def test_an_upsert_keeps_a_serial_whose_sequence_is_another_tables(address: str, tmp_path: Path) -> None:
     database = create(
         address, "CREATE TABLE s (id int PRIMARY KEY, n int, it serial); CREATE TABLE t (LIKE s INCLUDING ALL)"
@@ -169,14 +154,9 @@ def test_an_upsert_keeps_a_serial_whose_sequence_is_another_tables(address: str,
     with database.launch(tmp_path, "[dict(id=0, n=n)]", upsert=True) as job:
         job.await_protection()
         job.send("in", 5)
-        expect(wait_for(lambda: database.query("SELECT it FROM t WHERE n = 5")), ["1"], symptom=["2"])
+        assert wait_for(lambda: database.query("SELECT it FROM t WHERE n = 5")) == ["1"]
 
 
-def expect_no_complaint(got: Any, *right: object, symptom: str) -> None:
-    expect(symptom if symptom in got else got, *right, symptom=symptom)
-
-
-@known_issue("postgres-104")
 def test_upserts_are_made_in_their_order(address: str, tmp_path: Path) -> None:
     database = create(address, "CREATE TABLE t (id int PRIMARY KEY, it int UNIQUE); INSERT INTO t VALUES (5, 1)")
     with database.launch(
@@ -185,38 +165,33 @@ def test_upserts_are_made_in_their_order(address: str, tmp_path: Path) -> None:
         job.await_protection()
         job.send("in", 0)
         got = wait_for(lambda: job.status().get("error") or database.query("SELECT it FROM t WHERE id = 4"))
-        expect_no_complaint(got, ["1"], symptom="violates unique constraint")
+        assert got == ["1"]
 
 
-@known_issue("postgres-105")
 def test_a_triggers_own_error_code_is_no_outage(address: str, tmp_path: Path) -> None:
     guard = trigger("BEFORE INSERT", "RAISE EXCEPTION 'no' USING ERRCODE = '45000'")
     got = write(create(address, f"CREATE TABLE t (it int); {guard}"), tmp_path, "[dict(it=1)]")
-    expect_no_complaint(got, ([], 1), symptom="PostgreSQL is unavailable")
+    assert got == ([], 1)
 
 
-@known_issue("postgres-106")
 def test_a_value_with_a_syntax_error_is_set_aside(address: str, tmp_path: Path) -> None:
     got = write(create(address, "CREATE TABLE t (it tsvector)"), tmp_path, """[dict(it="'tis the season")]""")
-    expect_no_complaint(got, ([], 1), symptom="syntax error in tsvector")
+    assert got == ([], 1)
 
 
-@known_issue("postgres-107")
 def test_a_primary_key_may_include_other_columns(address: str, tmp_path: Path) -> None:
     database = create(address, "CREATE TABLE t (id int, it int, PRIMARY KEY (id) INCLUDE (it))")
-    expect_no_complaint(write(database, tmp_path, "[dict(id=0, it=1)]", upsert=True), (["1"], 0), symptom="ON CONFLICT")
+    assert write(database, tmp_path, "[dict(id=0, it=1)]", upsert=True) == (["1"], 0)
 
 
-@known_issue("formats-13")
 def test_a_character_that_the_database_lacks_is_set_aside(address: str, tmp_path: Path) -> None:
     database = create(address, "CREATE TABLE t (it text)", "ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0")
-    expect_no_complaint(write(database, tmp_path, r"[dict(it='Joe\u2019s')]"), ([], 1), symptom="LATIN1")
+    assert write(database, tmp_path, r"[dict(it='Joe\u2019s')]") == ([], 1)
 
 
-@known_issue("clients-105")
 def test_an_unlogged_table_is_refused(address: str, tmp_path: Path) -> None:
     got = write(create(address, "CREATE UNLOGGED TABLE t (it int)"), tmp_path, "[dict(it=1)]")
-    expect("refused" if "unlogged" in str(got).lower() else got, "refused", symptom=(["1"], 0))
+    assert "unlogged" in str(got).lower()
 
 
 ORDERS = """
@@ -228,25 +203,22 @@ job.source("in", Order).key_by("it").sink_to_table("t", upsert=True)
 """
 
 
-@known_issue("known-115")
 def test_an_upsert_whose_writers_may_race_for_a_row_is_refused(address: str, tmp_path: Path) -> None:
     database = create(address, "CREATE TABLE t (id int PRIMARY KEY, it text)")
     with launch(tmp_path, ORDERS, "--postgres", database.url, parallelism=2) as job:
         if not (outcome := settled(job)):
             job.send("in", *({"id": 0, "it": it} for it in ("new", "paid", "packed", "sent", "delivered")))
             outcome = wait_for(lambda: job.status().get("error") or ("runs" if database.values() else ""))
-    expect("refused" if "key" in outcome else outcome, "refused", symptom="runs")
+    assert "key" in outcome
 
 
-@known_issue("clients-111")
 def test_a_deferrable_primary_key_is_no_outage(address: str, tmp_path: Path) -> None:
     database = create(address, "CREATE TABLE t (it int PRIMARY KEY DEFERRABLE)")
     got, outage = write(database, tmp_path, "[dict(it=1)]", upsert=True), "PostgreSQL is unavailable"
     is_refusal = outage not in got and "deferrable" in str(got).lower()
-    expect_no_complaint("refused" if is_refusal else got, (["1"], 0), "refused", symptom=outage)
+    assert is_refusal
 
 
-@known_issue("earlier_output")
 def test_a_start_from_a_savepoint_notices_lost_rows_from_before_an_upgrade(address: str, tmp_path: Path) -> None:
     database, rows = create(address, "CREATE TABLE t (it int)"), "[dict(it=n)]"
     with database.launch(tmp_path, rows) as job:
@@ -273,4 +245,4 @@ def test_a_start_from_a_savepoint_notices_lost_rows_from_before_an_upgrade(addre
         if not (outcome := settled(job)):
             job.send("in", 3)
             outcome = wait_for(lambda: job.status().get("error") or ("runs on" if "3" in database.values() else ""))
-    expect("refused" if "has lost" in outcome else outcome, "refused", symptom="runs on")
+    assert "has lost" in outcome

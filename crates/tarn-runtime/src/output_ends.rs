@@ -1,0 +1,57 @@
+//! Where a job's output streams ended when a savepoint was taken. A job that starts from it writes none of that again, so
+//! it first looks whether the streams still have it.
+
+use crate::stores::Stores;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tarn_connectors::{Continuity, InputPosition, Result, StartingOffsets};
+
+/// By the name of each stream.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct OutputEnds(BTreeMap<String, StreamEnd>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct StreamEnd {
+    topic_id: Option<String>,
+    /// Those that have had any message.
+    partitions: BTreeMap<u32, InputPosition>,
+}
+
+impl OutputEnds {
+    pub(crate) async fn find(Stores { input, kafka, .. }: &Stores, outputs: &[String]) -> Result<OutputEnds> {
+        let mut all = BTreeMap::new();
+        for stream in outputs {
+            let topic_id = if let Some(kafka) = kafka { kafka.topic_id(stream).await? } else { None };
+            if kafka.is_some() && topic_id.is_none() {
+                continue;
+            }
+            let position = |(partition, offset)| async move {
+                let landmark = input.landmark_before(stream, partition, offset).await;
+                landmark.map(|landmark| (partition, InputPosition { offset, landmark }))
+            };
+            let ends = (0..).zip(input.starting_offsets(stream, &StartingOffsets::Latest).await?);
+            let ends =
+                Vec::from_iter(ends.filter_map(|(partition, end)| Some((partition, end.filter(|end| *end > 0)?))));
+            let partitions = try_join_all(ends.into_iter().map(position)).await?.into_iter().collect();
+            all.insert(stream.clone(), StreamEnd { topic_id, partitions });
+        }
+        Ok(OutputEnds(all))
+    }
+
+    /// Whether the stream has lost some of what it had. A topic that its owner has deleted has lost nothing.
+    pub(crate) async fn is_lacking(&self, Stores { input, kafka, .. }: &Stores, stream: &str) -> Result<bool> {
+        let Some(StreamEnd { topic_id, partitions }) = self.0.get(stream) else { return Ok(false) };
+        let present_id = if let Some(kafka) = kafka { kafka.topic_id(stream).await? } else { None };
+        if present_id != *topic_id || kafka.is_some() != topic_id.is_some() {
+            return Ok(false);
+        }
+        let looks =
+            Vec::from_iter(partitions.iter().map(|(partition, end)| input.continuity(stream, *partition, *end)));
+        Ok(try_join_all(looks).await?.iter().any(|it| matches!(it, Continuity::CutBackTo(_) | Continuity::Overwritten)))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}

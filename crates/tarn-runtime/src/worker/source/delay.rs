@@ -1,0 +1,71 @@
+//! Holds a source's watermark back for as long as an idle partition may have woken unnoticed.
+//!
+//! A partition stays idle for [a while](ANSWER_TIME_MAX) after its store last said so, and any task may have such a partition.
+//! So in a job with `idle_after`, later tasks are told each source's watermark only once that while has passed.
+
+use super::idleness::ANSWER_TIME_MAX;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+use tarn_protocol::Watermark;
+
+/// With time for the idle partition's task to take a step.
+const DELAY: Duration = ANSWER_TIME_MAX.saturating_add(Duration::from_millis(250));
+/// Watermarks within this time are released together, since each release may cost a step.
+const GRAIN: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(crate) struct WatermarkDelay {
+    released: Watermark,
+    /// Each with the time of its release.
+    held: VecDeque<(Instant, Watermark)>,
+}
+
+impl WatermarkDelay {
+    /// For a task that has been live before, and has come so far.
+    pub fn starting_at(released: Watermark) -> WatermarkDelay {
+        WatermarkDelay { released, held: VecDeque::new() }
+    }
+
+    /// Takes the watermark after a step.
+    pub fn note(&mut self, watermark: Watermark, now: Instant) {
+        while let Some((_, due)) = self.held.pop_front_if(|(at, _)| *at <= now) {
+            self.released = due;
+        }
+        let last = self.held.back().map_or(self.released, |(_, last)| *last);
+        match self.held.back_mut() {
+            _ if (last.time_us, last.is_idle) == (watermark.time_us, watermark.is_idle) => {}
+            Some((at, last)) if *at >= now + DELAY => *last = watermark,
+            _ => self.held.push_back((now + DELAY + GRAIN, watermark)),
+        }
+    }
+
+    pub fn wants_step(&self, now: Instant) -> bool {
+        self.held.front().is_some_and(|(at, _)| *at <= now)
+    }
+
+    /// What later tasks are told in place of `actual`. Whatever holds them back counts at once.
+    pub fn apply(&self, actual: Watermark) -> Watermark {
+        let lowest = self.held.iter().fold(self.released.lower(actual), |lowest, (_, it)| lowest.lower(*it));
+        Watermark { time_us: lowest.time_us, is_idle: lowest.is_idle, ..actual }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_partition_does_not_pass_what_an_idle_one_has_had_since_its_last_answer() {
+        let (mut delay, start) = (WatermarkDelay::default(), Instant::now());
+        for now_ms in 0..5000 {
+            delay.note(Watermark::at(now_ms), start + Duration::from_millis(now_ms));
+            let behind_ms = now_ms - delay.apply(Watermark::at(now_ms)).time_us;
+            assert!((now_ms.min(1250)..=1350).contains(&behind_ms), "{behind_ms} ms at {now_ms}");
+        }
+        assert_eq!(delay.apply(Watermark::at(7)).time_us, 7);
+        let later = start + Duration::from_secs(7);
+        assert!(delay.wants_step(later));
+        delay.note(Watermark::at(4999), later);
+        assert!(delay.apply(Watermark::at(4999)).time_us == 4999 && !delay.wants_step(later + 2 * DELAY));
+    }
+}

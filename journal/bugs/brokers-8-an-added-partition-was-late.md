@@ -1,0 +1,15 @@
+# brokers-8: an added partition's punctual records were late
+
+**Found by** the test of Kafka with real brokers, at dd40b911.
+
+**Showed.** 65 of 1,529 records missed their windows.
+
+**Cause.** Partitions were looked for every five seconds, and the watermark moved on meanwhile.
+
+**Fix.** A timed source takes a batch only once that partition's leader has said, since the fetch, that there is no further partition (`worker/source/growth.rs`). If there is one, it is added first.
+
+**Turned down.** Naming the next partition in each fetch, since a broker answers a fetch at once if any part of it is an error. Metadata, whose size grows with the topic.
+
+**Cost.** A small request after each fetch, at most every 10 ms for each broker and topic, and its round trip in latency. That was not measured. A source with several tasks pauses for 1.5 s at each addition, since a task with no busy partition holds no watermark back. If such a task takes longer to find its new partition, records can still be late.
+
+**Test.** `test_the_watermark_waits_for_an_added_partition` in `python/tests/test_kafka_changes.py`.

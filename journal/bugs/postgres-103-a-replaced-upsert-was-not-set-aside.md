@@ -1,0 +1,15 @@
+# postgres-103: a bad upsert was not set aside if its key had a later one
+
+**Found by** the test of the PostgreSQL sink at dd40b911.
+
+**Showed.** Three records that broke a constraint never reached `tarn_refused`.
+
+**Cause.** `DISTINCT ON` kept only a key's last record, and sorted the rest. Inserts differed from their records one by one too: `AFTER` triggers and references to the table itself saw later rows.
+
+**Fix.** The catalog says whether a table could tell a batch from its records (`postgres/batching.rs`), and is asked again in each commit. If it could, each record has a statement, and 64 are sent at once. If not, one statement writes each key's last record in the place of its first, and passes the others to `ON CONFLICT DO NOTHING`, which checks them.
+
+**Turned down.** A statement for each repeat of a key in every table. The server walks past every version of a row that its transaction has made, so a hot key is quadratic. Where records must go alone, a transaction therefore ends with the frame that brings it to 32 KiB.
+
+**Cost.** COST103
+
+**Test.** `random_batches_have_the_effect_of_a_transaction_for_each_record` in `tarn-connectors/tests/postgres/one_by_one.rs`.
