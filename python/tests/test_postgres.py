@@ -208,7 +208,7 @@ def test_an_upsert_whose_writers_may_race_for_a_row_is_refused(address: str, tmp
     with launch(tmp_path, ORDERS, "--postgres", database.url, parallelism=2) as job:
         if not (outcome := settled(job)):
             job.send("in", *({"id": 0, "it": it} for it in ("new", "paid", "packed", "sent", "delivered")))
-            outcome = wait_for(lambda: job.status().get("error") or ("runs" if database.values() else ""))
+            outcome = wait_for(lambda: job.status().get("error"))
     assert "key" in outcome
 
 

@@ -5,7 +5,7 @@ use crate::stores::Stores;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tarn_connectors::{Continuity, InputPosition, Result, StartingOffsets};
+use tarn_connectors::{Continuity, InputPosition, Landmark, Result, StartingOffsets};
 
 /// By the name of each stream.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -46,9 +46,19 @@ impl OutputEnds {
         if present_id != *topic_id || kafka.is_some() != topic_id.is_some() {
             return Ok(false);
         }
-        let looks =
-            Vec::from_iter(partitions.iter().map(|(partition, end)| input.continuity(stream, *partition, *end)));
-        Ok(try_join_all(looks).await?.iter().any(|it| matches!(it, Continuity::CutBackTo(_) | Continuity::Overwritten)))
+        let present_ends = &input.end_offsets(stream).await?;
+        let look = |(partition, end): (u32, InputPosition)| async move {
+            if kafka.is_some() {
+                let continuity = input.continuity(stream, partition, end).await;
+                return continuity.map(|it| matches!(it, Continuity::CutBackTo(_) | Continuity::Overwritten));
+            }
+            // The embedded log's continuity goes by where a stream ended when the job last resumed reading it.
+            let is_short = present_ends.get(partition as usize).is_none_or(|present| *present < end.offset);
+            let found = input.landmark_before(stream, partition, end.offset).await;
+            found
+                .map(|found| is_short || found != end.landmark && ![found, end.landmark].contains(&Landmark::default()))
+        };
+        Ok(try_join_all(partitions.clone().into_iter().map(look)).await?.contains(&true))
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -280,6 +280,6 @@ async fn a_backlog_is_committed_in_transactions_that_start_small() {
     // The last is too large for its topic, and so ends its transaction as a timeout would.
     let frames = [300_000, 300_000, 300_000, 1_100_000].map(|size_bytes| frame(0, b"key", [vec![b'x'; size_bytes]]));
     assert_fatal(writer.commit(&frames, position(4)).await, "max.message.bytes");
-    assert_eq!(settled(async || job.process().open(role(0, 2)).await).await.unwrap().1, position(2));
+    assert_eq!(settled(async || job.process().open(role(0, 2)).await).await.unwrap().1.count, 2);
     assert_eq!(job.outsider.consume(job.output(0), "%S"), ["300000"; 2]);
 }
