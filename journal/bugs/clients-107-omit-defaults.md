@@ -8,6 +8,6 @@
 
 **Fix.** A row has all its fields, at any depth (`python/tarn/_table_rows.py`).
 
-**Cost.** COSTPY
+**Cost.** One more pass over each row, in Python.
 
 **Test.** `test_a_valid_row_is_written` in `python/tests/test_postgres.py`.

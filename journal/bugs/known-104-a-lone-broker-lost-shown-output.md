@@ -2,7 +2,7 @@
 
 **Found by** reading the manual at dd40b911.
 
-**Showed.** SHOW104
+**Showed.** A power cut can take the ends of the output, the bookmarks and the ledger together, so nothing is left to show the loss.
 
 **Cause.** Topics that Tarn created had the brokers' default, under which Kafka acknowledges before it syncs.
 

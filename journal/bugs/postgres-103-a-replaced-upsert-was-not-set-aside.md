@@ -10,6 +10,6 @@
 
 **Turned down.** A statement for each repeat of a key in every table. The server walks past every version of a row that its transaction has made, so a hot key is quadratic. Where records must go alone, a transaction therefore ends with the frame that brings it to 32 KiB.
 
-**Cost.** COST103
+**Cost.** One writer took 151,000 upserts a second of one hot key, or 18,000 if the table had a trigger. That is one run of `measure_upserts`, on four cores of a busy machine.
 
 **Test.** `random_batches_have_the_effect_of_a_transaction_for_each_record` in `tarn-connectors/tests/postgres/one_by_one.rs`.

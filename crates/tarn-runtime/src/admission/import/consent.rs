@@ -35,7 +35,7 @@ pub(super) async fn require(
     }
     // Only the run that the savepoint was taken of has the positions to compare.
     if let Some(origin) = origin.filter(|it| retired.is_some() || it.instance == record.assignment.instance)
-        && let Some(loss) = find_loss(job, origin).await?
+        && let Some(loss) = find_loss(job, origin, retired.is_some()).await?
     {
         bail!(
             "{loss} that were committed before the savepoint, and the job would not write them again. \

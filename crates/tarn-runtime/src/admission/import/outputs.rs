@@ -72,9 +72,11 @@ pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin:
 }
 
 /// Names one of the job's outputs that no longer has all that was committed to it before the savepoint.
-pub(super) async fn find_loss(job: &Job, origin: &Origin) -> Result<Option<String>> {
+pub(super) async fn find_loss(job: &Job, origin: &Origin, is_moving: bool) -> Result<Option<String>> {
     let stores = job.stores(origin.instance, Epoch::default())?;
-    for stream in &job.plan.outputs {
+    // A job that moves to another folder leaves its embedded log behind.
+    let streams = if is_moving && stores.kafka.is_none() { &[][..] } else { &job.plan.outputs };
+    for stream in streams {
         let look = || origin.output_ends.is_lacking(&stores, stream);
         if persist("look at the job's outputs", look).await.map_err(Refusal)? {
             return Ok(Some(format!("output {stream:?} has lost messages")));
