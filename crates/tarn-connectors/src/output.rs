@@ -1,7 +1,7 @@
 //! Output: fenced writers, whose every commit records how far its sink has come.
 
 use crate::local::packed;
-use crate::{Limits, Message, Result};
+use crate::{Headers, Limits, Message, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,11 @@ pub struct Table {
     pub is_upsert: bool,
 }
 
+impl Table {
+    /// The headers of an upsert whose key in the stream has chosen one of several writers: `k`, with no value.
+    pub const KEYED: Headers<'static> = Headers::from_encoded(b"\x02k\x01");
+}
+
 /// What a sink's last transaction recorded beside its messages (rule 4). The default is "nothing committed".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
@@ -43,6 +48,17 @@ pub struct Position {
     pub count: u64,
     /// The frontier that allowed the transaction.
     pub frontier: Tick,
+}
+
+impl Position {
+    /// Takes the first of the `frames` that lead up to this position, until they have `size_bytes`, with their own position.
+    #[cfg(any(feature = "kafka", feature = "postgres"))]
+    pub(crate) fn split_off<'a>(self, frames: &mut &'a [Bytes], size_bytes: usize) -> (&'a [Bytes], Position) {
+        let mut sizes_before = frames.iter().scan(0, |sum, frame| Some(std::mem::replace(sum, *sum + frame.len())));
+        let end = sizes_before.position(|before| before >= size_bytes).unwrap_or(frames.len());
+        let first = frames.split_off(..end).expect("it has that many");
+        (first, Position { count: self.count - frames.len() as u64, ..self })
+    }
 }
 
 /// Where a job's sinks write.
@@ -100,7 +116,8 @@ pub trait Writer: Send {
     ///
     /// After any error the writer is spent, and only [`Output::open`] can tell whether the transaction happened. If a
     /// store has let half of it happen, `open` gives the count from before it and its frontier, and the new writer
-    /// leaves that half out when it is given the same frames.
+    /// leaves that half out when it is given the same frames. A store may also commit the first frames by themselves,
+    /// with their own count.
     ///
     /// A writer that has [`partial`](Writer::partial) progress uses no transaction, and may return before a slow
     /// partition has its messages. It goes on writing them.
