@@ -21,8 +21,15 @@ pub(crate) struct Zone {
 }
 
 impl Zone {
+    /// Takes a name in the database, or an offset that may follow `UTC` or `GMT`.
+    ///
+    /// The parser would take any other text for a POSIX rule, in which `UTC+05:30` is *behind* UTC.
     pub fn named(name: &str) -> Zone {
-        let rules = DateTimeParser::new().parse_time_zone_with(&TimeZoneDatabase::bundled(), name).ok();
+        let (database, bare) = (TimeZoneDatabase::bundled(), name.strip_prefix("UTC").or(name.strip_prefix("GMT")));
+        let offset = Some(bare.unwrap_or(name)).filter(|offset| offset.starts_with(['+', '-']));
+        let fixed = || Some((offset?, DateTimeParser::new().parse_time_zone_with(&database, offset?).ok()?));
+        let (known_as, rules) = database.get(name).ok().map(|rules| (name, rules)).or_else(fixed).unzip();
+        let name = known_as.unwrap_or(name);
         let rules = rules.filter(|rules| !rules.is_unknown());
         Zone { name: rules.as_ref().and_then(TimeZone::iana_name).unwrap_or(name).to_owned(), rules }
     }

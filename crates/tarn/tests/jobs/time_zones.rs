@@ -129,6 +129,21 @@ fn a_day_closes_at_its_own_midnight() -> Outcome {
 }
 
 #[test]
+fn an_offset_keeps_its_sign_after_utc_or_gmt_and_other_rules_are_refused() -> Outcome {
+    let days = |zone| job(Windows::tumbling(DAY).time_zone(zone));
+    for zone in ["UTC+05:30", "GMT+05:30"] {
+        TestRun::new(days("+05:30"), 1)?.restart_as(days(zone), 1)?;
+    }
+    for zone in ["UTC", "GMT", "GMT+0", "Etc/GMT+5", "EST5EDT", "UTC-08"] {
+        days(zone).build()?;
+    }
+    for zone in ["IST+05:30", "UTC+5", "utc+05:30", "CET-1CEST,M3.5.0,M10.5.0/3"] {
+        assert!(days(zone).build().err().is_some_and(|it| it.to_string().contains("is unknown")), "{zone}");
+    }
+    Ok(())
+}
+
+#[test]
 fn an_unknown_zone_is_refused_and_so_is_another_zone_for_open_windows() -> Outcome {
     let days = |zone| job(Windows::tumbling(DAY).time_zone(zone));
     let refusal = days("Europe/Kopenhagen").build().err().unwrap().to_string();
