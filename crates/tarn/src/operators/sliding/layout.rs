@@ -3,7 +3,7 @@
 //! Savepoints, and stored formats up to 21, have a row and a timer for each window, as [tumbling windows](super::super::windows)
 //! do. Such *single* rows stay as they are until their block is first used, and then all move into it.
 
-use super::block::{BLOCK_WINDOWS_MAX, damaged, has_panes, take_span};
+use super::block::{BLOCK_WINDOWS_MAX, TURN_OF_BLOCK, Turn, damaged, has_panes, take_span};
 use crate::fault::Result;
 use crate::windowed::Windows;
 use std::ops::RangeInclusive;
@@ -58,6 +58,28 @@ impl Layout {
             .map(move |(block_us, first)| (block_us, first..=if block_us < last_block_us { self.last } else { last }))
     }
 
+    /// Whether several panes may be in the same windows of a block.
+    #[inline]
+    pub(super) fn has_turns(self) -> bool {
+        self.windows.length_us > (u64::from(self.last) + 1) * self.windows.step_us
+    }
+
+    /// The turn in a block of the pane whose windows have these ends, if it needs one.
+    #[inline]
+    pub(super) fn turn(self, block_us: u64, ends_us: &RangeInclusive<u64>) -> Option<Turn> {
+        // If windows end in the middle of a step, two steps have the same first window.
+        let may_share_first =
+            *ends_us.start() <= block_us || !self.windows.length_us.is_multiple_of(self.windows.step_us);
+        let is_shared = self.has_turns() && may_share_first && self.end_us(block_us, self.last) <= *ends_us.end();
+        is_shared.then(|| [*ends_us.start(), *ends_us.end()].map(|end_us| self.turn_of(block_us, end_us)))
+    }
+
+    /// The number that a block's turns have for the window with this end.
+    pub(super) fn turn_of(self, block_us: u64, end_us: u64) -> u16 {
+        let [block, window] = [block_us, end_us].map(|time_us| time_us / self.windows.step_us);
+        (window + u64::from(TURN_OF_BLOCK)).saturating_sub(block).try_into().unwrap_or(u16::MAX)
+    }
+
     #[inline]
     pub fn may_have_singles(self, block_us: u64, singles_until_us: u64) -> bool {
         singles_until_us > 0 && self.windows.clock().time_of(block_us) <= singles_until_us
@@ -93,7 +115,7 @@ pub(crate) fn as_singles(step_us: u64, suffix: [u8; 8], mut row: &[u8]) -> Resul
     }
     let mut singles = Vec::new();
     while !row.is_empty() {
-        let (windows, value) = take_span(&mut row)?;
+        let (windows, value, _) = take_span(&mut row)?;
         singles.extend(windows.map(|window| (block_us + u64::from(window) * step_us, [&[1], value].concat())));
     }
     Ok(Some(singles))

@@ -23,9 +23,9 @@ use crate::lineage::Lineage;
 use crate::packed::Packed;
 use crate::pipe::{Rank, Tag};
 use crate::step::Step;
-use crate::time::{Timed, time_of};
+use crate::time::{MICROS_MAX, Timed, time_of};
 use crate::windowed::Window;
-use block::{Block, Merge, take_span};
+use block::{Block, Merge, Unmerged, take_span};
 use foldhash::HashMap;
 use layout::Layout;
 use std::ops::RangeInclusive;
@@ -102,10 +102,12 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> S
         rows: &[Row],
     ) -> Result<()> {
         let (key, mut new_ends_us) = (records[visits[0].record].0.key, smallvec::SmallVec::<[u64; 2]>::new());
+        let layout = self.store.layout;
         for visits in visits.chunk_by(|one, next| one.row == next.row) {
             let (block_us, row) = (visits[0].block_us, rows[visits[0].row]);
             let timer_window = self.store.read(&mut step.rows, step.keys.bytes(key), block_us, row, &mut self.block)?;
             for Visit { record, windows, .. } in visits {
+                let turn = layout.turn(block_us, &records[*record].1);
                 let (record, wants_spot_check, mut sample) = (&records[*record].2, step.wants_spot_check(), None);
                 step.keep_alive();
                 let mut fold = |value: &mut A| {
@@ -115,7 +117,7 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> S
                     (self.fold)(value, record);
                 };
                 match self.merge.is_some() && self.block.takes_panes() {
-                    true => fold(self.block.pane(windows.clone())?),
+                    true => fold(self.block.pane(windows.clone(), turn)?),
                     false => self.block.fold_into_each(windows.clone(), fold)?,
                 }
                 if let Some(before) = sample.transpose()? {
@@ -128,9 +130,13 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> S
                     })?;
                 }
             }
+            if let Some(merge) = self.merge.as_deref().filter(|_| layout.has_turns()) {
+                let open_us = layout.windows.ends_around(self.store.deadlines.watermark_of(step, key).min(MICROS_MAX));
+                self.block.merge_turns_before(layout.turn_of(block_us, *open_us.start()), merge)?;
+            }
             self.store.write(&mut step.rows, row, &mut self.block)?;
             let earlier = self.block.first_open().filter(|first| Some(*first) != timer_window);
-            new_ends_us.extend(earlier.map(|window| self.store.layout.end_us(block_us, window)));
+            new_ends_us.extend(earlier.map(|window| layout.end_us(block_us, window)));
         }
         new_ends_us.into_iter().for_each(|end_us| self.store.set_timer(step.keys.bytes(key), end_us));
         Ok(())
@@ -177,7 +183,14 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> S
                 (self.block.close(window, layout.last, self.merge.as_deref())?, layout.end_us(block_us, window));
             let tag = Tag { rank: Rank::FIRST, key: step.keys.add(key), lineage: Lineage::of_window(key, end_us) };
             let [start_us, end_us] = layout.windows.bounds(end_us);
-            output.push(tag, Window { key: decode_key(key)?, start_us, end_us, value });
+            let key = decode_key::<K>(key)?;
+            match value {
+                Ok(value) => output.push(tag, Window { key, start_us, end_us, value }),
+                Err(Unmerged { fault, values }) => {
+                    step.attempt_lent(tag.key, &Window { key, start_us, end_us, value: values }, |_| Err(fault))?;
+                    step.rows.end_undo();
+                }
+            }
             first_open = self.block.first_open();
         }
         if let Some(window) = first_open.filter(|_| first_open != timer_window) {

@@ -25,7 +25,11 @@ pub(crate) fn show<A: Data + Default>(it: &mut Inspection<'_>, layout: Layout, m
         }
         while let Some(window) = block.first_open() {
             let [start_us, end_us] = layout.windows.bounds(layout.end_us(block_us, window));
-            open.push(OpenWindow { start_us, end_us, value: block.close(window, layout.last, merge)? });
+            open.push(OpenWindow {
+                start_us,
+                end_us,
+                value: block.close(window, layout.last, merge)?.map_err(|it| it.fault)?,
+            });
         }
         if open.len() > it.limit {
             break;
