@@ -16,6 +16,9 @@ Only the last was built. The source's memo keeps the first such time. Its pinned
 That weighed the two wrongly. Replaying a history is common, and its windows were silently wrong. Such a simulation is rare, and a refusal tells it the one line to add. So every date from 2002 to tomorrow is now refused, and the warning is gone.
 The range starts in 2002 because 10⁹ and 10¹², which people do choose as a made-up start, fall in September 2001. A round time also passes with one microsecond more or less, as tests of windows send those.
 
-**Still open.** Two different dates before 2002 end the check, as they look like the first days of a simulation. Only a source that declares its unit would end this.
+**Two dates before 2002** then still ended the check. Now only times that no date since 1973 is likely to be count as made up, and even they do not excuse a leap to the present.
+The memo keeps the latest made-up time for that. A simulation that starts at an odd time after its first 100 seconds must now say that its times are made up, before it reaches such a date.
+
+**Still open.** Dates before 2002 themselves pass. Refusing them would stop most tests, whose times are in the first quarter of an hour or the first eleven days. Only a source that declares its unit would end this.
 
 **Tests** are in `crates/tarn/tests/jobs/time_units.rs`, with one that is expected to fail.

@@ -1,7 +1,7 @@
 //! Notices event times that count seconds or milliseconds, where Tarn counts microseconds.
 //!
 //! Such times fall in the first weeks of 1970, and so do the made-up times of tests and simulations. But those start near
-//! zero, or are round. See `journal/event-time-units.md`.
+//! zero or at a round time, and grow by degrees. See `journal/event-time-units.md`.
 
 use crate::fault::{Fault, Result};
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,8 @@ const HOUR_US: u64 = 3600 * SECOND_US;
 const DAY_US: u64 = 24 * HOUR_US;
 /// From 2002 to 2100. Made-up times may start at a power of ten, and that is a date in 2001.
 const PLAUSIBLE_US: Range<u64> = 1_009_843_200 * SECOND_US..4_102_444_800 * SECOND_US;
+/// An earlier date, before March 1973, is taken for a made-up time. A later one may be real, and so shows nothing.
+const REAL_FROM_US: u64 = 100_000_000 * SECOND_US;
 /// No plausible time in another unit is this large.
 const EARLY_MAX_US: u64 = PLAUSIBLE_US.end / 1000;
 const AHEAD_US: u64 = DAY_US;
@@ -35,10 +37,12 @@ const UNITS: [Unit; 2] = [
 pub(crate) enum EarlyTimes {
     #[default]
     None,
-    /// Two that differ. Its times are made up, so any may follow.
+    /// Two that differ, as stored format 23 noted it. Any time may follow.
     MadeUp,
     /// Only this one, which may stand for a missing time.
     One(u64),
+    /// Several, so its times are made up. This is the latest that is early.
+    UpTo(u64),
 }
 
 impl EarlyTimes {
@@ -46,6 +50,9 @@ impl EarlyTimes {
         match (self, other) {
             (EarlyTimes::None, only) | (only, EarlyTimes::None) => only,
             _ if self == other => self,
+            (EarlyTimes::One(one) | EarlyTimes::UpTo(one), EarlyTimes::One(other) | EarlyTimes::UpTo(other)) => {
+                EarlyTimes::UpTo(one.max(other))
+            }
             _ => EarlyTimes::MadeUp,
         }
     }
@@ -61,11 +68,20 @@ impl EarlyTimes {
 
     #[cold]
     fn check_early(&mut self, time: u64, stream: &str, fetched: &Fetched<'_>, clock_us: u64) -> Result<()> {
-        if plausible_unit(time).is_none() {
-            *self = self.and(EarlyTimes::One(time));
-        }
         let stamp_us = fetched.message.timestamp_ms.unwrap_or(0).saturating_mul(1000);
-        let Some((unit, micros)) = mistaken_unit(time, clock_us.max(stamp_us)) else { return Ok(()) };
+        let is_mistake = |(_, micros): &(_, u64)| match *self {
+            // Made-up times may reach any date, but do not leap to the very day on which they are sent.
+            EarlyTimes::UpTo(latest) => {
+                latest < time / 2 && [clock_us, stamp_us].iter().any(|now_us| now_us.abs_diff(time * micros) < DAY_US)
+            }
+            _ => true,
+        };
+        let Some((unit, micros)) = mistaken_unit(time, clock_us.max(stamp_us)).filter(is_mistake) else {
+            if matches!(self, EarlyTimes::UpTo(_)) || looks_made_up(time) {
+                *self = self.and(EarlyTimes::One(time));
+            }
+            return Ok(());
+        };
         Err(Fault::of_record(format!(
             "offset {} of partition {} of stream \"{stream}\" has the event time {time}, which is in 1970. It seems to count \
              {}, and Tarn counts microseconds, so multiply it by {}. If its times are made up, give the source the largest \
@@ -75,6 +91,21 @@ impl EarlyTimes {
     }
 }
 
+impl Unit {
+    /// A test of windows sends their bounds, and the times on either side of those.
+    fn is_round(&self, time: u64) -> bool {
+        (time + 1) % self.round_us <= 2
+    }
+}
+
+/// Whether an early time is one that simulations start at, and that no real date is likely to be in another unit.
+fn looks_made_up(time: u64) -> bool {
+    let may_be_real =
+        |unit: &Unit| (REAL_FROM_US..PLAUSIBLE_US.start).contains(&(time * unit.micros)) && !unit.is_round(time);
+    let power = 10u64.pow(time.ilog10());
+    plausible_unit(time).is_none() && (!UNITS.iter().any(may_be_real) || time - power < power / 10_000)
+}
+
 fn plausible_unit(time: u64) -> Option<&'static Unit> {
     UNITS.iter().find(|unit| PLAUSIBLE_US.contains(&time.saturating_mul(unit.micros)))
 }
@@ -82,9 +113,7 @@ fn plausible_unit(time: u64) -> Option<&'static Unit> {
 /// The name and the microseconds of another unit in which `time` is a date between 2002 and the day after `now_us`.
 pub(crate) fn mistaken_unit(time: u64, now_us: u64) -> Option<(&'static str, u64)> {
     let unit = plausible_unit(time)?;
-    // A test of windows sends their bounds, and the times on either side of those.
-    let is_round = (time + 1) % unit.round_us <= 2;
-    (!is_round && time * unit.micros < now_us.saturating_add(AHEAD_US)).then_some((unit.name, unit.micros))
+    (!unit.is_round(time) && time * unit.micros < now_us.saturating_add(AHEAD_US)).then_some((unit.name, unit.micros))
 }
 
 /// Zero is not, since it often stands for no time at all.

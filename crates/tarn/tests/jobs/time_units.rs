@@ -43,7 +43,7 @@ fn a_time_that_is_the_present_in_another_unit_is_a_dead_letter_that_names_the_un
 fn made_up_times_that_began_near_zero_may_reach_any_value_even_after_a_crash_and_a_restart() -> Outcome {
     let mut run = TestRun::new(job(LAGGING()), 1)?;
     let times = in_other_units(&run);
-    send(&mut run, "in", [at(5), at(6)]);
+    send(&mut run, "in", [at(5), at(6), at(times[0].at / 4 * 3)]);
     run.step()?;
     run.cut()?;
     run.crash()?;
@@ -52,7 +52,7 @@ fn made_up_times_that_began_near_zero_may_reach_any_value_even_after_a_crash_and
     let mut run = run.restart_as(job(LAGGING()), 2)?;
     send(&mut run, "in", times);
     run.step()?;
-    assert_eq!((run.written("out"), run.written("failed")), (6, 0));
+    assert_eq!((run.written("out"), run.written("failed")), (7, 0));
     Ok(())
 }
 
@@ -109,17 +109,30 @@ fn made_up_times_may_start_at_a_power_of_ten_or_beside_a_windows_bound() -> Outc
     Ok(())
 }
 
+#[test]
+fn neither_old_dates_nor_a_clock_that_was_not_set_end_the_check() -> Outcome {
+    for (first, failed) in [([315_964_800_000, 946_684_800_000], 3), ([315_964_800, 946_684_800], 3), ([5, 6], 2)] {
+        let mut run = TestRun::with_faults(job(LAGGING()), 1, 0)?;
+        let present = in_other_units(&run);
+        send(&mut run, "in", first.map(at));
+        let mut run = run.restart_as(job(LAGGING()), 1)?;
+        send(&mut run, "in", present.into_iter().chain([at(1_500_000_000_123)]));
+        run.step()?;
+        assert_eq!(run.written("failed"), failed, "{first:?}");
+    }
+    Ok(())
+}
+
 /// A simulation could send the very same records, so Tarn cannot refuse them.
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic(expected = "a time in the wrong unit passes")]
-    fn the_present_in_milliseconds_is_a_dead_letter_after_two_dates_before_2002() {
+    fn dates_before_2002_in_milliseconds_are_dead_letters() {
         let mut run = TestRun::new(job(LAGGING()), 1).unwrap();
-        let times = [at(315_964_800_000), at(946_684_800_000), in_other_units(&run)[0]];
-        send(&mut run, "in", times);
+        send(&mut run, "in", [at(315_964_800_000), at(946_684_800_000)]);
         run.step().unwrap();
-        assert_eq!(run.written("failed"), 1, "a time in the wrong unit passes");
+        assert_eq!(run.written("failed"), 2, "a time in the wrong unit passes");
     }
 }
