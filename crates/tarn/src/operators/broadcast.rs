@@ -5,7 +5,6 @@
 //! ready. A primary that has no such copy decodes all its rows in slices, between its worker's rounds.
 
 use super::stamps::{Winner, Winners};
-use super::timers::{Purpose, Timers};
 use super::versions::Version;
 use super::{Bequest, ENGINE_SLOT, Operator, Restore};
 use crate::editing::{Editing, Setting};
@@ -336,14 +335,10 @@ impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
         if std::mem::replace(&mut self.has_inherited, true) && numbers.len() <= self.copy.keys.len() {
             return Ok(());
         }
-        self.winners.purges.inherit(
-            Timers::restore(from.former_slot, Purpose::Purges, purges)?,
-            from.state,
-            |_, key| {
-                keys.push(key.to_vec());
-                Some(key.to_vec())
-            },
-        )?;
+        self.winners.inherit(from.former_slot, purges, from.state, |key| {
+            keys.push(key.to_vec());
+            true
+        })?;
         while !numbers.is_empty() {
             for (key, value) in read_slice(from.former_slot, &mut numbers, from.state)? {
                 let mut bytes = Vec::new();
@@ -364,12 +359,12 @@ impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
         std::mem::take(&mut self.inherited)
             .into_iter()
             .try_for_each(|(key, it)| self.winners.write(state, &key, it))?;
-        let (count, purges) = (self.copy.keys.len(), self.winners.purges.cut(state)?);
+        let (count, purges) = (self.copy.keys.len(), self.winners.cut(state)?);
         Ok(if count == 0 && purges.is_empty() { Vec::new() } else { [postcard::to_stdvec(&count)?, purges].concat() })
     }
 
     fn timer_bytes(&self) -> usize {
-        self.winners.purges.size_bytes()
+        self.winners.timer_bytes()
     }
 
     fn next_timer_us(&self) -> Option<u64> {

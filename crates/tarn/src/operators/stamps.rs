@@ -4,9 +4,10 @@
 //! timestamp wins. So the result does not depend on how the partitions raced, and all copies of broadcast state agree.
 //!
 //! For that each entry travels with a [`Stamp`], and each key keeps the winner's in a row. A deleted key keeps its stamp
-//! for a while too, since an older value may still be unread in another partition.
+//! too, since an older value may yet come in another partition. Only the oldest of very many such stamps are forgotten.
 
 use super::ENGINE_SLOT;
+use super::older_rows::MARK;
 use super::timers::{Purpose, Timers};
 use crate::editing::Editing;
 use crate::fault::Result;
@@ -17,9 +18,10 @@ use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
 use tarn_state::{Row, State};
 
-/// How long a deletion is remembered once it has been read, and so how far one partition's reader may be behind another's.
-/// It is never forgotten while the changelog is being loaded.
+/// How long a deletion is remembered at least, once it has been read. None is forgotten while the changelog is being loaded.
 const DELETION_KEPT_US: u64 = 3600 * 1_000_000;
+/// How many deletions a task remembers however old they are. Each takes a timer in memory.
+const DELETIONS_KEPT: u64 = 100_000;
 
 /// Where and when a changelog's entry was written.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -103,7 +105,9 @@ pub(super) struct Winners {
     slot: u8,
     row_key: RowKey,
     /// One for each deleted key that has a row.
-    pub purges: Timers,
+    purges: Timers,
+    /// How many there are, but for those that stored format 23 left.
+    purge_count: u64,
     /// The [`loaded`](tarn_protocol::Watermark::loaded) from which on the changelog has been read to its end.
     loaded_at: u8,
     /// As of the last step. It only asks for steps, so no memo has it.
@@ -122,10 +126,16 @@ pub(super) struct Winner {
     has_timer: bool,
 }
 
+/// How many purges are counted, and the purges. Up to stored format 23 a memo has only those.
+fn read_memo(slot: u8, memo: &[u8]) -> Result<(u64, Timers)> {
+    let (count, purges) = memo.strip_prefix(MARK).and_then(<[u8]>::split_first_chunk).unwrap_or((&[0; 8], memo));
+    Ok((u64::from_le_bytes(*count), Timers::restore(slot, Purpose::Purges, purges)?))
+}
+
 impl Winners {
     pub fn new(wiring: &Wiring<'_>, row_key: RowKey) -> Winners {
         let loaded_at = wiring.graph.last_turn(wiring.setting.vertex);
-        Winners { slot: 0, row_key, purges: Timers::default(), loaded_at, is_loaded: false }
+        Winners { slot: 0, row_key, purges: Timers::default(), purge_count: 0, loaded_at, is_loaded: false }
     }
 
     /// Whether an entry wins its key, and so must be applied. If so, its stamp is kept.
@@ -141,6 +151,7 @@ impl Winners {
         let expires_us = is_deletion.then_some(now_us + DELETION_KEPT_US);
         if let Some(expires_us) = expires_us.filter(|_| !has_timer) {
             self.purges.set(expires_us, key);
+            self.purge_count += 1;
         }
         self.write(state, key, Some(Winner { stamp, expires_us, has_timer: has_timer || is_deletion }))?;
         Ok(true)
@@ -151,12 +162,17 @@ impl Winners {
         self.is_loaded = step.watermark.loaded >= self.loaded_at;
         let (most, now_us) = (if self.is_loaded { step.timers_max(set_count) } else { 0 }, step.input.clock_us);
         let (mut due, state) = (Vec::new(), step.rows.unwatched());
-        self.purges.fire(state, now_us, most, |key| due.push(key.to_vec()))?;
+        let excess = self.purge_count.saturating_sub(DELETIONS_KEPT) as usize;
+        self.purges.fire(state, now_us, most.min(excess), |key| due.push(key.to_vec()))?;
+        self.purge_count -= due.len() as u64;
         for key in &due {
             let Some(winner) = self.read(self.slot, state, key)? else { continue };
             match winner.expires_us {
                 None => self.write(state, key, Some(Winner { has_timer: false, ..winner }))?,
-                Some(expires_us) if expires_us > now_us => self.purges.set(expires_us, key),
+                Some(expires_us) if expires_us > now_us => {
+                    self.purges.set(expires_us, key);
+                    self.purge_count += 1;
+                }
                 Some(_) => self.write(state, key, None)?,
             }
         }
@@ -165,17 +181,41 @@ impl Winners {
     }
 
     pub fn next_timer_us(&self) -> Option<u64> {
-        self.purges.next_us().filter(|_| self.is_loaded || self.loaded_at == 0)
+        self.purges.next_us().filter(|_| self.purge_count > DELETIONS_KEPT && (self.is_loaded || self.loaded_at == 0))
     }
 
     pub fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
-        self.purges.remove_keys(it)?;
+        let keys = it.keys;
+        let removed = self.purges.remove(it, &|key| keys.contains(key))?;
+        self.purge_count = self.purge_count.saturating_sub(removed.len() as u64);
         it.keys.iter().try_for_each(|key| it.take(&(self.row_key)(self.slot, key), ENGINE_SLOT).map(drop))
     }
 
-    pub fn restore(&mut self, slot: u8, purges: &[u8]) -> Result<()> {
-        (self.slot, self.purges) = (slot, Timers::restore(slot, Purpose::Purges, purges)?);
+    pub fn restore(&mut self, slot: u8, memo: &[u8]) -> Result<()> {
+        (self.slot, (self.purge_count, self.purges)) = (slot, read_memo(slot, memo)?);
         Ok(())
+    }
+
+    /// Takes on the purges of a stage that had `slot` and `memo`, for the keys that it `adopts`.
+    pub fn inherit(
+        &mut self,
+        slot: u8,
+        memo: &[u8],
+        state: &mut State,
+        mut adopts: impl FnMut(&[u8]) -> bool,
+    ) -> Result<()> {
+        self.purges.inherit(read_memo(slot, memo)?.1, state, |_, key| {
+            adopts(key).then(|| key.to_vec()).inspect(|_| self.purge_count += 1)
+        })
+    }
+
+    pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
+        let purges = self.purges.cut(state)?;
+        Ok(if purges.is_empty() { purges } else { [MARK, &self.purge_count.to_le_bytes(), &purges].concat() })
+    }
+
+    pub fn timer_bytes(&self) -> usize {
+        self.purges.size_bytes()
     }
 
     /// What the stage with `slot` keeps for `key`.

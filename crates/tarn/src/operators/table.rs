@@ -1,7 +1,6 @@
 //! Joins records with a table, which has a value or none for each key.
 
 use super::stamps::Winners;
-use super::timers::{Purpose, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Restore};
 use crate::collections::chain::chain_name;
@@ -91,8 +90,7 @@ impl<T: Data, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'static> Op
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        let purges = Timers::restore(from.former_slot, Purpose::Purges, purges_in(from.memo)?)?;
-        self.winners.purges.inherit(purges, from.state, |_, key| from.portion.key(key))
+        self.winners.inherit(from.former_slot, purges_in(from.memo)?, from.state, |key| from.portion.has_key(key))
     }
 
     fn check_value(&self, _: &[u8], value: &[u8]) -> Result<()> {
@@ -100,12 +98,12 @@ impl<T: Data, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'static> Op
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        let purges = self.winners.purges.cut(state)?;
+        let purges = self.winners.cut(state)?;
         Ok(if purges.is_empty() { purges } else { postcard::to_stdvec(&purges)? })
     }
 
     fn timer_bytes(&self) -> usize {
-        self.winners.purges.size_bytes()
+        self.winners.timer_bytes()
     }
 
     fn next_timer_us(&self) -> Option<u64> {

@@ -68,14 +68,62 @@ fn check_changes(seed: u64, rounds: &[Vec<Change>]) -> Outcome {
     }
     send_changes(&mut run, "changes", &Vec::from_iter((0..KEYS).map(|key| (key, None))));
     run.step()?;
-    assert_deletions_are_forgotten(run)
+    assert_only_stamps_are_left(run)
 }
 
-fn assert_deletions_are_forgotten(mut run: TestRun) -> Outcome {
+/// Each of `copies` of a deleted key has a stamp, and at most a run of timers, which takes two rows.
+fn assert_only_stamps_are_left(mut run: TestRun) -> Outcome {
     run.advance(Duration::from_secs(3600));
     run.step()?;
-    assert_eq!(run.rows()?, 0);
+    let copies = 1 + run.plan().vertices.last().unwrap().shape.parallelism;
+    assert!(run.rows()? <= 3 * u64::from(KEYS) * u64::from(copies));
     Ok(())
+}
+
+/// Deletes the keys below `count`, and gives how many rows are left after an hour. Then an older value of each of `keys`
+/// comes in another partition, and it gives what those keys have.
+fn after_deletions(count: u32, keys: [u32; 2]) -> Result<(u64, Vec<Option<u8>>), tarn::Error> {
+    let job = || {
+        let job = Job::new("test");
+        let table = job.source::<(u32, Option<u8>)>("read-changes", "changes", Json).parallelism(2);
+        let keys = job.source("read", "in", Json).key_by(|key: &u32| *key);
+        keys.join_table("join", table, |_, value| value.copied()).sink("out", Json);
+        job
+    };
+    let change = |run: &mut TestRun, change: (u32, Option<u8>)| {
+        let partition = u32::from(change.1.is_some());
+        let key = (0..u8::MAX).find(|key| partition_of(&[*key], 2) == partition).map(|key| vec![key]);
+        let (value, timestamp_ms) = (serde_json::to_vec(&change).unwrap(), Some(2000 - u64::from(partition)));
+        run.send_message("changes", &RawMessage { key, value, timestamp_ms, ..RawMessage::default() });
+    };
+    let mut run = TestRun::new(job(), 1)?;
+    (0..count).for_each(|key| change(&mut run, (key, None)));
+    let mut run = run.restart_as(job(), 1)?;
+    run.advance(Duration::from_secs(3601));
+    (0..3).try_for_each(|_| run.step())?;
+    let rows = run.rows()?;
+    keys.into_iter().for_each(|key| change(&mut run, (key, Some(1))));
+    run.step()?;
+    send(&mut run, "in", keys);
+    run.step()?;
+    Ok((rows, take(&mut run, "out")))
+}
+
+#[test]
+fn the_last_deletions_are_remembered_however_old_they_are_and_no_others() -> Outcome {
+    assert_eq!(after_deletions(1, [0, 1])?.1, [None, Some(1)]);
+    let (rows, values) = after_deletions(110_000, [10_000, 109_999])?;
+    assert!((100_000..100_200).contains(&rows), "{rows}");
+    assert_eq!(values, [None, None]);
+    Ok(())
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "a deleted key has come back")]
+    fn a_deletion_is_remembered_after_any_number_of_others() {
+        assert_eq!(super::after_deletions(100_001, [0, 1]).unwrap().1, [None, None], "a deleted key has come back");
+    }
 }
 
 /// A change, the message key that decides its partition, and its timestamp.
@@ -131,7 +179,7 @@ fn check_scattered(seed: u64, rounds: &[Vec<Written>]) -> Outcome {
     }
     (0..KEYS).for_each(|key| send_written(&mut run, ((key, None), 0, 10_000)));
     run.step()?;
-    assert_deletions_are_forgotten(run)
+    assert_only_stamps_are_left(run)
 }
 
 #[test]
