@@ -6,6 +6,7 @@
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{Data, Rendered};
 use crate::fault::{Fault, Result, catch};
+use crate::line_numbers::without_line_numbers;
 use crate::pipe::{Tag, Writer};
 use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
@@ -218,8 +219,13 @@ impl Step<'_> {
         let mut part_bytes = RECORD_BYTES_MAX;
         loop {
             let letter = Outgoing::within(self.stage(), reason, &record, part_bytes);
-            let value = serde_json::to_vec(&letter).expect("it holds only text and JSON");
-            let stand_in = record.stand_in.map(|hash| fingerprint::of_value(&(self.stage(), &letter.reason, hash)));
+            let mut value = serde_json::to_vec(&letter).expect("it holds only text and JSON");
+            let mut stand_in = record.stand_in.map(|hash| fingerprint::of_value(&(self.stage(), &letter.reason, hash)));
+            if let Some((reason, padding)) = without_line_numbers(&letter.reason) {
+                let hash = record.stand_in.unwrap_or_else(|| xxh3_64(letter.record.get().as_bytes()));
+                stand_in = Some(fingerprint::of_value(&(self.stage(), reason, hash)));
+                value.resize(value.len() + padding, b' ');
+            }
             // Under one key for all, compaction would keep only the last letter.
             let made_up =
                 (needs_key && key.is_none()).then(|| format!("{:016x}", stand_in.unwrap_or_else(|| xxh3_64(&value))));

@@ -70,6 +70,7 @@ mod kafka;
 mod keyed;
 mod keys;
 mod launch;
+mod line_numbers;
 mod lineage;
 mod loading;
 mod message_keys;
