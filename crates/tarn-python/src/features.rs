@@ -74,9 +74,9 @@ fn identity(value: &Bound<'_, PyAny>) -> PyResult<Option<Bytes>> {
     (!is_missing).then(|| keys::encode(value).map(Bytes::from)).transpose()
 }
 
-/// A record of a source without times has the time zero, at which it would count for nothing.
+/// At the time zero, which stored format 23 had for none, a record would count for nothing.
 fn source_time_us(record: &Record) -> u64 {
-    if record.time_us == 0 {
+    if matches!(record.time_us, 0 | crate::record::NO_TIME) {
         tarn::interpreter::fail_record("a record has no event time; give time= to its source, or to features".into());
     }
     record.time_us

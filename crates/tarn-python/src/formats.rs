@@ -3,7 +3,7 @@
 use crate::avro::Objects;
 use crate::function::{Function, OrFail, python};
 use crate::helper;
-use crate::record::Record;
+use crate::record::{NO_TIME, Record};
 use bytes::{Buf, BufMut};
 use prost::DecodeError;
 use prost::encoding::{DecodeContext, WireType};
@@ -295,7 +295,7 @@ impl Reading {
     fn record_of(&self, decode: impl FnOnce(&Format) -> Result<Object, Error>) -> Result<Record, Error> {
         python(|py| {
             let value = decode(&self.0)?.into_bound(py);
-            let time_us = self.1.as_ref().map_or(Ok(0), |time_of| time_of.call(py, &[&value]).extract());
+            let time_us = self.1.as_ref().map_or(Ok(NO_TIME), |time_of| time_of.call(py, &[&value]).extract());
             time_us.and_then(|time_us| Record::new(time_us, value)).or_reason(py)
         })
     }
@@ -340,7 +340,7 @@ pub fn record_of_reject(rejected: Rejected) -> Record {
     python(|py| {
         let value = (!message.is_tombstone).then_some(message.value);
         let fields = (message.key, value, headers_of(message.headers), message.timestamp_ms, reason);
-        helper(py, "tarn.records", "Rejected").and_then(|class| Record::new(0, class.call1(fields)?)).or_fail(py)
+        helper(py, "tarn.records", "Rejected").and_then(|class| Record::new(NO_TIME, class.call1(fields)?)).or_fail(py)
     })
 }
 
