@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
-import duckdb
 import tarn
 from known_issues import expect, known_issue, launch, running, script, settled, stop
 from support import Launcher, wait_for
@@ -173,20 +172,6 @@ job.source("in", int).key_by(lambda it: it).map(share).sink("out")
 """
 
 
-@known_issue("known-127-edit")
-def test_a_comment_in_the_script_does_not_stop_the_replay_of_a_dead_letter(tmp_path: Path) -> None:
-    with launch(tmp_path, SHARES, "--checkpoint-interval", "1h") as job:
-        job.await_protection()
-        job.tarn("checkpoint")
-        job.send("in", 0)
-        job.values("failed", 1)
-    with launch(tmp_path, "# A comment.\n" + SHARES) as job:
-        if not (outcome := settled(job)):
-            job.send("in", 5)
-            outcome = wait_for(lambda: job.status().get("error") or job.tarn("tail", "out", "--no-follow") and "runs")
-        expect("differs" if "gave different output" in outcome else outcome, "runs", symptom="differs")
-
-
 @known_issue("console-2")
 def test_the_console_shows_a_numeric_key_as_it_is(tmp_path: Path) -> None:
     with launch(tmp_path, SHARES) as job:
@@ -198,29 +183,6 @@ def test_the_console_shows_a_numeric_key_as_it_is(tmp_path: Path) -> None:
 
         job.await_protection()
         expect(wait_for(shown), {"7"}, symptom={str(7 << 56)})
-
-
-NUMBERED = """
-class Total(tarn.State):
-    n: int = 0
-def card(_: int, total: Total):
-    total.n += 1
-    return total.n
-job = tarn.Job("cards")
-numbers = job.source("in", int).key_by(lambda _: "a").process(card)
-numbers.sink("out")
-numbers.reorder(lambda it: it, first=1, name="in-turn").sink("ordered")
-"""
-
-
-@known_issue("known-128-import")
-def test_an_imported_count_does_not_leave_reorder_waiting(tmp_path: Path) -> None:
-    duckdb.sql(f"COPY (SELECT 'a' AS key, 5 AS n) TO '{tmp_path}/card.parquet'")
-    with launch(tmp_path, NUMBERED, "--import", "card=card.parquet") as job:
-        if "in-turn" not in settled(job):
-            assert ask(job, 0) == 6
-            job.tarn("checkpoint")
-            expect(len(job.tarn("tail", "ordered", "--no-follow").splitlines()), 1, symptom=0)
 
 
 BLOCKED = """

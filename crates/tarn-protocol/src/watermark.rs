@@ -27,6 +27,13 @@ impl Watermark {
     /// Higher than any source's turn.
     pub const ALL_LOADED: u8 = u8::MAX;
 
+    /// The same, for a partition that counts as idle only because it has handed event time on to a later source. The stages
+    /// that no later source feeds must still wait for it, once any of its stream's partitions [goes on](Self::GOES_ON).
+    pub const HANDED_OVER: u8 = Watermark::ALL_LOADED - 1;
+
+    /// The same again, once that partition has had a later record. Every turn is lower.
+    pub const GOES_ON: u8 = Watermark::HANDED_OVER - 1;
+
     /// That of a stream which is not idle.
     pub fn at(time_us: u64) -> Watermark {
         Watermark { time_us, is_idle: false, loaded: 0, read_us: 0 }
@@ -37,6 +44,18 @@ impl Watermark {
         let rank = |one: &Watermark| (one.is_idle, if one.is_idle { !one.time_us } else { one.time_us });
         let Watermark { time_us, is_idle, .. } = std::cmp::min_by_key(self, other, rank);
         Watermark { time_us, is_idle, ..self.lower(other) }
+    }
+
+    /// That of two parts of one source together.
+    pub fn beside_part(self, other: Watermark) -> Watermark {
+        let (least, most) = if self.loaded < other.loaded { (self, other) } else { (other, self) };
+        match (least.loaded, most.loaded) {
+            (Watermark::GOES_ON | Watermark::HANDED_OVER, Watermark::ALL_LOADED) => {
+                Watermark { time_us: least.time_us, ..self.lower(other) }
+            }
+            (Watermark::GOES_ON, _) => self.lower(other),
+            _ => self.beside(other),
+        }
     }
 
     /// That of two streams that follow the same input. One that is idle further back has only not caught up yet.
@@ -85,7 +104,7 @@ impl Watermarks {
     fn add_entry(&mut self, new: Entry) {
         match self.0.binary_search_by_key(&new.vertex, |entry| entry.vertex) {
             Err(index) => self.0.insert(index, new),
-            Ok(index) if new.is_source => self.0[index].watermark = self.0[index].watermark.beside(new.watermark),
+            Ok(index) if new.is_source => self.0[index].watermark = self.0[index].watermark.beside_part(new.watermark),
             Ok(index) => self.0[index].watermark = self.0[index].watermark.lower(new.watermark),
         }
     }
@@ -93,7 +112,24 @@ impl Watermarks {
     /// The watermark of all that is sent to `task`, if these are all tasks' and each of its upstreams has one.
     pub fn before(&self, topology: &Topology, task: TaskId) -> Option<Watermark> {
         let upstreams = &topology.vertices()[topology.locate(task).0.0].upstreams;
-        if upstreams.is_empty() { None } else { self.of(upstreams) }
+        let may_be_stale = |it: &Entry| it.watermark.is_idle && !it.is_source && upstreams.contains(&it.vertex);
+        match upstreams.len() {
+            0 => None,
+            2.. if self.0.iter().any(may_be_stale) => self.without_stale_idleness(topology).of(upstreams),
+            _ => self.of(upstreams),
+        }
+    }
+
+    /// A waking takes a tick for each vertex, so a short path brings it sooner than a long one. Therefore a vertex counts
+    /// as idle only if all that feed it do, and it has caught up with them.
+    fn without_stale_idleness(&self, topology: &Topology) -> Watermarks {
+        let mut settled = self.clone();
+        for (index, entry) in self.0.iter().enumerate() {
+            if let Some(input) = settled.of(&topology.vertices()[entry.vertex.0].upstreams) {
+                settled.0[index].watermark.is_idle &= input.is_idle && entry.watermark.time_us >= input.time_us;
+            }
+        }
+        settled
     }
 
     /// The watermark of these vertices' output together, if each has one.
@@ -127,5 +163,25 @@ mod tests {
         }
         let before = [0, 2, 4].map(|task| all.before(&topology, TaskId(task)));
         assert_eq!(before, [None, Some(Watermark::at(20)), Some(Watermark::at(10))]);
+    }
+
+    #[test]
+    fn the_end_of_a_long_branch_is_idle_only_once_it_has_all_that_its_source_has_read() {
+        let upstreams: [&[usize]; 5] = [&[], &[], &[0], &[2], &[1, 3]];
+        let vertex = |from: &[usize]| Vertex {
+            parallelism: 1,
+            upstreams: from.iter().copied().map(VertexId).collect(),
+            sink: from.len() == 2,
+        };
+        let topology = Topology::new(upstreams.map(vertex).into());
+        let idle = |time_us| Watermark { is_idle: true, ..Watermark::at(time_us) };
+        for (source, expected_us) in [(idle(10), 99), (Watermark::at(10), 10), (Watermark::at(20), 10), (idle(20), 10)]
+        {
+            let mut all = Watermarks::default();
+            for (task, watermark) in (0..).zip([source, Watermark::at(99), idle(10), idle(10)]) {
+                all.add(&topology, TaskId(task), watermark);
+            }
+            assert_eq!(all.before(&topology, TaskId(4)), Some(Watermark::at(expected_us)), "{source:?}");
+        }
     }
 }

@@ -4,13 +4,12 @@ use crate::context::Access;
 use crate::function::{Emitted, Function, OrFail, emitted, python};
 use crate::key_samples::KeySampler;
 use crate::keys::{BroadcastKey, Key};
-use crate::record::{Encoded, Initial, Record};
+use crate::record::{Encoded, Initial, NO_TIME, Record};
 use crate::stream::{Keyed, Stream, any_key};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use std::sync::Arc;
-use tarn::Timer;
 
 /// Calls a function with the record, if there is one, and the key's state, which it changes in place.
 fn update(
@@ -52,14 +51,13 @@ pub fn process(
     let stream = stream.process_with_timers(
         name,
         move |record, state, cx| {
+            // A timer has 0 for no time.
+            cx.set_event_time_us(if record.time_us == NO_TIME { 0 } else { record.time_us.max(1) });
             update(&on_record, record.time_us, Some(record), (&initial, state), Access::Timers(cx))
         },
         move |state, cx| {
-            // The earliest time at which the output is not late for the stages after this.
-            let time_us = match cx.timer() {
-                Some(Timer::EventTime(due_us)) => due_us.saturating_sub(1),
-                _ => cx.watermark_us(),
-            };
+            let is_undated = cx.event_time_us() == 0 && matches!(cx.timer(), Some(tarn::Timer::ProcessingTime(_)));
+            let time_us = if is_undated { NO_TIME } else { cx.event_time_us() };
             update(&on_timer, time_us, None, (&for_timers, state), Access::Timers(cx))
         },
     );

@@ -21,9 +21,39 @@ struct Path {
     lookups: BTreeSet<String>,
 }
 
-/// By a port's number. One that is not listed is an origin.
 #[derive(Default)]
-pub(crate) struct Paths(BTreeMap<usize, BTreeSet<Path>>);
+pub(crate) struct Paths {
+    /// By a port's number. One that is not listed is an origin.
+    to_ports: BTreeMap<usize, BTreeSet<Path>>,
+    /// By the output that they write.
+    writers: BTreeMap<String, Vec<Writer>>,
+}
+
+/// A sink.
+struct Writer {
+    vertex: VertexId,
+    /// The stage before it.
+    stage: String,
+    /// There are none unless its records have keys.
+    paths: BTreeSet<Path>,
+}
+
+impl Path {
+    /// Why its records cannot keep their order among those of a related path, if they cannot, and a remedy.
+    fn flaw_beside(&self, other: &Path) -> Option<String> {
+        let (flaw, remedy) = match self.lookups.symmetric_difference(&other.lookups).next() {
+            Some(lookup) => (
+                format!("only one waits for lookup \"{lookup}\""),
+                "look up after they have joined, and ask nothing for the other branch's records",
+            ),
+            None if self.vertices != other.vertices => {
+                ("they pass through different tasks".to_owned(), "join them before they meet other streams")
+            }
+            None => return None,
+        };
+        Some(format!("since {flaw}, so {remedy}, or call key_by on each to take their records as they arrive"))
+    }
+}
 
 impl Paths {
     fn of<T>(&self, feed: &Feed<T>) -> BTreeSet<Path> {
@@ -31,7 +61,9 @@ impl Paths {
         match &feed.route {
             Route::NewKey(key_of, ..) => [begin(Arc::as_ptr(key_of).addr())].into(),
             Route::Broadcast => [].into(),
-            Route::Forward | Route::SameKey => self.0.get(&feed.port.number).cloned().unwrap_or([begin(0)].into()),
+            Route::Forward | Route::SameKey => {
+                self.to_ports.get(&feed.port.number).cloned().unwrap_or([begin(0)].into())
+            }
         }
     }
 
@@ -39,7 +71,7 @@ impl Paths {
     pub fn pass<T, U>(&mut self, feed: &Feed<T>, port: Port<U>) {
         for mut path in self.of(feed) {
             path.vertices.extend((port.vertex != feed.port.vertex).then_some(port.vertex));
-            self.0.entry(port.number).or_default().insert(path);
+            self.to_ports.entry(port.number).or_default().insert(path);
         }
     }
 
@@ -49,12 +81,17 @@ impl Paths {
             path.lookups.insert(feed.stage.clone());
             path
         };
-        self.0.insert(feed.port.number, self.of(feed).into_iter().map(wait).collect());
+        self.to_ports.insert(feed.port.number, self.of(feed).into_iter().map(wait).collect());
     }
 
     /// The stage that makes `feed` gives its records an order of their own, as a sort does.
     pub fn note_new_order<T>(&mut self, feed: &Feed<T>) {
-        self.0.remove(&feed.port.number);
+        self.to_ports.remove(&feed.port.number);
+    }
+
+    /// How many sinks of `vertex` write `output`.
+    pub fn writer_count(&self, output: &str, vertex: VertexId) -> usize {
+        self.writers[output].iter().filter(|writer| writer.vertex == vertex).count()
     }
 
     /// Each path of `feed` with each of `others` that has the same origin, and the stage at the end of that.
@@ -78,26 +115,31 @@ impl Graph {
         }
         let describe = |feed: &Feed<L>| {
             self.paths.related(feed, right).into_iter().find_map(|(one, other, stage)| {
-                let (flaw, remedy) = match one.lookups.symmetric_difference(&other.lookups).next() {
-                    Some(lookup) => (
-                        format!("only one waits for lookup \"{lookup}\""),
-                        "look up after they have joined, and ask nothing for the other branch's records",
-                    ),
-                    None if one.vertices != other.vertices => {
-                        ("they pass through different tasks".to_owned(), "join them before they meet other streams")
-                    }
-                    None => return None,
-                };
+                let (own, flaw) = (&feed.stage, one.flaw_beside(&other)?);
                 Some(format!(
-                    "the branches after \"{}\" and \"{stage}\" cannot keep their order when they join, since {flaw}, \
-                     so {remedy}, or call key_by on each to take their records as they arrive",
-                    feed.stage
+                    "the branches after \"{own}\" and \"{stage}\" cannot keep their order when they join, {flaw}"
                 ))
             })
         };
         let mistake = left.iter().find_map(describe);
         self.mistakes.extend(mistake);
         has_moved
+    }
+
+    /// Notes that the records of `feed` are written to `output`, where they join those of its other sinks.
+    pub fn note_writer<T>(&mut self, feed: &Feed<T>, output: &str) {
+        let paths = if feed.route.is_keyed() { self.paths.of(feed) } else { BTreeSet::new() };
+        let writers = self.paths.writers.entry(output.to_owned()).or_default();
+        let describe = |writer: &Writer| {
+            let pairs = paths.iter().flat_map(|own| writer.paths.iter().map(move |other| (own, other)));
+            let flaw = pairs
+                .filter(|(own, other)| own.origin == other.origin)
+                .find_map(|(own, other)| own.flaw_beside(other))?;
+            let (earlier, own) = (&writer.stage, &feed.stage);
+            Some(format!("the branches after \"{earlier}\" and \"{own}\" cannot keep their order in {output}, {flaw}"))
+        };
+        self.mistakes.extend(writers.iter().find_map(describe));
+        writers.push(Writer { vertex: feed.port.vertex, stage: feed.stage.clone(), paths });
     }
 
     /// Moves one of `feeds` to the next vertex that one of `others` has moved to, if it has come the same way so far.

@@ -6,7 +6,7 @@ use crate::context::StateContext;
 use crate::editing::Editor;
 use crate::encoding::{Data, afresh, may_have_hash_table};
 use crate::flow::{Feed, Flow};
-use crate::graph::Vertex;
+use crate::graph::{Graph, Vertex};
 use crate::operators::broadcast::{BroadcastState, WithBroadcast, empty_replica};
 use crate::operators::shuffle::Route;
 use crate::operators::table::JoinTable;
@@ -31,7 +31,7 @@ impl<B: Data + Ord, V: Data, K: 'static> Stream<(B, Option<V>), K> {
     /// `None` deletes it.
     ///
     /// A key's changes count in the order that [`join_table`](Stream::join_table) describes, so all copies end up the same.
-    /// They are kept in memory.
+    /// For that, changes pass through a single task, unless they come straight from one source. Copies are kept in memory.
     pub fn broadcast(self, name: &str) -> Broadcast<B, V> {
         let feeds = self.flow.feeds().into_iter().map(|feed| Feed { route: Route::Broadcast, ..feed });
         Broadcast { name: name.to_owned(), changes: Stream::new(&self.graph, feeds.collect()) }
@@ -46,7 +46,7 @@ impl<T: Data, K: Data> Stream<T, K> {
     /// stream too. After that a change counts from when it arrives, and makes no output itself.
     ///
     /// Within a partition, a key's last change wins. If a key is in several partitions of one stream, the one with its
-    /// newest message timestamp wins. For that, a deletion is remembered for an hour, and until the load has ended.
+    /// newest message timestamp wins. For that, each task remembers its last 100,000 deletions, and all of the last hour.
     ///
     /// ```
     /// # use tarn::{Job, format::Json, testing::TestRun};
@@ -159,13 +159,28 @@ impl<T: Data, K: Data> Stream<T, K> {
             let vertex = graph.add_vertex(Vertex::default());
             records = Flow::new(vec![records]).place_in(graph, vertex);
         }
-        let changes = Flow::new(feeds).place_in(graph, records.port.vertex);
+        let changes = Flow::new(in_one_order(graph, feeds)).place_in(graph, records.port.vertex);
         graph.ports.changelogs.insert(changes.port.number);
         if shares_no_source && graph.ports.carries_changelog(changes.port.number) {
             graph.ports.mirrors.insert(stage.to_owned(), graph.succession.changelogs[stage].clone());
         }
         Stream::new(&self.graph, vec![records.merge(graph, changes, Either::Left, Either::Right)])
     }
+}
+
+/// Has changes that are to be broadcast pass through one task, so that they arrive everywhere in the same order.
+///
+/// Those that come straight from one source's tasks need not: each partition keeps its order, and stamps decide the rest.
+fn in_one_order<C: Data>(graph: &mut Graph, feeds: Vec<Feed<C>>) -> Vec<Feed<C>> {
+    let first = &graph.vertices[feeds[0].port.vertex.0];
+    let is_decided = feeds.iter().all(|feed| feed.port.vertex == feeds[0].port.vertex)
+        && (first.source.is_some() || first.parallelism == Some(1));
+    if is_decided || !matches!(feeds[0].route, Route::Broadcast) {
+        return feeds;
+    }
+    let single = graph.add_vertex(Vertex { parallelism: Some(1), ..Vertex::default() });
+    let arrived = feeds.into_iter().map(|feed| Feed { route: Route::Broadcast, ..feed.move_to(graph, single) });
+    arrived.collect()
 }
 
 /// For a trial: broadcast state as a standby might have it, with other orders in its hash maps and sets. There is none

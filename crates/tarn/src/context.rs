@@ -124,6 +124,8 @@ pub struct TimerContext<'a, K> {
     pub(crate) progress: TimerProgress,
     /// That of the records that this call gives.
     pub(crate) cause: Cause,
+    /// Their event time, where records have none of their own. The timers that this call sets keep it.
+    pub(crate) time_us: u64,
 }
 
 /// How far a stage's timers by the clock have come.
@@ -155,7 +157,8 @@ impl<K> TimerContext<'_, K> {
     /// an earlier time has then come, unless it is late. Records with later times may have come too, unless
     /// they come straight from a [sort](crate::Stream::sort_by_time).
     ///
-    /// What the timer gives is on time for later stages if its event time is `due_us - 1` or more.
+    /// What the timer gives is on time for later stages if its event time is no earlier than `due_us - 1`, nor than that of
+    /// the record that set it.
     ///
     /// ```
     /// # use std::time::Duration;
@@ -199,6 +202,18 @@ impl<K> TimerContext<'_, K> {
     /// In the timer function, the timer that has fired.
     pub fn timer(&self) -> Option<Timer> {
         self.fired
+    }
+
+    /// For an [interpreter](crate::interpreter): says when this call's record happened.
+    #[doc(hidden)]
+    pub fn set_event_time_us(&mut self, time_us: u64) {
+        self.time_us = time_us;
+    }
+
+    /// In its timer function: the time of what that gives. It is not late, unless the record that set the timer was.
+    #[doc(hidden)]
+    pub fn event_time_us(&self) -> u64 {
+        self.time_us
     }
 }
 

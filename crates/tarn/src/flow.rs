@@ -9,6 +9,7 @@ use crate::operators::merge::Merge;
 use crate::operators::roles::Roles;
 use crate::operators::shuffle::{Exit, Route};
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::convert::identity;
 use tarn_protocol::VertexId;
 
@@ -59,6 +60,14 @@ impl<T: Data> Flow<T> {
 pub(crate) fn meeting_place(graph: &mut Graph, homes: Vec<Option<VertexId>>) -> VertexId {
     let shared_home = homes.into_iter().reduce(|one, other| one.filter(|_| one == other)).flatten();
     shared_home.unwrap_or_else(|| graph.add_vertex(Vertex::default()))
+}
+
+impl Graph {
+    /// The sources whose watermarks come with `feeds`.
+    pub fn timed_sources_of<T>(&self, feeds: &[Feed<T>]) -> BTreeSet<VertexId> {
+        let timed = self.sources().filter(|source| self.vertices[source.0].watermarks.is_some());
+        timed.filter(|source| feeds.iter().any(|feed| self.reaches(*source, feed.port.vertex))).collect()
+    }
 }
 
 impl<T: Data> Feed<T> {

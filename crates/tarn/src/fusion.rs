@@ -11,7 +11,7 @@ use crate::encoding::Data;
 use crate::fault::{Fault, Result, catch};
 use crate::operators::timers::STEP_TIMERS_MAX;
 use crate::pipe::{Reader, Tag};
-use crate::step::Step;
+use crate::step::{KeyId, Step};
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
@@ -60,8 +60,9 @@ pub(crate) trait Receiver<T> {
         false
     }
 
-    /// If it does: no record from the next on is earlier than `time_us`. It may fire `most` timers, and gives how many it has.
-    fn reach(&mut self, _step: &mut Step<'_>, _time_us: u64, _most: usize) -> Result<usize> {
+    /// If it does: no record from the next on, which has `key`, is earlier than `time_us`. Gives how many it has fired of
+    /// the `most` timers that the step has room for.
+    fn reach(&mut self, _step: &mut Step<'_>, _key: KeyId, _time_us: u64, _most: usize) -> Result<usize> {
         Ok(0)
     }
 }
@@ -191,7 +192,7 @@ impl<T: Data, R: Receiver<T> + 'static> Inflow for (Reader<T>, Rc<LinkTo<R>>) {
         let outcome = catch(|| {
             for (tag, record) in records {
                 if let Some(time_us) = times_us.next() {
-                    timers_left -= link.receiver.borrow_mut().reach(step, time_us, timers_left)?;
+                    timers_left -= link.receiver.borrow_mut().reach(step, tag.key, time_us, timers_left)?;
                 }
                 <dyn Link<T>>::pass(link, step, tag, &mut Held::new(record), None)?;
                 step.enter(own);

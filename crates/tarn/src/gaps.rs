@@ -17,7 +17,7 @@ use crate::pipe::AnyPipe;
 use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
 use std::any::Any;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_protocol::VertexId;
@@ -37,11 +37,13 @@ pub(crate) fn any_key_of<T: Data>(key_of: KeyOf<T>) -> AnyKeyOf {
 }
 
 /// Says that a record will never reach a `reorder`.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Notice {
     /// Which of the job's, in the order of their description.
     pub reorder: usize,
     pub suspects: Suspects,
+    /// How many records it stands for.
+    pub count: u64,
 }
 
 /// The keys that may have a gap. Unless it names one, every task of the stage is told.
@@ -100,8 +102,19 @@ impl Graph {
         self.guarded().any(|(id, later)| id != reorder && later.clues.contains_key(&output))
     }
 
+    /// Whether a later stage goes by the watermark that this `reorder` passes on.
+    pub fn feeds_watermark_reader(&self, reorder: usize) -> bool {
+        let Described { vertex, output, .. } = self.gaps.reorders[reorder];
+        self.has_timed_source(self.renumbered[vertex.0]) && self.ports.leads_to_timed_input(output)
+    }
+
+    /// Whether this `reorder` needs to know how long its records have waited.
+    pub fn times_waits(&self, reorder: usize) -> bool {
+        self.may_make_gaps(reorder) || self.feeds_watermark_reader(reorder)
+    }
+
     /// Whether Tarn may take a record out on the way to this `reorder`.
-    pub fn may_make_gaps(&self, reorder: usize) -> bool {
+    fn may_make_gaps(&self, reorder: usize) -> bool {
         let Described { clues, .. } = &self.gaps.reorders[reorder];
         let is_lossy = |(results, side)| clues.contains_key(results) && !clues.contains_key(side);
         self.dead_letters.is_some() || self.gaps.diversions.iter().any(is_lossy)
@@ -120,7 +133,7 @@ impl Graph {
     }
 
     fn guarded(&self) -> impl Iterator<Item = (usize, &Described)> {
-        self.gaps.reorders.iter().enumerate().filter(|(id, _)| self.may_make_gaps(*id))
+        self.gaps.reorders.iter().enumerate().filter(|(id, _)| self.times_waits(*id))
     }
 }
 
@@ -170,26 +183,35 @@ impl Notifier {
                 Some(Some(guess)) => vec![Suspects::Key(guess), Suspects::AllButUnlikely],
                 Some(None) => vec![Suspects::All],
             };
-            step.notices.0.extend(all.into_iter().map(|suspects| Notice { reorder: *reorder, suspects }));
+            all.into_iter().for_each(|suspects| step.notices.add(Notice { reorder: *reorder, suspects, count: 1 }));
         }
     }
 }
 
 /// The notices that a step has received or made, and that no operator has taken yet. Their order does not matter.
 #[derive(Default)]
-pub(crate) struct Notices(BTreeSet<Notice>);
+pub(crate) struct Notices(BTreeMap<(usize, Suspects), u64>);
 
 impl Notices {
+    fn add(&mut self, Notice { reorder, suspects, count }: Notice) {
+        let all = self.0.entry((reorder, suspects)).or_default();
+        *all = all.saturating_add(count);
+    }
+
     /// Adds one that has come in a frame, if it can be read.
     #[cold]
     pub fn receive(&mut self, bytes: &[u8]) -> Option<()> {
-        self.0.insert(postcard::from_bytes(bytes).ok()?);
+        self.add(postcard::from_bytes(bytes).ok()?);
         Some(())
     }
 
     /// Removes those for the reorders that are `wanted`.
     #[inline]
     pub fn take(&mut self, wanted: impl Fn(usize) -> bool) -> Vec<Notice> {
-        if self.0.is_empty() { Vec::new() } else { self.0.extract_if(.., |it| wanted(it.reorder)).collect() }
+        if self.0.is_empty() {
+            return Vec::new();
+        }
+        let taken = self.0.extract_if(.., |(reorder, _), _| wanted(*reorder));
+        taken.map(|((reorder, suspects), count)| Notice { reorder, suspects, count }).collect()
     }
 }

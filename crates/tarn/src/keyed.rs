@@ -3,6 +3,7 @@
 use crate::context::{Context, StateContext, TimerContext};
 use crate::encoding::Data;
 use crate::fault::{Fault, Result};
+use crate::graph::Port;
 use crate::operators::lookup::LookupStage;
 use crate::operators::reorder::{self, Reorder};
 use crate::operators::roles::Roles;
@@ -139,8 +140,9 @@ impl<T: Data, K: Data> Stream<T, K> {
     ) -> Stream<U, K> {
         self.note_keyed_values::<S>(name);
         let mut graph = self.graph.borrow_mut();
-        let vertex = self.flow.place(&mut graph).port.vertex;
+        let Port { vertex, number, .. } = self.flow.place(&mut graph).port;
         let is_timed = graph.has_timed_source(vertex);
+        graph.ports.timed_inputs.extend(is_timed.then_some(number));
         graph.vertices[vertex.0].reads_watermark |= is_timed;
         graph.editor(name).allow_value::<S>();
         graph.forgetting.extend((timer_kind == Some(TimerKind::ReadMark)).then_some(vertex));
@@ -152,9 +154,11 @@ impl<T: Data, K: Data> Stream<T, K> {
         let functions = Arc::new((on_record, on_timer));
         let clocks = Clocks { processing_time: has_timers, event_time: has_timers && is_timed };
         self.graph.borrow_mut().processes.insert(name.to_owned(), clocks);
-        self.add_stage(name, move |input, output, wiring| {
+        let processed = self.add_stage(name, move |input, output, wiring| {
             Roles::receiver(input, Stateful::new(output, functions.clone(), wiring, is_timed, timer_kind))
-        })
+        });
+        processed.graph.borrow_mut().ports.processed.insert(processed.flow.feeds()[0].port.number);
+        processed
     }
 
     /// Says that a stage keeps an `S` for each key.
@@ -236,6 +240,8 @@ impl<T: Data, K: Data> Stream<T, K> {
     /// after they came. If the record had not passed its last `key_by`, Tarn cannot be sure of its key. Then the same holds
     /// for all keys, with 35 seconds for those that it seemed not to have.
     ///
+    /// For those 35 seconds a waiting record also holds the watermark back, so that it is not late for later stages.
+    ///
     /// ```
     /// # use tarn::{Job, format::Json, testing::TestRun};
     /// let job = Job::new("pages");
@@ -257,7 +263,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         self.show_state(name, move |it| reorder::show::<T>(it, first));
         let (id, number_of) = (self.graph.borrow().gaps.reorder_count(), Arc::new(number_of));
         let ordered = self.add_stage(name, move |input, output, wiring| {
-            Roles::receiver(input, Reorder::new(output, first, number_of.clone(), wiring.graph, id))
+            Roles::receiver(input, Reorder::new(output, first, number_of.clone(), wiring, id))
         });
         ordered.graph.borrow_mut().note_reorder(ordered.flow.feeds()[0].port);
         ordered.in_new_order()

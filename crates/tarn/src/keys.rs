@@ -99,6 +99,11 @@ impl Keys {
         self.add(key)
     }
 
+    /// Whether any mention has an event time.
+    pub fn has_times(&self) -> bool {
+        !self.times_us.is_empty()
+    }
+
     /// For each of a batch's records, given by their keys, an event time that neither it nor any after it is earlier than.
     /// It is empty if nothing is known.
     pub fn earliest_times(&self, keys: impl DoubleEndedIterator<Item = KeyId>) -> Vec<u64> {

@@ -6,6 +6,7 @@ use crate::gaps::{AnyKeyOf, any_key_of};
 use crate::graph::Port;
 use crate::operators::shuffle::Route;
 use std::collections::{BTreeMap, BTreeSet};
+use tarn_protocol::VertexId;
 
 /// Ports go by their numbers, which rise along every link.
 #[derive(Default)]
@@ -15,6 +16,10 @@ pub(crate) struct Ports {
     pub stateful: BTreeSet<usize>,
     /// Those at which a stage takes a changelog.
     pub changelogs: BTreeSet<usize>,
+    /// Those that a stage reads which goes by the watermark.
+    pub timed_inputs: BTreeSet<usize>,
+    /// Those that a `process` writes. It may give nothing for the records of some sources.
+    pub processed: BTreeSet<usize>,
     /// See [`Program::mirrors`](tarn_runtime::program::Program::mirrors).
     pub mirrors: BTreeMap<String, Vec<String>>,
 }
@@ -22,6 +27,8 @@ pub(crate) struct Ports {
 pub(crate) struct Link {
     pub from: usize,
     pub to: usize,
+    /// That of `from`, as it was numbered at first.
+    vertex: VertexId,
     /// If it is a `key_by`.
     pub key_of: Option<AnyKeyOf>,
 }
@@ -33,12 +40,32 @@ impl Ports {
             Route::NewKey(key_of, ..) => Some(any_key_of(key_of)),
             _ => None,
         };
-        self.links.push(Link { from: feed.port.number, to: port.number, key_of });
+        self.links.push(Link { from: feed.port.number, to: port.number, vertex: feed.port.vertex, key_of });
     }
 
     /// A source's ports have none.
     pub fn links_into(&self, port: usize) -> impl Iterator<Item = &Link> {
         self.links.iter().filter(move |link| link.to == port)
+    }
+
+    /// The sources from which records come to `feeds` by a way that passes no port that `is_barred`.
+    pub fn sources_of<T>(&self, feeds: &[Feed<T>], is_barred: impl Fn(&usize) -> bool) -> BTreeSet<VertexId> {
+        let mut ahead = BTreeMap::from_iter(feeds.iter().map(|feed| (feed.port.number, feed.port.vertex)));
+        let mut sources = BTreeSet::new();
+        while let Some((port, vertex)) = ahead.pop_last() {
+            if !is_barred(&port) {
+                sources.extend(self.links_into(port).next().is_none().then_some(vertex));
+                ahead.extend(self.links_into(port).map(|link| (link.from, link.vertex)));
+            }
+        }
+        sources
+    }
+
+    /// Whether what comes of the records at `port` reaches a stage that goes by the watermark.
+    pub fn leads_to_timed_input(&self, port: usize) -> bool {
+        let mut later = BTreeSet::from([port]);
+        self.links.iter().for_each(|link| later.extend(later.contains(&link.from).then_some(link.to)));
+        !later.is_disjoint(&self.timed_inputs)
     }
 
     /// Whether the records at `port` come from sources, and go on to be a changelog, with no stage that has state on the way.

@@ -5,6 +5,7 @@ use crate::fault::Result;
 use crate::gaps::Notices;
 use crate::lineage::Lineage;
 use crate::message_keys::MessageKeys;
+use crate::operators::sink::Unranked;
 use crate::operators::stamps::Stamps;
 use crate::operators::timers::STEP_TIMERS_MAX;
 use crate::rows::Rows;
@@ -45,6 +46,7 @@ pub(crate) struct Step<'a> {
     pub made_up_lineage: Option<Lineage>,
     pub notices: Notices,
     pub stamps: Stamps,
+    pub unranked: Unranked,
 }
 
 impl Step<'_> {

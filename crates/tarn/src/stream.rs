@@ -189,10 +189,11 @@ impl<T: Data, K: 'static> Stream<T, K> {
         assert!(Rc::ptr_eq(&self.graph, &other.graph), "a merge needs two streams of the same job");
         let graph = &mut *self.graph.borrow_mut();
         let (mut left, mut right) = (self.flow.feeds(), other.flow.feeds());
-        let (left, right) = match graph.align_branches(&mut left, &mut right) {
-            true => (Rc::new(Flow::new(left)), Rc::new(Flow::new(right))),
-            false => (self.flow.clone(), other.flow.clone()),
-        };
+        let has_moved = graph.align_branches(&mut left, &mut right);
+        // A vertex has one watermark. So a stream's other readers follow it there only if they wait for no more sources.
+        let (own, others) = (graph.timed_sources_of(&left), graph.timed_sources_of(&right));
+        let left = if has_moved || !others.is_subset(&own) { Rc::new(Flow::new(left)) } else { self.flow.clone() };
+        let right = if has_moved || !own.is_subset(&others) { Rc::new(Flow::new(right)) } else { other.flow.clone() };
         let vertex = meeting_place(graph, [left.homes(), right.homes()].concat());
         let (left, right) = (left.place_in(graph, vertex), right.place_in(graph, vertex));
         Stream::new(&self.graph, vec![left.merge(graph, right, Either::Left, Either::Right)])
@@ -220,6 +221,8 @@ impl<T: Data, K: 'static> Stream<T, K> {
     ///
     /// A message that the stream can never accept, such as one that is too large, is a
     /// [dead letter](crate::Job::dead_letters), or else stops the job.
+    ///
+    /// Two keyed branches that write the same stream keep their order, or are refused, as in a [`union`](Self::union).
     pub fn sink(self, stream: &str, format: impl Encode<T>) {
         self.add_sink(stream, format, None);
     }
@@ -263,6 +266,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
         let graph = &mut *self.graph.borrow_mut();
         let feed = self.flow.place(graph);
         graph.links.feed_sink(&feed, stream);
+        graph.note_writer(&feed, &format!("stream \"{stream}\""));
         if let Some(remedy) = format.remedy_for_hash_map().filter(|_| has_hash_map::<T>()) {
             graph.mistakes.push(format!(
                 "the records for output \"{stream}\" have a HashMap, whose order a replay cannot repeat, so {remedy}"
@@ -283,6 +287,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
                 format: SinkFormat::new(&format, &stream, wiring),
                 time_of,
                 draft: Default::default(),
+                has_siblings: wiring.graph.paths.writer_count(&format!("stream \"{stream}\""), port.vertex) > 1,
             };
             Roles::receiver(wiring.reader(port), sink)
         });

@@ -3,6 +3,8 @@
 //! Each gives two streams: its results, and the records that came too late to count in them.
 
 use crate::encoding::Data;
+use crate::flow::Feed;
+use crate::graph::Graph;
 use crate::operators::Pipes;
 use crate::operators::join::{self, IntervalJoin};
 use crate::operators::roles::Roles;
@@ -195,7 +197,10 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
     ///
     /// Each step of event time is a *pane* with a value of its own, into which its records are folded. As a window closes,
     /// `merge` adds the values of later panes to those of earlier ones. That must give what folding their records would,
-    /// so `A::default()` must add nothing. If `merge` panics, the job stops.
+    /// so `A::default()` must add nothing. A window for which `merge` panics is a
+    /// [dead letter](crate::Job::dead_letters), with the list of its panes' values, or else stops the job.
+    ///
+    /// Where fewer than three steps fit in a window, there are no panes, and records are folded as they arrive.
     ///
     /// A new version of a job may give a stage a merge function, and its open windows are kept. It may not take one away.
     ///
@@ -315,15 +320,28 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         recipe: impl Fn(Pipes<T, U, T>) -> O + Send + Sync + 'static,
     ) -> WithLate<U, T, K> {
         let mut graph = self.graph.borrow_mut();
-        let vertex = self.flow.place(&mut graph).port.vertex;
-        graph.vertices[vertex.0].reads_watermark = true;
+        let feed = self.flow.place(&mut graph);
+        graph.vertices[feed.port.vertex.0].reads_watermark = true;
+        graph.ports.timed_inputs.insert(feed.port.number);
         graph.note_key::<K>(name);
-        let untimed = "no watermark arrives, so read its input with timed_source";
-        let mistakes = mistake.into_iter().chain((!graph.has_timed_source(vertex)).then(|| untimed.to_owned()));
+        let mistakes = mistake.into_iter().chain(lack_of_times(&graph, feed));
         graph.mistakes.extend(mistakes.map(|mistake| format!("in stage \"{name}\" {mistake}")));
         drop(graph);
         let (results, late) = self.add_forked_stage(name, recipe);
         results.note_diversion(&late);
         (results.in_new_order(), late.in_new_order())
     }
+}
+
+/// Why a stage cannot go by the event times of `feed`, if it cannot.
+fn lack_of_times<T>(graph: &Graph, feed: Feed<T>) -> Option<String> {
+    if !graph.has_timed_source(feed.port.vertex) {
+        return Some("no watermark arrives, so read its input with timed_source".to_owned());
+    }
+    // Only an interpreter's records get their times from their sources.
+    graph.interpreter.as_ref()?;
+    let may_end = |port: &usize| graph.ports.changelogs.contains(port) || graph.ports.processed.contains(port);
+    let mut sources = graph.ports.sources_of(&[feed], may_end).into_iter().map(|source| &graph.vertices[source.0]);
+    let untimed = sources.find(|source| source.watermarks.is_none())?.stages().next()?;
+    Some(format!("the records of source \"{untimed}\" have no event time, so give that source a time"))
 }

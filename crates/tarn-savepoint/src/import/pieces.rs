@@ -60,6 +60,16 @@ pub(super) fn list(
                     .into()
             )
         );
+        let has_turns = |stage: &&String| {
+            order.replacements.iter().any(|(name, _)| name == *stage)
+                || savepoint.is_some_and(|(manifest, _)| manifest.job.plan.state.contains_key(*stage))
+        };
+        if let Some(stage) = table.later_reorders(&order.plan, description).into_iter().find(|it| !has_turns(it)) {
+            return Err(refuse(format!(
+                "if the later reorder {stage:?} goes by numbers that this stage counts, it would wait for good for those \
+                 that are past; add --import {stage}=FILE, with the columns key and next, or with no rows if it does not"
+            )));
+        }
         let layout = Arc::new(layout_of(&table, order, savepoint.map(|(manifest, _)| manifest))?.ok_or_else(|| {
             refuse(
                 "neither the savepoint nor the job's plan has its type; check its name, or name it in `queryable`"

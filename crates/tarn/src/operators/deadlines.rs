@@ -47,7 +47,12 @@ impl Deadlines {
     /// The watermark by which a key's records are judged.
     #[inline]
     pub fn watermark_of(&self, step: &Step<'_>, key: KeyId) -> u64 {
-        let floors = self.floors.iter().filter(|(portion, _)| portion.has_key(step.keys.bytes(key)));
+        self.watermark_of_key(step.keys.bytes(key))
+    }
+
+    #[inline]
+    pub fn watermark_of_key(&self, key: &[u8]) -> u64 {
+        let floors = self.floors.iter().filter(|(portion, _)| portion.has_key(key));
         floors.fold(self.watermark_us, |highest_us, (_, floor_us)| highest_us.max(*floor_us))
     }
 

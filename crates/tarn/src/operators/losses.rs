@@ -25,6 +25,8 @@ const PATIENCE_US: u64 = 5_000_000;
 const DOUBLINGS_MAX: u8 = 4;
 /// After so many doublings, and so 35 seconds, a key that is unlikely to have lost a record waits no more either.
 const DOUBLINGS_IF_UNLIKELY: u8 = 2;
+/// No more lost records are counted. A gap of so many numbers could not be searched.
+const COUNT_MAX: u64 = 1 << 28;
 /// No shelf's label is so short.
 const LABEL: &[u8] = b"lost";
 
@@ -33,10 +35,12 @@ pub(super) struct Losses {
     id: Option<usize>,
     slot: u8,
     heard: Heard,
+    /// How many records it has been told of, since stored format 24.
+    pub count: u64,
     timers: Timers,
     /// The last step's read mark. It only asks for steps, so no memo has it.
     read_us: u64,
-    /// If a later `reorder` goes by the read mark.
+    /// If a later `reorder` goes by the read mark, or any later stage by the watermark.
     hold: Option<Hold>,
 }
 
@@ -59,6 +63,13 @@ struct Hold {
 }
 
 type Memo<'a> = (Heard, &'a [u8], Option<Hold>);
+
+/// Also gives the count of lost records, and the rest. Up to stored format 23 there is neither.
+fn read_memo(bytes: &[u8]) -> Result<(Memo<'_>, u64, &[u8])> {
+    let (memo, rest) = if bytes.is_empty() { Default::default() } else { postcard::take_from_bytes(bytes)? };
+    let (count, rest) = if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest)? };
+    Ok((memo, count, rest))
+}
 
 /// The timer of a record that had to wait.
 #[derive(Serialize, Deserialize)]
@@ -86,18 +97,24 @@ impl Hold {
 
 impl Losses {
     pub fn new(graph: &Graph, id: usize) -> Losses {
-        let id = Some(id).filter(|id| graph.may_make_gaps(*id));
-        let hold = id.filter(|id| graph.feeds_mark_reader(*id)).map(|_| Hold::default());
-        Losses { id, slot: 0, heard: Heard::default(), timers: Timers::default(), read_us: 0, hold }
+        let id = Some(id).filter(|id| graph.times_waits(*id));
+        let hold =
+            id.filter(|id| graph.feeds_mark_reader(*id) || graph.feeds_watermark_reader(*id)).map(|_| Hold::default());
+        Losses { id, slot: 0, heard: Heard::default(), count: 0, timers: Timers::default(), read_us: 0, hold }
     }
 
-    /// A record has begun to wait.
+    /// A record has begun to wait. Gives the read mark that it holds back, if it does.
     #[inline]
-    pub fn note_waiting(&mut self, now_us: u64, key: &[u8], number: u64) {
-        if self.id.is_some() {
-            let held_us = self.hold.as_mut().map(|hold| hold.add(hold.read_us));
-            self.set_timer(now_us, &Overdue { key: key.to_vec(), number, doublings: 0, held_us });
-        }
+    pub fn note_waiting(&mut self, now_us: u64, key: &[u8], number: u64) -> Option<u64> {
+        self.id?;
+        let held_us = self.hold.as_mut().map(|hold| hold.add(hold.read_us));
+        self.set_timer(now_us, &Overdue { key: key.to_vec(), number, doublings: 0, held_us });
+        held_us
+    }
+
+    /// Whether a record that came at this read mark may still hold later stages back.
+    pub fn may_hold(&self, read_us: u64) -> bool {
+        self.hold.as_ref().is_some_and(|hold| hold.counts.contains_key(&read_us))
     }
 
     /// Whether the records that an overdue one waits for must be taken for lost.
@@ -127,6 +144,7 @@ impl Losses {
 
     pub fn take_notices(&mut self, step: &mut Step<'_>) -> Result<()> {
         for notice in step.notices.take(|reorder| Some(reorder) == self.id) {
+            self.count = self.count.saturating_add(notice.count).min(COUNT_MAX);
             match notice.suspects {
                 Suspects::All => self.heard.without_key = true,
                 Suspects::AllButUnlikely => self.heard.with_guess = true,
@@ -172,9 +190,14 @@ impl Losses {
         chain::owner_of(row_key).is_some_and(|(slot, key)| row_key == chain_name(slot, key, &[LABEL]))
     }
 
-    pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
+    /// The stage's part of the memo, which ends with `rest`.
+    pub fn cut(&mut self, state: &mut State, rest: Vec<u8>) -> Result<Vec<u8>> {
         let memo = (self.heard, self.timers.cut(state)?, self.hold.as_ref());
-        Ok(if memo == Default::default() { Vec::new() } else { postcard::to_stdvec(&memo)? })
+        Ok(if memo == Default::default() && rest.is_empty() {
+            rest
+        } else {
+            [postcard::to_stdvec(&(memo, self.count))?, rest].concat()
+        })
     }
 
     pub fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
@@ -189,16 +212,19 @@ impl Losses {
         keys.iter().try_for_each(|key| it.take(&chain_name(self.slot, key, &[LABEL]), ENGINE_SLOT).map(drop))
     }
 
-    pub fn restore(&mut self, slot: u8, memo: &[u8]) -> Result<()> {
-        let (heard, timers, hold): Memo =
-            if memo.is_empty() { Default::default() } else { postcard::from_bytes(memo)? };
+    /// Gives the rest of the memo.
+    pub fn restore<'a>(&mut self, slot: u8, memo: &'a [u8]) -> Result<&'a [u8]> {
+        let ((heard, timers, hold), count, rest) = read_memo(memo)?;
+        self.count = count;
         (self.slot, self.heard, self.timers) = (slot, heard, Timers::restore(slot, Purpose::Stage, timers)?);
         self.hold = self.hold.take().map(|fresh| hold.unwrap_or(fresh));
-        Ok(())
+        Ok(rest)
     }
 
-    pub fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        let (heard, timers, _): Memo = postcard::from_bytes(from.memo)?;
+    /// Gives the rest of the memo.
+    pub fn inherit<'a>(&mut self, from: &mut Bequest<'a>) -> Result<&'a [u8]> {
+        let ((heard, timers, _), count, rest) = read_memo(from.memo)?;
+        self.count = self.count.max(count);
         self.heard.with_key |= heard.with_key;
         self.heard.without_key |= heard.without_key;
         self.heard.with_guess |= heard.with_guess;
@@ -206,7 +232,8 @@ impl Losses {
             let overdue = postcard::from_bytes(timer).ok().filter(|it: &Overdue| from.portion.has_key(&it.key))?;
             let held_us = self.hold.as_mut().zip(overdue.held_us).map(|(hold, read_us)| hold.add(read_us));
             postcard::to_stdvec(&Overdue { held_us, ..overdue }).ok()
-        })
+        })?;
+        Ok(rest)
     }
 
     pub fn timer_bytes(&self) -> usize {

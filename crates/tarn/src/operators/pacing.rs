@@ -17,6 +17,8 @@ pub(crate) struct Pacing {
     pub has_started: bool,
     /// Whether a later source carries event time on from it.
     pub hands_over: bool,
+    /// If so, whether a stage that no later source feeds still goes by its watermark.
+    pub has_own_readers: bool,
     /// The timed sources of earlier turns that it carries event time on from.
     predecessors: Vec<VertexId>,
     /// The sources whose records are sorted together with its own, itself among them. If none, it is not aligned.
@@ -43,11 +45,26 @@ impl Pacing {
         let (turn, turn_of) = (graph.vertices[own.0].turn, |source: &VertexId| graph.vertices[source.0].turn.number);
         let (met, mut group) = (graph.timed_sources_met(own, |_| true), graph.timed_sources_met(own, |it| it.sorts));
         let hands_over = met.iter().any(|source| turn_of(source) > turn.number);
+        let is_own = |vertex: VertexId| {
+            graph.reaches(own, vertex) && !met.iter().any(|it| turn_of(it) > turn.number && graph.reaches(*it, vertex))
+        };
+        let mut readers =
+            (0..graph.vertices.len()).filter(|index| graph.vertices[*index].reads_watermark).map(VertexId);
+        let has_own_readers = hands_over && readers.any(is_own);
         // Unless it hands over, a partition that has been loaded and is quiet would keep the rest from their end.
         group.retain(|source| turn_of(source) == turn.number && hands_over == turn.is_awaited);
         let predecessors = met.into_iter().filter(|source| turn_of(source) < turn.number).collect();
         let has_started = turn.number == 0;
-        Pacing { turn, has_started, hands_over, predecessors, group, group_us: 0, leads: BTreeMap::new() }
+        Pacing {
+            turn,
+            has_started,
+            hands_over,
+            has_own_readers,
+            predecessors,
+            group,
+            group_us: 0,
+            leads: BTreeMap::new(),
+        }
     }
 
     /// A record has been read that would give its partition this watermark.

@@ -7,24 +7,28 @@
 //! It does not wait for the records that Tarn has taken out of its stream. [`Losses`] knows of those.
 
 mod editing;
+mod holds;
+mod line;
+mod long_waits;
 
 use super::losses::{Losses, Overdue};
 use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Restore};
 use crate::collections::chain::chain_name;
 use crate::editing::{Editing, Setting};
-use crate::encoding::{Data, Keeper, decode, encode};
+use crate::encoding::{Data, Keeper, decode, decode_or_escape, encode};
 use crate::fault::{Result, catch};
 use crate::fusion::{Held, Receiver};
-use crate::graph::Graph;
+use crate::graph::Wiring;
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Tag};
 use crate::queryable::Inspection;
 use crate::rows::{Rows, Watch};
 use crate::step::{KeyBytes, Resolved, Step};
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use holds::{Hold, Holds};
+use line::{Encoded, Line, Shelf, read_shelf, write_shelf};
+use long_waits::LongWaits;
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_state::{Row, State};
@@ -33,17 +37,22 @@ use tarn_state::{Row, State};
 const DECODED_BYTES_MAX: usize = 4 << 20;
 /// How many records are written with their line.
 const FRONT_RECORDS: usize = 8;
-/// A record that is further ahead than this has a mistaken number. To pass over the gap would leave its key no order.
+/// A record that is further ahead than this has a mistaken number, unless as many more have been taken out. To pass over
+/// the gap would leave its key no order.
 const GAP_MAX: u64 = 1 << 20;
 
 pub(crate) struct Reorder<T, F> {
     output: Rc<Pipe<T>>,
     number_of: Arc<F>,
     lines: Lines<T>,
+    holds: Holds,
+    /// Whether a later stage goes by the watermark.
+    is_holding: bool,
     /// Records that have left their line, until that has been put back.
-    released: Vec<(Tag, Box<T>)>,
+    released: Vec<(Tag, Encoded)>,
     /// Those whose turn an edit has brought, with their keys, until the same step emits them.
-    freed: Vec<(KeyBytes, Lineage, Box<T>)>,
+    freed: Vec<(KeyBytes, Lineage, Encoded)>,
+    long_waits: LongWaits,
 }
 
 struct Lines<T> {
@@ -52,33 +61,16 @@ struct Lines<T> {
     shelves: Shelves,
     losses: Losses,
     /// Those that are newer than their rows. Each has a record waiting.
-    decoded: HashMap<KeyBytes, Line<T>>,
+    decoded: HashMap<KeyBytes, Line>,
     decoded_bytes: usize,
     keeper: Keeper<T>,
     buffer: Vec<u8>,
-}
-
-/// One key's state.
-#[derive(Clone, Serialize, Deserialize)]
-struct Line<T> {
-    /// The number whose turn it is.
-    next: u64,
-    /// In the order of their numbers, all of which are beyond `next`. Boxed, since each one that joins moves others.
-    waiting: VecDeque<(u64, Lineage, Box<T>)>,
-    /// How many more numbers have records on a shelf. Those came before any of the same number that are here.
-    shelved: u64,
 }
 
 /// Rows that are named like those of a collection, so that they follow their key when the job is reshaped.
 #[derive(Default)]
 struct Shelves {
     slot: u8,
-}
-
-impl<T> Default for Line<T> {
-    fn default() -> Self {
-        Line { next: 0, waiting: VecDeque::new(), shelved: 0 }
-    }
 }
 
 /// The stored value of a key for which nothing waits.
@@ -89,10 +81,12 @@ pub(crate) fn empty_line(next: u64) -> Result<Vec<u8>> {
 
 impl<T: Data, F> Reorder<T, F> {
     /// `id` is what notices call it.
-    pub fn new(output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, graph: &Graph, id: usize) -> Self {
+    pub fn new(output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, wiring: &Wiring<'_>, id: usize) -> Self {
+        let (graph, long_waits) = (wiring.graph, LongWaits::new(wiring));
         let ((slot, shelves, decoded, decoded_bytes, buffer), losses) = (Default::default(), Losses::new(graph, id));
         let lines = Lines { first, slot, shelves, losses, decoded, decoded_bytes, keeper: Keeper::new(), buffer };
-        Reorder { output, number_of, lines, released: Vec::new(), freed: Vec::new() }
+        let (holds, is_holding) = (Holds::default(), graph.feeds_watermark_reader(id));
+        Reorder { output, number_of, lines, holds, is_holding, released: Vec::new(), freed: Vec::new(), long_waits }
     }
 }
 
@@ -109,23 +103,27 @@ impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
         if number > line.next {
             let record = record.get();
             let position = line.waiting.partition_point(|(other, ..)| *other <= number);
-            let stored =
-                || lines.keeper.as_stored(record, &mut lines.buffer).map(|(stored, kept)| (Box::new(stored), kept));
-            let (stored, kept) = match catch(stored) {
-                Ok(stored) => stored,
+            lines.buffer.clear();
+            let kept = match catch(|| lines.keeper.encode(record, &mut lines.buffer)) {
+                Ok(kept) => kept,
                 // Those that wait must not be set aside with it.
                 Err(fault) => return lines.put_back(&mut step.rows, key, row, line).and(Err(fault)),
             };
-            line.waiting.insert(position, (number, lineage, stored));
+            line.waiting.insert(position, (number, lineage, lines.buffer[..].into()));
+            self.long_waits.note_waiting(step.input.clock_us, key, number);
             lines.decoded_bytes += lines.buffer.len();
             step.rows.note_kept(key, kept);
-            lines.losses.note_waiting(step.input.clock_us, key, number);
+            if let Some(read_us) =
+                lines.losses.note_waiting(step.input.clock_us, key, number).filter(|_| self.is_holding)
+            {
+                self.holds.add(&Hold { key, number, read_us });
+            }
             return lines.put_back(&mut step.rows, key, row, line);
         }
         line.pass(number);
         self.released.clear();
         if line.is_waiting() {
-            let shelf = |number| lines.shelves.take(step.rows.unwatched(), key, number);
+            let shelf = |number| lines.shelves.take::<T>(step.rows.unwatched(), key, number);
             line.release(shelf, |lineage, other| self.released.push((Tag { lineage, ..tag }, other)))?;
         }
         lines.put_back(&mut step.rows, key, row, line)?;
@@ -139,8 +137,8 @@ impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
 }
 
 #[inline(never)]
-fn emit_released<T: Data>(step: &mut Step<'_>, released: &mut Vec<(Tag, Box<T>)>, output: &Pipe<T>) -> Result<()> {
-    released.drain(..).try_for_each(|(tag, record)| output.emit(step, tag, &mut Held::new(*record)))
+fn emit_released<T: Data>(step: &mut Step<'_>, released: &mut Vec<(Tag, Encoded)>, output: &Pipe<T>) -> Result<()> {
+    released.drain(..).try_for_each(|(tag, record)| output.emit(step, tag, &mut Held::new(decode_or_escape(&record)?)))
 }
 
 impl<T: Data, F> Operator for Reorder<T, F> {
@@ -158,6 +156,10 @@ impl<T: Data, F> Operator for Reorder<T, F> {
         }
         catch(|| emit_released(step, &mut self.released, &self.output)).map_err(|fault| step.stop_at(fault))?;
         lines.losses.hold_read_mark(step);
+        self.holds.hold_back(step, |step, Hold { key, number, read_us }| {
+            Ok(lines.losses.may_hold(read_us) && lines.turn_of(&mut step.rows, key)? < number)
+        })?;
+        self.long_waits.look(step, |step, key| lines.turn_of(&mut step.rows, key))?;
         if lines.decoded_bytes > DECODED_BYTES_MAX {
             lines.write_all(step.rows.unwatched())?;
         }
@@ -166,7 +168,8 @@ impl<T: Data, F> Operator for Reorder<T, F> {
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         self.lines.write_all(state)?;
-        self.lines.losses.cut(state)
+        let holds = self.holds.cut(state, self.is_holding)?;
+        self.lines.losses.cut(state, holds)
     }
 
     fn check_value(&self, _: &[u8], value: &[u8]) -> Result<()> {
@@ -174,10 +177,12 @@ impl<T: Data, F> Operator for Reorder<T, F> {
     }
 
     fn check_entry(&self, row_key: &[u8], shelf: &[u8]) -> Result<()> {
-        if Losses::has_row(row_key) { Ok(()) } else { Slot::check_record::<Vec<(Lineage, T)>>(shelf) }
+        if Losses::has_row(row_key) { Ok(()) } else { Slot::check_record::<Shelf<T>>(shelf) }
     }
 
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
+        self.long_waits.forget(|key| it.keys.contains(key));
+        self.holds.erase(it)?;
         self.lines.erase(it)
     }
 
@@ -187,36 +192,39 @@ impl<T: Data, F> Operator for Reorder<T, F> {
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let slot = from.slots.claim(from.stage)?;
-        (self.lines.slot, self.lines.shelves) = (Slot::new::<Line<T>>(slot)?, Shelves { slot });
-        self.lines.losses.restore(slot, from.memo)
+        (self.lines.slot, self.lines.shelves) = (Slot::new::<Line<()>>(slot)?, Shelves { slot });
+        self.holds = Holds::restore(slot, self.lines.losses.restore(slot, from.memo)?)?;
+        Ok(())
     }
 
-    fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        self.lines.losses.inherit(from)
+    fn inherit(&mut self, mut from: Bequest<'_>) -> Result<()> {
+        let holds = self.lines.losses.inherit(&mut from)?;
+        self.holds.inherit(Holds::restore(from.former_slot, holds)?, from.state, from.portion)
     }
 
     fn timer_bytes(&self) -> usize {
-        self.lines.losses.timer_bytes()
+        self.lines.losses.timer_bytes() + self.holds.timer_bytes()
     }
 
     fn next_timer_us(&self) -> Option<u64> {
-        self.lines.losses.next_timer_us()
+        self.lines.losses.next_timer_us().or(self.holds.next_timer_us()).or(self.long_waits.next_timer_us())
     }
 }
 
 impl<T: Data> Lines<T> {
     /// Passes over the numbers that are missing before an overdue record, if they may be lost. Gives whether it still waits.
-    fn end_wait(&mut self, step: &mut Step<'_>, overdue: &Overdue, released: &mut Vec<(Tag, Box<T>)>) -> Result<bool> {
+    fn end_wait(&mut self, step: &mut Step<'_>, overdue: &Overdue, released: &mut Vec<(Tag, Encoded)>) -> Result<bool> {
         let (key, number) = (&overdue.key[..], overdue.number);
         let row = step.rows.resolve(key)?;
         let (mut line, mut id) = (self.take(&step.rows, key, row)?, None);
         let gap = number.saturating_sub(line.next);
-        if (1..=GAP_MAX).contains(&gap) && self.losses.gives_up(step.rows.unwatched(), overdue)? {
-            while line.next < number {
-                // Only trying the shelves can tell which numbers they have.
+        if (1..=GAP_MAX + self.losses.count).contains(&gap) && self.losses.gives_up(step.rows.unwatched(), overdue)? {
+            // Only trying the shelves can tell which numbers they have. A longer search goes on at a later look.
+            let last_tried = line.next.saturating_add(2 * GAP_MAX);
+            while line.next < number && (line.shelved == 0 || line.next < last_tried) {
                 let front = line.waiting.front().filter(|_| line.shelved == 0);
                 line.next = front.map_or(line.next + 1, |(number, ..)| *number);
-                let shelf = |number| self.shelves.take(step.rows.unwatched(), key, number);
+                let shelf = |number| self.shelves.take::<T>(step.rows.unwatched(), key, number);
                 line.release(shelf, |lineage, record| {
                     let key = *id.get_or_insert_with(|| step.keys.add(key));
                     released.push((Tag { rank: Rank::FIRST, key, lineage }, record));
@@ -227,21 +235,30 @@ impl<T: Data> Lines<T> {
         self.put_back(&mut step.rows, key, row, line).map(|()| is_waiting)
     }
 
+    /// The number whose turn it is, which a stored line starts with.
+    fn turn_of(&self, rows: &mut Rows<'_>, key: &[u8]) -> Result<u64> {
+        if let Some(line) = self.decoded.get(key) {
+            return Ok(line.next);
+        }
+        let row = rows.resolve(key)?;
+        decode(self.slot.value(rows, row).get(..size_of::<u64>()).unwrap_or_default()).map(|next| self.first.max(next))
+    }
+
     #[inline]
-    fn take(&mut self, rows: &Rows<'_>, key: &[u8], row: Row) -> Result<Line<T>> {
+    fn take(&mut self, rows: &Rows<'_>, key: &[u8], row: Row) -> Result<Line> {
         if let Some(line) = self.decoded.remove(key) {
             return Ok(line);
         }
         let stored = self.slot.value(rows, row);
-        let line: Line<T> = decode(stored)?;
+        let line = Line::read::<T>(stored)?;
         self.decoded_bytes += if line.waiting.is_empty() { 0 } else { stored.len() };
         Ok(Line { next: line.next.max(self.first), ..line })
     }
 
     #[inline]
-    fn put_back(&mut self, rows: &mut Rows<'_>, key: &[u8], row: Row, line: Line<T>) -> Result<()> {
+    fn put_back(&mut self, rows: &mut Rows<'_>, key: &[u8], row: Row, line: Line) -> Result<()> {
         if !line.is_waiting() {
-            return self.slot.store(rows, row, &line);
+            return self.slot.store(rows, row, &Line::<()> { next: line.next, ..Line::default() });
         }
         self.decoded.insert(KeyBytes::from_slice(key), line);
         Ok(())
@@ -251,11 +268,17 @@ impl<T: Data> Lines<T> {
     fn write_all(&mut self, state: &mut State) -> Result<()> {
         let (mut lines, mut handles) = (Vec::from_iter(self.decoded.drain()), Vec::new());
         self.decoded_bytes = 0;
-        lines.iter_mut().try_for_each(|(key, line)| self.shelves.shelve_back_of(state, key, line))?;
+        lines.iter_mut().try_for_each(|(key, line)| self.shelves.shelve_back_of::<T>(state, key, line))?;
         state.resolve(&Vec::from_iter(lines.iter().map(|(key, _)| &key[..])), &mut handles)?;
         let mut watch = Watch::default();
         let mut rows = Rows::new(state, &mut watch);
-        handles.into_iter().zip(&lines).try_for_each(|(row, (_, line))| self.slot.store(&mut rows, row, line))
+        for (row, (_, line)) in handles.into_iter().zip(&lines) {
+            line.write(&mut self.buffer)?;
+            if self.slot.value(&rows, row) != self.buffer {
+                rows.put(row, self.shelves.slot, Some(&self.buffer));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -267,24 +290,23 @@ impl Shelves {
     }
 
     /// Shelves what is behind a line's front. Records of one number are never parted, which keeps them in order.
-    fn shelve_back_of<T: Data>(&self, state: &mut State, key: &[u8], line: &mut Line<T>) -> Result<()> {
+    fn shelve_back_of<T: Data>(&self, state: &mut State, key: &[u8], line: &mut Line) -> Result<()> {
         let Some(&(last, ..)) = line.waiting.get(FRONT_RECORDS - 1) else { return Ok(()) };
         let back = line.waiting.partition_point(|(number, ..)| *number <= last);
         for (number, lineage, record) in line.waiting.drain(back..) {
-            let (row, mut bytes) = (self.row(state, key, number)?, Vec::new());
+            let row = self.row(state, key, number)?;
             let mut records = records_in::<T>(state, row)?;
             line.shelved += u64::from(records.is_empty());
-            records.push((lineage, *record));
-            encode(&records, &mut bytes)?;
-            state.set(row, ENGINE_SLOT, &bytes);
+            records.push((lineage, record));
+            state.set(row, ENGINE_SLOT, &write_shelf(&records)?);
         }
         Ok(())
     }
 
     /// Empties one shelf.
-    fn take<T: Data>(&self, state: &mut State, key: &[u8], number: u64) -> Result<Vec<(Lineage, T)>> {
+    fn take<T: Data>(&self, state: &mut State, key: &[u8], number: u64) -> Result<Shelf> {
         let row = self.row(state, key, number)?;
-        let records = records_in(state, row)?;
+        let records = records_in::<T>(state, row)?;
         state.clear(row, ENGINE_SLOT);
         Ok(records)
     }
@@ -299,44 +321,8 @@ pub(crate) fn show<T: Data>(it: &mut Inspection<'_>, first: u64) -> Result<()> {
     Ok(())
 }
 
-fn records_in<T: Data>(state: &State, shelf: Row) -> Result<Vec<(Lineage, T)>> {
-    state.get(shelf, ENGINE_SLOT).map_or(Ok(Vec::new()), decode)
-}
-
-impl<T> Line<T> {
-    /// Gives `leave` the waiting records whose turn has come.
-    #[inline]
-    fn release(
-        &mut self,
-        mut shelf: impl FnMut(u64) -> Result<Vec<(Lineage, T)>>,
-        mut leave: impl FnMut(Lineage, Box<T>),
-    ) -> Result<()> {
-        loop {
-            let turn = self.next;
-            let shelved = if self.shelved > 0 { shelf(turn)? } else { Vec::new() };
-            if !shelved.is_empty() {
-                self.shelved -= 1;
-                self.pass(turn);
-            }
-            shelved.into_iter().for_each(|(lineage, record)| leave(lineage, Box::new(record)));
-            while let Some((_, lineage, record)) = self.waiting.pop_front_if(|(number, ..)| *number <= turn) {
-                self.pass(turn);
-                leave(lineage, record);
-            }
-            if self.next == turn {
-                return Ok(());
-            }
-        }
-    }
-
-    #[inline]
-    fn is_waiting(&self) -> bool {
-        !self.waiting.is_empty() || self.shelved > 0
-    }
-
-    fn pass(&mut self, number: u64) {
-        self.next = self.next.max(number.saturating_add(1));
-    }
+fn records_in<T: Data>(state: &State, shelf: Row) -> Result<Shelf> {
+    state.get(shelf, ENGINE_SLOT).map_or(Ok(Vec::new()), read_shelf::<T>)
 }
 
 #[cfg(test)]

@@ -6,8 +6,10 @@ use crate::fault::{Fault, Result};
 use crate::format::{Draft, Encode, RawMessage};
 use crate::fusion::{Held, Receiver};
 use crate::pipe::Tag;
+use crate::rank;
 use crate::step::Step;
 use std::fmt::Display;
+use std::ops::Range;
 use std::sync::Arc;
 use tarn_connectors::{Message, StreamId, Written};
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,12 +22,33 @@ pub(crate) struct Sink<T, F> {
     /// For a timed sink: a record's event time, in microseconds.
     pub time_of: Option<fn(&T) -> u64>,
     pub draft: Draft,
+    /// Whether other sinks of its task write the same stream.
+    pub has_siblings: bool,
+}
+
+/// The messages of sinks that have siblings. They wait for the end of the step, and then leave in the order of their ranks.
+#[derive(Default)]
+pub(crate) struct Unranked {
+    bytes: Vec<u8>,
+    messages: Vec<Waiting>,
+}
+
+struct Waiting {
+    /// That of its rank.
+    place: u64,
+    station: usize,
+    span: Range<usize>,
+    stand_in: Option<u64>,
 }
 
 impl<T, F> Operator for Sink<T, F> {}
 
 impl<T: Data, F: Encode<T>> Receiver<T> for Sink<T, F> {
     const LENDS_RECORDS: bool = true;
+
+    fn needs_batch(&self) -> bool {
+        self.has_siblings
+    }
 
     #[inline(always)]
     fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
@@ -65,9 +88,15 @@ impl<T: Data, F: Encode<T>> Receiver<T> for Sink<T, F> {
                 return Err(unfit(&refusal));
             }
             let written = Written { stream: self.id, message };
+            let stand_in =
+                has_unordered.then(|| stand_in(written, &|draft| self.format.encode(record, draft))).flatten();
+            if self.has_siblings {
+                step.keep_unranked(tag, written, stand_in);
+                return Ok(());
+            }
             let start = step.output.sink.len();
             written.append(&mut step.output.sink);
-            if has_unordered && let Some(hash) = stand_in(written, &|draft| self.format.encode(record, draft)) {
+            if let Some(hash) = stand_in {
                 step.output.stand_ins.replace(None, start..step.output.sink.len(), hash);
             }
             Ok(())
@@ -88,6 +117,33 @@ fn stand_in(real: Written<'_>, encode: &dyn Fn(&mut Draft) -> Result<(), crate::
 }
 
 impl Step<'_> {
+    #[inline(never)]
+    fn keep_unranked(&mut self, tag: Tag, written: Written<'_>, stand_in: Option<u64>) {
+        let (Unranked { bytes, messages }, place) = (&mut self.unranked, tag.rank.raised(self.rank_offset).place());
+        let start = bytes.len();
+        written.append(bytes);
+        messages.push(Waiting { place, station: self.station.index, span: start..bytes.len(), stand_in });
+    }
+
+    /// Ends the step for the sinks that have siblings.
+    pub fn write_unranked(&mut self) -> Result<()> {
+        let Unranked { bytes, messages } = &mut self.unranked;
+        messages.sort_by_key(|message| message.place);
+        if !messages.is_sorted_by(|one, next| {
+            !rank::is_spent(one.place) || one.place != next.place || one.station == next.station
+        }) {
+            return Err(rank::order_lost());
+        }
+        for Waiting { span, stand_in, .. } in messages.drain(..) {
+            let start = self.output.sink.len();
+            self.output.sink.extend_from_slice(&bytes[span]);
+            if let Some(hash) = stand_in {
+                self.output.stand_ins.replace(None, start..self.output.sink.len(), hash);
+            }
+        }
+        Ok(())
+    }
+
     /// Why the stream can never accept this message, as far as this step has been told.
     #[inline]
     pub fn refusal(&self, stream: StreamId, message: Message<'_>) -> Option<String> {

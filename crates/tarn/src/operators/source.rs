@@ -121,6 +121,9 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                     }
                     if let (Some(event_us), Some(partitions)) = (event_us, &mut self.partitions) {
                         let watermark = partitions.entry(fetched.partition).or_default();
+                        if self.pacing.has_own_readers && is_loaded(watermark) {
+                            watermark.loaded = Watermark::GOES_ON;
+                        }
                         if !(self.pacing.hands_over && watermark.loaded == Watermark::ALL_LOADED) {
                             let time_us = event_us.saturating_sub(self.lag_us);
                             if time_us <= step.input.clock_us.saturating_add(self.ahead_max_us) {
@@ -243,21 +246,33 @@ impl<T, F> Source<T, F> {
         let partitions = self.partitions.get_or_insert_default();
         for share in shares {
             let watermark = partitions.entry(share.partition).or_default();
-            if share.is_at_end {
+            let goes_on = watermark.loaded == Watermark::GOES_ON;
+            if (share.is_at_end || goes_on) && !(goes_on && self.pacing.has_own_readers) {
                 watermark.loaded = Watermark::ALL_LOADED;
             }
-            watermark.is_idle |= self.pacing.hands_over && watermark.loaded == Watermark::ALL_LOADED;
+            watermark.is_idle |= self.pacing.hands_over && is_loaded(watermark);
         }
     }
 
     fn watermark(&self) -> Watermark {
+        let reported = |(partition, watermark): (&u32, &Watermark)| match self.pacing.has_own_readers {
+            true if is_loaded(watermark) && self.dormant.contains(partition) => {
+                Watermark { loaded: Watermark::ALL_LOADED, ..*watermark }
+            }
+            true => Watermark { loaded: watermark.loaded.min(Watermark::HANDED_OVER), ..*watermark },
+            false => *watermark,
+        };
         let of_partitions = self.partitions.as_ref().map_or(Watermark::at(0), |partitions| {
-            partitions.values().copied().fold(Watermark::ABSENT, Watermark::beside)
+            partitions.iter().map(reported).fold(Watermark::ABSENT, Watermark::beside_part)
         });
-        let is_loaded = self.pacing.turn.is_awaited && of_partitions.loaded == Watermark::ALL_LOADED;
-        let loaded = if is_loaded { Watermark::ALL_LOADED } else { self.pacing.turn.number };
+        let is_loaded = self.pacing.turn.is_awaited && is_loaded(&of_partitions);
+        let loaded = if is_loaded { of_partitions.loaded } else { self.pacing.turn.number };
         Watermark { loaded, ..if self.time_of.is_some() { of_partitions } else { Watermark::ABSENT } }
     }
+}
+
+fn is_loaded(watermark: &Watermark) -> bool {
+    watermark.loaded >= Watermark::GOES_ON
 }
 
 /// The record of a message that has been decoded before, for a dead letter of the next stage.

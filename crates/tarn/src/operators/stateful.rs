@@ -3,7 +3,7 @@
 mod editing;
 
 use super::deadlines::Deadlines;
-use super::timers::{Purpose, Timers};
+use super::timers::{Fired, Purpose, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Order, Restore};
 use crate::collections::{Catalog, Purges, Store, catalog, chain};
@@ -18,13 +18,17 @@ use crate::lineage::Lineage;
 use crate::migration::Migration;
 use crate::pipe::{Pipe, Rank, Tag};
 use crate::queryable::Inspection;
-use crate::step::{KeyId, Step};
+use crate::step::{KeyBytes, KeyId, Step};
+use foldhash::HashSet;
 use std::marker::PhantomData;
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_state::State;
 
 const UNTIMED: &str = "it has an event-time timer, but no watermark arrives; read its input with timed_source";
+
+/// How many timers may fire between two records of one key and instant. A step cannot end there, so it holds all they give.
+const BETWEEN_PEERS_MAX: usize = 1 << 22;
 
 pub(crate) struct Stateful<U, K, S, F, G> {
     output: Rc<Pipe<U>>,
@@ -49,7 +53,10 @@ pub(crate) enum TimerKind {
 }
 
 /// Timers that are about to fire. They have no record for a dead letter to show.
-type Due = Vec<((Tag, Timer), ())>;
+type Due = Vec<((Tag, Dated), ())>;
+
+/// A timer, and the event time of what it gives.
+type Dated = (Timer, u64);
 
 /// Its timers by the clock, its purges, its watermark and timers by that, and the shapes of its collections.
 /// [`TimerProgress::fired_us`] follows, unless that is 0.
@@ -67,6 +74,8 @@ struct Memory<K, S> {
     keeps_lineage: bool,
     /// When the timers that the call at hand has asked for are due. They are set only if it succeeds.
     new_timers: Vec<Timer>,
+    /// The keys whose sorted records have set timers that were overdue at once, in this round.
+    behind: HashSet<KeyBytes>,
     purges: Purges,
     catalog: Catalog,
     key: PhantomData<K>,
@@ -80,10 +89,21 @@ impl<U, K, S: Data + Default, F, G> Stateful<U, K, S, F, G> {
         is_timed: bool,
         timer_kind: Option<TimerKind>,
     ) -> Self {
-        let (slot, values, timers, progress, new_timers, purges, catalog, key) = Default::default();
+        let (slot, values, timers, progress, new_timers, behind, purges, catalog, key) = Default::default();
         let (deadlines, keeps_lineage) = (is_timed.then(Deadlines::default), wiring.keeps_lineage());
-        let memory =
-            Memory { slot, values, timers, progress, deadlines, keeps_lineage, new_timers, purges, catalog, key };
+        let memory = Memory {
+            slot,
+            values,
+            timers,
+            progress,
+            deadlines,
+            keeps_lineage,
+            new_timers,
+            behind,
+            purges,
+            catalog,
+            key,
+        };
         let (due, interpreter) = (Vec::new(), wiring.graph.interpreter.clone());
         Stateful { output, functions, memory, due, record_count: 0, timer_kind, interpreter }
     }
@@ -96,7 +116,7 @@ impl<K, S: Data + Default> Memory<K, S> {
         &'a mut self,
         step: &'a mut Step<'_>,
         tag: Tag,
-        fired: Option<Timer>,
+        fired: Option<Dated>,
     ) -> Result<(&'a mut S, TimerContext<'a, K>)> {
         let watermark_us = self.watermark_us(step, tag);
         let value = self.values.open(&step.rows, step.keys.resolved(tag.key))?;
@@ -115,7 +135,8 @@ impl<K, S: Data + Default> Memory<K, S> {
         self.new_timers.clear();
         let context = StateContext { context, store, watermark_us };
         let (progress, cause) = (self.progress, tag.lineage.cause());
-        Ok((value, TimerContext { context, new_timers: &mut self.new_timers, fired, progress, cause }))
+        let (fired, time_us) = (fired.map(|it| it.0), fired.map_or(0, |it| it.1));
+        Ok((value, TimerContext { context, new_timers: &mut self.new_timers, fired, progress, cause, time_us }))
     }
 
     #[inline(always)]
@@ -125,24 +146,29 @@ impl<K, S: Data + Default> Memory<K, S> {
 
     /// Keeps what a call that succeeded has done.
     #[inline(always)]
-    fn close(&mut self, step: &mut Step<'_>, tag: Tag) -> Result<()> {
+    fn close(&mut self, step: &mut Step<'_>, tag: Tag, time_us: u64) -> Result<()> {
         self.values.close(&mut step.rows, step.keys.resolved(tag.key))?;
-        if self.new_timers.is_empty() { Ok(()) } else { self.set_timers(step, tag) }
+        if self.new_timers.is_empty() { Ok(()) } else { self.set_timers(step, tag, time_us) }
     }
 
     #[inline(never)]
-    fn set_timers(&mut self, step: &mut Step<'_>, tag: Tag) -> Result<()> {
+    fn set_timers(&mut self, step: &mut Step<'_>, tag: Tag, time_us: u64) -> Result<()> {
         for (index, timer) in (0..).zip(&self.new_timers) {
-            let (timers, due_us) = match (*timer, &mut self.deadlines) {
-                (Timer::ProcessingTime(due_us), _) => (&mut self.timers, due_us),
-                (Timer::EventTime(due_us), Some(deadlines)) => (&mut deadlines.timers, due_us),
+            let key = step.keys.bytes(tag.key);
+            let (timers, due_us, time_us) = match (*timer, &mut self.deadlines) {
+                (Timer::ProcessingTime(due_us), _) => (&mut self.timers, due_us, time_us),
+                (Timer::EventTime(due_us), Some(deadlines)) => {
+                    if due_us <= deadlines.watermark_us && step.keys.has_times() {
+                        self.behind.insert(key.into());
+                    }
+                    (&mut deadlines.timers, due_us, if time_us < due_us { 0 } else { time_us })
+                }
                 (Timer::EventTime(_), None) => return Err(Fault::new(UNTIMED)),
             };
-            let key = step.keys.bytes(tag.key);
             step.rows.note_kept(key, fingerprint::of_value(timer));
             match self.keeps_lineage {
-                true => timers.set(due_us, &tag.lineage.timer(index).before(key)),
-                false => timers.set(due_us, key),
+                true => timers.set_dated(due_us, time_us, &tag.lineage.timer(index).before(key)),
+                false => timers.set_dated(due_us, time_us, key),
             }
         }
         Ok(())
@@ -154,17 +180,18 @@ impl<K, S: Data + Default> Memory<K, S> {
         &mut self,
         step: &mut Step<'_>,
         tag: Tag,
-        fired: Option<Timer>,
+        fired: Option<Dated>,
         call: impl Fn(&mut S, &mut TimerContext<K>) -> Result<I> + 'static,
     ) -> Result<()> {
         let (slot, stored) = (self.slot, self.values.encoded(&step.rows, step.keys.resolved(tag.key))?);
         let (watermark_us, progress, cause) = (self.watermark_us(step, tag), self.progress, tag.lineage.cause());
+        let (fired, time_us) = (fired.map(|it| it.0), fired.map_or(0, |it| it.1));
         step.spot_check(tag.key, move |sandbox| {
             let (mut value, mut purges, mut new_timers) = (decode(&stored)?, Purges::default(), Vec::new());
             let (context, rows) = sandbox.context_and_rows();
             let context =
                 StateContext { context, store: Store { rows, slot, purges: &mut purges, catalog: None }, watermark_us };
-            let mut cx = TimerContext { context, new_timers: &mut new_timers, fired, progress, cause };
+            let mut cx = TimerContext { context, new_timers: &mut new_timers, fired, progress, cause, time_us };
             let records = call(&mut value, &mut cx)?;
             sandbox.emit(records);
             sandbox.store(&(value, new_timers));
@@ -172,26 +199,30 @@ impl<K, S: Data + Default> Memory<K, S> {
         })
     }
 
-    fn take_due(&mut self, step: &mut Step<'_>, limit: usize, due: &mut Due) -> Result<()> {
-        self.timers.fire_with_times(step.rows.unwatched(), self.progress.reached_us, limit, |due_us, timer| {
-            due.push((
-                (tag_of(timer, self.keeps_lineage, |key| step.keys.add(key)), Timer::ProcessingTime(due_us)),
-                (),
-            ));
-        })
+    /// Takes the timers of one instant only, since they may set others that are due before the rest.
+    fn take_instant(&mut self, step: &mut Step<'_>, instant: Timer, limit: usize, due: &mut Due) -> Result<()> {
+        let (state, keys, keeps_lineage) = (step.rows.unwatched(), &mut *step.keys, self.keeps_lineage);
+        match (instant, &mut self.deadlines) {
+            (Timer::ProcessingTime(due_us), deadlines) => {
+                self.timers.fire_with_times(state, due_us, limit, |Fired { time_us, key, .. }| {
+                    let tag = tag_of(key, keeps_lineage, |key| keys.add(key));
+                    let watermark_us = deadlines.as_ref().map_or(0, |it| it.watermark_of_key(keys.bytes(tag.key)));
+                    due.push(((tag, (instant, time_us.max(watermark_us))), ()));
+                })
+            }
+            (Timer::EventTime(due_us), deadlines) => {
+                let timers = &mut deadlines.as_mut().expect("it has such a timer").timers;
+                timers.fire_with_times(state, due_us, limit, |Fired { time_us, key, .. }| {
+                    let tag = tag_of(key, keeps_lineage, |key| keys.add_timed(key, due_us.saturating_sub(1)));
+                    due.push(((tag, (instant, time_us.max(due_us.saturating_sub(1)))), ()));
+                })
+            }
+        }
     }
 
-    /// Takes the event-time timers of one time only, since they may set others that are due before the rest.
-    fn take_overdue(&mut self, step: &mut Step<'_>, until_us: u64, limit: usize, due: &mut Due) -> Result<()> {
-        if let Some(deadlines) = &mut self.deadlines
-            && let Some(due_us) = deadlines.overdue_us().filter(|due_us| *due_us <= until_us)
-        {
-            deadlines.timers.fire(step.rows.unwatched(), due_us, limit, |timer| {
-                let tag = tag_of(timer, self.keeps_lineage, |key| step.keys.add_timed(key, due_us.saturating_sub(1)));
-                due.push(((tag, Timer::EventTime(due_us)), ()));
-            })?;
-        }
-        Ok(())
+    /// When the first event-time timer is due, if both the watermark and `until_us` have reached it.
+    fn overdue_us(&self, until_us: u64) -> Option<u64> {
+        self.deadlines.as_ref()?.overdue_us().filter(|due_us| *due_us <= until_us)
     }
 
     /// Fires up to `most` of the timers that the watermark has reached and are due by `until_us`, and gives how many.
@@ -210,11 +241,10 @@ impl<K, S: Data + Default> Memory<K, S> {
         output: &Pipe<U>,
     ) -> Result<usize> {
         let mut count = 0;
-        self.take_overdue(step, until_us, most, due)?;
-        while !due.is_empty() {
-            count += due.len();
+        while let Some(due_us) = self.overdue_us(until_us).filter(|_| count < most) {
+            self.take_instant(step, Timer::EventTime(due_us), most - count, due)?;
+            count += due.len().max(1);
             self.fire(step, due, functions, output)?;
-            self.take_overdue(step, until_us, most - count, due)?;
         }
         Ok(count)
     }
@@ -240,7 +270,7 @@ impl<K, S: Data + Default> Memory<K, S> {
                 self.new_timers.clear();
             }
             let own = step.station;
-            output.emit_all(step, tag, records, |step| self.close(step, tag)).map(|()| step.enter(own))
+            output.emit_all(step, tag, records, |step| self.close(step, tag, timer.1)).map(|()| step.enter(own))
         })
     }
 }
@@ -268,8 +298,8 @@ where
         }
         let (value, mut cx) = memory.open(step, tag, None)?;
         let records = (self.functions.0)(record.take(), value, &mut cx)?;
-        let onward = Tag { lineage: tag.lineage.with_cause(cx.cause), ..tag };
-        self.output.emit_all(step, onward, records, |step| memory.close(step, tag))
+        let (onward, time_us) = (Tag { lineage: tag.lineage.with_cause(cx.cause), ..tag }, cx.time_us);
+        self.output.emit_all(step, onward, records, |step| memory.close(step, tag, time_us))
     }
 
     fn find_rows(&mut self, step: &mut Step<'_>) -> Result<()> {
@@ -282,7 +312,7 @@ where
 
     /// Sorted records bring the watermark with them, and each comes after the timers that are due by its time. Those that
     /// the stage had before this round have fired already, so these are only the ones that its records set.
-    fn reach(&mut self, step: &mut Step<'_>, time_us: u64, most: usize) -> Result<usize> {
+    fn reach(&mut self, step: &mut Step<'_>, key: KeyId, time_us: u64, most: usize) -> Result<usize> {
         let (time_us @ 1.., Some(deadlines)) = (step.watermark.time_us.min(time_us), &mut self.memory.deadlines) else {
             return Ok(0);
         };
@@ -291,6 +321,10 @@ where
         let is_sampled = step.input.is_sampled;
         step.input.is_sampled &= self.record_count == 0;
         let count = self.memory.fire_overdue(step, time_us, most, &mut self.due, &self.functions, &self.output)?;
+        // Other keys' timers may wait for another step, but not those that this key's earlier records have set.
+        if count == most && self.memory.behind.contains(step.keys.bytes(key)) {
+            self.catch_up(step, time_us)?;
+        }
         step.start_sampling();
         step.input.is_sampled = is_sampled;
         Ok(count)
@@ -305,14 +339,38 @@ where
     /// Fires the timers by the clock that are due by `until_us`, or as many as one step may.
     fn fire_until(&mut self, step: &mut Step<'_>, until_us: u64) -> Result<()> {
         self.memory.progress.reached_us = until_us;
-        self.memory.take_due(step, step.timers_max(step.output.records as usize), &mut self.due)?;
-        step.count_timers(self.due.len());
-        if let (Some(TimerKind::ReadMark), Some(((_, Timer::ProcessingTime(due_us)), ()))) =
-            (self.timer_kind, self.due.last())
+        self.memory.values.begin_step(step)?;
+        let (memory, most) = (&mut self.memory, step.timers_max(step.output.records as usize));
+        let (is_sampled, mut count, mut last_us) = (step.input.is_sampled, 0, None);
+        // A timer that sets another for no later instant could do so for ever, so that one is left to the next step.
+        while let Some(due_us) =
+            memory.timers.next_us().filter(|it| *it <= until_us && Some(*it) > last_us && count < most)
         {
-            self.memory.progress.fired_us = self.memory.progress.fired_us.max(*due_us);
+            memory.take_instant(step, Timer::ProcessingTime(due_us), most - count, &mut self.due)?;
+            (count, last_us) = (count + self.due.len(), Some(due_us));
+            if self.timer_kind == Some(TimerKind::ReadMark) {
+                memory.progress.fired_us = memory.progress.fired_us.max(due_us);
+            }
+            memory.fire(step, &mut self.due, &self.functions, &self.output)?;
+            // Or else a sampled step would start its trials afresh for every instant.
+            step.input.is_sampled = false;
         }
-        self.memory.fire(step, &mut self.due, &self.functions, &self.output)
+        step.input.is_sampled = is_sampled;
+        step.count_timers(count);
+        Ok(())
+    }
+
+    /// Fires all event-time timers that are due by `time_us`.
+    #[cold]
+    fn catch_up(&mut self, step: &mut Step<'_>, time_us: u64) -> Result<()> {
+        self.memory.fire_overdue(step, time_us, BETWEEN_PEERS_MAX, &mut self.due, &self.functions, &self.output)?;
+        self.memory.behind.clear();
+        self.memory.overdue_us(time_us).map_or(Ok(()), |_| {
+            Err(Fault::new(format!(
+                "over {BETWEEN_PEERS_MAX} of its timers must fire between two records that have the same key and time; set \
+                 fewer for times that have passed"
+            )))
+        })
     }
 }
 
@@ -333,6 +391,7 @@ where
             self.fire_until(step, step.watermark.read_us.min(step.input.clock_us))?;
         }
         let (memory, record_count) = (&mut self.memory, std::mem::take(&mut self.record_count));
+        memory.behind.clear();
         // The step's watermark comes after its records.
         memory.deadlines.iter_mut().for_each(|deadlines| _ = deadlines.follow(step));
         let round_end_us = memory.deadlines.as_ref().and_then(|deadlines| deadlines.round_end_us(step));

@@ -129,7 +129,8 @@ impl Assembly {
                 };
                 put(&mut rows, &[&start, without_length(rest)].concat(), slot, without_length(bytes))?;
             }
-            (Contents::Timers, [key, due_us, clock, lineage]) => {
+            // The savepoints of stored format 23 have no times.
+            (Contents::Timers, [key, due_us, clock, lineage, time_us @ ..]) => {
                 let (due_us, lineage): (u64, Option<u64>) = (decode(due_us)?, decode(lineage)?);
                 let timers = match decode(clock)? {
                     Clock::Processing => &mut stage.timers,
@@ -143,7 +144,9 @@ impl Assembly {
                 stage.timer_count += 1;
                 let lineage =
                     lineage.map_or_else(|| Lineage::of_key(key, due_us).timer(stage.timer_count), Lineage::from);
-                timers.set(due_us, &if self.memo.keeps_lineage { lineage.before(key) } else { key.to_vec() });
+                let timer = if self.memo.keeps_lineage { lineage.before(key) } else { key.to_vec() };
+                let time_us: Option<u64> = time_us.first().map_or(Ok(None), |it| decode(it))?;
+                timers.set_dated(due_us, time_us.unwrap_or(0), &timer);
             }
             (contents, [key, id @ .., expires_us, value]) if let Some(label) = contents.label() => {
                 let expires_us = decode::<Option<u64>>(expires_us)?.unwrap_or(NEVER);
@@ -200,11 +203,5 @@ fn without_length(cell: &[u8]) -> &[u8] {
 }
 
 fn leads_to_lookup(plan: &Plan, from: VertexId) -> bool {
-    let mut reached = BTreeSet::from([from]);
-    for (id, vertex) in plan.vertices.iter().enumerate() {
-        if vertex.shape.upstreams.iter().any(|upstream| reached.contains(upstream)) {
-            reached.insert(VertexId(id));
-        }
-    }
-    reached.iter().any(|vertex| plan.vertices[vertex.0].has_lookup)
+    super::onward_from(plan, from).any(|vertex| vertex.has_lookup)
 }

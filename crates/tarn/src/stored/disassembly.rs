@@ -220,13 +220,13 @@ impl Disassembly {
         for (timers, clock) in [(&mut timers, Clock::Processing), (&mut deadlines.timers, Clock::Event)] {
             while timers.next_us().is_some() {
                 let mut due = Vec::new();
-                let note = |due_us: u64, timer: &[u8]| due.push((due_us, timer.to_vec()));
+                let note = |it: timers::Fired<'_>| due.push((it.due_us, it.time_us, it.key.to_vec()));
                 in_stage(stage, || timers.fire_with_times(state, u64::MAX, ROWS_PER_STEP, note))?;
                 state.absorb()?;
-                for (due_us, timer) in due {
+                for (due_us, time_us, timer) in due {
                     let (lineage, key) = Lineage::of_stored_timer(&timer, self.memo.keeps_lineage);
-                    let lineage = lineage.map(|it| it.0);
-                    visit(table, &[key, &due_us.to_le_bytes(), &cell(&clock), &cell(&lineage)])?;
+                    let (lineage, time_us) = (lineage.map(|it| it.0), Some(time_us).filter(|it| *it > 0));
+                    visit(table, &[key, &due_us.to_le_bytes(), &cell(&clock), &cell(&lineage), &cell(&time_us)])?;
                 }
             }
         }

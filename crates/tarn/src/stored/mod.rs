@@ -17,9 +17,10 @@ use crate::fault::blame;
 use crate::succession::{ANSWERS, KEY, KEYED_VALUES, STATE, WAITING_FOR_ANSWERS, WAITING_THEIR_TURN, values_before};
 use crate::task::Memo;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use tarn_runtime::program::Plan;
+use tarn_protocol::VertexId;
+use tarn_runtime::program::{Plan, PlannedVertex};
 use tarn_runtime::savepoint::{Cell, Role};
 use tarn_runtime::shape::{Kind, Node, Shape};
 
@@ -98,6 +99,7 @@ impl Table {
                 engine("due_us", shape_of::<u64>()),
                 engine("clock", shape_of::<Clock>()),
                 engine("lineage", shape_of::<Option<u64>>()),
+                engine("time_us", shape_of::<Option<u64>>()),
             ],
             Contents::Value(_) => vec![key()?, expiry(), value(&parts[0])?],
             Contents::List(_) => vec![key()?, engine("position", shape_of::<u64>()), expiry(), value(&parts[0])?],
@@ -123,6 +125,17 @@ impl Table {
                 vec![engine("task", shape_of::<u32>()), engine("row", maybe_bytes()), engine("bytes", bytes())]
             }
         })
+    }
+
+    /// The `reorder` stages that may go by numbers which are counted in this table.
+    pub fn later_reorders<'a>(&self, plan: &'a Plan, description: &Description) -> Vec<&'a String> {
+        let may_count = self.contents != Contents::Timers
+            && description.processes.contains_key(&self.stage)
+            && crate::features::ImportedFeatures::of(self, plan).is_none();
+        let own = plan.vertices.iter().position(|vertex| may_count && vertex.stages.contains(&self.stage));
+        let stages = own.into_iter().flat_map(|own| onward_from(plan, VertexId(own))).flat_map(|vertex| &vertex.stages);
+        let later = stages.skip_while(|stage| **stage != self.stage);
+        later.filter(|stage| plan.state.get(*stage).is_some_and(|kept| kept == WAITING_THEIR_TURN)).collect()
     }
 
     /// The table that `name` stands for, if users may give its rows to this job. Otherwise it says why not.
@@ -217,6 +230,17 @@ pub fn note_waiting_lookups(plan: &mut Plan, memo: &[u8]) -> anyhow::Result<bool
     parts.retain(|stage, part| plan.shape(stage, ANSWERS.0).is_some() && crate::operators::lookup::has_lanes(part));
     plan.state.extend(parts.keys().map(|stage| (stage.clone(), WAITING_FOR_ANSWERS.to_owned())));
     Ok(!parts.is_empty())
+}
+
+/// A vertex, and each that its records may reach.
+fn onward_from(plan: &Plan, from: VertexId) -> impl Iterator<Item = &PlannedVertex> {
+    let mut reached = BTreeSet::from([from]);
+    for (id, vertex) in plan.vertices.iter().enumerate() {
+        if vertex.shape.upstreams.iter().any(|upstream| reached.contains(upstream)) {
+            reached.insert(VertexId(id));
+        }
+    }
+    reached.into_iter().map(|vertex| &plan.vertices[vertex.0])
 }
 
 fn in_stage<T>(stage: &str, work: impl FnOnce() -> crate::fault::Result<T>) -> anyhow::Result<T> {

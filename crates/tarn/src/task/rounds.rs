@@ -96,7 +96,8 @@ impl Circuit {
         if start < end {
             self.run_rounds(members, step)?;
         }
-        self.run_round(end..members.len(), members, step)
+        self.run_round(end..members.len(), members, step)?;
+        step.write_unranked()
     }
 
     fn run_rounds<'a>(&'a self, members: &mut [Member], step: &mut Step<'a>) -> Result<()> {

@@ -5,6 +5,7 @@ mod recording;
 mod replica;
 mod requests;
 mod restart;
+mod uneven;
 
 pub use requests::Response;
 
@@ -44,6 +45,8 @@ pub struct TestRun {
     partitions: Vec<Partition>,
     /// As the last step left them. Sources go by these.
     watermarks: Watermarks,
+    /// For each task, the watermark that it has reported since the last even step.
+    reported: Vec<Watermark>,
     input_has_ended: bool,
     has_faults: bool,
     outputs: BTreeMap<String, Vec<RawMessage>>,
@@ -88,6 +91,7 @@ impl TestRun {
                 .collect(),
             partitions: vec![Partition { next_offset: 0, written_at_us: CLOCK_START_US }; tasks.len()],
             watermarks: Watermarks::default(),
+            reported: Vec::new(),
             input_has_ended: false,
             has_faults: false,
             clock_us: CLOCK_START_US,
@@ -206,14 +210,8 @@ impl TestRun {
         if self.injects_loss() {
             self.roll_back()?;
         }
-        let mut written = &self.step_all()?[..];
-        while let Some(Written { stream, message }) = Written::take(&mut written) {
-            self.plan
-                .destination(stream)
-                .and_then(|name| self.outputs.get_mut(name))
-                .expect("planned")
-                .push(Message::at(0, 0, message).into());
-        }
+        let written = self.step_all()?;
+        self.keep_output(&written);
         if self.has_faults {
             self.tasks.iter_mut().try_for_each(Replicated::check_replay)?;
         }
@@ -225,6 +223,16 @@ impl TestRun {
             self.crash()?;
         }
         Ok(())
+    }
+
+    fn keep_output(&mut self, mut written: &[u8]) {
+        while let Some(Written { stream, message }) = Written::take(&mut written) {
+            self.plan
+                .destination(stream)
+                .and_then(|name| self.outputs.get_mut(name))
+                .expect("planned")
+                .push(Message::at(0, 0, message).into());
+        }
     }
 
     fn injects_fault(&mut self) -> bool {
@@ -242,24 +250,29 @@ impl TestRun {
         let input_has_ended = self.input_has_ended && self.waiting_count() == 0;
         for id in self.topology.tasks() {
             let held = self.tell_time(id, &watermarks);
-            let task = &mut self.tasks[id.index()];
-            let made =
-                task.step(&mut self.inboxes[id.index()], self.clock_us, self.seeds.next_u64(), self.has_faults)?;
+            written.extend(self.step_task(id)?);
             self.inboxes[id.index()].messages.extend(held);
-            let (frames, sink) = made.unwrap_or_default();
-            for (consumer, frame) in frames {
-                self.inboxes[consumer.index()].frames.push((self.topology.locate(id).0, frame));
-            }
-            written.extend(sink);
             let has_ended =
                 input_has_ended && self.topology.input_count(id) == 0 && !self.inboxes[id.index()].has_records();
-            if let Some(watermark) = task.stages().watermark() {
+            if let Some(watermark) = self.tasks[id.index()].stages().watermark() {
                 let ended = Watermark { time_us: u64::MAX, is_idle: false, ..watermark };
                 watermarks.add(&self.topology, id, if has_ended { ended } else { watermark });
             }
         }
         self.watermarks = watermarks;
+        self.reported.clear();
         Ok(written)
+    }
+
+    /// Gives what its sinks wrote.
+    fn step_task(&mut self, id: TaskId) -> Result<Vec<u8>, Error> {
+        let (task, inbox) = (&mut self.tasks[id.index()], &mut self.inboxes[id.index()]);
+        let (frames, sink) =
+            task.step(inbox, self.clock_us, self.seeds.next_u64(), self.has_faults)?.unwrap_or_default();
+        for (consumer, frame) in frames {
+            self.inboxes[consumer.index()].frames.push((self.topology.locate(id).0, frame));
+        }
+        Ok(sink)
     }
 
     /// Also takes out of its inbox the messages that it may not read yet.

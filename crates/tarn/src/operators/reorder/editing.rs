@@ -1,11 +1,11 @@
 //! Erasing a key's line, and setting the number whose turn it is.
 
+use super::line::read_shelf;
 use super::{Line, Lines, Reorder, emit_released};
 use crate::collections::chain::{self, chain_name};
 use crate::editing::Editing;
-use crate::encoding::{Data, decode};
+use crate::encoding::Data;
 use crate::fault::{Fault, Result, catch};
-use crate::lineage::Lineage;
 use crate::operators::ENGINE_SLOT;
 use crate::pipe::{Rank, Tag};
 use crate::step::Step;
@@ -49,13 +49,13 @@ impl<T: Data> Lines<T> {
     }
 
     /// A key's line, with all that was on its shelves.
-    fn take_whole(&mut self, it: &mut Editing<'_>, key: &[u8]) -> Result<Line<T>> {
+    fn take_whole(&mut self, it: &mut Editing<'_>, key: &[u8]) -> Result<Line> {
         let row = it.state.resolve_one(key)?;
         let (mut line, mut records) = (self.take(&it.rows(), key, row)?, Vec::new());
         let mut take_shelf = |it: &mut Editing<'_>, number: u64| {
             let shelf = it.take(&chain_name(it.slot(), key, &[&number.to_be_bytes()]), ENGINE_SLOT)?;
-            let found: Vec<(Lineage, T)> = shelf.as_deref().map_or(Ok(Vec::new()), decode)?;
-            records.extend(found.into_iter().map(|(lineage, record)| (number, lineage, Box::new(record))));
+            let found = shelf.as_deref().map_or(Ok(Vec::new()), read_shelf::<T>)?;
+            records.extend(found.into_iter().map(|(lineage, record)| (number, lineage, record)));
             Ok::<_, Fault>(shelf.is_some())
         };
         let (mut numbers, mut misses) = (line.next..=u64::MAX, 0);

@@ -49,6 +49,9 @@ const PAGE_RUNS: u32 = 256;
 /// What a run's row holds from when it has fired out until its number is used again. So a row that is missing shows.
 const VACANT: &[u8] = &[0];
 
+/// Comes before the event time of a timer that has one, in place of its key's length. No length is written so.
+const DATED: &[u8] = &[0x80, 0];
+
 /// A step fires this many timers at most, and one more for each of its records, so that firing keeps up with setting.
 /// It keeps a step short when a great many timers fall due together. The runtime lowers it for timers that are slow.
 pub(crate) const STEP_TIMERS_MAX: usize = 16_384;
@@ -74,6 +77,18 @@ struct Turn {
     serial: u64,
 }
 
+/// A timer that fires.
+#[derive(Clone, Copy)]
+pub(crate) struct Fired<'a> {
+    pub due_us: u64,
+    /// What it was [dated](Timers::set_dated) with, or 0.
+    pub time_us: u64,
+    pub key: &'a [u8],
+}
+
+/// A timer's turn, event time and key.
+type Stray = (Turn, u64, KeyBytes);
+
 #[derive(Default)]
 pub(crate) struct Timers {
     /// Tells its rows from those of other sets of timers.
@@ -85,7 +100,7 @@ pub(crate) struct Timers {
     open: Run,
     open_until_us: u64,
     /// Takes the other new timers, until a cut sorts them into runs.
-    strays: BinaryHeap<Reverse<(Turn, KeyBytes)>>,
+    strays: BinaryHeap<Reverse<Stray>>,
     /// The closed runs that are new since the last cut or have fired since, by the turn of each one's next timer.
     changed: BTreeMap<Turn, Run>,
     /// The other closed runs, in the same way. They are as their rows have them.
@@ -145,13 +160,19 @@ enum Part {
 impl Timers {
     #[inline]
     pub fn set(&mut self, due_us: u64, key: &[u8]) {
+        self.set_dated(due_us, 0, key);
+    }
+
+    /// Sets a timer that keeps an event time. That takes no room if it is 0.
+    #[inline]
+    pub fn set_dated(&mut self, due_us: u64, time_us: u64, key: &[u8]) {
         let turn = Turn { due_us, serial: self.counts.next_serial };
         self.counts.next_serial += 1;
         self.latest_us = self.latest_us.max(due_us);
         if due_us >= self.open_until_us {
-            self.append(turn, key)
+            self.append(turn, time_us, key)
         } else {
-            self.strays.push(Reverse((turn, key.into())))
+            self.strays.push(Reverse((turn, time_us, key.into())))
         }
     }
 
@@ -164,7 +185,7 @@ impl Timers {
 
     /// The memory that it takes, beside its rows.
     pub fn size_bytes(&self) -> usize {
-        self.closed_bytes + self.open.bytes.capacity() + self.strays.capacity() * size_of::<(Turn, KeyBytes)>()
+        self.closed_bytes + self.open.bytes.capacity() + self.strays.capacity() * size_of::<Stray>()
     }
 
     pub fn next_us(&self) -> Option<u64> {
@@ -173,16 +194,16 @@ impl Timers {
 
     /// Removes the timers that are due by `now_us`, up to `limit` of them, and gives `fired` their keys in order.
     pub fn fire(&mut self, state: &mut State, now_us: u64, limit: usize, mut fired: impl FnMut(&[u8])) -> Result<()> {
-        self.fire_with_times(state, now_us, limit, |_, key| fired(key))
+        self.fire_with_times(state, now_us, limit, |timer| fired(timer.key))
     }
 
-    /// Like [`fire`](Self::fire), and also gives when each was due.
+    /// Like [`fire`](Self::fire), and also gives their times.
     pub fn fire_with_times(
         &mut self,
         state: &mut State,
         now_us: u64,
         mut limit: usize,
-        mut fired: impl FnMut(u64, &[u8]),
+        mut fired: impl FnMut(Fired<'_>),
     ) -> Result<()> {
         let last_due = Turn { due_us: now_us, serial: u64::MAX };
         while limit > 0 {
@@ -192,7 +213,8 @@ impl Timers {
             if open < stray.min(closed) {
                 self.open.fire_through(stray.min(closed), &mut limit, &mut fired);
             } else if stray < closed {
-                self.strays.pop().inspect(|Reverse((turn, key))| fired(turn.due_us, key));
+                let Reverse((Turn { due_us, .. }, time_us, key)) = self.strays.pop().expect("it has the next turn");
+                fired(Fired { due_us, time_us, key: &key });
                 limit -= 1;
             } else if let Some(mut run) = (closed < end).then(|| self.take_run(closed)).flatten() {
                 let next_closed = self.next_closed().map_or(end, |turn| turn.min(end));
@@ -214,8 +236,8 @@ impl Timers {
         state: &mut State,
         mut adopt: impl FnMut(u64, &[u8]) -> Option<Vec<u8>>,
     ) -> Result<()> {
-        former.fire_with_times(state, u64::MAX, usize::MAX, |due_us, key| {
-            adopt(due_us, key).into_iter().for_each(|key| self.set(due_us, &key))
+        former.fire_with_times(state, u64::MAX, usize::MAX, |Fired { due_us, time_us, key }| {
+            adopt(due_us, key).into_iter().for_each(|key| self.set_dated(due_us, time_us, &key))
         })
     }
 
@@ -241,14 +263,17 @@ impl Timers {
     }
 
     fn next_turns(&self) -> [Option<Turn>; 3] {
-        let stray = self.strays.peek().map(|Reverse((turn, _))| *turn);
+        let stray = self.strays.peek().map(|Reverse((turn, ..))| *turn);
         [self.open.peek().map(|(turn, ..)| turn), stray, self.next_closed()]
     }
 
     #[inline]
-    fn append(&mut self, turn: Turn, key: &[u8]) {
+    fn append(&mut self, turn: Turn, time_us: u64, key: &[u8]) {
         self.open.bytes.extend_from_slice(&turn.due_us.to_le_bytes());
         self.open.bytes.extend_from_slice(&turn.serial.to_le_bytes());
+        if time_us > 0 {
+            self.open.bytes.extend(DATED.iter().chain(&time_us.to_le_bytes()));
+        }
         put_field(key, &mut self.open.bytes);
         self.open_until_us = turn.due_us;
         if self.open.bytes.len() >= RUN_BYTES {
@@ -298,8 +323,8 @@ impl Timers {
         self.scatter_small_runs();
         self.close();
         let mut strays = std::mem::take(&mut self.strays).into_vec();
-        strays.sort_unstable_by_key(|Reverse((turn, _))| *turn);
-        strays.iter().for_each(|Reverse((turn, key))| self.append(*turn, key));
+        strays.sort_unstable_by_key(|Reverse((turn, ..))| *turn);
+        strays.iter().for_each(|Reverse((turn, time_us, key))| self.append(*turn, *time_us, key));
         self.close();
         self.store_changes(state)?;
         self.give_back_numbers(state)?;
@@ -326,7 +351,7 @@ impl Timers {
             }
             let run = self.take_run(turn).expect("a small run is a stored one");
             let timers = std::iter::successors(run.peek(), |(.., rest)| Run::first_of(rest));
-            self.strays.extend(timers.map(|(turn, key, _)| Reverse((turn, key.into()))));
+            self.strays.extend(timers.map(|(turn, timer, _)| Reverse((turn, timer.time_us, timer.key.into()))));
             self.spent.extend(run.stored.map(|(number, _)| number));
             scattered_bytes += left_bytes;
         }
@@ -394,9 +419,9 @@ impl Timers {
 }
 
 impl Run {
-    /// The next timer's turn and key, and the bytes after it.
+    /// The next timer with its turn, and the bytes after it.
     #[inline]
-    fn peek(&self) -> Option<(Turn, &[u8], &[u8])> {
+    fn peek(&self) -> Option<(Turn, Fired<'_>, &[u8])> {
         Run::first_of(self.bytes.get(self.fired_bytes..)?)
     }
 
@@ -405,17 +430,22 @@ impl Run {
     }
 
     #[inline]
-    fn first_of(bytes: &[u8]) -> Option<(Turn, &[u8], &[u8])> {
+    fn first_of(bytes: &[u8]) -> Option<(Turn, Fired<'_>, &[u8])> {
         let (due_us, rest) = bytes.split_first_chunk()?;
         let (serial, mut rest) = rest.split_first_chunk()?;
         // Only a damaged row has the highest serial, which would be due for ever and never fire.
         let turn = Turn { due_us: u64::from_le_bytes(*due_us), serial: u64::from_le_bytes(*serial).min(u64::MAX - 1) };
-        Some((turn, take_field(&mut rest)?, rest))
+        let mut time_us = &[0; 8];
+        if let Some(dated) = rest.strip_prefix(DATED) {
+            (time_us, rest) = dated.split_first_chunk()?;
+        }
+        let timer = Fired { due_us: turn.due_us, time_us: u64::from_le_bytes(*time_us), key: take_field(&mut rest)? };
+        Some((turn, timer, rest))
     }
 
-    fn fire_through(&mut self, end: Turn, limit: &mut usize, fired: &mut impl FnMut(u64, &[u8])) {
-        while let Some((turn, key, rest)) = self.peek().filter(|(turn, ..)| *turn <= end && *limit > 0) {
-            fired(turn.due_us, key);
+    fn fire_through(&mut self, end: Turn, limit: &mut usize, fired: &mut impl FnMut(Fired<'_>)) {
+        while let Some((_, timer, rest)) = self.peek().filter(|(turn, ..)| *turn <= end && *limit > 0) {
+            fired(timer);
             self.fired_bytes = self.bytes.len() - rest.len();
             *limit -= 1;
         }

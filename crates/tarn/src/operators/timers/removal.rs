@@ -19,11 +19,11 @@ impl Timers {
         }
         self.close();
         let mut removed = Vec::new();
-        self.strays.retain(|Reverse((_, timer))| unwanted(timer).then(|| removed.push(timer.to_vec())).is_none());
+        self.strays.retain(|Reverse((.., timer))| unwanted(timer).then(|| removed.push(timer.to_vec())).is_none());
         let mut turns = Vec::new();
         for (count, (turn, run)) in (1..).zip(self.changed.iter().chain(&self.stored)) {
             let mut timers = std::iter::successors(Run::first_of(&run.bytes), |(.., rest)| Run::first_of(rest));
-            turns.extend(timers.any(|(_, timer, _)| unwanted(timer)).then_some(*turn));
+            turns.extend(timers.any(|(_, timer, _)| unwanted(timer.key)).then_some(*turn));
             if count % RUNS_PER_PAUSE == 0 {
                 it.pause()?;
             }
@@ -32,8 +32,8 @@ impl Timers {
             let old = self.take_run(turn).expect("it has just been seen");
             let (mut left, mut bytes) = (&old.bytes[old.fired_bytes..], Vec::with_capacity(old.left_bytes()));
             while let Some((_, timer, rest)) = Run::first_of(left) {
-                match unwanted(timer) {
-                    true => removed.push(timer.to_vec()),
+                match unwanted(timer.key) {
+                    true => removed.push(timer.key.to_vec()),
                     false => bytes.extend_from_slice(&left[..left.len() - rest.len()]),
                 }
                 left = rest;

@@ -29,9 +29,10 @@ impl Subject {
     }
 
     fn fire(&mut self, now_us: u64) {
-        let fired = self.timers.fire_with_times(&mut self.state, now_us, usize::MAX, |due_us, key| {
-            assert_eq!(self.model.pop_first(), Some((due_us, u64::from_le_bytes(key.try_into().unwrap()))));
-        });
+        let fired =
+            self.timers.fire_with_times(&mut self.state, now_us, usize::MAX, |Fired { due_us, key, .. }| {
+                assert_eq!(self.model.pop_first(), Some((due_us, u64::from_le_bytes(key.try_into().unwrap()))));
+            });
         assert!(fired.is_ok());
         assert_eq!(self.timers.next_us(), self.model.first().map(|(due_us, _)| *due_us));
         assert!(self.timers.next_us().is_none_or(|due_us| due_us > now_us));
