@@ -152,6 +152,16 @@ fn decode_whole<T: DeserializeOwned, E: Shortage>(bytes: &[u8]) -> Result<T> {
     }
 }
 
+/// Takes a value off the front of `bytes`, and gives it with its encoding.
+#[inline]
+pub(crate) fn take_encoded<'a, T: DeserializeOwned>(bytes: &mut &'a [u8]) -> Result<(T, &'a [u8])> {
+    let mut decoder = Decoder::<Refusing>::new(bytes);
+    let value = T::deserialize(&mut decoder).map_err(|error| undecodable::<T>(&error))?;
+    let encoded;
+    (encoded, *bytes) = bytes.split_at(bytes.len() - decoder.rest.len());
+    Ok((value, encoded))
+}
+
 /// Decodes over an old value, whose buffers are used again.
 #[inline]
 pub(crate) fn decode_over<T: DeserializeOwned>(bytes: &[u8], value: &mut T) -> Result<()> {

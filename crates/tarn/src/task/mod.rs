@@ -283,6 +283,7 @@ impl Stages for Task {
             made_up_lineage,
             notices: Default::default(),
             stamps: Default::default(),
+            unranked: Default::default(),
         };
         let outcome = catch(|| {
             if input.is_sampled {
