@@ -6,14 +6,13 @@ use super::deadlines::Deadlines;
 use super::timers::{Purpose, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Order, Restore};
-use crate::collections::{Catalog, Purges, Store, catalog, chain};
+use crate::collections::{Catalog, Purges, Store, catalog};
 use crate::context::{Context, StateContext, Timer, TimerContext, TimerProgress};
 use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, afresh, decode, fingerprint};
 use crate::fault::{Fault, Result};
 use crate::fusion::{Held, Receiver};
 use crate::graph::Wiring;
-use crate::interpreter::Interpreter;
 use crate::lineage::Lineage;
 use crate::migration::Migration;
 use crate::pipe::{Pipe, Rank, Tag};
@@ -36,7 +35,6 @@ pub(crate) struct Stateful<U, K, S, F, G> {
     record_count: usize,
     /// If the job gave it a function for timers.
     timer_kind: Option<TimerKind>,
-    interpreter: Option<Arc<dyn Interpreter>>,
 }
 
 /// When a stage's timers by the clock fire.
@@ -84,8 +82,7 @@ impl<U, K, S: Data + Default, F, G> Stateful<U, K, S, F, G> {
         let (deadlines, keeps_lineage) = (is_timed.then(Deadlines::default), wiring.keeps_lineage());
         let memory =
             Memory { slot, values, timers, progress, deadlines, keeps_lineage, new_timers, purges, catalog, key };
-        let (due, interpreter) = (Vec::new(), wiring.graph.interpreter.clone());
-        Stateful { output, functions, memory, due, record_count: 0, timer_kind, interpreter }
+        Stateful { output, functions, memory, due: Vec::new(), record_count: 0, timer_kind }
     }
 }
 
@@ -400,12 +397,6 @@ where
 
     fn check_value(&self, _: &[u8], value: &[u8]) -> Result<()> {
         self.memory.values.check(value)
-    }
-
-    /// Rust's collections are checked by their shapes, as they are opened.
-    fn check_entry(&self, row_key: &[u8], row: &[u8]) -> Result<()> {
-        let Some(interpreter) = &self.interpreter else { return Ok(()) };
-        chain::entry_in(row_key, row)?.map_or(Ok(()), |entry| crate::collections::check_entry(&**interpreter, entry))
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
