@@ -24,6 +24,8 @@ use std::sync::Arc;
 use tarn_state::State;
 
 const UNTIMED: &str = "it has an event-time timer, but no watermark arrives; read its input with timed_source";
+const NO_FUNCTION: &str = "it has timers that have yet to fire, but no function for them now; keep that function until they \
+                           have fired, or have it do nothing if they are not wanted";
 
 pub(crate) struct Stateful<U, K, S, F, G> {
     output: Rc<Pipe<U>>,
@@ -83,6 +85,15 @@ impl<U, K, S: Data + Default, F, G> Stateful<U, K, S, F, G> {
         let memory =
             Memory { slot, values, timers, progress, deadlines, keeps_lineage, new_timers, purges, catalog, key };
         Stateful { output, functions, memory, due: Vec::new(), record_count: 0, timer_kind }
+    }
+}
+
+impl<U, K, S, F, G> Stateful<U, K, S, F, G> {
+    /// Fails if it has taken on timers that it would drop.
+    fn check_timers(&self) -> Result<()> {
+        let mut all = self.memory.deadlines.iter().map(|it| &it.timers).chain([&self.memory.timers]);
+        let would_drop = self.timer_kind.is_none() && all.any(|timers| timers.next_us().is_some());
+        if would_drop { Err(Fault::new(NO_FUNCTION)) } else { Ok(()) }
     }
 }
 
@@ -369,7 +380,7 @@ where
             None if stored.timers.next_us().is_some() => return Err(Fault::new(UNTIMED)),
             None => {}
         }
-        Ok(())
+        self.check_timers()
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
@@ -392,7 +403,8 @@ where
             None => {}
         }
         let purges = Timers::restore(former_slot, Purpose::Purges, purges)?;
-        memory.purges.timers.inherit(purges, state, |_, name| portion.chain(name, slot))
+        memory.purges.timers.inherit(purges, state, |_, name| portion.chain(name, slot))?;
+        self.check_timers()
     }
 
     fn check_value(&self, _: &[u8], value: &[u8]) -> Result<()> {
