@@ -108,7 +108,7 @@ class Job:
         version: int,
         dead_letters: str | None,
         parsers: tuple[Callable[[str, str], tuple[object, str]], Callable[[str, str | None, bool, str], object]],
-        checks: tuple[Callable[[str, int, bytes], str | None], Callable[[str, int, object], str | None]],
+        checks: tuple[Callable[[str, int, bytes], str | None], object],
         type_hints: Callable[[], str],
     ) -> None: ...
     def source(self, name: str, stream: str, format: Format) -> object: ...
