@@ -40,7 +40,7 @@ impl Shown {
         if let Some(json) = format.json_of(record) {
             return Shown { json, fingerprint: None, event_us };
         }
-        let print = fingerprint::of_json(record);
+        let print = fingerprint::of_row(record);
         match serde_json::to_vec(record) {
             // In JSON, a hash set looks like a list.
             Ok(json) => Shown { json, fingerprint: print.has_unordered.then_some(print.hash), event_us },

@@ -4,7 +4,8 @@
 //! leaves out the order of whole maps and sets. Every other order counts, whatever made it.
 
 use super::in_format;
-use super::order::{is_from_hashed, is_hashed, is_heap};
+use super::order::{is_buffered, is_from_hashed, is_hashed, is_heap};
+use super::self_describing::MARKER;
 use serde::ser::{self, Serialize, Serializer};
 use std::any::type_name;
 use std::fmt::Error;
@@ -16,8 +17,9 @@ pub(crate) enum Tolerance {
     None,
     /// Hash maps and sets that are known by their types. Values that differ only there are certainly equal.
     HashTables,
-    /// For frames and output: also maps that are handed over entry by entry, which is all that serde shows of a hash
-    /// map under `flatten` or `tag`.
+    /// Also maps that are handed over entry by entry, which is all that serde shows of a hash map under `flatten` or `tag`.
+    Entries,
+    /// For frames and output: also the lists of a flattened variant, since serde turns a hash set there into one.
     Sent,
     /// For state: also heaps and Python's dictionaries. Their order is checked as soon as it reaches anything that is sent.
     Kept,
@@ -30,12 +32,20 @@ pub(crate) struct Fingerprint {
     pub has_unordered: bool,
     /// Whether the value has NaN or an infinity. Hashing visits every number, so it can tell that too.
     pub has_non_finite: bool,
+    /// A sum over the names of its structs and the types of its numbers, which is all that shows an untagged variant.
+    kinds: u64,
 }
 
 /// For what a stage keeps.
 #[inline]
 pub(crate) fn of_value<T: Serialize + ?Sized>(value: &T) -> u64 {
     of(value, Tolerance::Kept).hash
+}
+
+/// For telling whether a value has come back as it was.
+pub(super) fn with_kinds<T: Serialize + ?Sized>(value: &T) -> (u64, u64) {
+    let Fingerprint { hash, kinds, .. } = of(value, Tolerance::Kept);
+    (hash, kinds)
 }
 
 #[inline]
@@ -49,10 +59,15 @@ pub(crate) fn of_json<T: Serialize + ?Sized>(value: &T) -> Fingerprint {
     take(value, Tolerance::Sent, true)
 }
 
+/// The same for a backfill, whose savepoints keep the result.
+pub(crate) fn of_row<T: Serialize + ?Sized>(value: &T) -> Fingerprint {
+    take(value, Tolerance::Entries, true)
+}
+
 /// A value that fails to write itself is hashed as far as it came.
 #[inline(never)]
 fn take<T: Serialize + ?Sized>(value: &T, tolerance: Tolerance, is_readable: bool) -> Fingerprint {
-    let print = Fingerprint { hash: 0, has_unordered: false, has_non_finite: false };
+    let print = Fingerprint { hash: 0, has_unordered: false, has_non_finite: false, kinds: 0 };
     let mut hasher = Hasher { print, tolerance, is_readable };
     let _ = value.serialize(&mut hasher);
     hasher.print
@@ -116,6 +131,12 @@ impl Hasher {
         self
     }
 
+    #[inline(always)]
+    fn add_kind(&mut self, name_hash: u64) -> &mut Self {
+        self.print.kinds = self.print.kinds.wrapping_add(scramble(name_hash));
+        self
+    }
+
     /// Their order counts unless the fingerprint has at least the tolerance `free_from`.
     #[inline]
     fn elements(&mut self, free_from: Option<Tolerance>) -> Elements<'_> {
@@ -157,10 +178,10 @@ struct Fields<'a>(&'a mut Hasher, usize);
 
 /// Methods that add one word, and give nothing or else the serializer of their parts.
 macro_rules! adding {
-    ($($method:ident($($argument:tt: $type:ty),*) -> $gives:ty = $word:expr;)*) => {$(
+    ($($method:ident($($argument:tt: $type:ty),*) -> $gives:ty = $word:expr $(, $name:ident)?;)*) => {$(
         #[inline]
         fn $method(self, $($argument: $type),*) -> Result<$gives, Error> {
-            Ok(self.add($word as u64).into())
+            Ok(self.add_kind(const { hash_of_name(stringify!($method)) })$(.add_kind(hash_of_name($name)))?.add($word as u64).into())
         }
     )*};
 }
@@ -196,12 +217,12 @@ impl<'a> Serializer for &'a mut Hasher {
         serialize_bytes(it: &[u8]) -> () = xxh3_64(it);
         serialize_none() -> () = 0;
         serialize_unit() -> () = 0;
-        serialize_unit_struct(_: Name) -> () = 0;
-        serialize_unit_variant(_: Name, index: u32, _: Name) -> () = index;
+        serialize_unit_struct(name: Name) -> () = 0, name;
+        serialize_unit_variant(name: Name, index: u32, _: Name) -> () = index, name;
         serialize_tuple(length: usize) -> Self = length;
-        serialize_tuple_struct(_: Name, length: usize) -> Self = length;
-        serialize_struct(_: Name, length: usize) -> Self = length;
-        serialize_struct_variant(_: Name, index: u32, _: Name, _: usize) -> Self = index;
+        serialize_tuple_struct(name: Name, length: usize) -> Self = length, name;
+        serialize_struct(name: Name, length: usize) -> Self = length, name;
+        serialize_struct_variant(name: Name, index: u32, _: Name, _: usize) -> Self = index, name;
     }
 
     fn serialize_i128(self, value: i128) -> Done {
@@ -230,13 +251,17 @@ impl<'a> Serializer for &'a mut Hasher {
     }
 
     #[inline]
-    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: Name, value: &T) -> Done {
-        value.serialize(self)
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Done {
+        value.serialize(self.add_kind(hash_of_name(name)))
     }
 
     #[inline]
-    fn serialize_newtype_variant<T: Serialize + ?Sized>(self, _: Name, index: u32, _: Name, value: &T) -> Done {
-        value.serialize(self.add(index.into()))
+    fn serialize_newtype_variant<T: Serialize + ?Sized>(self, name: Name, index: u32, _: Name, value: &T) -> Done {
+        if name == MARKER {
+            self.print.kinds = self.print.kinds.wrapping_add(index.into());
+            return value.serialize(self);
+        }
+        value.serialize(self.add_kind(hash_of_name(name)).add(index.into()))
     }
 
     #[inline]
@@ -259,6 +284,7 @@ impl<'a> Serializer for &'a mut Hasher {
     #[inline]
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, all: I) -> Done {
         let hashed = is_hashed::<I>().then_some(Tolerance::HashTables);
+        let hashed = hashed.or(is_buffered::<I>().then_some(Tolerance::Sent));
         let mut elements = self.elements(hashed.or(is_heap::<I>().then_some(Tolerance::Kept)));
         for element in all {
             ser::SerializeSeq::serialize_element(&mut elements, &element)?;
@@ -283,8 +309,12 @@ impl<'a> Serializer for &'a mut Hasher {
 
 /// A field's name counts, since a format with names may leave fields out. The compiler knows its hash.
 #[inline(always)]
-fn hash_of_name(name: Name) -> u64 {
-    name.bytes().fold(0, |hash: u64, byte| hash.wrapping_mul(131).wrapping_add(byte.into()))
+pub(super) const fn hash_of_name(name: Name) -> u64 {
+    let (mut hash, mut rest) = (0u64, name.as_bytes());
+    while let [byte, later @ ..] = rest {
+        (hash, rest) = (hash.wrapping_mul(131).wrapping_add(*byte as u64), later);
+    }
+    hash
 }
 
 macro_rules! in_order {

@@ -1,6 +1,8 @@
 //! Encodes the records and values that a stage keeps, and takes their fingerprints from the same bytes where that will do.
 
-use super::{Data, decode_or_escape, encode_measured, fingerprint, is_doubtful, is_foreign, measure, read_back};
+use super::{
+    Data, ReadVariants, decode_or_escape, encode_measured, fingerprint, is_doubtful, is_foreign, measure, read_back,
+};
 use crate::fault::Result;
 use std::marker::PhantomData;
 use xxhash_rust::xxh3::xxh3_64;
@@ -9,12 +11,18 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) struct Keeper<T> {
     is_doubtful: bool,
     is_foreign: bool,
+    variants: ReadVariants,
     kept: PhantomData<T>,
 }
 
 impl<T: Data> Keeper<T> {
     pub fn new() -> Self {
-        Keeper { is_doubtful: is_doubtful::<T>(), is_foreign: is_foreign::<T>(), kept: PhantomData }
+        Keeper {
+            is_doubtful: is_doubtful::<T>(),
+            is_foreign: is_foreign::<T>(),
+            variants: ReadVariants::default(),
+            kept: PhantomData,
+        }
     }
 
     /// Appends `value` to `bytes`, and gives a fingerprint that a replay must repeat. It fails if the value would not come
@@ -23,6 +31,7 @@ impl<T: Data> Keeper<T> {
     pub fn encode(&self, value: &T, bytes: &mut Vec<u8>) -> Result<u64> {
         let (start, measure) = (bytes.len(), measure(value)?);
         encode_measured(value, measure, bytes)?;
+        self.variants.check::<T>(measure, &bytes[start..])?;
         if self.is_doubtful {
             read_back::<T>(value, &bytes[start..])?;
         }

@@ -6,7 +6,7 @@
 use super::copies::{COPIES, quietly};
 use super::fingerprint::is_permutation;
 use super::sorted::{Sorting, write_sorted};
-use super::{Data, Measure, check_written, decode, encode_sorted, is_doubtful, may_have_hash_table};
+use super::{Data, Measure, check_written, decode, encode, encode_sorted, is_doubtful, may_have_hash_table};
 use crate::fault::{Fault, Result};
 use foldhash::HashMap;
 use serde::Serialize;
@@ -59,7 +59,26 @@ pub(super) fn encode_and_check<K: Data>(
     if is_suspect || measure.element_count > 1 && !is_plain_key::<K>() {
         check_order::<K>(bytes, measure, is_suspect)?;
     }
-    check_written::<K>(key, bytes).map_err(blame)
+    // A zero comes back without its sign, which is no change of the key.
+    let exactly = |_| {
+        let mut exact = Vec::new();
+        encode(key, &mut exact).and_then(|()| check_written::<K>(key, &exact))
+    };
+    check_written::<K>(key, bytes).or_else(exactly).map_err(blame)
+}
+
+/// Fails unless a key that has state would be given the same bytes again.
+pub(crate) fn check_stored_key<K: Data>(stored: &[u8]) -> Result<()> {
+    let (key, mut again) = (decode_key::<K>(stored)?, Vec::new());
+    encode_key(&key, &mut again)?;
+    if again == stored {
+        return Ok(());
+    }
+    let [was, is] = [key, decode_key(&again)?].map(|key| serde_json::to_string(&key).unwrap_or_default());
+    Err(Fault::new(format!(
+        "it has state for the key {was}, which no record would find, since that key is now written otherwise, as {is}; \
+         put its type back, rename or remove the key in a savepoint, or use Job::discard"
+    )))
 }
 
 pub(crate) fn decode_key<K: Data>(bytes: &[u8]) -> Result<K> {
@@ -134,6 +153,13 @@ mod tests {
         assert_eq!(key_bytes("quay".to_owned()), b"quay");
         assert_eq!(key_bytes(vec![1u8, 2]), [1, 2]);
         assert_ne!(key_bytes(("a".to_owned(), "b".to_owned())), key_bytes(("ab".to_owned(), String::new())));
+    }
+
+    #[test]
+    fn a_negative_zero_that_an_earlier_release_stored_is_named() {
+        assert!(check_stored_key::<f64>(&0f64.to_le_bytes()).is_ok());
+        let refusal = check_stored_key::<f64>(&(-0f64).to_le_bytes()).unwrap_err().blame_record();
+        assert!(refusal.record_reason().is_some_and(|it| it.contains("the key -0.0")));
     }
 
     /// Stored keys depend on this order, which is that of the elements' MessagePack.

@@ -3,6 +3,7 @@
 //! bincode would pass over a field that serde skips in silence, and write bytes that no code can read. Every value is
 //! measured before it is written, so this is the place to stop that.
 
+use super::fingerprint::hash_of_name;
 use super::order::{is_from_hashed, is_heap};
 use super::parts::serializes_parts_itself;
 use super::self_describing::MARKER;
@@ -55,8 +56,12 @@ pub(crate) struct Measure {
     pub may_have_unordered: bool,
     /// Of all its lists and maps.
     pub(super) element_count: usize,
+    pub(super) has_float: bool,
+    /// A Bloom filter of the variants that it has.
+    pub(super) variants: u128,
 }
 
+type Name = &'static str;
 type Done = Result<(), Unfit>;
 
 impl Measure {
@@ -64,6 +69,15 @@ impl Measure {
     fn add(&mut self, bytes: usize) -> Result<&mut Self, Unfit> {
         self.size_bytes += bytes;
         Ok(self)
+    }
+
+    /// The compiler knows the bits.
+    #[inline(always)]
+    fn add_variant(&mut self, name: Name, index: u32, variant: Name) -> Result<&mut Self, Unfit> {
+        let [of_enum, own] = [hash_of_name(name) as u32, hash_of_name(variant) as u32];
+        self.variants |=
+            1u128.rotate_left(of_enum.wrapping_add(index)) | 1u128.rotate_left(own) | 1u128.rotate_left(own >> 7);
+        self.add(VARIANT_BYTES)
     }
 
     #[inline(always)]
@@ -121,22 +135,42 @@ impl ser::Serializer for &mut Measure {
         serialize_u32(u32) -> () = 4;
         serialize_u64(u64) -> () = 8;
         serialize_u128(u128) -> () = 16;
-        serialize_f32(f32) -> () = 4;
-        serialize_f64(f64) -> () = 8;
         serialize_none() -> () = 1;
         serialize_unit() -> () = 0;
         serialize_unit_struct(&str) -> () = 0;
-        serialize_unit_variant(&str, u32, &str) -> () = VARIANT_BYTES;
         serialize_tuple(usize) -> Self = 0;
         serialize_tuple_struct(&str, usize) -> Self = 0;
-        serialize_tuple_variant(&str, u32, &str, usize) -> Self = VARIANT_BYTES;
         serialize_struct(&str, usize) -> Self = 0;
-        serialize_struct_variant(&str, u32, &str, usize) -> Self = VARIANT_BYTES;
     }
 
     #[inline]
     fn is_human_readable(&self) -> bool {
         false
+    }
+
+    #[inline(always)]
+    fn serialize_f32(self, _: f32) -> Done {
+        self.add(size_of::<f32>()).map(|it| it.has_float = true)
+    }
+
+    #[inline(always)]
+    fn serialize_f64(self, _: f64) -> Done {
+        self.add(size_of::<f64>()).map(|it| it.has_float = true)
+    }
+
+    #[inline(always)]
+    fn serialize_unit_variant(self, name: Name, index: u32, variant: Name) -> Done {
+        self.add_variant(name, index, variant).map(drop)
+    }
+
+    #[inline(always)]
+    fn serialize_tuple_variant(self, name: Name, index: u32, variant: Name, _: usize) -> Result<Self, Unfit> {
+        self.add_variant(name, index, variant)
+    }
+
+    #[inline(always)]
+    fn serialize_struct_variant(self, name: Name, index: u32, variant: Name, _: usize) -> Result<Self, Unfit> {
+        self.add_variant(name, index, variant)
     }
 
     #[inline]
@@ -165,9 +199,15 @@ impl ser::Serializer for &mut Measure {
         value.serialize(self)
     }
 
-    #[inline]
-    fn serialize_newtype_variant<T: Serialize + ?Sized>(self, _: &str, _: u32, _: &str, value: &T) -> Done {
-        value.serialize(self.add(VARIANT_BYTES)?)
+    #[inline(always)]
+    fn serialize_newtype_variant<T: Serialize + ?Sized>(
+        self,
+        name: Name,
+        index: u32,
+        variant: Name,
+        value: &T,
+    ) -> Done {
+        value.serialize(self.add_variant(name, index, variant)?)
     }
 
     #[inline]

@@ -20,17 +20,18 @@ mod sampler;
 mod samples;
 mod self_describing;
 mod sorted;
+mod twins;
 mod walk;
 
 pub(crate) use copies::{afresh, quietly};
-pub(crate) use elements::{decode_element, encode_element, encode_element_key, shape_of_element};
+pub(crate) use elements::{decode_element, encode_element, encode_element_key, former_element_key, shape_of_element};
 pub(crate) use fields::{append, put_field, put_number, take_field, take_number};
 pub(crate) use keeper::Keeper;
-pub(crate) use keys::{decode_key, encode_checked_key, encode_key, is_plain_key, needs_key_check};
+pub(crate) use keys::{check_stored_key, decode_key, encode_checked_key, encode_key, is_plain_key, needs_key_check};
 pub(crate) use measure::Measure;
 pub(crate) use probe::{
-    Finding, UNEVEN, finding, has_steady_bytes, is_doubtful, is_in_hash_order, may_have_hash_table, read_back,
-    reads_hash_table, take_type_in_hash_order,
+    Finding, ReadVariants, UNEVEN, finding, has_steady_bytes, is_doubtful, is_in_hash_order, lossy,
+    may_have_hash_table, read_back, reads_hash_table, take_type_in_hash_order,
 };
 pub(crate) use readers::is_foreign;
 pub(crate) use rendering::{Rendered, noting_unordered, standing_in, write_stand_in};
@@ -57,7 +58,11 @@ use std::fmt::Display;
 /// their task need no wrapper, and nor do the elements of [collections](crate::collections).
 ///
 /// Such a type must also read back what it writes: a field with serde's `deserialize_with` needs a `serialize_with` that
-/// undoes it. Otherwise the job is refused, or fails at the first value that would change, before that is stored.
+/// undoes it. Otherwise the job is refused, or fails at the first value that would change, before that is stored. So a
+/// `skip_serializing`, or a `serialize_with` that rounds or masks, belongs on a type that goes straight to a sink. A field
+/// with serde's `skip` is no part of the value, and may be emptied at any time.
+///
+/// Keys are compared as they are written, and not by their own `Eq`. But `0.0` and `-0.0` are one key, and so is every NaN.
 ///
 /// A `HashMap` or `HashSet` may be anywhere in a value. It is written in its own order, which a replay need not repeat.
 /// But nothing else may follow that order, so a type must not write one as a list, as `#[serde(into = "Vec<_>")]` would.
@@ -78,11 +83,11 @@ pub(crate) fn encode<T: Serialize>(value: &T, bytes: &mut Vec<u8>) -> Result<()>
     encode_measured(value, measure(value)?, bytes)
 }
 
-/// The same for a key, whose hash maps and sets are sorted.
+/// The same for a key, whose hash maps and sets are sorted, and which has only one zero and one NaN.
 #[inline]
 fn encode_sorted<T: Serialize>(value: &T, bytes: &mut Vec<u8>) -> Result<Measure> {
     let measure = measure(value)?;
-    match measure.may_have_unordered {
+    match measure.may_have_unordered || measure.has_float {
         false => encode_measured(value, measure, bytes)?,
         true => write_sorted(value, Sorting::KEY, bytes)?,
     }
@@ -92,8 +97,11 @@ fn encode_sorted<T: Serialize>(value: &T, bytes: &mut Vec<u8>) -> Result<Measure
 /// Like [`encode`], but fails if the value would not come back as it is.
 #[inline]
 pub(crate) fn encode_checked<T: Data>(value: &T, bytes: &mut Vec<u8>) -> Result<()> {
-    let start = bytes.len();
-    encode(value, bytes)?;
+    let (start, measure) = (bytes.len(), measure(value)?);
+    encode_measured(value, measure, bytes)?;
+    if measure.variants != 0 {
+        probe::check_variants::<T>(measure, &bytes[start..])?;
+    }
     check_written::<T>(value, &bytes[start..])
 }
 

@@ -21,6 +21,13 @@ pub(super) fn is_from_hashed<C>() -> bool {
     is_hashed::<C>() || type_name::<C>().strip_prefix("core::iter::adapters::map::Map<").is_some_and(names_hashed)
 }
 
+/// Whether a `C` is serde's own copy of a list or a set, which it makes for the fields of a flattened variant.
+#[inline(always)]
+pub(super) fn is_buffered<C>() -> bool {
+    let name = type_name::<C>();
+    name.starts_with("&alloc::vec::Vec<serde::") && name.ends_with("::ser::content::Content>")
+}
+
 /// Equal heaps may have their elements in other orders, though each can be repeated.
 #[inline(always)]
 pub(super) fn is_heap<C>() -> bool {

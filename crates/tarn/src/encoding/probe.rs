@@ -6,7 +6,7 @@
 use super::copies::{Rewrite, lists_hash_order, quietly};
 use super::measure::size_of_encoding;
 use super::sampler::{Notes, Sampler};
-use super::{Data, fingerprint, options, walk};
+use super::{Data, Measure, fingerprint, options, twins, walk};
 use crate::fault::{Fault, Result, catch};
 use bincode::Options;
 use serde::Serialize;
@@ -14,6 +14,7 @@ use std::any::{TypeId, type_name};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
+use std::rc::Rc;
 
 const SAMPLES: usize = 512;
 /// By then the sampler has learnt what the type accepts, if it ever will.
@@ -28,6 +29,14 @@ const SAMPLE_BYTES_MAX: u64 = 16 << 20;
 pub(crate) const UNEVEN: &str = "does not read back what it writes, as when a field has serde's deserialize_with and no \
                                  serialize_with that undoes it; add that, or map the record to a plain type first";
 
+/// The same for a type that [loses](Finding::Loses) this `part`.
+pub(crate) fn lossy(part: &str) -> String {
+    format!(
+        "does not write all of {part}, as with serde's skip_serializing or a serialize_with that rounds; take that off, \
+         and map the record to a type that has it just before the sink"
+    )
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Finding {
     /// Only serde's own code reads it, and every sample came back just as it was offered.
@@ -36,11 +45,41 @@ pub(crate) enum Finding {
     /// With the reason.
     NeedsNames(String),
     ChangesValues,
+    /// It writes values alike that differ in this part.
+    Loses(String),
 }
 
 struct Known {
     finding: Finding,
     makeup: walk::Makeup,
+    variants: Rc<ReadVariants>,
+}
+
+/// The [variants](Measure::variants) that a type has been seen to read. No sample has one that serde only writes.
+#[derive(Default)]
+pub(crate) struct ReadVariants(Cell<u128>);
+
+impl ReadVariants {
+    /// Fails if a `T` that has just been `encoded` has a new variant, and cannot be read.
+    #[inline]
+    pub fn check<T: Data>(&self, measure: Measure, encoded: &[u8]) -> Result<()> {
+        if measure.variants & !self.0.get() == 0 { Ok(()) } else { self.add::<T>(measure.variants, encoded) }
+    }
+
+    #[cold]
+    fn add<T: Data>(&self, variants: u128, encoded: &[u8]) -> Result<()> {
+        let remedy = "as when a variant has serde's skip_deserializing; take that off";
+        if !is_doubtful::<T>() && decode_sample::<T>(encoded).is_none() {
+            return Err(Fault::new(format!("type {} does not read back what it writes, {remedy}", type_name::<T>())));
+        }
+        self.0.set(self.0.get() | variants);
+        Ok(())
+    }
+}
+
+/// [`ReadVariants::check`], for a caller that keeps nothing.
+pub(super) fn check_variants<T: Data>(measure: Measure, encoded: &[u8]) -> Result<()> {
+    with_known::<T, _>(|known| known.variants.clone()).check::<T>(measure, encoded)
 }
 
 /// Shows `look` what is known of a `T`. Its samples are tried once on each thread.
@@ -48,7 +87,11 @@ fn with_known<T: Data, R>(look: impl Fn(&Known) -> R) -> R {
     thread_local!(static KNOWN: RefCell<BTreeMap<TypeId, Known>> = const { RefCell::new(BTreeMap::new()) });
     KNOWN.with_borrow(|known| known.get(&TypeId::of::<T>()).map(&look)).unwrap_or_else(|| {
         let makeup = walk::makeup_of::<T>();
-        let found = Known { finding: probe::<T>(makeup.is_plain), makeup };
+        let finding = match probe::<T>(makeup.is_plain) {
+            Finding::Sound | Finding::Unproven if let Some(part) = twins::lost_part::<T>() => Finding::Loses(part),
+            finding => finding,
+        };
+        let found = Known { finding, makeup, variants: Rc::default() };
         KNOWN.with_borrow_mut(|known| look(known.entry(TypeId::of::<T>()).or_insert(found)))
     })
 }
@@ -95,6 +138,9 @@ pub(crate) fn take_type_in_hash_order() -> Option<&'static str> {
 /// Fails unless a `T` that is read from `encoded` is the `value` that has just been written so.
 #[inline(never)]
 pub(crate) fn read_back<T: Data>(value: &impl Serialize, encoded: &[u8]) -> Result<()> {
+    if let Finding::Loses(part) = finding::<T>() {
+        return Err(Fault::new(format!("type {} {}", type_name::<T>(), lossy(&part))));
+    }
     if decode_sample::<T>(encoded).is_some_and(|again| is_same(value, &again)) {
         return Ok(());
     }
@@ -109,7 +155,8 @@ fn excuse_or_refuse(name: &'static str, encoded: &[u8], rewrite: Rewrite) -> Res
     }
     Err(Fault::new(format!(
         "type {name} {UNEVEN}. If it lists a hash map or set, use a BTreeMap or a BTreeSet. Inside SelfDescribing, as in \
-         JSON, Some(None) and any other Some of a null would come back as None; use an enum for that"
+         JSON, Some(None) and any other Some of a null would come back as None; use an enum for that. Nor may an \
+         untagged variant fit an earlier one"
     )))
 }
 
@@ -125,7 +172,7 @@ fn rewrite<T: Data>(encoded: &[u8]) -> Option<(Vec<u8>, u64)> {
 
 /// `Data` has no equality, and two values may have one encoding.
 fn is_same(value: &impl Serialize, other: &impl Serialize) -> bool {
-    fingerprint::of_value(value) == fingerprint::of_value(other)
+    fingerprint::with_kinds(value) == fingerprint::with_kinds(other)
 }
 
 #[cold]

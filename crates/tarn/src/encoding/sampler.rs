@@ -1,7 +1,9 @@
 //! Makes sample values of any type, by playing a decoder that has no input.
 
 use super::Samples;
+use super::readers;
 use super::self_describing::MARKER;
+use super::twins::{self, Twinning};
 use serde::de::value::{Error, U32Deserializer};
 use serde::de::{self, DeserializeSeed, Error as _, Visitor};
 use std::any::type_name;
@@ -57,6 +59,7 @@ pub(super) struct Sampler {
     /// The depth just inside the last `Some`.
     some_depth: Option<usize>,
     pub notes: Notes,
+    pub twinning: Option<Twinning>,
 }
 
 /// What came to light while one sample was made.
@@ -90,6 +93,7 @@ impl Sampler {
             has_names,
             some_depth,
             notes,
+            twinning: None,
         }
     }
 
@@ -124,7 +128,29 @@ impl Sampler {
     }
 
     fn fill<'de, S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Error> {
-        self.given.offer(seed).unwrap_or_else(|seed| seed.deserialize(self))
+        let (site, wanted) = (self.site, type_name::<S::Value>());
+        let outer = self.twinning.as_ref().map(|it| it.position);
+        self.twinning.iter_mut().for_each(|it| it.position = it.position.onward(site, wanted));
+        let made = self.given.offer(seed).unwrap_or_else(|seed| seed.deserialize(&mut *self));
+        self.twinning.iter_mut().zip(outer).for_each(|(it, outer)| it.position = outer);
+        made
+    }
+
+    /// Notes that what is wanted here is read by a `V`.
+    fn by<'de, V: Visitor<'de>>(&mut self) -> &mut Self {
+        self.twinning.iter_mut().for_each(Twinning::read_by::<V>);
+        self
+    }
+
+    /// Notes what a wrapper holds, where serde does not say.
+    fn want(&mut self, wanted: &'static str) {
+        self.twinning.iter_mut().for_each(|it| it.position.wanted = wanted);
+    }
+
+    /// Which of a twin's values to offer a `V` in place of the usual one.
+    fn twin<'de, V: Visitor<'de>>(&mut self) -> Option<usize> {
+        let field = self.field;
+        self.by::<V>().twinning.as_mut()?.leaf(field)
     }
 
     /// Makes one sample, and learns from a refusal.
@@ -188,9 +214,10 @@ impl Sampler {
 pub(super) type Made<'de, V> = Result<<V as Visitor<'de>>::Value, Error>;
 
 macro_rules! numbers {
-    ($($deserialize:ident $visit:ident $type:ty,)*) => {$(
+    ($twins:expr; $($deserialize:ident $visit:ident $type:ty,)*) => {$(
         fn $deserialize<V: Visitor<'de>>(self, visitor: V) -> Made<'de, V> {
             let number = self.offer(NUMBERS, NUMBERS.len()) as $type;
+            let number = self.twin::<V>().map_or(number, |choice| $twins[choice] as $type);
             self.notes.offered.extend(number.to_le_bytes());
             visitor.$visit(number)
         }
@@ -200,11 +227,13 @@ macro_rules! numbers {
 impl<'de> de::Deserializer<'de> for &mut Sampler {
     type Error = Error;
 
+    numbers!(twins::FLOATS; deserialize_f32 visit_f32 f32, deserialize_f64 visit_f64 f64,);
     numbers! {
+        twins::INTEGERS;
         deserialize_i8 visit_i8 i8, deserialize_i16 visit_i16 i16, deserialize_i32 visit_i32 i32,
-        deserialize_i64 visit_i64 i64, deserialize_i128 visit_i128 i128, deserialize_f32 visit_f32 f32,
+        deserialize_i64 visit_i64 i64, deserialize_i128 visit_i128 i128,
         deserialize_u8 visit_u8 u8, deserialize_u16 visit_u16 u16, deserialize_u32 visit_u32 u32,
-        deserialize_u64 visit_u64 u64, deserialize_u128 visit_u128 u128, deserialize_f64 visit_f64 f64,
+        deserialize_u64 visit_u64 u64, deserialize_u128 visit_u128 u128,
     }
 
     fn is_human_readable(&self) -> bool {
@@ -225,6 +254,7 @@ impl<'de> de::Deserializer<'de> for &mut Sampler {
 
     fn deserialize_bool<V: Visitor<'de>>(self, visitor: V) -> Made<'de, V> {
         let truth = self.offer(&[false, true], 2);
+        let truth = self.twin::<V>().map_or(truth, |choice| choice > 0);
         self.notes.offered.push(truth.into());
         visitor.visit_bool(truth)
     }
@@ -236,6 +266,7 @@ impl<'de> de::Deserializer<'de> for &mut Sampler {
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Made<'de, V> {
         let text = self.offer(self.texts, 2);
+        let text = self.twin::<V>().map_or(text, |choice| twins::TEXTS[choice]);
         self.note_field(text.as_bytes());
         visitor.visit_borrowed_str(text)
     }
@@ -261,6 +292,7 @@ impl<'de> de::Deserializer<'de> for &mut Sampler {
         if !is_some {
             return visitor.visit_none();
         }
+        self.by::<V>().want(readers::held_by_option::<V>());
         self.descend(|sampler| {
             sampler.some_depth = Some(sampler.depth);
             visitor.visit_some(sampler)
@@ -276,6 +308,12 @@ impl<'de> de::Deserializer<'de> for &mut Sampler {
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &str, visitor: V) -> Made<'de, V> {
+        if name == MARKER {
+            self.twinning.iter_mut().for_each(Twinning::unwrap::<V::Value>);
+        } else if self.by::<V>().twinning.is_some() && readers::is_derived::<V>() {
+            // As a sequence of one, it says what type it reads its field as.
+            return self.parts(1, &[], visitor);
+        }
         let had_names = self.has_names;
         self.has_names |= name == MARKER;
         self.notes.is_self_describing |= self.has_names;
@@ -285,27 +323,28 @@ impl<'de> de::Deserializer<'de> for &mut Sampler {
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Made<'de, V> {
-        self.collection((type_name::<V>(), self.site.1), |elements| visitor.visit_seq(elements))
+        let holder = (type_name::<V>(), self.site.1);
+        self.by::<V>().collection(holder, |elements| visitor.visit_seq(elements))
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, visitor: V) -> Made<'de, V> {
-        self.parts(length, &[], visitor)
+        self.by::<V>().parts(length, &[], visitor)
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(self, _: &str, length: usize, visitor: V) -> Made<'de, V> {
-        self.parts(length, &[], visitor)
+        self.by::<V>().parts(length, &[], visitor)
     }
 
     fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Made<'de, V> {
-        self.collection((type_name::<V>(), 0), |entries| visitor.visit_map(entries))
+        self.by::<V>().collection((type_name::<V>(), 0), |entries| visitor.visit_map(entries))
     }
 
     fn deserialize_struct<V: Visitor<'de>>(self, _: &str, names: &'static [&'static str], visitor: V) -> Made<'de, V> {
-        self.parts(names.len(), names, visitor)
+        self.by::<V>().parts(names.len(), names, visitor)
     }
 
     fn deserialize_enum<V: Visitor<'de>>(self, _: &str, variants: &[&str], visitor: V) -> Made<'de, V> {
-        let index = self.choose_variant(type_name::<V>(), variants.len().max(1) as u32);
+        let index = self.by::<V>().choose_variant(type_name::<V>(), variants.len().max(1) as u32);
         // Aliases are among the names, so the index may be refused, and no offer is to blame for that.
         (self.site, self.last_offer) = ((type_name::<V>(), index, 0), None);
         self.notes.offered.extend(index.to_le_bytes());

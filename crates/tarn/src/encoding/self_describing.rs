@@ -1,5 +1,6 @@
 //! A wrapper that stores a value with its field names, so that only the types which need them pay for them.
 
+use super::fingerprint::is_fingerprinter;
 use super::sorted::{Sorted, is_sorting};
 use crate::Timed;
 use bytes::Bytes;
@@ -7,6 +8,7 @@ use serde::de::{DeserializeOwned, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use std::cell::Cell;
 use std::fmt;
+use std::hash::BuildHasher;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 
@@ -58,6 +60,23 @@ pub(crate) fn in_format<T>(work: impl FnOnce() -> T) -> T {
 
 impl<T: Serialize> Serialize for SelfDescribing<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Described(&self.0).serialize(serializer)
+    }
+}
+
+/// It is written as a [`SelfDescribing`] of what it borrows.
+pub(super) struct Described<'a, T>(pub &'a T);
+
+impl<T: Serialize> Serialize for Described<'_, T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        // An untagged variant may leave no other trace. A `Cow` is the same value in either of its variants.
+        if is_fingerprinter::<S>()
+            && IS_IN_FORMAT.get()
+            && !std::any::type_name::<T>().starts_with("alloc::borrow::Cow<")
+        {
+            let variant = foldhash::quality::FixedState::default().hash_one(std::mem::discriminant(self.0));
+            return serializer.serialize_newtype_variant(MARKER, variant as u32, "", self.0);
+        }
         if serializer.is_human_readable() || IS_IN_FORMAT.get() {
             return self.0.serialize(serializer);
         }

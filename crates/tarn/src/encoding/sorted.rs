@@ -1,4 +1,5 @@
 //! Sorts the entries of whole hash maps and sets, for keys and for comparing defaults. Nothing else is ever reordered.
+//! It also gives a key one zero and one NaN.
 
 use super::order::{is_hashed, is_heap};
 use super::{options, unfit};
@@ -15,6 +16,7 @@ const REPEATED_MAX: usize = 512;
 #[derive(Clone, Copy)]
 pub(super) struct Sorting {
     includes_heaps: bool,
+    has_exact_floats: bool,
     repeats: usize,
     repeated_left: usize,
 }
@@ -22,11 +24,12 @@ pub(super) struct Sorting {
 impl Sorting {
     /// A stored heap must keep its order, which breaks ties.
     pub const KEY: Sorting = Sorting::repeating(1);
-    pub const WITH_HEAPS: Sorting = Sorting { includes_heaps: true, ..Sorting::KEY };
+    pub const WITH_HEAPS: Sorting = Sorting { includes_heaps: true, ..Sorting::WITH_EXACT_FLOATS };
+    pub const WITH_EXACT_FLOATS: Sorting = Sorting { has_exact_floats: true, ..Sorting::KEY };
 
     /// Writes the elements of each collection so many times over.
     pub const fn repeating(repeats: usize) -> Sorting {
-        Sorting { includes_heaps: false, repeats, repeated_left: REPEATED_MAX }
+        Sorting { includes_heaps: false, has_exact_floats: false, repeats, repeated_left: REPEATED_MAX }
     }
 }
 
@@ -35,6 +38,10 @@ thread_local!(static SORTING: Cell<Option<Sorting>> = const { Cell::new(None) })
 /// Whether [`write_sorted`] is under way. A part that encodes itself must then be [`Sorted`] too.
 pub(super) fn is_sorting() -> bool {
     SORTING.get().is_some()
+}
+
+fn is_in_key() -> bool {
+    SORTING.get().is_some_and(|it| !it.has_exact_floats)
 }
 
 /// Appends the encoding of `value`, with its hash maps and sets sorted.
@@ -124,7 +131,7 @@ impl<S: Serializer> Serializer for Sorter<S> {
     passing! {
         serialize_i8(it: i8); serialize_i16(it: i16); serialize_i32(it: i32); serialize_i64(it: i64);
         serialize_u8(it: u8); serialize_u16(it: u16); serialize_u32(it: u32); serialize_u64(it: u64);
-        serialize_i128(it: i128); serialize_u128(it: u128); serialize_f32(it: f32); serialize_f64(it: f64);
+        serialize_i128(it: i128); serialize_u128(it: u128);
         serialize_bool(it: bool); serialize_char(it: char); serialize_str(it: &str); serialize_bytes(it: &[u8]);
         serialize_none(); serialize_unit(); serialize_unit_struct(name: Name);
         serialize_unit_variant(name: Name, index: u32, variant: Name);
@@ -135,6 +142,16 @@ impl<S: Serializer> Serializer for Sorter<S> {
         serialize_tuple_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeTupleVariant;
         serialize_struct(name: Name, length: usize) -> SerializeStruct;
         serialize_struct_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeStructVariant;
+    }
+
+    #[inline]
+    fn serialize_f32(self, it: f32) -> Result<S::Ok, S::Error> {
+        self.0.serialize_f32(if is_in_key() { if it.is_nan() { f32::NAN } else { it + 0.0 } } else { it })
+    }
+
+    #[inline]
+    fn serialize_f64(self, it: f64) -> Result<S::Ok, S::Error> {
+        self.0.serialize_f64(if is_in_key() { if it.is_nan() { f64::NAN } else { it + 0.0 } } else { it })
     }
 
     #[inline]

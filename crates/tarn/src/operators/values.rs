@@ -9,8 +9,8 @@
 
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
-    Data, decode, decode_over, encode, encode_measured, has_steady_bytes, is_doubtful, is_foreign, is_in_hash_order,
-    measure, read_back, reads_hash_table,
+    Data, ReadVariants, decode, decode_over, encode, encode_measured, has_steady_bytes, is_doubtful, is_foreign,
+    is_in_hash_order, measure, read_back, reads_hash_table,
 };
 use crate::fault::{Fault, Result};
 use crate::migration::Migration;
@@ -41,6 +41,7 @@ pub(super) struct Slot {
     default: Vec<u8>,
     /// Whether each value must be seen to survive its encoding.
     is_doubtful: bool,
+    variants: ReadVariants,
     /// Whether a value is read with a hash map or set in it.
     has_hash_table: bool,
     is_foreign: bool,
@@ -215,6 +216,7 @@ impl Slot {
         self.buffer.clear();
         let measure = measure(value)?;
         encode_measured(value, measure, &mut self.buffer)?;
+        self.variants.check::<S>(measure, &self.buffer)?;
         // Before any comparing, since a value that would change may well change into the one that is stored.
         if self.is_doubtful {
             read_back::<S>(value, &self.buffer)?;

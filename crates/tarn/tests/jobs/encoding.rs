@@ -355,3 +355,198 @@ fn a_large_element_is_sampled_only_a_few_times_within_a_step() -> Outcome {
     assert!((1..100).contains(&readings), "{readings}");
     Ok(())
 }
+
+#[test]
+fn a_type_whose_writer_loses_a_part_is_refused() {
+    fn rounded<S: serde::Serializer>(euros: &f64, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_f64((euros * 100.0).round() / 100.0)
+    }
+    fn masked<S: serde::Serializer>(card: &str, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&card[card.len().saturating_sub(4)..])
+    }
+    fn whole_seconds<S: serde::Serializer>(time_us: &u64, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_u64(time_us - time_us % 1_000_000)
+    }
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Fee(#[serde(serialize_with = "rounded")] f64);
+    #[derive(Clone, Serialize, Deserialize)]
+    enum Payer {
+        Cash,
+        Card(#[serde(serialize_with = "masked")] String),
+    }
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    struct Visit {
+        name: Name,
+        #[serde(serialize_with = "whole_seconds")]
+        at_us: u64,
+    }
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    struct Login {
+        user: String,
+        #[serde(skip_serializing)]
+        #[expect(dead_code)]
+        device: Option<String>,
+    }
+    assert_stopped(|| Fee(0.004), true, "does not write all");
+    assert_stopped(|| vec![Payer::Card("4002000012345678".into())], true, "does not write all");
+    assert_stopped(Visit::default, true, "`at_us`");
+    assert_stopped(|| SelfDescribing(Login::default()), true, "`device`");
+    assert!(complaint(job_with("list", Login::default)).is_some_and(|it| it.contains("`device`")));
+}
+
+#[test]
+fn an_untagged_variant_that_would_become_another_is_stopped() {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Charge {
+        cents: i64,
+    }
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Refund {
+        cents: i64,
+    }
+    #[derive(Clone, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Entry {
+        Charge(Charge),
+        Refund(Refund),
+        Iban(String),
+        Card(String),
+        Small(u8),
+        Large(u64),
+    }
+    assert_stopped(|| SelfDescribing(vec![Entry::Refund(Refund { cents: 30 })]), false, "does not read back");
+    assert_stopped(|| SelfDescribing(vec![Entry::Large(5)]), false, "does not read back");
+    assert_stopped(|| SelfDescribing(Entry::Card("4002".into())), false, "does not read back");
+    let sound = || {
+        let entries = [Entry::Charge(Charge { cents: 30 }), Entry::Iban("DK".into()), Entry::Large(500)];
+        (entries.map(SelfDescribing), SelfDescribing(std::borrow::Cow::Borrowed("quay")))
+    };
+    PLACES.into_iter().for_each(|place| assert_eq!(complaint(job_with(place, sound)), None));
+}
+
+#[test]
+fn a_variant_that_cannot_be_read_is_not_stored() {
+    #[derive(Clone, Serialize, Deserialize)]
+    enum Standing {
+        Open,
+        #[serde(skip_deserializing)]
+        Blocked,
+    }
+    for place in ["state", "reorder", "list"] {
+        assert_eq!(complaint(job_with(place, || Standing::Open)), None);
+        assert!(complaint(job_with(place, || Standing::Blocked)).is_some_and(|it| it.contains("skip_deserializing")));
+    }
+}
+
+#[test]
+fn every_zero_is_one_key_and_so_is_every_nan() -> Outcome {
+    fn counts<K: Data>(key_of: fn(f64) -> K) -> Result<Vec<(u32, usize)>, tarn::Error> {
+        let (job, key) = (Job::new("test"), move |index: &usize| key_of([0.0, -0.0, f64::NAN, -f64::NAN][*index]));
+        job.source::<usize>("read", "in", Json)
+            .key_by(|_| ())
+            .process("in-a-map", move |index, (): &mut (), cx| {
+                let mut seen = cx.map(tarn::collections::MapState::new("seen"));
+                seen.insert(&key(&index), &());
+                Some((index, seen.len()))
+            })
+            .key_by(move |it| key(&it.0))
+            .map_with_state("count", |(_, distinct), count: &mut u32, _| {
+                *count += 1;
+                (*count, distinct)
+            })
+            .sink("out", Json);
+        let mut run = TestRun::new(job, 1)?;
+        send(&mut run, "in", 0..4);
+        run.step().map(|_| take(&mut run, "out"))
+    }
+    for got in [counts(|it| it)?, counts(|it| (7, Some(it as f32)))?, counts(SelfDescribing)?] {
+        assert_eq!(got, [(1, 1), (2, 1), (1, 2), (2, 2)]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_hash_set_in_a_flattened_variant_survives_a_replay() -> Outcome {
+    #[derive(Clone, Serialize, Deserialize)]
+    enum Kind {
+        Purchase { tags: std::collections::HashSet<u32> },
+    }
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Event {
+        #[serde(flatten)]
+        kind: Kind,
+    }
+    let job = Job::new("test");
+    job.source::<SelfDescribing<Event>>("read", "in", Json).key_by(|_| 0).sink("out", Json);
+    let mut run = TestRun::new(job, 2)?;
+    send(&mut run, "in", vec![Event { kind: Kind::Purchase { tags: (0..9).collect() } }; 20]);
+    run.step()?;
+    run.crash()?;
+    assert_eq!(run.take("out").len(), 20);
+    Ok(())
+}
+
+#[test]
+fn an_element_that_skips_a_field_is_given_names_though_no_sample_does() -> Outcome {
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    struct Fee {
+        #[serde(default = "five_hundred", skip_serializing_if = "is_five_hundred")]
+        cents: u64,
+    }
+    fn five_hundred() -> u64 {
+        500
+    }
+    let job = Job::new("test");
+    job.source::<u64>("read", "in", Json)
+        .key_by(|_| ())
+        .process("keep", |cents, (): &mut (), cx| {
+            let mut fees = cx.map(tarn::collections::MapState::new("fees"));
+            fees.insert(&Fee { cents }, &Fee { cents });
+            Some(Vec::from_iter(fees.iter().map(|(key, value)| key.cents + value.cents)))
+        })
+        .sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    send(&mut run, "in", [1, 500, 500]);
+    run.step()?;
+    assert_eq!(run.take_text("out"), ["[2]", "[2,1000]", "[2,1000]"]);
+    Ok(())
+}
+
+#[test]
+fn a_task_that_has_never_opened_a_collection_stores_no_other_type_in_it() -> Outcome {
+    fn disputes<T: Data + Default>(version: u32) -> Job {
+        let job = Job::new("test");
+        job.version(version);
+        let keep = |card, (): &mut (), cx: &mut tarn::StateContext<_>| {
+            cx.list(ListState::new("disputes")).push(&T::default());
+            Some(card)
+        };
+        job.source::<u8>("read", "in", Json).key_by(|card| *card).process("keep", keep).sink("out", Json);
+        job
+    }
+    for card in 0..8 {
+        let mut run = TestRun::new(disputes::<u32>(1), 4)?;
+        send(&mut run, "in", [0]);
+        let mut run = run.restart_as(disputes::<u64>(2), 4)?;
+        send(&mut run, "in", [card]);
+        assert!(run.step().is_err_and(|failure| failure.to_string().contains("was u32, and is u64")));
+    }
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it has changed in silence")]
+    fn a_deep_untagged_variant_with_the_type_of_an_earlier_one_is_stopped() {
+        #[derive(Clone, Serialize, Deserialize)]
+        #[serde(untagged)]
+        enum Account {
+            Iban(String),
+            Card(String),
+        }
+        let job = job_with("key_by", || SelfDescribing(vec![Account::Card("4002".into())]));
+        assert!(complaint(job).is_some(), "it has changed in silence");
+    }
+}

@@ -1,0 +1,112 @@
+//! Finds a type whose writer loses a part of its values, as one does that rounds, masks or skips a field.
+//!
+//! Reading a value back cannot show that, since the copy is compared through the same writer. So this makes *twins*: two
+//! samples that differ in one number or text, which only serde's own code has read. They must be written differently.
+
+use super::sampler::Sampler;
+use super::{Data, options, quietly, readers};
+use bincode::Options;
+use serde::de::Visitor;
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, Hash};
+use std::marker::PhantomData;
+
+const SAMPLES: usize = 48;
+/// The twins may be tried within a step.
+const LEAVES_MAX: usize = 256;
+const WRITTEN_BYTES_MAX: usize = 1 << 20;
+
+/// Each leaf's first value is compared with each of its others.
+const VALUES: usize = 6;
+pub(super) const INTEGERS: [i64; VALUES] = [123_456_721, 123_456_722, -123_456_721, -123_456_722, 223_456_721, 0];
+pub(super) const FLOATS: [f64; VALUES] = [0.123_456_7, 0.123_456_72, -0.123_456_7, 0.123_456_700_000_01, 1e9, 0.0];
+pub(super) const TEXTS: [&str; VALUES] = [
+    "4002000012345678 Aa",
+    "5002000012345678 Aa",
+    "4002000022345678 Aa",
+    "4002000012345678 Ab",
+    "4002000012345678 aa",
+    "4002000012345678 Aa ",
+];
+
+/// Where the sampler is within a sample.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Position {
+    /// A hash of the way there.
+    path: u64,
+    /// The name of the type that is being read.
+    pub wanted: &'static str,
+    /// Whether code of the type's own may alter what is read there.
+    is_altered: bool,
+}
+
+impl Position {
+    pub fn onward(self, step: impl Hash, wanted: &'static str) -> Position {
+        Position { path: foldhash::quality::FixedState::default().hash_one((self.path, step)), wanted, ..self }
+    }
+}
+
+/// What a sampler keeps while it makes twins.
+#[derive(Clone, Default)]
+pub(super) struct Twinning {
+    pub position: Position,
+    /// The paths of the numbers and texts that the sample has just as they were offered, each with its field.
+    leaves: Vec<(u64, Option<&'static str>)>,
+    /// The path of the leaf in which the twins differ, and which of its values this one has.
+    varied: Option<(u64, usize)>,
+}
+
+impl Twinning {
+    pub fn read_by<'de, V: Visitor<'de>>(&mut self) {
+        self.position.is_altered |= !readers::is_plain::<V>(self.position.wanted);
+    }
+
+    /// Goes into a `W`, which is a [`SelfDescribing`](super::SelfDescribing).
+    pub fn unwrap<W>(&mut self) {
+        let wrapper = std::any::type_name::<W>();
+        self.position.is_altered |= self.position.wanted != wrapper;
+        self.position.wanted = wrapper.split_once('<').and_then(|(_, it)| it.strip_suffix('>')).unwrap_or_default();
+    }
+
+    /// Notes a leaf. If the twins differ there, it gives which value to offer.
+    pub fn leaf(&mut self, field: Option<&'static str>) -> Option<usize> {
+        self.leaves.extend((!self.position.is_altered).then_some((self.position.path, field)));
+        self.varied.filter(|(path, _)| *path == self.position.path).map(|(_, choice)| choice)
+    }
+}
+
+/// Words for a part of a `T` that its writer loses, if one is found.
+pub(super) fn lost_part<T: Data>() -> Option<String> {
+    find(|sampler| {
+        let write = |sample: T| options().with_limit(u64::MAX).serialize(&sample).ok();
+        quietly(|| Ok(sampler.make(PhantomData::<T>).ok().and_then(write))).ok()?
+    })
+}
+
+fn find(write_sample: fn(&mut Sampler) -> Option<Vec<u8>>) -> Option<String> {
+    let (mut sampler, mut tried, mut written_bytes) = (Sampler::new(), BTreeSet::new(), 0);
+    for _ in 0..SAMPLES {
+        sampler.twinning = Some(Twinning::default());
+        let before = sampler.clone();
+        let leaves = write_sample(&mut sampler).and(sampler.twinning.take()).map_or(Vec::new(), |it| it.leaves);
+        written_bytes += sampler.notes.offered.len();
+        for (path, field) in leaves {
+            if tried.len() == LEAVES_MAX || written_bytes > WRITTEN_BYTES_MAX || !tried.insert(path) {
+                continue;
+            }
+            let mut twins = (0..VALUES).filter_map(|choice| {
+                let mut sampler = before.clone();
+                sampler.twinning = Some(Twinning { varied: Some((path, choice)), ..Twinning::default() });
+                write_sample(&mut sampler).map(|written| (sampler.notes.offered, written))
+            });
+            if twins.next().is_some_and(|first| twins.any(|other| other.0 != first.0 && other.1 == first.1)) {
+                return Some(field.map_or("a part of its value".to_owned(), |field| format!("its field `{field}`")));
+            }
+            written_bytes += VALUES * sampler.notes.offered.len();
+        }
+        if written_bytes > WRITTEN_BYTES_MAX {
+            break;
+        }
+    }
+    None
+}
