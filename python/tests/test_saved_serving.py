@@ -62,12 +62,6 @@ def folder(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
 def test_a_saved_job_remembers_requests_features_and_calls(folder: Path, flags: str) -> None:
     calls = {path.name for path in folder.glob("call-*")}
     assert len(calls) == SAVED_AT
-    if flags:
-        # A job must have been migrated before it can go back to a savepoint.
-        with start(folder, 2) as launcher:
-            launcher.await_protection()
-            launcher.tarn("stop")
-            launcher.process.wait()
     with start(folder, 3, *flags.split()) as launcher:
         launcher.await_protection()
         assert_answers(launcher, ALL)

@@ -99,13 +99,22 @@ async fn find(job: &Job) -> Result<Option<Recovery>> {
     }
     for id in instance(0)?.checkpoints.all()[0].instances().await.map_err(backup::sort)? {
         let instance = instance(id)?;
+        // An earlier run with other outputs keeps its claim. The outputs that the job has now are then a rival's.
         if has_streams(job, &instance).await?
+            && has_no_rival(&instance).await?
             && let Some(recovery) = find_for(&instance, &stored).await?
         {
             return Ok(Some(recovery));
         }
     }
     Ok(None)
+}
+
+async fn has_no_rival(instance: &Instance) -> Result<bool> {
+    match instance.stores.output.vet_new().await {
+        Err(Error::Fatal(_)) => Ok(false),
+        vetted => vetted.map(|()| true),
+    }
 }
 
 /// The checkpoints of earlier runs stay when those are retired.

@@ -65,6 +65,11 @@ impl Client {
         call!(self.output, Request::HasJob { instance: self.job.instance }, Reply::HasJob(found) => found)
     }
 
+    /// Takes its outputs from this instance of the job, which can then never go on.
+    pub async fn retire(&self) -> Result<()> {
+        call!(self.output, Request::Retire { instance: self.job.instance })
+    }
+
     /// The first offset with a timestamp of `time_ms` or later, or else `end`. The store has no index of times.
     async fn find_time(&self, stream: &str, partition: u32, time_ms: u64, end: u64) -> Result<u64> {
         let mut next = self.first_offset(stream, partition).await?;

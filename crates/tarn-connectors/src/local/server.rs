@@ -114,6 +114,7 @@ async fn answer(store: &Store, request: Request) -> Result<Reply> {
         }
         Request::Claim { job, new } => store.claim(job, new).await.map(done),
         Request::VetNew { job } => store.vet_new(job).await.map(done),
+        Request::Retire { instance } => store.retire(instance).await.map(done),
         Request::HasJob { instance } => store.has_job(instance).await.map(Reply::HasJob),
         Request::Open { instance, sink } => {
             store.open_sink(instance, sink).await.map(|(opening, position)| Reply::Opened { opening, position })

@@ -54,6 +54,7 @@ pub enum Request {
     Extent { stream: String },
     Append { stream: String, packed: Bytes },
     LedgerPurge,
+    Retire { instance: u64 },
 }
 
 /// The answer to a call that succeeded.

@@ -111,6 +111,17 @@ pub(crate) async fn migrate(job: &Job) -> Result<(), Refusal> {
     }
 }
 
+/// If the job is in an earlier format, readies its stores for a record of this one that replaces the [previewed](preview)
+/// `record`. Storing that commits the migration.
+pub(crate) async fn prepare_to_replace(job: &Job, record: &Record) -> Result<()> {
+    if Packed::of(&job.control.read().await?)?.is_some_and(|packed| is_migratable(&packed)) {
+        require_stop(record).map_err(|refusal| Error::Fatal(refusal.0))?;
+        // If the job has moved on, the record cannot be stored.
+        prepare_stores(job, record).await?;
+    }
+    Ok(())
+}
+
 /// Returns false if the record has changed since it was read.
 async fn attempt(job: &Job, record: &Record) -> Result<bool> {
     assert_eq!(record.progress.phase, JobPhase::Stopped, "only a stopped job is migrated");

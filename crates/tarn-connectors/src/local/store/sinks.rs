@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use tarn_protocol::{Epoch, Role, TaskId};
 
 pub(super) struct Sinks {
-    /// By instance.
+    /// By instance. One that has been retired stays, without its name, to show whose offsets are this log's.
     claims: Table<u64, JobIdentity>,
     /// By instance and task.
     sinks: Table<(u64, TaskId), Sink>,
@@ -37,6 +37,11 @@ impl Sinks {
             return Err(Error::Fatal(format!(
                 "the control store remembers job {name:?} but the launcher's store does not, so its output and \
                  ledger are lost; restore the job's folder, or start afresh with an empty control store"
+            )));
+        }
+        if self.claims.get(&job.instance).is_some_and(|own| own.name.is_empty()) {
+            return Err(Error::Fatal(format!(
+                "this run of job {name:?} has been retired, since the job has moved to another control store"
             )));
         }
         let is_rival = |other: &JobIdentity| {
@@ -72,6 +77,21 @@ impl Store {
         self.0.committer.write(move |tables, _| tables.sinks.check_claim(&job, true)).await?
     }
 
+    /// Fences its sinks, and frees its outputs.
+    pub(crate) async fn retire(&self, instance: u64) -> Result<()> {
+        let retire = self.0.committer.write(move |tables, group| {
+            let Sinks { claims, sinks } = &mut tables.sinks;
+            let Some(job) = claims.get(&instance).cloned() else { return };
+            claims.put(&mut group.batch, instance, JobIdentity { name: String::new(), ..job });
+            for (key, sink) in
+                Vec::from_iter(sinks.rows().filter(|(key, _)| key.0 == instance).map(|(key, sink)| (*key, *sink)))
+            {
+                sinks.put(&mut group.batch, key, Sink { opening: sink.opening + 1, ..sink });
+            }
+        });
+        retire.await
+    }
+
     pub(crate) async fn has_job(&self, instance: u64) -> Result<bool> {
         self.0.committer.write(move |tables, _| tables.sinks.claims.get(&instance).is_some()).await
     }
@@ -79,9 +99,10 @@ impl Store {
     /// Fences the sink's earlier writers. Gives the number of this opening, and the position.
     pub(crate) async fn open_sink(&self, instance: u64, role: Role) -> Result<(u64, Position)> {
         let open = self.0.committer.write(move |tables, group| {
+            let is_retired = tables.sinks.claims.get(&instance).is_some_and(|job| job.name.is_empty());
             let (sinks, key) = (&mut tables.sinks.sinks, (instance, role.task));
             let before = sinks.get(&key).copied().unwrap_or_default();
-            if role.since < before.incarnation {
+            if is_retired || role.since < before.incarnation {
                 return Err(Error::Fenced);
             }
             let sink = Sink { incarnation: role.since, opening: before.opening + 1, ..before };

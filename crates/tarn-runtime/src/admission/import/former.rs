@@ -11,6 +11,7 @@ use crate::refusal::Refusal;
 use crate::retry::persist;
 use crate::savepoint::{Backfilled, Input, Origin};
 use crate::settings::StartAt;
+use crate::stores;
 use anyhow::{Result, anyhow, bail};
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_connectors::{Continuity, Extent, StartingOffsets};
@@ -74,7 +75,16 @@ pub(super) async fn make_up(
         let refuse = |why| anyhow!("{} cannot start from {}: {why}", outline(&job.plan), sources(job));
         job.program.heirs(plan).map_err(refuse)
     };
-    let is_log_new = instance.stores.kafka.is_none() && (!record.progress.started || has_never_run(record));
+    // The job is moving to another control store, and keeps its folder.
+    let keeps_log = match origin.filter(|_| instance.stores.kafka.is_none()) {
+        Some(origin) if origin.instance != instance.id && origin.plan.name == job.plan.name => {
+            let log = stores::local_client(&job.settings, job.store_identity(origin.instance))?;
+            persist("look at the job's input", || log.has_job()).await.map_err(Refusal)?
+        }
+        _ => false,
+    };
+    let may_be_other_log = instance.stores.kafka.is_none() && !keeps_log;
+    let is_log_new = may_be_other_log && (!record.progress.started || has_never_run(record));
     let mut without_places = plan.clone();
     without_places.state.retain(|stage, _| own_sources.clone().all(|(source, _)| source != stage));
     let with_state = heirs_of(&without_places)?;
@@ -125,7 +135,7 @@ pub(super) async fn make_up(
             continue;
         }
         // Messages that are copied to another folder get new timestamps, so nothing would show that they are the same.
-        let is_other_log = instance.stores.kafka.is_none() && origin.is_some_and(|it| it.instance != instance.id);
+        let is_other_log = may_be_other_log && origin.is_some_and(|it| it.instance != instance.id);
         let is_vouched_for = wanted.contains_key(stage) || saved.backfill.is_some();
         let doubt = match is_other_log && !is_vouched_for {
             true => Some("it is in another folder than the job that the savepoint was taken of".to_owned()),

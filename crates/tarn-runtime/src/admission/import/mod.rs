@@ -17,7 +17,7 @@ use crate::record_recovery::Recovery;
 use crate::refusal::Refusal;
 use crate::retry::{Backoff, persist};
 use crate::savepoint::{Import, ImportShare, OUTAGE_EXIT_CODE, Origin, Request, Rows};
-use crate::stored_record;
+use crate::{migration, stored_record};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use consent::id_to_go_back;
 use std::process::Stdio;
@@ -159,6 +159,7 @@ fn provenance_after(job: &Job, record: &Record, origin: Option<&Origin>) -> Resu
 }
 
 async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>> {
+    migration::require_stop(record)?;
     let (start, draft) = (&job.settings.start, Draft::new(job, record).await?);
     let takeover = outputs::vet(job, &draft.instance, record, draft.origin.as_ref()).await?;
     consent::require(job, record, draft.origin.as_ref(), &takeover, ask).await?;
@@ -178,6 +179,7 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
         epoch,
     } = draft;
     former.starts = starts::fix(&instance, &afresh, origin.as_ref()).await?;
+    persist("migrate the job", || migration::prepare_to_replace(job, record)).await.map_err(Refusal)?;
     takeover.carry_out(job, &instance).await?;
 
     let first_format = match record.progress.started {

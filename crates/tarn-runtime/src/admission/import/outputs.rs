@@ -30,8 +30,6 @@ pub(super) enum Takeover {
 pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin: Option<&Origin>) -> Result<Takeover> {
     let standstill = || sleep(job.settings.silence * STANDSTILL_SILENCES);
     if record.version > 0 {
-        // An earlier release's record must be migrated before it is replaced.
-        persist("reach the control store", || job.read_record()).await.map_err(Refusal)?;
         let (survivor, ()) = tokio::join!(find_survivor(job, list_processes(job).await?), standstill());
         ensure!(
             survivor.is_none() && read_record(job).await?.version == record.version,
@@ -113,6 +111,9 @@ impl Takeover {
         let Takeover::Retiring(original, _) = self else { return Ok(()) };
         if let Some(kafka) = &original.stores.kafka {
             persist("retire the job's earlier run", || kafka.retire()).await.map_err(Refusal)?;
+        } else {
+            let log = stores::local_client(&job.settings, job.store_identity(original.id))?;
+            persist("retire the job's earlier run", || log.retire()).await.map_err(Refusal)?;
         }
         persist("retire the job's earlier run", || stores::tables::retire(job, original.id)).await.map_err(Refusal)?;
         for _ in 0..RETIREMENT_SILENCES {
