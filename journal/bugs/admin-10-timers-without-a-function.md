@@ -1,16 +1,15 @@
-# An upgrade that takes away `on_timer` drops pending timers
+# admin-10: an upgrade that took away `on_timer` dropped pending timers
 
-It is open. It was found by the test of the operator's tools at dd40b911.
+**Found by** the test of the operator's tools at dd40b911.
 
-**Promise.** upgrading.md: an upgrade keeps timers, and code that would silently drop state is refused.
+**Showed.** The upgrade was accepted, and the timer's record never came.
 
-**Trigger.** The new version has no `on_timer` and no `discard`.
+**Cause.** A stage took on timers whether or not it had a function for them.
 
-1. Have version 1 set a timer for 8 s, whose function gives a record.
-2. Upgrade to a version whose stage has no `on_timer`, and wait 8 s.
+**Fix.** Such a stage fails the job while the old code can still go on. The plan names the stages that have a function, so `--revert-if` is refused for a version that adds one.
 
-The upgrade was accepted. The record never came, even after `--revert-if` had gone back.
+**Not chosen.** Refusing by the plan alone. It cannot tell whether any timer is pending, so the function could never go.
 
-**Cause,** by reading. `inherit` and `restore`, in operators/stateful.rs, refuse event timers that have lost their time, but not timers that have lost their function.
+**Cost.** None in use.
 
-**Test.** It is marked `admin-10` in [test_known_issues_upgrades.py](../../python/tests/test_known_issues_upgrades.py), and is expected to fail.
+**Test.** `test_an_upgrade_may_drop_on_timer_only_once_its_timers_have_fired`, in `python/tests/test_changed_hints.py`.

@@ -1,16 +1,15 @@
-# A Python upgrade may change its state's type with no migration
+# admin-12: a Python upgrade could change its state's type with no migration
 
-It is open. It was found by the test of the operator's tools at dd40b911.
+**Found by** the test of the operator's tools at dd40b911.
 
-**Promise.** upgrading.md: another type of state needs a migration, and the job fails if a row does not fit.
+**Showed.** `seen: list[int]` became `list[str]`, and a known terminal was called new.
 
-**Trigger.** A field's hint changes, or the state's hint names another class while the old one stays defined.
+**Cause.** An upgrade asked only whether a row decodes.
 
-1. Have version 1 add terminal 7 to `seen: list[int]`.
-2. Upgrade to a version with `seen: list[str]`, which looks for `"7"`.
+**Fix.** The plan has the hints of states, windows' values, tables, broadcast state and collections, down to each field. While reshaping, each stored value is held against those that have changed (`python/tarn/_fitting.py`).
 
-The upgrade succeeded, and the terminal was called new. With another class, the stage gets the old one, and old keys' records become dead letters.
+**Not chosen.** Holding values against every hint. Python does not enforce hints, so that would refuse jobs that run well, as in fixes-3.
 
-**Cause,** by reading. `check_value` asks only whether a row decodes, and not whether it fits the new hint.
+**Cost.** A call of Python for each row while reshaping, which has not been measured. A plan of dd40b911 has no hints, so a higher version holds its values against all of them, though any number passes for any other and `None` for anything. Records that wait in a stage are not checked.
 
-**Test.** It is marked `admin-12` in [test_known_issues_upgrades.py](../../python/tests/test_known_issues_upgrades.py), and is expected to fail.
+**Test.** `test_another_type_is_refused_and_the_same_is_found`, in `python/tests/test_changed_hints.py`.

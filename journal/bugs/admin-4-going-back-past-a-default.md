@@ -1,17 +1,13 @@
-# Going back past `change_default` changes keys' values
+# admin-4: going back past `change_default` changed keys' values
 
-It is open. It was found by the test of the operator's tools at dd40b911.
+**Found by** the test of the operator's tools at dd40b911.
 
-**Promise.** upgrading.md: `--revert-if` is refused if the old code could not go on from the new.
+**Showed.** A card's limit was 100. Version 2 made that the default, so the card was no longer stored. After `--revert-if` or `--downgrade`, its limit was the old default, 50.
 
-**Trigger.** A key's value equals the new version's default.
+**Cause.** The call renamed the default's note in the plan, so that it was compared in neither direction.
 
-1. In version 1, whose default limit is 50, set a card's limit to 100.
-2. Upgrade with `--revert-if "dead-letters > 1%"` to a version 2 whose default is 100, with `change_default(stage, since=2)`. Have it read the card.
-3. Send undecodable records until the old version is back.
+**Fix.** A changed default counts as a change of state, past which there is no going back. Defaults are compared whatever version their notes name, so a later version that leaves the call out is checked too.
 
-The card's limit was 50. `--downgrade` does the same.
+**Cost.** A `change_default` under a version that has already run no longer excuses a change.
 
-**Cause,** by reading. python/tarn/job.py renames the default's note, so that it is compared in neither direction. `changes_state_since` does not know of the call.
-
-**Test.** It is marked `admin-4` in [test_known_issues_upgrades.py](../../python/tests/test_known_issues_upgrades.py), and is expected to fail.
+**Test.** `test_there_is_no_going_back_past_a_changed_default`, in `python/tests/test_going_back.py`.

@@ -1,17 +1,13 @@
-# A table that gains a source which the job already reads lacks its entries
+# admin-8: a table that gained a source which the job already read lacked its entries
 
-It is open. It was found by the test of the operator's tools at dd40b911.
+**Found by** the test of the operator's tools at dd40b911.
 
-**Promise.** time-and-tables.md: a changelog is loaded before the stream starts.
+**Showed.** `join_table(own)` became `join_table(own.union(shared))`, and never got what `shared` had read.
 
-**Trigger.** An upgrade feeds an existing table from another table's source.
+**Cause.** The plan did not say which sources fed a table.
 
-1. Join a stream with the tables `own` and `shared`. Send `("a", 5)` to `shared`.
-2. Upgrade, with `own.union(shared)` in the first join.
-3. Send `a` to the stream.
+**Fix.** It does, and such an upgrade is refused as one with a new table is.
 
-The joins gave `None` and 5. A new table on an old source is refused.
+**Cost.** A plan of dd40b911 does not say, so the upgrade to this release must not make that change too.
 
-**Cause,** by reading. `check_changelogs`, in succession.rs, looks only at tables that are no heirs. The plan does not say which sources fed each.
-
-**Test.** It is marked `admin-8` in [test_known_issues_upgrades.py](../../python/tests/test_known_issues_upgrades.py), and is expected to fail.
+**Test.** `test_a_table_cannot_gain_a_source_that_has_been_read`, in `python/tests/test_changed_hints.py`.

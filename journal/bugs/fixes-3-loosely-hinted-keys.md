@@ -1,9 +1,13 @@
-# fixes-3: a loosely hinted key fails an upgrade (open)
+# fixes-3: a loosely hinted key failed an upgrade
 
-The test of the fixes at 9ba9b581 found it. dd40b911 does not have it.
+**Found by** the test of the fixes at 9ba9b581. dd40b911 does not have it.
 
-A key such as `price: float = 0` is stored as an `int`. The fix of lifecycle-6 compares stored keys with the new version's hint, and takes that for a change of type.
-The old plan has no hint, so it cannot be told from a real change of `int` to `float`, which would lose every key's state. The fix stays, since that loss is worse.
-A cure is to store each key's hint in the plan, and to accept an unchanged one.
+**Showed.** A key such as `price: float = 0` is stored as an `int`. A higher version of the unchanged job failed as it started.
 
-The test is `test_a_key_that_fits_its_hint_only_loosely_goes_through_an_upgrade`, which is expected to fail.
+**Cause.** The fix of lifecycle-6 held stored keys against the new hint, and could not tell whether that had changed.
+
+**Fix.** The plan has the hints (`Terms::hints`). Stored keys are held only against a hint that has changed.
+
+**Cost.** Plans of dd40b911 have no hints. So a job with such a key must come to this release at its old version, and only then raise that.
+
+**Test.** `test_a_hint_that_has_not_changed_need_not_be_true`, in `python/tests/test_changed_hints.py`.

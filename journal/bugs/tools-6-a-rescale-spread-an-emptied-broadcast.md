@@ -1,13 +1,13 @@
-# tools-6: a rescale spread the broadcast state of a task that had been given up
+# tools-6: a task that had been given up lacked the broadcast state
 
 **Found by** the test of savepoints and backups, at dd40b911.
 
-**Showed.** After `tarn recover` and a rescale, 58 of the sound tasks' 150 cards were no longer declined.
+**Showed.** After `tarn recover`, the lost task's cards were no longer declined. After a rescale, neither were 58 of the sound tasks' 150.
 
-**Cause.** A new task took the first copy that it met, and after a waiver the copies differ.
+**Cause.** The task started with no copy, and a new task took the first copy that it met.
 
-**Fix.** An emptied copy gets every later change, so it is a subset of the others. A task inherits the largest copy among its forebears.
+**Fix.** A task that is given up takes the copy of a sound task of its vertex, both in a restore and while reshaping (`salvage/siblings.rs`). A task inherits the largest copy among its forebears.
 
-**Cost.** None. The emptied task still lacks the earlier entries until a rescale gives it a sound forebear, and a savepoint still takes the first task's copy.
+**Cost.** It downloads that task's whole state. If the job was not stopped, a change that had reached only the lost task at the checkpoint is missing from it.
 
-**Test.** `broadcast_state_is_inherited_from_a_whole_copy_...` in `tarn/src/task/tests.rs`.
+**Test.** `test_a_task_that_is_given_up_gets_the_broadcast_state_of_the_others`, in `python/tests/test_going_back.py`.

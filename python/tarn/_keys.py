@@ -73,15 +73,26 @@ class StoredKeys:
 
     def __init__(self, origins: Sequence[Origin]) -> None:
         self.hints = [it for origin in origins for it in _hints.members(origin.hint) if it is not types.NoneType]
+        union: Any = typing.Union
+        self.hint = union[tuple(self.hints)] if self.hints else None
         self._mismatch_of = functools.lru_cache(SAMPLED_TYPES_MAX)(self._compare)
 
-    def mismatch(self, key: object, is_same_version: bool) -> str | None:
-        return self._mismatch_of(_type_of(key), is_same_version)
+    def undeclared_type(self, key: object) -> str | None:
+        """See `Interpreter::undeclared_type`. A missing key says nothing of the others."""
+        return _hints.describe(_type_of(key)) if self._is_undeclared and key is not None else None
 
-    def _compare(self, stored: Any, is_same_version: bool) -> str | None:
+    @functools.cached_property
+    def _is_undeclared(self) -> bool:
+        parts = (typing.get_args(it) if typing.get_origin(it) is tuple else [it] for it in self.hints)
+        return any(part is not ... and _is_vague(part) for part in itertools.chain(*parts))
+
+    def mismatch(self, key: object, may_be_unchanged: bool) -> str | None:
+        return self._mismatch_of(_type_of(key), may_be_unchanged)
+
+    def _compare(self, stored: Any, may_be_unchanged: bool) -> str | None:
         # Code that is only started again must not be refused for a hint that any type checker would pass.
         if not self.hints or any(
-            _may_be_one_key(stored, it) or (is_same_version and _fits(stored, it)) for it in self.hints
+            _may_be_one_key(stored, it) or (may_be_unchanged and _fits(stored, it)) for it in self.hints
         ):
             return None
         now = " | ".join(dict.fromkeys(map(_hints.describe, self.hints)))

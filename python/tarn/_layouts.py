@@ -121,6 +121,9 @@ def of(cls: Any) -> Layout | None:
         is_plain = cls.__match_args__ == names and not hasattr(cls, "__post_init__")
         return _of_fields(cls, names, cls if is_plain else functools.partial(_build_struct, cls))
     if any("__dataclass_fields__" in vars(base) for base in cls.__mro__):
+        # A built-in base, such as `Exception` or `list`, holds more than the fields.
+        if any(isinstance(vars(base).get("__new__"), types.BuiltinFunctionType) for base in cls.__mro__[:-1]):
+            return None
         names = tuple(field.name for field in dataclasses.fields(cls))
         return _of_fields(cls, names, functools.partial(_build_dataclass, cls, names))
     if "builtins.tuple" in bases and hasattr(cls, "_fields"):
@@ -134,6 +137,13 @@ def of(cls: Any) -> Layout | None:
     if bases == {"numpy.ndarray", "builtins.object"}:
         return Layout((), _build_array, _dump_array)
     return None
+
+
+def is_changeable(cls: Any) -> bool:
+    """Whether its objects can be changed in place, so that it matters which of them are one."""
+    options = getattr(cls, "__struct_config__", None) or getattr(cls, "__dataclass_params__", None)
+    constants = (tuple, enum.Enum, date, time, timedelta, timezone, ZoneInfo, UUID, Decimal)
+    return not issubclass(cls, constants) and not getattr(options, "frozen", False)
 
 
 def _of_fields(cls: type, names: tuple[str, ...], build: Function) -> Layout:

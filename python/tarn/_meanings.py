@@ -10,15 +10,13 @@ import enum
 import functools
 import hashlib
 import inspect
-import linecache
 import operator
-import sys
 import typing
 from collections.abc import Callable, Iterable, Iterator
 from types import CellType, CodeType, FunctionType, ModuleType, UnionType
 from typing import Any
 
-from tarn import _hints
+from tarn import _hints, _numbers
 
 
 def of(getter: Any) -> str:
@@ -63,10 +61,8 @@ def _function_in(value: Any) -> FunctionType | None:
 
 def _is_the_jobs(value: Any) -> bool:
     """Whether it is a function of no library's. Those change with their releases."""
-    if (function := _function_in(value)) is None:
-        return False
-    is_standard = (function.__module__ or "").partition(".")[0] in sys.stdlib_module_names
-    return not is_standard and "-packages/" not in function.__code__.co_filename
+    function = _function_in(value)
+    return function is not None and _numbers.is_the_jobs(function.__module__ or "", function.__code__.co_filename)
 
 
 def _of_arguments(argument: object) -> Iterator[str]:
@@ -83,8 +79,7 @@ def _find_source(code: CodeType) -> ast.Lambda | ast.FunctionDef | None:
     """Of the functions that start on its line, the innermost whose body has the most of its instructions."""
     starts = [(line, column) for line, _, column, _ in code.co_positions() if line and column is not None]
     found, most = None, 1
-    linecache.checkcache(code.co_filename)
-    for node in ast.walk(_parse("".join(linecache.getlines(code.co_filename)))):
+    for node in ast.walk(_numbers.parsed(code.co_filename)):
         if not isinstance(node, ast.Lambda | ast.FunctionDef):
             continue
         if [*getattr(node, "decorator_list", ()), node][0].lineno == code.co_firstlineno:
@@ -93,11 +88,6 @@ def _find_source(code: CodeType) -> ast.Lambda | ast.FunctionDef | None:
             if (count := sum(begin <= start < end for start in starts)) >= most:
                 found, most = node, count
     return found
-
-
-@functools.lru_cache(maxsize=1)
-def _parse(text: str) -> ast.Module:
-    return ast.parse(text)
 
 
 def _body(source: ast.Lambda | ast.FunctionDef) -> list[Any]:
@@ -127,11 +117,15 @@ def _of_function(
     while nodes:
         match node := nodes.pop():
             # A number means the same whether or not it has a name. Any other value may be large, or a secret.
-            # A helper's may differ between processes, as a process id in a log line does. `inf` has only its name.
-            case ast.Name(name) if (
-                type(number := values.get(name)) in (int, float) and not is_helper and name not in ("inf", "nan")
-            ):
-                nodes.append(ast.parse(repr(number)))
+            # `inf` has only its name.
+            case ast.Name(name) if type(number := values.get(name)) in (int, float) and name not in ("inf", "nan"):
+                # A helper's may differ between processes, as a process id in a log line does, so it goes by the source.
+                if is_helper:
+                    yield from _numbers.of_variable(function, source, name, number)
+                else:
+                    nodes.append(ast.parse(repr(number)))
+            case ast.Attribute(ast.Name(name), field) if code_of and _numbers.is_in(values.get(name), field):
+                yield from _numbers.of_attribute(values[name], field)
             case ast.Name(name) if code_of and (code := list(code_of(values.get(name)))):
                 yield from ["(", *code, ")"]
             case ast.Name(name) if name not in own:

@@ -17,6 +17,7 @@ from typing import Any, Literal, NoReturn, TypeVar
 import msgspec
 from tarn import _ambient, _classes, _columns, _editing, _hints, _json, _keys, _native, _process, _sources, _vetting
 from tarn._initial import Initial, Migration
+from tarn._succession import Succession
 from tarn._time import Duration, Time, to_micros, to_timedelta
 from tarn.context import CONTEXT
 from tarn.formats import Format, Json, format_of
@@ -60,6 +61,8 @@ class Job:
         self._key_checks: dict[str, _keys.StoredKeys] = {}
         # For each stage, the hint of what it keeps, and the value that this starts with.
         self._value_types: dict[str, tuple[Any, object]] = {}
+        # For each stage, the hint that an upgrade holds its stored values against.
+        self._value_checks: dict[str, Any] = {}
         # For each broadcast state, the hints of its keys and of its values.
         self._broadcast_types: dict[str, tuple[Any, Any]] = {}
         self._initial_states: dict[str, Initial] = {}
@@ -268,7 +271,8 @@ class Job:
         if mistakes := [it for stage, function in self._functions for it in _vetting.mistakes(stage, function)]:
             raise _native.PlanError(f'job "{self.name}" cannot run: {"; and ".join(mistakes)}')
         hints = functools.partial(_columns.describe, self._key_types, self._value_types)
-        parsers, checks = (self._parse_key, self._parse_value), (self._check_default, self._check_key)
+        succession = Succession(self.version, self._key_checks, self._value_checks)
+        parsers, checks = (self._parse_key, self._parse_value), (self._check_default, succession)
         job = _native.Job(self.name, self.version, self.dead_letters, parsers, checks, hints)
         made: list[Any] = []
         for call in self._calls:
@@ -302,15 +306,6 @@ class Job:
             f'the new ones; put them back, or if that is wanted say job.change_default("{stage}", since={self.version})'
         )
 
-    def _check_key(self, stage: str, version: int, key: object) -> str | None:
-        """See `Interpreter::check_key`."""
-        check = self._key_checks.get(stage)
-        mismatch = check.mismatch(key, version == self.version) if check else None
-        return mismatch and (
-            f"{mismatch}, so no record would find that state. Keys cannot be migrated, so convert them to the old type in "
-            "key_by, correct its type hint, or discard the stage's state"
-        )
-
     def _function_modules(self) -> set[str]:
         return {_hints.module_of(function) for _, function in self._functions}
 
@@ -329,11 +324,16 @@ class Job:
         key, key_type = json.loads(given), self._key_types.get(stage, self._broadcast_types.get(stage, [Any])[0])
         if isinstance(key, str) and key_type is not str:
             with contextlib.suppress(ValueError):
-                key = json.loads(key)
+                key, given = json.loads(key), key
         if key_type is bytes:
             key = str(key).encode()
         else:
-            key = msgspec.convert(key, tuple if key_type is Any and isinstance(key, list) else key_type)
+            key_type = tuple if key_type is Any and isinstance(key, list) else key_type
+            try:
+                # From the text, since a float may have fewer digits than a Decimal.
+                key = msgspec.json.decode(given, type=key_type)
+            except msgspec.DecodeError:
+                key = msgspec.convert(key, key_type)
         return key, _json.shown(key)
 
     def _parse_value(self, stage: str, collection: str | None, is_map_key: bool, given: str) -> object:

@@ -60,12 +60,12 @@ def test_a_change_deep_in_a_record_reaches_neither_its_maker_nor_another_reader(
     assert kept.inside[0].inside == {"numbers": []}
 
 
-def test_parts_that_were_one_object_come_apart_as_they_do_in_a_shuffle() -> None:
+def test_only_changeable_parts_stay_one_object_as_in_a_shuffle() -> None:
     job = tarn.Job("copies")
     parts: list[object] = [[], Box(1), math.nan, Decimal("NaN")]
     pairs = job.source("in", int).flat_map(lambda _: [[part] * 2 for part in parts])
     pairs.map(lambda pair: pair[0] is pair[1]).sink("out")
-    assert outputs(job) == [False] * 4
+    assert outputs(job) == [True, True, False, False]
 
 
 def relabelled(_: int) -> Labelled:

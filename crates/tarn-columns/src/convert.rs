@@ -2,6 +2,7 @@
 
 use crate::misfit::Misfit;
 use crate::types::{Type, put_length, put_sized, take_array, take_length, take_sized, with_length};
+use tarn_runtime::python_values::split_repeats;
 
 /// Plain values are made only here and by [`columns`](crate::columns), both by their type.
 pub const WELL_FORMED: &str = "a plain value has its type";
@@ -46,6 +47,9 @@ impl Type {
             Type::MessagePack => {
                 let value = rmpv::decode::read_value(&mut take_sized(stored)?).ok()?;
                 with_length(out, |out| serde_json::to_writer(out, &value)).ok()?;
+            }
+            Type::Python(form @ crate::types::PythonForm::Value, hint) => {
+                return hint.project_whole(*form, split_repeats(take_sized(stored)?).1, out);
             }
             Type::Python(form, hint) => return hint.project_whole(*form, take_sized(stored)?, out),
         }

@@ -6,9 +6,13 @@ use crate::misfit::Misfit;
 use crate::types::{PythonForm, Type, put_length, take_array, take_length, take_sized, with_length};
 use rmpv::Value;
 use std::collections::{BTreeMap, VecDeque};
+use tarn_runtime::python_values::{split_repeats, with_repeats_of};
 
 /// A stored value that has been exported.
 const SOUND: &str = "it has had columns";
+
+const PARTED: &str = "it held one object in several places, which now differ or have moved; change them all alike, or \
+                      make `_exact` null to import them as separate objects";
 
 /// One part of a stored list or map.
 pub struct Former<'a> {
@@ -116,7 +120,10 @@ impl Type {
                 with_length(out, |out| mend_packed(&json, original).map(|value| out.extend(pack(&value))))
             }
             Type::Python(PythonForm::Value, hint) => {
-                with_length(out, |out| hint.mend(plain, take_sized(&mut original).expect(SOUND), out))
+                let (original, mut tree) = (take_sized(&mut original).expect(SOUND), Vec::new());
+                hint.mend(plain, split_repeats(original).1, &mut tree)?;
+                let whole = with_repeats_of(original, tree).ok_or_else(|| Misfit::new(PARTED));
+                with_length(out, |out| whole.map(|whole| out.extend(whole)))
             }
             _ => self.restore(plain, out),
         }

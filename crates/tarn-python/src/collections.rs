@@ -1,10 +1,10 @@
 //! A key's collections, and broadcast state, for the call that is under way.
 
 use crate::context::Access;
+use crate::function::OrFail;
 use crate::keys::{self, BroadcastKey, Key};
 use crate::record::{Encoded, Record};
 use parking_lot::Mutex;
-use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,13 +27,8 @@ fn in_state<T>(work: impl FnOnce(&mut StateContext<'_, Key>) -> T) -> PyResult<T
 /// The names of the collections that the process has declared.
 static DECLARED: Mutex<BTreeSet<&'static str>> = Mutex::new(BTreeSet::new());
 
-/// What is left of a collection that the code has given up is never read, so its classes may be gone.
-pub fn check_element(py: Python<'_>, collection: &str, element: &[u8]) -> PyResult<()> {
-    let is_declared = DECLARED.lock().contains(collection);
-    if is_declared && !crate::codec::is_found_again(py, element)? {
-        return Err(PyValueError::new_err("a stored key could not be found again, since it has another name now"));
-    }
-    Ok(())
+pub fn is_declared(collection: &str) -> bool {
+    DECLARED.lock().contains(collection)
 }
 
 /// No record is to blame for an element that cannot be read, so that stops the job, even if the stage catches it.
@@ -128,8 +123,15 @@ impl Collection {
     }
 
     fn map_insert(&self, key: Object<'_>, value: Object<'_>) -> PyResult<()> {
-        let (key, value) = (map_key(&key)?, Encoded::of(&value)?);
-        in_state(|cx| cx.map(self.map()).insert(&key, &value))
+        let (py, key, value) = (key.py(), map_key(&key)?, Encoded::of(&value)?);
+        let undeclared_type = || -> PyResult<_> {
+            let key = crate::codec::decode(py, &key.0)?;
+            crate::helper(py, "tarn._succession", "undeclared_type_in_map")?.call1((self.name, key))?.extract()
+        };
+        in_state(|cx| {
+            tarn::interpreter::vet_map_key(self.name, || undeclared_type().or_fail_job(py));
+            cx.map(self.map()).insert(&key, &value)
+        })
     }
 
     fn map_remove(&self, key: Object<'_>) -> PyResult<bool> {

@@ -1,5 +1,7 @@
 //! Describing a job, and running it as one of its processes.
 
+pub mod state_check;
+
 use crate::classes::Class;
 use crate::formats::{Format, Reading, Writing, invalid, record_of_reject};
 use crate::function::{Function, OrFail, python};
@@ -14,7 +16,7 @@ use std::ffi::{OsStr, OsString};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
-use tarn::interpreter::{Interpreter, Occasion, Place, fail_job};
+use tarn::interpreter::{Hints, Interpreter, Occasion, Place, StateCheck, fail_job};
 use tarn::{Endpoint, KeyEncoding, OAuthToken, Watermarks};
 use tarn_runtime::{Arguments, Command, REFUSED_EXIT_CODE};
 
@@ -34,8 +36,8 @@ struct CPython {
     parse_value: Py<PyAny>,
     /// Gives the refusal of [`Interpreter::check_default`], if there is one.
     check_default: Py<PyAny>,
-    /// The same for [`Interpreter::check_key`], by the type of the key.
-    check_key: Py<PyAny>,
+    /// A `tarn._succession.Succession`.
+    succession: Py<PyAny>,
     /// Gives [`Interpreter::type_hints`] as JSON.
     type_hints: Py<PyAny>,
 }
@@ -95,17 +97,18 @@ impl Interpreter for CPython {
         json.and_then(|json| serde_json::from_str(&json).ok()).unwrap_or_else(|| serde_json::json!({}))
     }
 
-    fn check_key(&self, stage: &str, version: u32, key: &[u8]) -> Result<(), String> {
-        keys::check(key)?;
-        unless_refused(|py| self.check_key.bind(py).call1((stage, version, keys::decode(py, key)?))?.extract())
+    fn state_check(&self, stage: &str, version: u32, hints: &Hints) -> Result<Box<dyn StateCheck>, String> {
+        let heir = python(|py| self.succession.call_method1(py, "heir", (stage, version, hints)));
+        Ok(Box::new(state_check::Heir(heir.map_err(|error| error.to_string())?.into())))
+    }
+
+    fn undeclared_type(&self, stage: &str, key: &[u8]) -> Option<String> {
+        python(|py| self.succession.call_method1(py, "undeclared_type", (stage, keys::decode(py, key)?))?.extract(py))
+            .unwrap_or_else(|error: PyErr| fail_job(error.to_string()))
     }
 
     fn check_default(&self, stage: &str, version: u32, former: &[u8]) -> Result<(), String> {
         unless_refused(|py| self.check_default.bind(py).call1((stage, version, former))?.extract())
-    }
-
-    fn check_element(&self, collection: &str, element: &[u8]) -> Result<(), String> {
-        python(|py| crate::collections::check_element(py, collection, element).map_err(|error| error.to_string()))
     }
 }
 
@@ -132,14 +135,15 @@ impl Job {
         parsers: (Py<PyAny>, Py<PyAny>),
         checks: (Py<PyAny>, Py<PyAny>),
         type_hints: Py<PyAny>,
-    ) -> Job {
+    ) -> PyResult<Job> {
         Class::forget_ids();
         let job = tarn::Job::new(name);
-        let ((parse_key, parse_value), (check_default, check_key)) = (parsers, checks);
-        job.interpreter(CPython { parse_key, parse_value, check_default, check_key, type_hints });
+        let ((parse_key, parse_value), (check_default, succession)) = (parsers, checks);
+        job.note_hints(python(|py| succession.getattr(py, "outlines")?.extract(py))?);
+        job.interpreter(CPython { parse_key, parse_value, check_default, succession, type_hints });
         job.version(version);
         dead_letters.into_iter().for_each(|stream| job.dead_letters(stream));
-        Job(job)
+        Ok(Job(job))
     }
 
     fn source(&self, name: &str, stream: &str, format: &Format) -> Stream {

@@ -5,9 +5,11 @@
 
 mod figures;
 mod stages;
+mod terms;
 
 pub use figures::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
 pub use stages::{Asking, Counting, Framing, Inheriting, Restoring, Stages, Timekeeping};
+pub use terms::{BROADCAST, DEFAULT_OF, Hints, Terms, default_in};
 
 use crate::edit::{EditError, EditRequest, Prepared};
 pub use crate::forebears::Forebear;
@@ -122,6 +124,9 @@ pub struct Plan {
     /// For each stage, the shapes of what it keeps or holds back, each under a few words such as "the key".
     #[serde(default)]
     pub shapes: BTreeMap<String, BTreeMap<String, Shape>>,
+    /// What else the next version must know of its state.
+    #[serde(default, skip_serializing_if = "Terms::is_empty")]
+    pub terms: Terms,
     /// Whether its code says that the hidden parts of its types are laid out as in earlier versions.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub confirms_layouts: bool,
@@ -248,11 +253,6 @@ impl Plan {
         })
     }
 
-    /// Whether a later version than `version` has migrated, discarded or rewritten any state.
-    pub fn changes_state_since(&self, version: u32) -> bool {
-        self.rewritten_in > version || self.changes.iter().any(|change| change.since > version)
-    }
-
     /// Whether its code has this change, or may have left it out because a rewrite in an earlier version finished it.
     pub fn has_made(&self, change: &Declared) -> bool {
         self.changes.contains(change) || change.since <= self.rewritten_in && change.since < self.version
@@ -308,6 +308,8 @@ pub trait BroadcastCache: Any {
 pub struct Legacy<'a> {
     /// That job's version.
     pub version: u32,
+    /// The types that its code declared.
+    pub hints: &'a Hints,
     /// What [`Program::heirs`] gave.
     pub heirs: &'a BTreeSet<String>,
     /// What the task's last [`cut`](Restoring::cut) gave.

@@ -2,6 +2,9 @@
 //!
 //! A value is a tag, mostly a number, some bytes of its own, and then its parts.
 
+mod sharing;
+
+pub use sharing::{Repeat, split_repeats, take_part, with_repeats, with_repeats_of};
 use tarn_protocol::varint;
 pub use tarn_protocol::varint::take as take_number;
 
@@ -47,7 +50,7 @@ pub fn take_head<'a>(bytes: &mut &'a [u8]) -> Option<Head<'a>> {
     let number = if matches!(tag, NONE | FALSE | TRUE | FLOAT) { 0 } else { take_number(bytes)? };
     let (size_bytes, part_count) = match tag {
         FLOAT => (size_of::<f64>(), 0),
-        HUGE | TEXT | BYTES => (usize::try_from(number).ok()?, 0),
+        HUGE | TEXT | BYTES | sharing::SHARING => (usize::try_from(number).ok()?, 0),
         LIST | TUPLE | DICT => (0, number),
         OBJECT => (ID_BYTES, number),
         OBJECT_IN_KEY => (KEY_ID_BYTES, number),

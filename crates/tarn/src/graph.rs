@@ -2,7 +2,7 @@
 
 use crate::branches::Paths;
 use crate::editing::Editor;
-use crate::encoding::{Data, Finding, UNEVEN, finding, shape_of_key, shape_with};
+use crate::encoding::{Data, Finding, UNEVEN, finding, lossy, shape_with};
 use crate::format::Schemas;
 use crate::gaps::Gaps;
 use crate::interpreter::Interpreter;
@@ -16,7 +16,7 @@ use crate::pipe::{AnyPipe, Pipe, Reader};
 use crate::ports::Ports;
 use crate::queryable::View;
 use crate::stored::{Clocks, Description};
-use crate::succession::{KEY, Kept, Succession};
+use crate::succession::{Kept, Succession};
 use crate::task::{Replicas, Task};
 use crate::time::Watermarks;
 use futures::future::BoxFuture;
@@ -28,7 +28,7 @@ use std::sync::Arc;
 use tarn_connectors::{StartingOffsets, StreamId, Table, TokenProvider};
 use tarn_protocol::VertexId;
 use tarn_runtime::edit::{EditError, EditRequest, Prepared};
-use tarn_runtime::program::{BroadcastCache, Failure, Plan, PlannedVertex, Program, Stages, TaskSetting};
+use tarn_runtime::program::{BroadcastCache, Failure, Plan, PlannedVertex, Program, Stages, TaskSetting, Terms};
 use tarn_runtime::query::{LocateError, Located, Query, RowReader, Shown};
 use tarn_runtime::shape::Shape;
 use tarn_runtime::status::Outline;
@@ -264,6 +264,9 @@ impl Graph {
                 "{role} stage \"{stage}\" is stored without field names, but its type {name} needs them ({need}), so \
                  wrap the type in tarn::SelfDescribing"
             ),
+            Finding::Loses(part) => {
+                format!("{role} stage \"{stage}\" would change, since its type {name} {}", lossy(&part))
+            }
             Finding::ChangesValues => format!("{role} stage \"{stage}\" would change, since its type {name} {UNEVEN}"),
         });
     }
@@ -278,7 +281,7 @@ impl Graph {
     /// The same for the keys that it keeps them by.
     pub fn note_key<K: Data>(&mut self, stage: &str) {
         self.editors.insert(stage.to_owned(), Editor::new::<K>());
-        self.succession.note_shape(stage, KEY, shape_of_key::<K>(&self.succession.samples));
+        self.succession.note_key::<K>(stage);
     }
 
     pub fn dead_letter_id(&self, vertex: VertexId) -> Option<StreamId> {
@@ -336,6 +339,12 @@ impl Program for Graph {
             changes: self.succession.declared().collect(),
             rewritten_in: self.succession.rewritten_in(),
             shapes: self.succession.shapes.clone(),
+            terms: Terms {
+                hints: self.succession.hints.clone(),
+                timers: self.processes.iter().filter(|it| it.1.processing_time).map(|it| it.0.clone()).collect(),
+                changelogs: self.succession.changelogs.clone(),
+                histories_us: self.succession.histories_us.clone(),
+            },
             confirms_layouts: self.succession.confirms_layouts(),
             starts: Default::default(),
             vertices,

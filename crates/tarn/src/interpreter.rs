@@ -8,13 +8,15 @@ use crate::flow::Feed;
 use crate::graph::Label;
 use crate::operators::roles::Roles;
 use crate::operators::stateless::FlatMap;
-use crate::succession::DEFAULT_OF;
 use crate::{Job, KeyEncoding, Stream};
 use serde_json::value::RawValue;
 use std::marker::PhantomData;
 use std::sync::Arc;
+use tarn_runtime::program::DEFAULT_OF;
 
 pub use crate::encoding::fingerprint::{fingerprint_dictionaries, is_fingerprinter};
+pub use crate::task::key_types::vet_map_key;
+pub use tarn_runtime::program::Hints;
 
 /// The runtime of the language in which a job's stages are written.
 pub trait Interpreter: Send + Sync + 'static {
@@ -39,16 +41,28 @@ pub trait Interpreter: Send + Sync + 'static {
     /// For savepoints: what the job's code says of the types of its keys and values.
     fn type_hints(&self) -> serde_json::Value;
 
-    /// In an upgrade: fails if the job has a collection of this name, and could not read this key or element of it.
-    fn check_element(&self, collection: &str, element: &[u8]) -> Result<(), String>;
+    /// In an upgrade: what checks the state that `version`, which had these `hints`, has left for `stage`.
+    fn state_check(&self, stage: &str, version: u32, hints: &Hints) -> Result<Box<dyn StateCheck>, String>;
 
-    /// In an upgrade: fails if the job could not make this key of `stage` again, so that nothing would find the state that
-    /// `version` left for it.
-    fn check_key(&self, stage: &str, version: u32, key: &[u8]) -> Result<(), String>;
+    /// The type of one of a stage's keys in words, unless the job's code declares that.
+    fn undeclared_type(&self, stage: &str, key: &[u8]) -> Option<String>;
 
     /// In an upgrade from `version`, which [described](Job::describe_default) the default of `stage` as `former`: fails
     /// if the keys that had that default, and so were not stored, would get other values unasked.
     fn check_default(&self, stage: &str, version: u32, former: &[u8]) -> Result<(), String>;
+}
+
+/// Holds what one stage inherits against the job's code.
+pub trait StateCheck {
+    /// Fails if the job could not make this key again, so that nothing would find its state. It gives the key's
+    /// [undeclared type](Interpreter::undeclared_type).
+    fn check_key(&self, key: &[u8]) -> Result<Option<String>, String>;
+
+    /// Fails if the job has this collection, and could not use this key or element of it. It gives a key's type likewise.
+    fn check_element(&self, place: Place<'_>, element: &[u8]) -> Result<Option<String>, String>;
+
+    /// Calls `decode` once, and [fails the job](fail_job) at any of the stage's own values in it that does not fit.
+    fn check_values(&self, decode: &mut dyn FnMut());
 }
 
 /// Where a stage keeps a value. A collection goes by its kind and its name, as in `list recent`.
@@ -110,6 +124,11 @@ impl Job {
     /// and cannot be converted, so a later version that gives the same `part` another value is refused.
     pub fn note_default(&self, stage: &str, part: &str, value: &str) {
         self.graph.borrow_mut().succession.note_words(stage, &format!("{DEFAULT_OF}{part}"), value);
+    }
+
+    /// Keeps `hints` in the plan, for the next version's [`Interpreter::state_check`].
+    pub fn note_hints(&self, hints: Hints) {
+        self.graph.borrow_mut().succession.hints = hints;
     }
 
     /// Keeps `description` with the stage's state, for the next version's [`Interpreter::check_default`].

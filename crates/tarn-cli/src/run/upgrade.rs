@@ -22,7 +22,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_runtime::Description;
 use tarn_runtime::gateway::ForeignStreams;
-use tarn_runtime::program::Plan;
 use tarn_runtime::settings::Given;
 use tarn_runtime::status::{Answer, JobState};
 use tokio::sync::{Notify, watch};
@@ -111,22 +110,6 @@ impl Upgrades {
     }
 }
 
-/// What in the `new` plan would have the `old` code refused, if anything.
-fn obstacle_to_reverting(old: &Plan, new: &Plan) -> Option<String> {
-    if new.changes_state_since(old.version) {
-        return Some("migrates, discards or rewrites state".into());
-    }
-    if new.confirms_layouts && new.version > old.version {
-        return Some("has types whose layouts only it has confirmed".into());
-    }
-    let is_readable = |stage: &str| {
-        let mut shapes = old.shapes.get(stage).into_iter().flatten();
-        shapes.all(|(what, shape)| new.shape(stage, what).is_none_or(|stored| shape.check_reads(stored).is_ok()))
-    };
-    let changed = new.state.iter().find(|(stage, kept)| old.state.get(*stage) != Some(kept) || !is_readable(stage));
-    changed.map(|(stage, _)| format!("keeps state in {stage:?} that the old one cannot read"))
-}
-
 /// What an upgrade replaces.
 pub(super) struct Running<'a> {
     pub job: Job,
@@ -151,6 +134,20 @@ impl Running<'_> {
 
     async fn carry_out(&mut self, id: u64, tell: impl Fn(Answer)) -> Result<Answer> {
         let order = Order::take(self.folder.path(), id)?;
+        let reverts = order.reverts;
+        let (present, outcome) = ((self.job.clone(), self.given.clone()), self.replace(order, &tell).await);
+        let (Some(trial), Err(why)) = (reverts, &outcome) else { return outcome };
+        // The way back is gone once the old version has taken over.
+        if self.way_back.is_some() || self.leader.status().await.state != JobState::Failed {
+            return outcome;
+        }
+        // Only the stored values could show that it cannot go on. It has not touched the stopping point.
+        self.way_back = Some((trial, present.0, present.1));
+        self.replace(Order { reverts, downgrade: true, ..Order::default() }, &tell).await?;
+        bail!("the new version is running again, because the old one could not take the state back: {why:#}")
+    }
+
+    async fn replace(&mut self, order: Order, tell: impl Fn(Answer)) -> Result<Answer> {
         ensure!(!self.supervisor.ending().is_known(), ENDED);
         let (mut job, mut given) = match (order.reverts, &self.way_back) {
             (None, _) if order.job.is_empty() => (self.job.reopened(), self.given.clone()),
@@ -170,7 +167,7 @@ impl Running<'_> {
         }
         let (settings, Description { plan, mut endpoints, skipping_sources }) =
             (given.resolve()?, job.describe(&given).await?);
-        if let Some(why) = order.trial.and_then(|_| obstacle_to_reverting(&self.deployment.borrow().plan, &plan)) {
+        if let Some(why) = order.trial.and_then(|_| plan.obstacle_to_reverting(&self.deployment.borrow().plan)) {
             bail!(
                 "the job runs on, because it could not go back from the new version, which {why}; upgrade without --revert-if"
             );

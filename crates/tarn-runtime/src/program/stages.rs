@@ -56,6 +56,10 @@ pub trait Inheriting {
     /// Whether it can [`adopt`](Inheriting::adopt) the state of a stopped job's task that left this memo.
     fn can_adopt(&self, former: &Plan, heirs: &BTreeSet<String>, memo: &[u8]) -> bool;
 
+    /// A stopped task's `memo`, with the types in which the `others` of its vertex have stored the collections of `heirs`.
+    fn with_types_of(&self, memo: &[u8], others: &[bytes::Bytes], heirs: &BTreeSet<String>)
+    -> Result<Vec<u8>, Failure>;
+
     /// In place of `restore`: makes the state of the task that it replaces its own. That reads and writes next to no rows,
     /// unless the vertex `is_rescaled`. Then it removes the keys that now belong to other tasks.
     fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure>;

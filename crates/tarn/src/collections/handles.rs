@@ -6,10 +6,13 @@ use super::catalog::{Catalog, Layout, REMEDY};
 use super::chain::{Chain, Entry, NEVER, chain_name, lost_entry};
 use super::purges::Purges;
 use crate::context::StateContext;
-use crate::encoding::{Data, decode, decode_element, encode_element, encode_element_key, fingerprint};
+use crate::encoding::{
+    Data, decode, decode_element, encode_element, encode_element_key, fingerprint, former_element_key,
+};
 use crate::fault::{Fault, Result};
-use crate::interpreter::Interpreter;
+use crate::interpreter::{Place, StateCheck};
 use crate::rows::Rows;
+use crate::task::key_types::KeyTypes;
 use crate::time::micros;
 use bytes::Bytes;
 use std::marker::PhantomData;
@@ -128,12 +131,13 @@ impl<V: Data> List<'_, V> {
 impl<K: Data, V: Data> Map<'_, K, V> {
     /// The value for `key`, if there is one.
     pub fn get(&mut self, key: &K) -> Option<V> {
-        self.0.get(&encoded_key(key))
+        let id = self.0.id_of(key);
+        self.0.get(&id)
     }
 
     /// Sets the value for `key`.
     pub fn insert(&mut self, key: &K, value: &V) {
-        let (id, last) = (encoded_key(key), self.0.chain.last());
+        let (id, last) = (self.0.id_of(key), self.0.chain.last());
         self.0.write(Some(&id), value);
         // Its place counts too, since `iter` shows it.
         if self.0.chain.last() != last {
@@ -143,7 +147,7 @@ impl<K: Data, V: Data> Map<'_, K, V> {
 
     /// Removes the value for `key`, and gives it.
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let id = encoded_key(key);
+        let id = self.0.id_of(key);
         self.0.remove(&id).inspect(|value| self.0.chain.note_dropped(&id, fingerprint::of_value(value)))
     }
 
@@ -170,6 +174,13 @@ impl<K: Data, V: Data> Map<'_, K, V> {
 }
 
 impl Opened<'_> {
+    /// The id of a map's entry. One that an earlier release stored under `-0.0` is still found by just that key.
+    fn id_of<K: Data>(&mut self, key: &K) -> Vec<u8> {
+        let mut id = Vec::new();
+        sure(encode_element_key(key, &mut id));
+        former_element_key(key).filter(|former| *former != id && sure(self.chain.get(former)).is_some()).unwrap_or(id)
+    }
+
     fn get<V: Data>(&mut self, id: &[u8]) -> Option<V> {
         sure(self.chain.get(id)).map(|(_, value)| sure(decode_element(value)))
     }
@@ -207,26 +218,30 @@ impl Opened<'_> {
 }
 
 /// Fails if a job in another language, whose elements are all bytes to Rust, could not read this one.
-pub(crate) fn check_entry(interpreter: &dyn Interpreter, Entry { label, id, value }: Entry<'_>) -> Result<()> {
+pub(crate) fn check_entry(
+    check: &dyn StateCheck,
+    Entry { label, id, value }: Entry<'_>,
+    key_types: Option<&mut KeyTypes>,
+) -> Result<()> {
     let label = String::from_utf8_lossy(label);
     let (kind, name) = label.split_once(' ').unwrap_or_default();
     if name == crate::features::SKETCHES_NAME {
         return Ok(());
     }
     let unfit = |why| Fault::new(format!("its {kind} \"{name}\" has an element that it cannot read ({why}); {REMEDY}"));
-    let mut parts = [value].into_iter().chain((kind == "map").then_some(id));
-    parts.try_for_each(|part| interpreter.check_element(name, &decode::<Bytes>(part)?).map_err(unfit))
+    check.check_element(Place::Element(&label), &decode::<Bytes>(value)?).map_err(unfit)?;
+    if kind == "map"
+        && let Some(key_type) = check.check_element(Place::MapKey(&label), &decode::<Bytes>(id)?).map_err(unfit)?
+        && let Some(types) = key_types
+    {
+        types.of_maps.entry(name.to_owned()).or_default().insert(key_type);
+    }
+    Ok(())
 }
 
 fn encoded<V: Data>(value: &V) -> Vec<u8> {
     let mut bytes = Vec::new();
     sure(encode_element(value, &mut bytes));
-    bytes
-}
-
-fn encoded_key<K: Data>(key: &K) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    sure(encode_element_key(key, &mut bytes));
     bytes
 }
 

@@ -85,6 +85,8 @@ impl<T: Data, K: Data> Stream<T, K> {
         let mut graph = self.graph.borrow_mut();
         graph.mistakes.extend(mistakes.iter().map(|mistake| format!("in stage \"{name}\" {mistake}")));
         features.note_meanings(name, &mut graph.succession);
+        let histories_us = schema.columns.iter().map(|it| (it.name.clone(), it.longest_us() + schema.lag_us));
+        graph.succession.histories_us.insert(name.to_owned(), histories_us.collect());
         drop(graph);
 
         let schema = Arc::new(schema);

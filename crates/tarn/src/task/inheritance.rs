@@ -1,19 +1,20 @@
 //! Going on from the tasks of a stopped job. A task adopts the state of the one that it replaces, in place, and takes
 //! its share of any other's row by row. Slots differ between tasks, so all goes by stages' names.
 
-use super::{Member, Memo, Slots, Task};
-use crate::collections::chain;
+use super::{KeyTypes, Member, Memo, Slots, Task, read_memo};
+use crate::collections::{chain, check_entry};
 use crate::encoding::{put_field, take_field};
 use crate::fault::{Fault, blame};
 use crate::format::Schemas;
-use crate::interpreter::Occasion;
-use crate::operators::{Bequest, ENGINE_SLOT, Operator, Restore};
+use crate::interpreter::{Occasion, StateCheck};
+use crate::operators::{Bequest, ENGINE_SLOT, Operator, Restore, stateful};
 use crate::succession::Succession;
 use bytes::Bytes;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_connectors::partition_of;
-use tarn_runtime::program::{Failure, Inheriting, Legacy, Plan};
+use tarn_runtime::program::{Failure, Hints, Inheriting, Legacy, Plan};
+use tarn_runtime::shape::Kind;
 use tarn_state::{Row, State};
 
 /// The new state gets to flush and evict after this many rows.
@@ -29,6 +30,61 @@ struct Heir<'a> {
     version: u32,
     /// Whether the plan cannot vouch for its rows, so that each must be tried.
     is_opaque: bool,
+    has_collections: bool,
+    succession: &'a Succession,
+    /// If its code is in another language.
+    check: Option<Box<dyn StateCheck>>,
+    /// Where the types of its keys are noted, if the code may have changed since they were made.
+    key_types: Option<&'a RefCell<KeyTypes>>,
+}
+
+/// What is known of the job that left some state.
+#[derive(Clone, Copy)]
+struct Former<'a> {
+    version: u32,
+    hints: &'a Hints,
+    heirs: &'a BTreeSet<String>,
+    memo: &'a [u8],
+}
+
+impl<'a> Former<'a> {
+    fn of(&Legacy { version, hints, heirs, memo, .. }: &Legacy<'a>) -> Self {
+        Former { version, hints, heirs, memo }
+    }
+
+    fn check_of(&self, stage: &str, succession: &Succession) -> Result<Option<Box<dyn StateCheck>>, Fault> {
+        let check = succession.interpreter.as_ref().map(|it| it.state_check(stage, self.version, self.hints));
+        check.transpose().map_err(Fault::new)
+    }
+}
+
+/// Has `check` see the values that `decode` makes.
+fn checking(check: Option<&dyn StateCheck>, decode: impl FnOnce() -> Result<(), Fault>) -> Result<(), Fault> {
+    let Some(check) = check else { return decode() };
+    let (mut decode, mut outcome) = (Some(decode), Ok(()));
+    check.check_values(&mut || outcome = decode.take().expect("it is called once")());
+    outcome
+}
+
+impl Heir<'_> {
+    /// Fails unless the stage would find, and could use, one of the rows of `own_key`. Its value must be converted.
+    fn check_row(&self, own_key: &[u8], (key, slot, value): RawRow<'_>) -> Result<(), Fault> {
+        let (check, mut key_types) = (self.check.as_deref(), self.key_types.map(RefCell::borrow_mut));
+        self.succession.check_key(self.stage, own_key)?;
+        if let Some(name) = check.map_or(Ok(None), |it| it.check_key(own_key).map_err(Fault::new))?
+            && let Some(types) = &mut key_types
+        {
+            types.of_stages.entry(self.stage.to_owned()).or_default().insert(name);
+        }
+        match (slot, check) {
+            (ENGINE_SLOT, Some(check)) if self.has_collections => {
+                chain::entry_in(key, value)?.map_or(Ok(()), |entry| check_entry(check, entry, key_types.as_deref_mut()))
+            }
+            (ENGINE_SLOT, _) if self.is_opaque => self.operator.borrow().check_entry(key, value),
+            (ENGINE_SLOT, _) => Ok(()),
+            _ => checking(check, || self.operator.borrow().check_value(key, value)),
+        }
+    }
 }
 
 /// By the slot that they take on.
@@ -66,6 +122,22 @@ impl Inheriting for Task {
         self.may_adopt(former, heirs, memo)
     }
 
+    fn with_types_of(&self, memo: &[u8], others: &[Bytes], heirs: &BTreeSet<String>) -> Result<Vec<u8>, Failure> {
+        blame(self.first_stage(), || {
+            let (mut memo, after): (Memo, _) = postcard::take_from_bytes(memo)?;
+            for other in others.iter().filter(|other| !other.is_empty()) {
+                let parts = postcard::from_bytes::<Memo>(other)?.parts;
+                for (stage, theirs) in
+                    parts.into_iter().filter(|(it, _)| heirs.contains(it) && self.processes.contains(it))
+                {
+                    let own = memo.parts.get(&stage).map_or(&[][..], |own| own);
+                    memo.parts.extend(with_catalog_of(own, &theirs)?.map(|part| (stage, part.into())));
+                }
+            }
+            Ok([&postcard::to_stdvec(&memo)?, after].concat())
+        })
+    }
+
     fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
         self.in_interpreter(Occasion::Upgrade, |task| task.adopt_state(legacy, is_rescaled))
     }
@@ -88,6 +160,23 @@ impl Inheriting for Task {
     }
 }
 
+/// A stage's part of a memo with the collections that only `theirs` has, if there are any.
+fn with_catalog_of(own: &[u8], theirs: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
+    let (mut own, after): (stateful::Memo, _) =
+        if own.is_empty() { Default::default() } else { postcard::take_from_bytes(own)? };
+    let (.., mut catalog): stateful::Memo = postcard::from_bytes(theirs)?;
+    // A hidden part would have to be confirmed for as long as this task did not open the collection.
+    catalog.retain(|entry| {
+        entry.shape.0.iter().all(|it| !matches!(it.kind, Kind::Hidden(_)))
+            && own.3.iter().all(|it| it.part != entry.part)
+    });
+    if catalog.is_empty() {
+        return Ok(None);
+    }
+    own.3.extend(catalog);
+    Ok(Some([&postcard::to_stdvec(&own)?, after].concat()))
+}
+
 impl Task {
     /// Whether it can do without rewriting every row.
     fn may_adopt(&self, former: &Plan, heirs: &BTreeSet<String>, memo: &[u8]) -> bool {
@@ -100,7 +189,7 @@ impl Task {
     }
 
     fn adopt_state(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
-        let Legacy { version, heirs: names, memo, state } = legacy;
+        let (former, Legacy { version, heirs: names, memo, state, .. }) = (Former::of(&legacy), legacy);
         let Memo { mut slots, parts, keeps_lineage: had_lineage, portion: former_portion, awaited_turn, .. } =
             self.open_memo(memo, version, names)?;
         self.awaited_turn = self.awaited_turn.max(self.loading.awaited_turn(names, awaited_turn));
@@ -117,17 +206,19 @@ impl Task {
                 }
                 let (memo, rest) = if keeps_timers && slot.is_some() { (part, &[][..]) } else { (&[][..], part) };
                 operator.restore(Restore { stage, memo, slots: &mut slots, succession })?;
-                while !operator.load_slice(state)? {}
-                let slot = slot.unwrap_or_default();
-                let bequest =
-                    Bequest { memo: rest, state, former_slot: slot, slot, had_lineage, former_portion, portion };
-                if rest.is_empty() { Ok(()) } else { operator.inherit(bequest) }
+                checking(former.check_of(stage, succession)?.as_deref(), || {
+                    while !operator.load_slice(state)? {}
+                    let slot = slot.unwrap_or_default();
+                    let bequest =
+                        Bequest { memo: rest, state, former_slot: slot, slot, had_lineage, former_portion, portion };
+                    if rest.is_empty() { Ok(()) } else { operator.inherit(bequest) }
+                })
             })?;
         }
         self.with_schemas(|schemas| schemas.restore(&mut slots, state))?;
         self.slots = slots;
 
-        let heirs = Heirs::of(self, names, &self.slots, self.succession.version);
+        let heirs = Heirs::of(self, former, &self.slots, self.succession.version)?;
         if !keeps_timers {
             state.retain(|key, slot| heirs.owner_of(key, slot).is_some_and(|(_, key)| portion.has_key(key)))?;
         }
@@ -135,7 +226,7 @@ impl Task {
     }
 
     fn take_share(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
-        let Legacy { version, heirs: names, memo, state: left } = legacy;
+        let (former, Legacy { version, heirs: names, memo, state: left, .. }) = (Former::of(&legacy), legacy);
         let Memo { slots, parts, keeps_lineage: had_lineage, portion: former_portion, awaited_turn, .. } =
             self.open_memo(memo, version, names)?;
         self.awaited_turn = self.awaited_turn.max(self.loading.awaited_turn(names, awaited_turn));
@@ -144,10 +235,12 @@ impl Task {
             let Some(memo) = parts.get(stage) else { continue };
             let (former_slot, slot) = slots.find(stage).zip(self.slots.find(stage)).unwrap_or_default();
             let bequest = Bequest { memo, state: left, former_slot, slot, had_lineage, former_portion, portion };
-            blame(stage, || operator.inherit(bequest))?;
+            blame(stage, || {
+                checking(former.check_of(stage, &self.succession)?.as_deref(), || operator.inherit(bequest))
+            })?;
         }
 
-        let (heirs, mut filling) = (Heirs::of(self, names, &slots, version), Filling::new(state));
+        let (heirs, mut filling) = (Heirs::of(self, former, &slots, version)?, Filling::new(state));
         left.scan(|key, slot, value| self.take_row(&heirs, (key, slot, value), &mut filling))
     }
 
@@ -161,17 +254,16 @@ impl Task {
         let Some((heir, own_key)) = heirs.owner_of(key, slot).filter(|(_, key)| self.portion.has_key(key)) else {
             return Ok(());
         };
-        blame(heir.stage, || self.succession.check_key(heir.stage, heir.version, own_key))?;
         let own_slots = || self.slots.of(heir.stage).map(|(slot, _)| slot);
         let Some((first_slot, newest_slot)) = own_slots().next().zip(own_slots().last()) else { return Ok(()) };
         blame(heir.stage, || match slot {
             ENGINE_SLOT => {
-                heir.is_opaque.then(|| heir.operator.borrow().check_entry(key, value)).transpose()?;
+                heir.check_row(own_key, (key, slot, value))?;
                 filling.put((&chain::renamed(key, first_slot), slot, value))
             }
             _ => {
                 let value = self.succession.convert(heir.stage, heir.version, value)?;
-                heir.operator.borrow().check_value(key, &value)?;
+                heir.check_row(own_key, (key, slot, &value))?;
                 filling.put((key, newest_slot, &value))
             }
         })
@@ -179,7 +271,7 @@ impl Task {
 
     fn deal_rows(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure> {
         let (heirs, mut row) =
-            (Heirs::of(self, legacy.heirs, &self.slots_in(legacy.memo)?, legacy.version), Vec::new());
+            (Heirs::of(self, Former::of(&legacy), &self.slots_in(legacy.memo)?, legacy.version)?, Vec::new());
         legacy.state.scan_while(|key, slot, value| {
             let heir = heirs.owner_of(key, slot).map(|(_, key)| partition_of(key, self.portion.parallelism));
             let is_for_all = slot == ENGINE_SLOT && chain::owner_of(key).is_none();
@@ -199,11 +291,12 @@ impl Task {
         sections: &mut dyn Iterator<Item = (bool, Bytes)>,
         state: &mut State,
     ) -> Result<(), Failure> {
+        let former = Former::of(&legacy);
         let (slots, mut left, mut own) = (self.slots_in(legacy.memo)?, Filling::new(legacy.state), Filling::new(state));
         // The interpreter is not held while the next section is awaited.
         for (is_for_all, section) in sections {
             self.in_interpreter(Occasion::Upgrade, |task| {
-                let (heirs, mut rest) = (Heirs::of(task, legacy.heirs, &slots, legacy.version), &section[..]);
+                let (heirs, mut rest) = (Heirs::of(task, former, &slots, former.version)?, &section[..]);
                 while let Some(&slot) = rest.split_off_first() {
                     let mut field =
                         || take_field(&mut rest).expect("a section that matches its checksum has whole rows");
@@ -239,15 +332,20 @@ impl Task {
 
 impl<'a> Heirs<'a> {
     /// `version` is that of each stage's newest slot.
-    fn of(task: &'a Task, names: &BTreeSet<String>, slots: &Slots, version: u32) -> Heirs<'a> {
-        let mut heirs = BTreeMap::new();
-        for member in task.members.iter().filter(|member| member.is_stage() && names.contains(member.label.stage())) {
+    fn of(task: &'a Task, former: Former<'_>, slots: &Slots, version: u32) -> Result<Heirs<'a>, Failure> {
+        let (mut heirs, succession) = (BTreeMap::new(), &task.succession);
+        let (_, unproven) = blame(task.first_stage(), || read_memo(former.memo))?;
+        let key_types = (former.version != succession.version || !unproven.is_empty()).then_some(&task.key_types);
+        for member in task.members.iter().filter(|it| it.is_stage() && former.heirs.contains(it.label.stage())) {
             let (stage, operator) = (member.label.stage(), &*member.operator);
-            let is_opaque = task.succession.is_opaque(stage);
-            let heir = |until: Option<u32>| Heir { stage, operator, version: until.unwrap_or(version), is_opaque };
-            heirs.extend(slots.of(stage).map(|(slot, until)| (slot, heir(until))));
+            let (is_opaque, has_collections) = (succession.is_opaque(stage), task.processes.contains(stage));
+            for (slot, until) in slots.of(stage) {
+                let (version, check) = (until.unwrap_or(version), blame(stage, || former.check_of(stage, succession))?);
+                let heir = Heir { stage, operator, version, is_opaque, has_collections, succession, check, key_types };
+                heirs.insert(slot, heir);
+            }
         }
-        Heirs(heirs)
+        Ok(Heirs(heirs))
     }
 
     /// The stage and the key that a value belongs to. Timers and broadcast state have none: stages see to those.
@@ -271,14 +369,13 @@ impl<'a> Heirs<'a> {
         }
         state.scan_while(|key, slot, value| {
             let Some((heir, own_key)) = self.owner_of(key, slot) else { return Ok(true) };
-            let Heir { stage, operator, version, is_opaque } = *heir;
+            let Heir { stage, version, is_opaque, .. } = *heir;
             let Some(left) = wanted.get_mut(stage).filter(|_| is_opaque || slot != ENGINE_SLOT) else {
                 return Ok(true);
             };
-            blame(stage, || succession.check_key(stage, former_version, own_key))?;
             blame(stage, || match slot {
-                ENGINE_SLOT => operator.borrow().check_entry(key, value),
-                _ => operator.borrow().check_value(key, &succession.convert(stage, version, value)?),
+                ENGINE_SLOT => heir.check_row(own_key, (key, slot, value)),
+                _ => heir.check_row(own_key, (key, slot, &succession.convert(stage, version, value)?)),
             })?;
             *left -= 1;
             if *left == 0 {

@@ -4,6 +4,7 @@ mod asking;
 mod counting;
 mod inheritance;
 mod key_sample;
+pub(crate) mod key_types;
 mod mirror;
 mod rounds;
 mod slots;
@@ -33,12 +34,13 @@ use crate::spot_check::SpotChecks;
 use crate::step::{Keys, Step};
 use crate::succession::Succession;
 use key_sample::KeySample;
+use key_types::KeyTypes;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::SeedableRng;
 use rounds::Circuit;
 use serde::{Deserialize, Serialize};
 use std::cell::{OnceCell, Ref, RefCell, RefMut};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::StreamId;
@@ -84,6 +86,9 @@ pub(crate) struct Task {
     records: u64,
     /// If they come with keys.
     key_sample: Option<KeySample>,
+    key_types: RefCell<KeyTypes>,
+    /// The job's stages that may have collections.
+    processes: BTreeSet<String>,
     watch: Watch,
     checks: SpotChecks,
     /// If one of its formats uses a schema registry.
@@ -115,6 +120,11 @@ pub(crate) struct Memo {
     awaited_turn: u8,
     /// See [`Succession::defaults`].
     defaults: BTreeMap<String, Vec<u8>>,
+}
+
+fn read_memo(bytes: &[u8]) -> Result<(Memo, KeyTypes)> {
+    let (memo, rest) = postcard::take_from_bytes(bytes)?;
+    Ok((memo, if rest.is_empty() { KeyTypes::default() } else { postcard::from_bytes(rest)? }))
 }
 
 /// A task's slots, and one stage's part of its memo.
@@ -178,6 +188,8 @@ impl Task {
             watermark: is_awaited.then(Watermark::default),
             records: 0,
             key_sample: vertex.spell_key.map(|_| KeySample::new(salt, vertex.has_unkeyed_input)),
+            key_types: RefCell::default(),
+            processes: graph.processes.keys().cloned().collect(),
             watch: Watch::default(),
             checks: SpotChecks::new(graph.interpreter.clone(), graph.is_scrutinized),
             interpreter: graph.interpreter.clone(),
@@ -284,6 +296,8 @@ impl Stages for Task {
             notices: Default::default(),
             stamps: Default::default(),
         };
+        let key_types = self.key_types.get_mut();
+        key_types.exchange();
         let outcome = catch(|| {
             if input.is_sampled {
                 step.finish_trials(|stage| StageMarker::of(stage).enter())?;
@@ -293,12 +307,17 @@ impl Stages for Task {
             if let Some(sample) = &mut self.key_sample {
                 sample.take(input.clock_us, step.keys.count(), |index| step.keys.bytes_at(index));
             }
+            if let Some(interpreter) = self.succession.interpreter.as_ref().filter(|_| !key_types.is_empty()) {
+                let keys = Vec::from_iter((0..step.keys.count()).map(|index| step.keys.bytes_at(index)));
+                key_types.vet(&**interpreter, &keys)?;
+            }
             for (station, lookup) in &self.lookups {
                 step.enter(&stations[*station]);
                 lookup.borrow_mut().read_answers(&mut step)?;
             }
             self.circuit.run(&mut self.members, &mut step)
         });
+        key_types.exchange();
         outcome.map_err(|fault| fault.in_stage(step.stage()))?;
         self.records += output.records;
         self.watermark =
@@ -316,10 +335,11 @@ impl Stages for Task {
 
 impl Restoring for Task {
     fn restore(&mut self, memo: &[u8], state: &mut State) -> Result<(), Failure> {
-        let Memo { mut slots, mut parts, figures, awaited_turn, .. } = match memo {
-            [] => Memo::default(),
-            _ => blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))?,
+        let (Memo { mut slots, mut parts, figures, awaited_turn, .. }, key_types) = match memo {
+            [] => Default::default(),
+            _ => blame(self.first_stage(), || read_memo(memo))?,
         };
+        self.key_types.replace(key_types);
         let succession = &self.succession;
         for (stage, mut operator) in Member::stages(&mut self.members) {
             let memo = parts.remove(stage).unwrap_or_default();
@@ -371,7 +391,10 @@ impl Restoring for Task {
                 memo.parts.insert(stage.to_owned(), part.into());
             }
         }
-        blame(self.first_stage(), || Ok(postcard::to_stdvec(&memo)?))
+        blame(self.first_stage(), || match &*self.key_types.borrow() {
+            key_types if key_types.is_empty() => Ok(postcard::to_stdvec(&memo)?),
+            key_types => Ok(postcard::to_stdvec(&(memo, key_types))?),
+        })
     }
 }
 

@@ -112,9 +112,12 @@ impl Replicated {
     pub fn inherit(&mut self, former: &Plan, tasks: &mut [Replicated], heirs: &BTreeSet<String>) -> Result<(), Error> {
         let TaskSetting { plan, vertex, index, .. } = self.recipe.setting.clone();
         for forebear in plan.forebears(vertex, index, former, heirs) {
+            let siblings = plan.siblings(forebear.task, former).into_iter();
+            let others = Vec::from_iter(siblings.map(|task| tasks[task.index()].memo.clone().into()));
             let Replicated { recipe, changes, memo, .. } = &mut tasks[forebear.task.index()];
+            let memo = &self.primary.stages.with_types_of(memo, &others, heirs)?;
             let mut state = recipe.standby(changes)?;
-            let legacy = Legacy { version: former.version, heirs, memo, state: &mut state };
+            let legacy = Legacy { version: former.version, hints: &former.terms.hints, heirs, memo, state: &mut state };
             if forebear.is_replaced && self.primary.stages.can_adopt(former, heirs, memo) {
                 self.primary.stages = self.recipe.program.instantiate(self.recipe.setting.clone());
                 self.primary.stages.adopt(legacy, forebear.is_rescaled)?;

@@ -4,6 +4,7 @@
 
 use super::exchange::{Exchange, Put, READS_AT_ONCE};
 use super::salvage::memo_of_lost;
+use super::salvage::siblings::{broadcast_stages, sound_sibling};
 use super::store_io::{load, read_part};
 use crate::job::Instance;
 use crate::program::{Forebear, Legacy, Plan, Stages};
@@ -74,7 +75,15 @@ impl Heir {
         let (vertex, index) = self.process.job.topology.locate(self.role.task);
         let mut forebears = self.process.job.plan.forebears(vertex, index, &self.former, &self.stages);
         let is_lost = |task| self.repairs.lost_states.contains(&task) || self.repairs.lost_parts.contains(&task);
-        forebears.iter_mut().filter(|it| is_lost(it.task)).for_each(|it| it.dealer = None);
+        let mut siblings = BTreeSet::new();
+        for lost in forebears.iter_mut().filter(|it| is_lost(it.task)) {
+            lost.dealer = None;
+            siblings.extend(sound_sibling(&self.former, lost.task, &self.repairs));
+        }
+        siblings.retain(|task| forebears.iter().all(|it| it.task != *task));
+        let stand_in =
+            |&task| Forebear { task, is_replaced: false, is_rescaled: false, has_positions: false, dealer: None };
+        forebears.extend(siblings.iter().map(stand_in));
         // Each task deals before it waits for any other, and takes a thread for sifting only when it need wait no more.
         let mut dealt = BTreeMap::new();
         for forebear in forebears.iter().filter(|it| it.dealer == Some(index)) {
@@ -91,8 +100,9 @@ impl Heir {
         let looks = stream::iter(Vec::from_iter(others.map(|it| look(it.task))));
         let mut awaited: BTreeMap<_, _> = looks.buffer_unordered(READS_AT_ONCE).try_collect().await?;
 
+        let types = self.memos_of_siblings(forebears.first(), checkpoint).await;
         let ((sender, receiver), heir) = (mpsc::channel(1), self.clone());
-        let sifting = tokio::task::spawn_blocking(move || heir.sift(receiver));
+        let sifting = tokio::task::spawn_blocking(move || heir.sift(receiver, &siblings, types));
         for forebear in &forebears {
             let Ok(place) = sender.reserve().await else { break };
             tracing::info!("task {} goes on from former task {}", self.role.task, forebear.task);
@@ -111,6 +121,16 @@ impl Heir {
         }
         drop(sender);
         sifting.await.unwrap_or_else(|panic| die(panic))
+    }
+
+    /// The stages' memos of a forebear's [siblings](Plan::siblings). Their own heirs report those that are damaged.
+    async fn memos_of_siblings(&self, forebear: Option<&Forebear>, checkpoint: SnapshotId) -> Vec<Bytes> {
+        let read = |task| async move {
+            let part = read_part(&self.process, &self.instance, SnapshotId { task, ..checkpoint }).await.ok()?;
+            Some(open_memo(&memo_at_rest(&part).ok()?).ok()?.stages)
+        };
+        let siblings = forebear.map_or(Vec::new(), |it| self.process.job.plan.siblings(it.task, &self.former));
+        stream::iter(siblings).map(read).buffered(READS_AT_ONCE).map(Option::unwrap_or_default).collect().await
     }
 
     /// A forebear's rows and its memo.
@@ -142,13 +162,21 @@ impl Heir {
         let deal = move |put: Put<'_>| {
             let stages = heir.process.job.program.instantiate(setting_of(&heir.process, &heir.instance, heir.role));
             let (version, heirs, its_memo) = (heir.former.version, &heir.stages, open_memo(&memo)?.stages);
-            stages.deal(Legacy { version, heirs, memo: &its_memo, state: &mut state }, put).map_err(stop_job)?;
+            let hints = &heir.former.terms.hints;
+            stages.deal(Legacy { version, hints, heirs, memo: &its_memo, state: &mut state }, put).map_err(stop_job)?;
             Ok((state, memo))
         };
         self.exchange(former).write(deal).await
     }
 
-    fn sift(self, mut forebears: mpsc::Receiver<Left>) -> Result<Inheritance, String> {
+    /// Of the `siblings` of a forebear that has been given up, it takes only broadcast state. Of the memos in `types`,
+    /// it takes only the types of collections.
+    fn sift(
+        self,
+        mut forebears: mpsc::Receiver<Left>,
+        siblings: &BTreeSet<TaskId>,
+        mut types: Vec<Bytes>,
+    ) -> Result<Inheritance, String> {
         let Heir { process, instance, role, former, stages: heirs, .. } = self;
         let setting = setting_of(&process, &instance, role);
         let (index, parallelism) = (setting.index, setting.plan.vertices[setting.vertex.0].shape.parallelism);
@@ -160,7 +188,7 @@ impl Heir {
             let mut state = State::new(&process.pool, &process.local.folder);
             stages.restore(&[], &mut state).map(|()| state).map_err(stop_job)
         };
-        let mut own = None;
+        let (mut own, broadcast) = (None, &broadcast_stages(&former) & &heirs);
         while let Some((forebear, mut left, its_memo, dealt)) = forebears.blocking_recv() {
             let TaskMeta { positions, began, clock_us, stages: its_memo, .. } = open_memo(&its_memo)?;
             let is_own = |(partition, _): &(u32, _)| forebear.has_positions && partition % parallelism == index;
@@ -169,10 +197,14 @@ impl Heir {
             memo.clock_us = memo.clock_us.max(clock_us);
             // A waiver has given up its state.
             if its_memo.is_empty() {
+                types.clear();
                 continue;
             }
-            let legacy = Legacy { version: former.version, heirs: &heirs, memo: &its_memo, state: &mut left };
-            if forebear.is_replaced && stages.can_adopt(&former, &heirs, &its_memo) {
+            let its_memo = stages.with_types_of(&its_memo, &std::mem::take(&mut types), &heirs).map_err(stop_job)?;
+            let (version, hints) = (former.version, &former.terms.hints);
+            let heirs = if siblings.contains(&forebear.task) { &broadcast } else { &heirs };
+            let legacy = Legacy { version, hints, heirs, memo: &its_memo, state: &mut left };
+            if forebear.is_replaced && stages.can_adopt(&former, heirs, &its_memo) {
                 stages.adopt(legacy, forebear.is_rescaled).map_err(stop_job)?;
                 own = Some(left);
             } else {

@@ -1,5 +1,7 @@
 //! What a task goes on from when a waiver has given up its share of the checkpoint, or its place in the input.
 
+pub(super) mod siblings;
+
 use super::store_io::read_part;
 use crate::job::Instance;
 use crate::worker::Process;
@@ -33,11 +35,12 @@ impl TaskMeta {
     }
 }
 
-/// For a task that has lost its files. It keeps its place in the input, but its stages' memos mean nothing without the rows.
-pub(crate) fn part_without_state(task: TaskId, part: &[u8]) -> Result<Bytes, String> {
+/// For a task that has lost its files. It keeps its place in the input, but its
+/// own stages' memo means nothing without the rows, so it gets `stages`.
+pub(crate) fn part_without_state(task: TaskId, part: &[u8], stages: Bytes) -> Result<Bytes, String> {
     tracing::warn!("task {task} goes on without its state, as the waiver allows");
     let memo: TaskMeta = postcard::from_bytes(&memo_of_part(part)?).map_err(|error| error.to_string())?;
-    emptied_part(part, encode(&TaskMeta { stages: Bytes::new(), ..memo }))
+    emptied_part(part, encode(&TaskMeta { stages, ..memo }))
 }
 
 /// What a stopped job's task leaves to its heirs if it cannot be loaded for this `reason`: a memo without stages, if the
@@ -50,14 +53,14 @@ pub(crate) async fn memo_of_lost(
     reason: String,
 ) -> Result<Bytes, String> {
     if repairs.lost_parts.contains(&id.task) {
-        return Ok(blank_memo(instance));
+        return Ok(blank_memo(instance, Bytes::new()));
     }
     repairs.lost_states.contains(&id.task).then_some(()).ok_or(reason)?;
-    memo_of_part(&part_without_state(id.task, &read_part(process, instance, id).await?)?)
+    memo_of_part(&part_without_state(id.task, &read_part(process, instance, id).await?, Bytes::new())?)
 }
 
-fn blank_memo(instance: &Instance) -> Bytes {
-    encode(&TaskMeta { began: Began::Replaced(instance.generation), ..TaskMeta::default() })
+fn blank_memo(instance: &Instance, stages: Bytes) -> Bytes {
+    encode(&TaskMeta { began: Began::Replaced(instance.generation), stages, ..TaskMeta::default() })
 }
 
 /// For a task that has lost its part. The tasks on either side still say how far each channel had come.
@@ -66,6 +69,7 @@ pub(crate) async fn part_anew(
     instance: &Instance,
     id: SnapshotId,
     repairs: &Repairs,
+    stages: Bytes,
 ) -> Result<Bytes, String> {
     tracing::warn!("task {} goes on without its part of the checkpoint, as the waiver allows", id.task);
     let topology = &process.job.topology;
@@ -74,7 +78,7 @@ pub(crate) async fn part_anew(
     let read =
         |task| async move { read_part(process, instance, SnapshotId { task, ..id }).await.map(|part| (task, part)) };
     let parts: BTreeMap<_, _> = stream::iter(neighbours).map(read).buffered(READS_AT_ONCE).try_collect().await?;
-    part_between(topology, id.task, &parts, blank_memo(instance))
+    part_between(topology, id.task, &parts, blank_memo(instance, stages))
 }
 
 fn encode(memo: &TaskMeta) -> Bytes {

@@ -40,17 +40,19 @@ pub(crate) async fn restore(
         if replays { persist("read the ledger", scan).await.map(Some) } else { Ok(None) }
     });
     let loaded = async {
-        let empty = || State::new(&process.pool, &process.local.folder);
+        let of_lost = || salvage::siblings::state_of_lost(&process, &instance, primary, id, &repairs);
         if id.tick == Tick::ZERO {
-            return Ok((empty(), None));
+            return Ok((State::new(&process.pool, &process.local.folder), None));
         }
         if repairs.lost_parts.contains(&id.task) {
-            return Ok((empty(), Some(salvage::part_anew(&process, &instance, id, &repairs).await?)));
+            let (state, stages) = of_lost().await?;
+            return Ok((state, Some(salvage::part_anew(&process, &instance, id, &repairs, stages).await?)));
         }
         match open(&process, &instance, id, &transfer).await {
             Err(_) if repairs.lost_states.contains(&id.task) => {
                 let part = read_part(&process, &instance, id).await?;
-                Ok((empty(), Some(salvage::part_without_state(id.task, &part)?)))
+                let (state, stages) = of_lost().await?;
+                Ok((state, Some(salvage::part_without_state(id.task, &part, stages)?)))
             }
             opened => opened.map(|(state, part)| (state, Some(part))),
         }

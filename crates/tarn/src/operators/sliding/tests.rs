@@ -101,7 +101,11 @@ impl Subject {
         for (assembly, mut part) in parts {
             let memo = &assembly.finish(&mut part.state).unwrap();
             part.state.end_step();
-            task.inherit(Legacy { version: 0, heirs: &heirs, memo, state: &mut part.state }, &mut heir.state).unwrap();
+            task.inherit(
+                Legacy { version: 0, hints: &[].into(), heirs: &heirs, memo, state: &mut part.state },
+                &mut heir.state,
+            )
+            .unwrap();
         }
         heir.memo = task.cut(&mut heir.state).unwrap();
         heir.state.end_step();

@@ -1,0 +1,89 @@
+//! What a job's state means beside its shapes, and whether an earlier version could have it back.
+
+use super::Plan;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The plan's words for what a stage keeps that has broadcast state.
+pub const BROADCAST: &str = "broadcast state";
+/// How the plan's words for a part of a default begin.
+pub const DEFAULT_OF: &str = "the default of ";
+
+/// For each place where a job in another language keeps values, the types that its code declares for their parts.
+pub type Hints = BTreeMap<String, BTreeMap<String, String>>;
+
+/// What the next version must know of a job's state, and shapes do not say. Plans before stored format 24 have none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Terms {
+    /// See [`Hints`].
+    pub hints: Hints,
+    /// The stages that have a function for timers.
+    pub timers: BTreeSet<String>,
+    /// For each table and each broadcast state, the sources that are read only to fill it, or to fill others.
+    pub changelogs: BTreeMap<String, Vec<String>>,
+    /// For each stage with features, how long each feature's history is kept.
+    pub histories_us: BTreeMap<String, BTreeMap<String, u64>>,
+}
+
+impl Terms {
+    pub(super) fn is_empty(&self) -> bool {
+        *self == Terms::default()
+    }
+}
+
+/// If these are the plan's words for a part of a default: the part, and the version that last changed it, or 0.
+pub fn default_in(what: &str) -> Option<(&str, u32)> {
+    let part = what.strip_prefix(DEFAULT_OF)?;
+    let dated = part.rsplit_once(" since version ").and_then(|(part, since)| Some((part, since.parse().ok()?)));
+    Some(dated.unwrap_or((part, 0)))
+}
+
+impl Plan {
+    /// Whether a later version than `version` has migrated, discarded or rewritten any state, or changed a default.
+    pub fn changes_state_since(&self, version: u32) -> bool {
+        let mut defaults = self.shapes.values().flat_map(BTreeMap::keys).filter_map(|what| default_in(what));
+        self.rewritten_in > version
+            || self.changes.iter().any(|change| change.since > version)
+            || defaults.any(|(_, since)| since > version)
+    }
+
+    /// Words for a feature whose history it keeps for a shorter time than a version with these `histories_us`.
+    pub fn dropped_history(&self, histories_us: &BTreeMap<String, BTreeMap<String, u64>>) -> Option<String> {
+        histories_us.iter().find_map(|(stage, features)| {
+            let is_dropped = |(name, kept_us): &(&String, &u64)| match self.terms.histories_us.get(stage) {
+                Some(own) => own.get(*name).is_none_or(|own_us| own_us < kept_us),
+                None => self.shape(stage, &format!("feature {name:?}")).is_none(),
+            };
+            features.iter().find(is_dropped).map(|(name, _)| format!("drops history of feature {name:?} in {stage:?}"))
+        })
+    }
+
+    /// What in this plan could keep the `old` code from going on with all its state, once this one has run.
+    pub fn obstacle_to_reverting(&self, old: &Plan) -> Option<String> {
+        if self.changes_state_since(old.version) {
+            return Some("migrates, discards or rewrites state, or changes a default".into());
+        }
+        if self.confirms_layouts && self.version > old.version {
+            return Some("has types whose layouts only it has confirmed".into());
+        }
+        let is_readable = |stage: &str| {
+            let mut shapes = old.shapes.get(stage).into_iter().flatten();
+            shapes.all(|(what, shape)| self.shape(stage, what).is_none_or(|stored| shape.check_reads(stored).is_ok()))
+        };
+        let is_changed =
+            |(stage, kept): &(&String, &String)| old.state.get(*stage) != Some(kept) || !is_readable(stage);
+        if let Some((stage, _)) = self.state.iter().find(is_changed) {
+            return Some(format!("keeps state in {stage:?} that the old one cannot read"));
+        }
+        if let Some(stage) = self.terms.timers.difference(&old.terms.timers).next() {
+            return Some(format!("sets timers in {stage:?} that the old one has no function for"));
+        }
+        let other_type = self.terms.hints.iter().find_map(|(place, parts)| {
+            let known = old.terms.hints.get(place)?;
+            let (part, _) = parts.iter().find(|(part, hint)| known.get(*part) != Some(hint))?;
+            Some(format!("may store what the old one cannot read, in {place}: see the type hint of {part}"))
+        });
+        other_type.or_else(|| self.dropped_history(&old.terms.histories_us))
+    }
+}

@@ -1,0 +1,15 @@
+# An upgrade lost the state of keys whose type had changed
+
+**Found by** reading the fix of lifecycle-6.
+
+**Showed.** `key_by(lambda it: it)` became `key_by(lambda it: str(it))`, and every count began again. So it was for the keys of a `MapState` and of broadcast state, even with hints.
+
+**Cause.** Only `key_by`'s hint was held against stored keys.
+
+**Fix.** The hints of maps and of broadcast state are too. Where there is none, a task notes the types of the keys that it inherits from another version, and fails the job if its first new keys have none of them (`crates/tarn/src/task/key_types.rs`).
+
+**Not chosen.** Comparing the code of the key's function. The type may change in any stage before it, and comparing all of those would refuse most upgrades.
+
+**Cost.** A job whose unhinted keys have several types can fail after an upgrade, if a task's first key is of a type that it has never stored. A hint mends that. A change at the same version stays unseen, and so does one in broadcast state that has no hint at all.
+
+**Test.** `test_another_type_is_refused_and_the_same_is_found`, in `python/tests/test_changed_hints.py`.

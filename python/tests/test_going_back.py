@@ -1,0 +1,169 @@
+"""Going back to an earlier version, or on from a recovery, loses no state unasked."""
+
+import shutil
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+from typing import Any
+
+import pytest
+from known_issues import launch, script, settled, stop
+from support import Launcher, server, wait_for
+
+
+def ask(job: Launcher, record: object) -> Any:
+    """The output for one more record."""
+    count = len(job.tarn("tail", "out", "--no-follow").splitlines())
+    job.send("in", record)
+    return job.values("out", count + 1)[count]
+
+
+def upgrade_and_revert(job: Launcher, code: str, meanwhile: Callable[[], object]) -> str:
+    """Calls `meanwhile` under the new `code`, and then has dead letters take that back. Gives the command's error."""
+    logic = job.status()["logic"]
+    flags = ["--dir", str(job.folder / "tarn-data"), "--revert-if", "dead-letters > 0%"]
+    with ThreadPoolExecutor() as threads:
+        upgrade = threads.submit(job.tarn, "upgrade", *flags, "--", "python", str(script(job.folder, code)))
+        wait_for(lambda: upgrade.done() or (it := job.status()).get("logic", logic) != logic and it["protected"])
+        if not upgrade.done():
+            meanwhile()
+        while not wait([upgrade], timeout=0.1).done:
+            job.send("in", "nonsense")
+    return str(upgrade.exception())
+
+
+LIMIT = """
+class Card(tarn.State):
+    limit: int = {default}
+def judge(limit: int, card: Card):
+    card.limit = limit or card.limit
+    return card.limit
+job = tarn.Job("cards", version={version}, dead_letters="failed")
+job.source("in", int).key_by(lambda _: "a").process(judge).sink("out")
+"""
+
+
+def test_there_is_no_going_back_past_a_changed_default(tmp_path: Path) -> None:
+    with launch(tmp_path, LIMIT.format(default=50, version=1)) as job:
+        job.await_protection()
+        ask(job, 100)
+        code = LIMIT.format(default=100, version=2) + 'job.change_default("judge", since=2)'
+        assert "changes a default" in upgrade_and_revert(job, code, lambda: ask(job, 0))
+        assert ask(job, 0) == 100
+
+
+FEATURE = """
+job = tarn.Job("cards", version={version}, dead_letters="failed")
+cards = job.source("in", int).key_by(lambda _: "a").features(dict({name}=tarn.Count()), over=["{range}"], name="card")
+cards.map(lambda it: it.features["{name}_{range}"]).sink("out")
+"""
+
+
+def test_there_is_no_going_back_past_a_dropped_or_shortened_feature(tmp_path: Path) -> None:
+    with launch(tmp_path, FEATURE.format(name="old", range="30d", version=1)) as job:
+        job.await_protection()
+        ask(job, 0)
+        for name, length in ("new", "30d"), ("old", "1d"):
+            code = FEATURE.format(name=name, range=length, version=2)
+            assert "drops history of feature" in upgrade_and_revert(job, code, lambda: ask(job, 0))
+        assert ask(job, 0) == 2
+
+
+LEVEL = """
+import enum
+class Level(enum.Enum):
+    LOW = 1
+    {member} = {version} + 1
+def judge(it: int, levels: {hint}):
+    levels.append(Level.{member})
+    return len(levels)
+job = tarn.Job("cards", version={version}, dead_letters="failed")
+job.source("in", int).key_by(lambda _: "a").process(judge).sink("out")
+"""
+
+
+@pytest.mark.parametrize(
+    ("hint", "error", "count"), [("list[Level]", "Level.MEDIUM", 1), ("list", "the new version is running again", 2)]
+)
+def test_going_back_does_not_leave_the_job_failed(tmp_path: Path, hint: str, error: str, count: int) -> None:
+    with launch(tmp_path, LEVEL.format(member="HIGH", hint=hint, version=1)) as job:
+        job.await_protection()
+        code = LEVEL.format(member="MEDIUM", hint=hint, version=2)
+        assert error in upgrade_and_revert(job, code, lambda: ask(job, 0))
+        assert ask(job, 0) == count
+
+
+BLOCKED = """
+def judge(_: int, __: None, blocked):
+    return len(blocked)
+job = tarn.Job("cards")
+blocked = job.source("blocked", tuple[int, int]).broadcast("list")
+job.source("in", int).key_by(lambda it: it).process_with_broadcast(blocked, judge).sink("out")
+"""
+
+
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_a_task_that_is_given_up_gets_the_broadcast_state_of_the_others(tmp_path: Path, is_stopped: bool) -> None:
+    def lengths(job: Launcher) -> set[int]:
+        count = len(job.tarn("tail", "out", "--no-follow").splitlines())
+        job.send("in", *range(100))
+        return set(job.values("out", count + 100)[count:])
+
+    with launch(tmp_path, BLOCKED, parallelism=2) as job:
+        job.await_protection()
+        job.send("blocked", [7, 1])
+        wait_for(lambda: lengths(job) == {1})
+        job.tarn("checkpoint")
+        if is_stopped:
+            stop(job)
+    parts = list(tmp_path.glob("tarn-data/checkpoints/*/*/parts/*"))
+    last_task = max(int(it.name.rsplit("_", 1)[1]) for it in parts)
+    for part in parts:
+        if part.name.endswith(f"_{last_task}"):
+            part.unlink()
+    for folder in tmp_path.glob("tarn-data/worker-*/"):
+        shutil.rmtree(folder)
+    with launch(tmp_path, BLOCKED, parallelism=2) as job:
+        assert "cannot restore" in settled(job)
+        job.tarn("recover", "--yes")
+        job.await_protection()
+        assert lengths(job) == {1}
+
+
+COUNT = """
+def count(_: int, seen: list[int]):
+    seen.append(0)
+    return len(seen)
+job = tarn.Job("cards")
+job.source("in", int).key_by(lambda _: "a").process(count).sink("{out}")
+"""
+
+
+def test_a_job_moves_to_another_etcd_and_keeps_its_log(tmp_path: Path) -> None:
+    code = COUNT.format(out="out")
+    with server("etcd", tmp_path / "old", 29700) as etcd, launch(tmp_path, code, "--etcd", etcd) as job:
+        job.await_protection()
+        assert ask(job, 0) == 1
+        job.tarn("savepoint", "--stop", str(tmp_path / "saved"))
+        job.process.wait()
+    flags = "--from", "saved", "--yes"
+    with server("etcd", tmp_path / "new", 29710) as etcd, launch(tmp_path, code, "--etcd", etcd, *flags) as job:
+        job.await_protection()
+        ask(job, 0)
+        job.tarn("checkpoint")
+        assert job.values("out", 2) == [1, 2]
+
+
+def test_the_record_that_is_recovered_is_that_of_the_run_which_has_the_outputs(tmp_path: Path) -> None:
+    # Whichever run's id sorts first, one of the two recoveries must pass over it.
+    for number, out in enumerate(["one", "two", "one", "two"]):
+        with server("etcd", tmp_path / f"etcd-{number}", 29720 + 10 * number) as etcd:
+            code, flags, count = COUNT.format(out=out), ["--etcd", etcd], number // 2 + 1
+            if count > 1:
+                with launch(tmp_path, code, *flags) as job:
+                    flags += ["--recover-record", settled(job).split("--recover-record ")[1][:16]]
+            with launch(tmp_path, code.replace('"in"', f'"in-{out}"'), *flags) as job:
+                job.await_protection()
+                job.send(f"in-{out}", 0)
+                assert job.values(out, count) == [1, 2][:count]
+                stop(job)
