@@ -14,7 +14,7 @@ use std::marker::PhantomData;
 const SAMPLES: usize = 48;
 /// The twins may be tried within a step.
 const LEAVES_MAX: usize = 256;
-const WRITTEN_BYTES_MAX: usize = 1 << 20;
+const WRITTEN_BYTES_MAX: usize = 256 << 10;
 
 /// Each leaf's first value is compared with each of its others.
 const VALUES: usize = 6;

@@ -295,7 +295,10 @@ fn any_value() -> impl Strategy<Value = Any> {
 
 /// Each value as it is after being a record between tasks, a key, a state and an element.
 fn round_trips<T: Data + Default + std::fmt::Debug + Send + Sync>(values: Vec<T>) -> Outcome {
-    let shown = Vec::from_iter(values.iter().map(|value| format!("{:?}", [value; 4])));
+    // A key has only one zero.
+    let as_key =
+        |value: &T| format!("{value:?}").replace("floats: (-0.0,", "floats: (0.0,").replace(", -0.0) }", ", 0.0) }");
+    let shown = Vec::from_iter(values.iter().map(|it| format!("[{it:?}, {}, {it:?}, {it:?}]", as_key(it))));
     let job = Job::new("test");
     job.source::<usize>("read", "in", Json)
         .map("make", move |index, _| (index, values[index].clone()))
@@ -384,7 +387,6 @@ fn a_type_whose_writer_loses_a_part_is_refused() {
     struct Login {
         user: String,
         #[serde(skip_serializing)]
-        #[expect(dead_code)]
         device: Option<String>,
     }
     assert_stopped(|| Fee(0.004), true, "does not write all");
