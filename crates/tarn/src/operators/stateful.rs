@@ -6,14 +6,13 @@ use super::deadlines::Deadlines;
 use super::timers::{Fired, Purpose, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Order, Restore};
-use crate::collections::{Catalog, Purges, Store, catalog, chain};
+use crate::collections::{Catalog, Purges, Store, catalog};
 use crate::context::{Context, StateContext, Timer, TimerContext, TimerProgress};
 use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, afresh, decode, fingerprint};
 use crate::fault::{Fault, Result};
 use crate::fusion::{Held, Receiver};
 use crate::graph::Wiring;
-use crate::interpreter::Interpreter;
 use crate::lineage::Lineage;
 use crate::migration::Migration;
 use crate::pipe::{Pipe, Rank, Tag};
@@ -26,6 +25,8 @@ use std::sync::Arc;
 use tarn_state::State;
 
 const UNTIMED: &str = "it has an event-time timer, but no watermark arrives; read its input with timed_source";
+const NO_FUNCTION: &str = "it has timers that have yet to fire, but no function for them now; keep that function until they \
+                           have fired, or have it do nothing if they are not wanted";
 
 /// How many timers may fire between two records of one key and instant. A step cannot end there, so it holds all they give.
 const BETWEEN_PEERS_MAX: usize = 1 << 22;
@@ -40,7 +41,6 @@ pub(crate) struct Stateful<U, K, S, F, G> {
     record_count: usize,
     /// If the job gave it a function for timers.
     timer_kind: Option<TimerKind>,
-    interpreter: Option<Arc<dyn Interpreter>>,
 }
 
 /// When a stage's timers by the clock fire.
@@ -104,8 +104,16 @@ impl<U, K, S: Data + Default, F, G> Stateful<U, K, S, F, G> {
             catalog,
             key,
         };
-        let (due, interpreter) = (Vec::new(), wiring.graph.interpreter.clone());
-        Stateful { output, functions, memory, due, record_count: 0, timer_kind, interpreter }
+        Stateful { output, functions, memory, due: Vec::new(), record_count: 0, timer_kind }
+    }
+}
+
+impl<U, K, S, F, G> Stateful<U, K, S, F, G> {
+    /// Fails if it has taken on timers that it would drop.
+    fn check_timers(&self) -> Result<()> {
+        let mut all = self.memory.deadlines.iter().map(|it| &it.timers).chain([&self.memory.timers]);
+        let would_drop = self.timer_kind.is_none() && all.any(|timers| timers.next_us().is_some());
+        if would_drop { Err(Fault::new(NO_FUNCTION)) } else { Ok(()) }
     }
 }
 
@@ -431,7 +439,7 @@ where
             None if stored.timers.next_us().is_some() => return Err(Fault::new(UNTIMED)),
             None => {}
         }
-        Ok(())
+        self.check_timers()
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
@@ -454,17 +462,12 @@ where
             None => {}
         }
         let purges = Timers::restore(former_slot, Purpose::Purges, purges)?;
-        memory.purges.timers.inherit(purges, state, |_, name| portion.chain(name, slot))
+        memory.purges.timers.inherit(purges, state, |_, name| portion.chain(name, slot))?;
+        self.check_timers()
     }
 
     fn check_value(&self, _: &[u8], value: &[u8]) -> Result<()> {
         self.memory.values.check(value)
-    }
-
-    /// Rust's collections are checked by their shapes, as they are opened.
-    fn check_entry(&self, row_key: &[u8], row: &[u8]) -> Result<()> {
-        let Some(interpreter) = &self.interpreter else { return Ok(()) };
-        chain::entry_in(row_key, row)?.map_or(Ok(()), |entry| crate::collections::check_entry(&**interpreter, entry))
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
