@@ -14,7 +14,11 @@ SCALARS: dict[type, str] = {
     types.FloatType: "float",
     types.DecimalType: "decimal",
     types.StrType: "text",
-    types.UUIDType: "text",
+    types.UUIDType: "symbol",
+    types.TimeType: "symbol",
+    types.TimeDeltaType: "symbol",
+    types.BytesType: "bytes",
+    types.ByteArrayType: "bytes",
     types.DateType: "date",
     types.DateTimeType: "time",
 }
@@ -22,7 +26,7 @@ CLASSES = types.StructType, types.DataclassType, types.TypedDictType, types.Name
 # An event time is in microseconds, or else has a zone.
 EVENT_TIMES = {"integer": "micros", "time": "instant"}
 # By a Protobuf field's `cpp_type`.
-PROTOBUF_SCALARS = dict.fromkeys((1, 2, 3, 4), "integer") | {5: "float", 6: "float", 7: "boolean"}
+PROTOBUF_SCALARS = dict.fromkeys((1, 2, 3, 4), "integer") | {5: "float", 6: "float", 7: "boolean", 9: "bytes"}
 
 
 def wanted(record_type: Any, time: object = None) -> str:
@@ -45,7 +49,9 @@ def _of_type(node: Any, within: tuple[type, ...], time: object = None) -> Wanted
         case types.EnumType() | types.LiteralType():
             values = node.values if isinstance(node, types.LiteralType) else [it.value for it in node.cls]
             kinds = {type(value) for value in values}
-            return "text" if kinds == {str} else "integer" if kinds == {int} else "any"
+            if kinds == {str}:
+                return "text" if "" in values else "symbol"
+            return "integer" if kinds == {int} else "any"
         case types.CollectionType():
             return {"list": _of_type(node.item_type, within)}
         case types.TupleType():

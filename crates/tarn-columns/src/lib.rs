@@ -18,6 +18,7 @@ mod python;
 mod tests;
 mod types;
 
+pub use columns::widened;
 pub use layout::{Layout, RowReader, RowWriter};
 pub use misfit::Misfit;
 pub use python::Hints;

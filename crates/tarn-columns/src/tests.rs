@@ -3,7 +3,7 @@
 use crate::types::put_sized;
 use crate::{Layout, RowReader, RowWriter};
 use arrow_array::cast::AsArray;
-use arrow_array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray};
+use arrow_array::{ArrayRef, BinaryArray, Decimal128Array, Float32Array, Int64Array, RecordBatch, StringArray};
 use rmpv::Value;
 use serde_json::json;
 use std::sync::Arc;
@@ -31,6 +31,15 @@ fn an_id_is_text_or_a_number_as_its_column_says() {
     assert_eq!([text("a1"), text("\"a1\"")].map(|it| id(it, false).unwrap()), ["\"a1\""; 2]);
     assert_eq!(id(Arc::new(Int64Array::from(vec![4000])), false).unwrap(), "4000");
     assert_eq!([false, true].map(|is_exported| id(text("4000"), is_exported)), [None, Some("4000".into())]);
+}
+
+#[test]
+fn a_decimal_or_a_narrow_float_becomes_the_float_that_its_digits_give() {
+    let decimal = Decimal128Array::from(vec![59_031 * 10i128.pow(16)]).with_precision_and_scale(38, 18).unwrap();
+    for column in [Arc::new(decimal) as ArrayRef, Arc::new(Float32Array::from(vec![590.31]))] {
+        let batch = RecordBatch::try_from_iter([("value", column)]).unwrap();
+        assert_eq!(import(&layout(json!({"float": 8})), &batch).unwrap(), 590.31f64.to_le_bytes());
+    }
 }
 
 #[test]

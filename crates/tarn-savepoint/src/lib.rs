@@ -10,6 +10,7 @@
 
 mod export;
 mod import;
+mod listing;
 mod manifest;
 mod place;
 mod store;
@@ -17,6 +18,7 @@ mod store;
 mod tests;
 
 pub use export::{Checkpoint, Draft, Resources};
-pub use import::{batches, describe, find_files, import, is_outage, metadata_of};
+pub use import::{batches, describe, import, is_outage, metadata_of};
+pub use listing::{FoundFile, Listing, find_files};
 pub use place::Place;
 pub use store::is_checkpoint_lost;

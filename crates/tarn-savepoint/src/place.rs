@@ -94,14 +94,31 @@ impl Place {
         written.map(drop).with_context(|| format!("cannot write {}", self.address(name)))
     }
 
-    /// As [`write`](Self::write), but fails if there is such a file already.
+    /// As [`write`](Self::write), but fails if there is such a file already with other bytes.
     pub fn create(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        let written = self.call(self.store.put_opts(&self.path(name)?, bytes.into(), PutMode::Create.into()));
-        written.map(drop).with_context(|| format!("cannot write {}", self.address(name)))
+        let bytes = Bytes::from(bytes);
+        match self.call(self.store.put_opts(&self.path(name)?, bytes.clone().into(), PutMode::Create.into())) {
+            // A bucket may have taken a first request whose answer was lost.
+            Err(_) if self.read(name).is_ok_and(|found| found == Some(bytes)) => Ok(()),
+            written => written.map(drop).with_context(|| format!("cannot write {}", self.address(name))),
+        }
     }
 
     /// Deletes a file.
     pub fn remove(&self, name: &str) -> Result<()> {
         self.call(self.store.delete(&self.path(name)?)).with_context(|| format!("cannot remove {}", self.address(name)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repeated_creation_succeeds_and_another_fails() {
+        let (runtime, folder) = (tokio::runtime::Runtime::new().unwrap(), tempfile::tempdir().unwrap());
+        let place = runtime.block_on(async { Place::new(folder.path().to_str().unwrap()) }).unwrap();
+        assert_eq!(["one", "one", "other"].map(|it| place.create("file", it.into()).is_ok()), [true, true, false]);
+        assert_eq!(place.read("file").unwrap().unwrap(), "one");
     }
 }

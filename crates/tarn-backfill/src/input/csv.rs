@@ -1,12 +1,13 @@
 //! CSV, split strictly. The parser takes any text for CSV, so each cell is compared with the bytes that it was made of.
 
 use super::Rows;
+use super::dialect::Dialect;
 use super::text::{NOT_UTF8, ROW_BYTES_MAX};
 use anyhow::{Result, anyhow, bail, ensure};
 use csv_core::ReadFieldResult;
 use std::io::BufRead;
 use std::ops::Range;
-use tarn::backfill::{Cell, Field, NULL_MARKERS};
+use tarn::backfill::{Cell, Field};
 
 const DELIMITERS: [u8; 4] = *b"|\t;,";
 
@@ -15,10 +16,7 @@ pub(super) struct Csv {
     parser: csv_core::Reader,
     delimiter: u8,
     is_padded: bool,
-    /// Whether quotes set a cell apart as text. They do not if the writer quotes all that it can, as the header shows.
-    heeds_quotes: bool,
-    /// What the user says that the file has for a null.
-    null: Option<String>,
+    dialect: Dialect,
     pub header: Vec<String>,
     /// As a spreadsheet counts them, with the header as the first.
     row: u64,
@@ -28,6 +26,10 @@ pub(super) struct Csv {
     /// One cell as the file has it, and as the parser gives it.
     raw: Vec<u8>,
     parsed: Vec<u8>,
+    /// Whether the last cell was ended by a carriage return, to which a line feed may yet belong.
+    is_after_return: bool,
+    /// Since the header.
+    has_blank_line: bool,
 }
 
 impl Csv {
@@ -42,14 +44,15 @@ impl Csv {
             delimiter,
             // Whoever types a space after each comma of the header does so in the rows too.
             is_padded: bare.windows(2).any(|pair| pair == [delimiter, b' '] || pair == [b' ', delimiter]),
-            heeds_quotes: true,
-            null: null.map(String::from),
+            dialect: Dialect::new(null),
             header: Vec::new(),
             row: 0,
             cells: Vec::new(),
             contents: String::new(),
             raw: Vec::new(),
             parsed: vec![0; 256],
+            is_after_return: false,
+            has_blank_line: false,
         };
         while csv.split_row()? && csv.is_blank() {}
         let header = Vec::from_iter(csv.cells().map(|(name, _)| name.trim().to_owned()));
@@ -58,12 +61,17 @@ impl Csv {
             bail!("its header has the column {name:?} twice; rename one");
         }
         let heeds_quotes = csv.cells().any(|(_, has_quotes)| !has_quotes);
-        Ok(Csv { heeds_quotes, header, ..csv })
+        (csv.dialect.heeds_quotes, csv.dialect.has_tabs) = (heeds_quotes, delimiter == b'\t');
+        Ok(Csv { header, has_blank_line: false, ..csv })
     }
 
     pub fn read(&mut self, rows: &mut Rows<'_>) -> Result<bool> {
         let has_row = self.split_row()?;
-        if !self.is_blank() {
+        if !has_row {
+            self.dialect.refuse_doubts()?;
+        } else if self.is_blank() && !(self.header.len() == 1 && self.cells[0].1) {
+            self.has_blank_line = true;
+        } else {
             let (row, count, columns) = (self.row, self.cells.len(), self.header.len());
             ensure!(
                 count == columns,
@@ -74,7 +82,16 @@ impl Csv {
                 columns == 1 || !self.cells().map(|(text, _)| text.trim_matches([' ', '\u{feff}'])).eq(&self.header),
                 "row {row} repeats the header, as when files are joined; remove it, or give each file by itself"
             );
-            let fields = self.header.iter().zip(self.cells()).map(|(name, it)| Field(name.into(), self.cell_of(it)));
+            ensure!(
+                columns > 1 || !self.has_blank_line,
+                "a blank line comes before row {row}, and in a file of one column it could be a row; remove it, or add a \
+                 column"
+            );
+            for (range, has_quotes) in &self.cells {
+                self.dialect.note(row, &self.contents[range.clone()], *has_quotes);
+            }
+            let cells = self.cells().map(|(text, has_quotes)| self.dialect.cell_of(text.into(), has_quotes));
+            let fields = self.header.iter().zip(cells).map(|(name, cell)| Field(name.into(), cell));
             rows.push(row, Cell::Fields(fields.collect()))?;
         }
         Ok(has_row)
@@ -86,17 +103,6 @@ impl Csv {
 
     fn cells(&self) -> impl Iterator<Item = (&str, bool)> {
         self.cells.iter().map(|(range, has_quotes)| (&self.contents[range.clone()], *has_quotes))
-    }
-
-    /// An [untyped](Cell::Untyped) null marker is left for the job's type to judge.
-    fn cell_of<'a>(&self, (text, has_quotes): (&'a str, bool)) -> Cell<'a> {
-        let is_text = has_quotes && self.heeds_quotes;
-        match self.null.as_deref() {
-            Some(null) if null == text && !is_text => Cell::Null,
-            null if !NULL_MARKERS.contains(&text) || null.is_none() && !is_text => Cell::Untyped(text.into()),
-            _ if text.is_empty() => Cell::EmptyText,
-            _ => Cell::Text(text.into()),
-        }
     }
 
     /// Gives false at the end of the file.
@@ -146,6 +152,10 @@ impl Csv {
                 ReadFieldResult::OutputFull => self.parsed.resize(self.parsed.len() * 2, 0),
                 ReadFieldResult::End => return Ok(None),
                 ReadFieldResult::Field { record_end } => {
+                    let line_ends = self.raw.iter().take_while(|byte| b"\r\n".contains(byte));
+                    let feeds = line_ends.filter(|byte| **byte == b'\n').count();
+                    self.has_blank_line |= self.cells.is_empty() && feeds > usize::from(self.is_after_return);
+                    self.is_after_return = self.raw.ends_with(b"\r");
                     // Unless the file has ended, the last byte is the delimiter or the line's end.
                     self.raw.truncate(self.raw.len() - usize::from(read > 0));
                     return Ok(Some((length, record_end)));

@@ -1,6 +1,7 @@
 //! Reads users' files as rows of [cells](Cell). What those are to be is for the job's types to say.
 
 mod csv;
+mod dialect;
 mod listing;
 mod parquet;
 mod text;
@@ -11,6 +12,7 @@ use crate::Progress;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use tarn::backfill::wire::{Columns, Moment, entries, put_entry};
@@ -81,13 +83,24 @@ struct Rows<'a> {
 impl InputFile {
     fn open(&self) -> Result<Box<dyn Reader>> {
         ensure!(!self.name.contains(crate::output::UNFINISHED), "it marks the output of a backfill that has not ended");
-        let (file, mut magic) = (File::open(&self.path)?, [0; 4]);
-        file.read_at(&mut magic, 0)?;
-        match magic == *b"PAR1" || self.name.ends_with(".parquet") {
+        let file = File::open(&self.path)?;
+        match magic_of(&file)? == *b"PAR1" || self.name.ends_with(".parquet") {
             true => parquet::open(file),
-            false => text::open(file, magic, &self.name, self.null.as_deref()),
+            false => text::open(file, &self.name, self.null.as_deref()),
         }
     }
+
+    /// Any error is left for the reader to report.
+    fn is_empty(&self) -> bool {
+        let read = || anyhow::Ok(text::decompressed(File::open(&self.path)?)?.read(&mut [0])?);
+        read().is_ok_and(|count| count == 0)
+    }
+}
+
+fn magic_of(file: &File) -> Result<[u8; 4]> {
+    let mut magic = [0; 4];
+    file.read_at(&mut magic, 0)?;
+    Ok(magic)
 }
 
 impl<'a> Chunks<'a> {

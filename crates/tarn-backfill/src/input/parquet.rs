@@ -6,8 +6,11 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::*;
 use arrow_array::{Array, StructArray};
 use arrow_schema::{DataType, FieldRef, Schema, TimeUnit};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use parquet::arrow::ARROW_SCHEMA_META_KEY;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader};
-use parquet::basic::{Compression, LogicalType, Type};
+use parquet::basic::{Compression, ConvertedType, LogicalType, Type};
+use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::ColumnDescPtr;
 use std::borrow::Cow;
 use std::fs::File;
@@ -26,8 +29,11 @@ struct ParquetFile {
 #[derive(Default)]
 struct Notes {
     is_uuid: bool,
+    is_json: bool,
     /// Spark's timestamps are instants, but their type does not say so.
-    is_int96: bool,
+    is_instant: bool,
+    /// For integers that are durations.
+    unit: Option<TimeUnit>,
     /// For timestamps whose writer has noted a zone.
     offset_at: Option<Box<dyn Fn(i128) -> Option<i32> + Send>>,
     parts: Vec<Notes>,
@@ -39,9 +45,8 @@ pub(super) fn open(file: File) -> Result<Box<dyn Reader>> {
     let mut chunks = footer.row_groups().iter().flat_map(|group| group.columns());
     ensure!(chunks.all(|it| it.compression() != Compression::LZO), "it is compressed with LZO; use any other codec");
 
-    let as_written = ArrowReaderMetadata::try_new(footer.clone(), ArrowReaderOptions::new()).ok();
     let whole = |metadata: &ArrowReaderMetadata| DataType::Struct(metadata.schema().fields().clone());
-    let (mut plain, written) = (whole(&metadata), as_written.as_ref().map(whole));
+    let (mut plain, written) = (whole(&metadata), written_type(footer.file_metadata()));
     let mut leaves = footer.file_metadata().schema_descr().columns().iter().enumerate();
     let notes = Notes::of(&mut plain, written.as_ref(), &mut leaves, &file)?;
     if let Some(DataType::Struct(fields)) = Some(plain).filter(|plain| *plain != whole(&metadata)) {
@@ -50,6 +55,22 @@ pub(super) fn open(file: File) -> Result<Box<dyn Reader>> {
     }
     let batches = tarn_savepoint::batches(file, metadata, (0..footer.num_row_groups()).collect())?;
     Ok(Box::new(ParquetFile { batches, rows_read: 0, row_count: footer.file_metadata().num_rows() as u64, notes }))
+}
+
+/// The rows' type as their writer had it. The Parquet library's own reading drops a zone if the unit has been changed.
+fn written_type(footer: &FileMetaData) -> Option<DataType> {
+    let note = footer.key_value_metadata()?.iter().find(|note| note.key == ARROW_SCHEMA_META_KEY)?;
+    let encoded = BASE64_STANDARD.decode(note.value.as_ref()?).ok()?;
+    Some(DataType::Struct(arrow_ipc::convert::try_schema_from_ipc_buffer(&encoded).ok()?.fields))
+}
+
+fn nanoseconds_in(unit: TimeUnit) -> i128 {
+    match unit {
+        TimeUnit::Second => 1_000_000_000,
+        TimeUnit::Millisecond => 1_000_000,
+        TimeUnit::Microsecond => 1000,
+        TimeUnit::Nanosecond => 1,
+    }
 }
 
 impl Notes {
@@ -72,8 +93,11 @@ impl Notes {
             _ => {
                 let (index, leaf) = leaves.next().context("its schema has too few columns")?;
                 notes.is_uuid = leaf.logical_type_ref() == Some(&LogicalType::Uuid);
-                notes.is_int96 = leaf.physical_type() == Type::INT96;
-                if notes.is_int96 && exceeds_nanoseconds(file, index).context("it is damaged")? {
+                notes.is_json = leaf.converted_type() == ConvertedType::JSON;
+                notes.unit = if let Some(DataType::Duration(unit)) = written { Some(*unit) } else { None };
+                let is_int96 = leaf.physical_type() == Type::INT96;
+                notes.is_instant = is_int96 && !matches!(written, Some(DataType::Timestamp(_, None)));
+                if is_int96 && exceeds_nanoseconds(file, index).context("it is damaged")? {
                     *plain = DataType::Timestamp(TimeUnit::Microsecond, None);
                 }
                 if let Some(DataType::Timestamp(_, Some(zone))) = written {
@@ -164,23 +188,25 @@ impl Notes {
             DataType::Int8 => Cell::Integer(value!(Int8Type)),
             DataType::Int16 => Cell::Integer(value!(Int16Type)),
             DataType::Int32 => Cell::Integer(value!(Int32Type)),
+            DataType::Int64 if let Some(unit) = self.unit => {
+                Cell::Duration(i128::from(array.as_primitive::<Int64Type>().value(index)) * nanoseconds_in(unit))
+            }
             DataType::Int64 => Cell::Integer(value!(Int64Type)),
             DataType::UInt8 => Cell::Integer(value!(UInt8Type)),
             DataType::UInt16 => Cell::Integer(value!(UInt16Type)),
             DataType::UInt32 => Cell::Integer(value!(UInt32Type)),
             DataType::UInt64 => Cell::Integer(value!(UInt64Type)),
             DataType::Float16 => Cell::Float(value!(Float16Type)),
-            // It stands for the shortest decimal that gives it, as in CSV or JSON: 12.34, and not 12.34000015258789.
-            DataType::Float32 => {
-                let shortest = array.as_primitive::<Float32Type>().value(index).to_string();
-                let exact: f64 = value!(Float32Type);
-                Cell::Float(if exact.fract() == 0.0 { exact } else { shortest.parse().unwrap_or(exact) })
-            }
+            DataType::Float32 => Cell::Float(tarn_columns::widened(array.as_primitive::<Float32Type>().value(index))),
             DataType::Float64 => Cell::Float(array.as_primitive::<Float64Type>().value(index)),
             DataType::Decimal32(..) => Cell::Decimal(array.as_primitive::<Decimal32Type>().value_as_string(index)),
             DataType::Decimal64(..) => Cell::Decimal(array.as_primitive::<Decimal64Type>().value_as_string(index)),
             DataType::Decimal128(..) => Cell::Decimal(array.as_primitive::<Decimal128Type>().value_as_string(index)),
             DataType::Decimal256(..) => Cell::Decimal(array.as_primitive::<Decimal256Type>().value_as_string(index)),
+            DataType::Utf8 if self.is_json => match array.as_string::<i32>().value(index) {
+                json if json.trim_start().starts_with(['{', '[']) => Cell::Json(json.into()),
+                json => Cell::of_json(json).unwrap_or_else(|_| Cell::Unreadable("JSON, and is not valid".into())),
+            },
             DataType::Utf8 => Cell::Text(array.as_string::<i32>().value(index).into()),
             DataType::Binary => Cell::Bytes(array.as_binary::<i32>().value(index)),
             DataType::FixedSizeBinary(_) => {
@@ -192,16 +218,16 @@ impl Notes {
             DataType::Time64(TimeUnit::Microsecond) => time_of_day!(Time64MicrosecondType),
             DataType::Time64(TimeUnit::Nanosecond) => time_of_day!(Time64NanosecondType),
             DataType::Timestamp(unit, zone) => {
-                let (count, unit_ns): (i128, i128) = match unit {
-                    TimeUnit::Second => (value!(TimestampSecondType), 1_000_000_000),
-                    TimeUnit::Millisecond => (value!(TimestampMillisecondType), 1_000_000),
-                    TimeUnit::Microsecond => (value!(TimestampMicrosecondType), 1000),
-                    TimeUnit::Nanosecond => (value!(TimestampNanosecondType), 1),
+                let count: i128 = match unit {
+                    TimeUnit::Second => value!(TimestampSecondType),
+                    TimeUnit::Millisecond => value!(TimestampMillisecondType),
+                    TimeUnit::Microsecond => value!(TimestampMicrosecondType),
+                    TimeUnit::Nanosecond => value!(TimestampNanosecondType),
                 };
-                let time_ns = count * unit_ns;
+                let time_ns = count * nanoseconds_in(*unit);
                 match self.offset_at.as_ref().and_then(|offset_at| offset_at(time_ns)) {
                     Some(offset_s) => Cell::Zoned(time_ns, offset_s),
-                    None if zone.is_some() || self.is_int96 => Cell::Instant(time_ns),
+                    None if zone.is_some() || self.is_instant => Cell::Instant(time_ns),
                     None => Cell::LocalTime(time_ns),
                 }
             }

@@ -34,15 +34,18 @@ enum Lines {
     Csv(Box<Csv>),
 }
 
-pub(super) fn open(file: File, magic: [u8; 4], name: &str, null: Option<&str>) -> Result<Box<dyn Reader>> {
-    let plain = file.try_clone()?;
-    let text: Box<dyn Read + Send> = match magic {
-        [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(plain)),
-        [0x28, 0xb5, 0x2f, 0xfd] => Box::new(zstd::Decoder::new(plain)?),
-        _ => Box::new(plain),
-    };
+pub(super) fn open(file: File, name: &str, null: Option<&str>) -> Result<Box<dyn Reader>> {
+    let text = decompressed(file.try_clone()?)?;
     let is_json = name.rsplit('/').take(1).any(|name| name.contains(".json") || name.contains(".ndjson"));
     Ok(Box::new(TextFile { file, rows: Lines::new(text, is_json, null)? }))
+}
+
+pub(super) fn decompressed(file: File) -> Result<Box<dyn Read + Send>> {
+    Ok(match super::magic_of(&file)? {
+        [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(file)),
+        [0x28, 0xb5, 0x2f, 0xfd] => Box::new(zstd::Decoder::new(file)?),
+        _ => Box::new(file),
+    })
 }
 
 impl Reader for TextFile {

@@ -15,6 +15,7 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use tarn_connectors::local::packed;
 use tarn_connectors::{Message, Written};
 use tarn_runtime::program::Plan;
@@ -140,7 +141,9 @@ impl Output {
                 place.address(name)
             );
         }
-        self.create(format.name(UNFINISHED), b"A backfill is writing this folder, or was cut short.\n".into())
+        let marker =
+            format!("Backfill {:016x} is writing this folder, or was cut short.\n", RandomState::new().hash_one(()));
+        self.create(format.name(UNFINISHED), marker.into())
     }
 
     fn create(&self, name: String, bytes: Vec<u8>) -> Result<()> {

@@ -4,5 +4,6 @@ mod numbers;
 mod read;
 mod write;
 
+pub use numbers::widened;
 pub use read::{Reader, reader};
 pub use write::Builder;

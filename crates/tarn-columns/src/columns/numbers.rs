@@ -74,11 +74,17 @@ fn numbers(array: &ArrayRef) -> Option<Numbers> {
         DataType::UInt16 => whole::<u16>(array),
         DataType::UInt32 => whole::<u32>(array),
         DataType::UInt64 => whole::<u64>(array),
-        DataType::Float32 => each(array, |it: f32| Number::Float(it.into(), 2f64.powi(f32::MANTISSA_DIGITS as i32))),
+        DataType::Float32 => each(array, |it: f32| Number::Float(widened(it), 2f64.powi(f32::MANTISSA_DIGITS as i32))),
         DataType::Float64 => each(array, |it: f64| Number::Float(it, 2f64.powi(f64::MANTISSA_DIGITS as i32))),
         DataType::Decimal128(_, scale @ 0..=38) => each(array, move |it: i128| Number::Decimal(it, scale as u32)),
         _ => return None,
     })
+}
+
+/// The shortest decimal that gives this float, as CSV or JSON would have it: 12.34, and not 12.34000015258789.
+pub fn widened(narrow: f32) -> f64 {
+    let exact = f64::from(narrow);
+    if exact.fract() == 0.0 { exact } else { narrow.to_string().parse().unwrap_or(exact) }
 }
 
 fn microseconds(array: &ArrayRef, unit: TimeUnit) -> Numbers {
@@ -124,7 +130,9 @@ impl Number {
 
     fn as_float(self) -> f64 {
         match self {
-            Number::Decimal(digits, scale) => digits as f64 / 10f64.powi(scale as i32),
+            Number::Decimal(digits, 0) => digits as f64,
+            // A division would round twice.
+            Number::Decimal(digits, scale) => format!("{digits}e-{scale}").parse().expect("that is a number"),
             Number::Float(number, _) => number,
         }
     }

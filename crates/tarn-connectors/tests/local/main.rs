@@ -70,10 +70,19 @@ impl Served {
 
     /// Appends keyless messages to the stream `in`.
     async fn append(&self, values: &[&[u8]], receipt: Option<(&str, u64)>) -> Result<Appended, Refusal> {
+        self.append_to("in", values, receipt).await
+    }
+
+    async fn append_to(
+        &self,
+        stream: &str,
+        values: &[&[u8]],
+        receipt: Option<(&str, u64)>,
+    ) -> Result<Appended, Refusal> {
         let mut packed = Vec::new();
         values.iter().for_each(|value| local::packed::append(&mut packed, Message::new(None, value)));
         let receipt = receipt.map(|(client, sequence)| Receipt::new(client, sequence, &packed));
-        self.store.append(self.store.stream("in").await?, &packed, receipt, Admission::default()).await
+        self.store.append(self.store.stream(stream).await?, &packed, receipt, Admission::default()).await
     }
 
     async fn appended(&self) -> u64 {

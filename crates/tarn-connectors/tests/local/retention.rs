@@ -115,3 +115,14 @@ async fn a_new_limit_on_size_counts_what_the_log_already_holds() {
         assert_eq!(served.expire(Retention { time: None, size_bytes: Some(4 << 20) }, 1, &unread).await, 16);
     }
 }
+
+#[tokio::test]
+async fn a_new_limit_on_size_takes_nothing_that_may_be_among_the_newest() {
+    let (served, mebibyte) = (Served::with(ONE_PARTITION).await, vec![7; 1 << 20]);
+    for stream in ["old"; 20].into_iter().chain(["in"; 3]) {
+        served.append_to(stream, &[&mebibyte], None).await.unwrap();
+    }
+    let (served, unread) = (served.stop().await.serve(ONE_PARTITION).await, ["old", "in"].map(String::from));
+    assert_eq!(served.expire(Retention { time: None, size_bytes: Some(4 << 20) }, 1, &unread).await, 0);
+    assert_eq!(served.clients().input.first_offset("old", 0).await.unwrap(), 16);
+}

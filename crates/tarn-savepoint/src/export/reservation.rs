@@ -34,23 +34,17 @@ impl Reservation {
     /// Takes the place, if it is still empty.
     pub fn take(&self) -> Result<()> {
         self.refuse_files_but(None)?;
-        // A bucket may have taken a first request whose answer was lost.
-        if let Err(error) = self.place.create(UNFINISHED, self.marker.clone().into())
-            && !self.is_held().unwrap_or(false)
-        {
+        if let Err(error) = self.place.create(UNFINISHED, self.marker.clone().into()) {
             return self.refuse_files_but(None).and(Err(error));
         }
         // Another savepoint may have been finished since the look.
         self.refuse_files_but(Some(UNFINISHED)).inspect_err(|_| drop(self.place.remove(UNFINISHED)))
     }
 
-    fn is_held(&self) -> Result<bool> {
-        Ok(self.place.read(UNFINISHED)?.is_some_and(|found| found == self.marker))
-    }
-
     /// Someone who takes a paused command for dead may empty the place, and use it again.
     fn require_held(&self) -> Result<()> {
-        ensure!(self.is_held()?, "{} was emptied while the savepoint was being written; take it again", self.place.url);
+        let is_held = self.place.read(UNFINISHED)?.is_some_and(|found| found == self.marker);
+        ensure!(is_held, "{} was emptied while the savepoint was being written; take it again", self.place.url);
         Ok(())
     }
 

@@ -6,7 +6,7 @@
 mod deal;
 mod pieces;
 
-pub use pieces::{batches, find_files, metadata_of};
+pub use pieces::{batches, metadata_of};
 
 use crate::manifest::Manifest;
 use crate::place::Place;

@@ -1,15 +1,17 @@
 //! Which files an import reads, in pieces that can be read at the same time.
 
+use crate::listing::{FoundFile, find_files};
 use crate::manifest::{Manifest, SavedFile};
 use crate::place::Place;
 use anyhow::{Context, Result, anyhow, ensure};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
+use parquet::basic::LogicalType;
 use parquet::file::reader::ChunkReader;
-use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tarn::stored::{Contents, Description, Table};
@@ -66,11 +68,8 @@ pub(super) fn list(
                     .into(),
             )
         })?);
-        for (file, path) in find_files(files, "**/*.parquet", &dir.join(format!("download-{number}")))? {
-            pieces.extend(
-                of_own_file(&table, &layout, &file, path)
-                    .with_context(|| format!("{file} is no sound Parquet file"))?,
-            );
+        for FoundFile { name: file, path, .. } in parquet_files(files, &dir.join(format!("download-{number}")))? {
+            pieces.extend(of_own_file(&table, &layout, &file, path)?);
         }
         replaced.insert(table);
     }
@@ -112,34 +111,32 @@ fn layout_of(table: &Table, order: &Import, manifest: Option<&Manifest>) -> Resu
     Ok(None)
 }
 
-/// The address and the local path of each file that `url` means. That is one file, a folder of them, or a pattern.
-///
-/// `in_folder` is the pattern for a folder. Files in a bucket are downloaded to paths that start with `spare`.
-pub fn find_files(url: &str, in_folder: &str, spare: &Path) -> Result<Vec<(String, PathBuf)>> {
-    tarn_state::check_address(url)?;
-    let (folder, pattern) = match url.find(['*', '?']) {
-        Some(at) => url[..at].rfind('/').map_or((".", url), |slash| (&url[..=slash], &url[slash + 1..])),
-        None if let Some(path) = Place::new(url)?.localize("", spare.into())? => return Ok(vec![(url.into(), path)]),
-        None => (url, in_folder),
-    };
-    let (place, pattern) =
-        (Place::new(folder)?, glob::Pattern::new(pattern).with_context(|| format!("{url} is no pattern"))?);
-    let options =
-        glob::MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
-    let mut names = place.list(usize::MAX)?;
-    names.retain(|name| pattern.matches_with(name, options));
-    names.sort();
-    let kind = if in_folder.ends_with(".parquet") { "Parquet file" } else { "file" };
-    ensure!(!names.is_empty(), "there is no {kind} at {url}; name a file, a folder of them, or a pattern");
-    let localize = |(number, name): (usize, &String)| {
-        let path = place.localize(name, spare.with_extension(number.to_string()))?;
-        Ok((place.address(name), path.with_context(|| format!("{} has just been removed", place.address(name)))?))
-    };
-    names.par_iter().enumerate().map(localize).collect()
+/// In a folder, files of other kinds are left out.
+fn parquet_files(url: &str, spare: &Path) -> Result<Vec<FoundFile>> {
+    let mut files = Vec::new();
+    for file in find_files(url, spare)?.files {
+        let mut magic = [0; 4];
+        File::open(&file.path)?.read_at(&mut magic, 0)?;
+        let is_called_so = file.name.rsplit('/').take(1).any(|name| name.contains(".parquet"));
+        if !file.is_in_folder || is_called_so || magic == *b"PAR1" {
+            files.push(file);
+        }
+    }
+    ensure!(!files.is_empty(), "there is no Parquet file at {url}; name a file, a folder of them, or a pattern");
+    Ok(files)
 }
 
 fn of_own_file(table: &Table, layout: &Arc<Layout>, file: &str, path: PathBuf) -> Result<Vec<Piece>> {
-    let (metadata, mut next_row) = (metadata_of(&File::open(&path)?)?, 0);
+    let metadata = metadata_of(&File::open(&path)?).with_context(|| format!("{file} is no sound Parquet file"))?;
+    for column in metadata.parquet_schema().columns() {
+        ensure!(
+            !matches!(column.logical_type_ref(), Some(LogicalType::Timestamp(it)) if !it.is_adjusted_to_u_t_c),
+            "{file}, column {}: its times have no zone; give them theirs, as by DuckDB's `AT TIME ZONE 'UTC'` or pandas' \
+             `tz_localize`",
+            column.path()
+        );
+    }
+    let mut next_row = 0;
     let groups = metadata.metadata().row_groups().iter().enumerate();
     Ok(Vec::from_iter(groups.map(|(number, group)| {
         let (first_row, source) = (next_row, Source::Own(path.clone(), metadata.clone(), number));

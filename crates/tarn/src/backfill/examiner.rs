@@ -128,7 +128,7 @@ impl<'a> Examiner<'a> {
 fn with_empty_cell(reason: String, row: Row<'_>) -> String {
     let missing =
         reason.split_once("missing required field `").and_then(|(_, name)| row.column(name.strip_suffix('`')?));
-    if missing.is_some_and(Row::is_empty) { format!("{reason}, since its cell is empty") } else { reason }
+    if missing.is_some_and(Row::may_be_null) { format!("{reason}, since its cell is empty") } else { reason }
 }
 
 #[cfg(test)]

@@ -40,7 +40,7 @@ impl<K, V, KeyFormat: Decode<K> + Clone, ValueFormat: Decode<V> + Clone> Decode<
             row.key(|key| self.0.decode_row(key).map_err(|why| format!("field `{}`: {why}", key.name()).into()))?;
         let key =
             key.ok_or("it has no column `key`; say which column has the table's keys, with --key STREAM=COLUMN")?;
-        Ok((key, row.value().map(|value| self.1.decode_row(value)).transpose()?))
+        Ok((key, row.value(|value| self.1.decode_row(value))?))
     }
 
     fn for_task(&self, schemas: &mut Schemas) -> Option<Self> {

@@ -137,7 +137,7 @@ impl<T, F: Decode<T>> Decode<Envelope<T>> for WithMetadata<F> {
     }
 
     fn decode_row(&self, row: Row<'_>) -> Result<Envelope<T>, Error> {
-        let (key, value) = (row.key(|key| key.payload())?, row.value().map(|it| self.0.decode_row(it)).transpose()?);
+        let (key, value) = (row.key_bytes()?, row.value(|it| self.0.decode_row(it))?);
         let time_us = row.column("timestamp").map(|it| it.any_time_us().map_err(|misfit| misfit.within(it.name())));
         Ok(Envelope {
             key,

@@ -72,7 +72,7 @@ pub trait Decode<T>: Send + Sync + 'static {
     /// message's value. To take the record's fields from the columns instead, give [`Row::parse`].
     /// A format that wraps another passes this call on.
     fn decode_row(&self, row: Row<'_>) -> Result<T, Error> {
-        self.decode(Message::new(row.key(|key| key.payload())?.as_deref(), &row.payload()?))
+        self.decode(Message::new(row.key_bytes()?.as_deref(), &row.payload()?))
     }
 
     /// A record as JSON, if its type cannot say what is in it.

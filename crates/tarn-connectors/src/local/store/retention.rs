@@ -159,8 +159,10 @@ impl Store {
     }
 }
 
-/// Marks that are about `step_bytes` apart, of which the last is at `ends`. Nothing says which partition's messages came first,
-/// so each mark has the same share of every partition. It reads all those messages, and blocks.
+/// Marks that are about `step_bytes` apart, of which the last is at `ends`. It reads all those messages, and blocks.
+///
+/// Nothing says which stream's messages came last, so each stream is taken to be the newest: a mark is as far from the end of
+/// every stream, and counts only the largest's bytes. The partitions of one stream are taken to have filled together.
 fn divide(
     streams: &[Arc<Stream>],
     starts: &Offsets,
@@ -176,17 +178,23 @@ fn divide(
         }
     }
     let total_of = |sizes: &[(u64, u64)]| sizes.last().map_or(0, |(_, size_bytes)| *size_bytes);
-    let count = (partitions.iter().map(|(.., sizes)| total_of(sizes)).sum::<u64>() / step_bytes).clamp(1, count_max);
-    let mut marked_bytes = 0;
+    let mut totals = BTreeMap::<u32, u64>::new();
+    partitions.iter().for_each(|(stream, _, sizes)| *totals.entry(*stream).or_default() += total_of(sizes));
+    let largest_bytes = totals.values().copied().max().unwrap_or(0);
+    let (count, mut unmarked_bytes) = ((largest_bytes / step_bytes).clamp(1, count_max), largest_bytes);
     let mark = |number| {
-        let (mut ends, mut all_bytes) = (Offsets::new(), 0);
+        let (mut ends, mut later) = (Offsets::new(), totals.clone());
+        let distance_bytes = largest_bytes - largest_bytes * number / count;
         for (stream, start, sizes) in &partitions {
-            let within = sizes.partition_point(|(_, size_bytes)| *size_bytes <= total_of(sizes) * number / count);
+            let earlier_bytes = u128::from(totals[stream].saturating_sub(distance_bytes));
+            let share_bytes = u128::from(total_of(sizes)) * earlier_bytes / u128::from(totals[stream].max(1));
+            let within = sizes.partition_point(|(_, size_bytes)| u128::from(*size_bytes) <= share_bytes);
             let (end, size_bytes) = sizes[..within].last().copied().unwrap_or((*start, 0));
             ends.entry(*stream).or_default().push(end);
-            all_bytes += size_bytes;
+            later.entry(*stream).and_modify(|later_bytes| *later_bytes -= size_bytes);
         }
-        Mark { ends, size_bytes: all_bytes - std::mem::replace(&mut marked_bytes, all_bytes) }
+        let later_bytes = later.into_values().max().unwrap_or(0);
+        Mark { ends, size_bytes: std::mem::replace(&mut unmarked_bytes, later_bytes) - later_bytes }
     };
     Ok((1..=count).map(mark).collect())
 }

@@ -23,18 +23,16 @@ pub enum Columns {
 #[derive(Default)]
 pub(super) struct Asked {
     /// Those of the record's fields.
-    fields: BTreeSet<String>,
+    pub fields: BTreeSet<String>,
     /// Any others, such as `key`.
-    columns: Vec<String>,
+    pub columns: Vec<String>,
 }
 
 impl Row<'_> {
     /// Finds what `read` asks of this row, and refuses columns that cannot be meant for that. It gives a warning if a
     /// field has no column while a column has no field.
     pub(crate) fn bind(self, kind: Columns, read: impl FnOnce(Row<'_>)) -> Result<Option<String>, String> {
-        let asked = Mutex::default();
-        read(Row { asked: Some(&asked), ..self });
-        let Asked { fields, columns: others } = asked.into_inner().expect("nothing panics while it is locked");
+        let ((), Asked { fields, columns: others }) = self.noting_names(read);
         let columns = Vec::from_iter(self.fields().map(Row::name).filter(|name| !name.is_empty()));
         let mut unbound = Vec::new();
         for field in fields.iter().filter(|field| !columns.contains(&field.as_str())) {
@@ -63,6 +61,13 @@ impl Row<'_> {
             _ if unbound.is_empty() || left.is_empty() => Ok(None),
             _ => Ok(Some(format!("there is no column for {}, and no field for {}", listed(&unbound), listed(&left)))),
         }
+    }
+
+    /// What `read` gives, and the names that it has looked for in this row.
+    pub(super) fn noting_names<T>(self, read: impl FnOnce(Row<'_>) -> T) -> (T, Asked) {
+        let asked = Mutex::default();
+        let outcome = read(Row { asked: Some(&asked), ..self });
+        (outcome, asked.into_inner().expect("nothing panics while it is locked"))
     }
 
     /// Whether one of these names is a number or a time. pandas numbers the columns that have no names.

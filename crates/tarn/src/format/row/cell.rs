@@ -43,6 +43,10 @@ pub enum Cell<'a> {
     Fields(#[serde(borrow)] Vec<Field<'a>>),
     /// A value of the type with this name. That matters only if the job wants it.
     Unreadable(String),
+    /// In nanoseconds.
+    Duration(i128),
+    /// A list or an object, from a column that is declared as JSON.
+    Json(#[serde(borrow)] Cow<'a, str>),
 }
 
 /// A name and a value.
@@ -112,7 +116,7 @@ impl fmt::Display for Cell<'_> {
             Cell::Float(number) => write!(f, "the float {number:?}"),
             Cell::Number(digits) => write!(f, "the number {digits}"),
             Cell::Decimal(digits) => write!(f, "the decimal {digits}"),
-            Cell::Text(text) | Cell::Untyped(text) => {
+            Cell::Text(text) | Cell::Untyped(text) | Cell::Json(text) => {
                 write!(f, "{:?}", &text[..text.floor_char_boundary(SHOWN_BYTES_MAX)])
             }
             Cell::Bytes(bytes) => write!(f, "a binary value of {} bytes", bytes.len()),
@@ -120,6 +124,7 @@ impl fmt::Display for Cell<'_> {
             Cell::Uuid(_) => write!(f, "a UUID"),
             Cell::Instant(_) | Cell::Zoned(..) | Cell::LocalTime(_) => write!(f, "a timestamp"),
             Cell::Date(_) => write!(f, "a date"),
+            Cell::Duration(_) => write!(f, "a duration"),
             Cell::List(_) => write!(f, "a list"),
             Cell::Fields(_) => write!(f, "an object with several fields"),
             Cell::Unreadable(kind) => write!(f, "a value of the type {kind}"),

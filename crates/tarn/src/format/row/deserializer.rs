@@ -36,6 +36,10 @@ impl<'de> Deserializer<'de> for Reader<'_> {
     /// before the job runs, by trying the cell as text too.
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
         let row = self.0;
+        // A JSON value, and so an `Id`, would take a wrong guess without a word. `TypeId` is only for static types.
+        if matches!(row.cell, Cell::Untyped(_)) && type_name::<V::Value>() == type_name::<serde_json::Value>() {
+            row.to_json(&Wanted::Any).map_err(Misfit::new)?;
+        }
         match row.cell {
             _ if row.is_empty() => visitor.visit_unit(),
             Cell::Boolean(truth) => visitor.visit_bool(*truth),
@@ -44,12 +48,9 @@ impl<'de> Deserializer<'de> for Reader<'_> {
             Cell::Decimal(digits) if let Ok(number) = digits.parse() => visit_integer(number, visitor),
             Cell::Float(_) | Cell::Number(_) | Cell::Decimal(_) => visitor.visit_f64(row.float()?),
             Cell::Untyped(text) if let Ok(typed @ (Cell::Number(_) | Cell::Boolean(_))) = Cell::of_json(text) => {
-                // A JSON value, and so an `Id`, would take a wrong guess without a word. `TypeId` is only for static types.
-                if type_name::<V::Value>() == type_name::<serde_json::Value>() {
-                    row.to_json(&Wanted::Any).map_err(Misfit::new)?;
-                }
                 Reader(row.at(row.name, &typed)).deserialize_any(visitor)
             }
+            Cell::Json(_) => row.with_parts(|row| Reader(row).deserialize_any(visitor)),
             Cell::Bytes(bytes) => visitor.visit_bytes(bytes),
             Cell::List(_) => self.deserialize_seq(visitor),
             Cell::Fields(_) => self.deserialize_map(visitor),
@@ -195,6 +196,10 @@ impl<'a, 'de, I: Iterator<Item = Row<'a>>> MapAccess<'de> for Fields<'a, I> {
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Misfit> {
         let field = self.current.expect("serde asks for a key first");
-        seed.deserialize(Reader(field)).map_err(|misfit| misfit.within(field.name))
+        seed.deserialize(Reader(field)).map_err(|misfit| {
+            // A type that is parsed from text, such as a UUID, refuses an empty cell in its own words.
+            let empty_cell = misfit.empty_cell.or(field.may_be_null().then(|| field.address()));
+            Misfit { empty_cell, ..misfit.within(field.name) }
+        })
     }
 }

@@ -6,6 +6,7 @@
 mod binding;
 mod cell;
 mod deserializer;
+mod message;
 mod scalars;
 #[cfg(test)]
 mod tests;
@@ -82,11 +83,16 @@ impl<'a> Row<'a> {
         self.is_empty() || *self.cell == Cell::EmptyText
     }
 
+    /// Whether it is a null, unless the job's type takes it as text.
+    pub(crate) fn may_be_null(self) -> bool {
+        self.is_empty_unless_text() || matches!(self.cell, Cell::Untyped(text) if NULL_MARKERS.contains(&&**text))
+    }
+
     /// What stands for a message's value: the column `value` if that has bytes or text, and otherwise the row as JSON.
     pub fn payload(self) -> Result<Vec<u8>, Error> {
         match self.column("value").map_or(self.cell, |value| value.cell) {
             Cell::Bytes(bytes) => Ok(bytes.to_vec()),
-            Cell::Text(text) | Cell::Untyped(text) => Ok(text.as_bytes().to_vec()),
+            Cell::Text(text) | Cell::Untyped(text) | Cell::Json(text) => Ok(text.as_bytes().to_vec()),
             Cell::EmptyText => Ok(Vec::new()),
             _ => self.to_json(&Wanted::Any),
         }
@@ -105,14 +111,9 @@ impl<'a> Row<'a> {
         }
     }
 
-    /// For a row that stands for a whole message: the record in it, or `None` for a tombstone.
-    pub(crate) fn value(self) -> Option<Row<'a>> {
-        let is_alone = self.fields().filter(|it| !self.is_metadata(it.name)).count() == 1;
-        match self.column("value") {
-            Some(value) if is_alone && value.is_empty() => None,
-            Some(value) if is_alone && matches!(value.cell, Cell::Fields(_) | Cell::List(_)) => Some(value),
-            _ => Some(self),
-        }
+    /// What stands for a message's key, unless that is null.
+    pub(crate) fn key_bytes(self) -> Result<Option<Vec<u8>>, Error> {
+        Ok(self.key(|key| (!key.is_empty()).then(|| key.payload()).transpose())?.flatten())
     }
 
     fn is_metadata(self, column: &str) -> bool {
@@ -158,7 +159,7 @@ impl<'a> Row<'a> {
     /// Gives `read` this value, which should have parts. A cell of text has those as JSON.
     pub(crate) fn with_parts<T>(self, read: impl FnOnce(Row<'_>) -> Result<T, Misfit>) -> Result<T, Misfit> {
         match self.cell {
-            Cell::Text(text) | Cell::Untyped(text) if text.trim_start().starts_with(['{', '[']) => {
+            Cell::Text(text) | Cell::Untyped(text) | Cell::Json(text) if text.trim_start().starts_with(['{', '[']) => {
                 read(self.at(self.name, &Cell::of_json(text).map_err(|error| self.is_not(&format!("JSON ({error})")))?))
             }
             _ => read(self),
@@ -186,7 +187,7 @@ impl<'a> Row<'a> {
 
     #[cold]
     pub(crate) fn is_not(self, wanted: &str) -> Misfit {
-        match self.is_empty_unless_text() {
+        match self.may_be_null() {
             true => {
                 Misfit { empty_cell: Some(self.address()), ..Misfit::new(format!("it is empty, and must be {wanted}")) }
             }

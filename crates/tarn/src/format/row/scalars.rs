@@ -29,15 +29,27 @@ fn spells_date(number: i128) -> bool {
     })
 }
 
+/// Whether it is like 4.00012E+15, as Excel saves a number of twelve digits or more.
+fn is_cut_short(text: &str) -> bool {
+    match text.as_bytes() {
+        [b'1'..=b'9', fraction @ .., b'E', b'+', b'1'..=b'9', b'0'..=b'9'] => {
+            matches!(fraction, [] | [b'.' | b',', ..]) && fraction.iter().skip(1).all(u8::is_ascii_digit)
+        }
+        _ => false,
+    }
+}
+
 impl<'a> Row<'a> {
     /// Reads it with `read`. A whole row stands for its column `value`, or else its only one.
     pub(crate) fn scalar<T>(self, read: impl FnOnce(Row<'a>) -> Result<T, Misfit>) -> Result<T, Misfit> {
         if !self.name.is_empty() {
             return read(self);
         }
-        let mut columns = self.fields().filter(|it| !self.is_metadata(it.name));
-        match self.column("value").or(columns.next().filter(|_| columns.next().is_none())) {
-            Some(column) => read(column).map_err(|misfit| misfit.within(column.name)),
+        // It has no default, and no other column may take the place of an empty one.
+        let whole = Row { omitted: &[], ..self };
+        let mut columns = whole.fields().filter(|it| !self.is_metadata(it.name));
+        match whole.column("value").or(columns.next().filter(|_| columns.next().is_none())) {
+            Some(column) => read(self.at(column.name, column.cell)).map_err(|misfit| misfit.within(column.name)),
             None => read(self),
         }
     }
@@ -83,12 +95,17 @@ impl<'a> Row<'a> {
         match self.whole_number() {
             Some(number) => Ok(number),
             None if let Some(unit_ns) = self.unit_ns() => self.time_in(unit_ns),
-            None if self.time().is_some() => Err(Misfit::new(
-                "it is a timestamp, and the job wants a number in a unit that the field's name does not tell; convert \
-                 the column, or end the name in _s, _ms, _us or _ns",
-            )),
+            None if self.time().is_some() || matches!(self.cell, Cell::Duration(_)) => Err(self.lacks_unit()),
             None => Err(self.is_not("an exact integer")),
         }
+    }
+
+    fn lacks_unit(self) -> Misfit {
+        Misfit::new(format!(
+            "it is {}, and the job wants a number in a unit that the field's name does not tell; convert the column, or \
+             end the name in _s, _ms, _us or _ns",
+            if matches!(self.cell, Cell::Duration(_)) { "a duration" } else { "a timestamp" }
+        ))
     }
 
     fn unit_ns(self) -> Option<i128> {
@@ -99,6 +116,9 @@ impl<'a> Row<'a> {
     pub(crate) fn time_in(self, unit_ns: i128) -> Result<i128, Misfit> {
         match self.whole_number() {
             Some(count) => Ok(count),
+            None if let Cell::Duration(length_ns) = *self.cell => (length_ns % unit_ns == 0)
+                .then_some(length_ns / unit_ns)
+                .ok_or_else(|| self.is_not("whole in the field's unit")),
             None if self.time().is_none() => Err(self.is_not("an exact integer or a time like 2030-01-31T12:00:00Z")),
             None => Ok(self.instant()?.0.as_nanosecond().div_euclid(unit_ns)),
         }
@@ -129,6 +149,7 @@ impl<'a> Row<'a> {
         match *self.cell {
             Cell::Float(number) => Ok(number),
             Cell::Integer(number) => Ok(number as f64),
+            Cell::Duration(length_ns) => Ok(length_ns as f64 / self.unit_ns().ok_or_else(|| self.lacks_unit())? as f64),
             _ => self.digits().and_then(|digits| digits.parse().ok()).ok_or_else(|| self.is_not("a number")),
         }
     }
@@ -143,7 +164,16 @@ impl<'a> Row<'a> {
 
     pub(crate) fn text(self) -> Result<Cow<'a, str>, Misfit> {
         Ok(match self.cell {
-            Cell::Text(text) | Cell::Untyped(text) => Cow::Borrowed(text),
+            Cell::Untyped(text) if is_cut_short(text) => {
+                return Err(Misfit::new(format!(
+                    "{} is what a spreadsheet leaves of a long number; save the column as text, or use Parquet",
+                    self.cell
+                )));
+            }
+            Cell::Text(text) | Cell::Untyped(text) | Cell::Json(text) => Cow::Borrowed(text),
+            Cell::Duration(length_ns) if let Some(length) = SignedDuration::try_from_nanos_i128(*length_ns) => {
+                length.to_string().into()
+            }
             Cell::EmptyText => "".into(),
             Cell::Decimal(digits) if digits.contains('.') => digits.into(),
             Cell::Bytes(bytes) => str::from_utf8(bytes).map_err(|_| self.is_not("text in UTF-8"))?.into(),
@@ -162,9 +192,17 @@ impl<'a> Row<'a> {
             Cell::Bytes(bytes) => Ok(bytes),
             Cell::Uuid(bytes) => Ok(bytes),
             Cell::EmptyText => Ok(&[]),
-            Cell::Text(text) | Cell::Untyped(text) => Ok(text.as_bytes()),
+            Cell::Untyped(text) if text.contains("\\x") => Err(self.is_no_plain_bytes()),
+            Cell::Text(text) | Cell::Untyped(text) | Cell::Json(text) => Ok(text.as_bytes()),
             _ => Err(self.is_not("bytes")),
         }
+    }
+
+    pub(super) fn is_no_plain_bytes(self) -> Misfit {
+        Misfit::new(format!(
+            "{} could be the bytes themselves, or a spelling of them; use Parquet or JSON lines",
+            self.cell
+        ))
     }
 
     pub(crate) fn date(self) -> Result<Date, Misfit> {

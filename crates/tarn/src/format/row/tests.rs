@@ -64,6 +64,37 @@ fn a_row_can_stand_for_a_whole_message() {
 }
 
 #[test]
+fn other_columns_do_not_change_what_the_column_value_stands_for() {
+    for more in ["", ";updated=1767312000", ";year=2030;month=1"] {
+        let table = Changelog(KafkaKey, Json);
+        assert_eq!(decode(table, &format!("key=7;value={more}")), Ok((7u8, None::<u64>)));
+        assert_eq!(decode(table, &format!("key=7;value={more}")), Ok((7u8, None::<Record>)));
+        assert_eq!(decode(table, &format!("key=7;value=5{more}")), Ok((7u8, Some(5u64))));
+        let record = Record { count: 5, ..Record::default() };
+        assert_eq!(decode(table, &format!(r#"key=7;value={{"count":5}}{more}"#)), Ok((7u8, Some(record))));
+    }
+    assert!(decode::<u64>(Json, "value=;updated=5").is_err());
+    let both = decode::<(u8, Option<Record>)>(Changelog(KafkaKey, Json), r#"key=7;value={"count":5};tip=1"#);
+    assert!(both.unwrap_err().contains("could be the record"));
+}
+
+#[test]
+fn an_empty_cell_gives_way_to_the_default_of_a_type_that_is_parsed_from_text() {
+    #[derive(Debug, Default, PartialEq, Deserialize)]
+    enum Channel {
+        #[default]
+        Shop,
+    }
+    #[derive(Debug, PartialEq, Deserialize)]
+    struct Sale {
+        #[serde(default)]
+        channel: Channel,
+        address: Option<std::net::IpAddr>,
+    }
+    assert_eq!(decode(Json, "channel=;address=NULL"), Ok(Sale { channel: Channel::Shop, address: None }));
+}
+
+#[test]
 #[cfg(feature = "avro")]
 fn an_avro_schema_adds_its_defaults_aliases_and_units() {
     let schema = r#"{"type": "record", "name": "Record", "fields": [{"name": "card", "type": "string", "default": "none"},

@@ -21,6 +21,10 @@ pub enum Wanted {
     Number,
     Decimal,
     Text,
+    /// Text that is never empty, such as a UUID.
+    Symbol,
+    /// In base64.
+    Bytes,
     Date,
     /// With a zone or without.
     Time,
@@ -57,10 +61,14 @@ fn write(row: Row<'_>, wanted: &Wanted, json: &mut Vec<u8>) -> Result<(), Misfit
     match wanted {
         Wanted::Any => write_as_it_is(row, json),
         Wanted::Optional(_) if row.is_empty() => put((), json),
-        Wanted::Optional(inner) if row.is_empty_unless_text() && !matches!(**inner, Wanted::Text | Wanted::Any) => {
-            put((), json)
+        Wanted::Optional(inner) => {
+            let is_null = match **inner {
+                Wanted::Text | Wanted::Bytes | Wanted::Any => false,
+                Wanted::Symbol => row.is_empty_unless_text(),
+                _ => row.may_be_null(),
+            };
+            if is_null { put((), json) } else { write(row, inner, json) }
         }
-        Wanted::Optional(inner) => write(row, inner, json),
         Wanted::List(_)
         | Wanted::Tuple(_)
         | Wanted::Map(_)
@@ -80,6 +88,13 @@ fn write(row: Row<'_>, wanted: &Wanted, json: &mut Vec<u8>) -> Result<(), Misfit
             Wanted::Date => put(row.date()?.to_string(), json),
             Wanted::Time => put(row.time_text()?, json),
             Wanted::Instant => put(row.instant().and_then(|_| row.time_text())?, json),
+            Wanted::Symbol if row.is_empty_unless_text() => Err(row.is_not("text")),
+            Wanted::Bytes => match row.cell {
+                Cell::Bytes(_) | Cell::Uuid(_) => put(BASE64_STANDARD.encode(row.bytes()?), json),
+                _ if row.is_empty() => Err(row.is_not("bytes")),
+                Cell::Untyped(_) => Err(row.is_no_plain_bytes()),
+                _ => put(row.text()?, json),
+            },
             _ => put(row.text()?, json),
         }),
     }
@@ -138,6 +153,18 @@ fn write_all<'a>(
     Ok(())
 }
 
+/// What else than text a CSV file's cell could stand for.
+fn other_kind_of(text: &str) -> Option<&'static str> {
+    let text = text.trim();
+    if text.parse().is_ok_and(f64::is_finite) {
+        Some("a number")
+    } else if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") {
+        Some("a boolean")
+    } else {
+        (text.starts_with(['{', '[']) && Cell::of_json(text).is_ok()).then_some("JSON")
+    }
+}
+
 fn write_as_it_is(row: Row<'_>, json: &mut Vec<u8>) -> Result<(), Misfit> {
     match row.cell {
         _ if row.is_empty() => put((), json),
@@ -145,11 +172,12 @@ fn write_as_it_is(row: Row<'_>, json: &mut Vec<u8>) -> Result<(), Misfit> {
         Cell::Integer(_) | Cell::Number(_) | Cell::Decimal(_) => row.decimal().map(|it| json.extend(it.bytes())),
         Cell::Float(_) => write(row, &Wanted::Float, json),
         // A wrong guess would give a key other state than it has in the live job.
-        Cell::Untyped(_) if row.float().is_ok_and(f64::is_finite) => Err(Misfit::new(format!(
-            "{} could be text or a number, and the job's type does not say; give the source a type with this field, or \
+        Cell::Untyped(text) if let Some(kind) = other_kind_of(text) => Err(Misfit::new(format!(
+            "{} could be text or {kind}, and the job's type does not say; give the source a type with this field, or \
              use Parquet or JSON lines",
             row.cell
         ))),
+        Cell::Json(_) => row.with_parts(|row| write_as_it_is(row, json)),
         Cell::Bytes(bytes) => put(BASE64_STANDARD.encode(bytes), json),
         Cell::List(_) => write_all(*b"[]", row.items()?.map(|it| (it, &Wanted::Any)), json),
         Cell::Fields(_) => write_all(*b"{}", row.fields().map(|it| (it, &Wanted::Any)), json),

@@ -1,0 +1,183 @@
+"""What DuckDB, pandas, R, Excel and PostgreSQL export reaches a job as they meant it, or is refused with the cause."""
+
+import gzip
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import duckdb
+import pandas as pd
+import pytest
+from support import PROGRAMS
+
+HEAD = """
+import tarn, typing, uuid
+from datetime import *
+class Card(tarn.Record):
+    limit: int = 0
+job = tarn.Job("exports")
+"""
+AT = pd.to_datetime(["2026-07-01 01:00"])
+
+
+@pytest.fixture(autouse=True)
+def in_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+def put(name: str, text: str) -> None:
+    Path(name).parent.mkdir(parents=True, exist_ok=True)
+    Path(name).write_text(text)
+
+
+def tarn(code: str, flags: str) -> str:
+    """Gives the error, if there is one."""
+    put("job.py", f"{HEAD}{code}\njob.main()\n")
+    command = [f"{PROGRAMS}/tarn", *flags.split(), "--parallelism=1", "--", sys.executable, "job.py"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=100)
+    return done.stderr if done.returncode else ""
+
+
+def backfill(code: str, flags: str) -> list[str] | str:
+    code += '.map(lambda it: {"it": str(it)}).sink("out")'
+    error = tarn(code, f"backfill --output=out=out --format=jsonl {flags}")
+    return error or [json.loads(line)["it"] for file in Path("out").glob("part*") for line in file.open()]
+
+
+def cells(hint: str, flags: str = "", name: str = "it", files: str = "f") -> list[str] | str:
+    code = f"class Row(tarn.Record):\n    {name}: {hint}\njob.source('in', Row).map(lambda row: str(row.{name}))"
+    return backfill(code, f"--input=in={files} {flags}")
+
+
+def table(hint: str, flags: str = "") -> list[str] | str:
+    put("in.csv", "value\na\nb\n")
+    code = f"cards = job.source('cards', tarn.Changelog(tarn.Text(), {hint}))\n"
+    code += "job.source('in', str).key_by(lambda it: it).join_table(cards, lambda _, row: str(row), name='join')"
+    return backfill(code, f"--input=in=in.csv --input=cards=f {flags}")
+
+
+def test_a_deletion_is_one_beside_an_index_and_a_column_of_times() -> None:
+    pd.DataFrame({"key": list("aba"), "value": [5, 7, None], "at_s": [1767225600] * 2 + [1767312000]}).to_csv("f")
+    assert table("int", "--time=cards=at_s") == ["None", "7"]
+
+
+def test_a_tables_value_may_be_json_in_a_cell() -> None:
+    pd.DataFrame({"key": list("ab"), "value": ['{"limit": 5}', None], "offset": [0, 1]}).to_parquet("f")
+    assert table("Card") == ["Card(limit=5)", "None"]
+
+
+def test_the_tenth_file_comes_after_the_ninth() -> None:
+    for number in range(12):
+        put(f"f/data_{number}.csv", f"key,value\na,{number}\n")
+    assert table("int") == ["11", "None"]
+
+
+@pytest.mark.parametrize(
+    ("name", "hint", "expected"),
+    [("took_ms", "int", "5000"), ("took_s", "float", "5.0"), ("took", "timedelta", "0:00:05")],
+)
+def test_a_duration_keeps_its_length(name: str, hint: str, expected: str) -> None:
+    pd.DataFrame({name: [pd.Timedelta(seconds=5)]}).to_parquet("f")
+    assert cells(hint, name=name) == [expected]
+
+
+def test_a_column_of_json_is_json() -> None:
+    duckdb.execute("COPY (SELECT to_json({'vip': false}) AS it) TO 'f' (FORMAT parquet)")
+    assert cells("typing.Any") == ["{'vip': False}"]
+
+
+def test_a_coarser_unit_keeps_the_zone() -> None:
+    pd.DataFrame({"it": AT.tz_localize("Europe/Copenhagen")}).to_parquet("f", coerce_timestamps="ms")
+    assert cells("datetime") == ["2026-07-01 01:00:00+02:00"]
+
+
+def test_local_times_for_spark_are_in_the_zone_given() -> None:
+    pd.DataFrame({"it": AT}).to_parquet("f", flavor="spark")
+    assert cells("datetime", "--time-zone=Europe/Copenhagen") == ["2026-07-01 01:00:00+02:00"]
+
+
+@pytest.mark.parametrize(
+    ("text", "hint", "flags", "expected"),
+    [
+        ('"id","it"\n1,"NA"\n2,NA\n', "str | None", "--null=NA", ["NA", "None"]),
+        ('"id","it"\n"1","NA"\n', "str | None", '--null="NA"', ["None"]),
+        ('id,it\n1,""\n', "uuid.UUID | None", "", ["None"]),
+        ("id,it\n1,\n", "typing.Literal['a', 'b'] = 'a'", "", ["a"]),
+        ("id,it\n1,NULL\n", "int | None", "", ["None"]),
+        ('it\r\na\r\n""\r\n" "\r\n\r\n', "str | None", "", ["a", "", " "]),
+        ("id\tit\n1\tCORP\\tom\n2\tCORP\\eve\n", "str", "", ["CORP\\tom", "CORP\\eve"]),
+    ],
+)
+def test_a_cell_is_read_as_it_was_meant(text: str, hint: str, flags: str, expected: list[str]) -> None:
+    put("f", text)
+    assert cells(hint, flags) == expected
+
+
+@pytest.mark.parametrize(
+    ("text", "hint", "flags", "cause"),
+    [
+        ('"id","it"\n1,"NA"\n', "str | None", "--null=NA", "could be text or a null"),
+        ("id,it\n1,False\n", "bool | str", "", "could be text or a boolean"),
+        ("id,it\n1,card0042\n", "bytes", "", "could be the bytes themselves"),
+        ("id,it\n1,4.00012E+15\n", "str", "", "what a spreadsheet leaves of a long number"),
+        ("id\tit\n1\tCORP\\\\tom\n", "str", "", "a database's text format"),
+        ('id\tit\n1\t"Ace"\n', "str", "--null=\\N", "a database's text format"),
+        ("it\na\n\nb\n", "str | None", "", "could be a row"),
+        ("it\r\na\r\n\r\nb\r\n", "str | None", "", "could be a row"),
+    ],
+)
+def test_a_cell_with_two_readings_is_refused(text: str, hint: str, flags: str, cause: str) -> None:
+    put("f", text)
+    assert cause in cells(hint, flags)
+
+
+def test_a_folders_name_goes_by_the_null_given() -> None:
+    put("f/it=NULL/part", "id\n1\n")
+    put("f/it=null/part", "id\n2\n")
+    assert cells("str | None", "--null=null") == ["NULL", "None"]
+
+
+def test_a_null_key_is_none() -> None:
+    put("f", '{"key": null, "value": "a"}\n')
+    code = "job.source('in', tarn.WithMetadata(tarn.Text())).map(lambda it: repr(it.key))"
+    assert backfill(code, "--input=in=f") == ["None"]
+
+
+def test_a_pattern_leaves_out_no_folder_that_fits_it() -> None:
+    for name, text in {"1.csv": "it\na\n", "2.csv/part-0.csv": "it\nb\n", "2.csv/_SUCCESS": "it\nc\n"}.items():
+        put(f"f/{name}", text)
+    assert "fits the folder 2.csv" in cells("str", files="f/*")
+    assert cells("str", files="f/*.csv") == ["a", "b"]
+
+
+def test_a_failed_export_and_a_broken_link_are_refused() -> None:
+    Path("empty.gz").write_bytes(gzip.compress(b""))
+    assert "empty.gz is empty" in cells("str", files="empty.gz")
+    put("f/1.csv", "it\na\n")
+    Path("f/2.csv").symlink_to("../unmounted/2.csv")
+    assert "2.csv is a link to nothing" in cells("str")
+
+
+@pytest.mark.parametrize(
+    ("name", "cause"),
+    [
+        ("_temporary/0/part-1.parquet", "unfinished"),
+        ("_delta_log/0.json", "a Delta table"),
+        ("part-1.parquet.gzip", "part-1.parquet.gzip, row 1"),
+        ("000001_0", "000001_0, row 1"),
+        ("local.parquet", "its times have no zone"),
+    ],
+)
+def test_an_import_examines_its_folder_as_a_backfill_does(name: str, cause: str) -> None:
+    put(f"f/{name}", "")
+    put("f/README.txt", "Monday's cards")
+    pd.DataFrame({"key": ["a"], "last_us": [1]}).to_parquet("f/part-0.parquet")
+    pd.DataFrame({"key": ["b"], "last_us": AT if name == "local.parquet" else ["no number"]}).to_parquet(f"f/{name}")
+    code = """
+class Seen(tarn.State):
+    last_us: int = 0
+def see(card: str, seen: Seen) -> str:
+    return card
+job.source("in", str).key_by(lambda it: it).process(see, name="cards").sink("out")"""
+    assert cause in tarn(code, "run --import=cards=f --http=127.0.0.1:0")
