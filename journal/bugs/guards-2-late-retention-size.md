@@ -6,7 +6,7 @@
 
 **Cause.** Sizes were known only from marks, which were made only under some retention, and as coarsely as that one needed.
 
-**Fix.** Before its first deletion by size, the store measures its first and last stretches and any coarse ones, and divides them into marks. Nothing says which partition's messages came first in such a stretch, so all lose the same share.
+**Fix.** Before its first deletion by size, the store measures its first and last stretches and any coarse ones, and divides them into marks. Nothing says which partition's messages came first in such a stretch, so [each stream keeps up to the limit](clients-216-retention-took-the-newest.md).
 
 **Turned down.** Estimating from offsets would delete too much where sizes vary.
 

@@ -181,3 +181,9 @@ def see(card: str, seen: Seen) -> str:
     return card
 job.source("in", str).key_by(lambda it: it).process(see, name="cards").sink("out")"""
     assert cause in tarn(code, "run --import=cards=f --http=127.0.0.1:0")
+
+
+def test_a_start_removes_what_a_killed_import_has_left() -> None:
+    put("tarn-data/import-0/rows", "4000123412341234")
+    assert "monday" in tarn("job.source('in', str).sink('out')", "run --from=monday --http=127.0.0.1:0")
+    assert not Path("tarn-data/import-0").exists()

@@ -21,13 +21,20 @@ pub(crate) struct Disk {
     pub place: Place,
     /// The name of the last worker to use it.
     pub worker: String,
+    /// It stands for all that a run with another control store has left.
+    pub is_earlier_run: bool,
 }
 
 impl Disk {
     pub fn of(settings: &Settings) -> Disk {
         let dir = settings.dir.canonicalize().as_ref().unwrap_or(&settings.dir).display().to_string();
         let machine = (!settings.exit_with_stdin).then(|| (crate::settings::machine_name(), settings.host.clone()));
-        Disk { place: Place { dir, machine }, worker: settings.name.clone() }
+        Disk { place: Place { dir, machine }, worker: settings.name.clone(), is_earlier_run: false }
+    }
+
+    pub fn of_earlier_run(job: &str, instance: u64) -> Disk {
+        let place = Place { dir: format!("{job}/{instance:016x}"), machine: None };
+        Disk { place, worker: "earlier-run".into(), is_earlier_run: true }
     }
 
     fn key(&self) -> String {
@@ -37,8 +44,11 @@ impl Disk {
 
 impl fmt::Display for Disk {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Disk { place: Place { dir, machine }, worker } = self;
+        let Disk { place: Place { dir, machine }, worker, is_earlier_run } = self;
         match machine {
+            _ if *is_earlier_run => {
+                write!(f, "{worker} (before the job moved: its checkpoints under {dir}, and its workers' folders)")
+            }
             Some((machine, host)) => write!(f, "{worker} ({dir} on {machine}, of host {host})"),
             None => write!(f, "{worker} ({dir})"),
         }

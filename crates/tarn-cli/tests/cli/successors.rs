@@ -70,3 +70,15 @@ fn an_upgrade_does_not_choose_between_two_new_versions() {
     assert_eq!(upgrade.await_exit(), Some(0));
     cluster.pass(600..700);
 }
+
+#[test]
+fn the_first_version_does_not_take_a_crashed_job_back_unasked() {
+    let (cluster, binary) = (Cluster::new(), example("tally"));
+    let first = cluster.start_all(&binary, "", "");
+    cluster.pass(500..600);
+    drop(cluster.upgrade_to(first, "--note second", ""));
+    cluster.assert_refuses(&binary, "coordinator", "coordinator", "has replaced this one, and has not been stopped");
+    let _first_again = cluster.start_all(&binary, "", "--downgrade");
+    cluster.pass(600..700);
+    cluster.launcher.assert_tallied(700);
+}

@@ -70,6 +70,7 @@ pub(crate) async fn check_coordinator(job: &Job, me: &Notice) -> Result<(), Refu
         if let Some(refusal) = conflict(job, &later).filter(|_| survivor.is_some() || later.version > record.version) {
             return Err(refusal);
         }
+        succession::refuse_return_after_crash(job, &later)?;
     }
     match find_survivor(job, notices.iter().filter(|notice| notice.name == me.name).map(endpoint).collect()).await {
         Some(address) => Err(name_is_taken("coordinator", &me.name, &address)),

@@ -37,6 +37,19 @@ pub(super) fn refuse_replaced_logic(job: &Job, record: &Record) -> Result<(), Re
     Err(Refusal(REPLACED.into()))
 }
 
+/// The same for a process without `--upgrade`, as the first version's are. Only a job that has ended shows that an operator is
+/// at work: after a crash, the hosts may simply have started the older command first.
+pub(super) fn refuse_return_after_crash(job: &Job, record: &Record) -> Result<(), Refusal> {
+    if record.progress.has_ended() || refuse_replaced_logic(job, record).is_ok() {
+        return Ok(());
+    }
+    Err(Refusal(
+        "another version of the job has replaced this one, and has not been stopped; start that one. To go back to this \
+         binary and these arguments, add --downgrade"
+            .into(),
+    ))
+}
+
 fn is_last_to_have_run(job: &Job, record: &Record) -> bool {
     record.assignment.versions.iter().rev().nth(1).is_some_and(|version| job.build().is(*version))
 }

@@ -51,8 +51,8 @@ fn state_that_earlier_releases_have_saved_does() {
     });
 }
 
-#[test]
-fn a_job_in_kafka_and_postgres_moves_to_another_etcd() {
+/// Gives `then` a site with a new etcd, and the flags that move a job there.
+fn with_another_etcd(then: impl FnOnce(&Site<'_>, &str)) {
     let mut stores = Stores::start(|_, _| ());
     run(stores.psql().args(["-c", TABLES]));
     std::thread::scope(|scope| {
@@ -64,9 +64,25 @@ fn a_job_in_kafka_and_postgres_moves_to_another_etcd() {
     let old = Site::new(Layout::Kafka(&stores));
     let (flags, _folder_with_savepoint) = (run_until_saved(&old), old.dir);
     stores.etcd = servers::Servers::start("etcd", &[]);
-    let site = Site::new(Layout::Kafka(&stores));
-    assert_refused(&mut site.command(&Build::this(), &flags.replace("--yes", "")), "which can never go on");
-    assert_goes_on(&site, &flags);
+    then(&Site::new(Layout::Kafka(&stores)), &flags);
+}
+
+#[test]
+fn a_job_in_kafka_and_postgres_moves_to_another_etcd() {
+    with_another_etcd(|site, flags| {
+        assert_refused(&mut site.command(&Build::this(), &flags.replace("--yes", "")), "which can never go on");
+        assert_goes_on(site, flags);
+    });
+}
+
+#[test]
+fn an_erasure_names_what_the_run_before_a_move_has_left() {
+    with_another_etcd(|site, flags| {
+        let launcher = site.start(&Build::this(), flags);
+        let erase = |more| outcome(&mut launcher.tarn(&format!("erase --key 1 --stages account {more}")), "");
+        assert!(erase("").unwrap_err().contains("earlier-run (before the job moved"));
+        erase("--wiped earlier-run").unwrap();
+    });
 }
 
 #[test]

@@ -20,6 +20,7 @@ use crate::savepoint::{Import, ImportShare, OUTAGE_EXIT_CODE, Origin, Request, R
 use crate::stored_record;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use consent::id_to_go_back;
+use std::path::PathBuf;
 use std::process::Stdio;
 use tarn_connectors::ControlStore;
 use tarn_protocol::{Assignment, Epoch, JobPhase, Progress, Provenance, Record, Tick, wire};
@@ -51,6 +52,7 @@ pub(crate) async fn carry_out_unattended(job: &Job) -> Result<Vec<String>, Refus
 ///
 /// It may be cut short at any point, and several coordinators may do it at once.
 pub(crate) async fn carry_out(job: &Job, ask: Ask<'_>) -> Result<Vec<String>> {
+    remove_unfinished(job).await;
     // Only the record says whether the import has been made.
     if let Some(recovery) = Recovery::consented(job).await {
         recovery.carry_out(job).await?;
@@ -80,9 +82,22 @@ pub(crate) async fn carry_out(job: &Job, ask: Ask<'_>) -> Result<Vec<String>> {
         }
         Ok(Vec::new())
     };
-    match tokio::select! { outcome = import(job, &record, ask) => outcome, outcome = overtaken => outcome } {
+    let outcome = tokio::select! { outcome = import(job, &record, ask) => outcome, outcome = overtaken => outcome };
+    remove_unfinished(job).await;
+    match outcome {
         Err(_) if is_overtaken().await? => Ok(Vec::new()),
         outcome => outcome,
+    }
+}
+
+fn workspace(job: &Job, share: ImportShare) -> PathBuf {
+    job.settings.dir.join(format!("import-{}", share.number))
+}
+
+/// An import that was killed leaves a copy of the state, which no erasure would reach. Shares belong to other processes.
+async fn remove_unfinished(job: &Job) {
+    if job.settings.start.import_shares.is_none() {
+        let _ = tokio::fs::remove_dir_all(workspace(job, ImportShare::WHOLE)).await;
     }
 }
 
@@ -127,7 +142,7 @@ impl Draft {
             instance: self.instance.id,
             tick,
             share,
-            dir: job.settings.dir.join(format!("import-{}", share.number)),
+            dir: workspace(job, share),
             memory_bytes: job.settings.memory_bytes,
         };
         let rows = run_command(job, &Request::Import(import.into())).await?;

@@ -3,6 +3,7 @@
 use super::{is_unused_import, read_record, sources};
 use crate::admission::upgrade::list_processes;
 use crate::admission::{STANDSTILL_SILENCES, find_survivor};
+use crate::disks::{Disk, Disks};
 use crate::job::{Instance, Job};
 use crate::refusal::Refusal;
 use crate::retry::persist;
@@ -111,6 +112,8 @@ impl Takeover {
 
     pub async fn carry_out(self, job: &Job, instance: &Instance) -> Result<()> {
         let Takeover::Retiring(original, _) = self else { return Ok(()) };
+        let (disks, left) = (Disks::new(&*job.control), Disk::of_earlier_run(&job.plan.name, original.id));
+        persist("reach the control store", || disks.add(&left)).await.map_err(Refusal)?;
         if let Some(kafka) = &original.stores.kafka {
             persist("retire the job's earlier run", || kafka.retire()).await.map_err(Refusal)?;
         }

@@ -122,8 +122,8 @@ impl Course {
     /// The disks that have had state, beside the `cleared` ones. It forgets those that are known to have none any more.
     async fn other_disks(&self, cleared: BTreeSet<&Place>, wiped: &[String]) -> Result<Vec<Disk>, Refusal> {
         let (disks, is_launched) = (Disks::new(&*self.process.job.control), self.process.job.settings.exit_with_stdin);
-        let is_gone = |Disk { place, worker }: &Disk| {
-            let is_here = is_launched && place.machine.is_none();
+        let is_gone = |Disk { place, worker, is_earlier_run }: &Disk| {
+            let is_here = is_launched && place.machine.is_none() && !is_earlier_run;
             wiped.contains(worker) || is_here && std::fs::exists(&place.dir).is_ok_and(|exists| !exists)
         };
         let sift = || async {
