@@ -68,7 +68,9 @@ WRITERS = {
     "pandas json": lambda: frame().to_json("in", orient="records", lines=True, date_format="iso"),
     "pandas parquet": lambda: frame("Asia/Tokyo").astype({"card": "category"}).assign(more=b"\xff").to_parquet("in"),
     "milliseconds": lambda: frame(unit="ms").to_parquet("in", compression="zstd"),
-    "spark": lambda: frame(None).to_parquet("in", use_deprecated_int96_timestamps=True, store_schema=False, partition_cols=["card"]),
+    "spark": lambda: frame(None).to_parquet(
+        "in", use_deprecated_int96_timestamps=True, store_schema=False, partition_cols=["card"]
+    ),
     "duckdb csv": copy("FORMAT csv, DELIMITER '\t', COMPRESSION zstd"),
     "duckdb json": copy("FORMAT json"),
     "duckdb parquet": copy("FORMAT parquet, PARTITION_BY (tip, note)"),
