@@ -8,6 +8,6 @@
 
 **Fix.** Panes are merged as copies. A window whose merge fails is a dead letter, with its panes' values. A replay compares a letter without its line numbers, and the letter is padded so that its size does not depend on them.
 
-**Cost.** A Python letter ends with a few spaces. A change to the text of a line in the traceback still makes the replay differ.
+**Cost.** A Python letter has a few spaces before its last brace. They were after it at first, and `tarn tail` then showed the letter as text. A change to the text of a line in the traceback still makes the replay differ.
 
 **Tests.** `crates/tarn/tests/jobs/punctuality.rs`, `python/tests/test_punctuality.py` and `python/tests/test_stalls.py`.

@@ -137,7 +137,7 @@ def test_the_status_shows_a_traceback_and_a_fixed_script_goes_on(tmp_path: Path)
         assert sorted(it[0] for it in job.values("out", 2)) == [3, 12]
 
 
-def test_an_edit_that_moves_a_dead_letters_line_is_refused_in_a_replay_and_allowed_after_a_stop(tmp_path: Path) -> None:
+def test_a_change_to_a_dead_letters_line_is_refused_in_a_replay_and_allowed_after_a_stop(tmp_path: Path) -> None:
     script, flags = tmp_path / "shares.py", ["--checkpoint-interval=1h"]
     original = (JOBS / "shares.py").read_text().replace('Job("shares")', 'Job("shares", dead_letters="failed")')
     script.write_text(original)
@@ -145,7 +145,7 @@ def test_an_edit_that_moves_a_dead_letters_line_is_refused_in_a_replay_and_allow
         job.await_protection()
         job.send("in", 4, 0)
         before = job.values("out", 1), job.values("failed", 1)
-    script.write_text("\n" + original)
+    script.write_text(original.replace("12 // people", "(12) // people"))
     with Launcher(tmp_path, script, flags=flags) as job:
         error = wait_for(lambda: job.status().get("error"))
         assert "gave different output when a step was replayed" in error

@@ -18,7 +18,7 @@ def test_comments_in_the_script_do_not_stop_the_replay_of_a_dead_letter(tmp_path
         job.await_protection()
         job.tarn("checkpoint")
         job.send("in", 0)
-        job.values("failed", 1)
+        assert job.values("failed", 1)[0]["record"] == 0
     with launch(tmp_path, "# A comment.\n" * 100 + SHARES) as job:
         assert settled(job) == ""
         job.send("in", 5)

@@ -224,7 +224,7 @@ impl Step<'_> {
             if let Some((reason, padding)) = without_line_numbers(&letter.reason) {
                 let hash = record.stand_in.unwrap_or_else(|| xxh3_64(letter.record.get().as_bytes()));
                 stand_in = Some(fingerprint::of_value(&(self.stage(), reason, hash)));
-                value.resize(value.len() + padding, b' ');
+                value.splice(value.len() - 1..value.len() - 1, std::iter::repeat_n(b' ', padding));
             }
             // Under one key for all, compaction would keep only the last letter.
             let made_up =
