@@ -72,9 +72,11 @@ impl<T: Data, K: 'static> Stream<T, K> {
         if writers == Some(0) {
             graph.mistakes.push(format!("table {} has 0 writers, so raise that", table.name));
         }
-        let Feed { port: records, route, stage } = self.flow.place(graph);
-        let (rows, name) = (graph.add_port(records.vertex), table.name.clone());
-        let is_upsert = table.is_upsert;
+        let feed = self.flow.place(graph);
+        let (rows, name) = (graph.add_port(feed.port.vertex), table.name.clone());
+        graph.paths.pass(&feed, rows);
+        let Feed { port: records, route, stage } = feed;
+        let (is_upsert, output) = (table.is_upsert, format!("table {name}"));
         let map = Arc::new(move |record: T, _: &mut Context<K>| Ok([row_of(&record, &name, is_upsert)?]));
         graph.add_node(records.vertex, Label::After(stage.clone()), move |wiring| {
             Roles::receiver(
@@ -86,6 +88,9 @@ impl<T: Data, K: 'static> Stream<T, K> {
         let vertex =
             graph.add_vertex(Vertex { parallelism: writers, sink: true, table: Some(table), ..Vertex::default() });
         let arrived = Flow::new(vec![Feed { port: rows, route: route.onward(), stage }]).place_in(graph, vertex);
+        if is_upsert {
+            graph.note_writer(&arrived, &output);
+        }
         graph.add_node(vertex, Label::After(arrived.stage), move |wiring| Rows {
             input: wiring.reader(arrived.port),
             may_race: is_upsert && wiring.setting.plan.vertices[vertex.0].shape.parallelism > 1,
