@@ -8,6 +8,6 @@
 
 **Fix.** It stays in its first bytes, and is decoded as it leaves. The stored bytes are as before.
 
-**Cost.** Still one encoding and one decoding for each record that waits.
+**Cost.** Still one encoding and one decoding for each record that waits. [Kestrel is no slower](rust-22-clock-timers-out-of-order.md).
 
 **Tests.** `crates/tarn/tests/jobs/punctuality.rs`.

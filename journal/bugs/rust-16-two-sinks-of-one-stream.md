@@ -6,7 +6,7 @@
 
 **Cause.** Each sink wrote its whole batch in its turn.
 
-**Fix.** Two sinks of one stream are a union. In one task their messages leave in the order of their ranks. Keyed branches that pass different tasks or lookups are refused, in the words of `union`.
+**Fix.** Two sinks of one stream are a union. In one task their messages leave in the order of their ranks. Keyed branches that pass different tasks or lookups are refused, in the words of `union`. So are two that upsert into one table.
 
 **Cost.** One more copy of each message, only for such sinks. Some jobs that ran are now refused, until they call `key_by` on a branch.
 

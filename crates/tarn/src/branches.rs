@@ -46,9 +46,10 @@ impl Path {
                 format!("only one waits for lookup \"{lookup}\""),
                 "look up after they have joined, and ask nothing for the other branch's records",
             ),
-            None if self.vertices != other.vertices => {
-                ("they pass through different tasks".to_owned(), "join them before they meet other streams")
-            }
+            None if self.vertices != other.vertices => (
+                "they pass through different tasks".to_owned(),
+                "join them before they meet other streams or go to a table",
+            ),
             None => return None,
         };
         Some(format!("since {flaw}, so {remedy}, or call key_by on each to take their records as they arrive"))

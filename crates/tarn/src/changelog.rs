@@ -155,8 +155,14 @@ impl<T: Data, K: Data> Stream<T, K> {
         graph.succession.changelogs.insert(stage.to_owned(), names.map(str::to_owned).collect());
         let mut records = self.flow.place(graph);
         // No vertex can send to itself, however indirectly.
-        if feeds.iter().any(|feed| graph.reaches(records.port.vertex, feed.port.vertex)) {
-            let vertex = graph.add_vertex(Vertex::default());
+        let is_circle = feeds.iter().any(|feed| graph.reaches(records.port.vertex, feed.port.vertex));
+        // The stream's other readers must not go by the changes' watermark. But a shuffle would end the order of a sort.
+        let (own, home) =
+            (graph.timed_sources_of(std::slice::from_ref(&records)), &graph.vertices[records.port.vertex.0]);
+        let adds_watermark = !own.is_empty() && !home.sorts && !graph.timed_sources_of(&feeds).is_subset(&own);
+        if is_circle || adds_watermark {
+            let parallelism = home.parallelism.filter(|_| !is_circle);
+            let vertex = graph.add_vertex(Vertex { parallelism, ..Vertex::default() });
             records = Flow::new(vec![records]).place_in(graph, vertex);
         }
         let changes = Flow::new(in_one_order(graph, feeds)).place_in(graph, records.port.vertex);

@@ -104,6 +104,49 @@ fn a_window_does_not_wait_for_the_stream_that_its_own_was_joined_with() -> Outco
     Ok(())
 }
 
+/// Counts a stream that is also joined with a timed table, which stays empty.
+fn counts_beside_a_timed_table(is_sorted: bool) -> Result<Vec<u32>, tarn::Error> {
+    let job = Job::new("test");
+    let mut orders = timed(&job, "in").key_by(|it| it.card);
+    if is_sorted {
+        orders = orders.sort_by_time("sort", |_| ()).0;
+    }
+    let limits = timed(&job, "limits").map("entry", |it, _| (it.card, Some(it.cents)));
+    orders.clone().join_table("join", limits, |_, limit| limit.copied()).sink("joined", Json);
+    count_in_tens(orders);
+    let mut run = TestRun::new(job, 1)?;
+    send(&mut run, "in", [at(1), at(10)]);
+    run.step()?;
+    Ok(take(&mut run, "out"))
+}
+
+#[test]
+fn a_window_does_not_wait_for_a_timed_table_that_is_joined_beside_it() -> Outcome {
+    assert_eq!(counts_beside_a_timed_table(false)?, [1]);
+    Ok(())
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "the sort waits for the table")]
+    fn a_sort_does_not_wait_for_a_timed_table_that_is_joined_after_it() {
+        assert_eq!(super::counts_beside_a_timed_table(true).unwrap(), [1], "the sort waits for the table");
+    }
+}
+
+#[test]
+fn two_branches_may_insert_into_one_table_but_not_upsert() {
+    let refusal = |table: fn(&str) -> tarn::Table| {
+        let job = Job::new("test");
+        let payments = timed(&job, "in").key_by(|it| it.card);
+        payments.clone().filter("some", |it, _| it.cents > 0).sink_to_table(table("cards"));
+        payments.sink_to_table(table("cards"));
+        job.build().err().map_or(String::new(), |error| error.to_string())
+    };
+    assert_eq!(refusal(tarn::Table::insert), "");
+    assert!(refusal(tarn::Table::upsert).contains("cannot keep their order in table cards"));
+}
+
 #[test]
 fn a_stream_that_was_loaded_first_closes_its_own_windows_by_its_slowest_partition() -> Outcome {
     let job = || {
