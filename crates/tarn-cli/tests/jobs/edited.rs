@@ -117,7 +117,9 @@ fn keep_values(job: &Job, paid: Stream<Payment, String>) {
     write(paid.clone().features("features", features), "features", |it| it.features);
     write(paid.clone().reorder("reorder", 0, |it| it.turn), "reorder", |it| it.turn);
     let ask = |it: &Payment| Some(it.card).filter(|_| it.turn == 0);
-    write(paid.lookup("ask", Lookup::new(Directory).timeout(DAY), ask, |it, _| it.turn), "ask", |it| it);
+    let answered = paid.lookup("ask", Lookup::new(Directory).timeout(DAY), ask, |it, _| (it.card, it.turn));
+    // The other branches' rows overtake these.
+    write(answered.key_by(|(card, _)| key_of(*card)), "ask", |(_, turn)| turn);
 }
 
 fn keep_time(paid: Stream<Payment, String>) {
