@@ -17,6 +17,9 @@ impl TestRun {
             }
             let held = self.tell_time(id, &ticked);
             let (inbox, most) = (&mut self.inboxes[id.index()], 1 << (self.seeds.next_u64() % 6));
+            // Only the frames of one sender keep their order.
+            let draw = self.seeds.next_u64();
+            inbox.frames.sort_by_key(|(from, _)| draw >> (from.0 % 64) & 1);
             let messages = inbox.messages.split_off(inbox.messages.len().min(most));
             let frames = inbox.frames.split_off(inbox.frames.len().min(most));
             written.extend(self.step_task(id)?);

@@ -53,6 +53,25 @@ fn reorder_holds_the_watermark_while_a_record_waits_but_not_for_good() -> Outcom
 }
 
 #[test]
+fn a_short_branch_that_wakes_does_not_pass_the_results_of_a_long_one() -> Outcome {
+    let (job, watermarks) = (Job::new("test"), Watermarks::lagging(Duration::ZERO).idle_after(Duration::from_secs(1)));
+    let short = job.timed_source::<Payment>("read", "in", Json, watermarks);
+    let long = (0..3).fold(short.clone().key_by(|it| it.card), |long, hop| {
+        long.map(&format!("hop-{hop}"), |it, _| it).key_by(|it| it.card)
+    });
+    let (sorted, _) = long.sort_by_time("sort", |_| ());
+    count_in_tens(sorted.key_by(|it| it.card).union(short.key_by(|it| it.card)));
+    let mut run = TestRun::new(job, 1)?;
+    for time_us in (5..100).step_by(10) {
+        send(&mut run, "in", [at(time_us)]);
+        (0..20).try_for_each(|_| run.step_unevenly())?;
+        wait(&mut run, 2)?;
+    }
+    assert_eq!((take::<u32>(&mut run, "out"), run.written("late")), (vec![2; 9], 0));
+    Ok(())
+}
+
+#[test]
 fn a_record_leaves_reorder_the_same_however_many_cuts_it_has_waited_through() -> Outcome {
     type Fixed = HashMap<u32, u8, BuildHasherDefault<DefaultHasher>>;
     let lists = |cut_count| {
