@@ -6,7 +6,7 @@
 
 **Cause.** A timer did not know when its record had happened, so its output had the watermark, or the microsecond before the timer.
 
-**Fix.** A timer keeps its record's time, and passes it on to the timers that it sets. Its output is no earlier than that. In Rust the job dates its own records, and the documents now give the same rule.
+**Fix.** A timer keeps its record's time, and passes it on to the timers that it sets, [within limits](fixes-103-future-date-in-a-chain-of-timers.md). Its output is no earlier than that. In Rust the job dates its own records, and the documents now give the same rule.
 
 **Turned down.** Dating by the watermark that has passed: the window would depend on where a step ends. Holding the watermark for clock timers: one for a month would stop all windows.
 

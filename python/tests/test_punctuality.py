@@ -120,6 +120,32 @@ def test_a_timer_keeps_its_records_time_through_a_restart_and_for_the_timers_tha
         assert run.take("out") == [0, 60, 120]
 
 
+@pytest.mark.parametrize("first", [3000, 2_000_000_000])
+def test_a_record_from_the_future_does_not_date_what_a_periodic_timer_gives_of_later_ones(first: int) -> None:
+    def keep(_: int, kept: dict[str, int], cx: tarn.Context) -> None:
+        if not kept:
+            cx.set_timer(1)
+        kept["count"] = kept.get("count", 0) + 1
+
+    def flush(kept: dict[str, int], cx: tarn.Context) -> int | None:
+        cx.set_timer(1)
+        flushed, kept["count"] = kept["count"], 0
+        return flushed or None
+
+    job = tarn.Job("flushes")
+    both = seconds_of(job).union(seconds_of(job, "ahead"))
+    sink_values(*both.key_by(one_key).process(keep, on_timer=flush).window(60, add))
+    with running(job) as run:
+        run.send("ahead", first, 3000)
+        run.step()
+        for second in 1, 2, 3, 60:
+            run.send("in", second)
+            run.step()
+            run.advance(1)
+            run.step()
+        assert run.take("out") == [2 if first == 3000 else 5]
+
+
 def test_a_clock_timers_output_is_no_earlier_than_its_record() -> None:
     def hold(_: int, __: None, cx: tarn.Context) -> None:
         cx.set_timer(1)

@@ -56,9 +56,16 @@ pub fn process(
             update(&on_record, record.time_us, Some(record), (&initial, state), Access::Timers(cx))
         },
         move |state, cx| {
-            let is_undated = cx.event_time_us() == 0 && matches!(cx.timer(), Some(tarn::Timer::ProcessingTime(_)));
-            let time_us = if is_undated { NO_TIME } else { cx.event_time_us() };
-            update(&on_timer, time_us, None, (&for_timers, state), Access::Timers(cx))
+            // Only now may there be a watermark to judge that time by.
+            cx.set_event_time_us(cx.event_time_us());
+            let is_by_clock = matches!(cx.timer(), Some(tarn::Timer::ProcessingTime(_)));
+            let time_us = if is_by_clock && cx.event_time_us() == 0 { NO_TIME } else { cx.event_time_us() };
+            let mut given = update(&on_timer, time_us, None, (&for_timers, state), Access::Timers(cx)).peekable();
+            // The record has had its output. What the next timer gives will be of later records.
+            if is_by_clock && cx.watermark_us() > 0 && given.peek().is_some() {
+                cx.set_event_time_us(cx.watermark_us());
+            }
+            given
         },
     );
     Ok(stream.into())

@@ -4,6 +4,7 @@ use crate::collections::Store;
 use crate::counters::Counters;
 use crate::encoding::{Data, decode_key};
 use crate::lineage::Cause;
+use crate::time::{AHEAD_MAX, micros};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::RngCore;
 use std::marker::PhantomData;
@@ -207,7 +208,10 @@ impl<K> TimerContext<'_, K> {
     /// For an [interpreter](crate::interpreter): says when this call's record happened.
     #[doc(hidden)]
     pub fn set_event_time_us(&mut self, time_us: u64) {
-        self.time_us = time_us;
+        // A mistaken time from the far future must not date what a timer gives of other records.
+        let latest_us = self.now_us().saturating_add(micros(AHEAD_MAX));
+        let is_mistaken = time_us > latest_us && (1..=latest_us).contains(&self.watermark_us());
+        self.time_us = if is_mistaken { self.watermark_us() } else { time_us };
     }
 
     /// In its timer function: the time of what that gives. It is not late, unless the record that set the timer was.

@@ -273,12 +273,13 @@ impl<K, S: Data + Default> Memory<K, S> {
             }
             let (value, mut cx) = self.open(step, tag, Some(timer))?;
             let records = (functions.1)(value, &mut cx);
+            let time_us = cx.time_us;
             // Or else a timer that always sets another would keep a backfill from ending.
             if step.input.watermark.time_us == crate::backfill::END_US {
                 self.new_timers.clear();
             }
             let own = step.station;
-            output.emit_all(step, tag, records, |step| self.close(step, tag, timer.1)).map(|()| step.enter(own))
+            output.emit_all(step, tag, records, |step| self.close(step, tag, time_us)).map(|()| step.enter(own))
         })
     }
 }
