@@ -28,7 +28,7 @@ def describe(key_types: Mapping[str, Any], value_types: Mapping[str, tuple[Any, 
     declared = {name: typing.get_args(getattr(it, "__orig_class__", None)) for name, it in context._declared.items()}
     return json.dumps(
         {
-            "keys": {stage: _of_key(hint) for stage, hint in key_types.items() if _of_key(hint) != "json"},
+            "keys": {stage: _of_key(hint) for stage, hint in key_types.items() if _of_key(hint) not in ("json", "id")},
             "values": {
                 stage: _of_state(hint, initial)
                 for stage, (hint, initial) in value_types.items()
@@ -59,6 +59,8 @@ def _of_type(hint: Any, within: tuple[type, ...] = ()) -> Hint:
     """`within` are the classes that it is a part of."""
     members = _hints.members(hint)
     some = [it for it in members if it is not types.NoneType]
+    if _is_id(some):
+        return "id" if some == list(members) else {"optional": "id"}
     if len(some) != 1:
         return "float" if set(members) == {int, float} else "json"
     if len(members) > 1:
@@ -82,6 +84,14 @@ def _of_type(hint: Any, within: tuple[type, ...] = ()) -> Hint:
                 return {cls.__name__: parts}
         return "json"
     return _of_class(cls, parts[0] if parts else "json", (*within, cls))
+
+
+def _is_id(members: list[Any]) -> bool:
+    """Whether it is a choice among texts and numbers, in whose JSON a user's bare `4000` would pass for a number."""
+    kinds: list[Any] = []
+    for member in members:
+        kinds += map(type, typing.get_args(member)) if typing.get_origin(member) is typing.Literal else [member]
+    return members != [str] and str in kinds and all(it in (str, int, float) for it in kinds)
 
 
 def _of_class(cls: type, item: Hint, within: tuple[type, ...]) -> Hint:

@@ -187,3 +187,16 @@ def test_a_start_removes_what_a_killed_import_has_left() -> None:
     put("tarn-data/import-0/rows", "4000123412341234")
     assert "monday" in tarn("job.source('in', str).sink('out')", "run --from=monday --http=127.0.0.1:0")
     assert not Path("tarn-data/import-0").exists()
+
+
+@pytest.mark.parametrize("hint", ["str | int", "typing.Literal['4000', 'a'] | None"])
+def test_an_import_does_not_take_text_for_a_number(hint: str) -> None:
+    pd.DataFrame({"key": ["a", "b", "c"], "shop": ["a", '"4000"', "4000"]}).to_parquet("f")
+    code = f"""
+class Seen(tarn.State):
+    shop: {hint} = "a"
+def see(card: str, seen: Seen) -> str:
+    return card
+job.source("in", str).key_by(lambda it: it).process(see, name="cards").sink("out")"""
+    error = tarn(code, "run --import=cards=f --http=127.0.0.1:0")
+    assert 'row 3, field `shop`: "4000" could be a string or a number' in error

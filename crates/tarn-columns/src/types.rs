@@ -102,6 +102,11 @@ impl Type {
     pub fn expect_users_ids(&mut self) {
         match self {
             Type::Id => *self = Type::UsersId,
+            Type::Python(_, hint) => hint.change_leaves(|leaf| {
+                if *leaf == Hint::Id {
+                    *leaf = Hint::UsersId;
+                }
+            }),
             Type::Option(part) | Type::List(part) | Type::Map(part) | Type::Array(_, part) => part.expect_users_ids(),
             Type::Struct(parts) | Type::Enum(parts) => parts.iter_mut().for_each(|(_, part)| part.expect_users_ids()),
             _ => {}

@@ -23,7 +23,9 @@ impl Hint {
         }
         let own_head = head_of(original, &parts);
         match self {
-            Hint::Unknown | Hint::Json => mend_json(&parse_json(take_text(plain))?, original, out)?,
+            Hint::Unknown | Hint::Json | Hint::Id | Hint::UsersId => {
+                mend_json(&parse_json(take_text(plain))?, original, out)?
+            }
             Hint::Optional(_) => self.mend_field(plain, original, out)?,
             Hint::List(item) | Hint::TupleOf(item) => {
                 let new = item.plain().take_items(plain);

@@ -26,6 +26,11 @@ pub enum Hint {
     Unknown,
     /// Anything, as a JSON text.
     Json,
+    /// Text that may look like a number, or else a number, as JSON.
+    Id,
+    /// See [`Type::UsersId`].
+    #[serde(skip)]
+    UsersId,
     Bool,
     Int,
     Float,
@@ -164,10 +169,27 @@ impl Hint {
         }
     }
 
+    /// Gives `change` each of its parts that has no parts.
+    pub(crate) fn change_leaves(&mut self, change: fn(&mut Hint)) {
+        match self {
+            Hint::Optional(part) | Hint::List(part) | Hint::TupleOf(part) | Hint::Wrapper(_, part) => {
+                part.change_leaves(change)
+            }
+            Hint::Dict(key, value) => [key, value].into_iter().for_each(|part| part.change_leaves(change)),
+            Hint::Tuple(parts) => parts.iter_mut().for_each(|part| part.change_leaves(change)),
+            Hint::Fields(fields) | Hint::Object(_, fields) => {
+                fields.iter_mut().for_each(|it| it.1.change_leaves(change))
+            }
+            leaf => change(leaf),
+        }
+    }
+
     /// See [`Type::plain`].
     pub fn plain(&self) -> Type {
         match self {
             Hint::Unknown | Hint::Json | Hint::Text | Hint::OneOf(_) => Type::Text,
+            Hint::Id => Type::Id,
+            Hint::UsersId => Type::UsersId,
             Hint::Decimal => Type::Decimal,
             Hint::Bool => Type::Bool,
             Hint::Int => Type::Signed(size_of::<i64>()),

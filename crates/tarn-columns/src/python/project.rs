@@ -24,7 +24,7 @@ impl Hint {
     pub(super) fn project(&self, value: &[u8], out: &mut Vec<u8>) -> Option<()> {
         let (head, parts) = split(value)?;
         match (self, head.tag) {
-            (Hint::Unknown | Hint::Json, _) => {
+            (Hint::Unknown | Hint::Json | Hint::Id | Hint::UsersId, _) => {
                 let json = json::of_value(value)?;
                 with_length(out, |out| serde_json::to_writer(out, &json)).ok()?;
             }
@@ -78,18 +78,11 @@ impl Hint {
 
     /// See [`Hint::FormerTimestamp`].
     pub(crate) fn forget_named_zones(&mut self) {
-        match self {
-            Hint::Timestamp(ids) => *self = Hint::FormerTimestamp(*ids),
-            Hint::Optional(part) | Hint::List(part) | Hint::TupleOf(part) | Hint::Wrapper(_, part) => {
-                part.forget_named_zones()
+        self.change_leaves(|leaf| {
+            if let Hint::Timestamp(ids) = leaf {
+                *leaf = Hint::FormerTimestamp(*ids);
             }
-            Hint::Dict(key, value) => [key, value].into_iter().for_each(|part| part.forget_named_zones()),
-            Hint::Tuple(parts) => parts.iter_mut().for_each(Hint::forget_named_zones),
-            Hint::Fields(fields) | Hint::Object(_, fields) => {
-                fields.iter_mut().for_each(|it| it.1.forget_named_zones())
-            }
-            _ => {}
-        }
+        });
     }
 
     /// It is null if the value is `None`, or does not fit.

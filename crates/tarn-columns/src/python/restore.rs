@@ -23,7 +23,9 @@ impl Hint {
 
     pub(super) fn restore(&self, is_key: bool, plain: &mut &[u8], out: &mut Vec<u8>) -> Result<(), Misfit> {
         match self {
-            Hint::Unknown | Hint::Json => json::put_value(&parse_json(take_text(plain))?, is_key, out),
+            Hint::Unknown | Hint::Json | Hint::Id | Hint::UsersId => {
+                json::put_value(&parse_json(take_text(plain))?, is_key, out)
+            }
             Hint::Bool => out.push(if take_flag(plain) { TRUE } else { FALSE }),
             Hint::Int => put_integer(i64::from_le_bytes(take_array(plain).expect(WELL_FORMED)), out),
             Hint::Float => put_float(f64::from_le_bytes(take_array(plain).expect(WELL_FORMED)), is_key, out),
