@@ -149,6 +149,18 @@ impl Arena {
         }
     }
 
+    pub fn ends_log(&self, address: Address) -> bool {
+        let end = address.offset() + self.row(address).header.size_bytes();
+        self.log.back() == Some(&address.segment()) && end == self.segments[address.segment()].bytes.len()
+    }
+
+    /// Cuts off the hole that [ends the log](Self::ends_log). No [`Position`] may lie beyond its start.
+    pub fn take_back(&mut self, address: Address) {
+        assert!(self.ends_log(address) && self.row(address).header.is(Flag::Dead), "only a last hole can be cut off");
+        self.filled_bytes -= self.row(address).header.size_bytes();
+        self.segments[address.segment()].bytes.truncate(address.offset());
+    }
+
     /// Adds a row that has zeros after its header.
     #[inline(always)]
     fn append(&mut self, area: Area, header: Header) -> Address {

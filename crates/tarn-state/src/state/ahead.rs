@@ -18,6 +18,10 @@ use std::time::{Duration, Instant};
 const ROWS_MAX: usize = 1024;
 /// And they may take this fraction of the pool's memory.
 const BUDGET_DIVISOR: usize = 64;
+/// So many reads may overlap, however large the rows.
+const ROWS_MIN: usize = 16;
+/// Rows are taken to be this large until some have been loaded.
+const FIRST_ROW_BYTES: usize = 256 << 10;
 /// Input that has waited this long for the local disk is no longer held back. The loop then waits in its place, which is how a
 /// disk that has all but stopped comes to be noticed.
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -28,6 +32,8 @@ pub(super) struct Ahead {
     inputs: VecDeque<Input>,
     /// How many rows they have asked for.
     rows: usize,
+    /// The size of the largest row that was loaded lately.
+    row_bytes: Option<usize>,
     /// Each key's reading, and its place there.
     unclaimed: HashMap<Box<[u8]>, (Arc<Reading>, usize)>,
 }
@@ -44,6 +50,10 @@ impl Ahead {
         if self.unclaimed.is_empty() { None } else { self.unclaimed.remove(key) }
     }
 
+    pub fn note_loaded(&mut self, size_bytes: usize) {
+        self.row_bytes = Some(size_bytes.max(self.row_bytes.unwrap_or(FIRST_ROW_BYTES) / 8 * 7));
+    }
+
     /// While the cache holds all rows, a step adds a key without claiming it.
     pub fn forget_rows(&mut self) {
         self.unclaimed.clear();
@@ -53,8 +63,12 @@ impl Ahead {
 impl State {
     /// Whether it has rows on disk, and room to [`read_ahead`](State::read_ahead) some more.
     pub fn can_read_ahead(&self) -> bool {
-        let affordable = || self.account.pool.budget_bytes() / BUDGET_DIVISOR / self.cache.usual_row_bytes().max(1);
-        !self.holds_all() && self.ahead.rows <= affordable().min(ROWS_MAX)
+        !self.holds_all() && self.ahead.rows <= self.affordable_rows().min(ROWS_MAX)
+    }
+
+    fn affordable_rows(&self) -> usize {
+        let row_bytes = self.cache.usual_row_bytes().max(self.ahead.row_bytes.unwrap_or(FIRST_ROW_BYTES));
+        self.account.pool.budget_bytes() / BUDGET_DIVISOR / row_bytes.max(1)
     }
 
     /// Starts reading the rows that the next `size_bytes` of input will probably resolve. A wrong guess costs only time.
@@ -74,6 +88,8 @@ impl State {
                 None => missing.push(key),
             }
         }
+        // One frame of small records may name more than memory holds. The steps read the rest, a few at a time.
+        missing.truncate(self.affordable_rows().max(ROWS_MIN));
         missing.sort_unstable();
         missing.dedup();
         let reading = self.reading(&missing);
@@ -100,7 +116,7 @@ impl State {
 
     /// The oldest `size_bytes` of that input have been taken, so what they did not use is dropped.
     pub fn pass(&mut self, mut size_bytes: usize) {
-        let Ahead { inputs, rows, unclaimed } = &mut self.ahead;
+        let Ahead { inputs, rows, unclaimed, .. } = &mut self.ahead;
         while size_bytes > 0
             && let Some(input) = inputs.pop_front()
         {

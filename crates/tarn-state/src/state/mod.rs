@@ -70,6 +70,8 @@ pub struct State {
     /// As of the last `resolve`.
     usual_row_bytes: usize,
     new_rows: NewRows,
+    /// The row that this step has read from the store last.
+    last_loaded: Option<Row>,
     /// The rows in the log that this step has resized, perhaps more than once each.
     unsettled: Vec<Row>,
     /// How far eviction has come in the log's oldest segment.
@@ -127,6 +129,7 @@ impl State {
             is_in_step: false,
             usual_row_bytes: 0,
             new_rows: NewRows::default(),
+            last_loaded: None,
             unsettled: Vec::new(),
             hand_offset: 0,
             counts: Stats::default(),

@@ -108,7 +108,9 @@ impl State {
     }
 
     fn fill(&mut self, row: Row, body: Option<&[u8]>) {
+        self.ahead.note_loaded(body.map_or(0, <[u8]>::len));
         let Some(body) = body else { return };
+        self.last_loaded = Some(row);
         let address = self.relocate(self.cache.handles.address_of(row), Area::Log, room_for(body.len()));
         let mut cached = self.cache.arena.row_mut(address);
         cached.resize(body.len()).copy_from_slice(body);
@@ -183,6 +185,20 @@ impl State {
     pub fn clear(&mut self, row: Row, slot: u8) {
         if let Some(span) = slots::find(self.cache.row(row).body(), slot) {
             self.splice(row, span.start..span.value.end, &[], &[]);
+            if self.last_loaded == Some(row) {
+                self.give_back_room(row);
+            }
+        }
+    }
+
+    /// A step that removes a collection loads each row only to delete it. The next can then have the same room.
+    #[cold]
+    fn give_back_room(&mut self, row: Row) {
+        let address = self.cache.handles.address_of(row);
+        if self.cache.row(row).body().is_empty() && self.cache.arena.ends_log(address) {
+            self.relocate(address, Area::Scratch, room_for(0));
+            // It came there in this step, so neither a sweep nor eviction has passed it.
+            self.cache.arena.take_back(address);
         }
     }
 
@@ -254,6 +270,7 @@ impl State {
         }
         unsettled.clear();
         self.unsettled = unsettled;
+        self.last_loaded = None;
         self.cache.handles.end_step();
         self.cache.arena.clear_scratch();
     }

@@ -147,3 +147,52 @@ fn input_is_held_back_for_as_long_as_its_rows_are_coming_from_the_object_store()
     verify(&mut state, COLD, 1).unwrap();
     assert_eq!(ready_bytes, 0, "a step would wait for the object store");
 }
+
+#[test]
+fn one_input_does_not_have_more_read_ahead_than_memory_holds() {
+    let worker = Worker::new(CRAMPED);
+    let mut state = spilled(&worker);
+    let (before, keys) = (state.stats().store_reads, Vec::from_iter((0..1000).map(u32::to_le_bytes)));
+    state.read_ahead(&Vec::from_iter(keys.iter().map(|key| &key[..])), 100);
+    assert!((state.stats().store_reads - before) as usize * value(0, 1).len() < CRAMPED / 10);
+    verify(&mut state, 0..1000, 1).unwrap();
+}
+
+#[test]
+fn rows_that_a_step_loads_only_to_delete_them_share_their_room() {
+    const ROWS: u32 = 300;
+    let (worker, other, large) = (Worker::new(CRAMPED), Worker::new(CRAMPED), [7; 10_000]);
+    let (mut state, mut standby) = (worker.create(), other.create());
+    in_steps(&mut state, 0..ROWS, |state, _, row| state.set(row, 0, &large)).unwrap();
+    apply(&mut standby, state.cut(true));
+    // Some are put back, as the writes of a dead letter are.
+    let kept = |key: u32| key.is_multiple_of(50).then_some(&large[..]);
+    for key in 0..ROWS {
+        let row = state.resolve_one(&key.to_le_bytes()).unwrap();
+        state.clear(row, 0);
+        kept(key).inspect(|value| state.set(row, 0, value));
+    }
+    assert!((state.stats().cached_bytes as usize) < ROWS as usize * large.len() / 4);
+    apply(&mut standby, state.cut(true));
+    let third = Worker::new(CRAMPED);
+    let restored = third.seed(&snapshot(&mut state));
+    for mut copy in [state, standby, restored] {
+        in_steps(&mut copy, 0..ROWS, |copy, key, row| assert!(copy.get(row, 0) == kept(key), "row {key}")).unwrap();
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// store-3: this is what `iter` does to a collection's rows.
+    #[test]
+    #[should_panic(expected = "every row is in memory")]
+    fn rows_that_a_step_only_walks_over_need_not_fit_in_memory() {
+        let worker = Worker::new(CRAMPED);
+        let mut state = spilled(&worker);
+        for key in 0..2000u32 {
+            state.resolve_one(&key.to_le_bytes()).unwrap();
+        }
+        assert!((state.stats().cached_bytes as usize) < 5 * CRAMPED, "every row is in memory");
+    }
+}

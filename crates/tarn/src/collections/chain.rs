@@ -307,8 +307,17 @@ impl<'a> Chain<'a> {
     /// A timer that is left over from an earlier plan does nothing.
     pub fn purge(&mut self, now_us: u64, allowance: &mut Allowance) -> Result<Option<u64>> {
         self.expire(now_us, allowance)?;
-        self.head.purge_us.take_if(|purge_us| *purge_us <= now_us);
+        if self.head.purge_us.take_if(|purge_us| *purge_us <= now_us).is_some() && self.head.len == 0 {
+            self.write_head()?;
+        }
         self.plan_purge()
+    }
+
+    /// Removes the head of an empty chain without waiting for its purge.
+    pub fn erase_head(&mut self) -> Result<()> {
+        assert_eq!(self.head.len, 0, "a chain's entries would be left without a head");
+        self.head.purge_us = None;
+        self.write_head()
     }
 
     fn append(&mut self, id: &[u8], value: &[u8], expires_us: u64) -> Result<()> {
@@ -339,12 +348,13 @@ impl<'a> Chain<'a> {
         Ok(())
     }
 
-    /// An empty chain has no rows at all.
+    /// An empty chain keeps its head only until its purge, so that filling it again sets no second timer.
     fn write_head(&mut self) -> Result<()> {
         if self.head.len == 0 {
-            self.head = Head::default();
+            self.head = Head { purge_us: self.head.purge_us, ..Head::default() };
         }
-        let bytes = (self.head.len > 0).then(|| postcard::to_stdvec(&self.head)).transpose()?;
+        let is_needed = self.head.len > 0 || self.head.purge_us.is_some();
+        let bytes = is_needed.then(|| postcard::to_stdvec(&self.head)).transpose()?;
         self.rows.put(self.head_row, ENGINE_SLOT, bytes.as_deref());
         Ok(())
     }

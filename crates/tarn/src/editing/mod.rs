@@ -183,7 +183,7 @@ impl Editing<'_> {
         loop {
             let mut chain = Chain::open(self.rows(), name.to_vec())?;
             if chain.len() == 0 {
-                return Ok(());
+                return chain.erase_head();
             }
             chain.trim(&mut { Allowance::STEP })?;
             self.note_owner(name);

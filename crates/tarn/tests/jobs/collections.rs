@@ -216,3 +216,26 @@ fn each_element_expires_by_the_time_to_live_that_it_was_last_written_with() -> O
     }
     Ok(())
 }
+
+#[test]
+fn a_collection_that_is_often_emptied_keeps_one_timer() -> Outcome {
+    let job = Job::new("test");
+    let toggle = |number: u8, (): &mut (), cx: &mut StateContext<()>| {
+        cx.value(VALUE).set(&number);
+        cx.value(VALUE).clear();
+        cx.map(MAP).insert(&number, &number);
+        cx.map(MAP).remove(&number);
+        cx.list(LIST).push(&number);
+        cx.list(LIST).pop_front()
+    };
+    job.source("read", "in", Json).key_by(|_| ()).process("toggle", toggle).sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    send(&mut run, "in", [1; 5000]);
+    run.step()?;
+    assert!(run.cut()? < 1000);
+    run.crash()?;
+    run.advance(LIFE);
+    run.step()?;
+    assert_eq!(run.rows()?, 0);
+    Ok(())
+}
