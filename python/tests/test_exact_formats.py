@@ -13,6 +13,7 @@ from zoneinfo import ZoneInfo
 import numpy
 import pytest
 import tarn
+from google.protobuf.struct_pb2 import ListValue, Struct
 from google.protobuf.wrappers_pb2 import Int64Value, StringValue
 from known_issues import running
 from support import wait_for
@@ -134,6 +135,19 @@ DURATION = fixed("Span", 12, logical("", "duration"))
 def test_a_source_converts_only_what_is_exact(writer: object, own: object, datum: bytes, expected: str) -> None:
     got = read_avro(lambda _: entry(writer), own, datum)
     assert got == expected if expected[0].isdigit() else got.startswith(SET_ASIDE) and expected in got
+
+
+@pytest.mark.parametrize(
+    ("cls", "body", "expected"),
+    [
+        (Int64Value, b"\x08\x07\x12\x01x", "value: 7"),
+        (Int64Value, b"\x0a\x01x", "has another type than google.protobuf.Int64Value.value"),
+        (ListValue, b"\x0a\x02\x18\x07", "has another type than google.protobuf.Value.string_value"),
+        (Struct, b"\x0a\x07\x0a\x01k\x12\x02\x18\x07", "has another type than google.protobuf.Value.string_value"),
+    ],
+)
+def test_a_protobuf_field_may_be_unknown_but_not_of_another_type(cls: Any, body: bytes, expected: str) -> None:
+    assert expected in read(tarn.Protobuf(cls), b"\0" + body)
 
 
 def test_a_protobuf_sink_refuses_a_message_of_another_type() -> None:
