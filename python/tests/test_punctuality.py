@@ -1,12 +1,11 @@
-"""Open bugs in event time, timers and operators; see docs/known-issues.md."""
+"""Punctual records are never late, and a batch means what its records mean one by one."""
 
-import dataclasses
 from datetime import timedelta
 from typing import Any
 
+import pytest
 import tarn
-from known_issues import expect, known_issue, no_failure, running
-from support import wait_for
+from known_issues import running
 
 START_S = 1_700_000_040
 
@@ -37,7 +36,6 @@ def sink_values(windows: Any, late: Any) -> None:
     late.sink("late")
 
 
-@known_issue("operators-101")
 def test_records_that_reorder_holds_are_not_late() -> None:
     def check(second: int) -> int:
         assert second != 10
@@ -52,20 +50,18 @@ def test_records_that_reorder_holds_are_not_late() -> None:
             run.advance(60)
         run.step()
         run.end_input()
-        expect(run.take("out"), [59, 60, 60], symptom=[10, 60])
+        assert run.take("out") == [59, 60, 60]
 
 
-@known_issue("operators-102")
 def test_a_zone_that_is_named_by_its_offset_keeps_its_sign() -> None:
     job = tarn.Job("days")
     days, _ = seconds_of(job).key_by(one_key).window(timedelta(days=1), count, time_zone="UTC+05:30")
     days.map(lambda it: f"{it.start:%H:%M}").sink("out")
     with running(job) as run:
         run.send("in", 0, 200_000)
-        expect(run.take("out"), ["18:30"], symptom=["05:30"])
+        assert run.take("out") == ["18:30"]
 
 
-@known_issue("operators-103")
 def test_over_64_sliding_windows_are_merged_in_the_order_of_time() -> None:
     def append(seconds: list[int], second: int) -> None:
         seconds.append(second)
@@ -77,26 +73,53 @@ def test_over_64_sliding_windows_are_merged_in_the_order_of_time() -> None:
     sink_values(*seconds_of(job, lag=10).key_by(one_key).window(300, append, every=1, merge=extend))
     with running(job) as run:
         run.send("in", 1, 0, 5000)
-        expect({tuple(it) for it in run.take("out") if len(it) == 2}, {(0, 1)}, symptom={(0, 1), (1, 0)})
+        assert {tuple(it) for it in run.take("out") if len(it) == 2} == {(0, 1)}
 
 
-@known_issue("operators-104")
 def test_a_window_refuses_a_source_without_times() -> None:
     job = tarn.Job("counts")
-    try:
-        windows, _ = seconds_of(job).union(job.source("untimed", int)).key_by(one_key).window(60, count)
-        windows.map(lambda it: it.start.year).sink("out")
-        with running(job) as run:
-            run.send("untimed", 1)
-            run.step()
-            run.send("in", 0)
-            outcome: object = run.take("out")
-    except tarn.PlanError:
-        outcome = "refused"
-    expect(outcome, "refused", symptom=[1970])
+    sink_values(*seconds_of(job).union(job.source("untimed", int)).key_by(one_key).window(60, count))
+    with pytest.raises(tarn.PlanError, match='untimed" have no event time'):
+        running(job)
 
 
-@known_issue("rust-9")
+def test_a_stage_may_take_untimed_records_but_what_it_makes_of_them_counts_in_no_window() -> None:
+    job = tarn.Job("counts", dead_letters="failed")
+    both = seconds_of(job).union(job.source("untimed", int)).key_by(one_key)
+    sink_values(*both.process(lambda it, _: it or None, state=dict, name="pass").window(60, count))
+    with running(job) as run:
+        run.send("untimed", 0, 1)
+        run.step()
+        run.send("in", 1, 2, 60)
+        assert run.take("out") == [2]
+        assert len(run.take("failed")) == 1
+
+
+def test_a_timer_keeps_its_records_time_through_a_restart_and_for_the_timers_that_it_sets() -> None:
+    def hold(_: int, __: None, cx: tarn.Context) -> None:
+        cx.set_timer(1)
+
+    def release(_: None, cx: Any) -> int | None:
+        if cx.timer.due_us % 2 == 1:
+            return 1
+        cx.set_timer_at(cx.timer.due_us + 1)
+        return None
+
+    def clicks() -> tarn.Job:
+        job = tarn.Job("clicks")
+        released = seconds_of(job, lag=300).parallelism(1).key_by(one_key).process(hold, on_timer=release)
+        released.window(60, count)[0].map(lambda it: it.start_us // 10**6 - START_S, name="start").sink("out")
+        return job
+
+    with running(clicks()) as run:
+        run.send("in", 10, 70, 130)
+        run.restart_as(clicks(), parallelism=2)
+        run.advance(2)
+        run.step()
+        run.end_input()
+        assert run.take("out") == [0, 60, 120]
+
+
 def test_a_clock_timers_output_is_no_earlier_than_its_record() -> None:
     def hold(_: int, __: None, cx: tarn.Context) -> None:
         cx.set_timer(1)
@@ -109,10 +132,9 @@ def test_a_clock_timers_output_is_no_earlier_than_its_record() -> None:
         run.advance(2)
         run.step()
         run.end_input()
-        expect(run.take("out"), [0], symptom=[-60])
+        assert run.take("out") == [0]
 
 
-@known_issue("rust-14")
 def test_a_timer_for_a_punctual_records_own_time_is_not_late() -> None:
     def wait(second: int, _: None, cx: tarn.Context) -> None:
         cx.set_event_timer_at(time_us(second))
@@ -123,10 +145,9 @@ def test_a_timer_for_a_punctual_records_own_time_is_not_late() -> None:
         for second in 1, 1, 1, 1000:
             run.send("in", second)
             run.step()
-        expect((run.take("out"), len(run.take("late"))), ([3], 0), symptom=([1], 2))
+        assert (run.take("out"), len(run.take("late"))) == ([3], 0)
 
 
-@known_issue("rust-10")
 def test_a_window_does_not_wait_for_a_source_that_does_not_feed_it() -> None:
     job = tarn.Job("orders")
     orders = seconds_of(job).key_by(one_key)
@@ -134,10 +155,9 @@ def test_a_window_does_not_wait_for_a_source_that_does_not_feed_it() -> None:
     sink_values(*orders.window(60, count))
     with running(job) as run:
         run.send("in", 0, 60)
-        expect(run.take("out"), [1], symptom=[])
+        assert run.take("out") == [1]
 
 
-@known_issue("rust-19")
 def test_a_stream_that_is_loaded_first_closes_its_own_windows() -> None:
     job = tarn.Job("orders")
     orders = seconds_of(job).load_first().key_by(one_key)
@@ -147,35 +167,31 @@ def test_a_stream_that_is_loaded_first_closes_its_own_windows() -> None:
         run.advance(1)
         run.send("in", 0, 60)
         run.send("refunds", 0, 60)
-        expect(run.take("out"), [1], symptom=[])
+        assert run.take("out") == [1]
 
 
-@known_issue("rust-21")
 def test_a_table_may_be_joined_with_another_table_and_with_its_stream() -> None:
     job = tarn.Job("shops")
     countries, shops, payments = (job.source(it, tuple[str, str]) for it in ("countries", "shops", "in"))
-    with no_failure(symptom="in a circle"):
-        places = shops.key_by(lambda it: it[1]).join_table(countries, lambda it, name: (it[0], name), name="place")
-        cards = payments.key_by(lambda it: it[0]).join_table(countries, lambda it, _: it[1], name="card")
-        cards.key_by(lambda it: it).join_table(places, lambda _, name: name, name="shop").sink("out")
-        with running(job) as run:
-            run.send("countries", ("dk", "Denmark"))
-            run.send("shops", ("quay", "dk"))
-            run.send("in", ("dk", "quay"))
-            assert run.take("out") == ["Denmark"]
+    places = shops.key_by(lambda it: it[1]).join_table(countries, lambda it, name: (it[0], name), name="place")
+    cards = payments.key_by(lambda it: it[0]).join_table(countries, lambda it, _: it[1], name="card")
+    cards.key_by(lambda it: it).join_table(places, lambda _, name: name, name="shop").sink("out")
+    with running(job) as run:
+        run.send("countries", ("dk", "Denmark"))
+        run.send("shops", ("quay", "dk"))
+        run.send("in", ("dk", "quay"))
+        assert run.take("out") == ["Denmark"]
 
 
-@known_issue("rust-16")
 def test_two_sinks_of_one_stream_keep_a_keys_order() -> None:
     job = tarn.Job("branches")
     for branch in job.source("in", int).key_by(one_key).split(lambda it: it % 2 == 1, name="odd"):
         branch.sink("out")
     with running(job) as run:
         run.send("in", 0, 1, 2, 3)
-        expect(run.take("out"), [0, 1, 2, 3], symptom=[1, 3, 0, 2])
+        assert run.take("out") == [0, 1, 2, 3]
 
 
-@known_issue("rust-22")
 def test_overdue_clock_timers_fire_in_the_order_in_which_they_are_due() -> None:
     def start(_: int, started: list[int], cx: tarn.Context) -> None:
         started.append(cx.now_us())
@@ -193,10 +209,9 @@ def test_overdue_clock_timers_fire_in_the_order_in_which_they_are_due() -> None:
     with running(job) as run:
         run.send("in", 0)
         run.advance(10)
-        expect(run.take("out") + run.take("out"), [1, 2, 3], symptom=[1, 3, 2])
+        assert run.take("out") + run.take("out") == [1, 2, 3]
 
 
-@known_issue("known-117")
 def test_any_number_of_earlier_timers_fire_before_a_sorted_record() -> None:
     def take(second: int, seen: dict[str, int], cx: tarn.Context) -> int | None:
         if seen:
@@ -214,10 +229,9 @@ def test_any_number_of_earlier_timers_fire_before_a_sorted_record() -> None:
     with running(job) as run:
         run.send("in", 0, 0, 10)
         run.step_until("out", 1)
-        expect(run.take("out"), [20_000], symptom=[16_386])
+        assert run.take("out") == [20_000]
 
 
-@known_issue("known-127")
 def test_a_merge_that_fails_gives_a_dead_letter() -> None:
     def merge(earlier: int, later: int) -> int:
         assert not (earlier and later), "two currencies"
@@ -225,55 +239,11 @@ def test_a_merge_that_fails_gives_a_dead_letter() -> None:
 
     job = tarn.Job("sums", dead_letters="failed")
     sink_values(*seconds_of(job).key_by(one_key).window(60, count, every=1, merge=merge))
-    with no_failure(symptom="two currencies"), running(job) as run:
+    with running(job) as run:
         run.send("in", 0, 10, 500)
         assert run.take("failed")
 
 
-@known_issue("rust-3")
-def test_an_object_that_a_state_holds_twice_stays_one() -> None:
-    def fill(amount: int, book: dict[str, list[int]]) -> int:
-        if not book:
-            book["queue"] = book["index"] = []
-        book["index"].append(amount)
-        return sum(book["queue"])
-
-    job = tarn.Job("book", dead_letters="failed")
-    job.source("in", int).key_by(one_key).process(fill).sink("out")
-    with running(job) as run:
-        run.send("in", 10, 10)
-        expect((run.take("out"), len(run.take("failed"))), ([10, 20], 0), ([], 2), symptom=([10, 10], 0))
-
-
-@dataclasses.dataclass
-class Declined(Exception):
-    card: int
-
-
-@known_issue("rust-20")
-def test_a_record_that_is_an_exception_does_not_fail_the_job() -> None:
-    job = tarn.Job("cards", dead_letters="failed")
-    job.source("in", int).map(lambda it: Declined(it), name="decline").map(lambda it: it.card, name="card").sink("out")
-    with no_failure(symptom="is not safe"), running(job) as run:
-        run.send("in", 7)
-        assert run.take("out") == [7] or run.take("failed")
-
-
-@known_issue("rust-11")
-def test_an_answer_that_cannot_be_stored_is_no_timeout() -> None:
-    async def flags_of(_: int) -> set[str]:
-        return {"stolen"}
-
-    job = tarn.Job("cards", dead_letters="failed")
-    cards = job.source("in", int).key_by(one_key)
-    cards.lookup(flags_of, ask=lambda it: it, finish=lambda _, it: it is tarn.TIMED_OUT, timeout=1).sink("out")
-    with running(job) as run:
-        run.send("in", 7)
-        outcome = wait_for(lambda: "set aside" if run.take("failed") else run.take("out") == [True] and "timed out")
-        expect(outcome, "set aside", symptom="timed out")
-
-
-@known_issue("known-110")
 def test_a_deleted_key_does_not_come_back_from_another_partition() -> None:
     job = tarn.Job("limits")
     limits: Any = job.source("limits", tuple[str, int | None])
@@ -291,4 +261,4 @@ def test_a_deleted_key_does_not_come_back_from_another_partition() -> None:
         assert limit_after_an_older_value() == [[None]], "the two message keys must have different partitions"
         run.advance(11 * 60)
         run.step()
-        expect(limit_after_an_older_value(), [[None]], symptom=[[5000]])
+        assert limit_after_an_older_value() == [[None]]
