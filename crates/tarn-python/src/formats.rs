@@ -310,6 +310,11 @@ impl Decode<Record> for Reading {
         self.record_of(|format| format.decode_row(row))
     }
 
+    fn is_changelog(&self) -> bool {
+        let format = if let Kind::WithRows(format, _) = &*self.0.0 { format } else { &self.0 };
+        matches!(*format.0, Kind::Changelog(_))
+    }
+
     fn json_of(&self, record: &Record) -> Option<Vec<u8>> {
         python(|py| json_of(&record.open(py)).ok())
     }

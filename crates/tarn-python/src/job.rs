@@ -75,6 +75,8 @@ impl Interpreter for CPython {
             ("Job::version", "tarn.Job(..., version=N)"),
             ("Job::migrate", "job.migrate"),
             ("Job::discard", "job.discard"),
+            ("job.version(", "tarn.Job(..., version="),
+            ("/* since */ ", "since="),
         ]
     }
 

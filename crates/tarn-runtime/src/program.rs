@@ -50,6 +50,9 @@ pub trait Program: Send + Sync {
     /// Whether any later vertex waits for the watermarks of this one.
     fn has_watermarks(&self, vertex: VertexId) -> bool;
 
+    /// Whether it is a source whose format takes a tombstone for a deletion.
+    fn reads_changelog(&self, vertex: VertexId) -> bool;
+
     /// Where the source of this name starts, if it is new. It is no part of the plan, since it may change at any restart.
     fn starting_offsets(&self, stage: &str) -> StartingOffsets;
 

@@ -91,6 +91,7 @@ pub(crate) struct Graph {
 #[derive(Default)]
 pub(crate) struct Vertex {
     pub source: Option<String>,
+    pub reads_changelog: bool,
     pub parallelism: Option<u32>,
     pub sink: bool,
     pub table: Option<Table>,
@@ -374,6 +375,10 @@ impl Program for Graph {
         !self.load_order.is_empty()
             || self.onward_from(vertex).skip(1).any(|later| later.reads_watermark)
             || self.mark_readers().any(|reader| reader != vertex && self.reaches(vertex, reader))
+    }
+
+    fn reads_changelog(&self, vertex: VertexId) -> bool {
+        self.vertices[vertex.0].reads_changelog
     }
 
     fn starting_offsets(&self, stage: &str) -> StartingOffsets {

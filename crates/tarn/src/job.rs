@@ -137,7 +137,8 @@ impl Job {
     ) -> (Stream<T>, Stream<Rejected>) {
         let graph = &mut *self.graph.borrow_mut();
         let (watermarks, time_of) = timing.unzip();
-        let vertex = graph.add_vertex(Vertex { source: Some(stream.to_owned()), watermarks, ..Vertex::default() });
+        let (source, reads_changelog) = (Some(stream.to_owned()), format.is_changelog());
+        let vertex = graph.add_vertex(Vertex { source, reads_changelog, watermarks, ..Vertex::default() });
         let (records, rejects) = (graph.add_port(vertex), graph.add_port(vertex));
         graph.note_source(name, stream);
         let (stage, stream, format) = (name.to_owned(), stream.to_owned(), Arc::new(format));

@@ -43,6 +43,10 @@ impl<K, V, KeyFormat: Decode<K> + Clone, ValueFormat: Decode<V> + Clone> Decode<
         Ok((key, row.value().map(|value| self.1.decode_row(value)).transpose()?))
     }
 
+    fn is_changelog(&self) -> bool {
+        true
+    }
+
     fn for_task(&self, schemas: &mut Schemas) -> Option<Self> {
         let keys = schemas.of_keys(|schemas| self.0.for_task(schemas)).unwrap_or_else(|| self.0.clone());
         Some(Changelog(keys, self.1.for_task(schemas).unwrap_or_else(|| self.1.clone())))

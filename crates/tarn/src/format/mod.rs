@@ -75,6 +75,12 @@ pub trait Decode<T>: Send + Sync + 'static {
         self.decode(Message::new(row.key(|key| key.payload())?.as_deref(), &row.payload()?))
     }
 
+    /// Whether a tombstone deletes a key, so that its source must miss none.
+    #[doc(hidden)]
+    fn is_changelog(&self) -> bool {
+        false
+    }
+
     /// A record as JSON, if its type cannot say what is in it.
     #[doc(hidden)]
     fn json_of(&self, _record: &T) -> Option<Vec<u8>> {
