@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from known_issues import launch
 from support import JOBS, PROGRAMS, SERVERS, Launcher, server, wait_for
 
 JOB = JOBS / "limits_of_cards.py"
@@ -53,11 +54,13 @@ def test_a_stopped_job_that_may_have_missed_a_deletion_must_load_its_table_again
     with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
         job.await_protection()
         assert topics.limit_of("stolen") == 5000
-        job.tarn("stop")
+        job.tarn("savepoint", "--stop", str(tmp_path / "saved"))
     topics.delete_without_trace()
-    with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
-        wait_for(job.process.poll)
-        assert 'job.discard("limits", 1) and job.discard("limit", 1)' in job.log.read_text()
+    advice = 'tarn.Job(..., version=1), job.discard("limits", since=1) and job.discard("limit", since=1)'
+    for flags in (["--from=saved", "--yes", "--start-at=limits=earliest"], []):
+        with Launcher(tmp_path, JOB, flags=[topics.flag, *flags]) as job:
+            wait_for(job.process.poll)
+            assert advice in job.log.read_text()
     (tmp_path / "reload").touch()
     with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
         job.await_protection()
@@ -86,3 +89,16 @@ def test_a_compacted_topic_replaces_the_rows_of_a_backfill(tmp_path: Path, topic
     with Launcher(tmp_path, JOB, flags=[topics.flag, "--from=warm"]) as job:
         job.await_protection()
         assert [topics.limit_of("stolen"), topics.limit_of("sound")] == [None, 100]
+
+
+def test_any_changelog_is_checked_unless_the_operator_vouches_for_it(tmp_path: Path, topics: Topics) -> None:
+    code = 'job = tarn.Job("copy")\njob.source("limits", tarn.Changelog(tarn.Text(), int)).sink("out")'
+    with launch(tmp_path, code, topics.flag) as job:
+        job.await_protection()
+        wait_for(lambda: topics.kcat("-Ceq", "out"))
+        job.tarn("stop")
+    topics.delete_without_trace()
+    with launch(tmp_path, code, topics.flag) as job:
+        assert 'missed deletions in input "limits"' in wait_for(lambda: job.status().get("error"))
+    with launch(tmp_path, code, topics.flag, "--kafka-option=trust.tombstones=true"):
+        wait_for(lambda: topics.kcat("-Ceq", "out")[2:])

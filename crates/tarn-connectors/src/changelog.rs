@@ -4,7 +4,8 @@
 //! only a gap in the offsets, and its table would keep the key for good. So a position notes when it was last at the
 //! partition's end, since every later tombstone is younger than that. A gap is passed only while none can be old enough.
 
-use crate::{Batch, Error, Input, InputPosition, Landmark, Reader, Result};
+use crate::landmark::FirstLoad;
+use crate::{Batch, Compaction, Error, Input, InputPosition, Landmark, Reader, Result};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 /// A first load may take this much longer than tombstones are kept, or a topic that keeps them for a moment could never be loaded.
 const LOAD_GRACE_MS: u64 = 60_000;
+const RETENTION_AGE_MAX_MS: u64 = 10_000;
 
 /// How the fatal error of a [`ChangelogReader`] of this stream begins.
 pub fn may_lack_deletions(stream: &str) -> String {
@@ -28,6 +30,12 @@ fn too_late(stream: &str, partition: u32, behind: Duration, retention: Duration)
     ))
 }
 
+/// The lower of the `present` retention and that which a landmark has noted.
+fn retention_since(landmark: Landmark, present: Duration) -> Duration {
+    let noted = landmark.retention_ms.filter(|_| present < Duration::MAX);
+    noted.map_or(present, |noted_ms| present.min(Duration::from_millis(noted_ms)))
+}
+
 /// Fails if a [`ChangelogReader`] that went on from `at` would, and changes nothing.
 pub async fn vet_changelog(
     input: &dyn Input,
@@ -38,7 +46,7 @@ pub async fn vet_changelog(
 ) -> Result<()> {
     let Some(current_at_ms) = at.landmark.witness.and(at.landmark.current_at_ms) else { return Ok(()) };
     let behind = Duration::from_millis(now_ms.saturating_sub(current_at_ms));
-    let retention = input.tombstone_retention(stream).await?;
+    let retention = retention_since(at.landmark, input.tombstone_retention(stream).await?);
     match behind > retention && input.has_gap(stream, partition, at.offset).await? {
         true => Err(too_late(stream, partition, behind, retention)),
         false => Ok(()),
@@ -59,7 +67,8 @@ pub struct ChangelogReader {
     awaited: Option<Landmark>,
     /// A batch that is kept back while the store is asked for its `retention`.
     unchecked: Option<Batch>,
-    retention: Option<Duration>,
+    /// With the time at which it was asked for.
+    retention: Option<(Duration, u64)>,
     /// Whether the reader may hold messages from an earlier answer of the store's.
     has_backlog: bool,
 }
@@ -73,7 +82,8 @@ impl ChangelogReader {
         used: Arc<Mutex<Landmark>>,
         now_ms: impl Fn() -> u64 + Send + 'static,
     ) -> ChangelogReader {
-        let fetched = Landmark { current_at_ms: used.lock().current_at_ms, ..from.landmark };
+        let Landmark { current_at_ms, retention_ms, .. } = *used.lock();
+        let fetched = Landmark { current_at_ms, retention_ms, ..from.landmark };
         ChangelogReader {
             reader: input.read_on(stream, partition, from),
             input,
@@ -89,25 +99,55 @@ impl ChangelogReader {
         }
     }
 
-    async fn check_gap(&mut self, current_at_ms: u64) -> Result<()> {
+    async fn present_retention(&mut self) -> Result<Duration> {
+        let now_ms = (self.now_ms)();
+        Ok(match self.retention {
+            Some((retention, at_ms)) if now_ms.abs_diff(at_ms) < RETENTION_AGE_MAX_MS => retention,
+            _ => self.retention.insert((self.input.tombstone_retention(&self.stream).await?, now_ms)).0,
+        })
+    }
+
+    fn check_gap(&self, current_at_ms: u64, present: Duration) -> Result<()> {
         let behind = Duration::from_millis((self.now_ms)().saturating_sub(current_at_ms));
-        let retention = match self.retention {
-            Some(retention) if behind <= retention => retention,
-            _ => *self.retention.insert(self.input.tombstone_retention(&self.stream).await?),
-        };
+        let retention = retention_since(self.fetched, present);
         if behind <= retention { Ok(()) } else { Err(too_late(&self.stream, self.partition, behind, retention)) }
     }
 
+    /// Each replica is compacted by itself, so the next may have long dropped the tombstone of a value that the last has given.
+    /// It has not, if it still has all that a first load has read. Gives the epoch of the leader that is known to have that.
+    async fn check_replica(&mut self) -> Result<i32> {
+        let (input, stream, partition) = (&*self.input, &self.stream, self.partition);
+        let (leader_epoch, mut read) = (input.leader_epoch(stream, partition).await?, self.fetched);
+        self.unchecked.iter().for_each(|batch| read.pass(batch, batch.len()));
+        let load = read.first_load.filter(|load| load.leader_epoch != leader_epoch);
+        let Some((FirstLoad { messages, .. }, last)) = load.zip(read.witness) else { return Ok(leader_epoch) };
+        let (mut offset, mut found) = (input.first_offset(stream, partition).await?, 0);
+        let mut reader = input.read(stream, partition, offset);
+        while offset <= last.offset {
+            let batch = reader.next().await?;
+            found += (0..batch.len()).filter(|index| batch.offset(*index) <= last.offset).count() as u64;
+            offset = batch.end();
+        }
+        if found >= messages || input.compaction(stream).await? == Compaction::Off {
+            return Ok(leader_epoch);
+        }
+        Err(Error::Fatal(format!(
+            "{}: partition {partition} changed leaders during its first load, and the new one has compacted it further; see \
+             docs/time-and-tables.md",
+            may_lack_deletions(stream)
+        )))
+    }
+
     /// Notes that all which the partition had at this time has been handed out.
-    fn note_end(&mut self, time_ms: u64) {
-        (self.fetched.current_at_ms, self.retention) = (Some(time_ms), None);
+    fn note_end(&mut self, time_ms: u64, retention_ms: Option<u64>) {
+        self.fetched = Landmark { current_at_ms: Some(time_ms), retention_ms, ..self.fetched };
         let mut used = self.used.lock();
         // A first load has ended, and its grace with it.
         used.current_at_ms = used.current_at_ms.min(Some(time_ms));
         let last_offset = |landmark: &Landmark| landmark.witness.map(|witness| witness.offset);
         for end in self.awaited.take().into_iter().chain([self.fetched]) {
             match last_offset(&end) <= last_offset(&used) {
-                true => used.current_at_ms = end.current_at_ms,
+                true => (used.current_at_ms, used.retention_ms) = (end.current_at_ms, end.retention_ms),
                 false => _ = self.awaited.get_or_insert(end),
             }
         }
@@ -117,23 +157,33 @@ impl ChangelogReader {
 #[async_trait]
 impl Reader for ChangelogReader {
     async fn poll(&mut self) -> Result<Option<Batch>> {
+        let retention = self.present_retention().await?;
+        let retention_ms = retention.as_millis().try_into().ok();
         let (asked_ms, is_fresh) = ((self.now_ms)(), !self.has_backlog && self.unchecked.is_none());
         if self.unchecked.is_none() {
             self.unchecked = self.reader.poll().await?;
             self.has_backlog = self.reader.is_behind();
         }
         match self.fetched.witness.and(self.fetched.current_at_ms) {
-            Some(at_ms) if self.unchecked.as_ref().is_some_and(|batch| batch.has_gap) => self.check_gap(at_ms).await?,
+            Some(at_ms) if self.unchecked.as_ref().is_some_and(|batch| batch.has_gap) => {
+                self.check_gap(at_ms, retention)?
+            }
             Some(_) => {}
             // No earlier tombstone can be for a message that is still there to be read.
             None => {
-                self.fetched.current_at_ms = Some(asked_ms + LOAD_GRACE_MS);
-                self.used.lock().current_at_ms = self.fetched.current_at_ms;
+                for landmark in [&mut self.fetched, &mut *self.used.lock()] {
+                    (landmark.current_at_ms, landmark.retention_ms) = (Some(asked_ms + LOAD_GRACE_MS), retention_ms);
+                }
             }
+        }
+        let is_first_load = self.fetched.first_load.is_some() || self.fetched.witness.is_none() && self.has_backlog;
+        if is_first_load && retention < Duration::MAX && self.unchecked.is_some() {
+            let (leader_epoch, goes_on) = (self.check_replica().await?, self.has_backlog);
+            self.unchecked.iter_mut().for_each(|batch| batch.first_load_epoch = goes_on.then_some(leader_epoch));
         }
         let batch = self.unchecked.take().inspect(|batch| self.fetched.pass(batch, batch.len()));
         if is_fresh && !self.has_backlog {
-            self.note_end(asked_ms);
+            self.note_end(asked_ms, retention_ms);
         }
         Ok(batch)
     }

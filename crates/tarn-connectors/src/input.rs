@@ -52,7 +52,12 @@ pub trait Input: Send + Sync {
         Ok(false)
     }
 
-    /// For how long compaction leaves a tombstone, at least.
+    /// Changes whenever another replica may have begun to serve the partition. It goes by what the last fetch knew.
+    async fn leader_epoch(&self, _stream: &str, _partition: u32) -> Result<i32> {
+        Ok(0)
+    }
+
+    /// For how long compaction leaves a tombstone, at least. The longest duration says that none can have been missed.
     async fn tombstone_retention(&self, _stream: &str) -> Result<Duration> {
         Ok(Duration::MAX)
     }
@@ -170,6 +175,8 @@ pub struct Batch {
     pub(crate) leader_epoch: Option<i32>,
     /// Whether compaction has removed any of the offsets that it passes.
     pub(crate) has_gap: bool,
+    /// If a changelog's first load goes on after it: the epoch of a leader that has all of that so far.
+    pub(crate) first_load_epoch: Option<i32>,
 }
 
 /// A [`Message`] whose parts are ranges of a batch's buffer.

@@ -26,6 +26,19 @@ pub struct Landmark {
     /// In a [changelog](crate::ChangelogReader): no tombstone that is still to be read began to age before this time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) current_at_ms: Option<u64>,
+    /// For how long tombstones were kept then. Raising that later brings back none that has been dropped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) retention_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) first_load: Option<FirstLoad>,
+}
+
+/// What has been read of a changelog that has never been read to its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FirstLoad {
+    pub(crate) messages: u64,
+    /// That of a leader whose replica had them all.
+    pub(crate) leader_epoch: i32,
 }
 
 /// A landmark in a memo. The first two variants are the bytes of stored formats up to 23, which begin with an optional epoch.
@@ -34,7 +47,7 @@ pub struct Landmark {
 pub enum StoredLandmark {
     WithoutEpoch(Option<Witness>),
     WithEpoch(i32, Option<Witness>),
-    Whole(Option<i32>, Option<Witness>, bool, Option<u64>),
+    Whole(Option<i32>, Option<Witness>, bool, Option<u64>, Option<u64>, Option<FirstLoad>),
 }
 
 impl Serialize for Landmark {
@@ -42,7 +55,8 @@ impl Serialize for Landmark {
         if serializer.is_human_readable() {
             return Landmark::serialize(self, serializer);
         }
-        StoredLandmark::Whole(self.leader_epoch, self.witness, self.follows_gap, self.current_at_ms)
+        let Landmark { leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load } = *self;
+        StoredLandmark::Whole(leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load)
             .serialize(serializer)
     }
 }
@@ -52,12 +66,15 @@ impl<'de> Deserialize<'de> for Landmark {
         if deserializer.is_human_readable() {
             return Landmark::deserialize(deserializer);
         }
-        let (leader_epoch, witness, follows_gap, current_at_ms) = match StoredLandmark::deserialize(deserializer)? {
-            StoredLandmark::WithoutEpoch(witness) => (None, witness, false, None),
-            StoredLandmark::WithEpoch(epoch, witness) => (Some(epoch), witness, false, None),
-            StoredLandmark::Whole(epoch, witness, follows_gap, at_ms) => (epoch, witness, follows_gap, at_ms),
-        };
-        Ok(Landmark { leader_epoch, witness, follows_gap, current_at_ms })
+        Ok(match StoredLandmark::deserialize(deserializer)? {
+            StoredLandmark::WithoutEpoch(witness) => Landmark { witness, ..Landmark::default() },
+            StoredLandmark::WithEpoch(epoch, witness) => {
+                Landmark { leader_epoch: Some(epoch), witness, ..Landmark::default() }
+            }
+            StoredLandmark::Whole(leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load) => {
+                Landmark { leader_epoch, witness, follows_gap, current_at_ms, retention_ms, first_load }
+            }
+        })
     }
 }
 
@@ -92,6 +109,11 @@ impl InputPosition {
 impl Landmark {
     /// Takes in that a batch has been read up to, and without, the message at `index`.
     pub fn pass(&mut self, batch: &Batch, index: usize) {
+        self.first_load = batch.first_load_epoch.map(|leader_epoch| {
+            let is_new = |at: &usize| self.witness.is_none_or(|last| batch.offset(*at) > last.offset);
+            let new = (0..index).rev().take_while(is_new).count() as u64;
+            FirstLoad { messages: self.first_load.map_or(0, |load| load.messages) + new, leader_epoch }
+        });
         self.leader_epoch = batch.leader_epoch.or(self.leader_epoch);
         self.witness = index.checked_sub(1).map(|last| Witness::of(batch, last)).or(self.witness);
         self.follows_gap = batch.has_gap || self.follows_gap && index == 0;

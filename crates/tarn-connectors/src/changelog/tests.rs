@@ -14,6 +14,9 @@ struct Log {
     messages: BTreeMap<u64, (u8, Option<u64>)>,
     end: u64,
     now_ms: u64,
+    leader_epoch: i32,
+    /// How far the retention has been raised, since tombstones were last dropped.
+    raised_ms: u64,
 }
 
 impl Log {
@@ -74,7 +77,15 @@ impl Input for Model {
     }
 
     async fn tombstone_retention(&self, _: &str) -> Result<Duration> {
-        Ok(Duration::from_millis(RETENTION_MS))
+        Ok(Duration::from_millis(RETENTION_MS + self.log.lock().raised_ms))
+    }
+
+    async fn compaction(&self, _: &str) -> Result<Compaction> {
+        Ok(Compaction::On)
+    }
+
+    async fn leader_epoch(&self, _: &str, _: u32) -> Result<i32> {
+        Ok(self.log.lock().leader_epoch)
     }
 
     async fn partitions(&self, _: &str) -> Result<u32> {
@@ -82,7 +93,7 @@ impl Input for Model {
     }
 
     async fn first_offset(&self, _: &str, _: u32) -> Result<u64> {
-        unreachable!()
+        Ok(0)
     }
 
     async fn starting_offsets(&self, _: &str, _: &StartingOffsets) -> Result<Vec<Option<u64>>> {
@@ -165,4 +176,39 @@ fn run(seed: u64) -> bool {
 fn a_table_equals_its_topic_unless_the_job_is_refused_and_that_takes_a_gap_and_a_long_absence() {
     let refused = (0..2000).filter(|seed| run(*seed)).count();
     assert!((100..1900).contains(&refused), "{refused} runs were refused");
+}
+
+/// Reads the values of two of five keys. The first is then deleted, and after a `change` another reader goes on.
+fn is_refused_after(change: impl FnOnce(&mut Log)) -> bool {
+    let messages = (0..5).map(|key| (key.into(), (key, None))).chain([(5, (0, Some(0)))]).collect();
+    let model =
+        Model { log: Arc::new(Mutex::new(Log { messages, end: 6, now_ms: 1, ..Log::default() })), ..Model::default() };
+    let start = |from, used| {
+        let log = model.log.clone();
+        ChangelogReader::new(Arc::new(model.clone()), ("in", 0), from, used, move || log.lock().now_ms)
+    };
+    let used = Arc::<Mutex<Landmark>>::default();
+    let batch = start(InputPosition::starting_at(0), used.clone()).next().now_or_never().unwrap().unwrap();
+    (1..=2).for_each(|index| used.lock().pass(&batch, index));
+    change(&mut model.log.lock());
+    let landmark = postcard::from_bytes(&postcard::to_stdvec(&*used.lock()).unwrap()).unwrap();
+    let mut reader = start(InputPosition { offset: 2, landmark }, used);
+    (0..3).any(|_| reader.poll().now_or_never().unwrap().is_err())
+}
+
+#[test]
+fn a_retention_that_is_raised_afterwards_excuses_no_gap() {
+    assert!(is_refused_after(|log| {
+        log.compact();
+        (log.now_ms, log.raised_ms) = (2 * RETENTION_MS, 7 * RETENTION_MS);
+    }));
+}
+
+#[test]
+fn a_first_load_goes_on_under_another_leader_only_if_that_has_all_which_was_read() {
+    assert!(!is_refused_after(|log| log.leader_epoch += 1));
+    assert!(is_refused_after(|log| {
+        log.compact();
+        log.leader_epoch += 1;
+    }));
 }

@@ -82,11 +82,14 @@ impl Kafka {
     }
 
     async fn adopt_output(&self, name: &str) -> Result<Pin> {
-        let settings = match self.is_transactional {
+        self.adopt(name.to_owned(), self.output_settings().await?).await
+    }
+
+    pub(super) async fn output_settings(&self) -> Result<TopicSettings> {
+        Ok(match self.is_transactional {
             true => TopicSettings::Default,
             false => TopicSettings::Guarded { age_limit: Expiries::read(&self.client).await?.age_limit() },
-        };
-        self.adopt(name.to_owned(), settings).await
+        })
     }
 
     async fn adopt(&self, name: String, settings: TopicSettings) -> Result<Pin> {

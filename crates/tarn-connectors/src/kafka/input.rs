@@ -114,7 +114,14 @@ impl Input for Kafka {
         }
     }
 
+    async fn leader_epoch(&self, stream: &str, partition: u32) -> Result<i32> {
+        self.client.leader_epoch(&Topic::named(stream).partition(partition)).await
+    }
+
     async fn tombstone_retention(&self, stream: &str) -> Result<Duration> {
+        if self.trusts_tombstones {
+            return Ok(Duration::MAX);
+        }
         const RETENTION: &str = "delete.retention.ms";
         const USUAL_MS: u64 = 86_400_000;
         let settings = self.client.topic_settings(&Topic::named(stream), &[RETENTION]).await?;

@@ -76,6 +76,7 @@ pub struct Kafka {
     pairs: Arc<OnceCell<Pairs>>,
     opens: Arc<Semaphore>,
     is_transactional: bool,
+    trusts_tombstones: bool,
     /// The epoch of the job's last waiver, which has given up whatever output Kafka had lost by then.
     last_waiver: Arc<parking_lot::Mutex<Epoch>>,
     /// How long an idempotent sink stays open, and when the settings behind that were read.
@@ -95,6 +96,7 @@ impl Kafka {
         }
         let group = options.group_id.clone().unwrap_or_else(|| job.name.clone());
         let (is_transactional, (lease_length, last_waiver)) = (options.is_transactional, Default::default());
+        let trusts_tombstones = options.trusts_tombstones;
         let client = Arc::new(Client::new(options));
         let lag = Publisher::new(client.clone(), group);
         let pins = Arc::new(Pins::new(client.clone(), &job, Epoch::default()));
@@ -109,6 +111,7 @@ impl Kafka {
             pairs: Arc::default(),
             opens: opens.into(),
             is_transactional,
+            trusts_tombstones,
             last_waiver,
             lease_length,
         })

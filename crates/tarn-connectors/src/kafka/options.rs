@@ -11,6 +11,7 @@ use std::time::Duration;
 const KNOWN: &[&str] = &[
     "sink",
     "trust.transactions",
+    "trust.tombstones",
     "compression.type",
     "security.protocol",
     "ssl.ca.location",
@@ -42,6 +43,8 @@ pub struct Options {
     pub is_transactional: bool,
     /// Whether to use a release of Kafka that is known to break transactions, or to leave them unfinished.
     pub(super) trusts_transactions: bool,
+    /// Whether the operator vouches that no table has missed a deletion.
+    pub(super) trusts_tombstones: bool,
     pub(super) compression: Compression,
     pub(super) bootstrap: Vec<String>,
     pub(super) tls: Option<Tls>,
@@ -78,14 +81,15 @@ impl Options {
         given.refuse_unless(tls, "ssl.", "ssl or sasl_ssl")?;
         given.refuse_unless(sasl, "sasl.", "sasl_ssl or sasl_plaintext")?;
         let codecs = || given.invalid("compression.type", "none, gzip, snappy, lz4 or zstd");
+        let is_on = |name| given.get(name).unwrap_or("false").parse().map_err(|_| given.invalid(name, "true or false"));
         Ok(Options {
             is_transactional: match given.get("sink").unwrap_or("idempotent") {
                 "idempotent" => false,
                 "transactional" => true,
                 _ => return Err(given.invalid("sink", "idempotent or transactional")),
             },
-            trusts_transactions: (given.get("trust.transactions").unwrap_or("false").parse())
-                .map_err(|_| given.invalid("trust.transactions", "true or false"))?,
+            trusts_transactions: is_on("trust.transactions")?,
+            trusts_tombstones: is_on("trust.tombstones")?,
             compression: Compression::named(given.get("compression.type").unwrap_or("none")).ok_or_else(codecs)?,
             bootstrap: brokers.split(',').map(broker_address).collect::<Result<_>>()?,
             tls: tls.then(|| given.tls()).transpose()?,

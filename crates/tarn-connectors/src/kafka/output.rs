@@ -229,7 +229,9 @@ impl KafkaWriter {
         let (mut fulfilled, topic_ids, identity) = (intent.fulfilled(), intent.topic_ids.clone(), producer.identity());
         let (topic, partition) = (self.topics.len() - 1, self.positions.partition.index as u32);
         Positions::record(self.task, intent, |message| outbox.push(topic, partition, message));
-        let mut appended = producer.commit(outbox).await?;
+        // A write that is tried again goes by name, and may have reached a new topic with another number of partitions.
+        let is_dealt_rightly = async { self.own_outputs(&outputs).await.map(drop) };
+        let mut appended = producer.commit(outbox, is_dealt_rightly).await?;
 
         let (_, recorded) = appended.pop().expect("the positions topic comes last");
         // A new receipt would hide that the batch before it has been lost.

@@ -36,6 +36,11 @@ impl Kafka {
                 // A topic that is an output too keeps its pin while it exists.
                 false => renewal.forgotten_inputs.contains(&pin.name) && !self.exists(&pin.for_reading()).await?,
             };
+            // An output may come back after its topic has been deleted. The claim then pins the new one.
+            let topic = Topic::named(&pin.name);
+            if self.job.outputs.contains(&pin.name) && self.client.describe(&topic).await?.is_none() {
+                self.client.ensure_topic(&topic, self.output_settings().await?).await?;
+            }
             if !is_dropped {
                 let gained = if renewal.widens_outputs { self.gained_partitions(pin).await? } else { 0 };
                 let partitions = pin.partitions + gained;

@@ -98,3 +98,15 @@ async fn a_topic_with_one_replica_syncs_before_it_acknowledges() {
         assert!(described.contains("flush.messages=1"), "{described}");
     }
 }
+
+#[tokio::test]
+async fn a_new_version_creates_an_output_whose_topic_has_been_deleted() {
+    let job = Job::new().await;
+    job.claim().await;
+    job.outsider.tool("TopicCommand", &["--delete", "--topic", job.output(0)]);
+    let kafka = job.process().in_generation(tarn_protocol::Epoch(1));
+    settled(async || kafka.renew(&Default::default()).await).await.unwrap();
+    settled(async || kafka.claim(false).await).await.unwrap();
+    write(&kafka, 0..1, true).await;
+    assert_eq!(job.outsider.consume(job.output(0), "%s"), ["0"]);
+}

@@ -109,9 +109,16 @@ impl Producer {
 
     /// Commits the messages, whose partitions must have been included, and tells where each one's last batch was put.
     /// After an error the producer must not be used again.
-    pub async fn commit(&mut self, outbox: Outbox<'_>) -> Result<Vec<(Partition, Appended)>> {
+    ///
+    /// `last_check` runs once all is written. If it fails, the transaction stays open.
+    pub async fn commit(
+        &mut self,
+        outbox: Outbox<'_>,
+        last_check: impl Future<Output = Result<()>>,
+    ) -> Result<Vec<(Partition, Appended)>> {
         let parcels = outbox.seal(|partition, count| Some(self.stamp(partition, count)));
         let appended = self.coordinator.client.produce(Some(&self.coordinator.of), parcels).await?;
+        last_check.await?;
         let ending_at = Instant::now();
         self.end().await?;
         // Ending took one replicated write, and two more follow it.

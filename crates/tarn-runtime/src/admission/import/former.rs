@@ -120,6 +120,9 @@ pub(super) async fn make_up(
     }
     news.extend(super::tables::drop_backfilled(job, instance, origin, &mut plan).await?);
     let heirs = heirs_of(&plan)?;
+    if let Some(origin) = origin {
+        super::tables::refuse_stale(job, instance, origin, &heirs, &afresh).await?;
+    }
     for (stage, stream, saved) in shared.into_iter().filter(|(stage, ..)| heirs.contains(*stage)) {
         if matches!(wanted.get(stage), Some(StartAt::Afresh(_))) {
             continue;

@@ -3,13 +3,17 @@
 //! A compacted topic holds its whole table, but soon shows no trace of a key that has been deleted. Read over the rows of an
 //! older export, it would leave that key in the table for good.
 
+use super::starts::Afresh;
+use crate::coordinator::deletions;
 use crate::job::{Instance, Job};
 use crate::program::Plan;
 use crate::refusal::Refusal;
 use crate::retry::persist;
 use crate::savepoint::Origin;
 use crate::settings::StartAt;
-use tarn_connectors::{Compaction, Input, StartingOffsets};
+use std::collections::BTreeSet;
+use std::time::{Duration, UNIX_EPOCH};
+use tarn_connectors::{Compaction, Input, StartingOffsets, may_lack_deletions};
 
 /// Takes those tables out of the `former` job's state, and gives what to tell the operator.
 pub(super) async fn drop_backfilled(
@@ -39,6 +43,38 @@ pub(super) async fn drop_backfilled(
         }
     }
     Ok(news)
+}
+
+/// Refuses to read a compacted topic again over a saved table, once it may have dropped tombstones from after the savepoint.
+pub(super) async fn refuse_stale(
+    job: &Job,
+    instance: &Instance,
+    origin: &Origin,
+    heirs: &BTreeSet<String>,
+    afresh: &[Afresh],
+) -> Result<(), Refusal> {
+    let (input, mirrors) = (&*instance.stores.input, job.program.mirrors());
+    let age = (UNIX_EPOCH + Duration::from_micros(origin.clock_us)).elapsed().unwrap_or_default();
+    let was_live = |it: &&Afresh| origin.inputs.get(&it.stage).is_some_and(|saved| saved.backfill.is_none());
+    for Afresh { stage, stream, .. } in
+        afresh.iter().filter(was_live).filter(|it| it.start == StartingOffsets::Earliest)
+    {
+        let tables = mirrors.iter().filter(|(table, sources)| heirs.contains(*table) && sources.contains(stage));
+        let tables = Vec::from_iter(tables.map(|(table, _)| table));
+        let is_stale = || async {
+            let exists =
+                if let Some(kafka) = &instance.stores.kafka { kafka.topic_id(stream).await?.is_some() } else { false };
+            Ok(exists && age > input.tombstone_retention(stream).await? && hold_a_table(input, &[stream]).await?)
+        };
+        if !tables.is_empty() && persist("look at the job's input", is_stale).await.map_err(Refusal)? {
+            return Err(Refusal(format!(
+                "{}: the savepoint is older than that topic's delete.retention.ms. Nothing has been changed. {}",
+                may_lack_deletions(stream),
+                deletions::advice(job, &origin.plan, [stage].into_iter().chain(tables))
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// A new source's stream, if it is read from its start. To name it in `--start-at` is to say that it goes on from the files.

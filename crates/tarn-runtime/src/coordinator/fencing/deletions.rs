@@ -47,13 +47,8 @@ async fn find_refusal(job: &Job, record: &Record) -> Result<Option<Refusal>> {
                 let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
                 match vet_changelog(&*instance.stores.input, stream, partition, at, now_ms).await {
                     Err(Error::Fatal(why)) if why.starts_with(&may_lack_deletions(stream)) => {
-                        let next = job.plan.version.max(former.version + 1);
-                        let discards =
-                            [source].into_iter().chain(tables).map(|it| format!("job.discard({it:?}, {next})"));
-                        return Ok(Some(Refusal(format!(
-                            "{why}. The job has not gone on. To load the table again, say job.version({next}), {}",
-                            Vec::from_iter(discards).join(" and ")
-                        ))));
+                        let advice = advice(job, &former, [source].into_iter().chain(tables));
+                        return Ok(Some(Refusal(format!("{why}. The job has not gone on. {advice}"))));
                     }
                     vetted => vetted?,
                 }
@@ -61,4 +56,16 @@ async fn find_refusal(job: &Job, record: &Record) -> Result<Option<Refusal>> {
         }
     }
     Ok(None)
+}
+
+/// The ways on for a job whose tables may have missed deletions. One is to discard these `stages`.
+pub(crate) fn advice<'a>(job: &Job, former: &Plan, stages: impl Iterator<Item = &'a String>) -> String {
+    let next = job.plan.version.max(former.version + 1);
+    let discards = Vec::from_iter(stages.map(|it| format!("job.discard({it:?}, /* since */ {next})"))).join(" and ");
+    let mut advice = format!(
+        "To load the table again, say job.version({next}), {discards}. If you know that no key was deleted, start once with \
+         --kafka-option trust.tombstones=true"
+    );
+    job.program.reword(&mut advice);
+    advice
 }

@@ -29,7 +29,8 @@ impl Checks {
         positions: &mut Positions,
         clock_us: u64,
     ) -> Checks {
-        let is_changelog = job.settings.kafka.is_some() && event_time.is_some_and(|it| it.is_loaded_first);
+        let is_changelog = job.settings.kafka.is_some()
+            && (job.program.reads_changelog(source) || event_time.is_some_and(|it| it.is_loaded_first));
         if is_changelog {
             positions.values_mut().for_each(|at| at.landmark.assume_current_at(clock_us / 1000));
         }
