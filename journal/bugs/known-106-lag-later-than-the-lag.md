@@ -1,11 +1,15 @@
-# A record that is later than `lag` is answered without its history (open)
+# known-106-lag: a record that was later than `lag` was answered without its history
 
 **Found by** the test of the manual's caveats at dd40b911.
 
 **Showed.** On a key with 18 records, one that was 30 hours late got a count of 1 and not 2, with no mark.
 
-**Cause.** Its range had been dropped, since state is bounded.
+**Cause.** Its range had been dropped, since state is bounded, and nothing showed that.
 
-**Not chosen.** Failing the record stops a job that has no dead letters, and takes the record out of later answers, which are right today. An answer of `None` breaks code that compares counts. Keeping a quiet key's old buckets mends this one case only. A mark on `Featured` changes the type of records that wait in stored state.
+**Fix.** Dropped buckets leave an empty one with their span. A record that is later than `lag`, and whose range meets what has been dropped, is a dead letter or stops the job. Any other is answered as before.
 
-**Test.** `a_record_that_is_later_than_the_lag_is_answered_rightly_or_set_aside`, in `crates/tarn/tests/jobs/features.rs`, is expected to fail.
+**Not chosen.** An answer of `None` breaks code that compares counts. A mark on `Featured` changes the type of records that wait in stored state.
+
+**Cost.** One more bucket for a key that has dropped any. A record that is set aside counts for no later one. What earlier releases dropped, and a key that was removed as idle, leave no trace.
+
+**Test.** `answers_to_late_and_future_records_are_those_of_a_plain_query`, in `crates/tarn/tests/jobs/features.rs`.

@@ -1,6 +1,8 @@
 //! `tarn checkpoint`, `stop`, `upgrade`, `cancel`, `recover`, `drain` and `scale`. Each repeats one request until it is done, so it outlasts
 //! any failure that the job does.
 
+pub mod old_launcher;
+
 use super::revert;
 use crate::client::{Client, Target, escape};
 use crate::run::{Order, Shell};
@@ -97,7 +99,9 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Upgrade { parallelism, dir, downgrade, target, revert, mut job } => {
             Shell::find_program(&mut job)?;
-            let shell = Some(Shell::of_this_process()?);
+            let shell = Shell::of_this_process()?;
+            old_launcher::translate(&target, &shell, &mut job).await?;
+            let shell = Some(shell);
             let place = |order: Order| Ok(format!("/admin/launch/{}", order.place(&dir)?));
             let trial = revert.revert_if.map(|_| uuid::Uuid::new_v4().as_u64_pair().1);
             see_through(&target, place(Order { job, shell, parallelism, downgrade, trial, reverts: None })?).await?;

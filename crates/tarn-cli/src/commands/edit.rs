@@ -1,5 +1,6 @@
 //! `tarn state set` and `tarn erase`.
 
+use super::admin::old_launcher;
 use super::admin::repeat_with_body;
 use crate::client::Target;
 use anyhow::{Context, Result, ensure};
@@ -87,7 +88,13 @@ pub async fn erase(
         keys.extend(read().with_context(|| format!("cannot read {}", path.display()))?);
     }
     let keys = keys.iter().map(|key| form.to_json(key)).collect::<Result<_, _>>()?;
-    see_through(&target, "/admin/erase", &EraseRequest { keys, stages, all_stages, state_only, wiped }).await
+    see_through(&target, "/admin/erase", &EraseRequest { keys, stages, all_stages, state_only, wiped }).await?;
+    ensure!(
+        state_only || !old_launcher::is_running(&target).await?,
+        "but the folders of retired workers may still have the keys, since {}. Then erase them again",
+        old_launcher::REMEDY
+    );
+    Ok(())
 }
 
 /// A character that cannot be seen makes another key, so the one that was meant would stay. But to drop it might erase a

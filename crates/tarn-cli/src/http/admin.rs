@@ -30,6 +30,7 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/stop", post(end))
         .route("/upgrade", post(async || Problem::bad_request(NO_ORDER)))
         .route("/launch/{order}", post(launch))
+        .route("/launcher", post(async || StatusCode::NO_CONTENT))
         .route("/cancel", post(end))
         .route("/recover", post(pass_on))
         .route("/recover/{consent}", post(pass_on))

@@ -49,7 +49,8 @@ impl Job {
     pub fn typed_in(shell: &Shell, mut words: Vec<OsString>) -> Result<Job> {
         Shell::find_program(&mut words)?;
         let job = Job::new(words)?;
-        let arguments = job.arguments.iter().map(|argument| shell.translate(argument)).collect::<Result<_>>()?;
+        let home = std::env::current_dir()?;
+        let arguments = job.arguments.iter().map(|argument| shell.translate(argument, &home)).collect::<Result<_>>()?;
         Ok(Job { arguments, variables: shell.search_paths(), ..job })
     }
 

@@ -6,10 +6,10 @@
 use super::job::locate;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use std::env;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{self, Path, PathBuf};
+use std::{env, fs};
 
 /// The variables by which programs and Python's modules are found. Others may be secrets, which an order must not hold.
 const SEARCH_PATHS: [&str; 2] = ["PATH", "PYTHONPATH"];
@@ -45,15 +45,29 @@ impl Shell {
         self.search_paths.clone()
     }
 
-    /// Has an argument that was typed there name the same file in this process's folder. One that only may be a path
+    /// Translates `arguments` for a job that will have the folder and the variables of the process `pid`.
+    pub fn translate_for(&self, pid: u32, arguments: &mut [OsString]) -> Result<()> {
+        let (home, variables) = (fs::read_link(format!("/proc/{pid}/cwd"))?, fs::read(format!("/proc/{pid}/environ"))?);
+        let theirs = variables.split(|it| *it == 0).find_map(|it| it.strip_prefix(b"PYTHONPATH=")).unwrap_or_default();
+        let theirs = Vec::from_iter(env::split_paths(OsStr::from_bytes(theirs)).map(|it| home.join(it)));
+        let own = self.search_paths.iter().find(|(name, folders)| name == "PYTHONPATH" && !folders.is_empty());
+        ensure!(
+            own.is_none_or(|(_, folders)| env::split_paths(folders).all(|it| theirs.contains(&it))),
+            "the job runs on, because the new version would not get this command's PYTHONPATH"
+        );
+        arguments.iter_mut().try_for_each(|argument| self.translate(argument, &home).map(|it| *argument = it))
+    }
+
+    /// Has an argument that was typed there name the same file in the job's folder, `home`. One that only may be a path
     /// cannot be changed, and so is refused.
-    pub(super) fn translate(&self, argument: &OsStr) -> Result<OsString> {
+    pub(super) fn translate(&self, argument: &OsStr, home: &Path) -> Result<OsString> {
         let bytes = argument.as_bytes();
         let flag_bytes = bytes.iter().position(|it| *it == b'=').filter(|_| bytes.starts_with(b"-"));
         let (flag, word) = bytes.split_at(flag_bytes.map_or(0, |at| at + 1));
         let (folder, path) = (Path::new(&self.folder), Path::new(OsStr::from_bytes(word)));
-        let differs =
-            |path: &Path| folder.join(path).canonicalize().is_ok_and(|it| Some(it) != path.canonicalize().ok());
+        let differs = |path: &Path| {
+            folder.join(path).canonicalize().is_ok_and(|it| Some(it) != home.join(path).canonicalize().ok())
+        };
         if (word.starts_with(b"./") || word.starts_with(b"../") || word.ends_with(b".py")) && differs(path) {
             return Ok(OsString::from_iter([OsStr::from_bytes(flag), path::absolute(folder.join(path))?.as_os_str()]));
         }
@@ -64,7 +78,7 @@ impl Shell {
             "the job runs on, because {path:?} names a file in {}, but the job runs in {}, where it does not name the same. \
              Begin a path with ./ or /, or run `tarn upgrade` in the job's folder, with a module's folder in PYTHONPATH",
             folder.display(),
-            env::current_dir()?.display()
+            home.display()
         );
         Ok(argument.into())
     }
@@ -79,8 +93,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         ["job.py", "model.onnx"].iter().for_each(|name| std::fs::write(dir.path().join(name), "").unwrap());
         let shell = Shell { folder: dir.path().into(), search_paths: Vec::new() };
-        let translate =
-            |word: &str| Some(shell.translate(word.as_ref()).ok()?.to_str()?.replace(dir.path().to_str()?, "THERE"));
+        let translate = |word: &str| {
+            Some(shell.translate(word.as_ref(), Path::new(".")).ok()?.to_str()?.replace(dir.path().to_str()?, "THERE"))
+        };
         assert_eq!(translate("job.py").unwrap(), "THERE/job.py");
         assert_eq!(translate("--model=./model.onnx").unwrap(), "--model=THERE/model.onnx");
         assert_eq!(["model.onnx", "--model=model.onnx", "job"].map(translate), [None, None, None]);

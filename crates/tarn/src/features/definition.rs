@@ -187,8 +187,8 @@ impl<T> Features<T> {
     /// Keeps history for this much longer than the longest range: by default a day with [`time`](Self::time), and
     /// otherwise no longer.
     ///
-    /// A record that is further behind its key's newest still counts for the others, but its own answer lacks what has
-    /// been dropped. An idle key is kept for this much longer too.
+    /// A record that is further behind its key's newest still counts for the others, but gets `None` for each range that
+    /// has lost records. An idle key is kept for this much longer too.
     pub fn lag(self, lag: Duration) -> Self {
         Features { lag: Some(lag), ..self }
     }

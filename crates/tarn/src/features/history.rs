@@ -5,7 +5,10 @@
 //! So the number of buckets goes by the logarithm of the longest range, and not by the key's traffic.
 //!
 //! Three things always hold. The buckets are in the order of their middles. An answer has no bucket with a record that is
-//! later than its own. And no bucket is dropped that is still in a range by the job's clock, whatever times others claim.
+//! later than its own, unless that is [coarse](Bucket::is_coarse).
+//! And no bucket is dropped that is still in a range by the job's clock, whatever times others claim.
+//!
+//! Buckets that are dropped leave an empty one with their span, so that no late record is answered as if they had never been.
 
 use super::cell::{Cell, Sample, Total};
 use super::number::Number;
@@ -20,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 const RECORDS_BETWEEN_COMPACTIONS: u64 = 16;
 /// Ages count from the oldest of this many newest records, so that fewer with mistaken times cannot age the rest.
 const NEWEST_COUNT: usize = 8;
-/// This many buckets are not worth merging. Most keys have no more, and so get exact answers.
+/// This many buckets are not worth merging or dropping. Most keys have no more, and so get exact answers.
 const EXACT_BUCKETS_MAX: usize = 32;
 /// A bucket with more values of one feature keeps them in a sketch.
 const SAMPLE_VALUES_MAX: usize = 16;
@@ -74,10 +77,18 @@ struct Bucket {
     /// The times of its earliest and its latest record.
     first_us: u64,
     last_us: u64,
+    /// One for each feature. An empty one follows if the bucket was merged while it was ahead of the job's clock.
     cells: Vec<Cell>,
 }
 
 impl Bucket {
+    /// Whether it spans more than the schema would have merged by `clock_us`, as one of an import or of stored format 23
+    /// may. To leave it out of a late record's answer, for the later records in it, could cost that days of history.
+    fn is_coarse(&self, schema: &Schema, clock_us: u64) -> bool {
+        let age_us = clock_us.checked_sub(self.last_us).filter(|_| self.cells.len() <= schema.columns.len());
+        age_us.is_some_and(|age_us| self.last_us.saturating_sub(self.first_us) > schema.width_us(age_us))
+    }
+
     fn middle_us(&self) -> u64 {
         self.first_us.midpoint(self.last_us)
     }
@@ -116,12 +127,41 @@ impl History {
         self.features.iter().map(|it| (it.name.as_str(), it.meaning))
     }
 
+    /// The end of its oldest bucket.
     pub fn oldest_us(&self) -> Option<u64> {
-        self.buckets.first().map(|bucket| bucket.first_us)
+        self.buckets.first().map(|bucket| bucket.last_us)
     }
 
     pub fn newest_us(&self) -> Option<u64> {
         self.buckets.iter().map(|bucket| bucket.last_us.min(MICROS_MAX)).max()
+    }
+
+    /// Takes out of an answer the values whose ranges have lost records, as only one that is later than the lag can have.
+    fn withhold_lacking(&self, schema: &Schema, time_us: u64, values: &mut [Option<Number>]) {
+        let past = &self.buckets[..self.past_count(schema)];
+        let (older, newest) = past.split_at(past.len().saturating_sub(NEWEST_COUNT));
+        let present_us = present_us(newest, self.seen_us);
+        if time_us.saturating_add(schema.lag_us) >= present_us || self.record_count < RECORDS_BETWEEN_COMPACTIONS {
+            return;
+        }
+        for column in &schema.columns {
+            let expired = &older[..expired_count(older, present_us, column.longest_us() + schema.lag_us)];
+            let is_cleared = |bucket: &Bucket| {
+                let mut no_longer =
+                    schema.columns.iter().enumerate().filter(|it| it.1.longest_us() <= column.longest_us());
+                no_longer.all(|(index, _)| matches!(bucket.cell(index), Cell::Empty))
+            };
+            for &(range_us, place) in &column.ranges {
+                let is_needed = |it: &&Bucket| it.first_us <= time_us && it.last_us >= time_us.saturating_sub(range_us);
+                values[place].take_if(|_| expired.iter().filter(is_needed).any(is_cleared));
+            }
+        }
+    }
+
+    /// How many buckets are not ahead of the job's clock.
+    fn past_count(&self, schema: &Schema) -> usize {
+        let near_us = self.seen_us.saturating_add(schema.grain_us());
+        self.buckets.partition_point(|bucket| bucket.middle_us() <= near_us)
     }
 
     /// Adds a record, which has a cell for each of the schema's features.
@@ -155,6 +195,7 @@ impl History {
             let mut old = std::mem::take(&mut bucket.cells);
             let take = |place: &Option<usize>| place.and_then(|it| old.get_mut(it)).map(std::mem::take);
             bucket.cells.extend(places.iter().map(take).map(Option::unwrap_or_default));
+            bucket.cells.extend((old.len() > self.features.len()).then_some(Cell::Empty));
             old.iter_mut().for_each(|cell| clear(cell, rows));
         }
         self.features.drain(..).flat_map(|it| it.unions).for_each(|union| rows.delete(union.sketch.id));
@@ -164,9 +205,8 @@ impl History {
 
     fn compact(&mut self, schema: &Schema, rows: &mut dyn SketchRows) -> Result<()> {
         // Records that are dated ahead of the job's clock do not age the others, however many of them there are.
-        let (mut past, near_us) = (std::mem::take(&mut self.buckets), self.seen_us.saturating_add(schema.shortest_us));
-        let future = past.split_off(past.partition_point(|bucket| bucket.middle_us() <= near_us));
-        self.buckets = merged(past, schema, self.seen_us, rows);
+        let future = self.buckets.split_off(self.past_count(schema));
+        self.buckets = merged(std::mem::take(&mut self.buckets), schema, self.seen_us, rows);
         self.buckets.extend(merged_ahead(future, schema, self.seen_us));
         // Buckets that overlap may have changed places by merging.
         self.buckets.sort_by_key(Bucket::middle_us);
@@ -218,6 +258,8 @@ impl History {
     pub fn answer(&mut self, schema: &Schema, time_us: u64, rows: &mut dyn SketchRows) -> Result<FeatureValues> {
         let (mut values, mut sample) = (vec![None; schema.value_count], Sample::default());
         let after = self.buckets.partition_point(|bucket| bucket.middle_us() <= time_us);
+        let clock_us = self.buckets.last().map_or(0, |it| it.last_us).min(self.seen_us);
+        let counts = |it: &&Bucket| it.last_us <= time_us || it.is_coarse(schema, clock_us);
         let History { buckets, features, serial, .. } = self;
         for (index, (column, heading)) in schema.columns.iter().zip(features).enumerate() {
             let (mut total, mut end) = (Total::EMPTY, after);
@@ -229,8 +271,7 @@ impl History {
             for &(range_us, place) in &column.ranges {
                 let start_us = time_us.saturating_sub(range_us);
                 let start = buckets[..end].partition_point(|bucket| bucket.middle_us() < start_us);
-                let earlier =
-                    buckets[start..end].iter().rev().filter(|it| it.last_us <= time_us).map(|it| it.cell(index));
+                let earlier = buckets[start..end].iter().rev().filter(counts).map(|it| it.cell(index));
                 end = start;
                 values[place] = if column.aggregate.needs_sample() {
                     earlier.for_each(|cell| sample.add(cell));
@@ -242,6 +283,7 @@ impl History {
                 };
             }
         }
+        self.withhold_lacking(schema, time_us, &mut values);
         Ok(FeatureValues { names: schema.names.clone(), values })
     }
 }
@@ -294,21 +336,34 @@ impl Heading {
     }
 }
 
+/// The time that ages count from, given the [newest](NEWEST_COUNT) buckets that are not ahead of the clock.
+fn present_us(newest: &[Bucket], clock_us: u64) -> u64 {
+    newest.first().map_or(0, Bucket::middle_us).min(clock_us)
+}
+
+fn expired_count(buckets: &[Bucket], present_us: u64, kept_us: u64) -> usize {
+    buckets.partition_point(|bucket| bucket.middle_us() < present_us.saturating_sub(kept_us))
+}
+
 /// Drops what is too old, and merges the rest as far as its age allows. No age counts from later than `clock_us`.
 fn merged(mut buckets: Vec<Bucket>, schema: &Schema, clock_us: u64, rows: &mut dyn SketchRows) -> Vec<Bucket> {
+    if buckets.len() <= EXACT_BUCKETS_MAX {
+        return buckets;
+    }
     let newest = buckets.split_off(buckets.len().saturating_sub(NEWEST_COUNT));
-    let present_us = newest.first().map_or(0, Bucket::middle_us).min(clock_us);
-    let expired_count = |buckets: &[Bucket], range_us: u64| {
-        buckets.partition_point(|bucket| bucket.middle_us() < present_us.saturating_sub(range_us + schema.lag_us))
-    };
+    let present_us = present_us(&newest, clock_us);
     for (index, column) in schema.columns.iter().enumerate() {
-        let count = expired_count(&buckets, column.longest_us());
+        let count = expired_count(&buckets, present_us, column.longest_us() + schema.lag_us);
         buckets[..count].iter_mut().filter_map(|bucket| bucket.cells.get_mut(index)).for_each(|it| clear(it, rows));
     }
-    buckets.drain(..expired_count(&buckets, schema.longest_us));
+    let expired = buckets.drain(..expired_count(&buckets, present_us, schema.longest_us + schema.lag_us));
+    let span =
+        expired.map(|it| (it.first_us, it.last_us)).reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
     if buckets.len() > EXACT_BUCKETS_MAX {
         buckets.dedup_by(|later, earlier| earlier.absorb(later, schema, |last_us| present_us.saturating_sub(last_us)));
     }
+    let cells = || schema.columns.iter().map(|_| Cell::Empty).collect();
+    buckets.splice(..0, span.map(|(first_us, last_us)| Bucket { first_us, last_us, cells: cells() }));
     buckets.extend(newest);
     buckets
 }
@@ -324,7 +379,13 @@ fn merged_ahead(mut buckets: Vec<Bucket>, schema: &Schema, clock_us: u64) -> Vec
         if behind_us > schema.longest_us + schema.lag_us { ahead_us } else { ahead_us.min(behind_us) }
     };
     if buckets.len() > EXACT_BUCKETS_MAX {
-        buckets.dedup_by(|later, earlier| earlier.absorb(later, schema, age_of));
+        buckets.dedup_by(|later, earlier| {
+            let is_merged = earlier.absorb(later, schema, age_of);
+            if is_merged {
+                earlier.cells.resize_with(schema.columns.len() + 1, Cell::default);
+            }
+            is_merged
+        });
     }
     buckets.extend(newest);
     buckets

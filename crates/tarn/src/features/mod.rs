@@ -103,7 +103,7 @@ impl<T: Data, K: Data> Stream<T, K> {
                 Some(Featured { record, features: answer.unwrap_or_else(|fault| fault.escape()) })
             },
             move |history, cx| {
-                expire_if_idle(&for_timers, history, cx);
+                expire_if_idle(&for_timers, timers == TimerKind::ReadMark, history, cx);
                 None
             },
         );
@@ -156,7 +156,7 @@ fn set_timer<K>(history: &mut History, due_us: u64, cx: &mut TimerContext<K>) {
 
 /// A key is first found idle, and forgotten only the schema's lag later. After an outage or a backfill, its
 /// producers may have a backlog of their own, which no read mark knows of.
-fn expire_if_idle<K>(schema: &Schema, history: &mut History, cx: &mut TimerContext<K>) {
+fn expire_if_idle<K>(schema: &Schema, is_by_records: bool, history: &mut History, cx: &mut TimerContext<K>) {
     if cx.timer() != Some(Timer::ProcessingTime(history.timer_us)) {
         return;
     }
@@ -167,10 +167,19 @@ fn expire_if_idle<K>(schema: &Schema, history: &mut History, cx: &mut TimerConte
     } else if schema.lag_us > 0 && !history.is_idle {
         history.is_idle = true;
         set_timer(history, cx.now_us() + schema.lag_us, cx);
+    } else if is_by_records && may_be_awaited(schema, history, cx.watermark_us()) {
+        set_timer(history, cx.now_us().saturating_add(schema.idle_us()), cx);
     } else {
         cx.map(SKETCHES).clear();
         *history = History::default();
     }
+}
+
+/// Whether a punctual record could still need the history. One may wait for the watermark in an earlier stage, such as a
+/// window, for however long the input is quiet.
+fn may_be_awaited(schema: &Schema, history: &History, watermark_us: u64) -> bool {
+    let newest_us = history.newest_us().unwrap_or(0).min(history.seen_us);
+    (1..=newest_us.saturating_add(schema.longest_us)).contains(&watermark_us)
 }
 
 /// Shows the features as of the key's newest record.

@@ -139,9 +139,13 @@ impl Schema {
     ///
     /// A bucket counts for a range if its middle is in the range, so at most half of this is on the wrong side.
     pub fn width_us(&self, age_us: u64) -> u64 {
+        (2.0 * self.precision * age_us.max(self.grain_us()) as f64) as u64
+    }
+
+    /// The shortest range that buckets are fine enough for.
+    pub fn grain_us(&self) -> u64 {
         let has_sketches = self.columns.iter().any(|column| column.aggregate.needs_sample());
-        let range_min_us = if has_sketches { SKETCHED_RANGE_MIN_US } else { ADDED_RANGE_MIN_US };
-        (2.0 * self.precision * age_us.max(self.shortest_us.min(range_min_us)) as f64) as u64
+        self.shortest_us.min(if has_sketches { SKETCHED_RANGE_MIN_US } else { ADDED_RANGE_MIN_US })
     }
 
     /// After this long without a record, none of a key's records is in any range.

@@ -39,6 +39,14 @@ impl Key {
         Key { schema: features.schema().0, features, history, rows: BTreeMap::new() }
     }
 
+    fn counting_days(precision: f64) -> Key {
+        let features =
+            Features::over(["1d"]).time(|event: &Event| event.0).precision(precision).with("n", Feature::count());
+        let mut key = Key { schema: features.schema().0, features, ..Key::new() };
+        key.history.seen_us = START_US;
+        key
+    }
+
     fn try_add(&mut self, event: Event) -> Result<FeatureValues> {
         self.history.add(&self.schema, event.0, self.features.extract(&event).1, &mut self.rows)?;
         self.history.answer(&self.schema, event.0, &mut self.rows)
@@ -156,6 +164,22 @@ fn records_that_are_a_little_ahead_count_when_their_time_comes_whatever_is_furth
     (0..400).for_each(|number| drop(key.add((START_US + (100 + number) * SECOND_US, None))));
     key.history.seen_us += 500 * SECOND_US;
     assert_eq!(key.add((key.history.seen_us, None)).integer("count_1h"), Some(401));
+}
+
+#[test]
+fn records_that_are_ahead_by_less_than_the_shortest_range_do_not_pile_up() {
+    let mut key = Key::counting_days(0.05);
+    (0..5000).for_each(|number| drop(key.add((START_US + number * SECOND_US / 8, None))));
+    assert!(key.stored().len() < 12_000, "{} bytes", key.stored().len());
+}
+
+#[test]
+fn a_late_record_counts_a_bucket_that_was_merged_by_a_coarser_rule() {
+    let mut key = Key::counting_days(1000.0);
+    (1..=600).rev().for_each(|number| drop(key.add((START_US - 10 * number * SECOND_US, None))));
+    key.schema.precision = 0.05;
+    let count = key.add((START_US - 305 * SECOND_US, None)).integer("n_1d").unwrap();
+    assert!((540..=601).contains(&count), "{count}");
 }
 
 #[test]

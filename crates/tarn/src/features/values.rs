@@ -29,6 +29,7 @@ impl<T: Timed> Timed for Featured<T> {
 /// The value of each feature over each of its ranges, under names such as `count_1h`. In JSON it is an object.
 ///
 /// A count, a sum or a distinct count of no records is 0. A mean, an extreme or a quantile of none is `None`.
+/// So is any value that cannot be known, since its record is later than [the lag](super::Features::lag).
 #[derive(Clone, Default, PartialEq)]
 pub struct FeatureValues {
     /// In one string, so that a copy costs no allocation for them, and a decoding one.

@@ -203,17 +203,104 @@ fn mistakes_are_refused_with_their_remedies() {
     }
 }
 
+#[test]
+fn a_record_that_is_later_than_the_lag_gets_no_value_that_lacks_history() {
+    let features = Features::over(["1h"]).time(|it: &Payment| it.1.unwrap() as u64).with("n", Feature::count());
+    let mut run = TestRun::new(job(features), 1).unwrap();
+    let now_us = run.now_us() as i64;
+    let then_us = now_us - (30 * HOUR).as_micros() as i64;
+    let answer = pay(&mut run, [then_us].into_iter().chain([now_us; 100]).chain([then_us]));
+    assert_eq!(answer, json!({"n_1h": null}));
+    assert_eq!(pay(&mut run, [then_us + (2 * HOUR).as_micros() as i64])["n_1h"], 1, "this one lacks nothing");
+}
+
+/// The key is quiet, so its answers must be exact.
+#[test]
+fn answers_to_late_and_future_records_are_those_of_a_plain_query() -> Outcome {
+    const HOUR_US: i64 = HOUR.as_micros() as i64;
+    let described = || {
+        let features = Features::over(["1h", "6h"]).time(|it: &Payment| it.1.unwrap() as u64).lag(2 * HOUR);
+        job(features.with("n", Feature::count()).with("sum", Feature::sum(amount).over(["3h"])))
+    };
+    let (mut withheld, mut answered_late) = (0, 0);
+    for seed in 0..8 {
+        let (mut rng, mut run, mut counted) = (fastrand::Rng::with_seed(seed), TestRun::new(described(), 2)?, vec![]);
+        for _ in 0..150 {
+            run.advance(HOUR);
+            if rng.u8(..40) == 0 {
+                run = run.restart_as(described(), rng.u32(1..4))?;
+            }
+            let late_us = [0, 0, rng.i64(0..20 * HOUR_US), rng.i64(-5 * HOUR_US..HOUR_US)][rng.usize(..4)];
+            let time_us = run.now_us() as i64 - late_us;
+            send(&mut run, "in", [(7, time_us)]);
+            run.step()?;
+            let answer = take::<Value>(&mut run, "out").remove(0);
+            counted.push(time_us);
+            let within =
+                |hours: i64| counted.iter().filter(move |it| (time_us - hours * HOUR_US..=time_us).contains(it));
+            let queried =
+                json!({"n_1h": within(1).count(), "n_6h": within(6).count(), "sum_3h": within(3).sum::<i64>()});
+            for (name, value) in queried.as_object().unwrap() {
+                let is_past_lag = late_us > 2 * HOUR_US;
+                assert!(
+                    answer[name] == *value || is_past_lag && answer[name].is_null(),
+                    "seed {seed}: {answer} for {queried}"
+                );
+                withheld += i32::from(answer[name].is_null());
+                answered_late += i32::from(is_past_lag && answer[name] == *value);
+            }
+        }
+    }
+    assert!(withheld > 0 && answered_late > 0);
+    Ok(())
+}
+
+#[test]
+fn a_key_is_kept_while_its_punctual_record_waits_in_a_window() -> Outcome {
+    #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    struct Sale(u64);
+    impl tarn::Timed for Sale {
+        fn event_time_us(&self) -> u64 {
+            self.0
+        }
+    }
+    let job = Job::new("shop");
+    let sales = job.timed_source::<Sale>("read", "in", Json, tarn::Watermarks::lagging(Duration::ZERO)).key_by(|_| ());
+    let (hours, _) = sales.window("hours", tarn::Windows::tumbling(HOUR), |count: &mut u32, _| *count += 1);
+    let features = Features::over(["6h"]).time(|start_us: &u64| *start_us).with("n", Feature::count());
+    hours
+        .map("start", |it, _| it.start_us)
+        .features("shop", features)
+        .map("show", |it, _| it.features)
+        .sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    for hours in [1, 100, 0] {
+        let now_us = run.now_us();
+        send(&mut run, "in", [now_us]);
+        run.step()?;
+        for _ in 0..hours {
+            run.advance(HOUR);
+            run.step()?;
+        }
+    }
+    assert_eq!(run.take_text("out"), [r#"{"n_6h":1}"#, r#"{"n_6h":2}"#]);
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic(expected = "it was answered without its history")]
-    fn a_record_that_is_later_than_the_lag_is_answered_rightly_or_set_aside() {
+    fn a_record_that_comes_after_its_key_was_removed_as_idle_gets_no_value_that_lacks_history() {
         let features = Features::over(["1h"]).time(|it: &Payment| it.1.unwrap() as u64).with("n", Feature::count());
         let mut run = TestRun::new(job(features), 1).unwrap();
-        let now_us = run.now_us() as i64;
-        let then_us = now_us - (30 * HOUR).as_micros() as i64;
-        let answer = pay(&mut run, [then_us].into_iter().chain([now_us; 100]).chain([then_us]));
-        assert!(answer["n_1h"] == 2 || run.written("failed") == 1, "it was answered without its history");
+        let then_us = run.now_us() as i64;
+        pay(&mut run, [then_us]);
+        for _ in 0..3 {
+            run.advance(30 * HOUR);
+            run.step().unwrap();
+        }
+        assert!(pay(&mut run, [then_us])["n_1h"] != 1, "it was answered without its history");
     }
 }
