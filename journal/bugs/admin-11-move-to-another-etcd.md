@@ -1,16 +1,13 @@
-# A move to another control store fails on the embedded log
+# admin-11: a move to another control store failed on the embedded log
 
-It is open. It was found by the test of the operator's tools at dd40b911.
+**Found by** the test of the operator's tools at dd40b911.
 
-**Promise.** savepoints.md: such a move needs only `--from` and the new `--etcd`, and a refused start changes nothing.
+**Showed.** After consent and the import, the job was refused: "another run ... has the same output".
 
-**Trigger.** The job keeps its folder.
+**Cause.** The log could not retire a run, and was taken for a new one.
 
-1. Start `tarn run --etcd ...`, send two records, and run `tarn savepoint --stop saved`.
-2. Start in the same folder, with an empty etcd and `--from saved --yes`.
+**Fix.** It can. The retired run's claim stays without its name, which shows that the savepoint's offsets are this log's.
 
-It imported the state, said that the input "is new in this folder", and was then refused: "another run ... has the same output". With a new `--dir` it works.
+**Cost.** One more request in its protocol.
 
-**Cause,** by reading. `Takeover::carry_out` does not retire the run in the embedded log. `is_log_new` is wrong here too, so mending only the retirement would count all input twice.
-
-**Test.** None yet.
+**Test.** `test_a_job_moves_to_another_etcd_and_keeps_its_log`, in `python/tests/test_going_back.py`.

@@ -1,17 +1,13 @@
-# `--recover-record` recovers an earlier run of the same name
+# admin-7: `--recover-record` recovered an earlier run of the same name
 
-It is open. It was found by the test of the operator's tools at dd40b911.
+**Found by** the test of the operator's tools at dd40b911.
 
-**Promise.** troubleshooting.md: the job "takes its state from the newest checkpoint".
+**Showed.** The job took the record of a run with other outputs, and failed at each start.
 
-**Trigger.** Two runs have one name and one `--checkpoints`, and the earlier one's random id sorts first.
+**Cause.** It took the first run that still had a claim.
 
-1. Run a job on Kafka and etcd, take a checkpoint, stop it, and empty etcd.
-2. Run it again with another `--stream out=...`, and take a checkpoint. Repeat until an earlier run's folder of checkpoints sorts before the present one's.
-3. Kill the job, empty etcd, and start it with the `--recover-record ID` that its refusal gives.
+**Fix.** It passes over a run to which the job's present outputs are a rival's.
 
-It took the earlier run's record, and failed at each start. Its advice, to delete the present run's claims topic, would end the chance of recovery.
+**Cost.** None.
 
-**Cause,** by reading. `find`, in record_recovery.rs, takes the first instance that still has a claim, and not the rival that the refusal named.
-
-**Test.** None yet.
+**Test.** `test_the_record_that_is_recovered_is_that_of_the_run_which_has_the_outputs`, in `python/tests/test_going_back.py`.

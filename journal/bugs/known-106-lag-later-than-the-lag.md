@@ -6,10 +6,10 @@
 
 **Cause.** Its range had been dropped, since state is bounded, and nothing showed that.
 
-**Fix.** Dropped buckets leave an empty one with their span. A record that is later than `lag`, and whose range meets what has been dropped, is a dead letter or stops the job. Any other is answered as before.
+**Fix.** Dropped buckets leave an empty one with their span. A record that is later than `lag` gets `None` for each range that meets what has been dropped, and still counts for the others. A key with up to 32 buckets drops nothing, and so answers in full.
 
-**Not chosen.** An answer of `None` breaks code that compares counts. A mark on `Featured` changes the type of records that wait in stored state.
+**Not chosen.** Failing the record was tried. It stopped a job without dead letters that read two sources side by side in a backlog, and it takes the record out of later answers.
 
-**Cost.** One more bucket for a key that has dropped any. A record that is set aside counts for no later one. What earlier releases dropped, and a key that was removed as idle, leave no trace.
+**Cost.** A sparse key keeps up to 16 more buckets. Code that compares a count fails on the `None`. What earlier releases dropped, and a key that was removed as idle, leave no trace.
 
 **Test.** `answers_to_late_and_future_records_are_those_of_a_plain_query`, in `crates/tarn/tests/jobs/features.rs`.

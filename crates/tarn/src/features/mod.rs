@@ -179,7 +179,7 @@ fn expire_if_idle<K>(schema: &Schema, is_by_records: bool, history: &mut History
 /// window, for however long the input is quiet.
 fn may_be_awaited(schema: &Schema, history: &History, watermark_us: u64) -> bool {
     let newest_us = history.newest_us().unwrap_or(0).min(history.seen_us);
-    (1..=newest_us.saturating_add(schema.longest_us)).contains(&watermark_us)
+    (1..=newest_us.saturating_add(schema.longest_us + schema.lag_us)).contains(&watermark_us)
 }
 
 /// Shows the features as of the key's newest record.

@@ -1,0 +1,15 @@
+# admin-201: after an upgrade, a late record's features lost hours of history
+
+**Found by** the test of the operator's tools at 0ad24a04.
+
+**Showed.** A payment that was five minutes late got a count of 1, and not 571.
+
+**Cause.** The fix of known-106 leaves out a bucket that ends after the record. dd40b911's buckets are up to a tenth of the shortest range wide, right up to the present.
+
+**Fix.** A bucket that is wider than the present rule allows counts by its middle, as it does at the start of a range. Those that were merged ahead of their time are marked, and are still left out.
+
+**Not chosen.** A share of the bucket by time, which would make up sums.
+
+**Cost.** Such a bucket cannot be split, so the answer has dd40b911's error until it has aged: here about 584.
+
+**Test.** `a_late_record_counts_a_bucket_that_was_merged_by_a_coarser_rule`, in `crates/tarn/src/features/tests.rs`.
