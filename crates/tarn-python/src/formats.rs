@@ -1,9 +1,9 @@
 //! Formats. The engine handles keys, headers, tombstones and schema registries, and Python turns payloads into objects.
 
-use crate::avro::Objects;
+use crate::avro::{self, Objects};
 use crate::function::{Function, OrFail, python};
 use crate::helper;
-use crate::record::Record;
+use crate::record::{NO_TIME, Record};
 use bytes::{Buf, BufMut};
 use prost::DecodeError;
 use prost::encoding::{DecodeContext, WireType};
@@ -28,7 +28,7 @@ pub fn invalid(error: impl ToString) -> PyErr {
 }
 
 #[pyclass(frozen)]
-pub struct Registry(SchemaRegistry);
+pub struct Registry(pub SchemaRegistry);
 
 #[pymethods]
 impl Registry {
@@ -94,14 +94,13 @@ impl Format {
     }
 
     #[staticmethod]
-    fn avro_reader(registry: &Registry, schema: &str, logical: Object, convert: Object) -> PyResult<Format> {
-        Ok(Kind::AvroReader(Avro::new(&registry.0, schema).map_err(invalid)?, (logical, convert).into()).into())
+    fn avro_reader(avro: &avro::Avro, logical: Object, convert: Object) -> Format {
+        Kind::AvroReader(avro.0.clone(), (logical, convert).into()).into()
     }
 
     #[staticmethod]
-    fn avro_writer(registry: &Registry, schema: &str, subject: Option<&str>, function: Object) -> PyResult<Format> {
-        let avro = subject.into_iter().fold(Avro::new(&registry.0, schema).map_err(invalid)?, Avro::subject);
-        Ok(Kind::AvroWriter(avro, function.into()).into())
+    fn avro_writer(avro: &avro::Avro, function: Object) -> Format {
+        Kind::AvroWriter(avro.0.clone(), function.into()).into()
     }
 
     #[staticmethod]
@@ -119,12 +118,14 @@ impl Format {
     fn protobuf_writer(
         registry: &Registry,
         schema: &str,
-        name: &str,
+        name_and_file: (String, Vec<u8>),
         subject: Option<&str>,
         references: Vec<(String, String, i32)>,
         function: Object,
     ) -> PyResult<Format> {
-        let writer = Protobuf::writer(&registry.0, schema, name).map_err(invalid)?;
+        let (name, file) = name_and_file;
+        let writer = Protobuf::writer(&registry.0, schema, &name).map_err(invalid)?;
+        writer.check_against(&file, &name).map_err(invalid)?;
         let writer = subject.into_iter().fold(writer, ProtobufWriter::subject);
         let writer =
             references.iter().fold(writer, |it, (import, subject, version)| it.reference(import, subject, *version));
@@ -295,7 +296,7 @@ impl Reading {
     fn record_of(&self, decode: impl FnOnce(&Format) -> Result<Object, Error>) -> Result<Record, Error> {
         python(|py| {
             let value = decode(&self.0)?.into_bound(py);
-            let time_us = self.1.as_ref().map_or(Ok(0), |time_of| time_of.call(py, &[&value]).extract());
+            let time_us = self.1.as_ref().map_or(Ok(NO_TIME), |time_of| time_of.call(py, &[&value]).extract());
             time_us.and_then(|time_us| Record::new(time_us, value)).or_reason(py)
         })
     }
@@ -340,7 +341,7 @@ pub fn record_of_reject(rejected: Rejected) -> Record {
     python(|py| {
         let value = (!message.is_tombstone).then_some(message.value);
         let fields = (message.key, value, headers_of(message.headers), message.timestamp_ms, reason);
-        helper(py, "tarn.records", "Rejected").and_then(|class| Record::new(0, class.call1(fields)?)).or_fail(py)
+        helper(py, "tarn.records", "Rejected").and_then(|class| Record::new(NO_TIME, class.call1(fields)?)).or_fail(py)
     })
 }
 

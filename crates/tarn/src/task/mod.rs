@@ -295,6 +295,7 @@ impl Stages for Task {
             made_up_lineage,
             notices: Default::default(),
             stamps: Default::default(),
+            unranked: Default::default(),
         };
         let key_types = self.key_types.get_mut();
         key_types.exchange();

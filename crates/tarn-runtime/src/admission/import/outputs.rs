@@ -3,6 +3,7 @@
 use super::{is_unused_import, read_record, sources};
 use crate::admission::upgrade::list_processes;
 use crate::admission::{STANDSTILL_SILENCES, find_survivor};
+use crate::disks::{Disk, Disks};
 use crate::job::{Instance, Job};
 use crate::refusal::Refusal;
 use crate::retry::persist;
@@ -69,19 +70,27 @@ pub(super) async fn vet(job: &Job, instance: &Instance, record: &Record, origin:
     Ok(Takeover::Retiring(original.into(), counts_from.unwrap_or_default()))
 }
 
-/// One of the job's tables that no longer has all that was committed to it before the savepoint.
-pub(super) async fn find_lacking_table<'a>(job: &Job, origin: &'a Origin) -> Result<Option<&'a str>> {
-    let output = job.stores(origin.instance, Epoch::default())?.output;
+/// Names one of the job's outputs that no longer has all that was committed to it before the savepoint.
+pub(super) async fn find_loss(job: &Job, origin: &Origin, is_moving: bool) -> Result<Option<String>> {
+    let stores = job.stores(origin.instance, Epoch::default())?;
+    // A job that moves to another folder leaves its embedded log behind.
+    let streams = if is_moving && stores.kafka.is_none() { &[][..] } else { &job.plan.outputs };
+    for stream in streams {
+        let look = || origin.output_ends.is_lacking(&stores, stream);
+        if persist("look at the job's outputs", look).await.map_err(Refusal)? {
+            return Ok(Some(format!("output {stream:?} has lost messages")));
+        }
+    }
     for TableSink { table, task, count, since } in &origin.table_sinks {
         if job.plan.tables().all(|(_, own)| own.name != *table) {
             continue;
         }
-        let look = || output.former_position(Role { task: *task, since: Epoch::default() }, true);
+        let look = || stores.output.former_position(Role { task: *task, since: Epoch::default() }, true);
         let is_short = |found: Position| {
             found.frontier <= origin.checkpoint && (found.frontier.epoch < *since || found.count < *count)
         };
         if persist("look at the job's tables", look).await.map_err(Refusal)?.is_some_and(is_short) {
-            return Ok(Some(table));
+            return Ok(Some(format!("table {table} has lost rows")));
         }
     }
     Ok(None)
@@ -109,6 +118,8 @@ impl Takeover {
 
     pub async fn carry_out(self, job: &Job, instance: &Instance) -> Result<()> {
         let Takeover::Retiring(original, _) = self else { return Ok(()) };
+        let (disks, left) = (Disks::new(&*job.control), Disk::of_earlier_run(&job.plan.name, original.id));
+        persist("reach the control store", || disks.add(&left)).await.map_err(Refusal)?;
         if let Some(kafka) = &original.stores.kafka {
             persist("retire the job's earlier run", || kafka.retire()).await.map_err(Refusal)?;
         } else {
