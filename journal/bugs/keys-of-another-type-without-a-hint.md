@@ -6,9 +6,11 @@
 
 **Cause.** Only `key_by`'s hint was held against stored keys.
 
-**Fix.** The hints of maps and of broadcast state are too. Where there is none, a task notes the types of the keys that it inherits from another version, and fails the job if its first new keys have none of them (`crates/tarn/src/task/key_types.rs`).
+**Fix.** The hints of maps and of broadcast state are too. Where there is none, a task notes the types of the keys that it inherits from another version, and fails the job if the first new keys of any input have none of them (`crates/tarn/src/task/key_types.rs`).
 
 **Not chosen.** Comparing the code of the key's function. The type may change in any stage before it, and comparing all of those would refuse most upgrades.
+
+**Wrong guess.** At first any one key ended the check, and a part that was `None` made another type. The test of the fixes found both (fixes-102 and fixes-101). A key that lacks a part now says nothing.
 
 **Cost.** A job whose unhinted keys have several types can fail after an upgrade, if a task's first key is of a type that it has never stored. A hint mends that. A change at the same version stays unseen, and so does one in broadcast state that has no hint at all.
 

@@ -6,7 +6,7 @@
 
 **Cause.** An idle key was removed by the read mark alone, which windows and event timers do not hold.
 
-**Fix.** After a timed source, a key also stays until the watermark is the longest range and `lag` past its newest record.
+**Fix.** After a window or event-time timers, a key also stays until the watermark is the longest range and `lag` past its newest record.
 
 **Cost.** While the whole input is quiet, its last keys stay.
 

@@ -10,6 +10,6 @@
 
 **Not chosen.** Failing the record. `state.last = payment` beside `state.recent.append(payment)` is ordinary.
 
-**Cost.** A look at the reference count of each list, dictionary and object that is encoded or copied. Code that relied on the copies, such as `state.before = state.now`, must now copy.
+**Cost.** A look at the reference count of each list, dictionary and object that is encoded or copied. With a state of eight records, a record took 5.3 to 7.8 µs, against 6.8 to 8.4 before (three runs each, on crowded cores). Code that relied on the copies, such as `state.before = state.now`, must now copy.
 
 **Test.** `test_objects_that_are_one_stay_one`, in `python/tests/test_shared_objects.py`.

@@ -71,19 +71,23 @@ class Meeting:
 class StoredKeys:
     """Finds stored keys that none of a stage's origins could give again."""
 
-    def __init__(self, origins: Sequence[Origin]) -> None:
+    def __init__(self, origins: Sequence[Origin], askers: Sequence[Origin] = ()) -> None:
+        """The keys of `askers` are only looked for, as in a table."""
+        self._askers = [it for origin in askers for it in _hints.members(origin.hint)]
         self.hints = [it for origin in origins for it in _hints.members(origin.hint) if it is not types.NoneType]
         union: Any = typing.Union
         self.hint = union[tuple(self.hints)] if self.hints else None
         self._mismatch_of = functools.lru_cache(SAMPLED_TYPES_MAX)(self._compare)
 
     def undeclared_type(self, key: object) -> str | None:
-        """See `Interpreter::undeclared_type`. A missing key says nothing of the others."""
-        return _hints.describe(_type_of(key)) if self._is_undeclared and key is not None else None
+        """Its type in words, unless that is declared. They are empty if it or a part is missing. See `KeyType`."""
+        if not self._is_undeclared:
+            return None
+        return "" if _is_incomplete(key) else _hints.describe(_type_of(key))
 
     @functools.cached_property
     def _is_undeclared(self) -> bool:
-        parts = (typing.get_args(it) if typing.get_origin(it) is tuple else [it] for it in self.hints)
+        parts = (typing.get_args(it) if typing.get_origin(it) is tuple else [it] for it in self._askers or self.hints)
         return any(part is not ... and _is_vague(part) for part in itertools.chain(*parts))
 
     def mismatch(self, key: object, may_be_unchanged: bool) -> str | None:
@@ -116,6 +120,10 @@ def meet(stage: str, origins: Sequence[Origin]) -> None:
             meeting = Meeting(stage, one, other)
             one.meetings.append(meeting)
             other.meetings.append(meeting)
+
+
+def _is_incomplete(key: object) -> bool:
+    return key is None or (type(key) is tuple and any(map(_is_incomplete, key)))
 
 
 def _type_of(key: object) -> Any:

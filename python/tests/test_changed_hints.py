@@ -212,3 +212,29 @@ def test_an_upgrade_may_drop_on_timer_only_once_its_timers_have_fired() -> None:
         run.advance(60)
         assert run.take("out") == ["released"]
         run.restart_as(new)
+
+
+def orders(version: int, key: Callable[[Any], object]) -> tarn.Job:
+    job = tarn.Job("orders", version=version)
+    counted(job.source("in", int).key_by(key).union(job.source("other", int).key_by(lambda it: it))).sink("out")
+    return job
+
+
+def test_an_unhinted_key_may_lack_a_part_that_the_stored_ones_have() -> None:
+    with running(orders(1, lambda it: ("shop", it or None))) as run:
+        run.send("in", 7)
+        run.restart_as(orders(2, lambda it: ("shop", it or None)))
+        run.send("in", 0)
+        assert run.take("out") == [False, False]
+
+
+@pytest.mark.parametrize("stream", ["in", "other"])
+def test_neither_a_missing_key_nor_another_input_vouches_for_a_changed_one(stream: str) -> None:
+    with running(orders(1, lambda it: it or None)) as run:
+        run.send("in", 7)
+        run.restart_as(orders(2, lambda it: str(it) if it else None))
+        run.send(stream, 0)
+        run.step()
+        run.send("in", 7)
+        with pytest.raises(JobFailed, match="first key is of type str"):
+            run.step()

@@ -2,6 +2,7 @@
 
 use crate::context::Access;
 use crate::function::OrFail;
+use crate::job::state_check::key_type;
 use crate::keys::{self, BroadcastKey, Key};
 use crate::record::{Encoded, Record};
 use parking_lot::Mutex;
@@ -129,7 +130,7 @@ impl Collection {
             crate::helper(py, "tarn._succession", "undeclared_type_in_map")?.call1((self.name, key))?.extract()
         };
         in_state(|cx| {
-            tarn::interpreter::vet_map_key(self.name, || undeclared_type().or_fail_job(py));
+            tarn::interpreter::vet_map_key(self.name, || key_type(undeclared_type().or_fail_job(py)));
             cx.map(self.map()).insert(&key, &value)
         })
     }

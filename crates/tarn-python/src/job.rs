@@ -16,7 +16,7 @@ use std::ffi::{OsStr, OsString};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
-use tarn::interpreter::{Hints, Interpreter, Occasion, Place, StateCheck, fail_job};
+use tarn::interpreter::{Hints, Interpreter, KeyType, Occasion, Place, StateCheck, fail_job};
 use tarn::{Endpoint, KeyEncoding, OAuthToken, Watermarks};
 use tarn_runtime::{Arguments, Command, REFUSED_EXIT_CODE};
 
@@ -102,9 +102,9 @@ impl Interpreter for CPython {
         Ok(Box::new(state_check::Heir(heir.map_err(|error| error.to_string())?.into())))
     }
 
-    fn undeclared_type(&self, stage: &str, key: &[u8]) -> Option<String> {
+    fn key_type(&self, stage: &str, key: &[u8]) -> KeyType {
         python(|py| self.succession.call_method1(py, "undeclared_type", (stage, keys::decode(py, key)?))?.extract(py))
-            .unwrap_or_else(|error: PyErr| fail_job(error.to_string()))
+            .map_or_else(|error: PyErr| fail_job(error.to_string()), state_check::key_type)
     }
 
     fn check_default(&self, stage: &str, version: u32, former: &[u8]) -> Result<(), String> {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use tarn_runtime::program::DEFAULT_OF;
 
 pub use crate::encoding::fingerprint::{fingerprint_dictionaries, is_fingerprinter};
-pub use crate::task::key_types::vet_map_key;
+pub use crate::task::key_types::{KeyType, vet_map_key};
 pub use tarn_runtime::program::Hints;
 
 /// The runtime of the language in which a job's stages are written.
@@ -44,8 +44,8 @@ pub trait Interpreter: Send + Sync + 'static {
     /// In an upgrade: what checks the state that `version`, which had these `hints`, has left for `stage`.
     fn state_check(&self, stage: &str, version: u32, hints: &Hints) -> Result<Box<dyn StateCheck>, String>;
 
-    /// The type of one of a stage's keys in words, unless the job's code declares that.
-    fn undeclared_type(&self, stage: &str, key: &[u8]) -> Option<String>;
+    /// What one of a stage's keys shows.
+    fn key_type(&self, stage: &str, key: &[u8]) -> KeyType;
 
     /// In an upgrade from `version`, which [described](Job::describe_default) the default of `stage` as `former`: fails
     /// if the keys that had that default, and so were not stored, would get other values unasked.
@@ -54,12 +54,11 @@ pub trait Interpreter: Send + Sync + 'static {
 
 /// Holds what one stage inherits against the job's code.
 pub trait StateCheck {
-    /// Fails if the job could not make this key again, so that nothing would find its state. It gives the key's
-    /// [undeclared type](Interpreter::undeclared_type).
-    fn check_key(&self, key: &[u8]) -> Result<Option<String>, String>;
+    /// Fails if the job could not make this key again, so that nothing would find its state.
+    fn check_key(&self, key: &[u8]) -> Result<KeyType, String>;
 
-    /// Fails if the job has this collection, and could not use this key or element of it. It gives a key's type likewise.
-    fn check_element(&self, place: Place<'_>, element: &[u8]) -> Result<Option<String>, String>;
+    /// Fails if the job has this collection, and could not use this key or element of it.
+    fn check_element(&self, place: Place<'_>, element: &[u8]) -> Result<KeyType, String>;
 
     /// Calls `decode` once, and [fails the job](fail_job) at any of the stage's own values in it that does not fit.
     fn check_values(&self, decode: &mut dyn FnMut());

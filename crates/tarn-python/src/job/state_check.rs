@@ -7,7 +7,7 @@ use pyo3::prelude::*;
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
-use tarn::interpreter::{Place, StateCheck, fail_job};
+use tarn::interpreter::{KeyType, Place, StateCheck, fail_job};
 
 /// A `tarn._succession.Heir`.
 pub struct Heir(pub Rc<Py<PyAny>>);
@@ -17,28 +17,35 @@ thread_local! {
     static CURRENT: RefCell<Option<Rc<Py<PyAny>>>> = const { RefCell::new(None) };
 }
 
+/// Of what `StoredKeys.undeclared_type` gives.
+pub fn key_type(words: Option<String>) -> KeyType {
+    words.map_or(KeyType::Declared, |it| if it.is_empty() { KeyType::Incomplete } else { KeyType::Undeclared(it) })
+}
+
 fn with_reason<T>(work: impl FnOnce(Python<'_>) -> PyResult<T>) -> Result<T, String> {
     python(|py| work(py).map_err(|error| error.value(py).to_string()))
 }
 
 impl StateCheck for Heir {
-    fn check_key(&self, key: &[u8]) -> Result<Option<String>, String> {
+    fn check_key(&self, key: &[u8]) -> Result<KeyType, String> {
         keys::check(key)?;
-        with_reason(|py| self.0.call_method1(py, intern!(py, "check_key"), (keys::decode(py, key)?,))?.extract(py))
+        with_reason(|py| {
+            self.0.call_method1(py, intern!(py, "check_key"), (keys::decode(py, key)?,))?.extract(py).map(key_type)
+        })
     }
 
-    fn check_element(&self, place: Place<'_>, element: &[u8]) -> Result<Option<String>, String> {
-        let (Place::Element(label) | Place::MapKey(label)) = place else { return Ok(None) };
+    fn check_element(&self, place: Place<'_>, element: &[u8]) -> Result<KeyType, String> {
+        let (Place::Element(label) | Place::MapKey(label)) = place else { return Ok(KeyType::Declared) };
         // What is left of a collection that the code has given up is never read, so its classes may be gone.
         let Some((kind, name)) = label.split_once(' ').filter(|it| collections::is_declared(it.1)) else {
-            return Ok(None);
+            return Ok(KeyType::Declared);
         };
         if !with_reason(|py| codec::is_found_again(py, element))? {
             return Err("a stored key could not be found again, since it has another name now".into());
         }
         with_reason(|py| {
             let given = (kind, name, matches!(place, Place::MapKey(_)), codec::decode(py, element)?);
-            self.0.call_method1(py, intern!(py, "check_element"), given)?.extract(py)
+            self.0.call_method1(py, intern!(py, "check_element"), given)?.extract(py).map(key_type)
         })
     }
 

@@ -10,7 +10,7 @@ use crate::encoding::{
     Data, decode, decode_element, encode_element, encode_element_key, fingerprint, former_element_key,
 };
 use crate::fault::{Fault, Result};
-use crate::interpreter::{Place, StateCheck};
+use crate::interpreter::{KeyType, Place, StateCheck};
 use crate::rows::Rows;
 use crate::task::key_types::KeyTypes;
 use crate::time::micros;
@@ -231,7 +231,8 @@ pub(crate) fn check_entry(
     let unfit = |why| Fault::new(format!("its {kind} \"{name}\" has an element that it cannot read ({why}); {REMEDY}"));
     check.check_element(Place::Element(&label), &decode::<Bytes>(value)?).map_err(unfit)?;
     if kind == "map"
-        && let Some(key_type) = check.check_element(Place::MapKey(&label), &decode::<Bytes>(id)?).map_err(unfit)?
+        && let KeyType::Undeclared(key_type) =
+            check.check_element(Place::MapKey(&label), &decode::<Bytes>(id)?).map_err(unfit)?
         && let Some(types) = key_types
     {
         types.of_maps.entry(name.to_owned()).or_default().insert(key_type);

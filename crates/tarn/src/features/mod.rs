@@ -59,6 +59,7 @@ use crate::operators::stateful::TimerKind;
 use crate::operators::time_unit::{is_early, mistaken_unit};
 use crate::queryable::Inspection;
 use crate::stream::Stream;
+use crate::succession::{SESSIONS, WINDOWS};
 use crate::time::MICROS_MAX;
 use cell::Cell;
 use history::History;
@@ -69,6 +70,7 @@ use sketches::SKETCHES;
 pub(crate) use sketches::SKETCHES_NAME;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use tarn_protocol::VertexId;
 pub(crate) use unseen::Unseen;
 
 impl<T: Data, K: Data> Stream<T, K> {
@@ -93,6 +95,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         let (for_records, for_timers) = (schema.clone(), schema.clone());
         // By the clock, a record that is still unread has no use for a history that is too old now.
         let timers = if features.goes_by_records() { TimerKind::ReadMark } else { TimerKind::Clock };
+        let follows_waits = features.goes_by_records() && self.may_wait_for_watermark();
         let answered = self.process_with_timers_of(
             timers,
             name,
@@ -103,7 +106,7 @@ impl<T: Data, K: Data> Stream<T, K> {
                 Some(Featured { record, features: answer.unwrap_or_else(|fault| fault.escape()) })
             },
             move |history, cx| {
-                expire_if_idle(&for_timers, timers == TimerKind::ReadMark, history, cx);
+                expire_if_idle(&for_timers, follows_waits, history, cx);
                 None
             },
         );
@@ -111,6 +114,22 @@ impl<T: Data, K: Data> Stream<T, K> {
         SKETCHES.add_to_plan(&answered, name);
         answered.show_state(name, move |it| show(&schema, it));
         answered
+    }
+
+    /// Whether an earlier stage may keep a record until the watermark comes, and lets the read mark pass meanwhile.
+    fn may_wait_for_watermark(&self) -> bool {
+        let (graph, feeds) = (self.graph.borrow(), self.flow.feeds());
+        let waits = |stage: &str| {
+            let has_event_timers = graph.processes.get(stage).is_some_and(|clocks| clocks.event_time);
+            has_event_timers && !graph.succession.histories_us.contains_key(stage)
+                || graph
+                    .succession
+                    .state
+                    .get(stage)
+                    .is_some_and(|it| it.starts_with(WINDOWS) || it.starts_with(SESSIONS))
+        };
+        let leads_here = |index: &usize| feeds.iter().any(|feed| graph.reaches(VertexId(*index), feed.port.vertex));
+        (0..graph.vertices.len()).filter(leads_here).any(|index| graph.vertices[index].stages().any(waits))
     }
 
     /// Whether a timed source leads here.
@@ -156,7 +175,7 @@ fn set_timer<K>(history: &mut History, due_us: u64, cx: &mut TimerContext<K>) {
 
 /// A key is first found idle, and forgotten only the schema's lag later. After an outage or a backfill, its
 /// producers may have a backlog of their own, which no read mark knows of.
-fn expire_if_idle<K>(schema: &Schema, is_by_records: bool, history: &mut History, cx: &mut TimerContext<K>) {
+fn expire_if_idle<K>(schema: &Schema, follows_waits: bool, history: &mut History, cx: &mut TimerContext<K>) {
     if cx.timer() != Some(Timer::ProcessingTime(history.timer_us)) {
         return;
     }
@@ -167,7 +186,7 @@ fn expire_if_idle<K>(schema: &Schema, is_by_records: bool, history: &mut History
     } else if schema.lag_us > 0 && !history.is_idle {
         history.is_idle = true;
         set_timer(history, cx.now_us() + schema.lag_us, cx);
-    } else if is_by_records && may_be_awaited(schema, history, cx.watermark_us()) {
+    } else if follows_waits && may_be_awaited(schema, history, cx.watermark_us()) {
         set_timer(history, cx.now_us().saturating_add(schema.idle_us()), cx);
     } else {
         cx.map(SKETCHES).clear();

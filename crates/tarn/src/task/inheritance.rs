@@ -6,7 +6,7 @@ use crate::collections::{chain, check_entry};
 use crate::encoding::{put_field, take_field};
 use crate::fault::{Fault, blame};
 use crate::format::Schemas;
-use crate::interpreter::{Occasion, StateCheck};
+use crate::interpreter::{KeyType, Occasion, StateCheck};
 use crate::operators::{Bequest, ENGINE_SLOT, Operator, Restore, stateful};
 use crate::succession::Succession;
 use bytes::Bytes;
@@ -71,7 +71,8 @@ impl Heir<'_> {
     fn check_row(&self, own_key: &[u8], (key, slot, value): RawRow<'_>) -> Result<(), Fault> {
         let (check, mut key_types) = (self.check.as_deref(), self.key_types.map(RefCell::borrow_mut));
         self.succession.check_key(self.stage, own_key)?;
-        if let Some(name) = check.map_or(Ok(None), |it| it.check_key(own_key).map_err(Fault::new))?
+        if let Some(KeyType::Undeclared(name)) =
+            check.map(|it| it.check_key(own_key)).transpose().map_err(Fault::new)?
             && let Some(types) = &mut key_types
         {
             types.of_stages.entry(self.stage.to_owned()).or_default().insert(name);
@@ -335,7 +336,7 @@ impl<'a> Heirs<'a> {
     fn of(task: &'a Task, former: Former<'_>, slots: &Slots, version: u32) -> Result<Heirs<'a>, Failure> {
         let (mut heirs, succession) = (BTreeMap::new(), &task.succession);
         let (_, unproven) = blame(task.first_stage(), || read_memo(former.memo))?;
-        let key_types = (former.version != succession.version || !unproven.is_empty()).then_some(&task.key_types);
+        let key_types = (former.version != succession.version || unproven.is_untried()).then_some(&task.key_types);
         for member in task.members.iter().filter(|it| it.is_stage() && former.heirs.contains(it.label.stage())) {
             let (stage, operator) = (member.label.stage(), &*member.operator);
             let (is_opaque, has_collections) = (succession.is_opaque(stage), task.processes.contains(stage));

@@ -309,8 +309,11 @@ impl Stages for Task {
                 sample.take(input.clock_us, step.keys.count(), |index| step.keys.bytes_at(index));
             }
             if let Some(interpreter) = self.succession.interpreter.as_ref().filter(|_| !key_types.is_empty()) {
-                let keys = Vec::from_iter((0..step.keys.count()).map(|index| step.keys.bytes_at(index)));
-                key_types.vet(&**interpreter, &keys)?;
+                for &(from, frame) in input.frames {
+                    if let Some(entry) = self.entry.as_ref().filter(|_| key_types.doubts(from)) {
+                        key_types.vet(&**interpreter, from, &entry.borrow().keys_of(from, frame))?;
+                    }
+                }
             }
             for (station, lookup) in &self.lookups {
                 step.enter(&stations[*station]);
