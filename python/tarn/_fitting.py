@@ -12,7 +12,7 @@ import typing
 from collections.abc import Iterator, Mapping
 from typing import Any
 
-from tarn import _hints, _layouts
+from tarn import _hints, _keys, _layouts
 
 # By a part's name, its type in words.
 Outline = Mapping[str, str]
@@ -65,7 +65,7 @@ class Declared:
         layout, fields = _layouts.of(cls), self.fields.setdefault(cls, {})
         if issubclass(cls, enum.Enum):
             self.outline |= {f"{cls.__qualname__}.{name}": "a member" for name in cls.__members__}
-        elif layout or typing.is_typeddict(cls):
+        elif layout or _hints.is_typed_dict(cls):
             # Hints that are text may name what only a type checker can find.
             with contextlib.suppress(Exception):
                 fields |= {
@@ -79,7 +79,7 @@ class Fitting:
     """Finds values that do not fit the parts of a hint that differ from the `former` ones.
 
     If those are not known, every part counts, but any number passes for any other, and `None` for anything.
-    In a key, an `int` does not pass for a `float`.
+    In a key, an `int` does not pass for a `float`, nor a `datetime` for a `date`.
     """
 
     def __init__(self, declared: Declared, former: Outline | None, *, is_key: bool = False) -> None:
@@ -112,9 +112,11 @@ class Fitting:
             return True
         if cls is tuple and parameters and ... not in parameters:
             return isinstance(value, tuple) and len(value) == len(parameters)
+        if self._is_key and cls in _keys.EXACT and not self._is_lenient:
+            return type(value) is cls
         # A stored object goes by its class's name.
         is_named = any(it.__qualname__ == cls.__qualname__ for it in type(value).__mro__)
-        return is_named or isinstance(value, dict if typing.is_typeddict(cls) else cls)
+        return is_named or isinstance(value, dict if _hints.is_typed_dict(cls) else cls)
 
     def _parts(self, value: Any, cls: type, parameters: tuple[Any, ...], part: str) -> Iterator[tuple[Any, Any, str]]:
         """Each part of a value that has a hint, with that and the name under which the outline has it."""

@@ -72,6 +72,16 @@ def members(hint: Any) -> list[Any]:
     return [hint]
 
 
+def union(hints: Iterable[Any]) -> Any:
+    of: Any = typing.Union
+    return of[tuple(hints) or None]
+
+
+def is_typed_dict(cls: type) -> bool:
+    """`typing.is_typeddict` does not know those of `typing_extensions`."""
+    return issubclass(cls, dict) and hasattr(cls, "__total__")
+
+
 def describe(hint: Any) -> str:
     if len(parts := members(hint)) > 1:
         return " | ".join(map(describe, parts))

@@ -4,6 +4,7 @@ Rust's compiler refuses those. Here the job is refused if type hints show it, an
 of the keys do. An upgrade holds the stored keys against the hints by the same rule.
 """
 
+import dataclasses
 import functools
 import itertools
 import types
@@ -12,6 +13,7 @@ from collections.abc import Sequence
 from datetime import date
 from typing import Any
 
+import msgspec
 from tarn import _hints, _native
 
 # A key of a class that derives from one of these is not equal to a key of the class itself.
@@ -75,15 +77,14 @@ class StoredKeys:
         """The keys of `askers` are only looked for, as in a table."""
         self._askers = [it for origin in askers for it in _hints.members(origin.hint)]
         self.hints = [it for origin in origins for it in _hints.members(origin.hint) if it is not types.NoneType]
-        union: Any = typing.Union
-        self.hint = union[tuple(self.hints)] if self.hints else None
+        self.hint = _hints.union(self.hints)
         self._mismatch_of = functools.lru_cache(SAMPLED_TYPES_MAX)(self._compare)
 
     def undeclared_type(self, key: object) -> str | None:
         """Its type in words, unless that is declared. They are empty if it or a part is missing. See `KeyType`."""
         if not self._is_undeclared:
             return None
-        return "" if _is_incomplete(key) else _hints.describe(_type_of(key))
+        return "" if _is_incomplete(key) else _spelt_type(key)
 
     @functools.cached_property
     def _is_undeclared(self) -> bool:
@@ -122,8 +123,20 @@ def meet(stage: str, origins: Sequence[Origin]) -> None:
             other.meetings.append(meeting)
 
 
+def parts_of(key: Any) -> tuple[Any, ...]:
+    """A tuple's elements, or the fields of a struct or a dataclass."""
+    if dataclasses.is_dataclass(key):
+        return tuple(getattr(key, it.name) for it in dataclasses.fields(key))
+    return msgspec.structs.astuple(key) if isinstance(key, msgspec.Struct) else key if isinstance(key, tuple) else ()
+
+
 def _is_incomplete(key: object) -> bool:
-    return key is None or (type(key) is tuple and any(map(_is_incomplete, key)))
+    return key is None or any(map(_is_incomplete, parts_of(key)))
+
+
+def _spelt_type(key: object) -> str:
+    parts = ", ".join(map(_spelt_type, parts_of(key)))
+    return type(key).__name__ + (f"[{parts}]" if parts else "")
 
 
 def _type_of(key: object) -> Any:
@@ -143,7 +156,7 @@ def _class_of(hint: Any) -> type | None:
     cls = typing.get_origin(hint) or hint
     if not isinstance(cls, type) or cls in (Any, object) or getattr(cls, "_is_protocol", False):
         return None
-    if typing.is_typeddict(cls):
+    if _hints.is_typed_dict(cls):
         return dict
     return None if cls.__module__ in ("numpy", "numbers", "collections.abc") else cls
 

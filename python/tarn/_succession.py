@@ -26,12 +26,15 @@ def undeclared_type_in_map(name: str, key: object) -> str | None:
 
 
 class Succession:
-    """`keys` and `values` are by the stage's name."""
+    """`keys`, `values` and the `records` that may wait are by the stage's name."""
 
-    def __init__(self, version: int, keys: Mapping[str, _keys.StoredKeys], values: Mapping[str, Any]) -> None:
+    def __init__(
+        self, version: int, keys: Mapping[str, _keys.StoredKeys], values: Mapping[str, Any], records: Mapping[str, Any]
+    ) -> None:
         self.version = version
         self.keys = {_place("keys", "stage", stage): it for stage, it in keys.items()}
         hints = {_place("state", "stage", stage): it for stage, it in values.items()}
+        hints |= {_place("records", "stage", stage): it for stage, it in records.items()}
         for label, collection in list(context._declared.items()):
             kind, _, name = label.partition("-")
             hints[_place("elements", kind, name)] = _parameters_of(collection)[-1]
@@ -72,6 +75,14 @@ class Heir:
                 f"job.migrate or job.discard{self._unless_unchanged(place)}"
             )
 
+    def check_record(self, record: object) -> None:
+        place = _place("records", "stage", self._stage)
+        if place in self._former and (misfit := self._fitting(place).misfit(record)):
+            raise TypeError(
+                f"a record that waits in it does not fit its type hint: {misfit}. Put the old type back, allow both in "
+                "the hint, or use job.discard"
+            )
+
     def check_element(self, kind: str, name: str, is_key: bool, element: object) -> str | None:
         place = _place("keys" if is_key else "elements", kind, name)
         if misfit := self._mismatch(place, element) if is_key else self._fitting(place).misfit(element):
@@ -81,11 +92,7 @@ class Heir:
     def _make_fitting(self, place: str) -> Fitting:
         declared = self._own.declared.get(place) or Declared(Any)
         former = self._former.get(place, declared.outline if self._is_same_version else None)
-        fitting = Fitting(declared, former, is_key=place in self._own.keys)
-        if place in self._own.keys:
-            # `StoredKeys` knows which whole keys can be equal.
-            fitting.changed.discard(WHOLE)
-        return fitting
+        return Fitting(declared, former, is_key=place in self._own.keys)
 
     def _mismatch(self, place: str, key: object) -> str | None:
         if place not in self._own.keys:
@@ -94,7 +101,8 @@ class Heir:
         if former and former[WHOLE] == self._own.outlines[place][WHOLE]:
             return self._fitting(place).misfit(key)
         may_be_unchanged = self._is_same_version and not former
-        return self._own.keys[place].mismatch(key, may_be_unchanged) or self._fitting(place).misfit(key)
+        mismatch = self._own.keys[place].mismatch(key, may_be_unchanged)
+        return mismatch or (self._fitting(place).misfit(key) if _keys.parts_of(key) else None)
 
     def _undeclared_type(self, place: str, key: object) -> str | None:
         return self._own.keys[place].undeclared_type(key) if place in self._own.keys else None

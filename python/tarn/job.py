@@ -63,6 +63,8 @@ class Job:
         self._value_types: dict[str, tuple[Any, object]] = {}
         # For each stage, the hint that an upgrade holds its stored values against.
         self._value_checks: dict[str, Any] = {}
+        # The same for the records that wait in it.
+        self._record_checks: dict[str, Any] = {}
         # For each broadcast state, the hints of its keys and of its values.
         self._broadcast_types: dict[str, tuple[Any, Any]] = {}
         self._initial_states: dict[str, Initial] = {}
@@ -271,7 +273,7 @@ class Job:
         if mistakes := [it for stage, function in self._functions for it in _vetting.mistakes(stage, function)]:
             raise _native.PlanError(f'job "{self.name}" cannot run: {"; and ".join(mistakes)}')
         hints = functools.partial(_columns.describe, self._key_types, self._value_types)
-        succession = Succession(self.version, self._key_checks, self._value_checks)
+        succession = Succession(self.version, self._key_checks, self._value_checks, self._record_checks)
         parsers, checks = (self._parse_key, self._parse_value), (self._check_default, succession)
         job = _native.Job(self.name, self.version, self.dead_letters, parsers, checks, hints)
         made: list[Any] = []

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple, TypedDict
 
 import pytest
 import tarn
+import typing_extensions
 from known_issues import running
 from tarn.testing import JobFailed
 
@@ -238,3 +239,34 @@ def test_neither_a_missing_key_nor_another_input_vouches_for_a_changed_one(strea
         run.send("in", 7)
         with pytest.raises(JobFailed, match="first key is of type str"):
             run.step()
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ((tuple[int | None], lambda it: (it,)), (tuple[str | None], lambda it: (str(it),))),
+        ((tuple[int, ...], lambda it: (it,)), (tuple[str, ...], lambda it: (str(it),))),
+        ((tuple[bool, ...], lambda _: (True,)), (tuple[int, ...], lambda _: (1,))),
+        ((Any, Pair), (Any, lambda it: Pair._make([str(it)]))),
+    ],
+)
+def test_another_type_within_a_key_is_refused(old: Kind, new: Kind) -> None:
+    with pytest.raises(JobFailed, match=r"is now|first key is of type"):
+        is_found(in_key, old, new)
+
+
+class Extended(typing_extensions.TypedDict):
+    number: int
+
+
+def test_any_typed_dict_is_a_dict() -> None:
+    assert is_found(in_state, (dict, lambda it: {"number": it}), (Extended, lambda it: {"number": it}))
+
+
+def test_a_record_that_waits_must_fit_its_changed_hint() -> None:
+    def waiting(job: tarn.Job, kind: Kind) -> tarn.Stream[Any]:
+        records = numbers(job).map(hinted(lambda it: kind[1](it), **{"return": kind[0]}))
+        return records.reorder(lambda _: job.version, first=0, name="wait")
+
+    with pytest.raises(JobFailed, match="a record that waits in it does not fit"):
+        is_found(waiting, (int, int), (str, str))

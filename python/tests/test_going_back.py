@@ -167,3 +167,11 @@ def test_the_record_that_is_recovered_is_that_of_the_run_which_has_the_outputs(t
                 job.send(f"in-{out}", 0)
                 assert job.values(out, count) == [1, 2][:count]
                 stop(job)
+
+
+def test_a_job_that_was_not_stopped_refuses_another_type_of_state(tmp_path: Path) -> None:
+    with launch(tmp_path, COUNT.format(out="out")) as job:
+        job.await_protection()
+        ask(job, 0)
+    with launch(tmp_path, COUNT.format(out="out").replace("list[int]", "list[str]")) as job:
+        assert "was list[int], and is list[str]" in settled(job)

@@ -229,6 +229,7 @@ impl Plan {
         if let Some(Declared { stage, .. }) = self.changes.iter().find(is_new) {
             return Err(format!("it migrates or discards the state of stage \"{stage}\""));
         }
+        self.terms.check_replay_of(&former.terms)?;
         self.check_types_of(former)
     }
 

@@ -4,6 +4,7 @@ use crate::function::python;
 use crate::{codec, collections, keys};
 use pyo3::intern;
 use pyo3::prelude::*;
+use pyo3::types::PyString;
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
@@ -59,9 +60,17 @@ impl StateCheck for Heir {
 
 /// Stops the job if a value that is being inherited does not fit its stage.
 pub fn check_value(value: &Bound<'_, PyAny>) {
+    check_with(intern!(value.py(), "check_value"), value);
+}
+
+/// The same for a record that waits there.
+pub fn check_record(record: &Bound<'_, PyAny>) {
+    check_with(intern!(record.py(), "check_record"), record);
+}
+
+fn check_with(method: &Bound<'_, PyString>, value: &Bound<'_, PyAny>) {
     if let Some(heir) = CURRENT.with_borrow(Clone::clone) {
-        with_reason(|py| heir.call_method1(py, intern!(py, "check_value"), (value,)).map(drop))
-            .unwrap_or_else(|reason| fail_job(reason));
+        with_reason(|py| heir.call_method1(py, method, (value,)).map(drop)).unwrap_or_else(|reason| fail_job(reason));
     }
 }
 

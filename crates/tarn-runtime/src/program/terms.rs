@@ -27,6 +27,22 @@ pub struct Terms {
 }
 
 impl Terms {
+    /// Fails if a type hint no longer names all that it did. Only a reshaping could hold the stored values against it.
+    pub(super) fn check_replay_of(&self, former: &Terms) -> Result<(), String> {
+        fn names(hint: &str) -> BTreeSet<&str> {
+            hint.split(['[', ']', ',', '|', ' ']).filter(|name| !["", "object"].contains(name)).collect()
+        }
+        for (place, parts) in &self.hints {
+            for (part, is) in parts {
+                let Some(was) = former.hints.get(place).and_then(|parts| parts.get(part)) else { continue };
+                if is != "object" && !names(was).is_subset(&names(is)) {
+                    return Err(format!("in {place}, the type hint of {part} was {was}, and is {is}"));
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         *self == Terms::default()
     }
