@@ -115,7 +115,18 @@ impl Watermarks {
         let may_be_stale = |it: &Entry| it.watermark.is_idle && !it.is_source && upstreams.contains(&it.vertex);
         match upstreams.len() {
             0 => None,
-            2.. if self.0.iter().any(may_be_stale) => self.without_stale_idleness(topology).of(upstreams),
+            2.. if self.0.iter().any(may_be_stale) => {
+                let mut settled = self.without_stale_idleness(topology);
+                let is_live =
+                    |it: &Entry| !it.watermark.is_idle && (1..Watermark::GOES_ON).contains(&it.watermark.loaded);
+                // A history that goes on may never have caught up, and must not hold back the source that has taken over.
+                if settled.0.iter().any(|it| is_live(it) && upstreams.contains(&it.vertex)) {
+                    let histories =
+                        settled.0.iter_mut().zip(&self.0).filter(|(_, it)| it.watermark.loaded == Watermark::GOES_ON);
+                    histories.for_each(|(settled, reported)| *settled = *reported);
+                }
+                settled.of(upstreams)
+            }
             _ => self.of(upstreams),
         }
     }
@@ -183,5 +194,12 @@ mod tests {
             }
             assert_eq!(all.before(&topology, TaskId(4)), Some(Watermark::at(expected_us)), "{source:?}");
         }
+
+        let going_on = |time_us| Watermark { loaded: Watermark::GOES_ON, ..idle(time_us) };
+        let (live, mut all) = (Watermark { loaded: 1, ..Watermark::at(99) }, Watermarks::default());
+        for (task, watermark) in (0..).zip([going_on(20), live, going_on(10), going_on(10)]) {
+            all.add(&topology, TaskId(task), watermark);
+        }
+        assert_eq!(all.before(&topology, TaskId(4)), Some(live), "a history holds no live source back");
     }
 }

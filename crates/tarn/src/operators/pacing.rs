@@ -1,6 +1,6 @@
 //! When a source task reads: not before its turn, and not too far ahead of the others in event time.
 
-use crate::graph::Wiring;
+use crate::graph::{Graph, Wiring};
 use crate::loading::Turn;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -19,6 +19,8 @@ pub(crate) struct Pacing {
     pub hands_over: bool,
     /// If so, whether a stage that no later source feeds still goes by its watermark.
     pub has_own_readers: bool,
+    /// Whether that holds of any source that it carries event time on from.
+    pub predecessors_go_on: bool,
     /// The timed sources of earlier turns that it carries event time on from.
     predecessors: Vec<VertexId>,
     /// The sources whose records are sorted together with its own, itself among them. If none, it is not aligned.
@@ -39,27 +41,32 @@ struct Lead {
     count: usize,
 }
 
+/// Whether a stage goes by the watermark of `source`, and by that of no source of a later turn.
+fn keeps_own_readers(graph: &Graph, source: VertexId) -> bool {
+    let mut later = graph.timed_sources_met(source, |_| true);
+    later.retain(|other| graph.vertices[other.0].turn.number > graph.vertices[source.0].turn.number);
+    let mut readers = (0..graph.vertices.len()).filter(|index| graph.vertices[*index].reads_watermark).map(VertexId);
+    readers.any(|reader| graph.reaches(source, reader) && !later.iter().any(|other| graph.reaches(*other, reader)))
+}
+
 impl Pacing {
     pub fn new(wiring: &Wiring<'_>) -> Pacing {
         let (graph, own) = (wiring.graph, wiring.setting.vertex);
         let (turn, turn_of) = (graph.vertices[own.0].turn, |source: &VertexId| graph.vertices[source.0].turn.number);
         let (met, mut group) = (graph.timed_sources_met(own, |_| true), graph.timed_sources_met(own, |it| it.sorts));
         let hands_over = met.iter().any(|source| turn_of(source) > turn.number);
-        let is_own = |vertex: VertexId| {
-            graph.reaches(own, vertex) && !met.iter().any(|it| turn_of(it) > turn.number && graph.reaches(*it, vertex))
-        };
-        let mut readers =
-            (0..graph.vertices.len()).filter(|index| graph.vertices[*index].reads_watermark).map(VertexId);
-        let has_own_readers = hands_over && readers.any(is_own);
+        let has_own_readers = hands_over && keeps_own_readers(graph, own);
         // Unless it hands over, a partition that has been loaded and is quiet would keep the rest from their end.
         group.retain(|source| turn_of(source) == turn.number && hands_over == turn.is_awaited);
-        let predecessors = met.into_iter().filter(|source| turn_of(source) < turn.number).collect();
+        let predecessors = Vec::from_iter(met.into_iter().filter(|source| turn_of(source) < turn.number));
+        let predecessors_go_on = predecessors.iter().any(|source| keeps_own_readers(graph, *source));
         let has_started = turn.number == 0;
         Pacing {
             turn,
             has_started,
             hands_over,
             has_own_readers,
+            predecessors_go_on,
             predecessors,
             group,
             group_us: 0,
@@ -81,7 +88,11 @@ impl Pacing {
     pub fn pace(&mut self, all: &Watermarks, partitions: &BTreeMap<u32, Watermark>) -> Pace {
         if !self.has_started {
             let news = all.of(&self.predecessors).zip(all.loaded());
-            return Pace::Waiting(news.map(|(watermark, loaded)| Watermark { loaded, ..watermark }));
+            return Pace::Waiting(news.map(|(watermark, loaded)| {
+                // What a history has had since its end says nothing of this source.
+                let time_us = if watermark.loaded == Watermark::GOES_ON { 0 } else { watermark.time_us };
+                Watermark { loaded, time_us, ..watermark }
+            }));
         }
         self.group_us = all.of(&self.group).map_or(self.group_us, |watermark| watermark.time_us);
         let mut paused = Vec::new();

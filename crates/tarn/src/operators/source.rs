@@ -29,6 +29,9 @@ use tarn_state::State;
 /// How much of a bad message an error shows.
 const EXCERPT_BYTES: usize = 80;
 
+/// The least [`Watermark::loaded`] of a partition that a stopped job was reading.
+const HAS_BEEN_READ: u8 = 1;
+
 pub(crate) struct Source<T, F> {
     pub stream: String,
     pub format: Arc<F>,
@@ -175,7 +178,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
 
     /// It waits for its turn again, since the new job may have more to load.
     fn inherit(&mut self, Bequest { memo, portion, state, .. }: Bequest<'_>) -> Result<()> {
-        let ((former, _, dormant), early_times, boundary) = read_memo(memo)?;
+        let ((former, had_started, dormant), early_times, boundary) = read_memo(memo)?;
         if let Some(boundary) = boundary {
             self.boundary = Some(boundary.inherit(state, self.boundary.take(), portion.parallelism)?);
         }
@@ -184,7 +187,8 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             if (self.time_of.is_some() || self.pacing.turn.is_awaited)
                 && partition % portion.parallelism == portion.index
             {
-                self.partitions.get_or_insert_default().insert(partition, watermark);
+                let loaded = watermark.loaded.max(if had_started { HAS_BEEN_READ } else { 0 });
+                self.partitions.get_or_insert_default().insert(partition, Watermark { loaded, ..watermark });
                 self.dormant.extend(dormant.get(&partition));
             }
         }
@@ -236,7 +240,9 @@ impl<T, F> Source<T, F> {
     /// is waited for from the moment that they end.
     fn await_turn(&mut self, before: Watermark) {
         for watermark in self.partitions.iter_mut().flat_map(BTreeMap::values_mut) {
-            watermark.time_us = watermark.time_us.max(before.time_us);
+            if watermark.loaded < HAS_BEEN_READ || !self.pacing.predecessors_go_on {
+                watermark.time_us = watermark.time_us.max(before.time_us);
+            }
         }
         self.pacing.has_started = before.loaded >= self.pacing.turn.number;
     }

@@ -350,19 +350,20 @@ where
         self.memory.progress.reached_us = until_us;
         self.memory.values.begin_step(step)?;
         let (memory, most) = (&mut self.memory, step.timers_max(step.output.records as usize));
-        let (is_sampled, mut count, mut last_us) = (step.input.is_sampled, 0, None);
-        // A timer that sets another for no later instant could do so for ever, so that one is left to the next step.
-        while let Some(due_us) =
-            memory.timers.next_us().filter(|it| *it <= until_us && Some(*it) > last_us && count < most)
-        {
+        let (is_sampled, mut count) = (step.input.is_sampled, 0);
+        while let Some(due_us) = memory.timers.next_us().filter(|it| *it <= until_us && count < most) {
             memory.take_instant(step, Timer::ProcessingTime(due_us), most - count, &mut self.due)?;
-            (count, last_us) = (count + self.due.len(), Some(due_us));
+            count += self.due.len().max(1);
             if self.timer_kind == Some(TimerKind::ReadMark) {
                 memory.progress.fired_us = memory.progress.fired_us.max(due_us);
             }
             memory.fire(step, &mut self.due, &self.functions, &self.output)?;
             // Or else a sampled step would start its trials afresh for every instant.
             step.input.is_sampled = false;
+            // A timer that sets another with no delay could do so for ever, so that one is left to the next step.
+            if due_us == until_us {
+                break;
+            }
         }
         step.input.is_sampled = is_sampled;
         step.count_timers(count);

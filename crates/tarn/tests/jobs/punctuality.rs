@@ -172,7 +172,7 @@ fn a_stream_that_was_loaded_first_closes_its_own_windows_by_its_slowest_partitio
         let job = Job::new("test");
         let orders = timed(&job, "in").parallelism(2).load_first().key_by(|it| it.card);
         count_in_tens(orders.clone());
-        let both = orders.union(timed(&job, "live").parallelism(1).key_by(|it| it.card));
+        let both = orders.union(timed(&job, "live").key_by(|it| it.card));
         both.window("both", Windows::tumbling(us(100)), |count: &mut u32, _| *count += 1).0.sink("both", Json);
         job
     };
@@ -194,6 +194,11 @@ fn a_stream_that_was_loaded_first_closes_its_own_windows_by_its_slowest_partitio
     send(&mut run, "live", [at(100)]);
     run.step()?;
     assert_eq!(run.written("both"), 1, "where the streams meet, it is still not waited for");
+
+    [0, 1].into_iter().for_each(|partition| send_to(&mut run, partition, 900));
+    let mut run = run.restart_as(job(), 2)?.restart_as(job(), 1)?;
+    run.step()?;
+    assert_eq!(run.written("both"), 1, "no restart takes the live source to where the history has gone on to");
     Ok(())
 }
 
@@ -224,6 +229,24 @@ fn overdue_clock_timers_fire_in_order_with_those_that_they_set() -> Outcome {
     run.advance(Duration::from_secs(20));
     run.step()?;
     assert_eq!(take::<u32>(&mut run, "out"), [10]);
+    Ok(())
+}
+
+#[test]
+fn clock_timers_that_set_others_for_their_own_instants_all_fire_in_one_step() -> Outcome {
+    let job = Job::new("test");
+    let set = |_, _: &mut bool, cx: &mut tarn::TimerContext<u64>| {
+        cx.set_timer_at_us(cx.key());
+        None
+    };
+    let again = move |has_fired: &mut bool, cx: &mut tarn::TimerContext<u64>| {
+        if std::mem::replace(has_fired, true) { Some(()) } else { set(0, has_fired, cx) }
+    };
+    job.source("read", "in", Json).key_by(|it: &u64| *it).process_with_timers("twice", set, again).sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    send(&mut run, "in", 1..=100);
+    (0..2).try_for_each(|_| run.step())?;
+    assert_eq!(run.written("out"), 100);
     Ok(())
 }
 
