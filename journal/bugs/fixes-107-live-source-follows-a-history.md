@@ -2,7 +2,7 @@
 
 **Found by** the test of [rust-19](rust-19-frozen-history.md)'s fix, before any release.
 
-**Showed.** After a rescale, the live source's punctual records were late.
+**Showed.** After a rescale, the live source's punctual records were late. And a steady flow of old records held the live windows back (fixes-110).
 
 **Cause.** A reshaped source waits for its turn again, and follows the history's watermark meanwhile. That was harmless while the watermark was frozen.
 
