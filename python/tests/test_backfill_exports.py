@@ -184,9 +184,9 @@ job.source("in", str).key_by(lambda it: it).process(see, name="cards").sink("out
 
 
 def test_a_start_removes_what_a_killed_import_has_left() -> None:
-    put("tarn-data/import-0/rows", "4000123412341234")
+    put("tarn-data/check/import-0/rows", "4000123412341234")
     assert "monday" in tarn("job.source('in', str).sink('out')", "run --from=monday --http=127.0.0.1:0")
-    assert not Path("tarn-data/import-0").exists()
+    assert not Path("tarn-data/check/import-0").exists()
 
 
 @pytest.mark.parametrize("hint", ["str | int", "typing.Literal['4000', 'a'] | None"])

@@ -14,7 +14,7 @@ from support import JOBS, Launcher
 
 ACCOUNTS = """
     SELECT range AS key, sum(range) OVER (ORDER BY range) AS count, 0.25 AS mean, 'GOLD' AS tier,
-           TIMESTAMP '2024-02-29 12:00:00' AS opened, [7, range] AS last
+           TIMESTAMPTZ '2024-02-29 12:00:00+00' AS opened, [7, range] AS last
     FROM range(1, 4)"""
 GOLD = "mean=0.25, tier=<Tier.GOLD: 2>, opened=datetime.datetime(2024, 2, 29, 12, 0, tzinfo=datetime.timezone.utc)"
 PLAIN = "mean=0, tier=<Tier.PLAIN: 1>, opened=None"
@@ -109,7 +109,7 @@ def test_pandas_mends_a_savepoint() -> None:
 
 def test_duckdb_makes_values_timers_and_collections() -> None:
     sql(ACCOUNTS).to_parquet("accounts.parquet")
-    sql("SELECT 2 AS key, TIMESTAMP '2020-01-01' AS due_us, 'processing' AS clock").to_parquet("timers.parquet")
+    sql("SELECT 2 AS key, TIMESTAMPTZ '2020-01-01' AS due_us, 'processing' AS clock").to_parquet("timers.parquet")
     sql("FROM (VALUES (3, 'b', 1), (3, 'a', 2)) AS t(key, map_key, value)").to_parquet("shops.parquet")
     imports = ["account=accounts.parquet", "account/timers=timers.parquet", "account/map-shops=shops.parquet"]
     with ledger(" ".join(f"--import {it}" for it in imports)) as launcher:

@@ -116,6 +116,8 @@ pub async fn run(options: Options) -> Result<()> {
     given.set_default("checkpoints", folder.checkpoints());
     tokio::spawn(local::serve(store_listener, transport, store.clone()));
     KeptCode::clear_all(folder.path());
+    // An import that was killed has left a copy of the state, which no erasure would reach.
+    let _ = std::fs::remove_dir_all(folder.path().join("check/import-0"));
     if settings.start.has_state() {
         given.set_default("tarn-command", std::env::current_exe()?);
         job.import_state(&given, folder.path(), options.yes).await?.lines().for_each(say);
