@@ -2,7 +2,7 @@
 
 **Found by** reading the manual at dd40b911.
 
-**Showed.** A power cut can take the ends of the output, the bookmarks and the ledger together, so nothing is left to show the loss.
+**Showed.** A lone broker was killed, and each log cut back to its recovery point, as by a power cut. Three messages that a reader had seen were gone, and the job failed for the loss of its ledger.
 
 **Cause.** Topics that Tarn created had the brokers' default, under which Kafka acknowledges before it syncs.
 

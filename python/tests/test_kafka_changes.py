@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues import launch, settled
+from known_issues import expect, known_issue, launch, settled
 from support import PATIENCE_S, SERVERS, server, wait_for
 
 
@@ -115,6 +115,19 @@ def test_a_start_from_a_savepoint_notices_that_a_stream_has_lost_earlier_output(
         assert 'output "out" has lost messages' in settled(job)
 
 
+def test_so_does_a_rollback_after_that_start(tmp_path: Path, broker: Broker) -> None:
+    save(tmp_path, broker)
+    with launch(tmp_path, COPY.format(start="earliest"), broker.flag, "--dir=new", "--from=saved", "--yes") as job:
+        job.await_protection()
+        job.tarn("checkpoint")
+    broker.lose_all_of("out")
+    with launch(tmp_path, COPY.format(start="earliest"), broker.flag, "--dir=new") as job:
+        assert 'wrote to output "out"' in wait_for(lambda: job.status().get("error"))
+        job.tarn("recover", "--yes")
+        broker.send("in", 3)
+        assert wait_for(lambda: broker.values("out")) == [3]
+
+
 def test_a_source_whose_place_was_given_up_misses_the_start_of_an_added_partition(
     tmp_path: Path, broker: Broker
 ) -> None:
@@ -160,3 +173,29 @@ def test_a_replay_fails_by_name_if_its_input_ends_short(tmp_path: Path, broker: 
         # The replay first gives the broker half a minute.
         time.sleep(30)
         assert 'topic "in" up to offset 1' in wait_for(lambda: job.status().get("error"))
+
+
+@known_issue("known-129")
+def test_known_issues_a_start_needs_no_deleted_message_from_before_its_time(tmp_path: Path, broker: Broker) -> None:
+    broker.send("in", 1)
+    broker.delete_before("in", 0, 1)
+    start = datetime.now(timezone(timedelta())).isoformat()
+    broker.send("in", 2)
+    broker.topic("create", "out")
+    with launch(tmp_path, COPY.format(start=start), broker.flag) as job:
+        got = wait_for(lambda: job.status().get("error") or broker.values("out"))
+    expect("failed" if "retention has deleted" in got else got, [2], symptom="failed")
+
+
+@known_issue("clients-104")
+def test_known_issues_a_replay_names_an_input_that_has_other_messages(tmp_path: Path, broker: Broker) -> None:
+    flags = [broker.flag, "--checkpoint-interval=10m"]
+    with launch(tmp_path, COPY.format(start="earliest"), *flags) as job:
+        job.await_protection()
+        job.tarn("checkpoint")
+        broker.send("in", 1)
+        wait_for(lambda: broker.values("out"))
+    broker.lose_all_of("in")
+    broker.send("in", 7)
+    with launch(tmp_path, COPY.format(start="earliest"), *flags) as job:
+        expect('topic "in"' in wait_for(lambda: job.status().get("error")), True, symptom=False)

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues import launch, settled
+from known_issues import expect, known_issue, launch, settled
 from support import PATIENCE_S, Launcher, server, wait_for
 
 JOB = """
@@ -246,3 +246,11 @@ def test_a_start_from_a_savepoint_notices_lost_rows_from_before_an_upgrade(addre
             job.send("in", 3)
             outcome = wait_for(lambda: job.status().get("error") or ("runs on" if "3" in database.values() else ""))
     assert "has lost" in outcome
+
+
+@known_issue("fixes-202")
+def test_known_issues_each_record_has_a_time_of_its_own(address: str, tmp_path: Path) -> None:
+    tables = f"""CREATE TABLE t (id int PRIMARY KEY, it int); CREATE TABLE history (since timestamptz PRIMARY KEY);
+        {trigger("AFTER INSERT OR UPDATE", "INSERT INTO history VALUES (now())")}"""
+    got = write(create(address, tables), tmp_path, "[dict(id=0, it=it) for it in (1, 2)]", upsert=True)
+    expect(got, (["2"], 0), symptom=(["1"], 1))

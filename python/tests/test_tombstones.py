@@ -57,10 +57,11 @@ def test_a_stopped_job_that_may_have_missed_a_deletion_must_load_its_table_again
         job.tarn("savepoint", "--stop", str(tmp_path / "saved"))
     topics.delete_without_trace()
     advice = 'tarn.Job(..., version=1), job.discard("limits", since=1) and job.discard("limit", since=1)'
-    for flags in (["--from=saved", "--yes", "--start-at=limits=earliest"], []):
+    for flags in (["--from=saved", "--yes", "--start-at=limits=earliest"], ["--from=saved", "--yes"], []):
         with Launcher(tmp_path, JOB, flags=[topics.flag, *flags]) as job:
             wait_for(job.process.poll)
             assert advice in job.log.read_text()
+            assert ("Nothing has been changed. To load" in job.log.read_text()) == bool(flags)
     (tmp_path / "reload").touch()
     with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
         job.await_protection()

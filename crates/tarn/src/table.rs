@@ -88,7 +88,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
         let arrived = Flow::new(vec![Feed { port: rows, route: route.onward(), stage }]).place_in(graph, vertex);
         graph.add_node(vertex, Label::After(arrived.stage), move |wiring| Rows {
             input: wiring.reader(arrived.port),
-            may_race: is_upsert && wiring.setting.plan.vertices[vertex.0].shape.parallelism > 1,
+            may_race: is_upsert && wiring.setting.plan.vertices[wiring.setting.vertex.0].shape.parallelism > 1,
             id: wiring.setting.plan.table_id(wiring.setting.vertex),
         });
     }

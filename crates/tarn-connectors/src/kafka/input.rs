@@ -104,6 +104,10 @@ impl Input for Kafka {
     }
 
     async fn has_gap(&self, stream: &str, partition: u32, offset: u64) -> Result<bool> {
+        // A fetch at the end would wait.
+        if self.client.end_offset(&Topic::named(stream).partition(partition)).await? == offset {
+            return Ok(false);
+        }
         // Unlike a source's reader, this one pins no topic.
         let mut reader = crate::Exchange::follow(self, stream, partition, offset);
         loop {

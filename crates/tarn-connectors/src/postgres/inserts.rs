@@ -22,8 +22,6 @@ const GROWTH_MAX: usize = 8;
 const PIPELINED_MAX: usize = 64;
 
 const SET_ASIDE: &str = "INSERT INTO tarn_refused (job, target, record, error) VALUES ($1, $2, $3, $4)";
-/// Does what a commit would do with deferred constraints and triggers. The next record's wait for the next check.
-const CHECK_DEFERRED: &str = "SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED";
 
 pub(super) struct Inserts {
     pub target: Target,
@@ -148,8 +146,8 @@ impl Inserts {
         for batch in batches {
             let json = self.array_of(batch)?;
             calls.push(async move { within.execute(insert, &[&json]).await.map(drop) }.boxed());
-            if self.target.database_defers {
-                calls.push(within.batch_execute(CHECK_DEFERRED).boxed());
+            if let Some(check) = &self.target.deferred_check {
+                calls.push(within.batch_execute(check).boxed());
             }
         }
         // The library sends a statement when its call is first polled.

@@ -24,7 +24,14 @@ const LOOK_UP: &str = "
         ORDER BY attnum
     ), reltype::regtype::text,
         EXISTS (SELECT FROM pg_constraint WHERE conrelid = found AND contype = 'p' AND condeferrable) AS key_defers,
-        EXISTS (SELECT FROM pg_constraint WHERE condeferrable) AS database_defers,
+        (
+            SELECT 'SET CONSTRAINTS ALL IMMEDIATE' || CASE WHEN bool_or(condeferred) THEN concat(
+                '; SET CONSTRAINTS ALL DEFERRED',
+                '; SET CONSTRAINTS ' || string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ')
+                    FILTER (WHERE NOT condeferred AND has_schema_privilege(connamespace, 'USAGE')) || ' IMMEDIATE'
+            ) ELSE '' END
+            FROM pg_constraint WHERE condeferrable AND NOT pg_is_other_temp_schema(connamespace) HAVING count(*) > 0
+        ) AS deferred_check,
         current_setting('server_encoding') = 'UTF8' AS is_utf8
     FROM to_regclass($1) AS found JOIN pg_class ON oid = found WHERE reltype <> 0";
 
@@ -41,8 +48,9 @@ pub(super) struct Target {
     /// The primary key, if rows are to be replaced.
     pub upsert_key: Option<Vec<String>>,
     pub batching: Batching,
-    /// Whether any constraint may wait for the commit. A trigger can reach those of other tables.
-    pub database_defers: bool,
+    /// Does what a commit would do with deferred constraints and triggers, and then gives each its first mode again. It
+    /// covers the whole database, since a trigger can reach any table.
+    pub deferred_check: Option<String>,
     pub is_utf8: bool,
 }
 
@@ -74,7 +82,7 @@ impl Target {
             generated: row.try_get(2)?,
             upsert_key: is_upsert.then_some(key),
             batching,
-            database_defers: row.try_get("database_defers")?,
+            deferred_check: row.try_get("deferred_check")?,
             is_utf8: row.try_get("is_utf8")?,
         })
     }

@@ -12,6 +12,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
+use tokio_postgres::config::TargetSessionAttrs;
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -117,7 +118,10 @@ impl Server {
         let (client, connection) = config.connect(self.tls.get()).await.map_err(explain)?;
         let session = Session { client, connection: tokio::spawn(connection).abort_handle() };
         session.client.batch_execute(SESSION).await?;
-        self.last_host.store(number, Relaxed);
+        // Otherwise it may be a standby that took the login only because the primary was away.
+        if config.get_target_session_attrs() == TargetSessionAttrs::ReadWrite {
+            self.last_host.store(number, Relaxed);
+        }
         Ok(session)
     }
 

@@ -283,3 +283,17 @@ async fn a_backlog_is_committed_in_transactions_that_start_small() {
     assert_eq!(settled(async || job.process().open(role(0, 2)).await).await.unwrap().1.count, 2);
     assert_eq!(job.outsider.consume(job.output(0), "%S"), ["300000"; 2]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_transaction_that_reaches_a_topic_with_other_partitions_is_not_committed() {
+    let job = Job::new().await;
+    let (mut writer, _) = job.claim().await.open(role(0, 1)).await.unwrap();
+    writer.commit(&[keyed_frame(0..100)], position(1)).await.unwrap();
+    writer.prepare().await;
+    job.outsider.tool("TopicCommand", &["--delete", "--topic", job.output(0)]);
+    let committing = tokio::spawn(async move { writer.commit(&[keyed_frame(0..100)], position(2)).await });
+    job.outsider.create_topic(job.output(0), 7, &[]);
+    assert!(committing.await.unwrap().is_err());
+    assert_eq!(settled(async || job.process().open(role(0, 2)).await).await.unwrap().1.count, 1);
+    assert!(job.outsider.consume(job.output(0), "%k").is_empty());
+}

@@ -4,7 +4,7 @@ use super::*;
 use std::time::Instant;
 
 /// Each is added to two tables alike. `@` stands for the table's name.
-const RULES: [&str; 14] = [
+const RULES: [&str; 15] = [
     "",
     "CREATE INDEX ON @ (note)",
     "CREATE INDEX ON @ ((100 / (n - 7)))",
@@ -23,6 +23,15 @@ const RULES: [&str; 14] = [
     "ALTER TABLE @ RENAME TO @_part; CREATE TABLE @ (LIKE @_part INCLUDING ALL) PARTITION BY RANGE (id);
         ALTER TABLE @ ATTACH PARTITION @_part FOR VALUES FROM (1) TO (1000);
         CREATE TRIGGER t BEFORE UPDATE ON @_part FOR EACH ROW WHEN (NEW.n < OLD.n) EXECUTE FUNCTION refuse()",
+    "ALTER TABLE @_side DROP CONSTRAINT @_side_pkey, ADD UNIQUE (n) DEFERRABLE;
+        CREATE FUNCTION @_count() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO @_side VALUES (NEW.n, 1);
+            RETURN NULL;
+        EXCEPTION WHEN unique_violation THEN
+            UPDATE @_side SET sum = sum + 1 WHERE n = NEW.n;
+            RETURN NULL;
+        END $$;
+        CREATE TRIGGER t AFTER INSERT OR UPDATE ON @ FOR EACH ROW EXECUTE FUNCTION @_count()",
 ];
 const FUNCTIONS: &str = "
     CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'stale'; END $$;

@@ -40,7 +40,15 @@ impl Client {
         let request = ListOffsetsRequest::default().with_replica_id((-1).into()).with_topics(vec![topic]);
         let asked_at = Instant::now();
         let answer = only(only(self.send(&broker, &request).await?.topics)?.partitions)?;
-        *absent_at = (answer.error_code == ResponseError::UnknownTopicOrPartition.code()).then_some(asked_at);
-        Ok(absent_at.is_none())
+        let mut exists = answer.error_code != ResponseError::UnknownTopicOrPartition.code();
+        // Any other error may have another cause.
+        if exists {
+            let request = self.metadata.read().request();
+            let response = self.send(&broker, &request).await?;
+            self.metadata.write().update(response);
+            exists = self.existing_layout(&wanted.topic).await?.partitions() > wanted.index as u32;
+        }
+        *absent_at = (!exists).then_some(asked_at);
+        Ok(exists)
     }
 }

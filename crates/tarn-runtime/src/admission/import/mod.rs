@@ -240,7 +240,7 @@ fn imported_sources(record: &Record) -> Option<String> {
 }
 
 /// Whether the job has taken no step since an import, so that another may replace that unasked.
-fn is_unused_import(record: &Record) -> bool {
+pub(crate) fn is_unused_import(record: &Record) -> bool {
     imported_sources(record).is_some()
 }
 

@@ -45,7 +45,7 @@ pub(super) async fn drop_backfilled(
     Ok(news)
 }
 
-/// Refuses to read a compacted topic again over a saved table, once it may have dropped tombstones from after the savepoint.
+/// Refuses a saved table whose topic may have dropped tombstones from after the savepoint.
 pub(super) async fn refuse_stale(
     job: &Job,
     instance: &Instance,
@@ -53,25 +53,34 @@ pub(super) async fn refuse_stale(
     heirs: &BTreeSet<String>,
     afresh: &[Afresh],
 ) -> Result<(), Refusal> {
+    let Some(kafka) = &instance.stores.kafka else { return Ok(()) };
     let (input, mirrors) = (&*instance.stores.input, job.program.mirrors());
     let age = (UNIX_EPOCH + Duration::from_micros(origin.clock_us)).elapsed().unwrap_or_default();
-    let was_live = |it: &&Afresh| origin.inputs.get(&it.stage).is_some_and(|saved| saved.backfill.is_none());
-    for Afresh { stage, stream, .. } in
-        afresh.iter().filter(was_live).filter(|it| it.start == StartingOffsets::Earliest)
-    {
+    for vertex in &job.plan.vertices {
+        let Some((stream, stage)) = vertex.source.as_ref().zip(vertex.stages.first()) else { continue };
         let tables = mirrors.iter().filter(|(table, sources)| heirs.contains(*table) && sources.contains(stage));
         let tables = Vec::from_iter(tables.map(|(table, _)| table));
-        let is_stale = || async {
-            let exists =
-                if let Some(kafka) = &instance.stores.kafka { kafka.topic_id(stream).await?.is_some() } else { false };
-            Ok(exists && age > input.tombstone_retention(stream).await? && hold_a_table(input, &[stream]).await?)
+        let Some(saved) = origin.inputs.get(stage).filter(|it| it.backfill.is_none() && !tables.is_empty()) else {
+            continue;
         };
-        if !tables.is_empty() && persist("look at the job's input", is_stale).await.map_err(Refusal)? {
-            return Err(Refusal(format!(
-                "{}: the savepoint is older than that topic's delete.retention.ms. Nothing has been changed. {}",
-                may_lack_deletions(stream),
-                deletions::advice(job, &origin.plan, [stage].into_iter().chain(tables))
-            )));
+        let mut positions = saved.partitions.clone();
+        positions.values_mut().for_each(|at| at.landmark.assume_current_at(origin.clock_us / 1000));
+        let start = afresh.iter().find(|it| it.stage == *stage).map(|it| &it.start);
+        let look = || async {
+            match start {
+                None if heirs.contains(stage) => deletions::find_missed(instance, stream, &positions).await,
+                Some(StartingOffsets::Earliest) if kafka.topic_id(stream).await?.is_some() => {
+                    let is_stale =
+                        age > input.tombstone_retention(stream).await? && hold_a_table(input, &[stream]).await?;
+                    let why = "the savepoint is older than that topic's delete.retention.ms";
+                    Ok(is_stale.then(|| format!("{}: {why}", may_lack_deletions(stream))))
+                }
+                _ => Ok(None),
+            }
+        };
+        if let Some(why) = persist("look at the job's input", look).await.map_err(Refusal)? {
+            let advice = deletions::advice(job, &origin.plan, [stage].into_iter().chain(tables));
+            return Err(Refusal(format!("{why}. Nothing has been changed. {advice}")));
         }
     }
     Ok(())

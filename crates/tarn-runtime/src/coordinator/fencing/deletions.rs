@@ -9,9 +9,11 @@ use crate::program::Plan;
 use crate::refusal::Refusal;
 use crate::worker::TaskMeta;
 use anyhow::{Result, anyhow};
-use std::collections::BTreeSet;
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
-use tarn_connectors::{Error, may_lack_deletions, vet_changelog};
+use tarn_connectors::{Error, InputPosition, may_lack_deletions, vet_changelog};
 use tarn_protocol::{Record, VertexId, memo_of_part};
 
 /// A store that is away must not keep a coordinator from starting.
@@ -39,23 +41,36 @@ async fn find_refusal(job: &Job, record: &Record) -> Result<Option<Refusal>> {
             continue;
         }
         let instance = job.instance_of(&record.assignment)?;
+        let mut positions = BTreeMap::new();
         for task in former.topology().tasks_of(VertexId(vertex)) {
             let Some(part) = sound_part(&instance, task, record.progress.checkpoint).await? else { continue };
-            let memo: TaskMeta = postcard::from_bytes(&memo_of_part(&part).map_err(|why| anyhow!(why))?)?;
-            for (partition, mut at) in memo.positions {
-                at.landmark.assume_current_at(memo.clock_us / 1000);
-                let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-                match vet_changelog(&*instance.stores.input, stream, partition, at, now_ms).await {
-                    Err(Error::Fatal(why)) if why.starts_with(&may_lack_deletions(stream)) => {
-                        let advice = advice(job, &former, [source].into_iter().chain(tables));
-                        return Ok(Some(Refusal(format!("{why}. The job has not gone on. {advice}"))));
-                    }
-                    vetted => vetted?,
-                }
-            }
+            let mut memo: TaskMeta = postcard::from_bytes(&memo_of_part(&part).map_err(|why| anyhow!(why))?)?;
+            memo.positions.values_mut().for_each(|at| at.landmark.assume_current_at(memo.clock_us / 1000));
+            positions.extend(memo.positions);
+        }
+        if let Some(why) = find_missed(&instance, stream, &positions).await? {
+            let advice = advice(job, &former, [source].into_iter().chain(tables));
+            return Ok(Some(Refusal(format!("{why}. The job has not gone on. {advice}"))));
         }
     }
     Ok(None)
+}
+
+/// Why a source that went on from these `positions` may miss deletions. A quiet partition is slow to answer, so all are
+/// asked together.
+pub(crate) async fn find_missed(
+    instance: &Instance,
+    stream: &str,
+    positions: &BTreeMap<u32, InputPosition>,
+) -> tarn_connectors::Result<Option<String>> {
+    let (input, now_ms) = (&*instance.stores.input, UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+    let looks = FuturesUnordered::from_iter(
+        positions.iter().map(|(number, at)| vet_changelog(input, stream, *number, *at, now_ms)),
+    );
+    match looks.try_collect().await {
+        Err(Error::Fatal(why)) if why.starts_with(&may_lack_deletions(stream)) => Ok(Some(why)),
+        vetted => vetted.map(|()| None),
+    }
 }
 
 /// The ways on for a job whose tables may have missed deletions. One is to discard these `stages`.

@@ -3,6 +3,7 @@
 //! A sink checks its own count when it opens, but a reshaping has sinks count afresh. So the counts of the stopping point
 //! are copied to the control store, and every rollback compares the stores with them.
 
+use super::earlier_output;
 use super::input_check::{sort, sound_part};
 use crate::job::{Instance, Job};
 use crate::program::Plan;
@@ -50,11 +51,13 @@ pub(crate) async fn check(job: &Job, instance: &Instance, record: &Record) -> Re
     let check = || async {
         let (version, stored) = FormerSinks::read(job, instance).await?;
         let mut former = stored.clone().updated(instance, record).await.map_err(sort)?;
-        let lacking = former.find_lacking(instance, record.assignment.rollback).await?;
+        let mut lacking = former.find_lacking(instance, record.assignment.rollback).await?;
+        lacking.extend(earlier_output::find_lacking(job, instance, record).await?.into_iter().map(Lacking::Stream));
         if !lacking.is_empty() {
             let lacking = Vec::from_iter(lacking.iter().map(Lacking::to_string)).join(" and ");
             return Err(Error::Fatal(format!("{STORE_LOSS}: what an earlier version of the job wrote to {lacking}")));
         }
+        earlier_output::note(job, instance, record).await?;
         former.note_tables_at_waiver(job, instance, record, &stored).await?;
         // In Kafka the new sinks overwrite their forebears' positions as soon as they open.
         let has_heir = |task: TaskId| job.topology.tasks().any(|it| it == task) && job.topology.is_sink(task);
@@ -71,7 +74,9 @@ pub(crate) async fn check(job: &Job, instance: &Instance, record: &Record) -> Re
 /// The outputs for which [`check`] would fail.
 pub(crate) async fn find_lacking(job: &Job, instance: &Instance, record: &Record) -> Result<BTreeSet<Lacking>> {
     let former = FormerSinks::read(job, instance).await?.1.updated(instance, record).await?;
-    Ok(former.find_lacking(instance, record.assignment.epoch).await?)
+    let mut lacking = former.find_lacking(instance, record.assignment.epoch).await?;
+    lacking.extend(earlier_output::find_lacking(job, instance, record).await?.into_iter().map(Lacking::Stream));
+    Ok(lacking)
 }
 
 /// How far the tasks of earlier versions had come in their tables.

@@ -4,6 +4,7 @@
 
 pub(crate) mod claiming;
 pub(crate) mod deletions;
+mod earlier_output;
 pub(crate) mod first_partitions;
 pub(crate) mod former_sinks;
 pub(crate) mod input_check;
