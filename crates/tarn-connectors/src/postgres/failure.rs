@@ -10,9 +10,11 @@ use tokio_postgres::error::DbError;
 /// lock, a timeout or shutdown, the server's disk, and an old snapshot.
 const PASSING: &str = "08000 08001 08003 08004 08006 08007 08P01  25006  25P03 25P04  40000 40001 40003 40P01 \
     53000 53100 53200 53300 53400  55006 55P03  57014 57P01 57P02 57P03 57P04 57P05  58000 58030  72000";
-/// A missing right, table, column, function, schema or file, a sequence that has run out, and damage. A trigger or a
-/// default shows these only when it is given a row, but would show them for every row.
-const OF_THE_DATABASE: &str = "42501 42P01 42703 42883 3F000 58P01  2200H  XX001 XX002";
+/// A missing right, table, column, function, setting, schema, file or replica identity, a statement that is wrong in
+/// itself, a sequence that has run out, and damage. A trigger or a default shows these only when it is given a row, but
+/// would show them for every row.
+const OF_THE_DATABASE: &str = "42501 42P01 42703 42883 42704 3F000 58P01 55000 \
+    0A000 2F005 42702 42725 42803 42804 42809 42846 428C9 42P10 42P17  2200H  XX001 XX002";
 /// The server's routines that judge a row under any code: PL/pgSQL's `RAISE`, and the check of a policy.
 const VERDICTS: [&str; 2] = ["exec_stmt_raise", "ExecWithCheckOptions"];
 

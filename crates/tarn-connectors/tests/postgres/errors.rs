@@ -24,7 +24,13 @@ async fn a_triggers_error_is_its_records_unless_the_code_says_to_try_again() {
 #[tokio::test]
 async fn no_record_is_blamed_for_what_would_refuse_them_all() {
     let (database, _) = Database::start(&[]).await;
-    for (body, each, words) in [("INSERT INTO gone VALUES (1)", "ROW", "gone"), ("RAISE 'shut'", "STATEMENT", "shut")] {
+    database.query("CREATE SEQUENCE unused").await;
+    for (body, each, words) in [
+        ("INSERT INTO gone VALUES (1)", "ROW", "gone"),
+        ("PERFORM current_setting('app.who')", "ROW", "app.who"),
+        ("PERFORM currval('unused')", "ROW", "unused"),
+        ("RAISE 'shut'", "STATEMENT", "shut"),
+    ] {
         let trigger = format!(
             "CREATE OR REPLACE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; END $$;
             CREATE OR REPLACE TRIGGER t BEFORE INSERT ON log FOR EACH {each} EXECUTE FUNCTION f()"
@@ -116,4 +122,15 @@ async fn a_writer_needs_no_second_connection_to_read_the_claim() {
     let (mut writer, _) = output.open(role(1, 1)).await.unwrap();
     assert_eq!(claims.read_claim().await, Ok(StoredClaim::default()));
     commit(&mut writer, &[r#"{"shop":"a"}"#], 1).await.unwrap();
+}
+
+#[tokio::test]
+async fn logins_return_to_the_first_host_once_it_is_back() {
+    let ((first, output), second) = (Database::start(&[]).await, Servers::start("postgres", &[]));
+    let server =
+        Server::new(&format!("postgres://tarn:tarn-secret@{},{}/tarn", first.0.endpoints, second.endpoints)).unwrap();
+    for (order, has_job) in [("kill", false), ("start", true)] {
+        first.0.order(order, "postgres").await;
+        assert_eq!(server.has_job(output.job.instance).await, Ok(has_job));
+    }
 }

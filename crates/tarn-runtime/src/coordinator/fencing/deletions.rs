@@ -4,7 +4,7 @@
 //! the stopping point, from which other code can load them again.
 
 use super::input_check::sound_part;
-use crate::job::Job;
+use crate::job::{Instance, Job};
 use crate::program::Plan;
 use crate::refusal::Refusal;
 use crate::worker::TaskMeta;
