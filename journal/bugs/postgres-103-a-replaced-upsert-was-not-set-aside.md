@@ -10,6 +10,13 @@
 
 **Turned down.** A statement for each repeat of a key in every table. The server walks past every version of a row that its transaction has made, so a hot key is quadratic. Where records must go alone, a transaction therefore ends with the frame that brings it to 32 KiB.
 
-**Cost.** One writer took 151,000 upserts a second of one hot key, or 18,000 if the table had a trigger. That is one run of `measure_upserts`, on four cores of a busy machine.
+**Cost.** Thousands of upserts a second, from a Python job with one writer. Each is the range of three runs of 100,000, on four cores of a busy machine. The two builds were not timed in turn. `measure_upserts` times the sink alone.
+
+| table | keys | dd40b911 | now |
+| --- | --- | --- | --- |
+| Plain | 1 | 150 to 169 | 79 to 90 |
+| Plain | 100,000 | 72 to 123 | 61 to 100 |
+| With a trigger | 1 | 102 to 149 | 15 |
+| With a trigger | 100,000 | 71 to 107 | 17 to 22 |
 
 **Test.** `random_batches_have_the_effect_of_a_transaction_for_each_record` in `tarn-connectors/tests/postgres/one_by_one.rs`.

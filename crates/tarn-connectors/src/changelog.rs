@@ -119,7 +119,7 @@ impl ChangelogReader {
         let (input, stream, partition) = (&*self.input, &self.stream, self.partition);
         let (leader_epoch, mut read) = (input.leader_epoch(stream, partition).await?, self.fetched);
         self.unchecked.iter().for_each(|batch| read.pass(batch, batch.len()));
-        let load = read.first_load.filter(|load| load.leader_epoch != leader_epoch);
+        let load = self.fetched.first_load.filter(|load| load.leader_epoch != leader_epoch);
         let Some((FirstLoad { messages, .. }, last)) = load.zip(read.witness) else { return Ok(leader_epoch) };
         let (mut offset, mut found) = (input.first_offset(stream, partition).await?, 0);
         let mut reader = input.read(stream, partition, offset);
@@ -128,6 +128,7 @@ impl ChangelogReader {
             found += (0..batch.len()).filter(|index| batch.offset(*index) <= last.offset).count() as u64;
             offset = batch.end();
         }
+        let messages = messages + self.unchecked.as_ref().map_or(0, Batch::len) as u64;
         if found >= messages || input.compaction(stream).await? == Compaction::Off {
             return Ok(leader_epoch);
         }
