@@ -4,6 +4,7 @@ Rust's compiler refuses those. Here the job is refused if type hints show it, an
 of the keys do. An upgrade holds the stored keys against the hints by the same rule.
 """
 
+import dataclasses
 import functools
 import itertools
 import types
@@ -12,6 +13,7 @@ from collections.abc import Sequence
 from datetime import date
 from typing import Any
 
+import msgspec
 from tarn import _hints, _native
 
 # A key of a class that derives from one of these is not equal to a key of the class itself.
@@ -71,19 +73,22 @@ class Meeting:
 class StoredKeys:
     """Finds stored keys that none of a stage's origins could give again."""
 
-    def __init__(self, origins: Sequence[Origin]) -> None:
+    def __init__(self, origins: Sequence[Origin], askers: Sequence[Origin] = ()) -> None:
+        """The keys of `askers` are only looked for, as in a table."""
+        self._askers = [it for origin in askers for it in _hints.members(origin.hint)]
         self.hints = [it for origin in origins for it in _hints.members(origin.hint) if it is not types.NoneType]
-        union: Any = typing.Union
-        self.hint = union[tuple(self.hints)] if self.hints else None
+        self.hint = _hints.union(self.hints)
         self._mismatch_of = functools.lru_cache(SAMPLED_TYPES_MAX)(self._compare)
 
     def undeclared_type(self, key: object) -> str | None:
-        """See `Interpreter::undeclared_type`. A missing key says nothing of the others."""
-        return _hints.describe(_type_of(key)) if self._is_undeclared and key is not None else None
+        """Its type in words, unless that is declared. They are empty if it or a part is missing. See `KeyType`."""
+        if not self._is_undeclared:
+            return None
+        return "" if _is_incomplete(key) else _spelt_type(key)
 
     @functools.cached_property
     def _is_undeclared(self) -> bool:
-        parts = (typing.get_args(it) if typing.get_origin(it) is tuple else [it] for it in self.hints)
+        parts = (typing.get_args(it) if typing.get_origin(it) is tuple else [it] for it in self._askers or self.hints)
         return any(part is not ... and _is_vague(part) for part in itertools.chain(*parts))
 
     def mismatch(self, key: object, may_be_unchanged: bool) -> str | None:
@@ -118,6 +123,22 @@ def meet(stage: str, origins: Sequence[Origin]) -> None:
             other.meetings.append(meeting)
 
 
+def parts_of(key: Any) -> tuple[Any, ...]:
+    """A tuple's elements, or the fields of a struct or a dataclass."""
+    if dataclasses.is_dataclass(key):
+        return tuple(getattr(key, it.name) for it in dataclasses.fields(key))
+    return msgspec.structs.astuple(key) if isinstance(key, msgspec.Struct) else key if isinstance(key, tuple) else ()
+
+
+def _is_incomplete(key: object) -> bool:
+    return key is None or any(map(_is_incomplete, parts_of(key)))
+
+
+def _spelt_type(key: object) -> str:
+    parts = ", ".join(map(_spelt_type, parts_of(key)))
+    return type(key).__name__ + (f"[{parts}]" if parts else "")
+
+
 def _type_of(key: object) -> Any:
     return types.GenericAlias(tuple, tuple(map(_type_of, key))) if type(key) is tuple else type(key)
 
@@ -135,7 +156,7 @@ def _class_of(hint: Any) -> type | None:
     cls = typing.get_origin(hint) or hint
     if not isinstance(cls, type) or cls in (Any, object) or getattr(cls, "_is_protocol", False):
         return None
-    if typing.is_typeddict(cls):
+    if _hints.is_typed_dict(cls):
         return dict
     return None if cls.__module__ in ("numpy", "numbers", "collections.abc") else cls
 

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple, TypedDict
 
 import pytest
 import tarn
+import typing_extensions
 from known_issues import running
 from tarn.testing import JobFailed
 
@@ -212,3 +213,60 @@ def test_an_upgrade_may_drop_on_timer_only_once_its_timers_have_fired() -> None:
         run.advance(60)
         assert run.take("out") == ["released"]
         run.restart_as(new)
+
+
+def orders(version: int, key: Callable[[Any], object]) -> tarn.Job:
+    job = tarn.Job("orders", version=version)
+    counted(job.source("in", int).key_by(key).union(job.source("other", int).key_by(lambda it: it))).sink("out")
+    return job
+
+
+def test_an_unhinted_key_may_lack_a_part_that_the_stored_ones_have() -> None:
+    with running(orders(1, lambda it: ("shop", it or None))) as run:
+        run.send("in", 7)
+        run.restart_as(orders(2, lambda it: ("shop", it or None)))
+        run.send("in", 0)
+        assert run.take("out") == [False, False]
+
+
+@pytest.mark.parametrize("stream", ["in", "other"])
+def test_neither_a_missing_key_nor_another_input_vouches_for_a_changed_one(stream: str) -> None:
+    with running(orders(1, lambda it: it or None)) as run:
+        run.send("in", 7)
+        run.restart_as(orders(2, lambda it: str(it) if it else None))
+        run.send(stream, 0)
+        run.step()
+        run.send("in", 7)
+        with pytest.raises(JobFailed, match="first key is of type str"):
+            run.step()
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ((tuple[int | None], lambda it: (it,)), (tuple[str | None], lambda it: (str(it),))),
+        ((tuple[int, ...], lambda it: (it,)), (tuple[str, ...], lambda it: (str(it),))),
+        ((tuple[bool, ...], lambda _: (True,)), (tuple[int, ...], lambda _: (1,))),
+        ((Any, Pair), (Any, lambda it: Pair._make([str(it)]))),
+    ],
+)
+def test_another_type_within_a_key_is_refused(old: Kind, new: Kind) -> None:
+    with pytest.raises(JobFailed, match=r"is now|first key is of type"):
+        is_found(in_key, old, new)
+
+
+class Extended(typing_extensions.TypedDict):
+    number: int
+
+
+def test_any_typed_dict_is_a_dict() -> None:
+    assert is_found(in_state, (dict, lambda it: {"number": it}), (Extended, lambda it: {"number": it}))
+
+
+def test_a_record_that_waits_must_fit_its_changed_hint() -> None:
+    def waiting(job: tarn.Job, kind: Kind) -> tarn.Stream[Any]:
+        records = numbers(job).map(hinted(lambda it: kind[1](it), **{"return": kind[0]}))
+        return records.reorder(lambda _: job.version, first=0, name="wait")
+
+    with pytest.raises(JobFailed, match="a record that waits in it does not fit"):
+        is_found(waiting, (int, int), (str, str))
