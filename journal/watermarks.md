@@ -48,3 +48,7 @@ that SQLite gives, and no late record.
 
 **Limits.** Unless it feeds [a sort](loading-and-sorting.md), nothing slows a partition that runs ahead in event time, so
 in a backlog open windows pile up in state. And a task reports one watermark, so a waiting lookup also delays the windows after a `key_by` on its other branches.
+
+**Checked against a model** by `crates/tarn/tests/random_graphs.rs`. With one fix at a time taken out, so many of its 200 seeds failed: 44 without
+[`reorder`'s holds](bugs/operators-101-watermark-passes-reorder.md), 23 without [the panes' turns](bugs/operators-103-panes-out-of-order.md), and 1 with
+[stale idleness](bugs/rust-2-stale-idleness.md), which therefore has a test of its own too. `TARN_SEEDS` sets the number of seeds.
