@@ -10,6 +10,6 @@
 
 **Not chosen.** Comparing a whole sample with what was offered. One `Uuid` in the type would hide all its other fields.
 
-**Cost.** Up to 1,600 more samples for each type and thread. A job is refused even if its values never need the rounding. Fields that no sample reaches, as under `flatten`, `tag` or `untagged`, stay unseen.
+**Cost.** Up to 1,600 more samples for each type and thread. A job is refused even if its values never need the rounding. Fields that no sample reaches, as under `flatten`, `tag` or `untagged`, stay unseen. So do a list that is cut short, and a field that has a reader of its own too, as by `with`, since that reader may be what makes a pair alike.
 
 **Test.** `a_type_whose_writer_loses_a_part_is_refused`, in `crates/tarn/tests/jobs/encoding.rs`.

@@ -266,7 +266,7 @@ impl<'de> de::Deserializer<'de> for &mut Sampler {
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Made<'de, V> {
         let text = self.offer(self.texts, 2);
-        let text = self.twin::<V>().map_or(text, |choice| twins::TEXTS[choice]);
+        let text = self.twin::<V>().map_or(text, |choice| &twins::TEXTS[choice]);
         self.note_field(text.as_bytes());
         visitor.visit_borrowed_str(text)
     }

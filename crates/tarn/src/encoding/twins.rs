@@ -10,6 +10,7 @@ use serde::de::Visitor;
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};
 use std::marker::PhantomData;
+use std::sync::LazyLock;
 
 const SAMPLES: usize = 48;
 /// The twins may be tried within a step.
@@ -20,14 +21,19 @@ const WRITTEN_BYTES_MAX: usize = 256 << 10;
 const VALUES: usize = 6;
 pub(super) const INTEGERS: [i64; VALUES] = [123_456_721, 123_456_722, -123_456_721, -123_456_722, 223_456_721, 0];
 pub(super) const FLOATS: [f64; VALUES] = [0.123_456_7, 0.123_456_72, -0.123_456_7, 0.123_456_700_000_01, 1e9, 0.0];
-pub(super) const TEXTS: [&str; VALUES] = [
-    "4002000012345678 Aa",
-    "5002000012345678 Aa",
-    "4002000022345678 Aa",
-    "4002000012345678 Ab",
-    "4002000012345678 aa",
-    "4002000012345678 Aa ",
-];
+/// They are long, so that a writer which cuts a text short loses the difference.
+pub(super) static TEXTS: LazyLock<[String; VALUES]> = LazyLock::new(|| {
+    let text = |(first, end): (&str, &str)| format!("{first}{}{end}", "0".repeat(256));
+    [
+        ("4", "12345678 Aa"),
+        ("5", "12345678 Aa"),
+        ("4", "22345678 Aa"),
+        ("4", "12345678 Ab"),
+        ("4", "12345678 aa"),
+        ("4", "12345678 Aa "),
+    ]
+    .map(text)
+});
 
 /// Where the sampler is within a sample.
 #[derive(Clone, Copy, Default)]
