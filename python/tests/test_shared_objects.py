@@ -3,12 +3,14 @@
 import collections
 import dataclasses
 import random
+from pathlib import Path
 from typing import Any
 
+import duckdb
 import pytest
 import tarn
-from known_issues import running
-from support import wait_for
+from known_issues import launch, running, settled
+from support import Launcher, wait_for
 from tarn.testing import TestRun
 
 
@@ -97,3 +99,37 @@ def test_an_answer_that_cannot_be_stored_is_no_timeout(answer: object) -> None:
         run.send("in", 7)
         assert "its answer cannot be kept" in str(wait_for(lambda: run.take("failed") or run.take("out")))
         assert calls == [7]
+
+
+BOOK = """
+class Book(tarn.State):
+    note: str = ""
+    queue: list[int] = []
+    index: list[int] = []
+def fill(amount: int, book: Book):
+    if not book.queue:
+        book.queue = book.index
+    book.index.append(amount)
+    return book.note, sum(book.queue)
+job = tarn.Job("book")
+job.source("in", int).key_by(lambda _: "a").process(fill).sink("out")
+"""
+
+
+def test_a_mend_keeps_objects_one_or_is_refused(tmp_path: Path) -> None:
+    def mended(change: str) -> Launcher:
+        rows = duckdb.sql(f"SELECT * REPLACE ({change}) FROM '{tmp_path}/saved/fill/values/*.parquet'")
+        rows.to_parquet(str(tmp_path / "mended.parquet"))
+        return launch(tmp_path, BOOK, "--dir", "new", "--from", "saved", "--import", "fill=mended.parquet")
+
+    with launch(tmp_path, BOOK) as job:
+        job.await_protection()
+        job.send("in", 10)
+        job.values("out", 1)
+        job.tarn("savepoint", "--stop", str(tmp_path / "saved"))
+    with mended("[5] AS queue") as job:
+        assert "one object in several places" in settled(job)
+    with mended("'longer' AS note") as job:
+        job.await_protection()
+        job.send("in", 10)
+        assert job.values("out", 1) == [["longer", 20]]
