@@ -118,7 +118,7 @@ job.source("in", int).key_by(lambda _: "a").process(fill).sink("out")
 
 def test_a_mend_keeps_objects_one_or_is_refused(tmp_path: Path) -> None:
     def mended(change: str) -> Launcher:
-        rows = duckdb.sql(f"SELECT * REPLACE ({change}) FROM '{tmp_path}/saved/fill/values/*.parquet'")
+        rows = duckdb.connect().sql(f"SELECT * REPLACE ({change}) FROM '{tmp_path}/saved/fill/values/*.parquet'")
         rows.to_parquet(str(tmp_path / "mended.parquet"))
         return launch(tmp_path, BOOK, "--dir", "new", "--from", "saved", "--import", "fill=mended.parquet")
 
