@@ -389,6 +389,12 @@ fn a_type_whose_writer_loses_a_part_is_refused() {
         #[serde(skip_serializing)]
         device: Option<String>,
     }
+    fn short<S: serde::Serializer>(text: &str, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&text[..text.len().min(22)])
+    }
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Shop(#[serde(serialize_with = "short")] String);
+    assert_stopped(|| Shop("quay".into()), true, "does not write all");
     assert_stopped(|| Fee(0.004), true, "does not write all");
     assert_stopped(|| vec![Payer::Card("4002000012345678".into())], true, "does not write all");
     assert_stopped(Visit::default, true, "`at_us`");
