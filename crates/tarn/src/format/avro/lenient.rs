@@ -3,10 +3,10 @@
 //! A registered schema cannot be corrected, and its messages stay. So only what decides how its bytes are read may be a
 //! reason to refuse them.
 
-use super::NESTING_MAX;
 use super::defaults;
 use super::linking::{NO_NAMESPACE, readings};
 use super::place::Linked;
+use super::stack::{CALLS_MAX, with_room};
 use crate::Error;
 use crate::format::registry::WriterSchema;
 use apache_avro::validator::{
@@ -50,8 +50,7 @@ fn configure_library() {
         let _ = validator::set_schema_namespace_validator(Box::new(AnyName));
         let _ = validator::set_enum_symbol_name_validator(Box::new(AnyName));
         let _ = validator::set_record_field_name_validator(Box::new(AnyName));
-        // It also counts the union and the name that may stand before each value, and the bytes within a decimal.
-        apache_avro::util::max_decode_recursion_depth(3 * (NESTING_MAX + 1) + 1);
+        apache_avro::util::max_decode_recursion_depth(CALLS_MAX);
     });
 }
 
@@ -74,7 +73,7 @@ fn parse(text: &str, referenced: &[String], prepare: fn(&mut Json)) -> Result<Ve
         let referenced = referenced.iter().map(|text| json(text)).collect::<Result<_, _>>()?;
         readings(json(text)?, referenced, prepare)?.into_iter().map(|it| Ok(Linked::new(Schema::parse(it)?)?)).collect()
     };
-    parse().map_err(|error| error.to_string().replace(NO_NAMESPACE, ""))
+    with_room(CALLS_MAX, parse).map_err(|error| error.to_string().replace(NO_NAMESPACE, ""))
 }
 
 /// Leaves of a type or a field only what reading needs.

@@ -12,6 +12,7 @@ mod rows;
 mod scalars;
 mod serializer;
 mod skipped;
+mod stack;
 mod units;
 mod value;
 mod writer;
@@ -33,6 +34,7 @@ use resolution::resolve;
 use self_cell::self_cell;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use stack::{calls_for, with_room};
 use std::fmt::Display;
 use std::sync::Arc;
 pub use value::{AvroShape, AvroValue};
@@ -78,10 +80,15 @@ pub struct Avro {
 struct OwnSchema {
     definition: Definition,
     reader: Reader,
+    /// See [`calls_for`].
+    calls: usize,
 }
 
 /// Reads what one writer's schema has written, with a reader for each of its [readings](linking::readings).
-struct Decoder(Vec<Reader>);
+struct Decoder {
+    readers: Vec<Reader>,
+    calls: usize,
+}
 
 self_cell!(
     struct Reader {
@@ -108,7 +115,8 @@ impl Avro {
     /// `builder` make the record, with that schema's logical types.
     pub fn build<B: AvroBuilder>(&self, message: Message<'_>, builder: &B) -> Result<B::Value, Error> {
         let (Framed { id, body, .. }, decoder) = Decoders::find(&self.decoders, message, Decoder::new)?;
-        builder::build(&decoder.resolve(id, body, &self.own)?, self.own.root(), builder)
+        let resolved = with_room(decoder.calls, || decoder.resolve(id, body, &self.own))?;
+        builder::build(&resolved, self.own.root(), builder)
     }
 
     /// As [`build`](Self::build), for [a row of a file](Decode::decode_row).
@@ -194,7 +202,8 @@ impl OwnSchema {
     fn parse(text: &str) -> Result<OwnSchema, Error> {
         let text = text.trim_start_matches('\u{feff}');
         let definition = Definition { schema: text.to_owned(), schema_type: None, references: None };
-        Ok(OwnSchema { definition, reader: Reader::of(lenient::parse_own(text)?)? })
+        let linked = lenient::parse_own(text)?;
+        Ok(OwnSchema { definition, calls: calls_for(&linked.schema), reader: Reader::of(linked)? })
     }
 
     fn root(&self) -> Place<'_> {
@@ -206,8 +215,11 @@ impl OwnSchema {
             return Ok(());
         }
         let start = datum.len();
-        let assumed = serializer::write(record, self.root(), datum);
-        assumed.and_then(|assumed| skipped::confirm::<T>(&assumed, &datum[start..], &self.reader)).map_err(|misfit| {
+        let write = || {
+            let assumed = serializer::write(record, self.root(), datum)?;
+            skipped::confirm::<T>(&assumed, &datum[start..], &self.reader)
+        };
+        with_room(self.calls, write).map_err(|misfit| {
             let (cause, remedy) = misfit.split_at(misfit.rfind("; ").unwrap_or(misfit.len()));
             format!("the job's type does not fit its Avro schema ({cause}){remedy}").into()
         })
@@ -235,18 +247,24 @@ impl Decoder {
     fn new(id: WriterId, writer: &WriterSchema) -> Result<Decoder, String> {
         let readers =
             lenient::parse_writers(writer).and_then(|readings| readings.into_iter().map(Reader::of).collect());
-        readers.map(Decoder).map_err(|error| format!("schema {id} is no valid Avro schema ({error})"))
+        let readers: Vec<Reader> = readers.map_err(|error| format!("schema {id} is no valid Avro schema ({error})"))?;
+        Ok(Decoder {
+            calls: readers.iter().map(|it| calls_for(&it.borrow_owner().schema)).fold(0, usize::max),
+            readers,
+        })
     }
 
     fn decode<T: DeserializeOwned>(&self, id: WriterId, datum: &[u8], own: &OwnSchema) -> Result<T, Error> {
-        let resolved = self.resolve(id, datum, own)?;
-        in_format(|| T::deserialize(resolved))
-            .map_err(|error| explain("the job's type does not fit its schema", id, error))
+        with_room(self.calls, || {
+            let resolved = self.resolve(id, datum, own)?;
+            in_format(|| T::deserialize(resolved))
+                .map_err(|error| explain("the job's type does not fit its schema", id, error))
+        })
     }
 
     fn resolve<'a>(&self, id: WriterId, datum: &[u8], own: &'a OwnSchema) -> Result<Datum<'a>, Error> {
         let (mut agreed, mut damage) = (None, None);
-        for reader in &self.0 {
+        for reader in &self.readers {
             // A reading under which the bytes are no datum is not the one that wrote them.
             let Ok(value) = reader.read(id, datum).map_err(|error| damage = Some(error)) else { continue };
             let resolved = resolve(value, reader.borrow_owner().root(), own.root());

@@ -30,16 +30,20 @@ impl Linked {
         let mut left = vec![&self.schema];
         std::iter::from_fn(move || {
             let schema = left.pop()?;
-            let parts = match schema {
-                Schema::Record(record) => record.fields.iter().map(|field| &field.schema).collect(),
-                Schema::Union(union) => union.variants().iter().collect(),
-                Schema::Array(array) => vec![&*array.items],
-                Schema::Map(map) => vec![&*map.types],
-                _ => Vec::new(),
-            };
-            left.extend(parts.into_iter().filter(|part| !matches!(part, Schema::Ref { .. })));
+            left.extend(parts_of(schema).into_iter().filter(|part| !matches!(part, Schema::Ref { .. })));
             Some(self.root().at(schema))
         })
+    }
+}
+
+/// The types directly within a type, in their order.
+pub(super) fn parts_of(schema: &Schema) -> Vec<&Schema> {
+    match schema {
+        Schema::Record(record) => record.fields.iter().map(|field| &field.schema).collect(),
+        Schema::Union(union) => union.variants().iter().collect(),
+        Schema::Array(array) => vec![&*array.items],
+        Schema::Map(map) => vec![&*map.types],
+        _ => Vec::new(),
     }
 }
 
