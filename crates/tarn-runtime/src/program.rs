@@ -52,6 +52,9 @@ pub trait Program: Send + Sync {
     /// Whether any later vertex waits for the watermarks of this one.
     fn has_watermarks(&self, vertex: VertexId) -> bool;
 
+    /// Whether it is a source whose format takes a tombstone for a deletion.
+    fn reads_changelog(&self, vertex: VertexId) -> bool;
+
     /// Where the source of this name starts, if it is new. It is no part of the plan, since it may change at any restart.
     fn starting_offsets(&self, stage: &str) -> StartingOffsets;
 
@@ -229,6 +232,7 @@ impl Plan {
         if let Some(Declared { stage, .. }) = self.changes.iter().find(is_new) {
             return Err(format!("it migrates or discards the state of stage \"{stage}\""));
         }
+        self.terms.check_replay_of(&former.terms)?;
         self.check_types_of(former)
     }
 

@@ -104,6 +104,10 @@ impl Input for Kafka {
     }
 
     async fn has_gap(&self, stream: &str, partition: u32, offset: u64) -> Result<bool> {
+        // A fetch at the end would wait.
+        if self.client.end_offset(&Topic::named(stream).partition(partition)).await? == offset {
+            return Ok(false);
+        }
         // Unlike a source's reader, this one pins no topic.
         let mut reader = crate::Exchange::follow(self, stream, partition, offset);
         loop {
@@ -114,7 +118,14 @@ impl Input for Kafka {
         }
     }
 
+    async fn leader_epoch(&self, stream: &str, partition: u32) -> Result<i32> {
+        self.client.leader_epoch(&Topic::named(stream).partition(partition)).await
+    }
+
     async fn tombstone_retention(&self, stream: &str) -> Result<Duration> {
+        if self.trusts_tombstones {
+            return Ok(Duration::MAX);
+        }
         const RETENTION: &str = "delete.retention.ms";
         const USUAL_MS: u64 = 86_400_000;
         let settings = self.client.topic_settings(&Topic::named(stream), &[RETENTION]).await?;

@@ -3,13 +3,17 @@
 //! A compacted topic holds its whole table, but soon shows no trace of a key that has been deleted. Read over the rows of an
 //! older export, it would leave that key in the table for good.
 
+use super::starts::Afresh;
+use crate::coordinator::deletions;
 use crate::job::{Instance, Job};
 use crate::program::Plan;
 use crate::refusal::Refusal;
 use crate::retry::persist;
 use crate::savepoint::Origin;
 use crate::settings::StartAt;
-use tarn_connectors::{Compaction, Input, StartingOffsets};
+use std::collections::BTreeSet;
+use std::time::{Duration, UNIX_EPOCH};
+use tarn_connectors::{Compaction, Input, StartingOffsets, may_lack_deletions};
 
 /// Takes those tables out of the `former` job's state, and gives what to tell the operator.
 pub(super) async fn drop_backfilled(
@@ -39,6 +43,47 @@ pub(super) async fn drop_backfilled(
         }
     }
     Ok(news)
+}
+
+/// Refuses a saved table whose topic may have dropped tombstones from after the savepoint.
+pub(super) async fn refuse_stale(
+    job: &Job,
+    instance: &Instance,
+    origin: &Origin,
+    heirs: &BTreeSet<String>,
+    afresh: &[Afresh],
+) -> Result<(), Refusal> {
+    let Some(kafka) = &instance.stores.kafka else { return Ok(()) };
+    let (input, mirrors) = (&*instance.stores.input, job.program.mirrors());
+    let age = (UNIX_EPOCH + Duration::from_micros(origin.clock_us)).elapsed().unwrap_or_default();
+    for vertex in &job.plan.vertices {
+        let Some((stream, stage)) = vertex.source.as_ref().zip(vertex.stages.first()) else { continue };
+        let tables = mirrors.iter().filter(|(table, sources)| heirs.contains(*table) && sources.contains(stage));
+        let tables = Vec::from_iter(tables.map(|(table, _)| table));
+        let Some(saved) = origin.inputs.get(stage).filter(|it| it.backfill.is_none() && !tables.is_empty()) else {
+            continue;
+        };
+        let mut positions = saved.partitions.clone();
+        positions.values_mut().for_each(|at| at.landmark.assume_current_at(origin.clock_us / 1000));
+        let start = afresh.iter().find(|it| it.stage == *stage).map(|it| &it.start);
+        let look = || async {
+            match start {
+                None if heirs.contains(stage) => deletions::find_missed(instance, stream, &positions).await,
+                Some(StartingOffsets::Earliest) if kafka.topic_id(stream).await?.is_some() => {
+                    let is_stale =
+                        age > input.tombstone_retention(stream).await? && hold_a_table(input, &[stream]).await?;
+                    let why = "the savepoint is older than that topic's delete.retention.ms";
+                    Ok(is_stale.then(|| format!("{}: {why}", may_lack_deletions(stream))))
+                }
+                _ => Ok(None),
+            }
+        };
+        if let Some(why) = persist("look at the job's input", look).await.map_err(Refusal)? {
+            let advice = deletions::advice(job, &origin.plan, [stage].into_iter().chain(tables));
+            return Err(Refusal(format!("{why}. Nothing has been changed. {advice}")));
+        }
+    }
+    Ok(())
 }
 
 /// A new source's stream, if it is read from its start. To name it in `--start-at` is to say that it goes on from the files.
