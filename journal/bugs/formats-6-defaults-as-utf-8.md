@@ -8,6 +8,6 @@
 
 **Fix.** Both languages give their records to `avro/writer.rs`, which takes defaults from `avro/defaults.rs`, as sources and backfills do. Python no longer needs fastavro. A decimal's default that exceeds its precision, such as "0.00", is refused where it is needed.
 
-**Cost.** A Rust record is first made into a tree of values. A Python record of five fields takes 7 to 8 µs, and took 46 to 47, by `timeit` on a busy machine.
+**Cost.** A Rust record is first made into a tree of values: five fields take 350 to 520 ns, against 210 to 290 for the library's writer alone. A Python record of five fields takes 7 to 8 µs, and took 46 to 47, by `timeit` on a busy machine.
 
 **Test.** `a_sink_writes_each_default_as_a_source_reads_it`, `test_an_avro_sink_fills_in_the_default_of_bytes` and `test_tarn_and_fastavro_agree_both_ways`.
