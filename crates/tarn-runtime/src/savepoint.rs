@@ -7,7 +7,7 @@ use crate::program::Plan;
 use crate::retry::Backoff;
 use crate::shape::Shape;
 use crate::worker::{Began, TaskMeta};
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tarn_connectors::InputPosition;
-use tarn_protocol::{Epoch, Provenance, TaskId, Tick, memo_of_part, part_at_rest};
-use tarn_state::{SpreadCheckpoints, State};
+use tarn_protocol::{Epoch, Provenance, TaskId, Tick, Topology, memo_of_part, part_at_rest};
+use tarn_state::{Scrub, SpreadCheckpoints, State};
 use tokio::runtime::Handle;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -154,6 +154,9 @@ pub struct Import {
     pub tick: Tick,
     /// Which of those tasks to write.
     pub share: ImportShare,
+    /// Whether another run may write the same tasks. No part is then replaced.
+    #[serde(default)]
+    pub has_rivals: bool,
     /// A folder for temporary files.
     pub dir: PathBuf,
     /// How much memory the command may use for state.
@@ -172,6 +175,11 @@ pub struct ImportShare {
 impl ImportShare {
     /// All of an import.
     pub const WHOLE: ImportShare = ImportShare { number: 0, count: 1 };
+
+    /// The number of the share that has a task of the [stopping point](Import::tick), given the topology of the job that is to start.
+    pub fn owner_of(self, task: TaskId, topology: &Topology) -> u32 {
+        (if (task.0 as usize) < topology.task_count() { topology.locate(task).1 } else { task.0 }) % self.count
+    }
 }
 
 /// Stands for some rows of an import, in any order.
@@ -252,12 +260,15 @@ impl SavedTask {
 }
 
 /// Writes a state that no worker runs, and its `part`, as one task of the checkpoint `tick`. It blocks.
+///
+/// If it [has rivals](Import::has_rivals), it fails where one of those has written the task.
 pub fn upload_task(
     checkpoints: &SpreadCheckpoints,
     task: TaskId,
     tick: Tick,
     mut state: State,
     part: Bytes,
+    has_rivals: bool,
     runtime: &Handle,
 ) -> Result<()> {
     state.absorb()?;
@@ -273,17 +284,31 @@ pub fn upload_task(
     let has_spilled = state.stats().evictions > 0;
     drop(state);
     let snapshot = if has_spilled { snapshot.folded()? } else { snapshot };
-    let (mut backoff, mut failing_since) = (Backoff::new("upload a task's state"), None);
+    let store = checkpoints.of(task);
     runtime.block_on(async {
-        loop {
-            match checkpoints.of(task).upload(task, tick, Tick::ZERO, &snapshot, part.clone()).await {
-                Err(error @ tarn_state::Error::Unavailable(_))
-                    if failing_since.get_or_insert_with(Instant::now).elapsed() < UPLOAD_PATIENCE =>
-                {
-                    backoff.wait(error).await
-                }
-                outcome => return Ok(outcome?),
-            }
+        let scrub = Scrub::default();
+        let part = insist(|| store.upload_files(task, tick, Tick::ZERO, &snapshot, part.clone(), &scrub)).await?;
+        if !has_rivals {
+            return insist(|| store.upload_part(&part)).await;
         }
+        ensure!(
+            insist(|| store.create_part(&part)).await?,
+            "another run of this share has written task {task} meanwhile; run it once more, alone"
+        );
+        Ok(())
     })
+}
+
+async fn insist<T, F: Future<Output = tarn_state::Result<T>>>(upload: impl Fn() -> F) -> Result<T> {
+    let (mut backoff, mut failing_since) = (Backoff::new("upload a task's state"), None);
+    loop {
+        match upload().await {
+            Err(error @ tarn_state::Error::Unavailable(_))
+                if failing_since.get_or_insert_with(Instant::now).elapsed() < UPLOAD_PATIENCE =>
+            {
+                backoff.wait(error).await
+            }
+            outcome => return Ok(outcome?),
+        }
+    }
 }

@@ -27,6 +27,9 @@ pub trait Stages: Restoring + Inheriting + Asking + Timekeeping + Framing + Coun
         keep_alive: &dyn Fn(),
     ) -> Result<Vec<bool>, Failure>;
 
+    /// The key of a message that it has lately written, as `tarn state` would be given it.
+    fn spell_message_key(&self, key: &[u8]) -> Option<String>;
+
     /// Whether its steps can read [`StepInput::secret`].
     fn uses_secret(&self) -> bool;
 }
@@ -85,6 +88,9 @@ pub trait Asking {
 
     /// Whether it can take more records. False while too many wait for lookups, which pushes back.
     fn has_room(&self) -> bool;
+
+    /// Whether some lookup has more calls to make than it may have under way.
+    fn has_queued_calls(&self) -> bool;
 
     /// Whether any record waits for the answer to a lookup.
     fn awaits_answers(&self) -> bool;

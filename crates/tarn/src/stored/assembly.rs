@@ -129,7 +129,7 @@ impl Assembly {
                 };
                 put(&mut rows, &[&start, without_length(rest)].concat(), slot, without_length(bytes))?;
             }
-            (Contents::Timers, [key, due_us, clock, lineage]) => {
+            (Contents::Timers, [key, due_us, clock, lineage, root, cause]) => {
                 let (due_us, lineage): (u64, Option<u64>) = (decode(due_us)?, decode(lineage)?);
                 let timers = match decode(clock)? {
                     Clock::Processing => &mut stage.timers,
@@ -141,8 +141,11 @@ impl Assembly {
                     }
                 };
                 stage.timer_count += 1;
-                let lineage =
-                    lineage.map_or_else(|| Lineage::of_key(key, due_us).timer(stage.timer_count), Lineage::from);
+                let rest = [decode(root)?, decode(cause)?];
+                let lineage = lineage.map_or_else(
+                    || Lineage::of_key(key, due_us).timer(stage.timer_count),
+                    |word| Lineage::of_saved(word, rest),
+                );
                 timers.set(due_us, &if self.memo.keeps_lineage { lineage.before(key) } else { key.to_vec() });
             }
             (contents, [key, id @ .., expires_us, value]) if let Some(label) = contents.label() => {

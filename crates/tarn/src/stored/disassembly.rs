@@ -225,8 +225,9 @@ impl Disassembly {
                 state.absorb()?;
                 for (due_us, timer) in due {
                     let (lineage, key) = Lineage::of_stored_timer(&timer, self.memo.keeps_lineage);
+                    let [root, cause] = lineage.unwrap_or_default().root_and_cause().map(|it| cell(&it));
                     let lineage = lineage.map(|it| it.0);
-                    visit(table, &[key, &due_us.to_le_bytes(), &cell(&clock), &cell(&lineage)])?;
+                    visit(table, &[key, &due_us.to_le_bytes(), &cell(&clock), &cell(&lineage), &root, &cause])?;
                 }
             }
         }

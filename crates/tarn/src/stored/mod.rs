@@ -98,6 +98,8 @@ impl Table {
                 engine("due_us", shape_of::<u64>()),
                 engine("clock", shape_of::<Clock>()),
                 engine("lineage", shape_of::<Option<u64>>()),
+                engine("root", shape_of::<Option<u64>>()),
+                engine("cause", shape_of::<Option<u64>>()),
             ],
             Contents::Value(_) => vec![key()?, expiry(), value(&parts[0])?],
             Contents::List(_) => vec![key()?, engine("position", shape_of::<u64>()), expiry(), value(&parts[0])?],

@@ -156,7 +156,7 @@ impl Task {
             witness_bytes: if graph.is_scrutinized { size_of::<u64>() } else { 1 },
             slots: Slots::default(),
             keys: Keys::default(),
-            message_keys: MessageKeys::new(vertex.key_form.clone(), graph.key_encoding, graph.interpreter.clone()),
+            message_keys: MessageKeys::new(vertex, graph),
             stage_count: stages.len(),
             salt,
             randoms: Vec::new(),
@@ -229,6 +229,10 @@ impl Member {
 }
 
 impl Stages for Task {
+    fn spell_message_key(&self, key: &[u8]) -> Option<String> {
+        crate::fault::catch(|| Ok(self.message_keys.spell(key))).ok()?
+    }
+
     fn uses_secret(&self) -> bool {
         self.interpreter.is_some()
     }

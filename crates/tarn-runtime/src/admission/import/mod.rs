@@ -127,6 +127,7 @@ impl Draft {
             instance: self.instance.id,
             tick,
             share,
+            has_rivals: job.settings.start.import_shares.is_some(),
             dir: job.settings.dir.join(format!("import-{}", share.number)),
             memory_bytes: job.settings.memory_bytes,
         };

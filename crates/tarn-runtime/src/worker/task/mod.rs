@@ -331,7 +331,11 @@ impl TaskRunner {
 
     /// What keeps a source from reading any of its partitions.
     pub fn backpressure(&self) -> Option<Backpressure> {
-        self.source.as_ref()?.backpressure()
+        if self.stages.has_queued_calls() { Some(Backpressure::Lookups) } else { self.source.as_ref()?.backpressure() }
+    }
+
+    pub fn spell_message_key(&self, key: &[u8]) -> Option<String> {
+        self.stages.spell_message_key(key)
     }
 
     /// See [`Source::take_checkpoint_request`].
