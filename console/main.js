@@ -33,6 +33,8 @@ const view = {
   /** Why the last press of the button failed, until a recovery or the job's return makes that old news. */
   killTrouble: null,
   isKilling: false,
+  /** The process that the button last killed. A status that still lists it is wrong to say that the job is protected. */
+  killedPid: null,
 };
 
 function draw() {
@@ -62,13 +64,15 @@ async function refresh() {
 }
 
 /** Kills the chosen worker, or else any that runs a task. */
-async function kill() {
+async function kill(event) {
+  if (event.detail > 1) return;
   const runners = view.status.workers.filter((worker) => worker.tasks.some((task) => task.role === "primary"));
   const name = view.chosen.worker ?? runners[Math.floor(Math.random() * runners.length)].name;
+  const pid = view.status.workers.find((worker) => worker.name === name)?.pid;
   view.isKilling = byId("kill").disabled = true;
   try {
     await post(`workers/${encodeURIComponent(name)}/kill`);
-    [view.killTrouble, view.chosen] = [null, { vertex: view.chosen.vertex }];
+    [view.killTrouble, view.killedPid, view.chosen] = [null, pid, { vertex: view.chosen.vertex }];
   } catch (error) {
     view.killTrouble = `Cannot kill ${name}: ${error.message}.`;
   }

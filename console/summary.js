@@ -12,7 +12,7 @@ const TASKS_SHOWN = 6;
 /** For this long a recovery is told of at the top of the page. */
 const NEWS_MS = 60_000;
 
-export function showSummary({ status, history, chosen, stale, isKilling }) {
+export function showSummary({ status, history, chosen, stale, isKilling, killedPid }) {
   const state = status.state.replace("-", " ");
   const since = stale && `${stale.words} since ${timeOfDay(stale.sinceMs)}`;
   document.title = `${status.job || "Tarn"}: ${since || [state, ...status.troubles].join(", ")}`;
@@ -22,7 +22,8 @@ export function showSummary({ status, history, chosen, stale, isKilling }) {
   show(byId("condition"), pills);
   show(byId("figures"), [input, lag, delay, deadLetters, workers, checkpoint, recoveries].map((draw) => draw(status, history)));
 
-  const [textContent, disabled] = [`Kill ${chosen.worker ?? "a worker"}`, !status.protected || stale !== null || isKilling];
+  const isDying = isKilling || status.workers.some((worker) => worker.pid === killedPid);
+  const [textContent, disabled] = [`Kill ${chosen.worker ?? "a worker"}`, !status.protected || stale !== null || isDying];
   Object.assign(byId("kill"), { hidden: !status.kill_button, disabled, textContent });
 }
 

@@ -50,4 +50,4 @@ one codegen unit then gave 2,100 to 2,200 ns, so the workspace does that for Kes
 step that was lost with its primary drew other ids. Ids from a counter for each key would survive that, but would leave
 a row for every key that ever made a call. Now each record has a 64-bit *lineage*: its message's partition and offset,
 scrambled with its index at each stage. A timer takes that of the record that set it, since its due time is a clock
-reading and may change. The lineage costs 8 bytes a record, and only on the edges that lead to a lookup.
+reading and may change. With [its root](bugs/record-1-call-ids-go-by-the-key.md), the lineage costs 16 bytes a record, and only on the edges that lead to a lookup.

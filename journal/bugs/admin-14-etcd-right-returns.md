@@ -1,17 +1,13 @@
-# Two seconds without its right in etcd stop a job until a restart
+# admin-14: two seconds without its right in etcd stopped a job until a restart
 
-It is open. It was found by the test of the operator's tools at dd40b911.
+**Found by** the test of the operator's tools at dd40b911.
 
-**Promise.** guarantees.md: "Output resumes by itself once the fault is healed".
+**Showed.** A permission was revoked, and granted again after two seconds. No output came in 45 s. After a restart nothing was lost.
 
-**Trigger.** A permission is revoked and granted again. A password that is changed and put back does the same.
+**Cause.** Both coordinators exit. Restarted within the two seconds, they were refused, and then explained that for good.
 
-1. Enable etcd's users, with a role that may read and write `/tarn/JOB/`. Start `tarn run --etcd ...` as that user.
-2. Revoke the permission, and grant it again after two seconds.
-3. Send a record.
+**Fix.** A coordinator that etcd itself has refused asks again every two seconds, and explains meanwhile.
 
-No output came in 45 s. The status said `recovering`, with no warning. After a restart nothing was lost.
+**Cost.** None.
 
-**Cause,** by reading. Both coordinators exit. Restarted within the two seconds, they take the error for a refusal, which `admit`, in coordinator/mod.rs, explains for good.
-
-**Test.** None yet.
+**Test.** `a_job_goes_on_once_its_user_has_its_role_again`, in `crates/tarn-cli/tests/cli/etcd.rs`.

@@ -8,6 +8,6 @@
 | Have a run fail at its end if another has begun | A run that is killed after it has replaced a task says nothing |
 | **A lease in the control store** | Chosen. The second run is refused before it writes. After a run has died, the next waits ten seconds |
 
-The object store has no fence. A run that is frozen for longer than the lease may write until its next renewal, which is due at once, and then fails with an error that says so.
+A run that is frozen for longer than the lease is [kept from replacing anything](known-113-a-frozen-share-wrote-late.md).
 
 **Tests** are in `crates/tarn-runtime/src/admission/import/lease.rs`.

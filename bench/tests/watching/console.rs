@@ -13,6 +13,10 @@ use tarn_bench::run::Run;
 /// As WebDriver writes that key.
 const ESCAPE: char = '\u{e00c}';
 
+/// Has the job's error end as it does when something has been lost.
+const OFFER_RECOVERY: &str = "void (Response.prototype.json = async function () { \
+    return JSON.parse((await this.text()).replace('every process', 'every process. Or run `tarn recover`')); })";
+
 fn visit(run: &Run, preparation: &str) -> Result<Browser> {
     let browser = Browser::start()?;
     browser.prepare(preparation)?;
@@ -122,6 +126,23 @@ fn no_worker_can_be_killed_without_the_flag() {
 }
 
 #[test]
+fn a_double_click_kills_one_worker() -> Result<()> {
+    let job = Launcher::start("--workers=3 --silence=2s --kill-button", &["totals"], &[])?;
+    let browser = job.visit()?;
+    browser.await_text("#condition", "protected against")?;
+    // Nobody dies, so the status stays as it is between two clicks.
+    browser.evaluate(
+        "void ((real) => (window.kills = 0, window.fetch = async (url, options) => \
+         url.pathname.endsWith('/kill') ? new Response(++window.kills) : real(url, options)))(fetch)",
+    )?;
+    for _click in 0..2 {
+        browser.click("#kill")?;
+    }
+    ensure!(browser.evaluate("window.kills")? == 1);
+    Ok(())
+}
+
+#[test]
 fn a_reader_sees_a_locked_job_and_is_asked_for_the_admin_token_to_kill_a_worker() -> Result<()> {
     let tokens = [("TARN_READ_TOKEN", READER), ("TARN_ADMIN_TOKEN", ADMIN)];
     let job = Launcher::start("--workers=3 --silence=2s --kill-button", &["totals"], &tokens)?;
@@ -211,11 +232,14 @@ fn it_draws_branches_names_an_empty_partition_and_shows_state_and_waivers() -> R
     fs::write(&marker, "")?;
     visit(1, 1, 600)?;
     browser.await_text("#notices", "The job has stopped")?;
-    ensure!(browser.text(".command")? == format!("tarn recover --url {}", job.url), "the command cannot be pasted");
+    ensure!(browser.count(".command")? == 0, "it offers `tarn recover`, which would meet the same record");
     ensure!(browser.text(".vertex.broken .failed")? == "check", "the stage that failed is not marked");
     browser.click(".vertex.broken")?;
     browser.await_text("#tasks", "stopped")?;
     browser.photograph("failed")?;
+    browser.evaluate(OFFER_RECOVERY)?;
+    browser.await_text("#notices", "tarn recover")?;
+    ensure!(browser.text(".command")? == format!("tarn recover --url {}", job.url), "the command cannot be pasted");
     fs::remove_file(&marker)?;
     job.tarn(&["recover", "--yes"], "")?;
     browser.await_text(".waivers", "Not exactly once")?;

@@ -45,6 +45,8 @@ impl Stamp {
 pub struct Lag {
     /// The origin of the oldest input that is unread, in a frame, in a lookup or at a sink.
     pub oldest: Stamp,
+    /// A guess at the origin of the waiting frames that have none, since they come from a cut or an archive. It is only shown.
+    pub guessed: Option<Stamp>,
     /// The longest that any input has now waited for one task's step. Unlike the time in a lookup or a commit, this is
     /// what more of the processor would shorten.
     pub queued_ms: u32,
@@ -53,7 +55,13 @@ pub struct Lag {
 impl Lag {
     /// That of two sets of primaries together.
     pub(crate) fn worse(self, other: Lag) -> Lag {
-        Lag { oldest: self.oldest.min(other.oldest), queued_ms: self.queued_ms.max(other.queued_ms) }
+        let guessed = self.guessed.into_iter().chain(other.guessed).min();
+        Lag { oldest: self.oldest.min(other.oldest), guessed, queued_ms: self.queued_ms.max(other.queued_ms) }
+    }
+
+    /// The oldest origin, known or guessed.
+    pub(crate) fn shown(self) -> Stamp {
+        self.oldest.min(self.guessed.unwrap_or_default())
     }
 
     /// Whether input has queued for longer than it does while there is time to spare.

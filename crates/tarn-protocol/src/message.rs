@@ -247,6 +247,8 @@ pub struct Report {
     pub misses_leader: bool,
     /// It asks to be relieved of its roles, and to be given no others.
     pub leaving: bool,
+    /// It has been a member, so it is no sign that anybody has restarted the job.
+    pub has_served: bool,
     /// The last that it has heard.
     pub roll_call: Option<RollCall>,
 }

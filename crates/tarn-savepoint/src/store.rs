@@ -62,7 +62,7 @@ impl Store {
         Ok(State::open_cold(&workspace.pool, &snapshot)?)
     }
 
-    pub fn upload(&self, task: TaskId, state: State, part: Bytes) -> Result<()> {
-        upload_task(&self.checkpoints, task, self.tick, state, part, &self.runtime)
+    pub fn upload(&self, task: TaskId, state: State, part: Bytes, has_rivals: bool) -> Result<()> {
+        upload_task(&self.checkpoints, task, self.tick, state, part, has_rivals, &self.runtime)
     }
 }

@@ -15,41 +15,53 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 /// It crosses between tasks only on the way to a lookup or a reply. Elsewhere it is meaningless, so a record that
 /// is stored there is [given a new one](crate::step::Step::lineage_to_store).
+///
+/// It is a word, a *root* and a cause. The root is 64 more bits of the hash of a message, a pair or a key, and all that comes
+/// of that has the same. So only records with one root could share an id by a chance of one in 2^64.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Lineage(pub u64, Cause);
+pub(crate) struct Lineage(pub u64, u64, Cause);
 
-/// A lineage is stored as its one word or, if it has a cause, as this, its word and its cause.
+/// A lineage is stored as its one word or, if it has a root or a cause, as this and all three.
 pub(crate) const HAS_CAUSE: u64 = u64::MAX;
+/// That of one which was made up, or stored by format 23 or earlier. The key that it was stored under stands in.
+const NO_ROOT: u64 = 0;
 
 impl From<u64> for Lineage {
     #[inline]
     fn from(word: u64) -> Lineage {
-        Lineage(word, Cause::UNKNOWN)
+        Lineage(word, NO_ROOT, Cause::UNKNOWN)
     }
 }
 
 impl Lineage {
+    #[inline]
+    fn of_hash(bytes: &[u8], cause: Cause) -> Lineage {
+        let hash = xxh3_128(bytes);
+        Lineage(hash as u64, ((hash >> 64) as u64).max(NO_ROOT + 1), cause)
+    }
+
     /// That of a source's stream. A source that starts afresh has another `origin`, since its offsets may come again.
     pub fn of_stream(stream: &str, origin: u64) -> Lineage {
-        Lineage(xxh3_64_with_seed(stream.as_bytes(), origin), Cause::STREAM)
+        Lineage(xxh3_64_with_seed(stream.as_bytes(), origin), NO_ROOT, Cause::STREAM)
     }
 
     /// That of a message in this stream. Two sources' messages are told apart where their streams are merged.
     #[inline]
     pub fn message(self, partition: u32, offset: u64) -> Lineage {
-        Lineage(self.0 ^ u64::from(partition).reverse_bits() ^ offset, self.1)
+        Lineage(self.0 ^ u64::from(partition).reverse_bits() ^ offset, self.1, self.2)
     }
 
     /// That of a message here with these contents. A log that has lost its end gives the same offsets to other messages.
     pub fn holding(self, message: Message<'_>) -> Lineage {
-        let parts =
-            [&message.timestamp_ms.unwrap_or_default().to_le_bytes(), message.key.unwrap_or_default(), message.value];
-        parts.into_iter().fold(self, |lineage, part| lineage.pair(Lineage::from(xxh3_64(part))))
+        let (key, value) = (xxh3_64(message.key.unwrap_or_default()), xxh3_64(message.value));
+        let words = [self.0, message.timestamp_ms.unwrap_or_default(), key, value];
+        Lineage::of_hash(words.map(u64::to_le_bytes).as_flattened(), self.2)
     }
 
     /// That of the pair of this record and `right`. As an index, `right` could cancel the scrambling of a [`child`](Self::child).
     pub fn pair(self, right: Lineage) -> Lineage {
-        Lineage(xxh3_64([self.0, right.0].map(u64::to_le_bytes).as_flattened()), self.1)
+        let words = [self.0, self.1, right.0, right.1];
+        Lineage::of_hash(words.map(u64::to_le_bytes).as_flattened(), self.2.pair(right.2))
     }
 
     /// That of the record at `index` among those that this one gives rise to.
@@ -58,7 +70,7 @@ impl Lineage {
     #[inline]
     pub fn child(self, index: u64) -> Lineage {
         let word = (self.0 ^ self.0 >> 31).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        Lineage((word ^ word >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9).wrapping_add(index), self.1)
+        Lineage((word ^ word >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9).wrapping_add(index), self.1, self.2)
     }
 
     /// That of the timer at `index` among those that this record sets.
@@ -74,57 +86,96 @@ impl Lineage {
 
     /// For something of a key's that has none.
     pub fn of_key(key: &[u8], time_us: u64) -> Lineage {
-        Lineage::from(xxh3_64(key)).child(time_us)
+        Lineage::of_hash(key, Cause::UNKNOWN).child(time_us)
     }
 
     #[inline]
     pub fn cause(self) -> Cause {
-        self.1
+        self.2
     }
 
     #[inline]
     pub fn with_cause(self, cause: Cause) -> Lineage {
-        Lineage(self.0, cause)
+        Lineage(self.0, self.1, cause)
     }
 
-    /// The key goes in too, so that only records of one key could ever share an id by chance.
-    pub fn call_id(self, stage_salt: u128, key: &[u8]) -> CallId {
-        let parts = [stage_salt, xxh3_128(key), u128::from(self.0)].map(u128::to_le_bytes);
-        CallId(xxh3_128(parts.as_flattened()))
+    /// For a record that leaves `key`, since its next key may be chosen by chance.
+    #[inline]
+    pub fn leaving<'a>(self, key: impl FnOnce() -> &'a [u8]) -> Lineage {
+        if self.1 == NO_ROOT { Lineage(self.0, Lineage::of_hash(key(), self.2).1, self.2) } else { self }
     }
+
+    /// The key counts only in place of a root: a step that is taken afresh may give the record another.
+    pub fn call_id(self, stage_salt: u128, key: &[u8]) -> CallId {
+        let root = if self.1 == NO_ROOT { xxh3_128(key) } else { self.1.into() };
+        CallId(xxh3_128([stage_salt, root, self.0.into()].map(u128::to_le_bytes).as_flattened()))
+    }
+
+    /// Its root and its cause, as a savepoint has them beside its word.
+    pub fn root_and_cause(self) -> [Option<u64>; 2] {
+        [Some(self.1).filter(|root| *root != NO_ROOT), Some(self.2.0).filter(|_| self.2 != Cause::UNKNOWN)]
+    }
+
+    pub fn of_saved(word: u64, [root, cause]: [Option<u64>; 2]) -> Lineage {
+        Lineage(word, root.unwrap_or(NO_ROOT), cause.map_or(Cause::UNKNOWN, Cause))
+    }
+}
+
+/// Which lineages are written without [`HAS_CAUSE`] in front.
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    /// Those that are only a word.
+    Stored,
+    /// Those that have no cause, as their word and root.
+    Sent,
 }
 
 impl Lineage {
     #[inline]
-    fn words(self) -> impl ExactSizeIterator<Item = u64> {
-        let is_short = self.1 == Cause::UNKNOWN && self.0 != HAS_CAUSE;
-        if is_short { [self.0, 0, 0].into_iter().take(1) } else { [HAS_CAUSE, self.0, self.1.0].into_iter().take(3) }
+    fn words(self, form: Form) -> impl ExactSizeIterator<Item = u64> {
+        let Lineage(word, root, cause) = self;
+        match (cause == Cause::UNKNOWN && word != HAS_CAUSE, form, root) {
+            (true, Form::Stored, NO_ROOT) => [word, 0, 0, 0].into_iter().take(1),
+            (true, Form::Sent, _) => [word, root, 0, 0].into_iter().take(2),
+            _ => [HAS_CAUSE, word, root, cause.0].into_iter().take(4),
+        }
     }
 
     #[inline]
-    fn of_words<E>(mut next: impl FnMut() -> Result<u64, E>) -> Result<Lineage, E> {
+    fn of_words<E>(form: Form, mut next: impl FnMut() -> Result<u64, E>) -> Result<Lineage, E> {
         Ok(match next()? {
-            HAS_CAUSE => Lineage(next()?, Cause(next()?)),
+            HAS_CAUSE => Lineage(next()?, next()?, Cause(next()?)),
+            word if form == Form::Sent => Lineage(word, next()?, Cause::UNKNOWN),
             word => Lineage::from(word),
         })
     }
 
-    /// Appends it, as frames and timers have it.
+    /// Appends it to a frame.
     #[inline]
-    pub fn put(self, bytes: &mut Vec<u8>) {
-        self.words().for_each(|word| bytes.extend_from_slice(&word.to_le_bytes()));
+    pub fn put(self, frame: &mut Vec<u8>) {
+        self.put_as(Form::Sent, frame);
     }
 
     #[inline]
-    pub fn take(bytes: &mut &[u8]) -> Option<Lineage> {
+    pub fn take(frame: &mut &[u8]) -> Option<Lineage> {
+        Lineage::take_as(Form::Sent, frame)
+    }
+
+    #[inline]
+    fn put_as(self, form: Form, bytes: &mut Vec<u8>) {
+        self.words(form).for_each(|word| bytes.extend_from_slice(&word.to_le_bytes()));
+    }
+
+    #[inline]
+    fn take_as(form: Form, bytes: &mut &[u8]) -> Option<Lineage> {
         let mut next = || bytes.split_off(..size_of::<u64>())?.first_chunk().copied().map(u64::from_le_bytes);
-        Lineage::of_words(|| next().ok_or(())).ok()
+        Lineage::of_words(form, || next().ok_or(())).ok()
     }
 
     /// What is stored for a timer of `key` that has this lineage.
     pub fn before(self, key: &[u8]) -> Vec<u8> {
-        let mut timer = Vec::with_capacity(size_of::<[u64; 3]>() + key.len());
-        self.put(&mut timer);
+        let mut timer = Vec::with_capacity(size_of::<[u64; 4]>() + key.len());
+        self.put_as(Form::Stored, &mut timer);
         timer.extend_from_slice(key);
         timer
     }
@@ -132,15 +183,15 @@ impl Lineage {
     /// With the timer's key.
     #[inline]
     pub fn of_stored_timer(mut timer: &[u8], has_lineage: bool) -> (Option<Lineage>, &[u8]) {
-        (if has_lineage { Lineage::take(&mut timer) } else { None }, timer)
+        (if has_lineage { Lineage::take_as(Form::Stored, &mut timer) } else { None }, timer)
     }
 }
 
 /// Neither of the encodings of state stores a tuple's length.
 impl Serialize for Lineage {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut tuple = serializer.serialize_tuple(self.words().len())?;
-        self.words().try_for_each(|word| tuple.serialize_element(&word))?;
+        let mut tuple = serializer.serialize_tuple(self.words(Form::Stored).len())?;
+        self.words(Form::Stored).try_for_each(|word| tuple.serialize_element(&word))?;
         tuple.end()
     }
 }
@@ -157,10 +208,12 @@ impl<'de> Deserialize<'de> for Lineage {
             }
 
             fn visit_seq<A: de::SeqAccess<'de>>(self, mut words: A) -> Result<Lineage, A::Error> {
-                Lineage::of_words(|| words.next_element()?.ok_or_else(|| de::Error::custom("a lineage is cut short")))
+                Lineage::of_words(Form::Stored, || {
+                    words.next_element()?.ok_or_else(|| de::Error::custom("a lineage is cut short"))
+                })
             }
         }
 
-        deserializer.deserialize_tuple(3, Words)
+        deserializer.deserialize_tuple(4, Words)
     }
 }

@@ -174,6 +174,17 @@ fn a_retry_that_was_sent_in_time_is_not_scored_however_long_the_job_stood_still(
 }
 
 #[test]
+fn the_same_body_is_a_retry_while_its_id_is_kept_whatever_its_stamp() -> Outcome {
+    let mut run = TestRun::new(visits(), 2)?;
+    let (first, sent_us) = (visit(&mut run, 1, 2), 2 * run.now_us());
+    send_at(&mut run, sent_us, 1);
+    run.advance(100 * REMEMBER);
+    run.step()?;
+    assert_eq!(run.take_text("visit-replies"), vec![first.body.to_string(); 2]);
+    Ok(())
+}
+
+#[test]
 fn a_retry_that_reaches_the_store_after_its_id_was_forgotten_is_a_dead_letter() -> Outcome {
     let mut run = TestRun::with_faults(visits(), 2, 1)?;
     let sent_us = run.now_us();
@@ -326,6 +337,50 @@ fn a_stage_may_keep_a_request_and_answer_it_when_another_comes() -> Outcome {
 }
 
 #[test]
+fn a_request_to_another_endpoint_may_release_the_answer_though_it_has_the_same_id() -> Outcome {
+    let job = Job::new("visits");
+    let all = job.serve::<Visit>(Endpoint::new("visit")).union(job.serve(Endpoint::new("confirm"))).key_by(|_| ());
+    let (released, own) = all
+        .process("swap", |visit, held: &mut Option<Visit>, _| held.replace(visit))
+        .split("whose", |visit, _| if visit.page == 5 { Either::Left(visit) } else { Either::Right(visit) });
+    released.reply("visit");
+    own.reply("confirm");
+    let mut run = TestRun::with_faults(job, 2, 6)?;
+    assert!(visit(&mut run, 1, 5).is_fallback);
+    run.request("confirm", r#"{"id": 1, "page": 6}"#)?;
+    assert_eq!(visit(&mut run, 1, 5).body["page"], 5);
+    Ok(())
+}
+
+#[test]
+fn a_pair_answers_the_request_on_either_side_of_a_join() -> Outcome {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Event {
+        id: u8,
+    }
+    impl tarn::Timed for Event {
+        fn event_time_us(&self) -> u64 {
+            1_000_000
+        }
+    }
+    for is_left in [true, false] {
+        let job = Job::new("visits");
+        let requests = job.serve::<Event>(Endpoint::new("visit")).key_by(|it| it.id);
+        let watermarks = tarn::Watermarks::lagging(SECOND);
+        let events = job.timed_source::<Event>("read", "events", Json, watermarks).key_by(|it| it.id);
+        let (left, right) = if is_left { (requests, events) } else { (events, requests) };
+        let (pairs, late) = left.interval_join("join", right, SECOND, SECOND);
+        pairs.map("left", |pair, _| pair.left).reply("visit");
+        late.sink("late", Json);
+        let mut run = TestRun::new(job, 2)?;
+        run.send("events", None, br#"{"id": 7}"#);
+        run.step()?;
+        assert!(!run.request("visit", r#"{"id": 7}"#)?.is_fallback, "{:?}", reasons(&mut run));
+    }
+    Ok(())
+}
+
+#[test]
 fn several_streams_may_answer_and_the_first_answer_counts() -> Outcome {
     #[derive(Clone, Serialize, Deserialize)]
     struct Order {
@@ -359,5 +414,104 @@ fn mistakes_in_an_endpoint_are_named() {
         ["needs a name", "deadline of 0ns", "no JSON object", "would forget", "HashMap", "spelling", "nothing answers"]
     {
         assert!(error.contains(words), "{words}: {error}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Its stage keeps each request for `delay`, and then writes it to "scored".
+    fn dawdling(remember: Duration, delay: Duration) -> Job {
+        let job = Job::new("visits");
+        let keep = move |visit, held: &mut Option<Visit>, cx: &mut tarn::TimerContext<()>| {
+            cx.set_timer(delay);
+            held.replace(visit)
+        };
+        let visits = job.serve::<Visit>(Endpoint::new("visit").remember(remember)).key_by(|_| ());
+        let scored = visits.process_with_timers("dawdle", keep, |held, _| held.take());
+        scored.clone().sink("scored", Json);
+        scored.reply("visit");
+        job
+    }
+
+    fn expect_one_scoring(mut run: TestRun) -> Outcome {
+        pass(&mut run, 4 * REMEMBER)?;
+        visit(&mut run, 1, 2);
+        pass(&mut run, 5 * REMEMBER)?;
+        assert_eq!(run.written("scored"), 1, "it is scored again");
+        Ok(())
+    }
+
+    /// record-203.
+    #[test]
+    #[should_panic(expected = "it is scored again")]
+    fn a_request_is_remembered_from_its_scoring() {
+        let mut run = TestRun::new(dawdling(REMEMBER, 4 * REMEMBER), 1).unwrap();
+        visit(&mut run, 1, 2);
+        expect_one_scoring(run).unwrap();
+    }
+
+    /// record-212.
+    #[test]
+    #[should_panic(expected = "it is scored again")]
+    fn a_longer_memory_holds_for_the_ids_that_the_job_has() {
+        let mut run = TestRun::new(dawdling(REMEMBER, SECOND), 1).unwrap();
+        visit(&mut run, 1, 2);
+        expect_one_scoring(run.restart_as(dawdling(60 * REMEMBER, SECOND), 1).unwrap()).unwrap();
+    }
+
+    /// record-207.
+    #[test]
+    #[should_panic(expected = "out of order")]
+    fn requests_that_wait_in_the_store_keep_their_order() {
+        let mut run = TestRun::new(visits(), 3).unwrap();
+        let sent_us = run.now_us();
+        (1..=10).for_each(|id| send_at(&mut run, sent_us, id));
+        assert!((1..=10).all(|id| visit(&mut run, id, 2).body["count"] == id), "out of order");
+    }
+
+    #[test]
+    #[should_panic(expected = "it has the first one's answer")]
+    fn a_second_answer_that_another_request_releases_goes_to_no_later_request() {
+        let job = Job::new("visits");
+        job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER))
+            .filter("open", |visit, _| visit.page > 0)
+            .key_by(|_| ())
+            .map_with_state("repeat", |visit, first: &mut Option<Visit>, _| first.get_or_insert(visit).clone())
+            .reply("visit");
+        let mut run = TestRun::new(job, 1).unwrap();
+        visit(&mut run, 1, 5);
+        pass(&mut run, 4 * REMEMBER).unwrap();
+        [(1, 0), (2, 6)].into_iter().for_each(|(id, page)| drop(visit(&mut run, id, page)));
+        assert!(visit(&mut run, 1, 0).is_fallback, "it has the first one's answer");
+    }
+
+    /// record-211.
+    #[test]
+    #[should_panic(expected = "it gets only the fallback")]
+    fn a_timer_that_sets_itself_again_may_answer_the_id_that_began_it_once_more() {
+        let job = Job::new("visits");
+        job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER))
+            .key_by(|_| ())
+            .process_with_timers(
+                "batch",
+                |visit, (is_ticking, held): &mut (bool, Option<Visit>), cx| {
+                    if !std::mem::replace(is_ticking, true) {
+                        cx.set_timer(SECOND);
+                    }
+                    held.replace(visit)
+                },
+                |(_, held), cx| {
+                    cx.set_timer(SECOND);
+                    held.take()
+                },
+            )
+            .reply("visit");
+        let mut run = TestRun::new(job, 1).unwrap();
+        for (page, time) in [(2, 4 * REMEMBER), (3, 10 * SECOND)] {
+            visit(&mut run, 1, page);
+            pass(&mut run, time).unwrap();
+        }
+        assert!(!visit(&mut run, 1, 3).is_fallback, "it gets only the fallback");
     }
 }

@@ -131,7 +131,7 @@ pub async fn run(options: Options) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     introduce(&plan.name, &settings, is_resumed, &url);
     endpoints.iter().for_each(|served| say(format_args!("serving POST {url}{PATH_PREFIX}{}", served.name)));
-    let gateway = Gateway::new(&given.resolve()?, &plan.name, None);
+    let gateway = Gateway::new(&given.resolve()?, &plan.name, None, true);
     let client = Client::plain(security.admin_token.as_ref());
     let supervisor = Supervisor::start(job.clone(), &given, client.clone(), folder.path(), settings.workers);
     let leader = Arc::new(Leader::new(supervisor.roster(), client.clone()));

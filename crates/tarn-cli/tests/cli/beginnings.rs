@@ -144,10 +144,41 @@ fn a_share_of_a_savepoint_that_has_been_taken_anew_is_awaited_again() {
     assert_counts_in(&kafka, "trial", 200..300);
 }
 
+#[test]
+fn a_run_of_a_share_that_wakes_after_another_has_ended_replaces_nothing() {
+    let (kafka, etcd, dir) = (Broker::with_topic("in", 1), Servers::start("etcd", &[]), TempDir::new().unwrap());
+    kafka.create_topic("trial", 1);
+    let ((_original, flags), shared) = (original_on(&kafka, &dir), TempDir::new().unwrap());
+    let words = format!("import-share --share 0 {flags} --etcd {} --import-shares 1", etcd.endpoints);
+    let [gated, waiting, gate, done] = ["gated", "waiting", "gate", "done"].map(|name| shared.path().join(name));
+    let script = r#"#!/bin/bash
+        read -r request
+        answer() { "$TARN" import-state < <(echo "$request"; exec cat 2> /dev/null); }
+        [[ $request == *'"tick"'* ]] || { answer; exit; }
+        touch waiting; until [ -e gate ] || [ ! -e waiting ]; do sleep 0.1; done; answer; touch done"#;
+    fs::write(&gated, script.replace("$TARN", env!("CARGO_BIN_EXE_tarn"))).unwrap();
+    fs::set_permissions(&gated, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    let first = ByHand(by_hand_with(&shared, "first", &words, &gated).spawn().unwrap());
+    eventually("the first run is about to write", || waiting.exists().then_some(()));
+    signal(first.0.id(), Signal::STOP);
+
+    outcome(&mut by_hand(&shared, "second", &words), "").unwrap();
+    let list = "find store -type f -path '*/parts/*' -exec sha256sum {} + | sort";
+    let parts = || outcome(Command::new("sh").args(["-c", list]).current_dir(&shared), "").unwrap();
+    let of_second = parts();
+    fs::write(gate, "").unwrap();
+    eventually("the first run has tried", || done.exists().then_some(()));
+    assert!(!of_second.is_empty() && parts() == of_second, "the job would start with the first run's tasks");
+}
+
 fn by_hand(dir: &TempDir, name: &str, words: &str) -> Command {
+    by_hand_with(dir, name, words, Path::new(env!("CARGO_BIN_EXE_tarn")))
+}
+
+fn by_hand_with(dir: &TempDir, name: &str, words: &str, tarn: &Path) -> Command {
     let mut command = Command::new(example("tally"));
     command.args(words.split_whitespace()).args(["--checkpoints", "store/all", "--name", name, "--host", name]);
-    command.args(["--dir", name, "--tarn-command", env!("CARGO_BIN_EXE_tarn")]).current_dir(dir);
+    command.args(["--dir", name, "--tarn-command"]).arg(tarn).current_dir(dir);
     command
 }
 

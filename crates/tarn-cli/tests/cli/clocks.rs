@@ -121,3 +121,16 @@ fn the_job_s_time_moves_no_further_than_the_brokers_have_come() {
     let said = kafka.read("alarms");
     assert!(said.len() == 3 && said.contains(&"rang 30".into()), "{said:?}");
 }
+
+#[test]
+fn a_job_whose_time_is_left_ahead_by_a_clock_that_was_wrong_says_so() {
+    let dir = TempDir::new().unwrap();
+    let (launcher, jump) = an_hour_behind(&dir, "");
+    jump();
+    let logs = || ["coordinator-1.log", "coordinator-2.log"].map(|log| fs::read_to_string(dir.path().join(log)));
+    eventually("the time moves", || logs().into_iter().flatten().find(|log| log.contains("moves forward")));
+    fs::write(dir.path().join("draft"), "-1h").unwrap();
+    fs::rename(dir.path().join("draft"), dir.path().join("offset")).unwrap();
+    let warnings = || launcher.status()["warnings"].to_string();
+    eventually("it says so", || warnings().contains("ahead of most hosts' clocks").then_some(()));
+}

@@ -36,3 +36,20 @@ fn a_full_etcd_shows_in_the_status_and_the_job_goes_on_once_it_has_room() {
     launcher.assert_output(0..20);
     await_protection();
 }
+
+#[test]
+fn a_job_goes_on_once_its_user_has_its_role_again() {
+    let (etcd, dir) = (GuardedEtcd::start("rows", &[]), TempDir::new().unwrap());
+    let mut command = job(&dir, &format!("--etcd {}", etcd.0.endpoints), "");
+    let launcher = Launcher::start_as(&dir, command.env("ETCDCTL_USER", format!("tarn:{PASSWORD}")));
+    launcher.send_numbers(0..10);
+    launcher.assert_output(0..10);
+
+    etcd.as_root("auth/user/revoke", json!({ "name": "tarn", "role": "tarn" }));
+    for number in 1..=2 {
+        wait_for_text(&dir.path().join(format!("coordinator-{number}.log")), "the job cannot start");
+    }
+    etcd.as_root("auth/user/grant", json!({ "user": "tarn", "role": "tarn" }));
+    launcher.send_numbers(10..20);
+    launcher.assert_output(0..20);
+}

@@ -89,7 +89,8 @@ impl Launcher {
     fn await_failure(&self, cause: &str) {
         let has_cause = |error: &String| error.contains(cause);
         let error = eventually(cause, || self.status()["error"].as_str().map(str::to_owned).filter(has_cause));
-        assert!(error.ends_with("`tarn recover`") && error.contains("`tarn run`"), "{error}");
+        let can_be_waived = !error.starts_with("stage \"read\" failed");
+        assert!(error.ends_with("`tarn recover`") == can_be_waived && error.contains("`tarn run`"), "{error}");
     }
 
     /// Asks a spare coordinator, as on a cluster that has no launcher.

@@ -31,6 +31,9 @@ const PERMISSION_DENIED: u32 = 7;
 const RESOURCE_EXHAUSTED: u32 = 8;
 const UNAUTHENTICATED: u32 = 16;
 
+/// How the words end with which etcd itself refuses a call, as it does for a wrong password or a missing right.
+pub const REFUSAL_END: &str = "; see docs/etcd.md";
+
 /// What it takes to be let in. It holds a password, and so it has no `Debug`.
 #[derive(Clone, Default)]
 pub struct Access {
@@ -273,7 +276,7 @@ impl Gateway {
             return Failure { error, may_have_run: false, needs_token: true };
         }
         let error = match code {
-            INVALID_ARGUMENT | PERMISSION_DENIED => Error::Fatal(format!("{text}; see docs/etcd.md")),
+            INVALID_ARGUMENT | PERMISSION_DENIED => Error::Fatal(format!("{text}{REFUSAL_END}")),
             RESOURCE_EXHAUSTED => Error::Unavailable(format!("{text}; see docs/etcd.md")),
             _ => Error::Unavailable(text),
         };

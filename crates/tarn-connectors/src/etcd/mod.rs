@@ -13,7 +13,7 @@ mod login;
 mod wire;
 
 pub use compaction::{SWAPS_PER_COMPACTION, warning};
-pub use gateway::Access;
+pub use gateway::{Access, REFUSAL_END};
 
 use crate::{ControlStore, Error, Result, Stored};
 use async_trait::async_trait;

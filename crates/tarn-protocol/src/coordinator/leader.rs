@@ -16,7 +16,7 @@ const STALLED_SILENCES: u32 = 4;
 impl Coordinator {
     pub(crate) fn lead(&mut self, now: Time) {
         self.ticker.count_reports(now, &self.config, &self.contacts);
-        self.health.on_progress(now, self.ticker.have_all_reported(), self.lag(now));
+        self.health.on_progress(now, self.ticker.have_all_reported(), self.age_of(now, self.ticker.lag.oldest));
         self.health.weigh_stalls(now, &self.record);
         if !self.store.is_busy
             && let Some(change) = self.decide(now)

@@ -60,6 +60,7 @@ pub struct Worker {
     troubles: Troubles,
     swept_at: Time,
     departure: Option<Departure>,
+    has_served: bool,
     /// The members that have told it themselves that they are leaving.
     leavers: BTreeSet<WorkerId>,
     /// What the driver said at the last poll.
@@ -103,6 +104,7 @@ impl Worker {
             troubles: Troubles::default(),
             swept_at: Time::ZERO,
             departure: None,
+            has_served: false,
             leavers: BTreeSet::new(),
             archive_needs_cut: false,
             lacks_files: false,
@@ -375,6 +377,7 @@ impl Worker {
             local: local.clone(),
             misses_leader: self.led_at.is_none_or(|at| now >= at + config.least_silence()),
             leaving: self.departure.is_some(),
+            has_served: self.has_served,
             roll_call: self.roll_call,
             ..Report::default()
         };
@@ -477,6 +480,7 @@ impl Worker {
         let was_reshaped = assignment.reshaped != old.reshaped;
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         cx.post.uploads.follow(cx.driver, &cx.shared.record);
+        self.has_served |= cx.assignment().member(cx.shared.me).is_some();
         if has_ended || was_reshaped {
             self.roles.retire_all(cx);
         }

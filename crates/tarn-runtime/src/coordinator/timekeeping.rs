@@ -14,19 +14,39 @@ use tokio::time::{sleep, timeout};
 const INTERVAL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(2);
 
+/// A vote that was slow to come makes the job look ahead by less than this.
+const WARNED_LEAD_US: u64 = 5_000_000;
+
+/// How far most hosts are ahead of the job's time, and how far that is ahead of them.
+#[derive(Default)]
+pub(super) struct Leads {
+    of_hosts: Lead,
+    of_job: Lead,
+}
+
 /// Takes what a host's own clock read a moment ago. The delay only makes its lead look smaller.
 pub(super) fn vote(process: &Process, host: &str, machine_us: u64) {
-    process.clock_lead.lock().vote(process.clock.now(), host, machine_us.saturating_sub(process.clock.unix_us()));
+    let (now, job_us, Leads { of_hosts, of_job }) =
+        (process.clock.now(), process.clock.unix_us(), &mut *process.clock_lead.lock());
+    of_hosts.vote(now, host, machine_us.saturating_sub(job_us));
+    of_job.vote(now, host, job_us.saturating_sub(machine_us));
 }
 
 /// For the leader of a running job.
 pub(super) async fn keep_up(process: Arc<Process>, instance: Instance) {
-    *process.clock_lead.lock() = Lead::default();
+    *process.clock_lead.lock() = Leads::default();
     let mut _warning = None;
     loop {
         sleep(INTERVAL).await;
-        let Some(hosts_lead_us) = count(&process) else {
-            _warning = None;
+        let [hosts_lead_us, job_lead_us] = count(&process).unwrap_or_default();
+        let Some(hosts_lead_us) = hosts_lead_us else {
+            _warning = job_lead_us.filter(|lead_us| *lead_us > WARNED_LEAD_US).map(|lead_us| {
+                warn_while_kept(format!(
+                    "the job's time is {} s ahead of most hosts' clocks, and never moves back, so stages read that time, and \
+                     timers may have fired early. If the clocks are right, end all the job's processes and start it again",
+                    lead_us / 1_000_000
+                ))
+            });
             continue;
         };
         let hosts_us = process.clock.unix_us() + hosts_lead_us;
@@ -37,7 +57,7 @@ pub(super) async fn keep_up(process: Arc<Process>, instance: Instance) {
         let Some(reached_us) = brokers_us.map(|brokers_us| brokers_us.min(hosts_us)) else { continue };
         if reached_us > process.clock.unix_us() + AGREEMENT_US {
             process.clock.advance_to(reached_us);
-            *process.clock_lead.lock() = Lead::default();
+            *process.clock_lead.lock() = Leads::default();
         } else {
             _warning = Some(warn_while_kept(format!(
                 "most hosts' clocks are {} s ahead of the job's time, but Kafka's is not, so the job keeps its time; set \
@@ -48,10 +68,11 @@ pub(super) async fn keep_up(process: Arc<Process>, instance: Instance) {
     }
 }
 
-fn count(process: &Process) -> Option<u64> {
+fn count(process: &Process) -> Option<[Option<u64>; 2]> {
     let own_host = &process.job.settings.host;
     vote(process, own_host, process.clock.machine_us());
     let assignment = process.led.borrow().as_ref()?.assignment.clone();
     let hosts = BTreeSet::from_iter(assignment.members.iter().map(|member| &member.host[..]).chain([&own_host[..]]));
-    process.clock_lead.lock().count(process.clock.now(), &hosts)
+    let Leads { of_hosts, of_job } = &mut *process.clock_lead.lock();
+    Some([of_hosts, of_job].map(|lead| lead.count(process.clock.now(), &hosts)))
 }

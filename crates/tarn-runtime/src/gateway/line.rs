@@ -4,7 +4,9 @@ mod stamper;
 
 use super::Served;
 use super::backlog::Backlog;
-use super::messages::{Digest, Identity, Label, MISSED_HEADER, Missed, REPLY_HEADER, SENT_HEADER, Staleness, Verdict};
+use super::messages::{
+    Digest, Identity, Label, MADE_HEADER, MISSED_HEADER, Missed, REPLY_HEADER, SENT_HEADER, Verdict,
+};
 use crate::retry::{Backoff, persist};
 use crate::status::{Delays, RECENT};
 use bytes::Bytes;
@@ -98,13 +100,15 @@ pub struct Call<'a> {
     shared: &'a Shared,
     key: (Digest, u64),
     is_stored: Arc<AtomicBool>,
+    /// Otherwise the job may take it for stale, however soon it was stored.
+    has_jobs_time: bool,
     pub reply: oneshot::Receiver<(Verdict, Bytes)>,
 }
 
 impl Call<'_> {
-    /// Whether the store has confirmed the request, so that the job is sure to get it.
+    /// Whether the store has confirmed the request, and the job is sure to take it.
     pub fn is_stored(&self) -> bool {
-        self.is_stored.load(Relaxed)
+        self.has_jobs_time && self.is_stored.load(Relaxed)
     }
 }
 
@@ -115,8 +119,9 @@ impl Drop for Call<'_> {
 }
 
 impl Line {
-    pub fn open(exchange: Arc<dyn Exchange>, job: &str, served: &Served) -> Line {
-        let (unsent, stamper, are_stored, callers, numbers_given, tally) = Default::default();
+    pub fn open(exchange: Arc<dyn Exchange>, job: &str, served: &Served, has_jobs_clock: bool) -> Line {
+        let stamper = Stamper::new(has_jobs_clock);
+        let (unsent, are_stored, callers, numbers_given, tally) = Default::default();
         let (backlog, deadline) = (Backlog::new(Instant::now()), served.deadline);
         let shared = Arc::new(Shared {
             exchange,
@@ -160,7 +165,13 @@ impl Line {
         if traffic.unsent.len() == 1 {
             self.shared.has_unsent.notify_one();
         }
-        Ok(Call { shared: &self.shared, key, is_stored: traffic.are_stored.clone(), reply })
+        Ok(Call {
+            shared: &self.shared,
+            key,
+            is_stored: traffic.are_stored.clone(),
+            has_jobs_time: traffic.stamper.has_jobs_time,
+            reply,
+        })
     }
 
     pub fn is_ready(&self) -> bool {
@@ -282,11 +293,11 @@ impl Shared {
                 Verdict::Answered => traffic.backlog.note_answer(digest, traffic.deadline, now),
                 _ => traffic.backlog.note_shortcut(digest),
             }
-            let stale =
-                (verdict == Verdict::Stale).then(|| serde_json::from_slice::<Staleness>(message.value).ok()).flatten();
-            stale.into_iter().for_each(|stale| traffic.stamper.hear(stale.job_us));
-            // A later try of the same request is not stale, and gets a reply of its own.
-            let is_meant = |_: &_, caller: &mut Caller| stale.is_none_or(|stale| stale.sent_us == caller.sent_us);
+            let time_in = |header| str::from_utf8(message.headers.get(header)?).ok()?.parse::<u64>().ok();
+            time_in(MADE_HEADER).into_iter().for_each(|job_us| traffic.stamper.hear(job_us));
+            // Each other try of a request that is refused gets a reply of its own.
+            let refused_us = time_in(SENT_HEADER);
+            let is_meant = |_: &_, caller: &mut Caller| refused_us.is_none_or(|sent_us| sent_us == caller.sent_us);
             for (_, caller) in traffic.callers.extract_if((digest, 0)..=(digest, u64::MAX), is_meant) {
                 // The caller may be hanging up just now.
                 let _ = caller.reply.send((verdict, Bytes::copy_from_slice(message.value)));

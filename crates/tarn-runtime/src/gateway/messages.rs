@@ -16,7 +16,10 @@ pub const REPLY_HEADER: &str = "tarn-reply";
 /// A header that some requests have. Its value is a [`Missed`].
 pub const MISSED_HEADER: &str = "tarn-missed";
 /// A request's header that says when it came to its gateway, in microseconds since 1970. A broker may replace its timestamp.
+/// A refusal repeats that of the try that it is for.
 pub const SENT_HEADER: &str = "tarn-sent";
+/// A reply's header that says when the job made it, in microseconds since 1970.
+pub const MADE_HEADER: &str = "tarn-made";
 
 const ID_BYTES_MAX: usize = 1024;
 const DEPTH_MAX: usize = 64;
@@ -149,30 +152,14 @@ pub enum Verdict {
     Invalid,
     /// Its id belongs to a request with another body.
     Conflict,
-    /// It is so old that the job may have scored it and forgotten that. The reply's body is a [`Staleness`].
+    /// It is so old that the job may have scored it and forgotten that.
     Stale,
 }
 
-/// The times by which a request was found [stale](Verdict::Stale), in microseconds since 1970.
-#[derive(Clone, Copy, Deserialize)]
-pub struct Staleness {
-    /// When its gateway says that it came.
-    pub sent_us: u64,
-    /// When the job read it.
-    pub job_us: u64,
-}
-
-impl Staleness {
-    /// For the caller and the dead letter.
-    pub const REASON: &str = "this try of the request is not scored, since it seems to have taken over two minutes to \
-        reach the job's input, and an earlier try may have been scored and forgotten. Its gateway was cut off or frozen, \
-        or that one's clock is behind";
-
-    /// The reply's body.
-    pub fn body(self) -> String {
-        serde_json::json!({"error": Staleness::REASON, "sent_us": self.sent_us, "job_us": self.job_us}).to_string()
-    }
-}
+/// Why a request is [stale](Verdict::Stale), for the caller and the dead letter.
+pub const STALE_REASON: &str = "this try of the request is not scored, since it seems to have taken over two minutes to \
+    reach the job's input, and an earlier try may have been scored and forgotten. Its gateway was cut off or frozen, or \
+    that one's clock is behind";
 
 impl Verdict {
     /// The HTTP status that the caller gets.

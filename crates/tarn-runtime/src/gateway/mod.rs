@@ -74,6 +74,8 @@ pub struct Gateway {
     exchange: Result<Arc<dyn Exchange>, String>,
     /// Whether other jobs can have the same streams.
     shares_streams: bool,
+    /// Whether it is on the machine that runs the whole job.
+    has_jobs_clock: bool,
     start: Start,
     endpoints: RwLock<BTreeMap<String, Arc<Endpoint>>>,
 }
@@ -86,13 +88,14 @@ struct Endpoint {
 
 impl Gateway {
     /// A gateway of the job called `job`, with no endpoints yet. Call it inside the Tokio runtime.
-    pub fn new(settings: &Settings, job: &str, tokens: Option<TokenProvider>) -> Arc<Gateway> {
+    pub fn new(settings: &Settings, job: &str, tokens: Option<TokenProvider>, has_jobs_clock: bool) -> Arc<Gateway> {
         let exchange = stores::exchange(settings, job, tokens).map_err(|error| format!("{error:#}"));
         let shares_streams = settings.kafka.is_some();
         Arc::new(Gateway {
             job: job.to_owned(),
             exchange,
             shares_streams,
+            has_jobs_clock,
             start: settings.start.clone(),
             endpoints: RwLock::default(),
         })
@@ -122,7 +125,7 @@ impl Gateway {
                 self.start.name_in_code(&served.requests)
             ));
         }
-        Ok(Arc::new(Line::open(self.exchange.clone()?, &self.job, served)))
+        Ok(Arc::new(Line::open(self.exchange.clone()?, &self.job, served, self.has_jobs_clock)))
     }
 
     /// Answers a request whose path begins with [`PATH_PREFIX`].

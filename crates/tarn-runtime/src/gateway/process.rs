@@ -32,7 +32,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let https = settings.security.gateway_tls.as_deref().map(Https::new).transpose()?;
     let http_runtime = Builder::new_multi_thread().thread_name("tarn:http").enable_all().build()?;
     Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let gateway = Gateway::new(&settings, &job, program.kafka_token_provider());
+        let gateway = Gateway::new(&settings, &job, program.kafka_token_provider(), false);
         ForeignStreams::for_gateway(&settings, &job, &endpoints).await?.mark(&mut endpoints);
         gateway.deploy(&endpoints);
         if let Some(why) = gateway.endpoints.read().values().find_map(|endpoint| endpoint.line.as_ref().err()) {

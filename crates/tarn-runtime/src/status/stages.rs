@@ -115,6 +115,7 @@ impl Status {
         &mut self,
         tasks: &[TaskCounts<'_>],
         busy_percents: impl Iterator<Item = (&'a String, &'a u8)>,
+        dead_letter_stream: Option<&String>,
     ) {
         let mut is_known = vec![!tasks.is_empty(); self.vertices.len()];
         tasks.iter().for_each(|task| is_known[task.vertex] &= task.total.is_some());
@@ -150,7 +151,7 @@ impl Status {
         self.records_read = sum(sources.filter_map(|(_, span)| self.stages[span.clone()].first()), |it| it.records);
         self.dead_letters = sum(self.stages.iter(), |it| it.dead_letters);
         self.late_records = sum(self.stages.iter(), |it| it.late_records);
-        self.warnings.extend(self.stages.iter().flat_map(StageStatus::warnings));
+        self.warnings.extend(self.stages.iter().flat_map(|stage| stage.warnings(dead_letter_stream)));
     }
 }
 
@@ -166,12 +167,17 @@ impl StageStatus {
     }
 
     /// Only the digits of a warning change while it lasts, so `tarn run` prints it once.
-    fn warnings(&self) -> impl Iterator<Item = String> {
+    fn warnings(&self, dead_letter_stream: Option<&String>) -> impl Iterator<Item = String> + use<> {
         let StageStatus { stage, last_minute: Counts { records, dead_letters, late_records, counters }, .. } = self;
         let part =
             |count: u64| format!("{} of its records in the last minute ({count} of {records})", share(count, *records));
         let failing = (*dead_letters > 0).then(|| {
-            format!("stage \"{stage}\" has failed on {}. They are dead letters, which say why", part(*dead_letters))
+            let way = |stream| format!(". Read the stream \"{stream}\", from Kafka or by `tarn tail {stream}`");
+            let way = dead_letter_stream.map(way).unwrap_or_default();
+            format!(
+                "stage \"{stage}\" has failed on {}. They are dead letters, which say why{way}",
+                part(*dead_letters)
+            )
         });
         let late = self.is_often_too_late().then(|| {
             format!(
@@ -213,7 +219,7 @@ mod tests {
             let total = report.as_ref().map(|it| it.total.clone());
             TaskCounts { vertex: 0, index, report: report.as_ref(), total, is_behind: false }
         }));
-        status.add_stages(&tasks, std::iter::empty());
+        status.add_stages(&tasks, std::iter::empty(), None);
         status
     }
 

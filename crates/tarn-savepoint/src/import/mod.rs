@@ -49,7 +49,7 @@ pub fn import(order: &Import) -> Result<Vec<Rows>> {
     let topology = order.plan.topology();
     let own_tasks = topology.task_count() as u32;
     let tasks = own_tasks + origin.map_or(0, |origin| origin.plan.topology().task_count() as u32);
-    let share_of = |task| (if task < own_tasks { topology.locate(TaskId(task)).1 } else { task }) % order.share.count;
+    let share_of = |task| order.share.owner_of(TaskId(task), &topology);
     let is_wanted = |task| share_of(task) == order.share.number;
     let dealt = Dealt::new(&pieces, &order.plan, (0..tasks).map(is_wanted).collect(), workspace.dir())?;
     let mut rows = vec![Rows::default(); order.share.count as usize];
@@ -85,7 +85,7 @@ pub fn import(order: &Import) -> Result<Vec<Rows>> {
             Ok(state.absorb()?)
         })?;
         let memo = assembly.finish(&mut state)?.into();
-        store.upload(task, state, SavedTask { memo, ..saved }.into_part(order.tick))
+        store.upload(task, state, SavedTask { memo, ..saved }.into_part(order.tick), order.has_rivals)
     })?;
     Ok(rows)
 }

@@ -60,6 +60,23 @@ fn new_code_cannot_take_over_a_job_that_was_only_cancelled() {
 }
 
 #[test]
+fn a_cancelled_job_stays_so_while_its_members_are_paused_beside_an_evicted_worker() {
+    let mut sim = Sim::protected(chain(1));
+    let evicted = sim.primary(MIDDLE);
+    sim.pause(evicted);
+    sim.run_until_next(Moment::Takeover);
+    sim.end(Ending::Cancel);
+    sim.run_until_next(Moment::Operator(Operation::Cancelled));
+    sim.resume(evicted);
+    sim.run_for_millis(1000);
+    let silence = sim.hold(move |packet| packet.from != evicted && packet.from.is_worker());
+    sim.run_for_millis(20_000);
+    assert!(sim.record().progress.has_ended(), "it has started by itself");
+    sim.lift(silence);
+    sim.finish();
+}
+
+#[test]
 fn a_worker_that_slept_through_an_upgrade_and_its_undoing_gives_up_its_old_roles() {
     let mut sim = Sim::protected(chain(1));
     let sleeper = sim.standbys(MIDDLE)[0];

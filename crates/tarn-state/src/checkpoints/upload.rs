@@ -8,8 +8,8 @@ use crate::transfer::FileReader;
 use crate::{Name, Segment, Slack, Snapshot};
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
 use object_store::path::Path as ObjectPath;
+use object_store::{ObjectStoreExt, PutMode};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tarn_protocol::{TaskId, Tick};
@@ -87,6 +87,22 @@ impl Checkpoints {
         self.store.put(&part.path, part.sealed.clone().into()).await.map_err(unavailable)?;
         self.uploaded_bytes.fetch_add(part.sealed.len() as u64, Relaxed);
         Ok(())
+    }
+
+    /// As [`upload_part`](Checkpoints::upload_part), but it replaces nothing. False if the store has another such part.
+    pub async fn create_part(&self, part: &ReadyPart) -> Result<bool> {
+        match self.store.put_opts(&part.path, part.sealed.clone().into(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => {
+                let stored = self.store.get(&part.path).and_then(|object| object.bytes()).await;
+                Ok(stored.map_err(unavailable)? == part.sealed)
+            }
+            outcome => outcome.map(|_| true).map_err(unavailable),
+        }
+    }
+
+    /// Removes a part of a checkpoint that no record names, if it is there.
+    pub async fn remove_part(&self, task: TaskId, tick: Tick) -> Result<()> {
+        self.delete(vec![self.part_path(task, tick)]).await
     }
 
     /// [`upload_files`](Checkpoints::upload_files) and [`upload_part`](Checkpoints::upload_part), for a new primary

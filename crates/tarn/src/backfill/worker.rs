@@ -156,7 +156,7 @@ impl<'a> Worker<'a> {
                     let boundary = boundary.map(|(edge, it, rows)| Boundary::new(edge.clone(), it.clone(), rows));
                     let (state, saved) = task.save(boundary)?;
                     let store = SpreadCheckpoints::new(&checkpoints, &self.plan.name, self.setup.instance)?;
-                    upload_task(&store, id, tick, state, saved.into_part(tick), self.runtime.handle())
+                    upload_task(&store, id, tick, state, saved.into_part(tick), false, self.runtime.handle())
                 };
                 let _entered = self.runtime.enter();
                 answer(link, std::mem::take(&mut self.tasks).into_iter().try_for_each(save));

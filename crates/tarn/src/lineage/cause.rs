@@ -1,9 +1,9 @@
 //! Which request a record comes of, so that an endpoint can tell a request's answer from another record with its id.
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A request's cause has this many bits of a hash of its admission, and the rest are of a hash of its id.
+/// A request's cause has this many bits of a hash of its admission, and the rest are of a hash of its endpoint and id.
 const ADMISSION_BITS: u32 = 24;
 
 /// What a record or a timer comes of. All that a stage gives for a record has that record's.
@@ -17,13 +17,25 @@ impl Cause {
     pub const STREAM: Cause = Cause(1);
 
     /// `admission` is a hash that tells the request from all others that have had its id.
-    pub fn of_request(id: &str, admission: u64) -> Cause {
-        Cause(xxh3_64(id.as_bytes()) << ADMISSION_BITS | admission >> (u64::BITS - ADMISSION_BITS))
+    pub fn of_request(endpoint_salt: u64, id: &str, admission: u64) -> Cause {
+        Cause(
+            xxh3_64_with_seed(id.as_bytes(), endpoint_salt) << ADMISSION_BITS
+                | admission >> (u64::BITS - ADMISSION_BITS),
+        )
     }
 
-    /// Whether it is some request with this id.
-    pub fn has_id(self, id: &str) -> bool {
-        (self.0 ^ Cause::of_request(id, 0).0) >> ADMISSION_BITS == 0
+    /// Whether it is some request to this endpoint with this id.
+    pub fn has_id(self, endpoint_salt: u64, id: &str) -> bool {
+        (self.0 ^ Cause::of_request(endpoint_salt, id, 0).0) >> ADMISSION_BITS == 0
+    }
+
+    /// A joined pair comes of a request if either of its records does.
+    pub(super) fn pair(self, right: Cause) -> Cause {
+        match (self, right) {
+            (_, Cause::STREAM) => self,
+            (Cause::STREAM | Cause::UNKNOWN, _) => right,
+            _ => self,
+        }
     }
 }
 
@@ -47,14 +59,22 @@ mod tests {
     }
 
     #[test]
-    fn a_lineage_comes_back_with_its_cause() {
-        for cause in [Cause::UNKNOWN, Cause::STREAM, Cause::of_request("7", u64::MAX)] {
-            for word in [0, 7, u64::MAX] {
-                let [row, memo, timer] = stored(Lineage::from(word).with_cause(cause));
+    fn a_lineage_comes_back_with_its_root_and_cause() {
+        for cause in [Cause::UNKNOWN, Cause::STREAM, Cause::of_request(0, "7", u64::MAX)] {
+            for (word, root) in [0, 7, u64::MAX].into_iter().flat_map(|word| [(word, 0), (word, u64::MAX)]) {
+                let (lineage, mut frame) = (Lineage(word, root, cause), Vec::new());
+                lineage.put(&mut frame);
+                let (sent, [row, memo, timer]) = (Lineage::take(&mut &frame[..]).unwrap(), stored(lineage));
                 let (of_timer, key) = Lineage::of_stored_timer(&timer, true);
-                let all =
-                    [decode(&row).ok().unwrap(), postcard::from_bytes(&memo).unwrap(), (of_timer.unwrap(), key[0])];
-                assert!(all.iter().all(|(it, after)| it.0 == word && it.cause() == cause && *after == 9));
+                let all = [
+                    decode(&row).ok().unwrap(),
+                    postcard::from_bytes(&memo).unwrap(),
+                    (of_timer.unwrap(), key[0]),
+                    (sent, 9),
+                ];
+                assert!(
+                    all.iter().all(|(it, after)| (it.0, it.1) == (word, root) && it.cause() == cause && *after == 9)
+                );
             }
         }
     }

@@ -14,6 +14,11 @@ use std::time::Duration;
 use tokio::task::coop::{has_budget_remaining, unconstrained};
 use tokio::time::{Instant, Sleep, sleep_until};
 
+/// A timer that is this late shows that the process has stood still. Answers may then lie unread in its sockets.
+const STANDSTILL_MIN: Duration = Duration::from_millis(100);
+/// Their calls get this long for reading them, once.
+const REPRIEVE_MAX: Duration = Duration::from_secs(1);
+
 pub(super) struct Calls<F, E> {
     seats: Vec<Seat<F>>,
     free: Vec<usize>,
@@ -31,6 +36,7 @@ struct Seat<F> {
     number: u64,
     /// `None` if the seat is free, or the call's time has run out or never will.
     deadline: Option<Instant>,
+    reprieve: Option<Duration>,
     is_overdue: bool,
     signal: Arc<Signal>,
     waker: Waker,
@@ -81,6 +87,7 @@ impl<F: Future, E: FnMut(u64, Option<F::Output>)> Calls<F, E> {
         let seat = &mut self.seats[index];
         seat.future.set(Some(future));
         (seat.number, seat.deadline, seat.is_overdue) = (number, Instant::now().checked_add(timeout), false);
+        seat.reprieve = Some(timeout.min(REPRIEVE_MAX));
         self.poll_seat(index);
         if let Some(deadline) = self.seats[index].deadline
             && Option::as_ref(&self.timer).is_none_or(|timer| deadline < timer.deadline())
@@ -93,7 +100,15 @@ impl<F: Future, E: FnMut(u64, Option<F::Output>)> Calls<F, E> {
         let (seat, woken) = (self.seats.len(), self.woken.clone());
         let signal = Arc::new(Signal { seat, is_listed: AtomicBool::new(false), woken });
         let waker = Waker::from(signal.clone());
-        self.seats.push(Seat { future: Box::pin(None), number: 0, deadline: None, is_overdue: false, signal, waker });
+        self.seats.push(Seat {
+            future: Box::pin(None),
+            number: 0,
+            deadline: None,
+            reprieve: None,
+            is_overdue: false,
+            signal,
+            waker,
+        });
         seat
     }
 
@@ -114,7 +129,10 @@ impl<F: Future, E: FnMut(u64, Option<F::Output>)> Calls<F, E> {
         {
             let now = Instant::now();
             for seat in &mut self.seats {
-                if seat.deadline.take_if(|deadline| *deadline <= now).is_some() {
+                let Some(deadline) = seat.deadline.take_if(|deadline| *deadline <= now) else { continue };
+                if let Some(reprieve) = seat.reprieve.take_if(|_| now >= deadline + STANDSTILL_MIN) {
+                    seat.deadline = Some(now + reprieve);
+                } else {
                     seat.is_overdue = true;
                     seat.waker.wake_by_ref();
                 }
@@ -147,4 +165,29 @@ fn may_go_on(context: &Context<'_>) -> bool {
         context.waker().wake_by_ref();
     }
     has_budget
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+
+    #[tokio::test]
+    async fn an_answer_that_came_while_the_process_stood_still_counts() {
+        let ending = Cell::new(None);
+        let mut calls = Calls::new(|_, output: Option<()>| ending.set(Some(output)));
+        // As with a connection, it takes several turns to come through.
+        calls.start(0, REPRIEVE_MAX, async {
+            for _ in 0..10 {
+                tokio::task::yield_now().await;
+            }
+        });
+        std::thread::sleep(REPRIEVE_MAX + STANDSTILL_MIN);
+        let ended = std::future::poll_fn(|context| {
+            calls.poll_woken(context);
+            calls.poll_timer(context);
+            ending.get().map_or(Poll::Pending, Poll::Ready)
+        });
+        assert_eq!(ended.await, Some(()));
+    }
 }

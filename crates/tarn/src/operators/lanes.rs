@@ -83,7 +83,7 @@ impl<T, A> Lanes<T, A> {
     }
 
     /// The records whose calls are unanswered, earliest first, each with its key and the clock of the step that asked.
-    pub fn unanswered(&self) -> impl Iterator<Item = (&[u8], u64, &Waiting<T, A>)> {
+    pub fn unanswered(&self) -> impl ExactSizeIterator<Item = (&[u8], u64, &Waiting<T, A>)> {
         self.unanswered.values().map(|place| match &self.places[*place] {
             Place { key, waiting: waiting @ Waiting { progress: Progress::Asking(since_us, _), .. }, .. } => {
                 (&key[..], *since_us, waiting)

@@ -71,6 +71,8 @@ pub(crate) trait Calling {
 
     fn has_room(&self) -> bool;
 
+    fn has_queued_calls(&self) -> bool;
+
     fn awaits_answers(&self) -> bool;
 
     fn earliest_call_us(&self) -> Option<u64>;

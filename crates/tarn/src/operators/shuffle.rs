@@ -16,7 +16,7 @@ use crate::fault::{Fault, Result, catch};
 use crate::fusion::{Held, Receiver};
 use crate::gaps::{Notice, Suspects};
 use crate::graph::{Port, Wiring};
-use crate::lineage::Lineage;
+use crate::lineage::{Cause, Lineage};
 use crate::message_keys::KeyForm;
 use crate::pipe::{Pipe, Rank, Tag};
 use crate::rank;
@@ -107,7 +107,7 @@ impl Channels {
         encode_measured(record, measure, frame)?;
         let end = frame.len();
         if self.sends_lineage {
-            (if self.sends_cause { tag.lineage } else { tag.lineage.0.into() }).put(frame);
+            (if self.sends_cause { tag.lineage } else { tag.lineage.with_cause(Cause::UNKNOWN) }).put(frame);
         }
         if measure.may_have_unordered
             && let print = fingerprint::of(record, Tolerance::Sent)
@@ -207,7 +207,12 @@ impl<T: Data> Receiver<T> for Exit<T> {
             if let Some(stamper) = &self.stamper {
                 stamper.encode(step, tag, &mut self.channels.stamp)?;
             }
-            let tag = Tag { rank: tag.rank.raised(step.rank_offset), ..tag };
+            let lineage = if self.channels.sends_lineage {
+                tag.lineage.leaving(|| step.keys.bytes(tag.key))
+            } else {
+                tag.lineage
+            };
+            let tag = Tag { rank: tag.rank.raised(step.rank_offset), lineage, ..tag };
             let key = match &self.route {
                 Route::Forward | Route::SameKey => step.keys.bytes(tag.key),
                 Route::NewKey(key_of, ..) => {

@@ -8,6 +8,7 @@ use crate::fusion::{Held, Receiver};
 use crate::pipe::{Pipe, Tag};
 use crate::step::Step;
 use either::Either;
+use std::any::type_name;
 use std::marker::PhantomData;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -35,6 +36,10 @@ where
         }
         let mut cx = step.context(tag.key);
         let records = (self.map)(record.take(), &mut cx)?;
+        // A `map` leaves the lineage as it is, like a filter, so that adding one to a job changes no call's id.
+        if type_name::<I>() == type_name::<[U; 1]>() {
+            return self.output.emit_last(step, tag, &mut Held(records.into_iter().next()));
+        }
         self.output.emit_all(step, tag, records, |_| Ok(()))
     }
 }
@@ -65,7 +70,7 @@ impl<T: Data, K, F: Fn(&T, &mut Context<K>) -> bool + 'static> Receiver<T> for F
             is_kept = (self.keep)(record.get(), &mut step.context(tag.key));
             Ok(())
         })?;
-        if is_kept { self.output.emit_last(step, tag.child(0), record) } else { Ok(()) }
+        if is_kept { self.output.emit_last(step, tag, record) } else { Ok(()) }
     }
 }
 

@@ -12,7 +12,7 @@ use crate::lineage::Cause;
 use crate::{Either, Timer, TimerContext};
 use serde::{Deserialize, Serialize};
 use tarn_runtime::gateway::DEADLINE_MAX;
-use tarn_runtime::gateway::messages::{Digest, Missed, Staleness, Verdict, error_json};
+use tarn_runtime::gateway::messages::{Digest, Missed, STALE_REASON, Verdict, error_json};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// How long a request may take from its gateway to the store. Ids are kept for this much longer than `remember`. It is well
@@ -70,13 +70,17 @@ pub struct Reply {
     pub digest: Digest,
     pub verdict: Verdict,
     pub body: String,
+    /// When the job made it.
+    pub job_us: u64,
+    /// The stamp of the one try that it refuses. Another try with the same body may fare otherwise.
+    pub refused_us: Option<u64>,
 }
 
 /// The request that has an id.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Seen {
     digest: Digest,
-    /// Whatever is sent later with this id is a new request.
+    /// Another body that is sent later with this id is a new request.
     until_us: u64,
 }
 
@@ -127,17 +131,18 @@ impl Rules {
         state: &mut Admission,
         cx: Cx,
     ) -> impl Iterator<Item = Decision<T>> + use<T> {
-        let refusal = |verdict, body| Event::Refused(Reply { digest, verdict, body });
-        // A retry that was sent in time is a retry, however long it has waited for the job.
-        let earlier = state.request.filter(|earlier| sent_us.min(cx.now_us()) <= earlier.until_us);
+        let (job_us, refused_us) = (cx.now_us(), Some(sent_us));
+        let refusal = |verdict, body| Event::Refused(Reply { digest, verdict, body, job_us, refused_us });
+        // The same body is a retry for as long as its id is kept, since its stamp may be wrong.
+        let earlier =
+            state.request.filter(|earlier| earlier.digest == digest || sent_us.min(cx.now_us()) <= earlier.until_us);
         let (event, decision) = match (earlier, record) {
             // Even if this version of the job could not read it.
             (Some(earlier), _) if earlier.digest == digest => (Event::Retried(digest), None),
             (_, Err(why)) => (refusal(Verdict::Invalid, error_json(&why)), None),
             (Some(_), Ok(_)) => (refusal(Verdict::Conflict, conflict(&id)), None),
             (None, Ok(record)) if sent_us.saturating_add(TRANSIT_US) <= cx.progress.fired_us.min(cx.now_us()) => {
-                let staleness = Staleness { sent_us, job_us: cx.now_us() };
-                (refusal(Verdict::Stale, staleness.body()), Some(Decision::Stale(record)))
+                (refusal(Verdict::Stale, error_json(STALE_REASON)), Some(Decision::Stale(record)))
             }
             (None, Ok(record)) => {
                 let seen = *state.request.insert(Seen { digest, until_us: cx.now_us() + self.remember_us });
@@ -159,7 +164,13 @@ impl Rules {
             }
             Event::Answer(json) => self.take_answer(&id, json, state, cx).then_some(Verdict::Answered)?,
         };
-        Some(Reply { digest: state.request?.digest, verdict, body: state.answer.clone()? })
+        Some(Reply {
+            digest: state.request?.digest,
+            verdict,
+            body: state.answer.clone()?,
+            job_us: cx.now_us(),
+            refused_us: None,
+        })
     }
 
     fn note_admission(self, id: &str, request: Seen, state: &mut Outcome, cx: Cx) {
@@ -187,7 +198,7 @@ impl Rules {
                  answered_by_streams"
             ));
         }
-        let cause = Some(cx.cause).filter(|cause| cause.has_id(id));
+        let cause = Some(cx.cause).filter(|cause| cause.has_id(self.salt, id));
         if let Some(request) = state.request {
             let is_own = cause.map_or(!state.is_ambiguous, |cause| cause == self.cause_of(id, request));
             if is_own && state.answer.is_none() {
@@ -211,7 +222,7 @@ impl Rules {
     }
 
     fn cause_of(self, id: &str, Seen { digest, until_us }: Seen) -> Cause {
-        Cause::of_request(id, xxh3_64_with_seed(&u128::from(digest).to_le_bytes(), self.salt ^ until_us))
+        Cause::of_request(self.salt, id, xxh3_64_with_seed(&u128::from(digest).to_le_bytes(), self.salt ^ until_us))
     }
 }
 
@@ -231,7 +242,7 @@ pub fn dispatch<T>(decision: Decision<T>) -> Either<Letter, T> {
     match decision {
         Decision::Letter(letter) => Either::Left(letter),
         Decision::Admitted(record) => Either::Right(record),
-        Decision::Stale(_) => fail_record(Staleness::REASON.to_owned()),
+        Decision::Stale(_) => fail_record(STALE_REASON.to_owned()),
     }
 }
 

@@ -4,7 +4,9 @@ use super::memory::{Reply, Request};
 use crate::Error;
 use crate::format::{Decode, Draft, Encode, Json, Message, Row, Schemas, without_byte_order_mark};
 use serde::de::DeserializeOwned;
-use tarn_runtime::gateway::messages::{Identity, Label, MISSED_HEADER, Missed, REPLY_HEADER, SENT_HEADER, id_in};
+use tarn_runtime::gateway::messages::{
+    Identity, Label, MADE_HEADER, MISSED_HEADER, Missed, REPLY_HEADER, SENT_HEADER, id_in,
+};
 
 /// A decoder's error may quote a value of any length.
 const REASON_BYTES_MAX: usize = 1024;
@@ -85,8 +87,16 @@ pub struct Replies {
 }
 
 impl Encode<Reply> for Replies {
-    fn encode(&self, Reply { digest, verdict, body }: &Reply, draft: &mut Draft) -> Result<(), Error> {
+    fn encode(
+        &self,
+        Reply { digest, verdict, body, job_us, refused_us }: &Reply,
+        draft: &mut Draft,
+    ) -> Result<(), Error> {
         draft.value().extend_from_slice(body.as_bytes());
+        draft.add_header(MADE_HEADER, Some(job_us.to_string().as_bytes()))?;
+        if let Some(sent_us) = refused_us {
+            draft.add_header(SENT_HEADER, Some(sent_us.to_string().as_bytes()))?;
+        }
         let label = Label { digest: *digest, verdict: *verdict, job: &self.job };
         draft.add_header(REPLY_HEADER, Some(label.to_string().as_bytes()))
     }

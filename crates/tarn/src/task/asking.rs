@@ -14,6 +14,10 @@ impl Asking for Task {
         self.lookups().all(|lookup| lookup.has_room())
     }
 
+    fn has_queued_calls(&self) -> bool {
+        self.lookups().any(|lookup| lookup.has_queued_calls())
+    }
+
     fn awaits_answers(&self) -> bool {
         self.lookups().any(|lookup| lookup.awaits_answers())
     }

@@ -61,3 +61,58 @@ fn each_pair_of_a_stream_that_is_joined_with_itself_has_its_own_id_however_many_
     }
     Ok(())
 }
+
+/// Runs a job in which these records go this `way` to a lookup, each in a step of its own.
+fn call(ids: &Ids, records: &[(&str, u8)], way: impl FnOnce(&Job) -> tarn::Stream<u8, ()>) -> Outcome {
+    let job = Job::new("test");
+    way(&job).lookup("ask", Lookup::new(ids.clone()), |_| Some(0), |_, _| ()).sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    for (stream, number) in records {
+        let value = number.to_string().into_bytes();
+        run.send_message(stream, &tarn::format::RawMessage { value, timestamp_ms: Some(1), ..Default::default() });
+        run.step()?;
+    }
+    run.step_until(|run| run.written("out") == 1)
+}
+
+fn read(job: &Job, stream: &str) -> tarn::Stream<u8, ()> {
+    job.source::<u8>(stream, stream, Json).key_by(|_| ())
+}
+
+#[test]
+fn a_map_or_a_filter_more_changes_no_id() -> Outcome {
+    let ids = Ids::default();
+    call(&ids, &[("in", 1)], |job| read(job, "in"))?;
+    call(&ids, &[("in", 1)], |job| read(job, "in").map("map", |it, _| it).filter("filter", |_, _| true))?;
+    assert_eq!(ids.0.lock().unwrap().len(), 1);
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    /// record-205.
+    #[test]
+    #[should_panic(expected = "it has two ids")]
+    fn a_flat_map_more_changes_no_id() {
+        let ids = Ids::default();
+        call(&ids, &[("in", 1)], |job| read(job, "in")).unwrap();
+        call(&ids, &[("in", 1)], |job| read(job, "in").flat_map("each", |it, _| vec![it])).unwrap();
+        assert_eq!(ids.0.lock().unwrap().len(), 1, "it has two ids");
+    }
+
+    /// record-204. After a rollback, two streams may be merged in another order.
+    #[test]
+    #[should_panic(expected = "it has two ids")]
+    fn a_charge_has_one_id_whichever_record_releases_it() {
+        let ids = Ids::default();
+        for records in [[("orders", 1), ("payments", 1)], [("payments", 1), ("orders", 1)]] {
+            let way = |job: &Job| {
+                let both = read(job, "orders").union(read(job, "payments"));
+                both.process("meet", |it, first: &mut Option<u8>, _| first.replace(it))
+            };
+            call(&ids, &records, way).unwrap();
+        }
+        assert_eq!(ids.0.lock().unwrap().len(), 1, "it has two ids");
+    }
+}

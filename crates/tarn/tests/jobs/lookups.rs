@@ -114,7 +114,7 @@ fn an_error_is_retried_under_the_same_id() -> Outcome {
 fn a_call_that_has_waited_for_its_turn_gets_its_whole_timeout_after_a_takeover() -> Outcome {
     const TIMEOUT: Duration = Duration::from_secs(2);
     let (mut run, gate) = start(|lookup| lookup.timeout(TIMEOUT).concurrency(1))?;
-    send(&mut run, "in", [('a', 1), ('b', 2)]);
+    send(&mut run, "in", [('a', 1), ('b', 2), ('c', 3)]);
     run.step_until(|_| gate.attempts().len() == 1)?;
     run.advance(10 * TIMEOUT);
     gate.release([1]);
@@ -125,6 +125,10 @@ fn a_call_that_has_waited_for_its_turn_gets_its_whole_timeout_after_a_takeover()
     run.step_until(|run| run.written("out") == 1)?;
     assert_eq!(take::<Finished>(&mut run, "out"), [(2, tarn::Outcome::TimedOut)]);
     assert!(crashed.elapsed() >= TIMEOUT);
+    // Had the third call's timeout run while it waited for its turn, it would have ended with the second's.
+    gate.release([3]);
+    run.step_until(|run| run.written("out") == 1)?;
+    assert!(matches!(take::<Finished>(&mut run, "out")[..], [(3, tarn::Outcome::Answered(_))]));
     Ok(())
 }
 
@@ -352,25 +356,20 @@ fn records_that_waited_while_an_upgrade_added_the_lookup_have_ids_of_their_own()
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the call was made again under another id")]
-    fn a_rollback_keeps_the_id_of_a_call_whose_key_was_chosen_by_chance() {
-        // A step that is taken afresh has another seed.
-        let first_call = |seed| {
-            let (job, gate) = (Job::new("test"), Gate::default());
-            job.source::<u64>("read", "in", Json)
-                .map("route", |number, cx| (cx.random(), number))
-                .key_by(|(bank, _)| *bank)
-                .lookup("charge", Lookup::new(gate.clone()), |(_, number)| Some(*number), |record, _| record)
-                .sink("out", Json);
-            let mut run = TestRun::with_faults(job, 1, seed).unwrap();
-            send(&mut run, "in", [1]);
-            run.step_until(|_| !gate.attempts().is_empty()).unwrap();
-            gate.attempts()[0]
-        };
-        assert_eq!(first_call(1), first_call(2), "the call was made again under another id");
-    }
+#[test]
+fn a_rollback_keeps_the_id_of_a_call_whose_key_was_chosen_by_chance() {
+    // A step that is taken afresh has another seed.
+    let first_call = |seed| {
+        let (job, gate) = (Job::new("test"), Gate::default());
+        job.source::<u64>("read", "in", Json)
+            .map("route", |number, cx| (cx.random(), number))
+            .key_by(|(bank, _)| *bank)
+            .lookup("charge", Lookup::new(gate.clone()), |(_, number)| Some(*number), |record, _| record)
+            .sink("out", Json);
+        let mut run = TestRun::with_faults(job, 1, seed).unwrap();
+        send(&mut run, "in", [1]);
+        run.step_until(|_| !gate.attempts().is_empty()).unwrap();
+        gate.attempts()[0]
+    };
+    assert_eq!(first_call(1), first_call(2), "the call was made again under another id");
 }

@@ -31,6 +31,8 @@ pub(super) struct Failover {
     pub restores: restoring::RestoreCounts,
 }
 
+const RESTARTED: &str = "the job was restarted";
+
 /// What is wrong with the job.
 pub(crate) enum Verdict {
     Healthy,
@@ -55,7 +57,11 @@ impl Coordinator {
             }
             (_, Some(cause)) => (Vec::new(), cause),
             (health::Verdict::RollBack(findings), None) if !self.record.progress.has_ended() => {
-                let cause = format!("{}, which left a task with no standby", self.describe(&findings));
+                let is_known = |member: &Member| self.health.heartbeats.has_spoken(member.id);
+                let cause = match self.record.assignment.members.iter().any(is_known) {
+                    true => format!("{}, which left a task with no standby", self.describe(&findings)),
+                    false => RESTARTED.to_owned(),
+                };
                 (findings, cause)
             }
             (verdict, None) => {
@@ -95,7 +101,9 @@ impl Coordinator {
         let cause = if self.record.progress.has_ended() {
             // A job that has ended is started again only once someone has restarted all its workers.
             let gone = self.health.heartbeats.gone(now, assignment, self.config.silence);
-            (gone.len() == assignment.members.len()).then_some("the job was restarted")?
+            // Silence alone does not show that: they may be paused, beside one that was evicted before the end.
+            let has_new_worker = self.heard(now).any(|(_, report)| !report.has_served);
+            (gone.len() == assignment.members.len() && has_new_worker).then_some(RESTARTED)?
         } else if assignment.tasks.is_empty() {
             "the job is starting"
         } else if self.reports().any(|(_, report)| report.lost_decisions) {

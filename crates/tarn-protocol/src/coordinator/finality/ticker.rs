@@ -118,7 +118,7 @@ impl Ticker {
         self.needs_cut = self.runners.keys().any(|worker| report(*worker).is_some_and(|it| it.needs_cut));
         self.standing = self.runners.iter().map(standing).reduce(ProgressReport::lower).unwrap_or_default();
         // A task that has not reported may still have the oldest input.
-        let unreported = Lag { oldest: self.lag.oldest, queued_ms: 0 };
+        let unreported = Lag { queued_ms: 0, ..self.lag };
         self.lag = if self.have_all_reported() { self.standing.lag } else { self.standing.lag.worse(unreported) };
         self.late_at = self.lag.is_late().then_some(now).or(self.late_at);
         if self.standing.tick.epoch == self.tick.epoch && self.standing.tick > self.frontier && !self.is_held {

@@ -13,6 +13,8 @@ pub(super) struct Arrival {
     pub input: u32,
     pub tick: Tick,
     pub origin: Stamp,
+    /// The origin of the job's oldest input when it came.
+    pub oldest_then: Stamp,
     pub arrived: Stamp,
     pub payload: Bytes,
 }
@@ -86,6 +88,12 @@ impl Arrivals {
     /// The earliest origin among the next `count` that a live step would take.
     pub fn origin_of_next(&self, count: usize) -> Stamp {
         self.in_order.frames.iter().take(count).map(|frame| frame.origin).min().unwrap_or_default()
+    }
+
+    /// The same for those that have no origin. One that came before the worker had heard a tick has `inherited`.
+    pub fn guess_origin_of_next(&self, count: usize, inherited: Stamp) -> Option<Stamp> {
+        let unknown = self.in_order.frames.iter().take(count).filter(|frame| frame.origin == Stamp::NONE);
+        unknown.map(|frame| if frame.oldest_then == Stamp::NONE { inherited } else { frame.oldest_then }).min()
     }
 
     pub fn oldest_origin(&self) -> Stamp {

@@ -136,8 +136,9 @@ impl Inputs {
                 channel.carried.add(steps);
             }
             let (tick, origin, arrived) = (frames.tick, frames.origin, cx.stamp());
+            let oldest_then = cx.shared.lag.shown().min(arrived);
             for payload in frames.payloads.into_iter().skip(repeats) {
-                self.arrivals.push(Arrival { input: input as u32, tick, origin, arrived, payload });
+                self.arrivals.push(Arrival { input: input as u32, tick, origin, oldest_then, arrived, payload });
             }
         }
         channel.untold = true;

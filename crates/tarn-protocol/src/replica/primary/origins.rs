@@ -53,9 +53,10 @@ impl Primary {
             self.origins = Origins::new(cx);
         }
         let now = cx.stamp();
+        let guessed = self.inputs.arrivals.guess_origin_of_next(usize::MAX, self.origins.inherited);
         let lag = |oldest, queued_since: Stamp| {
             let queued_ms = queued_since.age_at(now).unwrap_or_default().as_millis().try_into().unwrap_or(u32::MAX);
-            Lag { oldest, queued_ms }
+            Lag { oldest, guessed, queued_ms }
         };
         if !self.is_live() {
             return lag(self.origins.inherited, self.origins.began);

@@ -42,13 +42,14 @@ impl Primary {
         let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
         self.standstill.clear();
         let frames_origin = self.inputs.arrivals.origin_of_next(inputs.len());
+        let guessed = self.inputs.arrivals.guess_origin_of_next(inputs.len(), self.origins.inherited);
         let mut made = self.run(cx, &choices, &inputs)?;
         let origin = self.origins.of_step(cx.stamp(), frames_origin, &made);
         let (checksum, witnesses) = (checksum(&mut made), made.witnesses[..].into());
         let (by, leaves_frame, kept) = (self.role.since, made.leaves_frame, made.kept[..].into());
         let step = Step { by, tick: self.clock, inputs, leaves_frame, choices, checksum, witnesses, kept };
         assert!(!step.is_seal(), "a live step has decisions");
-        self.finish_step(cx, &step, made, origin);
+        self.finish_step(cx, &step, made, origin, guessed);
         self.log.push(step);
         Ok(room_bytes > 0 && self.inputs.arrivals.are_waiting())
     }
@@ -71,7 +72,7 @@ impl Primary {
                 return Ok(true);
             };
             if step.is_seal() {
-                self.finish_step(cx, &step, StepResult::default(), Stamp::NONE);
+                self.finish_step(cx, &step, StepResult::default(), Stamp::NONE, None);
                 continue;
             }
             if self.inputs.take_orphaned() {
@@ -94,7 +95,7 @@ impl Primary {
             }
             cx.driver.check_state(self.role, &step.kept, &made.kept)?;
             made_bytes += made.sink.len() + made.frames.iter().map(|(_, frame)| frame.len()).sum::<usize>();
-            self.finish_step(cx, &step, made, self.origins.inherited);
+            self.finish_step(cx, &step, made, self.origins.inherited, None);
             if let Phase::Replaying { stepped_at, .. } = &mut self.phase {
                 *stepped_at = cx.now;
             }
@@ -152,7 +153,7 @@ impl Primary {
         }
     }
 
-    fn finish_step(&mut self, cx: &mut Cx, step: &Step, made: StepResult, origin: Stamp) {
+    fn finish_step(&mut self, cx: &mut Cx, step: &Step, made: StepResult, origin: Stamp, guessed: Option<Stamp>) {
         (self.offset, self.by) = (self.offset + 1, step.by);
         made.frames
             .into_iter()
@@ -167,6 +168,8 @@ impl Primary {
         }
         if !made.sink.is_empty() {
             let (sink, mut rest) = (self.sink.as_mut().expect("only a sink makes output to commit"), made.sink);
+            // Frames carry no guess, since tasks take turns by their origins.
+            let origin = origin.min(guessed.unwrap_or_default());
             let mut push = |frame| sink.push(cx.now, frame, step.tick, self.offset, origin);
             made.sink_parts.into_iter().for_each(|size_bytes| push(rest.split_to(size_bytes)));
             push(rest);

@@ -5,6 +5,9 @@
 //!
 //! A share may be run again, with other files. Its receipt is withdrawn first, so that no job starts from half of each run.
 //! For the same reason a lease lets only one run at a time write it.
+//!
+//! A run that has stood still may go on for a moment after it has lost that lease. So each run first removes the share's parts, and
+//! then replaces none. And its receipt counts only if no other run has withdrawn that meanwhile.
 
 use super::lease::Lease;
 use super::{Draft, is_finished, read_record, sources, write_once};
@@ -15,7 +18,7 @@ use crate::savepoint::{ImportShare, Origin, Rows};
 use anyhow::{Context, Result, ensure};
 use std::time::Duration;
 use tarn_connectors::ControlStore;
-use tarn_protocol::{Record, Tick, wire};
+use tarn_protocol::{Record, TaskId, Tick, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// How long a share waits for a run of it that has died.
@@ -56,8 +59,21 @@ impl Receipt {
         Ok(())
     }
 
-    async fn withdraw(&self) -> Result<()> {
-        self.write(&[]).await
+    /// Gives the version that it has afterwards.
+    async fn withdraw(&self) -> Result<u64> {
+        self.write(&[]).await?;
+        Ok(persist("reach the control store", || self.0.read()).await.map_err(Refusal)?.version)
+    }
+
+    async fn sign(&self, withdrawn_version: u64, rows: &[Rows]) -> Result<()> {
+        let swap = || self.0.swap(withdrawn_version, None, wire::encode(&rows));
+        // A retry of a swap that took effect is refused.
+        persist("reach the control store", swap).await.map_err(Refusal)?;
+        ensure!(
+            self.read().await? == rows,
+            "this share was begun again, or refused, while it ran; run it once more, alone"
+        );
+        Ok(())
     }
 }
 
@@ -84,12 +100,22 @@ pub(crate) async fn write(job: &Job, number: u32) -> Result<String> {
         term: LEASE_TERM,
         subject: format!("share {number}"),
     };
+    let share = ImportShare { number, count };
+    let clear = async {
+        let version = receipt.withdraw().await?;
+        check_still_awaited(job, &record, number).await?;
+        let tasks = (0..draft.former.plan.topology().task_count() as u32).map(TaskId);
+        for task in tasks.filter(|task| share.owner_of(*task, &job.topology) == number) {
+            draft.instance.checkpoints.of(task).remove_part(task, attempt.tick).await?;
+        }
+        Ok(version)
+    };
+    // That this hold has lasted shows that the version is its own, and that it has removed no part of a later run.
+    let withdrawn_version = lease.hold(clear).await?;
     let work = async {
-        receipt.withdraw().await?;
+        let rows = draft.write(job, attempt.tick, share).await?;
         check_still_awaited(job, &record, number).await?;
-        let rows = draft.write(job, attempt.tick, ImportShare { number, count }).await?;
-        check_still_awaited(job, &record, number).await?;
-        receipt.write(&rows).await?;
+        receipt.sign(withdrawn_version, &rows).await?;
         Ok(format!("share {number} is imported, with {} rows", rows[number as usize].count))
     };
     lease.hold(work).await
@@ -189,6 +215,16 @@ pub(super) mod tests {
         assert!(early.is_err(), "the job would start with three of the second share's seven rows");
         receipts[1].write(&rows([0, 7])).await.unwrap();
         accept(&receipts, interval).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_run_that_wakes_after_another_has_begun_leaves_no_receipt() {
+        let (control, _dir) = control_store().await;
+        let receipt = Receipt(control.subrecord("0"));
+        let (first, second) = (receipt.withdraw().await.unwrap(), receipt.withdraw().await.unwrap());
+        assert!(receipt.sign(first, &rows([1, 0])).await.is_err() && receipt.read().await.unwrap().is_empty());
+        receipt.sign(second, &rows([2, 0])).await.unwrap();
+        assert!(receipt.sign(first, &rows([1, 0])).await.is_err());
     }
 
     #[test]

@@ -26,6 +26,9 @@ pub(crate) fn explain_failure(progress: &Progress) -> Option<String> {
             "{reason}. The stopping point is as it was: mend this code or go back to the old, and {RESTART}. If the old \
              code fails too, see what going on with it would give up: run `tarn recover`"
         )
+    } else if progress.started && is_stages_own(reason) {
+        // Going on without replay would bring the same record to the same code.
+        format!("{reason}. To resume exactly once, put that right and {RESTART}")
     } else if progress.allows_waiver() {
         format!(
             "{reason}. To resume exactly once, put that right and {RESTART}. If it cannot be put right, see what going \
@@ -34,6 +37,14 @@ pub(crate) fn explain_failure(progress: &Progress) -> Option<String> {
     } else {
         format!("{reason}. Nothing has been read or written yet: put that right, and {RESTART}")
     })
+}
+
+/// Whether these are the words of a [stage's failure](crate::program::Failure::Stage).
+fn is_stages_own(reason: &str) -> bool {
+    reason
+        .strip_prefix("stage \"")
+        .and_then(|rest| rest.split_once('"'))
+        .is_some_and(|(_, rest)| rest.starts_with(" failed: "))
 }
 
 /// Gives the record once this job may lead it. Code that would replay another version's work must not take that from

@@ -184,7 +184,9 @@ impl View {
             }
         }));
         drop(shown);
-        status.add_stages(&tasks, self.measures.values().flat_map(|it| &it.stages.busy_percents));
+        // If the job has dead letters, theirs is its last output.
+        let dead_letter_stream = process.job.plan.outputs.last();
+        status.add_stages(&tasks, self.measures.values().flat_map(|it| &it.stages.busy_percents), dead_letter_stream);
         status.add_hot_keys(&tasks, |vertex, key| process.job.program.spell_key(VertexId(vertex), key));
         status.add_endpoints(process.job.program.endpoints());
     }

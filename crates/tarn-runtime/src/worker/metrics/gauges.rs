@@ -29,7 +29,7 @@ const FRAMES_KEPT: usize = 8;
 pub(crate) struct PendingMetrics {
     transfers: Vec<(TaskId, Work, Weak<Transfer>)>,
     uploads: Vec<(Tick, u64)>,
-    committed: VecDeque<Bytes>,
+    committed: VecDeque<(Role, Bytes)>,
 }
 
 impl PendingMetrics {
@@ -44,8 +44,8 @@ impl PendingMetrics {
         self.uploads.push((checkpoint, size_bytes));
     }
 
-    pub fn committed(&mut self, frames: Vec<Bytes>) {
-        self.committed.extend(frames);
+    pub fn committed(&mut self, sink: Role, frames: Vec<Bytes>) {
+        self.committed.extend(frames.into_iter().map(|frame| (sink, frame)));
         self.committed.drain(..self.committed.len().saturating_sub(FRAMES_KEPT));
     }
 
@@ -154,6 +154,7 @@ impl Gauges {
         let (transfers, uploads) = (pending_metrics.progress(), std::mem::take(&mut pending_metrics.uploads));
         let committed = std::mem::take(&mut pending_metrics.committed);
         drop(pending_metrics);
+        let spell_key = |sink: &Role, key: &[u8]| replicas.get(sink)?.startup.running()?.spell_message_key(key);
         Readings {
             busy_percent: percent(self.busy),
             tasks: tasks.collect(),
@@ -164,7 +165,7 @@ impl Gauges {
             latencies: std::mem::take(&mut self.latencies),
             uploads,
             errors: logs::take_errors(),
-            output: samples::of(&committed, &process.job.plan, worker.record().assignment.members.len()),
+            output: samples::of(&committed, &process.job.plan, worker.record().assignment.members.len(), spell_key),
         }
     }
 }

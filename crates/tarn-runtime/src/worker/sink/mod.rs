@@ -162,7 +162,7 @@ impl Caller {
                 let outcome = self.writer().commit(&frames, position).await;
                 let event = self.conclude(outcome, position.count).await?;
                 if matches!(event, Event::Committed(_, confirmed) if confirmed == position.count) {
-                    self.process.pending_metrics.lock().committed(frames);
+                    self.process.pending_metrics.lock().committed(role, frames);
                     self.warn_if_spread();
                 }
                 Ok(Some(event))
