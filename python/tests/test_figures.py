@@ -41,6 +41,14 @@ def test_a_lookup_whose_calls_wait_for_their_turn_is_the_bottleneck(job: Launche
     wait_for(lambda: "answers to its lookups" in str(job.status().get("bottleneck")))
 
 
+def test_a_stage_that_draws_a_uuid_is_not_called_unrepeatable(job: Launcher) -> None:
+    until = time.monotonic() + 6
+    while time.monotonic() < until:
+        job.send("unnamed", *range(20))
+        time.sleep(0.1)
+    assert "not repeatable" not in str(job.status()["warnings"])
+
+
 def test_after_a_restart_a_backlog_counts_from_the_start_and_nobody_is_said_to_have_died(tmp_path: Path) -> None:
     with Launcher(tmp_path, JOB, flags=FLAGS) as job:
         job.await_protection()

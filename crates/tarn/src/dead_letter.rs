@@ -6,6 +6,7 @@
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{Data, Rendered};
 use crate::fault::{Fault, Result, catch};
+use crate::line_numbers::without_line_numbers;
 use crate::pipe::{Tag, Writer};
 use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
@@ -218,8 +219,13 @@ impl Step<'_> {
         let mut part_bytes = RECORD_BYTES_MAX;
         loop {
             let letter = Outgoing::within(self.stage(), reason, &record, part_bytes);
-            let value = serde_json::to_vec(&letter).expect("it holds only text and JSON");
-            let stand_in = record.stand_in.map(|hash| fingerprint::of_value(&(self.stage(), &letter.reason, hash)));
+            let mut value = serde_json::to_vec(&letter).expect("it holds only text and JSON");
+            let mut stand_in = record.stand_in.map(|hash| fingerprint::of_value(&(self.stage(), &letter.reason, hash)));
+            if let Some((reason, padding)) = without_line_numbers(&letter.reason) {
+                let hash = record.stand_in.unwrap_or_else(|| xxh3_64(letter.record.get().as_bytes()));
+                stand_in = Some(fingerprint::of_value(&(self.stage(), reason, hash)));
+                value.resize(value.len() + padding, b' ');
+            }
             // Under one key for all, compaction would keep only the last letter.
             let made_up =
                 (needs_key && key.is_none()).then(|| format!("{:016x}", stand_in.unwrap_or_else(|| xxh3_64(&value))));
@@ -250,7 +256,7 @@ impl Step<'_> {
 pub(crate) fn shown(record: &impl Serialize) -> Rendered {
     // Written to a buffer that cannot grow, since a record may be of any size.
     let mut json = std::io::Cursor::new(vec![0; RECORD_BYTES_MAX].into_boxed_slice());
-    let written = serde_json::to_writer(&mut json, record);
+    let written = serde_json::to_writer(&mut json, &crate::table::NamedFloats(record));
     let print = fingerprint::of(record, Tolerance::Kept);
     let json = &json.get_ref()[..json.position() as usize];
     let text = match written {

@@ -27,14 +27,15 @@ pub trait Service: Send + Sync + 'static {
 
     /// The answer that `tarn backfill --stub STAGE=JSON` gives in place of each call.
     fn stub(&self, json: &str) -> Result<Self::Answer, Error> {
-        Ok(serde_json::from_str(json)?)
+        Ok(crate::format::from_json(json.as_bytes())?)
     }
 }
 
 /// An idempotency key: the same for every call about one record, and different for any other record, stage or job.
 ///
 /// It comes from the stream, partition, offset and contents of the record's message, and from the way that the record took from there.
-/// So no error, takeover or rollback changes it, even when the step that made the first call is lost.
+/// So no error, takeover or rollback changes it, even when the step that made the first call is lost, and the record
+/// then gets another key.
 ///
 /// Such a step is taken afresh, though. A request that holds a clock reading, a random word or state may then differ
 /// from the one that first had its id. And a record that a stage emits is known by the record or timer that the stage

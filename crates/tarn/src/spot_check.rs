@@ -12,7 +12,7 @@ use crate::counters::Counters;
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{quietly, take_type_in_hash_order};
 use crate::fault::Result;
-use crate::interpreter::{Interpreter, repeat};
+use crate::interpreter::{Interpreter, Occasion, repeat, within};
 use crate::rows::{Rows, Snapshot};
 use crate::step::{KeyId, Step};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -70,6 +70,8 @@ struct Trial {
     stage: String,
     call: Call,
     clock_us: u64,
+    /// A later step may have another.
+    secret: [u8; 32],
     random: Xoshiro256PlusPlus,
     key: Vec<u8>,
     /// The collections' rows as its first run found them.
@@ -133,7 +135,13 @@ impl Trial {
 
     /// Gives whether it came out as it did the `first` time.
     fn run_again(&mut self, first: Hashes, step: &mut Step<'_>) -> Result<bool> {
-        let difference = match repeat(step.checks.interpreter.as_deref(), self.clock_us, || self.run(&mut step.rows))? {
+        let (interpreter, clock_us, secret) = (step.checks.interpreter.as_deref(), self.clock_us, self.secret);
+        let mut run = || repeat(interpreter, clock_us, || self.run(&mut step.rows));
+        let again = match interpreter {
+            Some(interpreter) => within(interpreter, Occasion::Step { clock_us, secret }, run),
+            None => run(),
+        };
+        let difference = match again? {
             Some(again) if again.output != first.output => Difference::Output,
             Some(again) if again.state != first.state => Difference::State,
             _ => return Ok(true),
@@ -188,6 +196,7 @@ impl Step<'_> {
             stage: self.stage().to_owned(),
             call,
             clock_us: self.input.clock_us,
+            secret: self.input.secret,
             random: self.randoms[self.station.index].clone(),
             key: self.keys.bytes(key).to_vec(),
             rows: Snapshot::default(),

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+import uuid
 from decimal import Decimal
 
 import tarn
@@ -37,4 +38,5 @@ job.source("sales", Sale).key_by("price").process(count).sink("counts")
 job.source("backlog", int).key_by(lambda _: "all").map(dawdle).sink("late")
 questions = job.source("questions", int).key_by(str)
 questions.lookup(ask, ask=lambda it: it, finish=lambda it, _: it, concurrency=2).sink("answers")
+job.source("unnamed", int).map(lambda _: str(uuid.uuid4()), name="name").sink("named")
 job.main()
