@@ -135,7 +135,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                         }
                     }
                     if let Some(boundary) = &mut self.boundary
-                        && boundary.skips(&*self.format, &record, event_us, fetched, step.dead_letters.is_some())?
+                        && boundary.skips(&*self.format, &record, event_us, fetched)?
                     {
                         return Ok(());
                     }
