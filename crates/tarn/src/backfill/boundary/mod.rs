@@ -100,9 +100,8 @@ impl Boundary {
         record: &T,
         event_us: Option<u64>,
         fetched: &Fetched<'_>,
-        has_dead_letters: bool,
     ) -> Result<bool> {
-        self.judge(&|| Shown::of(format, record, event_us), event_us, fetched, has_dead_letters).map_err(|why| {
+        self.judge(&|| Shown::of(format, record, event_us), event_us, fetched).map_err(|why| {
             Fault::of_record(format!(
                 "Tarn cannot tell whether the backfill has counted offset {} of partition {}, since {why}. Run the \
                  backfill again, and give --until a time before which the files have every record",
@@ -116,7 +115,6 @@ impl Boundary {
         show: &dyn Fn() -> Shown,
         event_us: Option<u64>,
         fetched: &Fetched<'_>,
-        has_dead_letters: bool,
     ) -> Result<bool, String> {
         let (Memo { edge, passed }, matching, shown) = (&mut self.memo, self.matching.as_ref(), LazyCell::new(show));
         let is_first = !passed.contains_key(&fetched.partition);
@@ -159,9 +157,8 @@ impl Boundary {
                 Found::Equal(_) if is_request => return Ok(true),
                 Found::Equal(place) => {
                     self.rows.spend(place);
-                    // Without dead letters it would stop the job, which takes more than a possibility.
-                    let least = if has_dead_letters { Twins::Possible } else { Twins::Seen };
-                    let may_have_twin = matching.is_some_and(|it| it.twins >= least && time_us >= it.ragged_from_us);
+                    let may_have_twin =
+                        matching.is_some_and(|it| it.twins >= Twins::Possible && time_us >= it.ragged_from_us);
                     let is_keyed = || fetched.message.key.is_some_and(|key| shown.has_value(key));
                     if may_have_twin && self.is_shared && !is_vouched_for && !is_keyed() {
                         return Err("it equals one of the last rows, but has no id, and an equal record in another \

@@ -45,9 +45,9 @@ fn boundary() -> Boundary {
     boundary_of(&[payment(10, 1), payment(100, 1)], edge(), Matching::default())
 }
 
-fn fate_of(task: &mut Boundary, record: &Value, message: Message<'_>, has_dead_letters: bool) -> Fate {
+fn fate_of(task: &mut Boundary, record: &Value, message: Message<'_>) -> Fate {
     let fetched = Fetched { partition: 0, offset: 0, message, is_truncated: false };
-    match task.skips(&Json, record, record["at"].as_u64(), &fetched, has_dead_letters) {
+    match task.skips(&Json, record, record["at"].as_u64(), &fetched) {
         Ok(is_skipped) => {
             if is_skipped {
                 Skipped
@@ -147,20 +147,20 @@ fn a_request_is_skipped_with_its_retries_unless_a_caller_waits_for_it() {
 }
 
 /// What two tasks make of two equal records, of which the files have one.
-fn fates_of_twins(twins: Twins, key: &[u8], has_dead_letters: bool) -> [Fate; 2] {
+fn fates_of_twins(twins: Twins, key: &[u8]) -> [Fate; 2] {
     let record = json!({"at": 100, "card": "a"});
     [(); 2].map(|()| {
         let task = boundary_of(std::slice::from_ref(&record), edge(), Matching { twins, ..Matching::default() });
-        fate_of(&mut Boundary { is_shared: true, ..task }, &record, Message::new(Some(key), b""), has_dead_letters)
+        fate_of(&mut Boundary { is_shared: true, ..task }, &record, Message::new(Some(key), b""))
     })
 }
 
 #[test]
 fn equal_records_that_different_tasks_may_read_are_set_aside() {
-    assert_eq!(fates_of_twins(Twins::Possible, b"other", true), [SetAside, SetAside]);
-    assert_eq!(fates_of_twins(Twins::Seen, b"other", false), [SetAside, SetAside]);
+    assert_eq!(fates_of_twins(Twins::Possible, b"other"), [SetAside, SetAside]);
+    assert_eq!(fates_of_twins(Twins::Seen, b"other"), [SetAside, SetAside]);
     // With that key, no other task would have read one.
-    assert_eq!(fates_of_twins(Twins::Seen, b"a", true)[0], Skipped);
+    assert_eq!(fates_of_twins(Twins::Seen, b"a")[0], Skipped);
 }
 
 #[test]
@@ -204,7 +204,7 @@ fn a_boundary_of_stored_format_23_goes_on() {
     let mut task = restored(&heir.unwrap().cut(&mut one).ok().unwrap());
     while !task.load_slice(&mut one).ok().unwrap() {}
     let fetched = Fetched { partition: 0, offset: 0, message: Message::new(None, b""), is_truncated: false };
-    let skipped = [100, 100, 20].map(|time_us| task.skips(&Json, &row, Some(time_us), &fetched, true).ok());
+    let skipped = [100, 100, 20].map(|time_us| task.skips(&Json, &row, Some(time_us), &fetched).ok());
     assert_eq!(skipped, [true, false, true].map(Some));
 }
 
@@ -215,6 +215,6 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "it is lost")]
     fn one_row_stands_for_only_one_of_two_equal_records_that_different_tasks_read() {
-        assert_ne!(fates_of_twins(Twins::Possible, b"other", false), [Skipped, Skipped], "it is lost");
+        assert_ne!(fates_of_twins(Twins::Unlikely, b"other"), [Skipped, Skipped], "it is lost");
     }
 }
