@@ -60,7 +60,7 @@ fn fate_of(task: &mut Boundary, record: &Value, message: Message<'_>) -> Fate {
 }
 
 fn fate(task: &mut Boundary, record: Value, sent_ms: u64) -> Fate {
-    fate_of(task, &record, Message { timestamp_ms: Some(sent_ms), ..Message::new(None, b"") }, true)
+    fate_of(task, &record, Message { timestamp_ms: Some(sent_ms), ..Message::new(None, b"") })
 }
 
 fn states<const N: usize>() -> ([State; N], tempfile::TempDir) {
