@@ -129,8 +129,8 @@ impl Assembly {
                 };
                 put(&mut rows, &[&start, without_length(rest)].concat(), slot, without_length(bytes))?;
             }
-            // The savepoints of stored format 23 have no times.
-            (Contents::Timers, [key, due_us, clock, lineage, time_us @ ..]) => {
+            // The savepoints of stored format 23 end with the lineage.
+            (Contents::Timers, [key, due_us, clock, lineage, rest @ ..]) => {
                 let (due_us, lineage): (u64, Option<u64>) = (decode(due_us)?, decode(lineage)?);
                 let timers = match decode(clock)? {
                     Clock::Processing => &mut stage.timers,
@@ -142,10 +142,13 @@ impl Assembly {
                     }
                 };
                 stage.timer_count += 1;
-                let lineage =
-                    lineage.map_or_else(|| Lineage::of_key(key, due_us).timer(stage.timer_count), Lineage::from);
+                let optional = |index: usize| rest.get(index).map_or(Ok(None), |it| decode::<Option<u64>>(it));
+                let (time_us, root_and_cause) = (optional(0)?, [optional(1)?, optional(2)?]);
+                let lineage = lineage.map_or_else(
+                    || Lineage::of_key(key, due_us).timer(stage.timer_count),
+                    |word| Lineage::of_saved(word, root_and_cause),
+                );
                 let timer = if self.memo.keeps_lineage { lineage.before(key) } else { key.to_vec() };
-                let time_us: Option<u64> = time_us.first().map_or(Ok(None), |it| decode(it))?;
                 timers.set_dated(due_us, time_us.unwrap_or(0), &timer);
             }
             (contents, [key, id @ .., expires_us, value]) if let Some(label) = contents.label() => {

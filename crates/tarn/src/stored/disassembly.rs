@@ -225,8 +225,12 @@ impl Disassembly {
                 state.absorb()?;
                 for (due_us, time_us, timer) in due {
                     let (lineage, key) = Lineage::of_stored_timer(&timer, self.memo.keeps_lineage);
+                    let [root, cause] = lineage.unwrap_or_default().root_and_cause().map(|it| cell(&it));
                     let (lineage, time_us) = (lineage.map(|it| it.0), Some(time_us).filter(|it| *it > 0));
-                    visit(table, &[key, &due_us.to_le_bytes(), &cell(&clock), &cell(&lineage), &cell(&time_us)])?;
+                    visit(
+                        table,
+                        &[key, &due_us.to_le_bytes(), &cell(&clock), &cell(&lineage), &cell(&time_us), &root, &cause],
+                    )?;
                 }
             }
         }

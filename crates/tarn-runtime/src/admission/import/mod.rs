@@ -142,6 +142,7 @@ impl Draft {
             instance: self.instance.id,
             tick,
             share,
+            has_rivals: job.settings.start.import_shares.is_some(),
             dir: workspace(job, share),
             memory_bytes: job.settings.memory_bytes,
         };
