@@ -9,6 +9,7 @@ from pathlib import Path
 import duckdb
 import pandas as pd
 import pytest
+from known_issues import expect, known_issue
 from support import PROGRAMS
 
 HEAD = """
@@ -200,3 +201,9 @@ def see(card: str, seen: Seen) -> str:
 job.source("in", str).key_by(lambda it: it).process(see, name="cards").sink("out")"""
     error = tarn(code, "run --import=cards=f --http=127.0.0.1:0")
     assert 'row 3, field `shop`: "4000" could be a string or a number' in error
+
+
+@known_issue("clients-214")
+def test_a_null_at_the_end_of_a_file_of_one_column_is_not_lost() -> None:
+    duckdb.execute("COPY (FROM (VALUES ('a'), (NULL)) AS rows(it)) TO 'f' (FORMAT csv)")
+    expect(cells("str | None"), ["a", "None"], symptom=["a"])
