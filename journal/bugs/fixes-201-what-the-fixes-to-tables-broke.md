@@ -1,4 +1,4 @@
-# fixes-201 to fixes-204: what the fixes to the PostgreSQL sink broke
+# fixes-201 to fixes-206: what the fixes to the PostgreSQL sink broke or left
 
 **Found by** the test of those fixes, before their release.
 
@@ -8,5 +8,7 @@
 | 202 | A trigger keeps history under a key with `now()`. A row's later upserts in one commit are refused | The records of a commit share a transaction | **Open.** A transaction for each record needs a position within a frame |
 | 203 | After a restart of the primary, logins stayed with its read-only standby | The last host that took a login came first | It does so only under `target_session_attrs=read-write` |
 | 204 | A missing setting or replica identity sent every row to `tarn_refused` | Their codes were not listed as the database's | They are, with those of statements that are wrong in themselves |
+| 205 | After two writers had raced for a row, a plain restart wrote the older records | The evidence is in locks, which end with their sessions | **Open.** The error now says so, and names `tarn recover` |
+| 206 | A trigger that raises a passing code, such as `object_in_use`, is tried for good | Nothing tells it from a trigger that means "try again" | **Open** |
 
-**Tests.** `tarn-connectors/tests/postgres` has 201 in `one_by_one.rs`, and 203 and 204 in `errors.rs`. That of 202, in `python/tests/test_postgres.py`, is expected to fail.
+**Tests.** `tarn-connectors/tests/postgres` has 201 in `one_by_one.rs`, and 203 and 204 in `errors.rs`. Those of the open ones, in `python/tests/test_postgres.py`, are expected to fail.

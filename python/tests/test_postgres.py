@@ -1,5 +1,6 @@
 """Rows reach a PostgreSQL table unchanged and one by one, or are set aside."""
 
+import contextlib
 import os
 import subprocess
 import tempfile
@@ -254,3 +255,27 @@ def test_known_issues_each_record_has_a_time_of_its_own(address: str, tmp_path: 
         {trigger("AFTER INSERT OR UPDATE", "INSERT INTO history VALUES (now())")}"""
     got = write(create(address, tables), tmp_path, "[dict(id=0, it=it) for it in (1, 2)]", upsert=True)
     expect(got, (["2"], 0), symptom=(["1"], 1))
+
+
+@known_issue("fixes-206")
+def test_known_issues_a_trigger_may_refuse_a_record_with_any_code(address: str, tmp_path: Path) -> None:
+    database = create(address, f"CREATE TABLE t (it int); {trigger('BEFORE INSERT', 'RAISE object_in_use')}")
+    got = write(database, tmp_path, "[dict(it=1)]")
+    expect("outage" if "PostgreSQL is unavailable" in got else got, ([], 1), symptom="outage")
+
+
+@known_issue("known-115, fixes-205")
+def test_known_issues_a_race_for_a_row_is_not_forgotten_at_a_restart(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (id int PRIMARY KEY, it text)")
+    with launch(tmp_path, ORDERS, "--postgres", database.url, parallelism=2) as job:
+        job.await_protection()
+        # One at a time, so that only one writer has a record left when the job fails.
+        for it in ("new", "paid", "packed", "sent", "delivered"):
+            job.send("in", {"id": 0, "it": it})
+            if wait_for(lambda: job.status().get("error") or it in database.values()) is not True:  # noqa: B023
+                break
+        assert "two writers race" in job.status()["error"]
+    with launch(tmp_path, ORDERS, "--postgres", database.url, parallelism=2) as job:
+        with contextlib.suppress(AssertionError):
+            job.await_protection()
+        expect(job.status()["state"], "failed", symptom="running")

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues import launch
+from known_issues import expect, known_issue, launch, settled
 from support import JOBS, PROGRAMS, SERVERS, Launcher, server, wait_for
 
 JOB = JOBS / "limits_of_cards.py"
@@ -103,3 +103,20 @@ def test_any_changelog_is_checked_unless_the_operator_vouches_for_it(tmp_path: P
         assert 'missed deletions in input "limits"' in wait_for(lambda: job.status().get("error"))
     with launch(tmp_path, code, topics.flag, "--kafka-option=trust.tombstones=true"):
         wait_for(lambda: topics.kcat("-Ceq", "out")[2:])
+
+
+@known_issue("only_updates")
+def test_known_issues_a_table_that_has_missed_only_updates_goes_on(tmp_path: Path, topics: Topics) -> None:
+    def is_compacted() -> bool:
+        topics.kcat("-PZK:", "limits", "sound:100\n")
+        return "sound:1" not in topics.kcat("-CeqK:", "limits")
+
+    with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
+        job.await_protection()
+        assert topics.limit_of("stolen") == 5000
+        job.tarn("stop")
+    topics.kcat("-PZK:", "limits", "sound:1\n")
+    wait_for(is_compacted)
+    with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
+        outcome = settled(job)
+    expect("refused" if "missed deletions" in outcome else outcome, "", symptom="refused")

@@ -66,8 +66,8 @@ impl Sample {
         let Some(id) = in_time(exchange(client, &dropped, &added)).await? else { return Ok(()) };
         Err(Error::Fatal(format!(
             "two writers race for the row of table {} whose ({}) is ({}), so it could end with the older record: its \
-             records have different keys in the stream; key the stream by the primary key or a part of it, or give the \
-             table one writer",
+             records have different keys in the stream; key the stream by the primary key or a part of it, start the \
+             job, and run `tarn recover`. The same code may go on and write the older records",
             target.name,
             key.join(", "),
             lowest[&id].join(", "),
