@@ -9,4 +9,4 @@
 | 211 | A timer that sets itself again never answered a later request with the id that began it | Each timer has that first request's cause, so its answer passes for a second one | Matching such answers by id, which would give [second answers](record-201-another-endpoints-id.md) to the wrong caller. The fallback is at least marked |
 | 212 | A longer `remember` did not hold for ids from before the upgrade | State has the end of an id's time, and not its admission | The time of admission in both stages' state |
 
-**Tests.** Those of the last three are in `known_issues` of `crates/tarn/tests/serving.rs`, and are expected to fail. record-206 has none.
+**Tests.** Those of the last three are in `known_issues` of `crates/tarn/tests/serving.rs`, and are expected to fail. That of record-206 is in `python/tests/test_known_issues_endpoints.py`.
