@@ -6,7 +6,7 @@
 
 **Cause.** Names were sorted as bytes.
 
-**Fix.** Numbers in names are compared as numbers.
+**Fix.** Numbers are compared as numbers where names differ only in those, and in length. Doing so in all names [was wrong](fixes-301-what-the-fixes-to-files-broke.md).
 
 **Cost and limits.** Files whose numbers differ in length come in another order than in dd40b911.
 

@@ -68,9 +68,10 @@ def test_a_tables_value_may_be_json_in_a_cell() -> None:
     assert table("Card") == ["Card(limit=5)", "None"]
 
 
-def test_the_tenth_file_comes_after_the_ninth() -> None:
+@pytest.mark.parametrize("name", ["data_{}.csv", "{:08x}.csv", "batch-{0}/{0:02x}f.csv"])
+def test_the_tenth_file_comes_after_the_ninth(name: str) -> None:
     for number in range(12):
-        put(f"f/data_{number}.csv", f"key,value\na,{number}\n")
+        put(f"f/{name.format(number)}", f"key,value\na,{number}\n")
     assert table("int") == ["11", "None"]
 
 
@@ -86,6 +87,11 @@ def test_a_duration_keeps_its_length(name: str, hint: str, expected: str) -> Non
 def test_a_column_of_json_is_json() -> None:
     duckdb.execute("COPY (SELECT to_json({'vip': false}) AS it) TO 'f' (FORMAT parquet)")
     assert cells("typing.Any") == ["{'vip': False}"]
+
+
+def test_a_column_of_json_stays_as_it_is_for_text() -> None:
+    duckdb.execute("COPY (SELECT unnest([to_json('x'), to_json(5)]) AS it) TO 'f' (FORMAT parquet)")
+    assert cells("str") == ['"x"', "5"]
 
 
 def test_a_coarser_unit_keeps_the_zone() -> None:
@@ -150,6 +156,12 @@ def test_a_pattern_leaves_out_no_folder_that_fits_it() -> None:
         put(f"f/{name}", text)
     assert "fits the folder 2.csv" in cells("str", files="f/*")
     assert cells("str", files="f/*.csv") == ["a", "b"]
+
+
+def test_a_pattern_that_reaches_into_folders_takes_only_what_fits_it() -> None:
+    put("f/1.csv/part-0.csv", "it\na\n")
+    put("f/1.csv/part-0.csv.bak", "it\na\n")
+    assert cells("str", files="f/**/*.csv") == ["a"]
 
 
 def test_a_failed_export_and_a_broken_link_are_refused() -> None:

@@ -3,7 +3,7 @@
 use crate::place::Place;
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 /// Each kind of table whose folder has files that are no part of it: the subfolder that marks it, and how a name in that ends.
@@ -14,6 +14,8 @@ const TABLES: [(&str, &str, &[&str]); 4] = [
     ("the output of a Spark stream", "_spark_metadata", &[""]),
 ];
 const MARKS_LISTED_MAX: usize = 100;
+/// A longer number in a name is a date or a time, and sorts as text.
+const COUNTER_DIGITS: usize = 6;
 const AS_A_SHELL: glob::MatchOptions =
     glob::MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
 
@@ -91,6 +93,7 @@ fn matches_of(url: &str, spare: &Path) -> Result<Vec<(String, PathBuf, bool)>> {
             names.push((name, false));
         } else if let Some((folder, rest)) =
             splits.chain(pattern.as_str().is_empty().then_some(("", &*name))).find(|it| fits(it.0))
+            && !pattern.as_str().contains("**")
             && !rest.split('/').any(|part| part.starts_with('.'))
             && !rest.rsplit('/').take(1).any(|file| file.starts_with('_'))
         {
@@ -103,7 +106,7 @@ fn matches_of(url: &str, spare: &Path) -> Result<Vec<(String, PathBuf, bool)>> {
             names.push((name, true));
         }
     }
-    names.sort_by(|one, other| alphanumeric_sort::compare_str(&one.0, &other.0));
+    sort(&mut names);
     let localize = |(number, (name, is_in_folder)): (usize, &(String, bool))| {
         let path = place.localize(name, spare.with_extension(number.to_string()))?;
         let path =
@@ -111,6 +114,28 @@ fn matches_of(url: &str, spare: &Path) -> Result<Vec<(String, PathBuf, bool)>> {
         Ok((place.address(name), path, *is_in_folder))
     };
     names.par_iter().enumerate().map(localize).collect()
+}
+
+/// Sorts names as bytes, but with `9` before `10` where they show a counter: parts that differ only in their numbers, and in
+/// length. Names of one width, as in hexadecimal, were made to sort as they are.
+fn sort(names: &mut [(String, bool)]) {
+    let without_digits = |part: &str| part.replace(|it: char| it.is_ascii_digit(), "");
+    let mut lengths = BTreeMap::<_, BTreeSet<usize>>::new();
+    for (depth, part) in names.iter().flat_map(|(name, _)| name.split('/').enumerate()) {
+        lengths.entry((depth, without_digits(part))).or_default().insert(part.len());
+    }
+    names.sort_by_cached_key(|(name, _)| {
+        let mut padded = Vec::<u8>::new();
+        for (depth, part) in name.split('/').enumerate() {
+            let has_counter = lengths[&(depth, without_digits(part))].len() > 1;
+            padded.push(b'/');
+            for run in part.as_bytes().chunk_by(|one, next| one.is_ascii_digit() == next.is_ascii_digit()) {
+                let width = if has_counter && run[0].is_ascii_digit() { COUNTER_DIGITS } else { 0 };
+                padded.extend(std::iter::repeat_n(&b'0', width.saturating_sub(run.len())).chain(run));
+            }
+        }
+        (padded, name.clone())
+    });
 }
 
 /// A store's own listing leaves these out.

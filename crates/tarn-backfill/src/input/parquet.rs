@@ -203,10 +203,7 @@ impl Notes {
             DataType::Decimal64(..) => Cell::Decimal(array.as_primitive::<Decimal64Type>().value_as_string(index)),
             DataType::Decimal128(..) => Cell::Decimal(array.as_primitive::<Decimal128Type>().value_as_string(index)),
             DataType::Decimal256(..) => Cell::Decimal(array.as_primitive::<Decimal256Type>().value_as_string(index)),
-            DataType::Utf8 if self.is_json => match array.as_string::<i32>().value(index) {
-                json if json.trim_start().starts_with(['{', '[']) => Cell::Json(json.into()),
-                json => Cell::of_json(json).unwrap_or_else(|_| Cell::Unreadable("JSON, and is not valid".into())),
-            },
+            DataType::Utf8 if self.is_json => Cell::Json(array.as_string::<i32>().value(index).into()),
             DataType::Utf8 => Cell::Text(array.as_string::<i32>().value(index).into()),
             DataType::Binary => Cell::Bytes(array.as_binary::<i32>().value(index)),
             DataType::FixedSizeBinary(_) => {

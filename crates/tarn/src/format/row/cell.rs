@@ -45,7 +45,7 @@ pub enum Cell<'a> {
     Unreadable(String),
     /// In nanoseconds.
     Duration(i128),
-    /// A list or an object, from a column that is declared as JSON.
+    /// From a column that is declared as JSON. It is text, but for a type that takes anything.
     Json(#[serde(borrow)] Cow<'a, str>),
 }
 

@@ -50,7 +50,7 @@ impl<'de> Deserializer<'de> for Reader<'_> {
             Cell::Untyped(text) if let Ok(typed @ (Cell::Number(_) | Cell::Boolean(_))) = Cell::of_json(text) => {
                 Reader(row.at(row.name, &typed)).deserialize_any(visitor)
             }
-            Cell::Json(_) => row.with_parts(|row| Reader(row).deserialize_any(visitor)),
+            Cell::Json(text) => row.with_json(text, |row| Reader(row).deserialize_any(visitor)),
             Cell::Bytes(bytes) => visitor.visit_bytes(bytes),
             Cell::List(_) => self.deserialize_seq(visitor),
             Cell::Fields(_) => self.deserialize_map(visitor),

@@ -160,10 +160,14 @@ impl<'a> Row<'a> {
     pub(crate) fn with_parts<T>(self, read: impl FnOnce(Row<'_>) -> Result<T, Misfit>) -> Result<T, Misfit> {
         match self.cell {
             Cell::Text(text) | Cell::Untyped(text) | Cell::Json(text) if text.trim_start().starts_with(['{', '[']) => {
-                read(self.at(self.name, &Cell::of_json(text).map_err(|error| self.is_not(&format!("JSON ({error})")))?))
+                self.with_json(text, read)
             }
             _ => read(self),
         }
+    }
+
+    fn with_json<T>(self, text: &str, read: impl FnOnce(Row<'_>) -> Result<T, Misfit>) -> Result<T, Misfit> {
+        read(self.at(self.name, &Cell::of_json(text).map_err(|error| self.is_not(&format!("JSON ({error})")))?))
     }
 
     /// Only the type knows which fields have defaults. So a field that cannot be empty is left out of another try.

@@ -58,7 +58,7 @@ impl<'a> Row<'a> {
         match self.cell {
             Cell::Number(digits) => Some(digits),
             Cell::Decimal(digits) => Some(digits),
-            Cell::Text(text) | Cell::Untyped(text) => Some(text.trim()),
+            Cell::Text(text) | Cell::Untyped(text) | Cell::Json(text) => Some(text.trim()),
             _ => None,
         }
     }

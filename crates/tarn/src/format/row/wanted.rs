@@ -177,7 +177,7 @@ fn write_as_it_is(row: Row<'_>, json: &mut Vec<u8>) -> Result<(), Misfit> {
              use Parquet or JSON lines",
             row.cell
         ))),
-        Cell::Json(_) => row.with_parts(|row| write_as_it_is(row, json)),
+        Cell::Json(text) => row.with_json(text, |row| write_as_it_is(row, json)),
         Cell::Bytes(bytes) => put(BASE64_STANDARD.encode(bytes), json),
         Cell::List(_) => write_all(*b"[]", row.items()?.map(|it| (it, &Wanted::Any)), json),
         Cell::Fields(_) => write_all(*b"{}", row.fields().map(|it| (it, &Wanted::Any)), json),
