@@ -11,3 +11,5 @@
 **Cost and limits.** One more step at the first erasure after a move. Moves under earlier releases are not known.
 
 **Test.** `an_erasure_names_what_the_run_before_a_move_has_left`.
+
+**Still open, as fixes-306.** A job on the embedded log that goes to another folder retires nothing, since it has a new log. The first run's checkpoints are then not named, even in the same store. Naming every savepoint's origin was turned down: each trial start would have to call a live job wiped.

@@ -6,7 +6,7 @@
 
 **Cause.** The two commands listed files in two ways.
 
-**Fix.** Both use `tarn-savepoint/src/listing.rs`. An import knows Parquet files by their contents.
+**Fix.** Both use `tarn-savepoint/src/listing.rs`. An import also takes Parquet files with no ending, or with a codec's.
 
 **Cost and limits.** In a bucket, an import also downloads a folder's files of other kinds.
 

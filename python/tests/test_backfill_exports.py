@@ -179,12 +179,15 @@ def test_a_failed_export_and_a_broken_link_are_refused() -> None:
         ("_delta_log/0.json", "a Delta table"),
         ("part-1.parquet.gzip", "part-1.parquet.gzip, row 1"),
         ("000001_0", "000001_0, row 1"),
+        ("_other/part-1.parquet", "_other is passed over"),
+        ("_part-1.parquet", "_part-1.parquet is passed over"),
+        ("part-1.parquet.old", "Parquet under another name"),
         ("local.parquet", "its times have no zone"),
     ],
 )
 def test_an_import_examines_its_folder_as_a_backfill_does(name: str, cause: str) -> None:
     put(f"f/{name}", "")
-    put("f/README.txt", "Monday's cards")
+    put("f/part-0.parquet.sha256", "0")
     pd.DataFrame({"key": ["a"], "last_us": [1]}).to_parquet("f/part-0.parquet")
     pd.DataFrame({"key": ["b"], "last_us": AT if name == "local.parquet" else ["no number"]}).to_parquet(f"f/{name}")
     code = """

@@ -23,7 +23,7 @@ const AS_A_SHELL: glob::MatchOptions =
 pub struct Listing {
     /// In the order of their names, with `9` before `10`.
     pub files: Vec<FoundFile>,
-    /// A sentence for each folder that was left out.
+    /// A sentence for each folder or Parquet file that was left out.
     pub passed_over: BTreeSet<String>,
 }
 
@@ -51,21 +51,21 @@ pub fn find_files(url: &str, spare: &Path) -> Result<Listing> {
             refuse_table(folder, is_local, url)?;
         }
         let is_unasked = |it: &&str| is_hidden(it) && !url.split('/').any(|own| own == *it);
-        match name.rsplit('/').skip(1).filter(is_unasked).last() {
+        match name.rsplit('/').skip(usize::from(!is_in_folder)).filter(is_unasked).last() {
             Some("_temporary") => {
                 bail!(
                     "{url} has a folder _temporary, so some of its files are unfinished or out of date; export it afresh"
                 )
             }
-            Some(folder) => {
-                let news = format!("in {url}, the folder {folder} is passed over, since its name starts with _");
+            Some(hidden) => {
+                let news = format!("in {url}, {hidden} is passed over, since its name starts with _");
                 listing.passed_over.insert(news);
             }
             None => listing.files.push(FoundFile { name, path, address, is_in_folder }),
         }
     }
     if let Some(news) = listing.passed_over.first().filter(|_| listing.files.is_empty()) {
-        bail!("{news}, and there is no other file; name that folder itself");
+        bail!("{news}, and there is no other file; name that itself");
     }
     Ok(listing)
 }
@@ -95,7 +95,7 @@ fn matches_of(url: &str, spare: &Path) -> Result<Vec<(String, PathBuf, bool)>> {
             splits.chain(pattern.as_str().is_empty().then_some(("", &*name))).find(|it| fits(it.0))
             && !pattern.as_str().contains("**")
             && !rest.split('/').any(|part| part.starts_with('.'))
-            && !rest.rsplit('/').take(1).any(|file| file.starts_with('_'))
+            && !rest.rsplit('/').take(1).any(|file| file.starts_with('_') && !file.ends_with(".parquet"))
         {
             // A folder that is called like a file, such as `march.parquet`, has that file's parts.
             ensure!(

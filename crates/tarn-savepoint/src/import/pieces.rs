@@ -3,7 +3,7 @@
 use crate::listing::{FoundFile, find_files};
 use crate::manifest::{Manifest, SavedFile};
 use crate::place::Place;
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
@@ -23,6 +23,9 @@ use tarn_runtime::savepoint::Import;
 const BATCH_BYTES: i64 = 512 << 10;
 /// A dictionary may make rows far larger than they are in the file.
 const BATCH_ROWS_MAX: i64 = 4096;
+
+/// A file's name may end in its codec's.
+const CODECS: [&str; 7] = ["gzip", "gz", "snappy", "zstd", "zst", "lz4", "brotli"];
 
 /// Some rows of one file.
 pub(super) struct Piece {
@@ -123,14 +126,24 @@ fn layout_of(table: &Table, order: &Import, manifest: Option<&Manifest>) -> Resu
 
 /// In a folder, files of other kinds are left out.
 fn parquet_files(url: &str, spare: &Path) -> Result<Vec<FoundFile>> {
-    let mut files = Vec::new();
-    for file in find_files(url, spare)?.files {
+    let (listing, mut files) = (find_files(url, spare)?, Vec::new());
+    if let Some(news) = listing.passed_over.first() {
+        bail!("{news}; rename it or move it away");
+    }
+    for file in listing.files {
         let mut magic = [0; 4];
         File::open(&file.path)?.read_at(&mut magic, 0)?;
-        let is_called_so = file.name.rsplit('/').take(1).any(|name| name.contains(".parquet"));
-        if !file.is_in_folder || is_called_so || magic == *b"PAR1" {
-            files.push(file);
+        let endings = file.name.rsplit('/').take(1).flat_map(|name| name.split('.').skip(1));
+        match endings.filter(|ending| !CODECS.contains(ending)).last() {
+            _ if !file.is_in_folder => {}
+            Some("parquet") => {}
+            _ if magic != *b"PAR1" => continue,
+            None | Some("parq" | "pq") => {}
+            Some(_) => {
+                bail!("{} is Parquet under another name, as a backup may be; rename it or move it away", file.name)
+            }
         }
+        files.push(file);
     }
     ensure!(!files.is_empty(), "there is no Parquet file at {url}; name a file, a folder of them, or a pattern");
     Ok(files)
