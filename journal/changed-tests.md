@@ -384,7 +384,7 @@ The second reader read the changes, and ran nothing.
 | test | what changed, and why | second reader |
 | --- | --- | --- |
 | The features' `assert_within_error` and `assert_equal_to_a_query` | A late record's range may end early, and never late ([known-106](bugs/known-106-answers-from-the-future.md)) | Stricter above, but **looser below**, as the promise now is. A late record's answer may lack the last tenth of its lateness, or two seconds if that is more. Records in order are checked as before |
-| `a_timeout_goes_on_through_a_takeover_…` | `a_call_that_has_waited_for_its_turn_…` replaces it ([rust-1](bugs/rust-1-false-timeouts.md)) | The old test asked for the bug. The new lower bound is stricter. **It no longer checks** that a second call is answered after the first has timed out |
+| `a_timeout_goes_on_through_a_takeover_…` | `a_call_that_has_waited_for_its_turn_…` replaces it ([rust-1](bugs/rust-1-false-timeouts.md)) | The old test asked for the bug. The new lower bound is stricter. It checks again that a second call is answered after the first has timed out |
 | `a_retry_that_was_sent_in_time_…` | The retry waits in the input during the outage, of which there are 48 lengths ([edges-101](bugs/edges-101-forgotten-by-the-clock.md)) | Stricter for that order. The old order is in `a_retry_that_reaches_the_store_after_…`, which **asks for a dead letter in place of the first answer**. Neither allows a second scoring |
 | The boundary's `a_record_whose_row_was_rounded_…` | It was expected to fail, and now passes ([boundary](bugs/boundary-old-and-rounded-rows.md)) | **It asks for less:** the record is set aside, and is skipped only with `--until`. It may still not be counted twice |
 | The boundary's three tests of old records and rows | The same | The same assertions on **an easier case**, since every row is now known. Their old case is in `a_record_from_before_the_known_rows_…`, which asks that the record be set aside |
@@ -412,3 +412,24 @@ The second reader read the changes, and ran nothing.
 
 `a_refused_reading_is_not_taken_for_damage` and `an_object_that_goes_missing_as_it_is_read_back_is_sent_again` wanted a full scrub to succeed while the store refused every reading, which is stores-3.
 Their store now refuses readings until the object has been written again. Their assertions are unchanged.
+
+## With the fixes to time, types, formats and tables
+
+Each second reader went by reading, and had not written the change.
+
+| test | what changed, and why | second reader |
+| --- | --- | --- |
+| The fault case `shared-files` | Its first kill has no limit on bytes. It then waits for calm, and makes the old kills with the old limit ([the cause](bugs/shared-files-one-row-merged-half-a-task.md)) | The old case was partly wrong. **Not as strict:** that first demand is now among state-47's expected failures |
+| `assert_deletions_are_forgotten` | It demanded known-110. A bound and a new test replace it | **Not as strict:** the bound has room for a leaked row for each deleted key, and the new test has no broadcast state |
+| `a_record_that_is_later_than_the_lag_…` | It demands `null`, and not a count or a dead letter | The old test was not wrong. As strict against a wrong count, but it hid [fixes-401](bugs/fixes-401-none-without-a-loss.md) |
+| The `timetz` case of clients-109 | It checks the row's text, with no server | **Not as strict:** nothing covers it from end to end |
+| known-115's test | It waits for the error, since one writer may commit first | Accepted. It no longer demands a refusal before any row is written |
+| `it_draws_branches_…`, `await_failure` | A stage's failure offers no `tarn recover` | The old tests pinned useless advice. The first is a little weaker, since its command is injected |
+| `made_up_times_that_began_near_zero_…` | It demanded inputs-2 | As strict about the memo, and a new test demands the refusal |
+| `test_an_edit_that_moves_a_dead_letters_line_…` | It demanded known-127-edit, and now changes the line's text | As strict |
+| `any_value_comes_back_as_it_went`; `test_copies.py` | They demanded rust-7 and rust-3 | As strict |
+| `test_saved_serving.py`; the boundary's twins; a lineage's test | They cover more | Stricter |
+| `test_round_trips.py`, two tests | A `time` with a named zone must be refused | V3A |
+| The writer "spark" of `test_backfills.py`; two times in `test_savepoints.py` | The first writes no Arrow schema, as Spark does not. The others have a zone (clients-210, clients-224) | V3B |
+| The job `edited` | Its lookup's branch is keyed anew, as rust-16's refusal asks | No assertion changed |
+| `a_transaction_that_reaches_a_topic_…` | It failed once on crowded cores, since its tool returns before the broker has deleted the topic. It now waits for that, and lets the commit meet the gap | None yet. The assertions are the same, and the cause was found by reading |

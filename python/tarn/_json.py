@@ -129,7 +129,8 @@ def _refuse_changes(values: Iterable[Any]) -> None:
         if (cls := type(value)) is str or cls is int:
             continue
         if cls is dict:
-            _refuse_changes(value)
+            # A key is written as text, which holds any float.
+            _refuse_changes(key for key in value if type(key) is not float)
             _refuse_changes(value.values())
         elif cls is list or cls is tuple:
             _refuse_changes(value)

@@ -84,6 +84,11 @@ def test_a_duration_keeps_its_length(name: str, hint: str, expected: str) -> Non
     assert cells(hint, name=name) == [expected]
 
 
+def test_a_category_of_durations_keeps_their_length() -> None:
+    pd.DataFrame({"ttl_ms": [pd.Timedelta(seconds=5)]}).astype("category").to_parquet("f")
+    assert cells("int", name="ttl_ms") == ["5000"]
+
+
 def test_a_column_of_json_is_json() -> None:
     duckdb.execute("COPY (SELECT to_json({'vip': false}) AS it) TO 'f' (FORMAT parquet)")
     assert cells("typing.Any") == ["{'vip': False}"]
@@ -222,3 +227,16 @@ job.source("in", str).key_by(lambda it: it).process(see, name="cards").sink("out
 def test_a_null_at_the_end_of_a_file_of_one_column_is_not_lost() -> None:
     duckdb.execute("COPY (FROM (VALUES ('a'), (NULL)) AS rows(it)) TO 'f' (FORMAT csv)")
     expect(cells("str | None"), ["a", "None"], symptom=["a"])
+
+
+@known_issue("fixes-309")
+def test_a_deletion_whose_null_is_left_out_takes_no_other_column() -> None:
+    put("f", '{"key": "a", "value": 5, "offset": 98}\n{"key": "a", "offset": 99}\n')
+    expect(table("int"), ["None", "None"], symptom=["99", "None"])
+
+
+@known_issue("fixes-314")
+def test_a_databases_text_format_with_one_column_is_not_misread() -> None:
+    put("f", "it\nCORP\\\\tom\n")
+    outcome = cells("str")
+    expect("refused" if isinstance(outcome, str) else outcome, "refused", symptom=["CORP\\\\tom"])

@@ -92,6 +92,7 @@ impl Notes {
             DataType::List(item) | DataType::Map(item, _) => *item = parts.remove(0),
             _ => {
                 let (index, leaf) = leaves.next().context("its schema has too few columns")?;
+                let written = written.map(|it| if let DataType::Dictionary(_, values) = it { &**values } else { it });
                 notes.is_uuid = leaf.logical_type_ref() == Some(&LogicalType::Uuid);
                 notes.is_json = leaf.converted_type() == ConvertedType::JSON;
                 notes.unit = if let Some(DataType::Duration(unit)) = written { Some(*unit) } else { None };

@@ -151,7 +151,9 @@ fn parquet_files(url: &str, spare: &Path) -> Result<Vec<FoundFile>> {
 
 fn of_own_file(table: &Table, layout: &Arc<Layout>, file: &str, path: PathBuf) -> Result<Vec<Piece>> {
     let metadata = metadata_of(&File::open(&path)?).with_context(|| format!("{file} is no sound Parquet file"))?;
-    for column in metadata.parquet_schema().columns() {
+    // A savepoint's own times are in UTC, though pandas drops the zone of those within a list.
+    let is_exported = metadata.schema().index_of("_exact").is_ok();
+    for column in metadata.parquet_schema().columns().iter().filter(|it| !is_exported || it.path().parts().len() == 1) {
         ensure!(
             !matches!(column.logical_type_ref(), Some(LogicalType::Timestamp(it)) if !it.is_adjusted_to_u_t_c),
             "{file}, column {}: its times have no zone; give them theirs, as by DuckDB's `AT TIME ZONE 'UTC'` or pandas' \

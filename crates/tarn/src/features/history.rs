@@ -141,7 +141,7 @@ impl History {
         let past = &self.buckets[..self.past_count(schema)];
         let (older, newest) = past.split_at(past.len().saturating_sub(NEWEST_COUNT));
         let present_us = present_us(newest, self.seen_us);
-        if time_us.saturating_add(schema.lag_us) >= present_us || self.record_count < RECORDS_BETWEEN_COMPACTIONS {
+        if time_us.saturating_add(schema.lag_us) >= present_us || self.record_count <= EXACT_BUCKETS_MAX as u64 {
             return;
         }
         for column in &schema.columns {

@@ -32,7 +32,8 @@ pub(super) fn rank(value: &V, own: Place<'_>) -> Option<u8> {
         (V::Real(number), K::Float) if f64::from(*number as f32) != *number => 6,
         (V::Integer(_) | V::Real(_) | V::Decimal(_), K::Float) => 3,
         (V::Real(_) | V::Decimal(_), K::Long) => 4,
-        (V::Real(_) | V::Decimal(_), K::Int) | (V::Integer(_), K::Decimal) => 5,
+        (V::Real(_) | V::Decimal(_), K::Int) => 5,
+        (V::Integer(_), K::Decimal) => 7,
         // A bare number is sooner a number than a time.
         (V::Integer(_), _) if matches!(underlying, K::Int | K::Long) => 6,
 
