@@ -293,7 +293,7 @@ async fn a_transaction_that_reaches_a_topic_with_other_partitions_is_not_committ
     job.outsider.delete_topic(job.output(0));
     let committing = tokio::spawn(async move { writer.commit(&[keyed_frame(0..100)], position(2)).await });
     // The commit must find the topic gone before it finds the new one.
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     job.outsider.create_topic(job.output(0), 7, &[]);
     assert!(committing.await.unwrap().is_err());
     assert_eq!(settled(async || job.process().open(role(0, 2)).await).await.unwrap().1.count, 1);
