@@ -15,4 +15,4 @@ None gave a warning.
 
 **Cause,** by reading. NumPy converts nanoseconds to a bare `int`. That `time` has no `utcoffset()`, so python/tarn/_json.py drops its zone. The server takes inner lists for dimensions. `ODD_OFFSET` misses an offset that rounds to a quarter of an hour.
 
-**Test.** It is marked `clients-109` in [test_known_issues_postgres.py](../../python/tests/test_known_issues_postgres.py), and is expected to fail.
+**Test.** It is marked `clients-109` in [test_postgres.py](../../python/tests/test_postgres.py), and is expected to fail.
