@@ -429,7 +429,7 @@ Each second reader went by reading, and had not written the change.
 | `test_an_edit_that_moves_a_dead_letters_line_…` | It demanded known-127-edit, and now changes the line's text | As strict |
 | `any_value_comes_back_as_it_went`; `test_copies.py` | They demanded rust-7 and rust-3 | As strict |
 | `test_saved_serving.py`; the boundary's twins; a lineage's test | They cover more | Stricter |
-| `test_round_trips.py`, two tests | A `time` with a named zone must be refused | V3A |
-| The writer "spark" of `test_backfills.py`; two times in `test_savepoints.py` | The first writes no Arrow schema, as Spark does not. The others have a zone (clients-210, clients-224) | V3B |
+| `test_round_trips.py`, two tests | A `time` with a named zone must be refused | The old tests let a zone be lost. Stricter |
+| The writer "spark" of `test_backfills.py`; two times in `test_savepoints.py` | The first writes no Arrow schema, as Spark does not. The others have a zone (clients-210, clients-224) | The old inputs relied on those bugs. The assertions are the same |
 | The job `edited` | Its lookup's branch is keyed anew, as rust-16's refusal asks | No assertion changed |
 | `a_transaction_that_reaches_a_topic_…` | It failed once on crowded cores, since its tool returns before the broker has deleted the topic. It now waits for that, and lets the commit meet the gap | None yet. The assertions are the same, and the cause was found by reading |

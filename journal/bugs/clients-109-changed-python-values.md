@@ -1,6 +1,6 @@
 # Four Python values are changed on their way out
 
-It is open. It was found by the test of clients and connectors at dd40b911.
+It is [fixed](clients-109-changed-python-times.md). It was found by the test of clients and connectors at dd40b911.
 
 **Promise.** A value arrives unchanged, or is set aside.
 

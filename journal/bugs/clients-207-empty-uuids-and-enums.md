@@ -8,6 +8,6 @@
 
 **Fix.** Types that are parsed from text, and cannot be empty, take an empty cell for a null. So does a number take `NULL` or `\N`.
 
-**Cost and limits.** None.
+**Cost and limits.** Python still refuses an empty cell for a named tuple's default before a field that has a value, and `NULL` for a UUID or a `time` without `--null`.
 
 **Test.** `an_empty_cell_gives_way_to_the_default_of_a_type_that_is_parsed_from_text`, and cases in `test_backfill_exports.py`.
