@@ -15,4 +15,4 @@ None gave a warning.
 
 **Cause,** by reading. NumPy converts nanoseconds to a bare `int`. That `time` has no `utcoffset()`, so python/tarn/_json.py drops its zone. The server takes inner lists for dimensions. `ODD_OFFSET` misses an offset that rounds to a quarter of an hour.
 
-**Test.** It is marked `clients-109` in [test_postgres.py](../../python/tests/test_postgres.py), and is expected to fail.
+**Test.** `test_a_value_arrives_unchanged_or_is_set_aside` in [test_postgres.py](../../python/tests/test_postgres.py) has the first and the third. A list in a `jsonb[]` is now sent as an element.
