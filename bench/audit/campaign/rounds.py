@@ -14,6 +14,7 @@ from world import BINARIES, HERE, HUB, PYTHON_LOOM, Disk, background, call, wait
 
 import check
 import faults
+from abacus import KafkaAbacus
 from job import Cluster
 from load import KafkaLoad
 from motley import KafkaMotley
@@ -105,7 +106,7 @@ class Round:
         layout += [(node, "coordinator", 0) for node in seats]
         self.nodes = list(dict.fromkeys(self.hosts + seats))
         self.disks = {node: Disk(self.folder / node.name) for node in self.nodes}
-        clients = {"loom": KafkaLoad, "tide": KafkaTide, "motley": KafkaMotley, "sieve": KafkaSieve, "till": KafkaTill}[it["job"]]
+        clients = {"loom": KafkaLoad, "tide": KafkaTide, "motley": KafkaMotley, "sieve": KafkaSieve, "till": KafkaTill, "abacus": KafkaAbacus}[it["job"]]
         for stream, settings in clients.TOPICS.items():
             stores.make_topics([self.prefix + stream], it["outputs"] or 3 if stream in clients.OUTPUTS else it["partitions"], settings)
         stores.make_topics([self.prefix + side for side in clients.INPUTS + clients.TABLES], it["partitions"])
@@ -295,7 +296,7 @@ class Round:
                     self.storm()
                     self.recover(left == 0)
                 # A checkpoint that is not whole shows only when it is all that there is.
-                if not self.job.failure and not self.breaches and self.MODE in ("cluster", "launcher", "heavy", "saved", "savepoints") and (left == 0 or self.draw.random() < 0.3):
+                if not self.job.failure and not self.breaches and self.MODE in ("cluster", "launcher", "heavy", "saved", "savepoints", "edits") and (left == 0 or self.draw.random() < 0.3):
                     self.wipe_everything()
                     self.note_fault("wipe_everything")
                     self.tally["restores"] += 1

@@ -8,7 +8,7 @@ from pathlib import Path
 
 # A breach begins with the name of the check that found it.
 CHECKS = {
-    "P1 P56-P58 P60 P61 P64 P86 P89 exactly once": ("inputs", "rejects", "missing", "wrong", "input"),
+    "P1 P56-P58 P60 P61 P64 P86 P89 P97 exactly once": ("inputs", "rejects", "missing", "wrong", "input"),
     "P2 P4 P5 P7 P9 P10 P65 P68 P71 P74 one history, in order": ("links", "branches", "cloth", "diamond", "state", "order"),
     "P2 P47 what readers saw stands": ("readers",),
     "P3 P18-P21 P26-P28 output resumes before healing": ("stall", "rivalry"),
@@ -21,6 +21,9 @@ CHECKS = {
     "P49 tables": ("tables",),
     "P73 savepoints": ("savepoint",),
     "P85 P87 one answer to each request": ("serving",),
+    "P92 P93 edits": ("edit",),
+    "P96 backfills": ("backfill",),
+    "P99 exact counts": ("counts",),
     "the checker and the rig themselves": ("checker", "the rig"),
 }
 
