@@ -84,6 +84,7 @@ def suites() -> list[Step]:
         Step("new-project", [*cli.command, "--ignored", "a_new_project_builds"], folder=cli.folder),
         Step("faults", [*faults, "--short"]),
         Step("faults-transactional", [*faults, "--sink=transactional", "kill-through-kafka"]),
+        Step("faults-local", [*faults, "lost-etcd", "kill-leader"], variables={"TARN_FINALITY": "local"}),
         Step("python", ["scripts/python", "test"]),
         Step("lint-python", ["scripts/python", "lint"]),
     ]

@@ -1,15 +1,23 @@
-//! Asking the control store whether a primary has been replaced, after it has fenced its output or the ledger (rules 4 and 10).
+//! Asking the control store whether a primary has been replaced, after it has fenced its output or the ledger (rules 4 and 10),
+//! and whether the job's record is still there.
 
 use super::Process;
 use super::inbox::Note;
 use crate::history;
 use crate::job::Instance;
+use crate::net::InputHold;
+use crate::polling::Polling;
 use crate::retry::persist;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tarn_connectors::ClaimStore;
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Record, Role};
+use tarn_protocol::{Epoch, Finality, Record, Role};
+use tokio::time::sleep;
+
+/// How often a worker without a leader reads the record. An ordinary change of leader is over before the first reading.
+const LEADERLESS_INTERVALS: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(2)];
 
 /// The record as it is now, which must also descend from the `claim`, if one is given.
 pub(super) async fn read_record(
@@ -37,5 +45,28 @@ pub(super) async fn read_after_seal(process: Arc<Process>, instance: Instance, p
     match read_record(&process, &instance, primary, None).await {
         Ok(record) => process.inbox.done(Event::ReadAfterSeal(primary, record)),
         Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
+    }
+}
+
+/// Holds all input from when the control store has lost the job's record until there is a leader again. `leaderless_in` gives
+/// the worker's epoch while it hears none.
+///
+/// The coordinators exit at such a loss. That stops the output only under global finality, where it waits for their ticks.
+pub(super) async fn hold_input_without_record(process: Arc<Process>, leaderless_in: impl Fn() -> Option<Epoch>) {
+    while process.job.config().finality == Finality::Local {
+        let mut polling = Polling::new(process.job.settings.workers, LEADERLESS_INTERVALS, 1.3);
+        let mut is_held = false;
+        while leaderless_in().is_some() {
+            sleep(if is_held { LEADERLESS_INTERVALS[0] } else { polling.interval() }).await;
+            if let Some(epoch) = leaderless_in().filter(|_| !is_held)
+                && process.job.read_record().await.is_ok_and(|record| record.assignment.epoch < epoch)
+            {
+                tracing::error!("the control store has lost this job's record, so this worker takes no more input");
+                let hold = InputHold { last: tarn_protocol::Tick::MAX, time: Duration::MAX, takes_answers: false };
+                (*process.input_hold.lock(), is_held) = (Some((hold, Instant::now())), true);
+            }
+        }
+        process.input_hold.lock().take_if(|(hold, _)| hold.time == Duration::MAX);
+        sleep(LEADERLESS_INTERVALS[0]).await;
     }
 }

@@ -16,6 +16,7 @@ use crate::threads::{self, BackgroundTask};
 use crate::worker::Process;
 use crate::worker::health::store_probe;
 use crate::worker::inbox::Note;
+use crate::worker::ownership::hold_input_without_record;
 use anyhow::Result;
 use mio::{Events, Poll, Registry, Token};
 use parking_lot::Mutex;
@@ -27,7 +28,7 @@ use tarn_connectors::Brokers;
 use tarn_connectors::transport::Socket;
 use tarn_protocol::message::{Report, Store, StoreReach};
 use tarn_protocol::worker::Tally;
-use tarn_protocol::{CoordinatorId, Time, Worker};
+use tarn_protocol::{CoordinatorId, Epoch, Time, Worker};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, broadcast, watch};
 use tokio::time::{sleep, sleep_until, timeout};
@@ -43,7 +44,7 @@ pub(crate) struct CoordinatorClient {
     /// Until when its reports ask for each new frontier, and how long that outlasts the need.
     awaits_frontier_until: Time,
     heartbeat_interval: Duration,
-    _errands: [BackgroundTask; 2],
+    _errands: [BackgroundTask; 3],
     watching_brokers: Option<BackgroundTask>,
     watching_stores: Option<BackgroundTask>,
 }
@@ -97,6 +98,12 @@ impl CoordinatorClient {
         let (runtime, heartbeat_interval) = (threads::runtime("liaison")?, process.job.config().heartbeat_interval());
         let finding = BackgroundTask::start(&runtime, find_coordinators(process.clone(), outbox.clone()));
         let checking = BackgroundTask::start(&process.stores, keep_checking_stores(process.clone()));
+        let report = outbox.report.clone();
+        let leaderless_in = move || {
+            let report = report.lock();
+            (report.orphaned && report.epoch > Epoch::default()).then_some(report.epoch)
+        };
+        let holding = BackgroundTask::start(&process.stores, hold_input_without_record(process.clone(), leaderless_in));
         crate::worker::health::watchdog::start(process, outbox.last_words.clone())?;
         Ok(CoordinatorClient {
             outbox,
@@ -104,7 +111,7 @@ impl CoordinatorClient {
             events: Events::with_capacity(16),
             awaits_frontier_until: Time::ZERO,
             heartbeat_interval,
-            _errands: [finding, checking],
+            _errands: [finding, checking, holding],
             watching_brokers: None,
             watching_stores: None,
         })
