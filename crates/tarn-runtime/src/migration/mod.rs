@@ -62,6 +62,7 @@ fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malfo
         20 => wire::decode::<format20::Assignment>(packed.assignment)?.into(),
         21 => wire::decode::<format21::Assignment<_>>(packed.assignment)?.convert(|(placement, _)| placement),
         22 | 23 => wire::decode::<format23::Assignment>(packed.assignment)?.into(),
+        // Format 24 has today's record.
         _ => return Ok((wire::decode(packed.assignment)?, wire::decode(packed.progress)?)),
     };
     Ok((assignment, wire::decode::<format23::Progress>(packed.progress)?.into()))
@@ -105,7 +106,7 @@ pub(crate) async fn migrate(job: &Job) -> Result<(), Refusal> {
         let record = preview(&stored).map_err(refuse)?;
         job.check_against(&record)?;
         job.store_check.require_before_upgrade(job, &record).await?;
-        if persist("migrate the job", || attempt(job, &record)).await.map_err(Refusal)? {
+        if persist("migrate the job", || attempt(job, &record, format)).await.map_err(Refusal)? {
             tracing::info!("migrated the job from stored format {format} to {}", Release::this().stored_format);
         }
     }
@@ -123,14 +124,17 @@ pub(crate) async fn prepare_to_replace(job: &Job, record: &Record) -> Result<()>
 }
 
 /// Returns false if the record has changed since it was read.
-async fn attempt(job: &Job, record: &Record) -> Result<bool> {
+async fn attempt(job: &Job, record: &Record, format: u32) -> Result<bool> {
     assert_eq!(record.progress.phase, JobPhase::Stopped, "only a stopped job is migrated");
     if !prepare_stores(job, record).await? {
         return Ok(false);
     }
     // Copies of a control store are told apart by their leaders (rule 13), so this change needs a leader of its own.
     let mut assignment = record.handed_to(CoordinatorId(rand::random()), job.identity.to_stored());
-    assignment.provenance.imports.extend(import::noted_by_earlier_release(job, record).await?);
+    // Since format 24, the record itself lists its imports.
+    if format < 24 {
+        assignment.provenance.imports.extend(import::noted_by_earlier_release(job, record).await?);
+    }
     let assignment = stored_record::encode_assignment(&assignment);
     job.control.swap(record.version, Some(assignment), wire::encode(&record.progress)).await
 }
