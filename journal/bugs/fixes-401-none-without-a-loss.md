@@ -1,11 +1,14 @@
-# fixes-401: a late record gets `None` though nothing was lost (narrowed)
+# fixes-401 and fixes-403: features guessed what they had dropped
 
-**Found** by the test of the fixes to features at f791e1a9. dd40b911 gives the right count.
+**Found** by the test of the fixes to features at f791e1a9.
 
-**Shows.** A record that is later than the lag gets `None` for a count with `where`. A stage that compares it fails.
+**Showed.** A record that was later than the lag got `None` for a count with `where`, of which nothing had been dropped. dd40b911 gives the right count. And after `lag` was raised, a late record got a count of 2 for 7, unmarked.
 
-**Cause.** The fix of known-106-lag takes an empty cell of an expired bucket for one that was cleared. A `where` leaves it empty too.
+**Cause.** The fix of known-106-lag took an empty cell of an expired bucket for one that was cleared, and judged expiry by the present lag.
 
-**Fix.** In part: nothing is withheld from a key with up to 32 records, which drops nothing. A cure must store what was cleared.
+**Fix.** A feature that drops something stores a trace: the span of what it has dropped, and the last time whose ranges lack that. Only a trace withholds a value. The last part keeps a longer range from an upgrade filling as it did.
+A trace is a bucket whose cell has a count of zero, so the layout is the same.
 
-**Test.** `test_sound_values.py` has the fixed case. What is left has none yet.
+**Cost.** Up to one more bucket for each feature of a busy key. What earlier formats dropped has no trace. A range that lies between two dropped records is withheld too.
+
+**Tests.** `a_late_record_gets_every_feature_of_which_nothing_was_dropped` and the next, in `crates/tarn/tests/jobs/features.rs`.

@@ -6,9 +6,12 @@
 
 **Cause.** Its range had been dropped, since state is bounded, and nothing showed that.
 
-**Fix.** Dropped buckets leave an empty one with their span. A record that is later than `lag` gets `None` for each range that meets what has been dropped, and still counts for the others. A key with up to 32 buckets drops nothing, and so answers in full.
+**Fix.** What is dropped leaves [a trace](fixes-401-none-without-a-loss.md). A record that is later than `lag` gets `None` for each range that meets what has been dropped, and still counts for the others. A key with up to 32 buckets drops nothing, and so answers in full.
 
 **Not chosen.** Failing the record was tried. It stopped a job without dead letters that read two sources side by side in a backlog, and it takes the record out of later answers.
+
+**Still open** for a key that was removed as idle, also while its record waited in a `reorder`. To tell it from a new key takes something for each key that was ever removed, and that is not bounded.
+The stage could keep only the newest time that it has removed, and withhold from every new key whose range reaches back to that. But the history of a new customer would then get `None` throughout, though nothing was lost.
 
 **Cost.** A sparse key keeps up to 16 more buckets. Code that compares a count fails on the `None`. What earlier releases dropped, and a key that was removed as idle, leave no trace.
 

@@ -1,11 +1,25 @@
-# record-204: a rollback changes the id of a call whose way was chosen by chance (open)
+# record-204: a rollback changed the id of a call whose way was chosen by chance
 
 **Found by** the check of clients' requests at 0ad24a04.
 
 **Showed.** An order and its payment met in a `process`, and whichever came second released the charge. All workers were killed four times, and 17 payments had two idempotency keys. So had 23 where a stage emitted another record first, for a random half.
 
-**Cause.** What a stage emits is known by the record at hand, and by its place among that record's results. A call leaves before the step that chose those is final, and a step that is taken afresh may choose otherwise.
+**Cause.** What a stage emits is known by the record at hand, and by its place among that record's results. A call left before the step that chose those was safe, and a step that is taken afresh may choose otherwise.
+No rule for naming records can end that, since Tarn cannot see that two results of a stage mean one payment.
 
-**No rule for naming records can end it,** since Tarn cannot see that two results of a stage mean one payment. The cure is to make no call until its step is final. That adds a commit's wait to every lookup, and the protocol would have to tell each task's lookups of finality. It was not built.
+**Fix.** A call waits until a complete cut has its step, if a stage on its way can choose: one with the job's own state, a `flat_map`, a session window, or a merge of two copies of a stream.
+Where cuts are rarer than the silence, the task asks for one. A call that only reads does not wait: a GET, a Python function that takes no id, and whatever a service declares so.
 
-**Test.** `a_charge_has_one_id_whichever_record_releases_it`, in `crates/tarn/tests/jobs/call_ids.rs`, is expected to fail.
+| option | why not |
+| --- | --- |
+| Wait for the frontier | A rollback keeps only what a sink has committed past, or a cut has. A final step can still be taken afresh |
+| Have the lookup's task commit an empty frame | Every such task would need a sink, and the default Kafka sink keeps its position in its output |
+| Ask for a cut for every call | Cuts would never pause, and each is a write to etcd |
+
+None of those three was built.
+
+**Cost.** COST Such calls also stand still while cuts do, as when etcd is away.
+
+**What is left.** A job that has failed goes on from its last committed output, and not from its last cut, since a remedy must be free to choose the rest afresh. A call that was made after that output can then get another id. So can any after going back to a savepoint, if chance chooses otherwise.
+
+**Tests.** `test_a_rollback_changes_no_key_of_a_call_whose_way_chance_chose`, in `python/tests/test_call_ids.py`. The next one there is expected to fail.

@@ -6,10 +6,12 @@
 
 **Cause.** Every stage scrambled its records' lineages, even one that cannot give two records for one.
 
-**Fix.** `map`, `try_map` and `filter` leave a lineage as it is, as `split` did.
+**Fix.** A stage's first result has its record's lineage. Later results and timers go by the stage's name, so that those of two stages in a row differ, and so do windows.
+A merge changes nothing, unless the graph shows that one record may come by both sides. Then the second side gets new lineages.
 
-**What is left.** A `flat_map`, a stateful stage or a merge that is added or removed still changes the ids. If such a stage's first result kept its lineage, the second results of two stages in a row would share one. Telling those apart by the stages' names would change the ids at each renaming instead.
+**What is left.** Renaming a stage changes the ids of its second and later results, and so does a new merge of two copies of a stream for the second copy. Something must tell such results apart, and a stage has only its name and its place.
+By place, every added stage would change them. A lookup's own name has always been a part of its ids.
 
-**Cost.** None.
+**Cost.** Ids have changed once more. Calls that wait keep theirs.
 
-**Test.** `a_map_or_a_filter_more_changes_no_id`, in `crates/tarn/tests/jobs/call_ids.rs`. `a_flat_map_more_changes_no_id` is expected to fail.
+**Tests.** `nor_does_a_flat_map_a_stage_with_state_or_a_merge` and `no_two_records_of_a_random_job_share_an_id`, in `crates/tarn/tests/jobs/call_ids.rs`. The test of renaming there is expected to fail.

@@ -1,4 +1,4 @@
-# record-209 and record-203: a timely retry seemed late, and was scored again
+# record-209, record-203 and record-212: a timely retry seemed late, and was scored again
 
 **Found by** the check of clients' requests at 0ad24a04.
 
@@ -8,8 +8,11 @@
 
 **Fix.** The same body is a retry for as long as its id is kept, which is until the input has been read up to two minutes after `remember`. That needs no gateway's clock, and ends record-209.
 
-**What is left** of record-203 is a request that takes over two minutes from admission to its answer. It is remembered for so much less after that. The stage that admits requests hears nothing of answers. It would need the read mark of the endpoint's last stage, and a second timer for each request. That was not built.
+For record-203 an id has two timers. The first is due a minute after the admission, and so fires at the end of any outage that began by then. The second counts from that moment, and is eight minutes later if a stage can keep requests waiting.
+It is dated with that moment, and looks at the settings when it fires. That also ends record-212, in which a longer `remember` did not hold for the ids from before the upgrade.
 
-**Cost.** The same body becomes a new request two minutes later than before.
+**What is left** is a request that stages keep for over ten minutes of the job's running, or over two in a `process` without timers. The stage that admits requests cannot tell one that is kept from one that was filtered out, and it cannot keep those for good.
 
-**Tests.** `the_same_body_is_a_retry_while_its_id_is_kept_whatever_its_stamp`, in `crates/tarn/tests/serving.rs`. `a_request_is_remembered_from_its_scoring` is expected to fail.
+**Cost.** One more timer for each request in both stages. Where requests can wait, the default state grows from 12 minutes of them to 20.
+
+**Tests,** in `crates/tarn/tests/serving.rs`: `the_same_body_is_a_retry_while_its_id_is_kept_whatever_its_stamp`, `a_request_is_remembered_from_its_scoring`, `a_request_that_was_admitted_just_before_an_outage_…` and `a_longer_memory_holds_for_the_ids_that_the_job_has`. What is left has an expected failure.

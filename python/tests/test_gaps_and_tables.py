@@ -57,12 +57,23 @@ def test_a_dead_letter_holds_no_key_back(tarn_run: Start, way: str) -> None:
 def test_a_gap_in_another_keys_input_is_waited_for_longer(tarn_run: Start) -> None:
     run = tarn_run(partial(shares, "input"))
     run.send("in", Payment("a", 1, 2), Payment("b", 1, 2), Payment("a", 0, 1))
+    run.send("in", Payment("c", 1, 2), Payment("c", 0, 1), Payment("d", 1, 2))
     run.restart_as(partial(shares, "input"), parallelism=3)
-    for _ in range(34):
+    for second in range(1, 35):
         run.advance(1)
-    assert run.take("out") == [["a", 2]]
+        assert sorted(run.take("out")) == ([["a", 2], ["c", 2]] if second == 5 else [])
     run.send("in", Payment("b", 1, 1), Payment("b", 1, 3))
     assert run.take("out") == [["b", 1], ["b", 2], ["b", 3]]
+    run.advance(1)
+    assert run.take("out") == [["d", 2]]
+
+
+def test_a_gap_is_waited_for_while_nothing_has_been_taken_out(tarn_run: Start) -> None:
+    run = tarn_run(partial(shares, "input"))
+    run.send("in", Payment("a", 1, 2))
+    for _ in range(8):
+        run.advance(100)
+    assert run.take("out") == []
 
 
 def tidy(payment: dict[str, Any]) -> dict[str, Any]:

@@ -1,4 +1,5 @@
 import asyncio
+import enum
 import json
 import sys
 import threading
@@ -95,6 +96,43 @@ def test_an_http_api_answers_or_refuses(tarn_run: Start) -> None:
         run.send("in", "..", ".\t.", "40\n00")
         run.step_until("out", 3)
         assert run.take("out") == [0, 0, 0], "a record led to another path"
+        server.shutdown()
+
+
+def test_a_url_has_no_value_as_python_would_show_it() -> None:
+    class Currency(enum.Enum):
+        EURO = "EUR"
+
+    request = tarn.Request.get(b"4000", Decimal("1.50"), query={"currency": Currency.EURO, "shop": None, "n": 1})
+    assert request == (["4000", "1.50"], [("currency", "EUR"), ("n", "1")], None)
+    for value in None, [1, 2]:
+        with pytest.raises(TypeError, match="cannot be part of a URL"):
+            tarn.Request.get("cards", value)
+
+
+def blocklist(port: int) -> tarn.Job:
+    job, api = tarn.Job("blocklist"), tarn.Http(f"http://127.0.0.1:{port}", object)
+    cards = job.source("in", int).key_by(lambda _: 0)
+    cards.lookup(api, ask=tarn.Request.get, finish=lambda _, it: [it], name="ask").sink("out")
+    return job
+
+
+def test_an_answer_that_seems_cut_off_is_asked_for_again(tarn_run: Start) -> None:
+    bodies = [b"", b"[1]", b"[2", b"[2]", b"", b""]
+
+    class Closing(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(200 if self.headers["accept-encoding"] == "identity" else 406)
+            self.end_headers()
+            self.wfile.write(bodies.pop(0))
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Closing) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        run = tarn_run(partial(blocklist, server.server_port), faults=False)
+        for answer in [1], [2], None:
+            run.send("in", 7)
+            run.step_until("out", 1)
+            assert run.take("out") == [[answer]]
         server.shutdown()
 
 

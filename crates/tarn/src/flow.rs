@@ -126,12 +126,14 @@ impl<T: Data> Feed<T> {
         graph.ports.link(&self, port);
         graph.ports.link(&right, port);
         let (left, right) = (self.port, right.port);
+        let right_salt = graph.note_merge(left, right, port.number);
         graph.add_node(port.vertex, Label::After(self.stage.clone()), move |wiring| Merge {
             left: wiring.reader(left),
             right: wiring.reader(right),
             output: wiring.writer(port),
             from_left,
             from_right,
+            right_salt,
         });
         Feed { port, route: self.route.onward(), stage: self.stage }
     }

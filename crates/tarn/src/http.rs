@@ -24,8 +24,12 @@
 use crate::encoding::{Rendered, fingerprint};
 use crate::format::{NOT_FINITE, from_json, without_byte_order_mark};
 use crate::{CallId, Data, Error, Service};
-use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
+use reqwest::header::{
+    ACCEPT, ACCEPT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER,
+    TRANSFER_ENCODING,
+};
 use reqwest::{Client, StatusCode, Url};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 use std::sync::OnceLock;
@@ -40,11 +44,13 @@ const JSON: HeaderValue = HeaderValue::from_static("application/json");
 /// An API whose answers are JSON documents of type `A`.
 ///
 /// Each request has the call's [`CallId`] as its `Idempotency-Key` header. It is tried again after a broken connection
-/// or a status of 408, 429 or 5xx. Any other answer is final, and is an `A` or a [`Refusal`]. Redirects are not followed.
+/// or a status of 408, 425, 429 or 5xx. So it is after a 409 that has `Retry-After`, or [may be about an earlier
+/// attempt](Service::may_mean_busy). Any other answer is final, and is an `A` or a [`Refusal`]. Redirects are not followed.
 #[derive(Clone)]
 pub struct Http<A> {
     base: Url,
     headers: HeaderMap,
+    is_read_only: bool,
     client: OnceLock<Result<Client, String>>,
     answer: PhantomData<fn() -> A>,
 }
@@ -72,8 +78,8 @@ impl<A> Http<A> {
     pub fn new(url: &str) -> Result<Self, Error> {
         let base = Url::parse(url).ok().filter(|base| matches!(base.scheme(), "http" | "https"));
         let base = base.ok_or("a lookup's URL is not of the form http://HOST/PATH or https://HOST/PATH; correct it")?;
-        let headers = HeaderMap::from_iter([(ACCEPT, JSON)]);
-        Ok(Http { base, headers, client: OnceLock::new(), answer: PhantomData })
+        let headers = HeaderMap::from_iter([(ACCEPT, JSON), (ACCEPT_ENCODING, HeaderValue::from_static("identity"))]);
+        Ok(Http { base, headers, is_read_only: false, client: OnceLock::new(), answer: PhantomData })
     }
 
     /// Sends a header with every request. Its value never reaches a log.
@@ -83,6 +89,12 @@ impl<A> Http<A> {
         value.set_sensitive(true);
         self.headers.insert(HeaderName::from_bytes(name.as_bytes()).map_err(|_| invalid())?, value);
         Ok(self)
+    }
+
+    /// Whether its POSTs [only read](Service::only_reads), as those to a model do. GETs are always taken to.
+    #[must_use]
+    pub fn read_only(self, is_read_only: bool) -> Self {
+        Http { is_read_only, ..self }
     }
 
     fn client(&self) -> Result<&Client, &str> {
@@ -145,14 +157,45 @@ impl<A: Data + Send> Service for Http<A> {
     }
 
     async fn call(&self, request: &Request, id: CallId) -> Result<Self::Answer, Error> {
+        let (answer, may_be_cut) = self.exchange(request, id).await?;
+        let Some(length) = may_be_cut else { return Ok(answer) };
+        // If it ends at the same place again, it is meant to.
+        match self.exchange(request, id).await? {
+            (_, Some(other)) if other != length => Err("the service's answer was cut off".into()),
+            (answer, _) => Ok(answer),
+        }
+    }
+
+    fn only_reads(&self, request: &Request) -> bool {
+        self.is_read_only || request.body.is_none()
+    }
+
+    fn may_mean_busy(&self, answer: &Self::Answer) -> bool {
+        answer.as_ref().is_err_and(|refusal| refusal.status == StatusCode::CONFLICT)
+    }
+
+    fn warm_up(&self) {
+        // Loading the system's certificates takes a while. If it fails, each call says so.
+        let _ = self.client();
+    }
+}
+
+impl<A: Data + Send> Http<A> {
+    /// Sends one request. It also gives the body's length if that seems cut off, and only the connection's end has ended it.
+    async fn exchange(&self, request: &Request, id: CallId) -> Result<(Result<A, Refusal>, Option<usize>), Error> {
         let outgoing = match (self.url(request), request.body.clone().transpose()) {
             (Ok(url), Ok(None)) => self.client()?.get(url),
             (Ok(url), Ok(Some(body))) => self.client()?.post(url).header(CONTENT_TYPE, JSON).body(body.text),
-            (Err(reason), _) | (_, Err(reason)) => return Ok(Err(Refusal { status: 0, reason })),
+            (Err(reason), _) | (_, Err(reason)) => return Ok((Err(Refusal { status: 0, reason }), None)),
         };
         let mut response = outgoing.header("idempotency-key", id.to_string()).send().await.map_err(describe)?;
         let status = response.status();
-        if status.is_server_error() || matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS) {
+        let will_pass = match status {
+            StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_EARLY | StatusCode::TOO_MANY_REQUESTS => true,
+            StatusCode::CONFLICT => response.headers().contains_key(RETRY_AFTER),
+            _ => status.is_server_error(),
+        };
+        if will_pass {
             return Err(format!("the service answered {status}").into());
         }
         let mut body = Vec::new();
@@ -161,12 +204,17 @@ impl<A: Data + Send> Service for Http<A> {
         {
             body.extend_from_slice(&chunk);
         }
-        Ok(read_answer(status, &body).map_err(|reason| Refusal { status: status.as_u16(), reason }))
-    }
-
-    fn warm_up(&self) {
-        // Loading the system's certificates takes a while. If it fails, each call says so.
-        let _ = self.client();
+        let has = |name| response.headers().contains_key(name);
+        let ends_too_soon = || match body.is_empty() {
+            true => {
+                status == StatusCode::OK && self.only_reads(request)
+                    || status != StatusCode::NO_CONTENT && has(CONTENT_TYPE)
+            }
+            false => serde_json::from_slice::<IgnoredAny>(without_byte_order_mark(&body)).is_err_and(|it| it.is_eof()),
+        };
+        let may_be_cut = status.is_success() && !has(CONTENT_LENGTH) && !has(TRANSFER_ENCODING) && ends_too_soon();
+        let answer = read_answer(status, &body).map_err(|reason| Refusal { status: status.as_u16(), reason });
+        Ok((answer, may_be_cut.then_some(body.len())))
     }
 }
 

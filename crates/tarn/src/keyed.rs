@@ -44,6 +44,7 @@ impl<T: Data, K: Data> Stream<T, K> {
             move |record, state, cx| Ok(on_record(record, state, cx)),
             |_, _| None,
         )
+        .after_a_choice()
     }
 
     /// Like [`process`](Self::process), but may fail. That stops the job or makes a
@@ -60,6 +61,7 @@ impl<T: Data, K: Data> Stream<T, K> {
             move |record, state, cx| on_record(record, state, cx).map_err(Fault::of_record),
             |_, _| None,
         )
+        .after_a_choice()
     }
 
     /// Like [`process`](Self::process), but may set timers, for which `on_timer` is called with the key's state.
@@ -106,7 +108,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         I: IntoIterator<Item = U>,
         J: IntoIterator<Item = U>,
     {
-        self.process_with_timers_of(TimerKind::Clock, name, on_record, on_timer)
+        self.process_with_timers_of(TimerKind::Clock, name, on_record, on_timer).after_a_choice().after_a_wait()
     }
 
     pub(crate) fn process_with_timers_of<S, U, I, J>(
@@ -219,15 +221,19 @@ impl<T: Data, K: Data> Stream<T, K> {
         let stubbed = service.clone();
         graph.backfill.lookups.insert(name.to_owned(), Box::new(move |json| stubbed.stub(json).map(drop)));
         graph.warm_ups.push(Box::new(move || service.warm_up()));
-        let vertex = self.flow.place(&mut graph).port.vertex;
+        let Port { vertex, number, .. } = self.flow.place(&mut graph).port;
+        let has_fixed_ids = graph.has_fixed_lineages(number);
         graph.vertices[vertex.0].has_lookup = true;
         drop(graph);
         let (stage, functions) = (name.to_owned(), Arc::new((ask, finish)));
         let answered = self.add_stage(name, move |input, output, wiring| {
-            Roles::lookup(input, LookupStage::new(output, functions.clone(), &stage, lookup.clone(), wiring))
+            Roles::lookup(
+                input,
+                LookupStage::new(output, functions.clone(), &stage, lookup.clone(), has_fixed_ids, wiring),
+            )
         });
         answered.graph.borrow_mut().paths.note_lookup(&answered.flow.feeds()[0]);
-        answered
+        answered.after_a_wait()
     }
 
     /// Releases each key's records in the order of their numbers, which run from `first` without gaps.
@@ -266,6 +272,6 @@ impl<T: Data, K: Data> Stream<T, K> {
             Roles::receiver(input, Reorder::new(output, first, number_of.clone(), wiring, id))
         });
         ordered.graph.borrow_mut().note_reorder(ordered.flow.feeds()[0].port);
-        ordered.in_new_order()
+        ordered.in_new_order().after_a_wait()
     }
 }

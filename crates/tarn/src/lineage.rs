@@ -4,10 +4,13 @@
 //! batch. Its records still have the lineages that they had, so a lookup can give the service the same [`CallId`].
 
 mod cause;
+mod ways;
 
 pub(crate) use cause::Cause;
+pub(crate) use ways::Ways;
 
 use crate::service::CallId;
+use crate::station::salt_of;
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tarn_connectors::Message;
@@ -45,7 +48,7 @@ impl Lineage {
         Lineage(xxh3_64_with_seed(stream.as_bytes(), origin), NO_ROOT, Cause::STREAM)
     }
 
-    /// That of a message in this stream. Two sources' messages are told apart where their streams are merged.
+    /// That of a message in this stream. If two sources read it, their records are told apart where they are merged.
     #[inline]
     pub fn message(self, partition: u32, offset: u64) -> Lineage {
         Lineage(self.0 ^ u64::from(partition).reverse_bits() ^ offset, self.1, self.2)
@@ -64,24 +67,31 @@ impl Lineage {
         Lineage::of_hash(words.map(u64::to_le_bytes).as_flattened(), self.2.pair(right.2))
     }
 
-    /// That of the record at `index` among those that this one gives rise to.
-    ///
-    /// The scrambling can be undone, so stages that give one record for one never make two lineages equal.
+    /// Another one for each `index`.
     #[inline]
     pub fn child(self, index: u64) -> Lineage {
         let word = (self.0 ^ self.0 >> 31).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         Lineage((word ^ word >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9).wrapping_add(index), self.1, self.2)
     }
 
-    /// That of the timer at `index` among those that this record sets.
+    /// That of the record at `index` among those that a stage gives for this one.
+    ///
+    /// The first has this one's, so that adding a stage changes no call's id. The others go by the stage's name, since the
+    /// next stage's results for that first record must differ from them.
     #[inline]
-    pub fn timer(self, index: u64) -> Lineage {
-        self.child(!index)
+    pub fn result(self, stage_salt: u64, index: u64) -> Lineage {
+        if index == 0 { self } else { self.child(stage_salt).child(index) }
+    }
+
+    /// That of the timer at `index` among those that this record sets in a stage.
+    #[inline]
+    pub fn timer(self, stage_salt: u64, index: u64) -> Lineage {
+        self.result(stage_salt, !index)
     }
 
     /// That of a window's result, which no one record gives rise to.
-    pub fn of_window(key: &[u8], end_us: u64) -> Lineage {
-        Lineage::of_key(key, end_us).with_cause(Cause::STREAM)
+    pub fn of_window(stage_salt: u64, key: &[u8], end_us: u64) -> Lineage {
+        Lineage::of_key(key, end_us).child(stage_salt).with_cause(Cause::STREAM)
     }
 
     /// For something of a key's that has none.
@@ -111,13 +121,28 @@ impl Lineage {
         CallId(xxh3_128([stage_salt, root, self.0.into()].map(u128::to_le_bytes).as_flattened()))
     }
 
-    /// Its root and its cause, as a savepoint has them beside its word.
-    pub fn root_and_cause(self) -> [Option<u64>; 2] {
-        [Some(self.1).filter(|root| *root != NO_ROOT), Some(self.2.0).filter(|_| self.2 != Cause::UNKNOWN)]
+    /// Its word, its root and its cause, as a savepoint has them in a timer's row.
+    pub fn to_saved(self, row: TimerRow<'_>) -> (u64, [Option<u64>; 2]) {
+        let cause = Some(self.2.0).filter(|_| self.2 != Cause::UNKNOWN);
+        (self.0 ^ row.mask(), [Some(self.1).filter(|root| *root != NO_ROOT), cause])
     }
 
-    pub fn of_saved(word: u64, [root, cause]: [Option<u64>; 2]) -> Lineage {
-        Lineage(word, root.unwrap_or(NO_ROOT), cause.map_or(Cause::UNKNOWN, Cause))
+    pub fn of_saved(row: TimerRow<'_>, word: u64, [root, cause]: [Option<u64>; 2]) -> Lineage {
+        Lineage(word ^ row.mask(), root.unwrap_or(NO_ROOT), cause.map_or(Cause::UNKNOWN, Cause))
+    }
+}
+
+/// What tells a timer in a savepoint from a copy that a user has made of it. Its word is saved mixed with all this, so the
+/// original gets its lineage back, and each copy gets one of its own.
+pub(crate) struct TimerRow<'a> {
+    pub stage: &'a str,
+    pub key: &'a [u8],
+    pub due_us: u64,
+}
+
+impl TimerRow<'_> {
+    fn mask(self) -> u64 {
+        xxh3_64_with_seed(self.key, salt_of(self.stage) ^ self.due_us)
     }
 }
 

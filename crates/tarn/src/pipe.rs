@@ -27,10 +27,10 @@ pub(crate) struct Tag {
 }
 
 impl Tag {
-    /// For the record at `index` among those that this tag's gives rise to.
+    /// See [`Lineage::result`].
     #[inline]
-    pub fn child(self, index: u64) -> Tag {
-        Tag { lineage: self.lineage.child(index), ..self }
+    pub fn result(self, stage_salt: u64, index: u64) -> Tag {
+        Tag { lineage: self.lineage.result(stage_salt, index), ..self }
     }
 }
 
@@ -213,12 +213,13 @@ impl<T: Data> Pipe<T> {
         let second = if has_first { records.next() } else { None };
         let others = second.map(|second| (second, Vec::from_iter(records)));
         keep(step)?;
+        let salt = step.station.salt;
         if has_first {
-            self.emit_last(step, tag.child(0), &mut first)?;
+            self.emit_last(step, tag, &mut first)?;
         }
         let Some((second, rest)) = others else { return Ok(()) };
         for (index, record) in (1..).zip(std::iter::once(second).chain(rest)) {
-            self.emit_last(step, tag.child(index), &mut Held::new(record))?;
+            self.emit_last(step, tag.result(salt, index), &mut Held::new(record))?;
         }
         Ok(())
     }
@@ -240,14 +241,6 @@ impl<T> Writer<'_, T> {
         }
         self.spacing.set(Spacing { free_from: tag.rank.end(), is_crowded });
         self.batch.push((tag, record));
-    }
-
-    /// Pushes all that one record gave rise to.
-    #[inline]
-    pub fn extend(&mut self, tag: Tag, records: impl IntoIterator<Item = T>) {
-        for (index, record) in (0..).zip(records) {
-            self.push(tag.child(index), record);
-        }
     }
 }
 

@@ -4,6 +4,7 @@ use crate::encoding::Data;
 use crate::flow::Feed;
 use crate::gaps::{AnyKeyOf, any_key_of};
 use crate::graph::Port;
+use crate::lineage::Ways;
 use crate::operators::shuffle::Route;
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_protocol::VertexId;
@@ -20,6 +21,9 @@ pub(crate) struct Ports {
     pub timed_inputs: BTreeSet<usize>,
     /// Those that a `process` writes. It may give nothing for the records of some sources.
     pub processed: BTreeSet<usize>,
+    /// Those that a stage writes in which a record may wait for minutes: for a service, a timer or its turn.
+    pub waiting: BTreeSet<usize>,
+    pub ways: Ways,
     /// See [`Program::mirrors`](tarn_runtime::program::Program::mirrors).
     pub mirrors: BTreeMap<String, Vec<String>>,
 }
@@ -28,7 +32,7 @@ pub(crate) struct Link {
     pub from: usize,
     pub to: usize,
     /// That of `from`, as it was numbered at first.
-    vertex: VertexId,
+    pub vertex: VertexId,
     /// If it is a `key_by`.
     pub key_of: Option<AnyKeyOf>,
 }
@@ -46,6 +50,15 @@ impl Ports {
     /// A source's ports have none.
     pub fn links_into(&self, port: usize) -> impl Iterator<Item = &Link> {
         self.links.iter().filter(move |link| link.to == port)
+    }
+
+    /// `port`, and each from which records come to it.
+    pub fn up_to(&self, port: usize) -> BTreeSet<usize> {
+        let mut earlier = BTreeSet::from([port]);
+        for link in self.links.iter().rev() {
+            earlier.extend(earlier.contains(&link.to).then_some(link.from));
+        }
+        earlier
     }
 
     /// The sources from which records come to `feeds` by a way that passes no port that `is_barred`.
@@ -70,10 +83,7 @@ impl Ports {
 
     /// Whether the records at `port` come from sources, and go on to be a changelog, with no stage that has state on the way.
     pub fn carries_changelog(&self, port: usize) -> bool {
-        let (mut earlier, mut later) = (BTreeSet::from([port]), BTreeSet::from([port]));
-        for link in self.links.iter().rev() {
-            earlier.extend(earlier.contains(&link.to).then_some(link.from));
-        }
+        let (earlier, mut later) = (self.up_to(port), BTreeSet::from([port]));
         for link in self.links.iter().filter(|link| !self.stateful.contains(&link.to)) {
             later.extend(later.contains(&link.from).then_some(link.to));
         }

@@ -22,6 +22,18 @@ pub trait Service: Send + Sync + 'static {
     /// future is dropped.
     fn call(&self, request: &Self::Request, id: CallId) -> impl Future<Output = Result<Self::Answer, Error>> + Send;
 
+    /// Whether a call with this request changes nothing, so that it does no harm to repeat it under another id. Such a call
+    /// never [waits for its id to be settled](CallId).
+    fn only_reads(&self, _request: &Self::Request) -> bool {
+        false
+    }
+
+    /// Whether this answer may mean only that an earlier attempt with the same id is still being worked on. Where there may
+    /// have been one, the call is tried again while its timeout allows, and this answer counts only if it stays the same.
+    fn may_mean_busy(&self, _answer: &Self::Answer) -> bool {
+        false
+    }
+
     /// Called inside the Tokio runtime when a worker starts. Start connecting here, and a takeover need not wait for it.
     fn warm_up(&self) {}
 
@@ -38,8 +50,11 @@ pub trait Service: Send + Sync + 'static {
 /// then gets another key.
 ///
 /// Such a step is taken afresh, though. A request that holds a clock reading, a random word or state may then differ
-/// from the one that first had its id. And a record that a stage emits is known by the record or timer that the stage
-/// was handling, so one that a stage held back in its own state goes by whatever released it.
+/// from the one that first had its id.
+///
+/// A record that a stage emits is known by the record or timer that the stage was handling, and a step that is taken afresh
+/// may choose another. So after a stage with state or a `flat_map`, a call is made only once a cut has its step, which takes
+/// up to `cut-interval` and a commit. One that [only reads](Service::only_reads) is made at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CallId(pub u128);
 

@@ -16,7 +16,7 @@ pub(crate) struct Station {
     pub index: usize,
     /// The name that the operator's failures go by.
     pub stage: String,
-    /// Keeps its random words apart from those of other stages.
+    /// Keeps its random words, and the lineages that it makes, apart from those of other stages.
     pub salt: u64,
     marker: StageMarker,
     pub notifier: Notifier,
@@ -26,13 +26,17 @@ pub(crate) struct Station {
     pub counters: Counters,
 }
 
+pub(crate) fn salt_of(stage: &str) -> u64 {
+    xxh3_64(stage.as_bytes())
+}
+
 impl Station {
     pub fn new(index: usize, stage: &str, notifier: Notifier) -> Station {
         let (quota, kept, counters) = Default::default();
         Station {
             index,
             stage: stage.to_owned(),
-            salt: xxh3_64(stage.as_bytes()),
+            salt: salt_of(stage),
             marker: StageMarker::of(stage),
             notifier,
             quota,

@@ -47,10 +47,10 @@ impl<T: Data, K: 'static> Stream<T, K> {
         name: &str,
         map: impl Fn(T, &mut Context<K>) -> U + Send + Sync + 'static,
     ) -> Stream<U, K> {
-        self.flat_map(
+        self.add_flat_map(
             name,
             #[inline(always)]
-            move |record, cx| [map(record, cx)],
+            move |record, cx| Ok([map(record, cx)]),
         )
     }
 
@@ -86,6 +86,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
             #[inline(always)]
             move |record, cx| Ok(map(record, cx)),
         )
+        .after_a_choice()
     }
 
     fn add_flat_map<I: IntoIterator<Item: Data>>(
@@ -327,6 +328,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
         graph.add_node(input.vertex, Label::Stage(name.to_owned()), move |wiring| {
             recipe(Pipes { input: wiring.reader(input), output: wiring.writer(output), side: wiring.writer(side) })
         });
+        graph.ports.ways.forks.insert((output.number, side.number));
         (self.after(graph, &feed, name, output), self.after(graph, &feed, name, side))
     }
 
@@ -339,6 +341,12 @@ impl<T: Data, K: 'static> Stream<T, K> {
     /// Says that the stage which made this stream gives records an order of its own.
     pub(crate) fn in_new_order(self) -> Self {
         self.graph.borrow_mut().paths.note_new_order(&self.flow.feeds()[0]);
+        self
+    }
+
+    /// Says that records may wait for long in the stage which made this stream.
+    pub(crate) fn after_a_wait(self) -> Self {
+        self.graph.borrow_mut().ports.waiting.insert(self.flow.feeds()[0].port.number);
         self
     }
 

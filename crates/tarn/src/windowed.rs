@@ -287,7 +287,8 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         let mistake = (gap_us == 0).then(|| "the sessions' gap is 0, so raise it".to_owned());
         let results = self.add_timed_stage(name, mistake, move |pipes| Sessions::new(pipes, gap_us, functions.clone()));
         results.0.graph.borrow_mut().editor(name).allow_window::<A>();
-        results
+        // A session's end depends on which records were late.
+        (results.0.after_a_choice(), results.1)
     }
 
     /// Pairs each record with every one of `other` that has the same key and happened from `before` earlier to `after`

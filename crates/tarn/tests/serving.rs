@@ -162,11 +162,17 @@ fn reasons(run: &mut TestRun) -> Vec<String> {
 
 #[test]
 fn a_retry_that_was_sent_in_time_is_not_scored_however_long_the_job_stood_still() -> Outcome {
-    for seconds in (60..200).step_by(3).chain([6000]) {
+    for (seconds, is_stored_first) in (60..200).step_by(3).chain([6000]).flat_map(|it| [(it, true), (it, false)]) {
         let mut run = TestRun::new(visits(), 2)?;
         let (first, sent_us) = (visit(&mut run, 1, 2), run.now_us() + 50_000);
-        send_at(&mut run, sent_us, 1);
+        if is_stored_first {
+            send_at(&mut run, sent_us, 1);
+        }
         run.advance(seconds * SECOND);
+        if !is_stored_first {
+            run.step()?;
+            send_at(&mut run, sent_us, 1);
+        }
         run.step()?;
         assert_eq!(run.take_text("visit-replies"), vec![first.body.to_string(); 2]);
     }
@@ -189,8 +195,7 @@ fn a_retry_that_reaches_the_store_after_its_id_was_forgotten_is_a_dead_letter() 
     let mut run = TestRun::with_faults(visits(), 2, 1)?;
     let sent_us = run.now_us();
     visit(&mut run, 1, 2);
-    run.advance(10 * REMEMBER);
-    run.step()?;
+    pass(&mut run, 10 * REMEMBER)?;
     for parallelism in [3, 1, 2] {
         // The last moment at which it is a retry.
         send_at(&mut run, sent_us + REMEMBER.as_micros() as u64, 1);
@@ -417,47 +422,113 @@ fn mistakes_in_an_endpoint_are_named() {
     }
 }
 
+/// Its stage keeps each request for `delay`, and then writes it to "scored".
+fn dawdling(remember: Duration, delay: Duration) -> Job {
+    let job = Job::new("visits");
+    let keep = move |visit, held: &mut Option<Visit>, cx: &mut tarn::TimerContext<()>| {
+        cx.set_timer(delay);
+        held.replace(visit)
+    };
+    let visits = job.serve::<Visit>(Endpoint::new("visit").remember(remember)).key_by(|_| ());
+    let scored = visits.process_with_timers("dawdle", keep, |held, _| held.take());
+    scored.clone().sink("scored", Json);
+    scored.reply("visit");
+    job
+}
+
+fn expect_one_scoring(mut run: TestRun) -> Outcome {
+    pass(&mut run, 4 * REMEMBER)?;
+    visit(&mut run, 1, 2);
+    pass(&mut run, 5 * REMEMBER)?;
+    assert_eq!(run.written("scored"), 1, "it is scored again");
+    Ok(())
+}
+
+#[test]
+fn a_request_is_remembered_from_its_scoring() {
+    let mut run = TestRun::new(dawdling(REMEMBER, 4 * REMEMBER), 1).unwrap();
+    visit(&mut run, 1, 2);
+    expect_one_scoring(run).unwrap();
+}
+
+#[test]
+fn a_longer_memory_holds_for_the_ids_that_the_job_has() {
+    let mut run = TestRun::new(dawdling(REMEMBER, SECOND), 1).unwrap();
+    visit(&mut run, 1, 2);
+    expect_one_scoring(run.restart_as(dawdling(60 * REMEMBER, SECOND), 1).unwrap()).unwrap();
+}
+
+#[test]
+fn a_timer_that_sets_itself_again_may_answer_the_id_that_began_it_once_more() {
+    let job = Job::new("visits");
+    job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER))
+        .key_by(|_| ())
+        .process_with_timers(
+            "batch",
+            |visit, (is_ticking, held): &mut (bool, Option<Visit>), cx| {
+                if !std::mem::replace(is_ticking, true) {
+                    cx.set_timer(SECOND);
+                }
+                held.replace(visit)
+            },
+            |(_, held), cx| {
+                cx.set_timer(SECOND);
+                held.take()
+            },
+        )
+        .reply("visit");
+    let mut run = TestRun::new(job, 1).unwrap();
+    for (page, time) in [(2, 4 * REMEMBER), (3, 10 * SECOND)] {
+        visit(&mut run, 1, page);
+        pass(&mut run, time).unwrap();
+    }
+    assert!(!visit(&mut run, 1, 3).is_fallback, "it gets only the fallback");
+}
+
+#[test]
+fn a_request_that_was_admitted_just_before_an_outage_is_remembered_from_its_end() -> Outcome {
+    let mut run = TestRun::new(visits(), 2)?;
+    let first = visit(&mut run, 1, 2);
+    run.advance(100 * REMEMBER);
+    pass(&mut run, REMEMBER)?;
+    assert_eq!(visit(&mut run, 1, 2), first);
+    Ok(())
+}
+
+#[test]
+fn a_timer_that_sets_itself_again_answers_no_later_request_that_went_to_another_key() -> Outcome {
+    let job = Job::new("visits");
+    let tick = |held: &mut Option<Visit>, cx: &mut tarn::TimerContext<u8>| {
+        cx.set_timer(SECOND);
+        held.clone()
+    };
+    job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER))
+        .filter("open", |visit, _| visit.page > 0)
+        .key_by(|visit| visit.page)
+        .process_with_timers("repeat", move |visit, held, cx| held.replace(visit).or(tick(held, cx)), tick)
+        .reply("visit");
+    let mut run = TestRun::with_faults(job, 2, 7)?;
+    assert_eq!(visit(&mut run, 1, 2).body["page"], 2);
+    for time in [2 * REMEMBER, 10 * SECOND] {
+        pass(&mut run, time)?;
+        assert!(visit(&mut run, 1, 0).is_fallback);
+    }
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
-
-    /// Its stage keeps each request for `delay`, and then writes it to "scored".
-    fn dawdling(remember: Duration, delay: Duration) -> Job {
-        let job = Job::new("visits");
-        let keep = move |visit, held: &mut Option<Visit>, cx: &mut tarn::TimerContext<()>| {
-            cx.set_timer(delay);
-            held.replace(visit)
-        };
-        let visits = job.serve::<Visit>(Endpoint::new("visit").remember(remember)).key_by(|_| ());
-        let scored = visits.process_with_timers("dawdle", keep, |held, _| held.take());
-        scored.clone().sink("scored", Json);
-        scored.reply("visit");
-        job
-    }
-
-    fn expect_one_scoring(mut run: TestRun) -> Outcome {
-        pass(&mut run, 4 * REMEMBER)?;
-        visit(&mut run, 1, 2);
-        pass(&mut run, 5 * REMEMBER)?;
-        assert_eq!(run.written("scored"), 1, "it is scored again");
-        Ok(())
-    }
 
     /// record-203.
     #[test]
     #[should_panic(expected = "it is scored again")]
-    fn a_request_is_remembered_from_its_scoring() {
-        let mut run = TestRun::new(dawdling(REMEMBER, 4 * REMEMBER), 1).unwrap();
-        visit(&mut run, 1, 2);
-        expect_one_scoring(run).unwrap();
-    }
-
-    /// record-212.
-    #[test]
-    #[should_panic(expected = "it is scored again")]
-    fn a_longer_memory_holds_for_the_ids_that_the_job_has() {
-        let mut run = TestRun::new(dawdling(REMEMBER, SECOND), 1).unwrap();
-        visit(&mut run, 1, 2);
-        expect_one_scoring(run.restart_as(dawdling(60 * REMEMBER, SECOND), 1).unwrap()).unwrap();
+    fn a_request_that_a_stage_keeps_for_a_quarter_of_an_hour_is_scored_once() {
+        let mut run = TestRun::new(dawdling(REMEMBER, 15 * REMEMBER), 1).unwrap();
+        for _ in 0..2 {
+            visit(&mut run, 1, 2);
+            pass(&mut run, 15 * REMEMBER).unwrap();
+        }
+        assert_eq!(run.written("scored"), 1, "it is scored again");
     }
 
     /// record-207.
@@ -484,34 +555,5 @@ mod known_issues {
         pass(&mut run, 4 * REMEMBER).unwrap();
         [(1, 0), (2, 6)].into_iter().for_each(|(id, page)| drop(visit(&mut run, id, page)));
         assert!(visit(&mut run, 1, 0).is_fallback, "it has the first one's answer");
-    }
-
-    /// record-211.
-    #[test]
-    #[should_panic(expected = "it gets only the fallback")]
-    fn a_timer_that_sets_itself_again_may_answer_the_id_that_began_it_once_more() {
-        let job = Job::new("visits");
-        job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER))
-            .key_by(|_| ())
-            .process_with_timers(
-                "batch",
-                |visit, (is_ticking, held): &mut (bool, Option<Visit>), cx| {
-                    if !std::mem::replace(is_ticking, true) {
-                        cx.set_timer(SECOND);
-                    }
-                    held.replace(visit)
-                },
-                |(_, held), cx| {
-                    cx.set_timer(SECOND);
-                    held.take()
-                },
-            )
-            .reply("visit");
-        let mut run = TestRun::new(job, 1).unwrap();
-        for (page, time) in [(2, 4 * REMEMBER), (3, 10 * SECOND)] {
-            visit(&mut run, 1, page);
-            pass(&mut run, time).unwrap();
-        }
-        assert!(!visit(&mut run, 1, 3).is_fallback, "it gets only the fallback");
     }
 }

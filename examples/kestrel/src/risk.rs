@@ -59,6 +59,10 @@ impl Service for RiskService {
         answer.await.map_err(|_| format!("lost the connection to the risk service at {}", self.address).into())
     }
 
+    fn only_reads(&self, _: &u64) -> bool {
+        true
+    }
+
     fn warm_up(&self) {
         self.requests();
     }

@@ -35,6 +35,11 @@ pub trait Stepping {
     /// Whether any of a started task's records wait for the answer to a lookup.
     fn awaits_answers(&mut self, primary: Role) -> bool;
 
+    /// Whether a started task has calls that it will make only once a complete cut has their steps.
+    fn calls_await_cut(&mut self, _primary: Role) -> bool {
+        false
+    }
+
     /// Runs a step, live or replayed, on frames that are each named by their producer. An error stops the job.
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String>;
 
@@ -43,6 +48,12 @@ pub trait Stepping {
 
     /// The watermark of a started task's output as of its last step, if it [has any](Stepping::has_watermarks).
     fn watermark(&mut self, primary: Role) -> Watermark;
+
+    /// Whether the task is a source whose idle partitions may have had records since it last looked, because it could take no
+    /// step. It `is_held` if the protocol lets it take none now.
+    fn may_have_woken(&mut self, _primary: Role, _is_held: bool) -> bool {
+        false
+    }
 
     /// The watermark that a logged step acted on, or the default.
     fn relied(&mut self, primary: Role, choices: &[u8]) -> Reliance;
@@ -69,7 +80,9 @@ pub struct Offer<'a> {
     pub as_of: Option<Tick>,
     /// The tick that the step would have.
     pub tick: Tick,
-    /// The last complete checkpoint, which holds every step of an earlier tick.
+    /// The last complete cut, which holds every step of an earlier tick.
+    pub cut: Tick,
+    /// The same for checkpoints.
     pub checkpoint: Tick,
     /// If so it may read no input, and only frames and answers are a reason for it. Timers and watermarks are not.
     pub is_stopping: bool,

@@ -159,6 +159,7 @@ impl Line {
         }
         (traffic.numbers_given, traffic.deadline) = (traffic.numbers_given + 1, deadline);
         let (key, (caller, reply)) = ((digest, traffic.numbers_given), oneshot::channel());
+        traffic.stamper.watch(digest, Instant::now());
         let sent_us = traffic.stamper.now_us();
         traffic.callers.insert(key, Caller { sent_us, reply: caller });
         traffic.unsent.push((request, sent_us));
@@ -294,7 +295,7 @@ impl Shared {
                 _ => traffic.backlog.note_shortcut(digest),
             }
             let time_in = |header| str::from_utf8(message.headers.get(header)?).ok()?.parse::<u64>().ok();
-            time_in(MADE_HEADER).into_iter().for_each(|job_us| traffic.stamper.hear(job_us));
+            time_in(MADE_HEADER).into_iter().for_each(|job_us| traffic.stamper.hear(digest, job_us, now));
             // Each other try of a request that is refused gets a reply of its own.
             let refused_us = time_in(SENT_HEADER);
             let is_meant = |_: &_, caller: &mut Caller| refused_us.is_none_or(|sent_us| sent_us == caller.sent_us);

@@ -90,6 +90,13 @@ pub trait Asking {
     /// Replay is over: start the lookups that are still unanswered. Until now no service may be called.
     fn go_live(&mut self);
 
+    /// Gives it the tick of its next step, and the last complete cut. A call whose id depends on what a step chose is made only
+    /// once a cut has that step. Where no step is ever taken afresh this is never called, and no call waits.
+    fn follow_cuts(&mut self, tick: tarn_protocol::Tick, cut: tarn_protocol::Tick);
+
+    /// Whether any call waits for that.
+    fn awaits_cut(&self) -> bool;
+
     /// Whether it can take more records. False while too many wait for lookups, which pushes back.
     fn has_room(&self) -> bool;
 

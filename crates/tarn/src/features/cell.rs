@@ -13,6 +13,7 @@ pub(super) enum Cell {
     Empty,
     Integer(i64),
     Float(f64),
+    /// With a count of zero, it belongs to a [trace](Cell::of_trace).
     Integers {
         count: u64,
         total: i128,
@@ -106,6 +107,16 @@ impl From<Option<Number>> for Cell {
 }
 
 impl Cell {
+    /// Says that its bucket is the feature's [trace](super::trace::Trace). It adds nothing to any aggregate.
+    pub fn of_trace(lacking_until_us: u64) -> Cell {
+        Cell::Integers { count: 0, total: lacking_until_us.into() }
+    }
+
+    #[inline]
+    pub fn lacking_until_us(&self) -> Option<u64> {
+        if let Cell::Integers { count: 0, total } = *self { total.try_into().ok() } else { None }
+    }
+
     #[inline(always)]
     pub fn total(&self) -> Total {
         match *self {
@@ -149,7 +160,7 @@ impl Sample {
     #[inline(always)]
     pub fn add(&mut self, cell: &Cell) {
         match cell {
-            Cell::Empty => {}
+            Cell::Empty | Cell::Integers { count: 0, .. } => {}
             Cell::Integer(integer) => self.values.push(*integer as f64),
             Cell::Sample(other) => {
                 self.values.extend(&other.values);

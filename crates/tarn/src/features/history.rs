@@ -8,12 +8,13 @@
 //! later than its own, unless that is [coarse](Bucket::is_coarse).
 //! And no bucket is dropped that is still in a range by the job's clock, whatever times others claim.
 //!
-//! Buckets that are dropped leave an empty one with their span, so that no late record is answered as if they had never been.
+//! What a feature drops leaves a *trace*, a bucket that spans it, so that no late record is answered as if it had never been.
 
 use super::cell::{Cell, Sample, Total};
 use super::number::Number;
 use super::schema::{Aggregate, Column, Schema};
 use super::sketches::{Sketch, SketchRef, SketchRows, contents_of};
+use super::trace::Trace;
 use super::values::FeatureValues;
 use crate::fault::Result;
 use crate::time::MICROS_MAX;
@@ -98,6 +99,10 @@ impl Bucket {
         self.cells.get(index).unwrap_or(&Cell::Empty)
     }
 
+    fn is_trace(&self) -> bool {
+        self.cells.iter().any(|cell| cell.lacking_until_us().is_some())
+    }
+
     /// Takes in the records of `other`, unless the two would span too much time for their age.
     fn absorb(&mut self, other: &Bucket, schema: &Schema, age_of: impl Fn(u64) -> u64) -> bool {
         let (first_us, last_us) = (self.first_us.min(other.first_us), self.last_us.max(other.last_us));
@@ -136,24 +141,15 @@ impl History {
         self.buckets.iter().map(|bucket| bucket.last_us.min(MICROS_MAX)).max()
     }
 
-    /// Takes out of an answer the values whose ranges have lost records, as only one that is later than the lag can have.
+    /// Takes out of an answer the values whose ranges have lost records, as only a late record's can have.
     fn withhold_lacking(&self, schema: &Schema, time_us: u64, values: &mut [Option<Number>]) {
-        let past = &self.buckets[..self.past_count(schema)];
-        let (older, newest) = past.split_at(past.len().saturating_sub(NEWEST_COUNT));
-        let present_us = present_us(newest, self.seen_us);
-        if time_us.saturating_add(schema.lag_us) >= present_us || self.record_count <= EXACT_BUCKETS_MAX as u64 {
+        if self.buckets.iter().rev().take(NEWEST_COUNT).any(|newest| newest.middle_us() < time_us) {
             return;
         }
-        for column in &schema.columns {
-            let expired = &older[..expired_count(older, present_us, column.longest_us() + schema.lag_us)];
-            let is_cleared = |bucket: &Bucket| {
-                let mut no_longer =
-                    schema.columns.iter().enumerate().filter(|it| it.1.longest_us() <= column.longest_us());
-                no_longer.all(|(index, _)| matches!(bucket.cell(index), Cell::Empty))
-            };
+        for (index, column) in schema.columns.iter().enumerate() {
+            let Some(trace) = trace_in(&self.buckets, index) else { continue };
             for &(range_us, place) in &column.ranges {
-                let is_needed = |it: &&Bucket| it.first_us <= time_us && it.last_us >= time_us.saturating_sub(range_us);
-                values[place].take_if(|_| expired.iter().filter(is_needed).any(is_cleared));
+                values[place].take_if(|_| trace.meets(time_us, range_us));
             }
         }
     }
@@ -345,6 +341,40 @@ fn expired_count(buckets: &[Bucket], present_us: u64, kept_us: u64) -> usize {
     buckets.partition_point(|bucket| bucket.middle_us() < present_us.saturating_sub(kept_us))
 }
 
+/// That of the feature at `index`, if it has dropped anything.
+fn trace_in(buckets: &[Bucket], index: usize) -> Option<Trace> {
+    let trace_of = |it: &Bucket| {
+        let lacking_until_us = it.cell(index).lacking_until_us()?;
+        Some(Trace { first_us: it.first_us, last_us: it.last_us, lacking_until_us })
+    };
+    buckets.iter().filter_map(trace_of).reduce(Trace::and)
+}
+
+/// Takes out what is too old for each feature, and the traces of earlier drops. Gives the traces of both.
+fn drop_expired(buckets: &mut Vec<Bucket>, schema: &Schema, present_us: u64, rows: &mut dyn SketchRows) -> Vec<Bucket> {
+    let (earlier, mut traces) = (Vec::from_iter(buckets.extract_if(.., |it| it.is_trace())), Vec::<Bucket>::new());
+    for (index, column) in schema.columns.iter().enumerate() {
+        let count = expired_count(buckets, present_us, column.longest_us() + schema.lag_us);
+        let dropped = buckets[..count].iter_mut().filter(|it| !matches!(it.cell(index), Cell::Empty)).map(|bucket| {
+            clear(&mut bucket.cells[index], rows);
+            Trace::of_bucket(bucket.middle_us(), column.longest_us())
+        });
+        let Some(Trace { first_us, last_us, lacking_until_us }) =
+            dropped.chain(trace_in(&earlier, index)).reduce(Trace::and)
+        else {
+            continue;
+        };
+        let place =
+            traces.iter().position(|it| (it.first_us, it.last_us) == (first_us, last_us)).unwrap_or_else(|| {
+                traces.push(Bucket { first_us, last_us, cells: vec![Cell::Empty; schema.columns.len()] });
+                traces.len() - 1
+            });
+        traces[place].cells[index] = Cell::of_trace(lacking_until_us);
+    }
+    buckets.drain(..expired_count(buckets, present_us, schema.longest_us + schema.lag_us));
+    traces
+}
+
 /// Drops what is too old, and merges the rest as far as its age allows. No age counts from later than `clock_us`.
 fn merged(mut buckets: Vec<Bucket>, schema: &Schema, clock_us: u64, rows: &mut dyn SketchRows) -> Vec<Bucket> {
     if buckets.len() <= EXACT_BUCKETS_MAX {
@@ -352,18 +382,11 @@ fn merged(mut buckets: Vec<Bucket>, schema: &Schema, clock_us: u64, rows: &mut d
     }
     let newest = buckets.split_off(buckets.len().saturating_sub(NEWEST_COUNT));
     let present_us = present_us(&newest, clock_us);
-    for (index, column) in schema.columns.iter().enumerate() {
-        let count = expired_count(&buckets, present_us, column.longest_us() + schema.lag_us);
-        buckets[..count].iter_mut().filter_map(|bucket| bucket.cells.get_mut(index)).for_each(|it| clear(it, rows));
-    }
-    let expired = buckets.drain(..expired_count(&buckets, present_us, schema.longest_us + schema.lag_us));
-    let span =
-        expired.map(|it| (it.first_us, it.last_us)).reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
+    let traces = drop_expired(&mut buckets, schema, present_us, rows);
     if buckets.len() > EXACT_BUCKETS_MAX {
         buckets.dedup_by(|later, earlier| earlier.absorb(later, schema, |last_us| present_us.saturating_sub(last_us)));
     }
-    let cells = || schema.columns.iter().map(|_| Cell::Empty).collect();
-    buckets.splice(..0, span.map(|(first_us, last_us)| Bucket { first_us, last_us, cells: cells() }));
+    buckets.splice(..0, traces);
     buckets.extend(newest);
     buckets
 }

@@ -43,6 +43,7 @@ mod schema;
 mod sketches;
 #[cfg(test)]
 mod tests;
+mod trace;
 mod unseen;
 mod values;
 
@@ -94,7 +95,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         let schema = Arc::new(schema);
         let (for_records, for_timers) = (schema.clone(), schema.clone());
         // By the clock, a record that is still unread has no use for a history that is too old now.
-        let timers = if features.goes_by_records() { TimerKind::ReadMark } else { TimerKind::Clock };
+        let timers = if features.goes_by_records() { TimerKind::ReadMark } else { TimerKind::Expiry };
         let follows_waits = features.goes_by_records() && self.may_wait_for_watermark();
         let answered = self.process_with_timers_of(
             timers,

@@ -29,6 +29,16 @@ impl Cause {
         (self.0 ^ Cause::of_request(endpoint_salt, id, 0).0) >> ADMISSION_BITS == 0
     }
 
+    #[inline]
+    pub fn is_request(self) -> bool {
+        !matches!(self, Cause::UNKNOWN | Cause::STREAM)
+    }
+
+    /// What it shares with the other requests to its endpoint that have its id.
+    pub fn id_hash(self) -> [u8; 8] {
+        (self.0 >> ADMISSION_BITS).to_le_bytes()
+    }
+
     /// A joined pair comes of a request if either of its records does.
     pub(super) fn pair(self, right: Cause) -> Cause {
         match (self, right) {

@@ -74,14 +74,15 @@ where
             match catch(|| call(map, size, records, &mut step.context(first.key))) {
                 Ok(results) => {
                     self.fixed_cost = Some(started.elapsed().min(self.fixed_cost.unwrap_or(Duration::MAX)));
-                    tags.iter().zip(results).for_each(|(tag, result)| output.extend(*tag, [result]));
+                    tags.iter().zip(results).for_each(|(tag, result)| output.push(*tag, result));
                 }
                 Err(fault) if fault.record_reason().is_none() => return Err(fault),
                 Err(_) => {
                     // Each record is about to be counted again.
                     step.station.counters.own.replace(counted);
                     step.attempt_borrowed(tags.iter().copied().zip(records), &mut (), |step, (), tag, record| {
-                        output.extend(tag, call(map, size, std::slice::from_ref(record), &mut step.context(tag.key))?);
+                        let results = call(map, size, std::slice::from_ref(record), &mut step.context(tag.key))?;
+                        results.into_iter().for_each(|result| output.push(tag, result));
                         Ok(())
                     })?
                 }

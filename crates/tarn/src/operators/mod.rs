@@ -31,6 +31,7 @@ pub(crate) mod stateless;
 pub(crate) mod table;
 pub(crate) mod time_unit;
 pub(crate) mod timers;
+mod unsettled;
 mod values;
 mod versions;
 pub(crate) mod windows;

@@ -10,7 +10,7 @@ use crate::step::Step;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use tarn_protocol::{Watermark, Watermarks};
+use tarn_protocol::{Tick, Watermark, Watermarks};
 use tarn_runtime::program::Pace;
 
 /// An operator, which each of its roles refers to.
@@ -68,6 +68,10 @@ pub(crate) trait Reading {
 /// A lookup's dealings with its service.
 pub(crate) trait Calling {
     fn go_live(&mut self);
+
+    fn follow_cuts(&mut self, tick: Tick, cut: Tick);
+
+    fn awaits_cut(&self) -> bool;
 
     fn has_room(&self) -> bool;
 

@@ -89,7 +89,8 @@ where
             self.open.update(&mut step.rows, step.keys.resolved(id), |sessions| {
                 let closed_count = sessions.partition_point(|session| session.end_us <= *watermark_us);
                 for Session { start_us, end_us, value, .. } in sessions.drain(..closed_count) {
-                    let tag = Tag { rank: Rank::FIRST, key: id, lineage: Lineage::of_window(key, end_us) };
+                    let tag =
+                        Tag { rank: Rank::FIRST, key: id, lineage: Lineage::of_window(step.station.salt, key, end_us) };
                     output.push(tag, Window { key: decode_key(key)?, start_us, end_us, value });
                 }
                 if let Some(grown) = sessions.first_mut().filter(|session| session.timer_us <= *watermark_us) {

@@ -1,6 +1,8 @@
 //! A stage with a value for each key, and collections and timers.
 
+mod circling;
 mod editing;
+mod recurring;
 
 use super::deadlines::Deadlines;
 use super::timers::{Fired, Purpose, Timers};
@@ -17,7 +19,9 @@ use crate::lineage::Lineage;
 use crate::migration::Migration;
 use crate::pipe::{Pipe, Rank, Tag};
 use crate::queryable::Inspection;
+use crate::station::salt_of;
 use crate::step::{KeyBytes, KeyId, Step};
+use circling::Circling;
 use foldhash::HashSet;
 use std::marker::PhantomData;
 use std::rc::Rc;
@@ -48,6 +52,8 @@ pub(crate) struct Stateful<U, K, S, F, G> {
 pub(crate) enum TimerKind {
     /// When they are due, and before any input that waits.
     Clock,
+    /// The same, but they are only for forgetting, and give no records.
+    Expiry,
     /// Only once the [read mark](tarn_protocol::Watermark::read_us) has reached them too. They are for forgetting.
     ReadMark,
 }
@@ -65,6 +71,8 @@ pub(crate) type Memo<'a> = (&'a [u8], &'a [u8], &'a [u8], Vec<catalog::Entry>);
 /// All that the stage keeps.
 struct Memory<K, S> {
     slot: u8,
+    /// For its timers' lineages.
+    salt: u64,
     values: Values<S>,
     timers: Timers,
     progress: TimerProgress,
@@ -72,6 +80,7 @@ struct Memory<K, S> {
     deadlines: Option<Deadlines>,
     /// Whether each of those has its lineage in front of its key.
     keeps_lineage: bool,
+    timers_give_records: bool,
     /// When the timers that the call at hand has asked for are due. They are set only if it succeeds.
     new_timers: Vec<Timer>,
     /// The keys whose sorted records have set timers that were overdue at once, in this round.
@@ -93,11 +102,13 @@ impl<U, K, S: Data + Default, F, G> Stateful<U, K, S, F, G> {
         let (deadlines, keeps_lineage) = (is_timed.then(Deadlines::default), wiring.keeps_lineage());
         let memory = Memory {
             slot,
+            salt: 0,
             values,
             timers,
             progress,
             deadlines,
             keeps_lineage,
+            timers_give_records: timer_kind == Some(TimerKind::Clock),
             new_timers,
             behind,
             purges,
@@ -152,6 +163,11 @@ impl<K, S: Data + Default> Memory<K, S> {
         self.deadlines.as_ref().map_or(0, |deadlines| deadlines.watermark_of(step, tag.key))
     }
 
+    #[inline(always)]
+    fn may_answer(&self, tag: Tag) -> bool {
+        self.timers_give_records && tag.lineage.cause().is_request()
+    }
+
     /// Keeps what a call that succeeded has done.
     #[inline(always)]
     fn close(&mut self, step: &mut Step<'_>, tag: Tag, time_us: u64) -> Result<()> {
@@ -175,7 +191,7 @@ impl<K, S: Data + Default> Memory<K, S> {
             };
             step.rows.note_kept(key, fingerprint::of_value(timer));
             match self.keeps_lineage {
-                true => timers.set_dated(due_us, time_us, &tag.lineage.timer(index).before(key)),
+                true => timers.set_dated(due_us, time_us, &tag.lineage.timer(self.salt, index).before(key)),
                 false => timers.set_dated(due_us, time_us, key),
             }
         }
@@ -215,6 +231,8 @@ impl<K, S: Data + Default> Memory<K, S> {
                 self.timers.fire_with_times(state, due_us, limit, |Fired { time_us, key, .. }| {
                     let tag = tag_of(key, keeps_lineage, |key| keys.add(key));
                     let watermark_us = deadlines.as_ref().map_or(0, |it| it.watermark_of_key(keys.bytes(tag.key)));
+                    // One that gives no records keeps the date that it was given.
+                    let watermark_us = if self.timers_give_records { watermark_us } else { 0 };
                     due.push(((tag, (instant, time_us.max(watermark_us))), ()));
                 })
             }
@@ -267,6 +285,7 @@ impl<K, S: Data + Default> Memory<K, S> {
     ) -> Result<()> {
         self.values.begin_step(step)?;
         step.attempt_each(due.drain(..), &mut (), |step, (), (tag, timer), ()| {
+            let tag = if self.may_answer(tag) { recurring::fire(step, self.slot, tag)? } else { tag };
             if step.wants_spot_check() {
                 let functions = functions.clone();
                 self.spot_check(step, tag, Some(timer), move |value, cx| Ok((functions.1)(value, cx)))?;
@@ -277,6 +296,9 @@ impl<K, S: Data + Default> Memory<K, S> {
             // Or else a timer that always sets another would keep a backfill from ending.
             if step.input.watermark.time_us == crate::backfill::END_US {
                 self.new_timers.clear();
+            }
+            if self.may_answer(tag) && !self.new_timers.is_empty() {
+                recurring::note_timer(step, self.slot, tag)?;
             }
             let own = step.station;
             output.emit_all(step, tag, records, |step| self.close(step, tag, time_us)).map(|()| step.enter(own))
@@ -304,6 +326,9 @@ where
         if step.wants_spot_check() {
             let (functions, record) = (self.functions.clone(), record.get().clone());
             memory.spot_check(step, tag, None, move |value, cx| (functions.0)(afresh(&record), value, cx))?;
+        }
+        if memory.may_answer(tag) {
+            recurring::note_request(step, memory.slot, tag)?;
         }
         let (value, mut cx) = memory.open(step, tag, None)?;
         let records = (self.functions.0)(record.take(), value, &mut cx)?;
@@ -351,7 +376,12 @@ where
         self.memory.values.begin_step(step)?;
         let (memory, most) = (&mut self.memory, step.timers_max(step.output.records as usize));
         let (is_sampled, mut count) = (step.input.is_sampled, 0);
+        let mut circling = Circling::default();
         while let Some(due_us) = memory.timers.next_us().filter(|it| *it <= until_us && count < most) {
+            if circling.must_give_way(due_us, count, most) {
+                circling.put_aside(&mut memory.timers, step.rows.unwatched(), due_us)?;
+                continue;
+            }
             memory.take_instant(step, Timer::ProcessingTime(due_us), most - count, &mut self.due)?;
             count += self.due.len().max(1);
             if self.timer_kind == Some(TimerKind::ReadMark) {
@@ -365,6 +395,7 @@ where
                 break;
             }
         }
+        circling.put_back(&mut memory.timers);
         step.input.is_sampled = is_sampled;
         step.count_timers(count);
         Ok(())
@@ -428,7 +459,7 @@ where
         let (slot, memory) = (from.slots.claim(from.stage)?, &mut self.memory);
         let ((timers, purges, deadlines, shapes), fired_us) =
             if from.memo.is_empty() { Default::default() } else { read_memo(from.memo)? };
-        memory.progress.fired_us = fired_us;
+        (memory.salt, memory.progress.fired_us) = (salt_of(from.stage), fired_us);
         (memory.slot, memory.values) =
             (slot, Values::migrating(Migration::of(from.stage, from.slots, from.succession))?);
         memory.catalog = Catalog::new(from.succession);
@@ -453,7 +484,7 @@ where
         let mut adopt = |due_us, timer: &[u8]| {
             count += 1;
             let (lineage, key) = Lineage::of_stored_timer(timer, had_lineage);
-            let lineage = || lineage.unwrap_or_else(|| Lineage::of_key(key, due_us).timer(count));
+            let lineage = || lineage.unwrap_or_else(|| Lineage::of_key(key, due_us).timer(memory.salt, count));
             portion.has_key(key).then(|| if memory.keeps_lineage { lineage().before(key) } else { key.to_vec() })
         };
         memory.timers.inherit(Timers::restore(former_slot, Purpose::Stage, timers)?, state, &mut adopt)?;

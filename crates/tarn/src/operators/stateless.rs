@@ -8,7 +8,6 @@ use crate::fusion::{Held, Receiver};
 use crate::pipe::{Pipe, Tag};
 use crate::step::Step;
 use either::Either;
-use std::any::type_name;
 use std::marker::PhantomData;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -36,10 +35,6 @@ where
         }
         let mut cx = step.context(tag.key);
         let records = (self.map)(record.take(), &mut cx)?;
-        // A `map` leaves the lineage as it is, like a filter, so that adding one to a job changes no call's id.
-        if type_name::<I>() == type_name::<[U; 1]>() {
-            return self.output.emit_last(step, tag, &mut Held(records.into_iter().next()));
-        }
         self.output.emit_all(step, tag, records, |_| Ok(()))
     }
 }

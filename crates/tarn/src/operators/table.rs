@@ -59,7 +59,7 @@ impl<T: Data, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'static> Op
                             Ok(())
                         })?;
                     }
-                    output.extend(tag, [(self.join)(record, values.open(&step.rows, place)?.as_ref())]);
+                    output.push(tag, (self.join)(record, values.open(&step.rows, place)?.as_ref()));
                     return Ok(());
                 }
             };

@@ -6,6 +6,10 @@
 //! it cannot be that of an earlier request with the same id and another body.
 //!
 //! Both stages' timers wait for the read mark, so no id is forgotten while a retry waits in the input.
+//!
+//! `remember` counts from a request's scoring, of which the first stage hears nothing. So an id has two timers. The first fires
+//! a minute after the admission or, after an outage, once the job runs again. The second is dated with that moment, and counts
+//! from it by whatever settings the job has when it fires.
 
 use crate::interpreter::fail_record;
 use crate::lineage::Cause;
@@ -18,9 +22,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// How long a request may take from its gateway to the store. Ids are kept for this much longer than `remember`. It is well
 /// over any deadline, so no request is stale whose caller was told that it is stored.
 const TRANSIT_US: u64 = 2 * DEADLINE_MAX.as_micros() as u64;
+/// When an id's first timer is due. By then its request has been scored, unless a stage keeps it.
+const SCORING_US: u64 = TRANSIT_US / 2;
 /// How far two workers' clocks may differ.
 const SKEW_US: u64 = 1_000_000;
-/// How much longer an unanswered request is kept. That is until ten minutes after `remember`.
+/// How much longer a request is kept that a stage may have kept waiting, and one that is still unanswered.
 const OVERDUE_US: u64 = 600_000_000 - TRANSIT_US;
 /// An id that is used again and again would otherwise gather the late answers of all its requests.
 const EARLY_ANSWERS_MAX: usize = 8;
@@ -146,7 +152,7 @@ impl Rules {
             }
             (None, Ok(record)) => {
                 let seen = *state.request.insert(Seen { digest, until_us: cx.now_us() + self.remember_us });
-                keep_until(seen.until_us + TRANSIT_US, &mut state.forget_at_us, cx);
+                keep_until(cx.now_us() + SCORING_US, &mut state.forget_at_us, cx);
                 cx.cause = self.cause_of(&id, seen);
                 (Event::Admitted(seen), Some(Decision::Admitted(record)))
             }
@@ -186,7 +192,7 @@ impl Rules {
         *state = Outcome { request: Some(request), answer, is_ambiguous, ..Outcome::default() };
         early.retain(|it| it.cause.is_some());
         state.set_early(&early);
-        keep_until(request.until_us + TRANSIT_US, &mut state.forget_at_us, cx);
+        keep_until(cx.now_us() + SCORING_US, &mut state.forget_at_us, cx);
     }
 
     /// Gives whether it has become the answer of the id's request.
@@ -221,6 +227,12 @@ impl Rules {
         false
     }
 
+    /// For how long an id is kept after its first timer.
+    pub fn kept_us(self, may_wait: bool) -> u64 {
+        let waiting_us = if may_wait || self.is_answered_by_streams { OVERDUE_US } else { 0 };
+        TRANSIT_US - SCORING_US + waiting_us + self.remember_us
+    }
+
     fn cause_of(self, id: &str, Seen { digest, until_us }: Seen) -> Cause {
         Cause::of_request(self.salt, id, xxh3_64_with_seed(&u128::from(digest).to_le_bytes(), self.salt ^ until_us))
     }
@@ -246,15 +258,15 @@ pub fn dispatch<T>(decision: Decision<T>) -> Either<Letter, T> {
     }
 }
 
-pub fn forget_request<T>(state: &mut Admission, cx: Cx) -> Option<T> {
-    if is_time_to_forget(state.request, &mut state.forget_at_us, cx) {
+pub fn forget_request<T>(kept_us: u64, state: &mut Admission, cx: Cx) -> Option<T> {
+    if is_time_to_forget(kept_us, state.request, &mut state.forget_at_us, cx) {
         *state = Admission::default();
     }
     None
 }
 
-pub fn forget_answer(state: &mut Outcome, cx: Cx) -> Option<Reply> {
-    if is_time_to_forget(state.request, &mut state.forget_at_us, cx) {
+pub fn forget_answer(kept_us: u64, state: &mut Outcome, cx: Cx) -> Option<Reply> {
+    if is_time_to_forget(kept_us, state.request, &mut state.forget_at_us, cx) {
         if state.request.is_some() && (state.answer.is_none() || state.is_ambiguous) && !state.is_overdue {
             state.is_overdue = true;
             keep_until(cx.now_us() + OVERDUE_US, &mut state.forget_at_us, cx);
@@ -275,15 +287,26 @@ fn keep_until(time_us: u64, forget_at_us: &mut u64, cx: Cx) {
     if std::mem::replace(forget_at_us, time_us) != time_us {
         cx.set_timer_at_us(time_us);
     }
+    if cx.timer().is_none() {
+        cx.time_us = cx.now_us();
+    }
 }
 
-fn is_time_to_forget(request: Option<Seen>, forget_at_us: &mut u64, cx: Cx) -> bool {
+fn is_time_to_forget(kept_us: u64, request: Option<Seen>, forget_at_us: &mut u64, cx: Cx) -> bool {
     if cx.timer() != Some(Timer::ProcessingTime(*forget_at_us)) {
         return false;
     }
-    // Stored formats up to 23 have earlier timers.
-    let later_us = request.map(|it| it.until_us + TRANSIT_US).filter(|later_us| *later_us > *forget_at_us);
-    later_us.inspect(|later_us| keep_until(*later_us, forget_at_us, cx)).is_none()
+    let Some(least_us) = request.map(|it| it.until_us + TRANSIT_US) else { return true };
+    // The timers of stored formats up to 23 count as first ones too.
+    if *forget_at_us < least_us {
+        cx.time_us = cx.now_us();
+    }
+    let due_us = least_us.max(cx.time_us.saturating_add(kept_us));
+    let is_due = due_us <= *forget_at_us;
+    if !is_due {
+        keep_until(due_us, forget_at_us, cx);
+    }
+    is_due
 }
 
 #[cfg(test)]

@@ -24,6 +24,8 @@ use crate::operators::shuffle::Route;
 use crate::operators::stateful::TimerKind;
 use crate::{Job, Stream};
 use memory::{Event, Letter, Rules};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tarn_protocol::VertexId;
 use tarn_runtime::gateway::Served;
 use tarn_runtime::gateway::messages::Missed;
@@ -33,6 +35,8 @@ use wire::{ExplainedJson, Replies, Requests};
 pub(crate) struct Serving {
     served: Served,
     rules: Rules,
+    /// Whether a stage may keep its requests waiting, which is known only once every `reply` has been described.
+    may_wait: Arc<AtomicBool>,
     /// What goes to its last stage, until that is added: from its first stage, and from each call of `reply`.
     feeds: Vec<Feed<Letter>>,
 }
@@ -92,6 +96,8 @@ impl Job {
         self.graph.borrow_mut().mistakes.extend(endpoint.mistakes());
         let (rules, served) = (endpoint.rules(), endpoint.into_served());
         let (name, id_field) = (&served.name, served.id_field.clone());
+        let may_wait = Arc::<AtomicBool>::default();
+        let for_timers = may_wait.clone();
         let (letters, requests) = self
             .source(&format!("{name}-read"), &served.requests, Requests { id_field, reading, writing })
             .key_by(|request| request.id.clone())
@@ -107,12 +113,12 @@ impl Job {
                     }
                     rules.admit(request, seen, cx)
                 },
-                memory::forget_request,
+                move |seen, cx| memory::forget_request(rules.kept_us(for_timers.load(Relaxed)), seen, cx),
             )
             .split(&format!("{name}-dispatch"), |decision, _| memory::dispatch(decision));
         let graph = &mut *self.graph.borrow_mut();
         graph.dead_letters.get_or_insert(format!("{}-failed", graph.name));
-        graph.endpoints.push(Serving { served, rules, feeds: letters.flow.feeds() });
+        graph.endpoints.push(Serving { served, rules, may_wait, feeds: letters.flow.feeds() });
         let unkeyed = requests.flow.feeds().into_iter().map(|feed| Feed { route: Route::Forward, ..feed });
         Stream::new(&self.graph, unkeyed.collect())
     }
@@ -132,13 +138,16 @@ impl Job {
                     .push(format!("nothing answers endpoint {name:?}, so end a stream with reply({name:?})")),
                 _ => {}
             }
+            let may_wait =
+                feeds.iter().any(|feed| !graph.ports.up_to(feed.port.number).is_disjoint(&graph.ports.waiting));
+            graph.endpoints[index].may_wait.store(may_wait, Relaxed);
             drop(graph);
             let answered =
                 Stream::<Letter>::new(&self.graph, feeds).key_by(|letter| letter.id.clone()).process_with_timers_of(
                     TimerKind::ReadMark,
                     &format!("{name}-answer"),
                     move |letter, kept, cx| rules.answer(letter, kept, cx),
-                    memory::forget_answer,
+                    move |kept, cx| memory::forget_answer(rules.kept_us(may_wait), kept, cx),
                 );
             let vertex = answered.flow.feeds()[0].port.vertex;
             self.graph.borrow_mut().vertices[vertex.0].has_answers = true;

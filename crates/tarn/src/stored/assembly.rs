@@ -5,11 +5,12 @@ use crate::collections::Purges;
 use crate::collections::chain::{Chain, NEVER, chain_name};
 use crate::encoding::decode;
 use crate::fault::{Fault, Result};
-use crate::lineage::Lineage;
+use crate::lineage::{Lineage, TimerRow};
 use crate::operators::deadlines::Deadlines;
 use crate::operators::timers::{Purpose, Timers};
 use crate::operators::{ENGINE_SLOT, Portion, reorder, stateful};
 use crate::rows::{Rows, Watch};
+use crate::station::salt_of;
 use crate::task::Memo;
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_protocol::{TaskId, VertexId};
@@ -145,8 +146,8 @@ impl Assembly {
                 let optional = |index: usize| rest.get(index).map_or(Ok(None), |it| decode::<Option<u64>>(it));
                 let (time_us, root_and_cause) = (optional(0)?, [optional(1)?, optional(2)?]);
                 let lineage = lineage.map_or_else(
-                    || Lineage::of_key(key, due_us).timer(stage.timer_count),
-                    |word| Lineage::of_saved(word, root_and_cause),
+                    || Lineage::of_key(key, due_us).timer(salt_of(&table.stage), stage.timer_count),
+                    |word| Lineage::of_saved(TimerRow { stage: &table.stage, key, due_us }, word, root_and_cause),
                 );
                 let timer = if self.memo.keeps_lineage { lineage.before(key) } else { key.to_vec() };
                 timers.set_dated(due_us, time_us.unwrap_or(0), &timer);

@@ -3,7 +3,7 @@
 use super::{Clock, Contents, Description, Table, in_stage};
 use crate::collections::chain::{self, Chain, NEVER};
 use crate::encoding::encode;
-use crate::lineage::Lineage;
+use crate::lineage::{Lineage, TimerRow};
 use crate::operators::deadlines::Deadlines;
 use crate::operators::sliding::layout;
 use crate::operators::timers::{self, Purpose, Timers};
@@ -225,8 +225,9 @@ impl Disassembly {
                 state.absorb()?;
                 for (due_us, time_us, timer) in due {
                     let (lineage, key) = Lineage::of_stored_timer(&timer, self.memo.keeps_lineage);
-                    let [root, cause] = lineage.unwrap_or_default().root_and_cause().map(|it| cell(&it));
-                    let (lineage, time_us) = (lineage.map(|it| it.0), Some(time_us).filter(|it| *it > 0));
+                    let (lineage, others) = lineage.map(|it| it.to_saved(TimerRow { stage, key, due_us })).unzip();
+                    let [root, cause] = others.unwrap_or_default().map(|it| cell(&it));
+                    let time_us = Some(time_us).filter(|it| *it > 0);
                     visit(
                         table,
                         &[key, &due_us.to_le_bytes(), &cell(&clock), &cell(&lineage), &cell(&time_us), &root, &cause],

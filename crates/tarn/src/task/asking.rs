@@ -2,12 +2,21 @@
 
 use super::Task;
 use crate::format::Schemas;
+use tarn_protocol::Tick;
 use tarn_runtime::program::Asking;
 
 impl Asking for Task {
     fn go_live(&mut self) {
         self.lookups().for_each(|mut lookup| lookup.go_live());
         self.schemas.iter_mut().for_each(Schemas::go_live);
+    }
+
+    fn follow_cuts(&mut self, tick: Tick, cut: Tick) {
+        self.lookups().for_each(|mut lookup| lookup.follow_cuts(tick, cut));
+    }
+
+    fn awaits_cut(&self) -> bool {
+        self.lookups().any(|lookup| lookup.awaits_cut())
     }
 
     fn has_room(&self) -> bool {

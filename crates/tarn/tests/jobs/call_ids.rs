@@ -88,30 +88,76 @@ fn a_map_or_a_filter_more_changes_no_id() -> Outcome {
     Ok(())
 }
 
+#[test]
+fn nor_does_a_flat_map_a_stage_with_state_or_a_merge() -> Outcome {
+    let ids = Ids::default();
+    let second = |job: &Job, way: fn(&Job, tarn::Stream<u8, ()>) -> tarn::Stream<u8, ()>| {
+        way(job, read(job, "in")).flat_map("both", |it, _| [0, it]).filter("second", |it, _| *it > 0)
+    };
+    for way in [
+        |_: &Job, it| it,
+        |_: &Job, it: tarn::Stream<u8, ()>| it.flat_map("each", |it, _| vec![it]),
+        |_: &Job, it: tarn::Stream<u8, ()>| it.process("keep", |it, (): &mut (), _| Some(it)),
+        |job: &Job, it| read(job, "other").union(it),
+        |_: &Job, it: tarn::Stream<u8, ()>| {
+            let (none, all) = it.split("halve", |it, _| tarn::Either::<u8, u8>::Right(it));
+            none.union(all)
+        },
+    ] {
+        call(&ids, &[("in", 1)], |job| second(job, way))?;
+        assert_eq!(ids.0.lock().unwrap().len(), 1);
+    }
+    Ok(())
+}
+
+/// Each stage multiplies the records, and two sources read the same messages.
+#[test]
+fn no_two_records_of_a_random_job_share_an_id() -> Outcome {
+    for seed in 0..100 {
+        let (job, ids, mut random) = (Job::new("test"), Ids::default(), fastrand::Rng::with_seed(seed));
+        let again = job.source::<u8>("again", "in", Json).key_by(|_| ());
+        let mut streams = vec![read(&job, "in"), read(&job, "other"), again];
+        for stage in 0..6 {
+            let (name, [one, other]) =
+                (format!("s{stage}"), [(); 2].map(|()| random.choice(&streams).unwrap().clone()));
+            let set = |it, (): &mut (), cx: &mut tarn::TimerContext<()>| {
+                (0..2).for_each(|_| cx.set_timer_at_us(0));
+                [it, it]
+            };
+            match random.u8(..4) {
+                0 => streams.push(one.flat_map(&name, |it, _| [it, it + 1])),
+                1 => streams.push(one.process_with_timers(&name, set, |(), _| Some(0))),
+                2 => streams.push(one.key_by(|_| ()).union(other.key_by(|_| ())).map(&name, |it, _| it)),
+                _ => {
+                    streams.extend(<[_; 2]>::from(one.split(&name, |it, _| {
+                        if it % 2 == 0 { tarn::Either::Left(it) } else { tarn::Either::Right(it) }
+                    })))
+                }
+            }
+        }
+        let all = streams.into_iter().map(|it| it.key_by(|_| ())).reduce(tarn::Stream::union).unwrap();
+        all.clone().sink("asked", Json);
+        all.lookup("ask", Lookup::new(ids.clone()), |_| Some(0), |_, _| ()).sink("out", Json);
+        let mut run = TestRun::new(job, 1)?;
+        ["in", "other"].into_iter().for_each(|stream| send(&mut run, stream, [1, 2]));
+        (0..8).try_for_each(|_| run.step())?;
+        run.step_until(|run| run.written("out") == run.written("asked"))?;
+        assert_eq!(ids.0.lock().unwrap().len(), run.written("out"), "seed {seed}");
+    }
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
     /// record-205.
     #[test]
     #[should_panic(expected = "it has two ids")]
-    fn a_flat_map_more_changes_no_id() {
+    fn a_renamed_stage_changes_no_id_of_its_second_results() {
         let ids = Ids::default();
-        call(&ids, &[("in", 1)], |job| read(job, "in")).unwrap();
-        call(&ids, &[("in", 1)], |job| read(job, "in").flat_map("each", |it, _| vec![it])).unwrap();
-        assert_eq!(ids.0.lock().unwrap().len(), 1, "it has two ids");
-    }
-
-    /// record-204. After a rollback, two streams may be merged in another order.
-    #[test]
-    #[should_panic(expected = "it has two ids")]
-    fn a_charge_has_one_id_whichever_record_releases_it() {
-        let ids = Ids::default();
-        for records in [[("orders", 1), ("payments", 1)], [("payments", 1), ("orders", 1)]] {
-            let way = |job: &Job| {
-                let both = read(job, "orders").union(read(job, "payments"));
-                both.process("meet", |it, first: &mut Option<u8>, _| first.replace(it))
-            };
-            call(&ids, &records, way).unwrap();
+        for name in ["old", "new"] {
+            let way = |job: &Job| read(job, "in").flat_map(name, |it, _| [0, it]).filter("second", |it, _| *it > 0);
+            call(&ids, &[("in", 1)], way).unwrap();
         }
         assert_eq!(ids.0.lock().unwrap().len(), 1, "it has two ids");
     }

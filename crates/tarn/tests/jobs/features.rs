@@ -214,6 +214,38 @@ fn a_record_that_is_later_than_the_lag_gets_no_value_that_lacks_history() {
     assert_eq!(pay(&mut run, [then_us + (2 * HOUR).as_micros() as i64])["n_1h"], 1, "this one lacks nothing");
 }
 
+#[test]
+fn a_late_record_gets_every_feature_of_which_nothing_was_dropped() -> Outcome {
+    let is_odd = |it: &Payment| it.1.unwrap() % 2 == 1;
+    let features = Features::over(["1h"])
+        .time(|it: &Payment| it.1.unwrap() as u64)
+        .with("odd", Feature::count().when(is_odd))
+        .with("even", Feature::distinct(amount).when(move |it| !is_odd(it)))
+        .with("n", Feature::count().over(["30d"]));
+    let mut run = TestRun::new(job(features), 1)?;
+    let now_us = run.now_us() as i64 & !1;
+    let then_us = now_us - (30 * HOUR).as_micros() as i64;
+    let answer = pay(&mut run, [then_us].into_iter().chain([now_us; 100]).chain([then_us + 1]));
+    assert_eq!(answer, json!({"odd_1h": 1, "even_1h": null, "n_30d": 2}));
+    Ok(())
+}
+
+#[test]
+fn what_was_dropped_stays_known_when_the_lag_is_raised_but_a_longer_range_just_fills() -> Outcome {
+    let counting = |range, lag| {
+        job(Features::over([range]).time(|it: &Payment| it.1.unwrap() as u64).lag(lag).with("n", Feature::count()))
+    };
+    let mut run = TestRun::new(counting("1h", HOUR), 1)?;
+    let now_us = run.now_us() as i64;
+    let then_us = now_us - (5 * HOUR).as_micros() as i64;
+    pay(&mut run, [then_us; 6].into_iter().chain([now_us; 100]));
+    let mut run = run.restart_as(counting("1h", 24 * HOUR), 1)?;
+    assert_eq!(pay(&mut run, [now_us; 100].into_iter().chain([then_us])), json!({"n_1h": null}));
+    let mut run = run.restart_as(counting("30d", 24 * HOUR), 1)?;
+    assert_eq!(pay(&mut run, [now_us - 1]), json!({"n_30d": 2}));
+    Ok(())
+}
+
 /// The key is quiet, so its answers must be exact.
 #[test]
 fn answers_to_late_and_future_records_are_those_of_a_plain_query() -> Outcome {

@@ -125,12 +125,17 @@ fn the_key_that_a_dead_letter_shows_waits_five_seconds_and_any_other_waits_35() 
         let mut run = TestRun::with_faults(job(), 3, seed)?;
         send(&mut run, "in", [payment(1, 1, 1), payment(1, 2, 0), payment(1, 5, 2), payment(1, 4, 0)]);
         send(&mut run, "in", [payment(1, 6, 0), payment(2, 2, 0), payment(3, 2, 0)]);
+        send(&mut run, "in", [payment(4, 2, 0), payment(4, 1, 2)]);
+        run.step()?;
+        assert_eq!(out(&mut run), []);
         run = run.restart_as(job(), 2)?;
         tick(&mut run, 4)?;
         assert_eq!(out(&mut run), []);
         send(&mut run, "in", [payment(1, 3, 0)]);
         tick(&mut run, 1)?;
-        assert_eq!(out(&mut run), [(1, 2), (1, 3), (1, 4), (1, 6)]);
+        let mut released = out(&mut run);
+        released.sort_by_key(|(card, _)| *card);
+        assert_eq!(released, [(1, 2), (1, 3), (1, 4), (1, 6), (4, 2)]);
         tick(&mut run, 28)?;
         send(&mut run, "in", [payment(2, 1, 0)]);
         tick(&mut run, 1)?;
@@ -138,7 +143,7 @@ fn the_key_that_a_dead_letter_shows_waits_five_seconds_and_any_other_waits_35() 
         tick(&mut run, 1)?;
         assert_eq!(out(&mut run), [(3, 2)]);
         wait(&mut run, LONG)?;
-        assert_eq!(run.rows()?, 4, "only each card's turn is left, and that one is suspect");
+        assert_eq!(run.rows()?, 6, "only each card's turn is left, and that two are suspect");
     }
     Ok(())
 }

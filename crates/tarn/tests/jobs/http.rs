@@ -25,6 +25,8 @@ async fn answer(
     seen.push((name.clone(), headers["idempotency-key"].to_str().unwrap().to_owned()));
     match name.as_str() {
         "busy" if seen.len() <= 2 => (StatusCode::SERVICE_UNAVAILABLE, String::new()),
+        "slow" if seen.len() == 1 => (StatusCode::GATEWAY_TIMEOUT, String::new()),
+        "slow" | "taken" if seen.len() <= 3 || name == "taken" => (StatusCode::CONFLICT, String::new()),
         "absent" => (StatusCode::NOT_FOUND, "no such thing".to_owned()),
         "garbled" => (StatusCode::OK, "<html>".to_owned()),
         "huge" => (StatusCode::OK, format!("{:?}", "x".repeat(2 << 20))),
@@ -41,7 +43,7 @@ fn start(server: &Runtime) -> Result<(TestRun, Seen), tarn::Error> {
     server.spawn(axum::serve(listener, routes).into_future());
 
     let ask = |name: &String| match name.as_str() {
-        "posted" => Some(Request::post(["things", name], &"a body")),
+        "posted" | "slow" | "taken" => Some(Request::post(["things", name], &"a body")),
         _ => Some(Request::get(["things", name]).query("of", name)),
     };
     let job = Job::new("test");
@@ -83,5 +85,17 @@ fn a_record_has_one_idempotency_key_through_errors_a_rollback_and_a_takeover() -
     assert_eq!(answers(&mut run, 1)?, [Ok("busy".into())]);
     let seen = seen.lock().unwrap();
     assert!(seen.len() >= 3 && BTreeSet::from_iter(seen.iter()).len() == 1, "{seen:?}");
+    Ok(())
+}
+
+#[test]
+fn a_conflict_is_final_unless_an_earlier_attempt_may_be_its_cause() -> Outcome {
+    let server = Runtime::new()?;
+    let (mut run, seen) = start(&server)?;
+    for (name, answer) in [("slow", Ok("slow".into())), ("taken", Err(409))] {
+        send(&mut run, "in", [name]);
+        assert_eq!(answers(&mut run, 1)?, [answer]);
+    }
+    assert_eq!(seen.lock().unwrap().len(), 5);
     Ok(())
 }

@@ -251,6 +251,23 @@ fn clock_timers_that_set_others_for_their_own_instants_all_fire_in_one_step() ->
 }
 
 #[test]
+fn a_timer_that_keeps_setting_itself_in_the_past_starves_no_other() -> Outcome {
+    let job = Job::new("test");
+    let set = |_, (): &mut (), cx: &mut tarn::TimerContext<u64>| {
+        cx.set_timer_at_us(cx.key());
+        None
+    };
+    let fire =
+        move |(): &mut (), cx: &mut tarn::TimerContext<u64>| if cx.key() < 9 { set(0, &mut (), cx) } else { Some(()) };
+    job.source("read", "in", Json).key_by(|it: &u64| *it).process_with_timers("spin", set, fire).sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    send(&mut run, "in", 1..=9);
+    (0..2).try_for_each(|_| run.step())?;
+    assert_eq!(run.written("out"), 1);
+    Ok(())
+}
+
+#[test]
 fn the_copies_of_broadcast_state_agree_however_its_changes_race() -> Outcome {
     let job = Job::new("test");
     let [rules, overrides] = ["rules", "overrides"].map(|it| job.source::<(u8, Option<String>)>(it, it, Json));

@@ -68,15 +68,15 @@ fn check_changes(seed: u64, rounds: &[Vec<Change>]) -> Outcome {
     }
     send_changes(&mut run, "changes", &Vec::from_iter((0..KEYS).map(|key| (key, None))));
     run.step()?;
-    assert_only_stamps_are_left(run)
+    assert_only_stamps_are_left(run, both_job)
 }
 
-/// Each of `copies` of a deleted key has a stamp, and at most a run of timers, which takes two rows.
-fn assert_only_stamps_are_left(mut run: TestRun) -> Outcome {
+/// In one task, the table and the broadcast state each have a stamp for each deleted key, and one or two runs of timers.
+fn assert_only_stamps_are_left(run: TestRun, job: fn() -> Job) -> Outcome {
+    let mut run = run.restart_as(job(), 2)?.restart_as(job(), 1)?;
     run.advance(Duration::from_secs(3600));
     run.step()?;
-    let copies = 1 + run.plan().vertices.last().unwrap().shape.parallelism;
-    assert!(run.rows()? <= 3 * u64::from(KEYS) * u64::from(copies));
+    assert!((2..=4).contains(&(run.rows()? - 2 * u64::from(KEYS))));
     Ok(())
 }
 
@@ -87,7 +87,12 @@ fn after_deletions(count: u32, keys: [u32; 2]) -> Result<(u64, Vec<Option<u8>>),
         let job = Job::new("test");
         let table = job.source::<(u32, Option<u8>)>("read-changes", "changes", Json).parallelism(2);
         let keys = job.source("read", "in", Json).key_by(|key: &u32| *key);
-        keys.join_table("join", table, |_, value| value.copied()).sink("out", Json);
+        keys.join_table("join", table.clone(), |key, value| (key, value.copied()))
+            .process_with_broadcast("show", table.broadcast("all"), |(key, value), (): &mut (), all, _| {
+                assert_eq!(all.get(&key).copied(), value);
+                Some(value)
+            })
+            .sink("out", Json);
         job
     };
     let change = |run: &mut TestRun, change: (u32, Option<u8>)| {
@@ -113,7 +118,7 @@ fn after_deletions(count: u32, keys: [u32; 2]) -> Result<(u64, Vec<Option<u8>>),
 fn the_last_deletions_are_remembered_however_old_they_are_and_no_others() -> Outcome {
     assert_eq!(after_deletions(1, [0, 1])?.1, [None, Some(1)]);
     let (rows, values) = after_deletions(110_000, [10_000, 109_999])?;
-    assert!((100_000..100_200).contains(&rows), "{rows}");
+    assert!((200_000..200_400).contains(&rows), "{rows}");
     assert_eq!(values, [None, None]);
     Ok(())
 }
@@ -179,7 +184,7 @@ fn check_scattered(seed: u64, rounds: &[Vec<Written>]) -> Outcome {
     }
     (0..KEYS).for_each(|key| send_written(&mut run, ((key, None), 0, 10_000)));
     run.step()?;
-    assert_only_stamps_are_left(run)
+    assert_only_stamps_are_left(run, scattered_job)
 }
 
 #[test]

@@ -12,7 +12,9 @@ impl Primary {
         standing.tick = standing.tick.min(self.reportable_tick(config).unwrap_or_default());
         standing.cut_held = standing.cut_held.min(self.cuts.held_by(&self.standbys));
         standing.rested = standing.rested.min(self.cuts.rested);
-        self.promises.iter().for_each(|promises| standing.watermarks.add(topology, self.role.task, promises.reported));
+        self.promises
+            .iter()
+            .for_each(|promises| standing.watermarks.add(topology, self.role.task, promises.to_report()));
     }
 
     pub fn has_lost_decisions(&self) -> bool {

@@ -20,7 +20,11 @@ impl Primary {
         self.advance(cx, cx.shared.heard)?;
         let phase = cx.progress().phase;
         let may_step = phase.allows_steps() && self.seal.allows_steps() && !cx.shared.record.is_restoring();
-        if !may_step || self.backpressure(cx.shared).is_some() {
+        let is_held = !may_step || self.backpressure(cx.shared).is_some();
+        self.promises
+            .iter_mut()
+            .for_each(|promises| promises.may_have_woken = cx.driver.may_have_woken(self.role, is_held));
+        if is_held {
             return Ok(false);
         }
         self.preview_arrivals(cx);
@@ -38,7 +42,8 @@ impl Primary {
         let watermark = watermarks.before(&cx.shared.topology, self.role.task);
         let (lone_frame, as_of) = (self.inputs.lone_frame(&inputs), cx.shared.as_of);
         let (has_frames, tick, checkpoint) = (!inputs.is_empty(), self.clock, cx.progress().checkpoint);
-        let offer = Offer { has_frames, lone_frame, watermark, watermarks, as_of, tick, checkpoint, is_stopping };
+        let cut = cx.progress().cut;
+        let offer = Offer { has_frames, lone_frame, watermark, watermarks, as_of, tick, cut, checkpoint, is_stopping };
         let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
         self.standstill.clear();
         let frames_origin = self.inputs.arrivals.origin_of_next(inputs.len());

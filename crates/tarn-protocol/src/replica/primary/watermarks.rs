@@ -16,7 +16,9 @@ const PENDING_MAX: usize = 1024;
 /// One task's output watermarks.
 #[derive(Default)]
 pub(super) struct Promises {
-    pub reported: Watermark,
+    reported: Watermark,
+    /// Only a step says that a task has woken, so one that can take none does not count as idle meanwhile.
+    pub may_have_woken: bool,
     pub promised: Promised,
     /// The later ones, each with the length of the log with its step in it.
     pending: VecDeque<(u64, Watermark)>,
@@ -25,6 +27,10 @@ pub(super) struct Promises {
 impl Promises {
     pub fn new(promised: Promised) -> Promises {
         Promises { promised, ..Promises::default() }
+    }
+
+    pub fn to_report(&self) -> Watermark {
+        Watermark { is_idle: self.reported.is_idle && !self.may_have_woken, ..self.reported }
     }
 
     /// Takes the watermark that a step with this tick has left.

@@ -76,6 +76,10 @@ impl Stepping for WorkerDriver {
         self.at_work(primary).is_none_or(|(running, _)| running.awaits_answers())
     }
 
+    fn calls_await_cut(&mut self, primary: Role) -> bool {
+        self.at_work(primary).is_some_and(|(running, _)| running.awaits_cut())
+    }
+
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String> {
         self.pacing.note_step();
         let (running, state) = self.replicas.get_mut(&primary).and_then(Replica::at_work).ok_or(NOT_STARTED)?;
@@ -97,6 +101,11 @@ impl Stepping for WorkerDriver {
 
     fn watermark(&mut self, primary: Role) -> Watermark {
         self.replica(primary).startup.running().and_then(TaskRunner::watermark).unwrap_or_default()
+    }
+
+    fn may_have_woken(&mut self, primary: Role, is_held: bool) -> bool {
+        let is_held = is_held || !self.may_step_live(primary);
+        self.replica(primary).startup.running_mut().is_some_and(|running| running.may_have_woken(is_held))
     }
 
     fn relied(&mut self, _: Role, choices: &[u8]) -> Reliance {

@@ -128,6 +128,8 @@ pub(crate) struct TaskRunner {
     source: Option<Source>,
     /// Only a live source has one, in a job with `idle_after`.
     delay: Option<WatermarkDelay>,
+    /// Whether a source has looked at its partitions since it was last kept from taking a step.
+    has_looked: bool,
     began: Began,
     output: StepOutput,
     budget: Budget,
@@ -201,12 +203,15 @@ impl TaskRunner {
             source.iter_mut().for_each(|source| source.keep_read_mark(share));
         }
         stages.restore(&memo.stages, state).map_err(stop_job)?;
+        // Its first cut has all the steps that it inherits.
+        stages.follow_cuts(Tick::start_of(role.since), Tick::ZERO);
         state.end_step();
         let channels = vec![Vec::new(); job.topology.consumers(role.task).len()];
         let primaries = job.topology.task_count() as u32 / job.settings.workers;
         Ok(TaskRunner {
             budget: Budget::new(Instant::now(), source.is_some(), primaries),
             delay: None,
+            has_looked: false,
             parts: Parts::new(memo.begun),
             limits: LoggedLimits::new(planned.shape.sink),
             key_encoding: KeyEncoding::of_first_format(instance.first_format),
@@ -315,6 +320,11 @@ impl TaskRunner {
         self.stages.watermark().map(|actual| self.delay.as_ref().map_or(actual, |delay| delay.apply(actual)))
     }
 
+    pub fn may_have_woken(&mut self, is_held: bool) -> bool {
+        self.has_looked &= !is_held;
+        !self.has_looked && self.timing.as_ref().is_some_and(|(event_time, _)| event_time.idle_after.is_some())
+    }
+
     pub fn counting(&self) -> &dyn Counting {
         &*self.stages
     }
@@ -367,7 +377,13 @@ impl TaskRunner {
         self.stages.awaits_answers()
     }
 
+    pub fn awaits_cut(&self) -> bool {
+        self.stages.awaits_cut()
+    }
+
     pub fn choose(&mut self, offer: Offer) -> Option<Bytes> {
+        self.stages.follow_cuts(offer.tick, offer.cut);
+        self.has_looked = false;
         let Offer { has_frames, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
         let hold =
             self.process.input_hold.lock().filter(|(hold, at)| offer.tick <= hold.last && at.elapsed() < hold.time);
@@ -399,6 +415,7 @@ impl TaskRunner {
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);
         let (timing, is_news) = self.choose_timing(watermark, as_of, &reads).unzip();
+        self.has_looked = true;
         let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(Instant::now()));
         let has_work = has_frames || releases || is_news == Some(true) || !reads.is_empty() || timer_due;
         if !has_work && !self.stages.has_answers() && !self.edits.want_step() {

@@ -54,6 +54,7 @@ impl<K, S> Memory<K, S> {
     fn remove_timers(&mut self, it: &mut Editing<'_>) -> Result<()> {
         let (keys, keeps_lineage) = (it.keys, self.keeps_lineage);
         let is_own = |timer: &[u8]| keys.contains(Lineage::of_stored_timer(timer, keeps_lineage).1);
+        keys.iter().try_for_each(|key| it.clear_chain(&super::recurring::name(self.slot, key)))?;
         for timers in self.both_timers() {
             let removed = timers.remove(it, &is_own)?;
             it.found.extend(removed.iter().map(|timer| Lineage::of_stored_timer(timer, keeps_lineage).1.to_vec()));

@@ -1,0 +1,56 @@
+"""A source that cannot look at its partitions does not count as idle."""
+
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from known_issues import launch
+from support import wait_for
+
+JOB = """
+job = tarn.Job("counts")
+def read(name: str):
+    return job.source(name, float, time=lambda it: it, lag=0, idle_after=1, name=name).key_by(lambda _: 0)
+windows, late = read("quiet").union(read("busy")).window(10, lambda n, _: n + 1, initial=int, name="count")
+windows.map(lambda it: it.value).sink("out")
+late.map(lambda _: "late").sink("late")
+"""
+
+
+@pytest.fixture
+def disks(tmp_path: Path) -> Iterator[Path]:
+    """A folder in which each worker has a small disk of its own."""
+    mounted = []
+    try:
+        for number in 1, 2, 3:
+            (disk := tmp_path / f"tarn-data/worker-{number}").mkdir(parents=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32M", "tmpfs", disk], check=True)
+            mounted.append(disk)
+        yield tmp_path / "tarn-data"
+    finally:
+        for disk in mounted:
+            subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or os.environ.get("SKIP_CLUSTER") == "1", reason="it mounts file systems")
+def test_a_partition_that_wakes_while_its_disk_is_full_is_waited_for(tmp_path: Path, disks: Path) -> None:
+    start = 1_700_000_000
+    with launch(tmp_path, JOB, "--tolerate", "0") as job:
+        wait_for(lambda: job.status().get("state") == "running")
+        job.send("busy", start, start + 10)
+        assert job.values("out", 1) == [1], "the quiet source is idle"
+        [name] = [it["name"] for it in job.status()["workers"] if [t["stages"] for t in it["tasks"]] == [["quiet"]]]
+        filler = disks / name / "filler"
+        assert filler.parent.is_mount()
+        filler.write_bytes(bytes(shutil.disk_usage(filler.parent).free - (512 << 10)))
+        wait_for(lambda: any("disk" in it for it in job.status()["warnings"]))
+        job.send("quiet", start + 11)
+        job.send("busy", start + 20)
+        # Time for the window to close, if it were going to.
+        time.sleep(3)
+        filler.unlink()
+        assert job.values("out", 2) == [1, 2]
