@@ -59,6 +59,7 @@ def test_nor_does_mending_a_job_that_has_failed(tmp_path: Path) -> None:
         job.send("in", 1, 2, 3)
         wait_for(lambda: settled(job))
     with launch(tmp_path, BY_CHANCE.replace("997", "997 + 997") + "pay(payments)") as job:
+        job.await_protection()
         job.values("out", 3)
         expect(len(set(calls(tmp_path))) > 3, False, symptom=True)
 
@@ -84,7 +85,7 @@ def test_copies_of_a_savepoints_timer_have_keys_of_their_own(tmp_path: Path) -> 
         job.tarn("savepoint", str(tmp_path / "saved"))
     copies = f"""SELECT timers.* REPLACE (new_key AS key, new_due AS due_us)
         FROM '{tmp_path}/saved/**/timers/*.parquet' AS timers, (VALUES (2, 1), (3, 1), (3, 2)) AS _(new_key, new_due)"""
-    duckdb.sql(copies).to_parquet(str(tmp_path / "timers.parquet"))
+    duckdb.execute(f"COPY ({copies}) TO '{tmp_path}/timers.parquet'")
     (tmp_path / "calls").unlink()
     with launch(tmp_path, RENEWALS, "--dir", "mended", "--import", "renew/timers=timers.parquet") as job:
         job.await_protection()

@@ -14,7 +14,7 @@ from support import wait_for
 JOB = """
 job = tarn.Job("counts")
 def read(name: str):
-    return job.source(name, float, time=lambda it: it, lag=0, idle_after=1, name=name).key_by(lambda _: 0)
+    return job.source(name, int, time=lambda it: it * 10**6, lag=0, idle_after=1, name=name).key_by(lambda _: 0)
 windows, late = read("quiet").union(read("busy")).window(10, lambda n, _: n + 1, initial=int, name="count")
 windows.map(lambda it: it.value).sink("out")
 late.map(lambda _: "late").sink("late")
@@ -28,7 +28,7 @@ def disks(tmp_path: Path) -> Iterator[Path]:
     try:
         for number in 1, 2, 3:
             (disk := tmp_path / f"tarn-data/worker-{number}").mkdir(parents=True)
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32M", "tmpfs", disk], check=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256M", "tmpfs", disk], check=True)
             mounted.append(disk)
         yield tmp_path / "tarn-data"
     finally:
@@ -46,7 +46,8 @@ def test_a_partition_that_wakes_while_its_disk_is_full_is_waited_for(tmp_path: P
         [name] = [it["name"] for it in job.status()["workers"] if [t["stages"] for t in it["tasks"]] == [["quiet"]]]
         filler = disks / name / "filler"
         assert filler.parent.is_mount()
-        filler.write_bytes(bytes(shutil.disk_usage(filler.parent).free - (512 << 10)))
+        with filler.open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(filler.parent).free - (16 << 20))
         wait_for(lambda: any("disk" in it for it in job.status()["warnings"]))
         job.send("quiet", start + 11)
         job.send("busy", start + 20)

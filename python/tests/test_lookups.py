@@ -8,6 +8,7 @@ from decimal import Decimal
 from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import pytest
 import tarn
 from support import Start, wait_for
 
