@@ -18,7 +18,7 @@ Where cuts are rarer than the silence, the task asks for one. A call that only r
 
 None of those three was built.
 
-**Cost.** COST Such calls also stand still while cuts do, as when etcd is away.
+**Cost.** In a quiet job, 100 such calls left 125 ms after their steps at the median, and 230 ms at most, against 1 and 5 (one run each, on crowded cores). Such calls also stand still while cuts do, as when etcd is away.
 
 **What is left.** A job that has failed goes on from its last committed output, and not from its last cut, since a remedy must be free to choose the rest afresh. A call that was made after that output can then get another id. So can any after going back to a savepoint, if chance chooses otherwise.
 
