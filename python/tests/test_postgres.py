@@ -1,6 +1,5 @@
 """Rows reach a PostgreSQL table unchanged and one by one, or are set aside."""
 
-import contextlib
 import os
 import subprocess
 import tempfile
@@ -10,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues import expect, known_issue, launch, settled
+from known_issues import launch, settled
 from support import PATIENCE_S, Launcher, server, wait_for
 
 JOB = """
@@ -96,6 +95,7 @@ def write(database: Database, folder: Path, rows: str, upsert: bool = False) -> 
         ("timestamp", "1799490102", "2027-01-09 10:21:42"),
         ("tsrange", "'[2027-01-09T12:00:00+02:00,)'", '["2027-01-09 10:00:00",)'),
         ("interval", "__import__('numpy').timedelta64(5 * 10**9, 'ns')", "00:00:05"),
+        ("timetz", "time(12, tzinfo=ZoneInfo('Asia/Tokyo'))", "12:00:00+09"),
         ("jsonb[]", "[[], []]", "{[],[]}"),
     ],
 )
@@ -112,6 +112,7 @@ def test_a_value_arrives_unchanged_or_is_set_aside(
         ("id int, it int DEFAULT 7", "Card(1, 0)", "0"),
         ("it card[]", "dict(it=[Card(1, 0)])", '{"(1,0)"}'),
         ("it int", "Sale(5)", "5"),
+        ("it timetz", "dict(it=time(12, tzinfo=timezone(timedelta(hours=9))))", "12:00:00+09"),
         ("it int", "Compact(5)", "5"),
         ("it interval", "dict(it=timedelta(seconds=-90))", "-00:01:30"),
         ("it int, unit currency DEFAULT 'EUR'", "dict(it=5)", "5"),
@@ -249,23 +250,20 @@ def test_a_start_from_a_savepoint_notices_lost_rows_from_before_an_upgrade(addre
     assert "has lost" in outcome
 
 
-@known_issue("fixes-202")
-def test_known_issues_each_record_has_a_time_of_its_own(address: str, tmp_path: Path) -> None:
+def test_no_record_is_refused_for_sharing_a_transactions_time(address: str, tmp_path: Path) -> None:
     tables = f"""CREATE TABLE t (id int PRIMARY KEY, it int); CREATE TABLE history (since timestamptz PRIMARY KEY);
         {trigger("AFTER INSERT OR UPDATE", "INSERT INTO history VALUES (now())")}"""
     got = write(create(address, tables), tmp_path, "[dict(id=0, it=it) for it in (1, 2)]", upsert=True)
-    expect(got, (["2"], 0), symptom=(["1"], 1))
+    assert got == (["2"], 0)
 
 
-@known_issue("fixes-206")
-def test_known_issues_a_trigger_may_refuse_a_record_with_any_code(address: str, tmp_path: Path) -> None:
+def test_a_trigger_may_refuse_a_record_with_any_code(address: str, tmp_path: Path) -> None:
     database = create(address, f"CREATE TABLE t (it int); {trigger('BEFORE INSERT', 'RAISE object_in_use')}")
     got = write(database, tmp_path, "[dict(it=1)]")
-    expect("outage" if "PostgreSQL is unavailable" in got else got, ([], 1), symptom="outage")
+    assert got == ([], 1)
 
 
-@known_issue("known-115, fixes-205")
-def test_known_issues_a_race_for_a_row_is_not_forgotten_at_a_restart(address: str, tmp_path: Path) -> None:
+def test_a_race_for_a_row_is_not_forgotten_at_a_restart(address: str, tmp_path: Path) -> None:
     database = create(address, "CREATE TABLE t (id int PRIMARY KEY, it text)")
     with launch(tmp_path, ORDERS, "--postgres", database.url, parallelism=2) as job:
         job.await_protection()
@@ -276,6 +274,25 @@ def test_known_issues_a_race_for_a_row_is_not_forgotten_at_a_restart(address: st
                 break
         assert "two writers race" in job.status()["error"]
     with launch(tmp_path, ORDERS, "--postgres", database.url, parallelism=2) as job:
-        with contextlib.suppress(AssertionError):
-            job.await_protection()
-        expect(job.status()["state"], "failed", symptom="running")
+        assert "two writers race" in wait_for(lambda: job.status().get("error"))
+    with launch(tmp_path, ORDERS.replace('key_by("it")', 'key_by("id")'), "--postgres", database.url, parallelism=2) as job:
+        wait_for(lambda: job.status().get("error"))
+        job.tarn("recover", "--yes")
+        job.send("in", {"id": 0, "it": "returned"})
+        wait_for(lambda: database.values() == ["returned"])
+
+
+def test_a_row_may_come_under_another_key_long_after_its_last_record(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (id int PRIMARY KEY, it text)")
+    with launch(tmp_path, ORDERS, "--postgres", database.url, parallelism=2) as job:
+        job.await_protection()
+        job.send("in", {"id": 0, "it": "new"})
+        [noted_us] = wait_for(lambda: database.query("SELECT at_us FROM tarn_rows WHERE length(id) > 4"))
+
+        def have_both_writers_passed_it() -> bool:
+            job.send("in", *({"id": n, "it": str(n)} for n in range(1, 9)))
+            return len(database.query(f"SELECT 1 FROM tarn_rows WHERE length(id) = 4 AND at_us > {noted_us}")) == 2
+
+        wait_for(have_both_writers_passed_it)
+        job.send("in", {"id": 0, "it": "paid"})
+        assert wait_for(lambda: job.status().get("error") or "paid" in database.values()) is True

@@ -1,7 +1,7 @@
 //! Output: fenced writers, whose every commit records how far its sink has come.
 
 use crate::local::packed;
-use crate::{Headers, Limits, Message, Result};
+use crate::{Limits, Message, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -34,11 +34,6 @@ pub struct Table {
     pub name: String,
     /// Whether a row replaces one that has the same primary key.
     pub is_upsert: bool,
-}
-
-impl Table {
-    /// The headers of an upsert whose key in the stream has chosen one of several writers: `k`, with no value.
-    pub const KEYED: Headers<'static> = Headers::from_encoded(b"\x02k\x01");
 }
 
 /// What a sink's last transaction recorded beside its messages (rule 4). The default is "nothing committed".

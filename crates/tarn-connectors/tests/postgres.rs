@@ -14,7 +14,7 @@ use servers::{Servers, assert_fatal, eventually};
 use std::sync::Arc;
 use tarn_connectors::postgres::{Server, Table, WithTables};
 use tarn_connectors::{
-    ClaimStore, Error, Headers, JobIdentity, Message, Output, Position, Result, StoredClaim, Writer, Written,
+    ClaimStore, Error, Headers, JobIdentity, Keyed, Message, Output, Position, Result, StoredClaim, Writer, Written,
 };
 use tarn_protocol::{Epoch, Role, TaskId, Tick};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
@@ -69,6 +69,8 @@ impl Database {
                 tasks: 2,
                 workers: 1,
             },
+            generation: Epoch(0),
+            sinks: vec![vec![TaskId(0), TaskId(1)]],
             tables: [table(0, "log"), table(1, "public.latest")].into(),
             sets_aside: false,
             streams: Arc::new(NoStreams),

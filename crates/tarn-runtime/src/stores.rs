@@ -74,7 +74,7 @@ impl Stores {
             Some(brokers) => kafka::stores(settings, brokers, job.clone(), generation, program.kafka_token_provider()),
             None => local_stores(settings, job.clone(), generation),
         }?;
-        tables::add(stores, settings, plan, job, program.has_dead_letters())
+        tables::add(stores, settings, plan, job, generation, program.has_dead_letters())
     }
 }
 

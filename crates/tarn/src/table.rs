@@ -20,7 +20,8 @@ pub(crate) use floats::NamedFloats;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 use std::sync::Arc;
-use tarn_connectors::{Message, StreamId, Written};
+use tarn_connectors::{Keyed, Message, StreamId, Written};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A PostgreSQL table for [`Stream::sink_to_table`]. It must exist, in the database that `--postgres` names.
 pub struct Table {
@@ -35,7 +36,8 @@ impl Table {
     }
 
     /// Each record replaces the row that has its primary key, or else adds one. The stream should be keyed by that key
-    /// or a part of it, since only records with equal keys keep their order. The job fails if it finds two writers racing for a row.
+    /// or a part of it, since only records with equal keys keep their order. With several writers, the job fails
+    /// if a row comes under another key while its last record could still overtake that one.
     pub fn upsert(name: &str) -> Table {
         Table { table: tarn_connectors::Table { name: name.to_owned(), is_upsert: true }, writers: None }
     }
@@ -87,13 +89,16 @@ impl<T: Data, K: 'static> Stream<T, K> {
 
         let vertex =
             graph.add_vertex(Vertex { parallelism: writers, sink: true, table: Some(table), ..Vertex::default() });
+        let is_dealt_by_key = is_upsert && route.is_keyed() && writers != Some(1);
+        graph.forgetting.extend(is_dealt_by_key.then_some(vertex));
         let arrived = Flow::new(vec![Feed { port: rows, route: route.onward(), stage }]).place_in(graph, vertex);
         if is_upsert {
             graph.note_writer(&arrived, &output);
         }
         graph.add_node(vertex, Label::After(arrived.stage), move |wiring| Rows {
             input: wiring.reader(arrived.port),
-            may_race: is_upsert && wiring.setting.plan.vertices[wiring.setting.vertex.0].shape.parallelism > 1,
+            read_us: 0,
+            may_race: is_dealt_by_key && wiring.setting.plan.vertices[wiring.setting.vertex.0].shape.parallelism > 1,
             id: wiring.setting.plan.table_id(wiring.setting.vertex),
         });
     }
@@ -128,21 +133,27 @@ struct Rows {
     id: StreamId,
     /// Whether another task could write the same row.
     may_race: bool,
+    /// The highest read mark of its earlier steps. A replay may know a lower one, which is as true.
+    read_us: u64,
 }
 
 impl Operator for Rows {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
+        let mut headers = Vec::new();
         for (tag, Row { json, sorted }) in self.input.read().as_slice() {
-            let start = step.output.sink.len();
+            let (start, mut stand_in) = (step.output.sink.len(), json.stand_in);
             let mut message = Message::new(sorted.as_ref().map(|sorted| sorted.text.as_bytes()), json.text.as_bytes());
-            if self.may_race && !step.keys.bytes(tag.key).is_empty() {
-                message.headers = tarn_connectors::Table::KEYED;
+            if self.may_race {
+                let (key, arrived_us) = (xxh3_64(step.keys.bytes(tag.key)), step.input.clock_us);
+                message.headers = Keyed { key, arrived_us, read_us: self.read_us }.encode(&mut headers);
+                stand_in.get_or_insert_with(|| xxh3_64(message.value));
             }
             Written { stream: self.id, message }.append(&mut step.output.sink);
-            if let Some(hash) = json.stand_in {
+            if let Some(hash) = stand_in {
                 step.output.stand_ins.replace(None, start..step.output.sink.len(), hash);
             }
         }
+        self.read_us = self.read_us.max(step.watermark.read_us.min(step.input.clock_us));
         Ok(())
     }
 }

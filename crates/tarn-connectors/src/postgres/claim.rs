@@ -37,7 +37,19 @@ const CREATE_REFUSED: &str = "
         record text NOT NULL,
         error text NOT NULL
     )";
-const LACKS_REFUSED: &str = "SELECT to_regclass('tarn_refused') IS NULL";
+/// Only upserts with several writers need it. A foreign key would cost a lock for each row.
+const CREATE_ROWS: &str = "
+    CREATE TABLE tarn_rows (
+        instance bigint,
+        generation bigint,
+        sink bigint,
+        id bytea,
+        key bigint NOT NULL,
+        at_us bigint NOT NULL,
+        PRIMARY KEY (instance, generation, sink, id)
+    )";
+const DROP_ORPHANS: &str = "DELETE FROM tarn_rows WHERE instance NOT IN (SELECT instance FROM tarn_jobs)";
+const LACKS: &str = "SELECT to_regclass($1) IS NULL";
 /// Claims take turns, or two could both create the tables.
 const TAKE_TURN: &str = "SELECT pg_advisory_xact_lock(hashtext('tarn_jobs'))";
 const ARE_CREATED: &str =
@@ -105,8 +117,14 @@ async fn try_claim(output: &WithTables, attempt: Attempt) -> Result<()> {
     if !transaction.query_one(ARE_CREATED, &[]).await?.try_get::<_, bool>(0)? {
         transaction.batch_execute(CREATE).await?;
     }
-    if output.sets_aside && transaction.query_one(LACKS_REFUSED, &[]).await?.try_get(0)? {
-        transaction.batch_execute(CREATE_REFUSED).await?;
+    let may_race = output.tables.iter().any(|(task, table)| table.is_upsert && output.fellows_of(task).len() > 1);
+    for (is_needed, name, create) in [(output.sets_aside, "tarn_refused", CREATE_REFUSED), (may_race, "tarn_rows", CREATE_ROWS)] {
+        if is_needed && transaction.query_one(LACKS, &[&name]).await?.try_get(0)? {
+            transaction.batch_execute(create).await?;
+        }
+    }
+    if may_race && attempt == Attempt::New {
+        transaction.batch_execute(DROP_ORPHANS).await?;
     }
     if attempt != Attempt::New && transaction.query_opt(IS_KNOWN, &[&instance]).await?.is_none() {
         transaction.commit().await?;

@@ -10,13 +10,17 @@ use tokio_postgres::error::DbError;
 /// lock, a timeout or shutdown, the server's disk, and an old snapshot.
 const PASSING: &str = "08000 08001 08003 08004 08006 08007 08P01  25006  25P03 25P04  40000 40001 40003 40P01 \
     53000 53100 53200 53300 53400  55006 55P03  57014 57P01 57P02 57P03 57P04 57P05  58000 58030  72000";
+/// Those of them by which a trigger can ask for another try: a lost connection, a read-only spell, a conflict, a full disk,
+/// a lock, a timeout, and a server that is not ready. With any other it refuses its record.
+const TRY_AGAIN: &str = "08006  25006  40001 40P01  53100  55P03  57014 57P03";
+const RAISE: &str = "exec_stmt_raise";
 /// A missing right, table, column, function, setting, schema, file or replica identity, a statement that is wrong in
 /// itself, a sequence that has run out, and damage. A trigger or a default shows these only when it is given a row, but
 /// would show them for every row.
 const OF_THE_DATABASE: &str = "42501 42P01 42703 42883 42704 3F000 58P01 55000 \
     0A000 2F005 42702 42725 42803 42804 42809 42846 428C9 42P10 42P17  2200H  XX001 XX002";
 /// The server's routines that judge a row under any code: PL/pgSQL's `RAISE`, and the check of a policy.
-const VERDICTS: [&str; 2] = ["exec_stmt_raise", "ExecWithCheckOptions"];
+const VERDICTS: [&str; 2] = [RAISE, "ExecWithCheckOptions"];
 
 fn is_among(codes: &str, error: &DbError) -> bool {
     codes.split_ascii_whitespace().any(|code| code == error.code().code())
@@ -43,7 +47,13 @@ impl Failure {
 
 impl From<tokio_postgres::Error> for Failure {
     fn from(error: tokio_postgres::Error) -> Failure {
-        match error.as_db_error().filter(|it| !is_among(PASSING, it)) {
+        let is_raised = |it: &DbError| it.routine() == Some(RAISE);
+        match error.as_db_error().filter(|it| is_raised(it) || !is_among(PASSING, it)) {
+            Some(it) if is_among(TRY_AGAIN, it) => Failure::Other(Error::Unavailable(format!(
+                "a trigger asks for another try, by raising SQLSTATE {}: {}; to refuse its record, raise another code",
+                it.code().code(),
+                it.message()
+            ))),
             Some(it) => Failure::Refused(Refusal {
                 why: format!("PostgreSQL refuses: {}", it.message()),
                 blames_database: is_among(OF_THE_DATABASE, it) && !VERDICTS.contains(&it.routine().unwrap_or_default()),

@@ -1,6 +1,7 @@
 //! The statements that write a commit's rows, with the effect that the records would have had one by one. They are small
 //! enough to finish in time, and can set aside what is refused.
 
+use super::batching::Batching;
 use super::failure::{Failure, Refusal};
 use super::rows::{Run, Target};
 use super::server::statement;
@@ -8,6 +9,7 @@ use super::values;
 use crate::Error;
 use futures::FutureExt;
 use std::collections::HashMap;
+use std::ops::ControlFlow;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 use tokio_postgres::{Statement, Transaction};
@@ -34,29 +36,47 @@ pub(super) struct Inserts {
     refusals: u64,
 }
 
+/// What has become of a record.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Fate {
+    Written,
+    SetAside,
+}
+
 impl Inserts {
     pub fn new(target: Target, job_name: &str, sets_aside: bool) -> Inserts {
         let job_name = job_name.to_owned();
         Inserts { target, job_name, sets_aside, statements: HashMap::new(), rows_at_once: 1, refusals: 0 }
     }
 
-    /// Writes all the records, in order. If it `sifts`, it finds those that are refused.
-    pub async fn write(&mut self, within: &Transaction<'_>, runs: &[Run<'_>], sifts: bool) -> Result<(), Failure> {
+    /// Writes the records in order, and gives their fates. If it `sifts`, it finds those that are refused, and may end before
+    /// one that needs a transaction of its own.
+    pub async fn write(&mut self, within: &Transaction<'_>, runs: &[Run<'_>], sifts: bool) -> Result<Vec<Fate>, Failure> {
+        let mut fates = Vec::new();
         for Run { fields, records } in runs {
             let mut rest = &records[..];
             while !rest.is_empty() {
                 let some = rest.split_off(..self.rows_at_once.min(rest.len())).expect("it has that many");
-                match sifts {
-                    true => self.sift(within, fields, some).await?,
-                    false => self.insert(within, fields, some).await?,
+                if !sifts {
+                    self.insert(within, fields, some).await?;
+                    fates.extend(some.iter().map(|_| Fate::Written));
+                } else if self.sift(within, fields, some, &mut fates).await?.is_break() {
+                    self.rows_at_once = 1;
+                    return Ok(fates);
                 }
             }
         }
-        Ok(())
+        Ok(fates)
     }
 
     /// Finds the records that are refused by halving.
-    async fn sift(&mut self, within: &Transaction<'_>, fields: &[String], records: &[&str]) -> Result<(), Failure> {
+    async fn sift(
+        &mut self,
+        within: &Transaction<'_>,
+        fields: &[String],
+        records: &[&str],
+        fates: &mut Vec<Fate>,
+    ) -> Result<ControlFlow<()>, Failure> {
         let mut untried = vec![records];
         while let Some(records) = untried.pop() {
             statement(within.batch_execute("SAVEPOINT rows")).await?;
@@ -65,11 +85,16 @@ impl Inserts {
                 outcome => {
                     outcome?;
                     statement(within.batch_execute("RELEASE rows")).await?;
+                    fates.extend(records.iter().map(|_| Fate::Written));
                     continue;
                 }
             };
             if let [record] = records {
                 statement(within.batch_execute("ROLLBACK TO rows")).await?;
+                // The table's own code can tell that records share a transaction, as by `now()`.
+                if self.target.batching == Batching::None && fates.contains(&Fate::Written) {
+                    return Ok(ControlFlow::Break(()));
+                }
                 let is_to_blame = self.is_to_blame(within, fields, record, &refusal).await?;
                 statement(within.batch_execute("ROLLBACK TO rows; RELEASE rows")).await?;
                 if !is_to_blame {
@@ -82,7 +107,7 @@ impl Inserts {
                 untried.extend([second, first]);
             }
         }
-        Ok(())
+        Ok(ControlFlow::Continue(()))
     }
 
     /// Whether a `refusal` is for this record, and not for any that might come. The caller rolls back what this tries.

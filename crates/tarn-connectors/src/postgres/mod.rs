@@ -25,7 +25,7 @@ use crate::{JobIdentity, Limits, Output, Position, Result, Writer};
 use async_trait::async_trait;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tarn_protocol::{Role, TaskId};
+use tarn_protocol::{Epoch, Role, TaskId};
 
 /// The output of a job in which some tasks write tables, and the others streams.
 pub struct WithTables {
@@ -33,12 +33,23 @@ pub struct WithTables {
     pub server: Server,
     /// Whose they are.
     pub job: JobIdentity,
+    /// Frames are numbered afresh in each [generation](tarn_protocol::Assignment::generation).
+    pub generation: Epoch,
+    /// The tasks of each vertex that writes a table.
+    pub sinks: Vec<Vec<TaskId>>,
     /// The table of each task that has one.
     pub tables: BTreeMap<TaskId, Table>,
     /// Whether a row that its table refuses goes to `tarn_refused`. Otherwise it stops the job.
     pub sets_aside: bool,
     /// Where every other task commits.
     pub streams: Arc<dyn Output>,
+}
+
+impl WithTables {
+    /// The tasks among which this one's stream is dealt, itself included.
+    fn fellows_of<'a>(&'a self, task: &'a TaskId) -> &'a [TaskId] {
+        self.sinks.iter().find(|tasks| tasks.contains(task)).map_or(std::slice::from_ref(task), |tasks| tasks)
+    }
 }
 
 #[async_trait]

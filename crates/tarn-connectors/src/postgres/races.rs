@@ -1,89 +1,151 @@
-//! Finds writers that race for a row.
+//! Refuses writers that race for a row.
 //!
-//! Records go to a writer by their stream's key. If one primary key comes under two of those, two writers have it, and
-//! the row ends as whichever commits last. No plan shows that, since a key is any function of a record. So each writer holds
-//! advisory locks for a sample of the rows that it has lately written. All sample the lowest hashes, and so the same rows.
+//! Records go to a writer by their stream's key, and only those of one key keep their order. So a row that comes under two
+//! keys would end as whichever is committed last. No plan shows that, since a key is any function of a record.
+//!
+//! Each transaction therefore notes in `tarn_rows` under which key each of its rows came, and when. A record under another
+//! key is taken only if its read mark shows that it comes of later input. A note is dropped once every writer's mark has
+//! passed it.
 
-use super::rows::{Target, malformed};
-use super::server::in_time;
-use crate::{Error, Result, Table, Written};
-use bytes::Bytes;
+use super::failure::Failure;
+use super::rows::{Record, Target, malformed};
+use super::server::statement;
+use crate::{Error, Keyed, Result};
+use aws_lc_rs::digest::{SHA256, digest};
 use serde_json::value::RawValue;
-use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
-use tarn_protocol::Epoch;
-use tokio_postgres::Client;
+use tarn_protocol::{Epoch, TaskId};
+use tokio_postgres::types::ToSql;
+use tokio_postgres::{Statement, Transaction};
 
-/// Half the locks that a server provides for each connection by default.
-const SAMPLE_ROWS: usize = 32;
-/// Writers that are further apart are not racing.
-const SAMPLE_TIME: Duration = Duration::from_secs(30);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+const SWEPT_MAX: i64 = 100_000;
+/// A writer that gets no records tells no mark. It is taken to be no further than this behind the others.
+const WRITER_LAG_MAX: Duration = Duration::from_hours(24);
 
-const UNLOCK: &str = "SELECT pg_advisory_unlock(id) FROM unnest($1::bigint[]) id";
-const LOCK: &str = "SELECT id FROM unnest($1::bigint[]) id WHERE NOT pg_try_advisory_lock(id)";
-/// A writer's own predecessor has the same name.
-const HELD_BY_RIVAL: &str = "
-    SELECT id FROM unnest($1::bigint[]) id, pg_locks JOIN pg_stat_activity USING (pid)
-    WHERE locktype = 'advisory' AND (classid::bigint << 32 | objid::bigint) = id
-        AND application_name <> current_setting('application_name')
-        AND (state_change IS NULL OR state_change > now() - make_interval(secs => $2))
-    LIMIT 1";
+/// The rows themselves are locked by now, so this sees the notes of any writer that had them first.
+const NOTE: &str = "
+    WITH given AS (
+        SELECT * FROM unnest($4::bytea[], $5::bigint[], $6::bigint[], $7::bigint[], $8::bigint[])
+            AS given (id, first_key, read_us, key, at_us)
+    ), noted AS (
+        INSERT INTO tarn_rows SELECT $1, $2, $3, id, key, at_us FROM given
+        ON CONFLICT (instance, generation, sink, id) DO UPDATE SET key = excluded.key, at_us = excluded.at_us
+    )
+    SELECT id FROM given WHERE (
+        SELECT note.key <> first_key AND note.at_us >= read_us FROM tarn_rows note
+        WHERE (instance, generation, sink, note.id) = ($1, $2, $3, given.id)
+    ) LIMIT 1";
+/// A writer's mark is a note whose id is its task's number, and so is shorter than a row's.
+const TELL_MARK: &str = "
+    INSERT INTO tarn_rows AS note VALUES ($1, $2, $3, $4, 0, $5)
+    ON CONFLICT (instance, generation, sink, id) DO UPDATE SET at_us = greatest(note.at_us, $5) RETURNING at_us";
+const SWEEP: &str = "
+    DELETE FROM tarn_rows WHERE ctid = ANY(ARRAY(
+        SELECT ctid FROM tarn_rows
+        WHERE instance = $1 AND (generation < $2 OR generation = $2 AND sink = $3 AND length(id) > 4 AND at_us < (
+            SELECT greatest($4, CASE WHEN count(*) = $5 THEN min(at_us) END) FROM tarn_rows
+            WHERE (instance, generation, sink) = ($1, $2, $3) AND length(id) = 4
+        )) LIMIT $6 FOR UPDATE SKIP LOCKED
+    ))";
 
-#[derive(Default)]
-pub(super) struct Sample {
-    held: BTreeSet<i64>,
-    began: Option<Instant>,
+/// One writer's part in keeping the notes of its sink.
+pub(super) struct Notes {
+    /// The instance, the generation and the sink's first task. Another generation may key the stream in another way.
+    scope: [i64; 3],
+    task: TaskId,
+    writers: i64,
+    /// The highest mark that this task is known to have had.
+    read_us: u64,
+    next_sweep_at: Instant,
+    note: Option<Statement>,
 }
 
-impl Sample {
-    /// Takes in rows that are about to be committed, and fails if another writer has lately had one of them. Keys may move
-    /// between writers from one `epoch` to the next.
-    pub async fn add(&mut self, client: &Client, target: &Target, frames: &[Bytes], run: (i64, Epoch)) -> Result<()> {
-        let Some(key) = &target.upsert_key else { return Ok(()) };
-        let is_over = self.began.is_none_or(|began| began.elapsed() > SAMPLE_TIME);
-        let mut lowest = BTreeMap::from_iter(self.held.iter().filter(|_| !is_over).map(|id| (*id, Vec::new())));
-        for mut rest in frames.iter().map(|frame| &frame[..]) {
-            let rows = std::iter::from_fn(|| Written::take(&mut rest));
-            for Written { stream, message } in rows.filter(|row| row.message.headers == Table::KEYED) {
-                let row: BTreeMap<String, &RawValue> =
-                    serde_json::from_slice(message.value).map_err(|_| malformed())?;
-                let values = key.iter().map(|column| row.get(column).map(|it| it.get()).filter(|it| *it != "null"));
-                let Some(values) = values.collect::<Option<Vec<_>>>() else { continue };
-                let mut hasher = DefaultHasher::new();
-                (run, stream, &values).hash(&mut hasher);
-                lowest.insert(hasher.finish().cast_signed(), values);
-                if lowest.len() > SAMPLE_ROWS {
-                    lowest.pop_last();
-                }
+/// The records of one row in one transaction.
+struct Visit<'a> {
+    values: Vec<&'a str>,
+    first: Keyed,
+    last: Keyed,
+}
+
+impl Notes {
+    pub fn new(instance: i64, generation: Epoch, task: TaskId, writers: &[TaskId]) -> Notes {
+        let scope = [instance, generation.0.into(), writers[0].0.into()];
+        Notes { scope, task, writers: writers.len() as i64, read_us: 0, next_sweep_at: Instant::now(), note: None }
+    }
+
+    /// Notes the records that a transaction has written, and fails if any may have overtaken another, or been overtaken.
+    pub async fn add(&mut self, within: &Transaction<'_>, target: &Target, records: &[Record<'_>]) -> Result<()> {
+        let (Some(key), Some(first)) = (&target.upsert_key, records.iter().find_map(|it| it.keyed)) else {
+            return Ok(());
+        };
+        self.read_us = self.read_us.max(first.read_us);
+        if Instant::now() >= self.next_sweep_at {
+            self.sweep(within).await?;
+        }
+        let mut visits = BTreeMap::<Vec<u8>, Visit>::new();
+        for (record, keyed) in records.iter().filter_map(|record| Some((record, record.keyed?))) {
+            self.read_us = self.read_us.max(keyed.read_us);
+            let keyed = Keyed { read_us: self.read_us, ..keyed };
+            let row: BTreeMap<String, &RawValue> = serde_json::from_str(record.json).map_err(|_| malformed())?;
+            let values = key.iter().map(|column| row.get(column).map(|it| it.get()).filter(|it| *it != "null"));
+            let Some(values) = values.collect::<Option<Vec<_>>>() else { continue };
+            let id = digest(&SHA256, values.join(",").as_bytes()).as_ref()[..16].to_vec();
+            let visit = visits.entry(id).or_insert(Visit { values, first: keyed, last: keyed });
+            if visit.last.key != keyed.key && visit.last.arrived_us >= keyed.read_us {
+                return Err(race(target, key, visit));
             }
+            visit.last = keyed;
         }
-        let former = std::mem::replace(&mut self.held, lowest.keys().copied().collect());
-        let (dropped, added) = (Vec::from_iter(&former - &self.held), Vec::from_iter(&self.held - &former));
-        if is_over {
-            self.began = Some(Instant::now());
+        match self.note(within, &visits).await? {
+            Some(id) => Err(race(target, key, &visits[&id])),
+            None => Ok(()),
         }
-        let Some(id) = in_time(exchange(client, &dropped, &added)).await? else { return Ok(()) };
-        Err(Error::Fatal(format!(
-            "two writers race for the row of table {} whose ({}) is ({}), so it could end with the older record: its \
-             records have different keys in the stream; key the stream by the primary key or a part of it, start the \
-             job, and run `tarn recover`. The same code may go on and write the older records",
-            target.name,
-            key.join(", "),
-            lowest[&id].join(", "),
-        )))
+    }
+
+    /// Gives a row whose former note forbids its visit.
+    async fn note(
+        &mut self,
+        within: &Transaction<'_>,
+        visits: &BTreeMap<Vec<u8>, Visit<'_>>,
+    ) -> Result<Option<Vec<u8>>, Failure> {
+        let note = match &self.note {
+            Some(note) => note,
+            None => self.note.insert(statement(within.prepare(NOTE)).await?),
+        };
+        let column = |of: fn(&Visit) -> u64| Vec::from_iter(visits.values().map(|visit| of(visit).cast_signed()));
+        let (first_keys, marks) = (column(|it| it.first.key), column(|it| it.first.read_us));
+        let (keys, times) = (column(|it| it.last.key), column(|it| it.last.arrived_us));
+        let ([instance, generation, sink], ids) = (&self.scope, Vec::from_iter(visits.keys()));
+        let parameters: [&(dyn ToSql + Sync); 8] = [instance, generation, sink, &ids, &first_keys, &marks, &keys, &times];
+        Ok(statement(within.query_opt(note, &parameters)).await?.map(|row| row.get(0)))
+    }
+
+    /// Tells its mark, and drops the notes that can forbid nothing any more.
+    async fn sweep(&mut self, within: &Transaction<'_>) -> Result<(), Failure> {
+        let ([instance, generation, sink], id) = (&self.scope, &self.task.0.to_be_bytes()[..]);
+        let own_us = self.read_us.cast_signed();
+        let told = statement(within.query_one(TELL_MARK, &[instance, generation, sink, &id, &own_us])).await?;
+        let read_us: i64 = told.get(0);
+        let oldest_us = read_us - WRITER_LAG_MAX.as_micros() as i64;
+        let swept =
+            statement(within.execute(SWEEP, &[instance, generation, sink, &oldest_us, &self.writers, &SWEPT_MAX])).await?;
+        self.read_us = read_us.cast_unsigned();
+        if swept.cast_signed() < SWEPT_MAX {
+            self.next_sweep_at = Instant::now() + SWEEP_INTERVAL;
+        }
+        Ok(())
     }
 }
 
-/// Gives one of the `added` locks that a rival holds.
-async fn exchange(client: &Client, dropped: &[i64], added: &[i64]) -> Result<Option<i64>> {
-    if !dropped.is_empty() {
-        client.execute(UNLOCK, &[&dropped]).await?;
-    }
-    let taken = if added.is_empty() { Vec::new() } else { client.query(LOCK, &[&added]).await? };
-    if taken.is_empty() {
-        return Ok(None);
-    }
-    let taken = Vec::from_iter(taken.iter().map(|row| row.get::<_, i64>(0)));
-    Ok(client.query_opt(HELD_BY_RIVAL, &[&taken, &SAMPLE_TIME.as_secs_f64()]).await?.map(|row| row.get(0)))
+fn race(target: &Target, key: &[String], visit: &Visit<'_>) -> Error {
+    Error::Fatal(format!(
+        "two writers race for the row of table {} whose ({}) is ({}), so it could end with the older record: its records \
+         have different keys in the stream; key the stream by the primary key or a part of it, start the job, and run \
+         `tarn recover`",
+        target.name,
+        key.join(", "),
+        visit.values.join(", "),
+    ))
 }

@@ -3,11 +3,12 @@
 use super::Table;
 use super::batching::Batching;
 use super::failure::Failure;
-use crate::{Error, Message, Result, Written};
+use crate::{Error, Keyed, Message, Result, Written};
 use bytes::Bytes;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
+use tarn_protocol::append::Cursor;
 use tokio_postgres::Client;
 use tokio_postgres::types::{Field, Kind};
 
@@ -185,18 +186,36 @@ pub(super) fn malformed() -> Error {
     Error::Fatal("a task's output for a table is not a series of JSON objects".into())
 }
 
-pub(super) fn runs(frames: &[Bytes]) -> Result<Vec<Run<'_>>> {
-    let mut runs: Vec<Run> = Vec::new();
-    for frame in frames {
-        let mut rest = &frame[..];
+/// One message of a sink's frames.
+#[derive(Clone, Copy)]
+pub(super) struct Record<'a> {
+    pub at: Cursor,
+    pub json: &'a str,
+    pub keyed: Option<Keyed>,
+}
+
+/// The records of the `frames` that lead up to `count`.
+pub(super) fn records(frames: &[Bytes], count: u64) -> Result<Vec<Record<'_>>> {
+    let mut records = Vec::new();
+    for (frame, bytes) in (count.saturating_sub(frames.len() as u64)..).zip(frames) {
+        let (mut rest, mut at) = (&bytes[..], Cursor { frame, message: 0 });
         while !rest.is_empty() {
-            let text = Written::take(&mut rest).and_then(|written| str::from_utf8(written.message.value).ok());
-            let text = text.ok_or_else(malformed)?;
-            let object: BTreeMap<String, IgnoredAny> = serde_json::from_str(text).map_err(|_| malformed())?;
-            match runs.last_mut().filter(|run| run.fields.iter().eq(object.keys())) {
-                Some(run) => run.records.push(text),
-                None => runs.push(Run { fields: object.into_keys().collect(), records: vec![text] }),
-            }
+            let Message { value, headers, .. } = Written::take(&mut rest).ok_or_else(malformed)?.message;
+            let json = str::from_utf8(value).map_err(|_| malformed())?;
+            records.push(Record { at, json, keyed: Keyed::decode(headers) });
+            at.message += 1;
+        }
+    }
+    Ok(records)
+}
+
+pub(super) fn runs<'a>(records: &[Record<'a>]) -> Result<Vec<Run<'a>>> {
+    let mut runs: Vec<Run> = Vec::new();
+    for Record { json, .. } in records {
+        let object: BTreeMap<String, IgnoredAny> = serde_json::from_str(json).map_err(|_| malformed())?;
+        match runs.last_mut().filter(|run| run.fields.iter().eq(object.keys())) {
+            Some(run) => run.records.push(json),
+            None => runs.push(Run { fields: object.into_keys().collect(), records: vec![json] }),
         }
     }
     Ok(runs)
@@ -213,7 +232,7 @@ mod fuzz {
             let mut frame = Vec::new();
             Written { stream: 0, message: Message::new(None, value) }.append(&mut frame);
             let frames = [frame.repeat(2).into()];
-            let Ok(runs) = runs(&frames) else { return false };
+            let Ok(runs) = records(&frames, 1).and_then(|records| runs(&records)) else { return false };
             let json = crate::postgres::values::array_of(&runs[0].records, &[]).unwrap();
             assert_eq!(serde_json::from_str::<Vec<IgnoredAny>>(&json).unwrap().len(), 2);
             true

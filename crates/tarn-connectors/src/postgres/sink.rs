@@ -2,23 +2,27 @@
 //!
 //! Opening a sink raises the row's `opening`, and a commit starts by updating the row if that is still its own. The
 //! row's lock puts the two in order: a commit is either in the position that the opener reads, or never happens.
+//!
+//! If a transaction ends within a frame, the number of that frame's records that are done follows the frontier.
 
 use super::batching::Batching;
 use super::failure::Failure;
-use super::inserts::Inserts;
-use super::races::Sample;
-use super::rows::{self, Run, Target};
+use super::inserts::{Fate, Inserts};
+use super::races::Notes;
+use super::rows::{self, Record, Target};
 use super::server::{SharedSession, in_time, statement};
 use super::{Server, Table, WithTables};
 use crate::{Error, Position, Result, Writer};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join;
+use std::ops::Range;
 use std::sync::Arc;
+use tarn_protocol::append::Cursor;
 use tarn_protocol::{Epoch, Role, TaskId, Tick};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::ToSql;
-use tokio_postgres::{Client, Row, Statement};
+use tokio_postgres::{Client, Row, Statement, Transaction};
 
 /// To find a row, the server walks past each version of it that the transaction has made. So where each record is written
 /// by itself, a transaction ends with the frame that brings it to this size, or a hot key would take quadratic time.
@@ -40,7 +44,8 @@ const FENCE: &str = "
     RETURNING opening, count, frontier";
 /// The count differs if a backup has been put back under the writer. Opening the sink again then finds what is lost.
 const ADVANCE: &str = "
-    UPDATE tarn_sinks SET count = $5, frontier = $6 WHERE instance = $1 AND task = $2 AND opening = $3 AND count = $4";
+    UPDATE tarn_sinks SET count = $6, frontier = $7
+    WHERE instance = $1 AND task = $2 AND opening = $3 AND count = $4 AND coalesce(frontier[4], 0) = $5";
 const READ: &str = "SELECT count, frontier FROM tarn_sinks WHERE instance = $1 AND task = $2";
 
 struct Sink {
@@ -48,13 +53,16 @@ struct Sink {
     instance: i64,
     task: i64,
     opening: i64,
-    count: i64,
+    /// What its row says.
+    stored: Cursor,
+    /// The same, unless that is of another generation, whose frames had other numbers.
+    done: Cursor,
     table: Table,
     advance: Statement,
     guard: Statement,
     batching: Statement,
     inserts: Inserts,
-    sample: Sample,
+    notes: Notes,
 }
 
 pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Result<(Box<dyn Writer>, Position)> {
@@ -76,7 +84,8 @@ pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Resu
     let row = client.query_opt(FENCE, &[&instance, &task, &incarnation]).await?.ok_or(Error::Fenced)?;
     client.batch_execute("RESET lock_timeout").await?;
 
-    let position = position_in(&row, role.task)?;
+    let (position, message) = position_in(&row, role.task)?;
+    let stored = Cursor { frame: position.count, message };
     let session = Arc::new(SharedSession::new(session));
     output.server.lend(&session);
     let sink = Sink {
@@ -84,13 +93,14 @@ pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Resu
         instance,
         task,
         opening: row.try_get("opening")?,
-        count: position.count.cast_signed(),
+        stored,
+        done: if position.frontier.epoch < output.generation { Cursor::default() } else { stored },
         table: table.clone(),
         advance,
         guard,
         batching,
         inserts: Inserts::new(target, &output.job.name, output.sets_aside),
-        sample: Sample::default(),
+        notes: Notes::new(instance, output.generation, role.task, output.fellows_of(&role.task)),
     };
     Ok((Box::new(sink), position))
 }
@@ -99,17 +109,20 @@ pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Resu
 pub(super) async fn read_position(server: &Server, instance: u64, task: TaskId) -> Result<Position> {
     let session = server.connect("tarn").await?;
     let row = session.client.query_opt(READ, &[&instance.cast_signed(), &i64::from(task.0)]).await?;
-    row.map_or(Ok(Position::default()), |row| position_in(&row, task))
+    row.map_or(Ok(Position::default()), |row| Ok(position_in(&row, task)?.0))
 }
 
-fn position_in(row: &Row, task: TaskId) -> Result<Position> {
+/// Also gives how many records of the next frame are done.
+fn position_in(row: &Row, task: TaskId) -> Result<(Position, u64)> {
     position_of(row.try_get("count")?, row.try_get("frontier")?)
         .ok_or_else(|| Error::Fatal(format!("task {task}'s row of tarn_sinks is damaged; restore the database")))
 }
 
-fn position_of(count: i64, frontier: Vec<i64>) -> Option<Position> {
-    let [epoch, span, beat] = <[i64; 3]>::try_from(frontier).ok()?.map(|part| u32::try_from(part).ok());
-    Some(Position { count: count.try_into().ok()?, frontier: Tick { epoch: Epoch(epoch?), span: span?, beat: beat? } })
+fn position_of(count: i64, frontier: Vec<i64>) -> Option<(Position, u64)> {
+    let [epoch, span, beat] = frontier.first_chunk()?.map(|part| u32::try_from(part).ok());
+    let records = frontier.get(3).copied().unwrap_or(0).try_into().ok()?;
+    let frontier = Tick { epoch: Epoch(epoch?), span: span?, beat: beat? };
+    Some((Position { count: count.try_into().ok()?, frontier }, records))
 }
 
 #[async_trait]
@@ -118,7 +131,6 @@ impl Writer for Sink {
         let frames = self.inserts.target.with_sorted_keys(frames)?;
         let mut session = self.session.clone().lock_owned().await;
         let client = &mut session.client;
-        self.sample.add(client, &self.inserts.target, &frames, (self.instance, position.frontier.epoch)).await?;
         let size_bytes = if self.inserts.target.batching == Batching::None { UNBATCHED_BYTES } else { usize::MAX };
         let mut rest = &frames[..];
         loop {
@@ -133,38 +145,45 @@ impl Writer for Sink {
 
 impl Sink {
     async fn write(&mut self, client: &mut Client, frames: &[Bytes], position: Position) -> Result<()> {
-        let runs = rows::runs(frames)?;
-        let outcome = match self.transact(client, &runs, position, false).await {
-            // A row is not to blame for what its table was before.
-            Err(Failure::Refused(_)) if self.is_table_altered(client).await? => return Err(altered(&self.table)),
-            // Savepoints cost time, so they wait until a row has been refused.
-            Err(Failure::Refused(_)) => self.transact(client, &runs, position, true).await,
-            outcome => outcome,
-        };
-        match outcome.map_err(Error::from) {
-            Err(Error::Fatal(_)) if self.is_table_altered(client).await? => Err(altered(&self.table)),
-            outcome => outcome,
+        let mut records = rows::records(frames, position.count)?;
+        records.retain(|record| record.at.frame != self.done.frame || record.at >= self.done);
+        let (mut rest, mut sifts) = (&records[..], false);
+        loop {
+            match self.transact(client, rest, position, sifts).await {
+                Ok(done) if done == rest.len() => return Ok(()),
+                Ok(done) => rest = &rest[done..],
+                // A row is not to blame for what its table was before.
+                Err(Failure::Refused(_) | Failure::Other(Error::Fatal(_))) if self.is_table_altered(client).await? => {
+                    return Err(altered(&self.table));
+                }
+                // Savepoints cost time, so they wait until a row has been refused.
+                Err(Failure::Refused(_)) if !sifts => sifts = true,
+                Err(failure) => return Err(failure.into()),
+            }
         }
     }
 
+    /// Commits the `records` that lead `to` a position, or the first of them. Tells how many.
     async fn transact(
         &mut self,
         client: &mut Client,
-        runs: &[Run<'_>],
+        records: &[Record<'_>],
         to: Position,
         sifts: bool,
-    ) -> Result<(), Failure> {
-        let Position { count, frontier } = to;
-        let (count, frontier) = (count.cast_signed(), [frontier.epoch.0, frontier.span, frontier.beat].map(i64::from));
+    ) -> Result<usize, Failure> {
         let transaction = statement(client.transaction()).await?;
-        let parameters: [&(dyn ToSql + Sync); 6] =
-            [&self.instance, &self.task, &self.opening, &self.count, &count, &frontier.as_slice()];
-        if statement(transaction.execute(&self.advance, &parameters)).await? == 0 {
-            return Err(Error::Fenced.into());
+        let mut end = Cursor { frame: to.count, message: if to.count == self.done.frame { self.done.message } else { 0 } };
+        self.advance(&transaction, self.stored..end, to.frontier).await?;
+        let fates = self.inserts.write(&transaction, &rows::runs(records)?, sifts).await?;
+        if let Some(next) = records.get(fates.len()) {
+            self.advance(&transaction, end..next.at, to.frontier).await?;
+            end = next.at;
         }
-        self.inserts.write(&transaction, runs, sifts).await?;
+        let written = records.iter().zip(&fates).filter(|(_, fate)| **fate == Fate::Written);
+        let written = Vec::from_iter(written.map(|(record, _)| *record));
+        self.notes.add(&transaction, &self.inserts.target, &written).await?;
         // The inserts have locked the table, so this tells whether they were made for it as it is now.
-        if !runs.is_empty() {
+        if !records.is_empty() {
             let looks = try_join(transaction.execute(&self.guard, &[]), transaction.query_one(&self.batching, &[]));
             let is_as_it_was = match statement(async { Ok(looks.await) }).await? {
                 Err(error) if error.code() == Some(&SqlState::FEATURE_NOT_SUPPORTED) => false,
@@ -175,8 +194,20 @@ impl Sink {
             }
         }
         statement(transaction.commit()).await?;
-        self.count = count;
-        Ok(())
+        (self.stored, self.done) = (end, end);
+        Ok(fates.len())
+    }
+
+    async fn advance(&self, within: &Transaction<'_>, by: Range<Cursor>, frontier: Tick) -> Result<(), Failure> {
+        let [count, records, new_count] = [by.start.frame, by.start.message, by.end.frame].map(u64::cast_signed);
+        let mut frontier = Vec::from([frontier.epoch.0, frontier.span, frontier.beat].map(i64::from));
+        frontier.extend((by.end.message > 0).then_some(by.end.message.cast_signed()));
+        let parameters: [&(dyn ToSql + Sync); 7] =
+            [&self.instance, &self.task, &self.opening, &count, &records, &new_count, &frontier];
+        match statement(within.execute(&self.advance, &parameters)).await? {
+            0 => Err(Error::Fenced.into()),
+            _ => Ok(()),
+        }
     }
 
     /// Whether the statements were made for another table than it is now. The next writer looks afresh.

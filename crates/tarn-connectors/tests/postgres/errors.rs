@@ -11,7 +11,7 @@ async fn a_triggers_error_is_its_records_unless_the_code_says_to_try_again() {
         CREATE TRIGGER t BEFORE INSERT ON latest FOR EACH ROW EXECUTE FUNCTION refuse()";
     database.query(trigger).await;
     let record = |code: &str| format!(r#"{{"shop":"{code}"}}"#);
-    let mut records = Vec::from(["42501", "42P01", "55000", "0A000", "21000", "XX000", "U0001"].map(record));
+    let mut records = Vec::from(["42501", "42P01", "55000", "0A000", "21000", "XX000", "U0001", "55006", "53400", "40000"].map(record));
     records.extend((1..100).map(|class| record(&format!("{class:02}999"))));
     database.sink("latest", false).await.unwrap().write(&records).await.unwrap();
     for code in ["40001", "40P01", "53100", "55P03", "57014", "08006", "25006"] {

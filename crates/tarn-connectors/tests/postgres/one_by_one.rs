@@ -112,21 +112,71 @@ async fn a_long_commit_that_fails_halfway_has_counted_the_frames_that_it_wrote()
 }
 
 #[tokio::test]
-async fn writers_of_a_keyed_stream_may_not_race_for_a_row() {
+async fn a_record_that_is_refused_for_its_company_gets_a_transaction_of_its_own_and_is_written_once() {
+    let (database, output) = Database::start(&[]).await;
+    let history = "ALTER TABLE latest ADD CHECK (n <> 4); CREATE TABLE history (since timestamptz PRIMARY KEY, n int);
+        CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO history VALUES (now(), NEW.n);
+            RETURN NULL;
+        END $$;
+        CREATE TRIGGER t AFTER INSERT OR UPDATE ON latest FOR EACH ROW EXECUTE FUNCTION keep()";
+    database.query(history).await;
+    let frames = [[0, 1, 2], [3, 4, 5]].map(|it| frame(&it.map(|n| format!(r#"{{"shop":"a","n":{n}}}"#)), Headers::default()));
+    assert_fatal(output.open(role(1, 1)).await.unwrap().0.commit(&frames, position(2)).await, "latest_n_check");
+    database.query("ALTER TABLE latest DROP CONSTRAINT latest_n_check").await;
+    let (mut writer, at) = output.open(role(1, 2)).await.unwrap();
+    assert_eq!(at, Position { count: 1, ..position(2) });
+    writer.commit(&[], at).await.unwrap();
+    writer.commit(&frames[1..], position(2)).await.unwrap();
+    assert_eq!(database.query("SELECT n FROM history ORDER BY since").await, ["0", "1", "2", "3", "4", "5"]);
+}
+
+/// Upserts that set these shops to their `key` in the stream.
+fn keyed(shops: std::ops::Range<u32>, key: u64, read_us: u64, arrived_us: u64) -> Bytes {
+    let rows = Vec::from_iter(shops.map(|shop| format!(r#"{{"shop":"{shop}","n":{key}}}"#)));
+    frame(&rows, Keyed { key, arrived_us, read_us }.encode(&mut Vec::new()))
+}
+
+async fn with_two_writers() -> (Database, WithTables) {
     let (database, mut output) = Database::start(&[]).await;
     output.tables.insert(TaskId(0), output.tables[&TaskId(1)].clone());
-    let rows = |shops: std::ops::Range<u32>, n, headers| {
-        [frame(&Vec::from_iter(shops.map(|shop| format!(r#"{{"shop":"{shop}","n":{n}}}"#))), headers)]
-    };
-    let (mut former, _) = output.open(role(0, 1)).await.unwrap();
-    former.commit(&rows(0..1000, 1, Table::KEYED), position(1)).await.unwrap();
+    (database, output)
+}
+
+/// Each commit is by a new writer, which knows only what the database does.
+async fn commit_anew(output: &WithTables, task: u32, frames: &[Bytes]) -> Result<()> {
+    let (mut writer, at) = output.open(role(task, 1)).await?;
+    writer.commit(frames, position(at.count + frames.len() as u64)).await
+}
+
+#[tokio::test]
+async fn writers_of_a_keyed_stream_may_not_race_for_a_row() {
+    let (database, output) = with_two_writers().await;
     // Neither a predecessor nor a writer of other rows is a rival, and records without keys have no order to keep.
-    let (mut first, mut second) = (output.open(role(0, 2)).await.unwrap().0, output.open(role(1, 1)).await.unwrap().0);
-    first.commit(&rows(0..1000, 2, Table::KEYED), position(2)).await.unwrap();
-    second.commit(&rows(1000..2000, 2, Table::KEYED), position(1)).await.unwrap();
-    second.commit(&rows(0..1000, 2, Default::default()), position(2)).await.unwrap();
-    assert_fatal(second.commit(&rows(0..1000, 1, Table::KEYED), position(3)).await, "two writers race");
-    assert_eq!(database.query("SELECT DISTINCT n FROM latest").await, ["2"]);
+    commit_anew(&output, 0, &[keyed(0..1000, 1, 0, 10)]).await.unwrap();
+    commit_anew(&output, 0, &[keyed(0..1000, 1, 0, 20)]).await.unwrap();
+    commit_anew(&output, 1, &[keyed(1000..2000, 2, 0, 20)]).await.unwrap();
+    commit_anew(&output, 1, &[frame(&[r#"{"shop":"0","n":1}"#], Headers::default())]).await.unwrap();
+    for _ in 0..2 {
+        assert_fatal(commit_anew(&output, 1, &[keyed(999..2000, 2, 15, 30)]).await, r#"(shop) is ("999")"#);
+    }
+    let together = [keyed(5000..5001, 1, 15, 30), keyed(5000..5001, 3, 15, 40)];
+    assert_fatal(commit_anew(&output, 0, &together).await, "two writers race");
+    assert_eq!(database.query("SELECT count(*) FROM latest WHERE n = 1").await, ["1000"]);
+    let recovered = WithTables { generation: Epoch(7), ..output };
+    commit_anew(&recovered, 1, &[keyed(999..2000, 2, 15, 30)]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_row_may_take_another_key_once_nothing_older_is_on_its_way_and_is_then_forgotten() {
+    let (database, output) = with_two_writers().await;
+    let notes = async || database.query("SELECT count(*) FROM tarn_rows WHERE length(id) > 4").await;
+    commit_anew(&output, 0, &[keyed(0..100, 1, 0, 10)]).await.unwrap();
+    commit_anew(&output, 1, &[keyed(0..1, 2, 11, 20), keyed(0..1, 4, 21, 30)]).await.unwrap();
+    assert_eq!(notes().await, ["100"], "the first writer may still have older records");
+    commit_anew(&output, 0, &[keyed(1..2, 1, 25, 40)]).await.unwrap();
+    assert_eq!(notes().await, ["2"]);
+    assert_fatal(commit_anew(&output, 0, &[keyed(0..1, 1, 25, 50)]).await, "two writers race");
 }
 
 #[tokio::test]
@@ -138,12 +188,14 @@ async fn measure_upserts() {
         let table = format!("measured_{case}");
         database.query(&format!("{TABLE}; {}", RULES[rule]).replace('@', &table)).await;
         let records = Vec::from_iter((0..100_000).map(|n| format!(r#"{{"id":{},"n":{n}}}"#, n % keys)));
-        let frames = Vec::from_iter(records.chunks(1000).map(|records| frame(records, Table::KEYED)));
+        let mut headers = Vec::new();
+        let headers = Keyed { key: 1, arrived_us: 1, read_us: 0 }.encode(&mut headers);
+        let frames = Vec::from_iter(records.chunks(1000).map(|records| frame(records, headers)));
         let (Sink { mut writer, count }, began) = (database.sink(&table, true).await.unwrap(), Instant::now());
         writer.commit(&frames, position(count + 100)).await.unwrap();
         let (rate, began) = (1e5 / began.elapsed().as_secs_f64(), Instant::now());
         for more in 101..301 {
-            writer.commit(&[frame(&records[99_999..], Table::KEYED)], position(count + more)).await.unwrap();
+            writer.commit(&[frame(&records[99_999..], headers)], position(count + more)).await.unwrap();
         }
         println!("rule {rule}, {keys} keys: {rate:.0} records/s; a commit of one takes {:?}", began.elapsed() / 200);
     }

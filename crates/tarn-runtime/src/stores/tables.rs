@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tarn_connectors::postgres::{self, Server, WithTables};
 use tarn_connectors::{Error, JobIdentity, Table};
-use tarn_protocol::TaskId;
+use tarn_protocol::{Epoch, TaskId};
 
 pub(super) fn check(settings: &Settings, plan: &Plan) -> Result<()> {
     postgres_server(settings, plan).map(drop)
@@ -20,13 +20,20 @@ pub(super) fn add(
     settings: &Settings,
     plan: &Plan,
     job: JobIdentity,
+    generation: Epoch,
     sets_aside: bool,
 ) -> Result<Stores> {
     let Some(server) = postgres_server(settings, plan)? else { return Ok(stores) };
     let claims =
         Claims { tables: Some(Arc::new(postgres::Claims::new(server.clone(), job.instance))), ..stores.claims };
-    let output = Arc::new(WithTables { server, job, tables: tables_by_task(plan), sets_aside, streams: stores.output });
+    let (sinks, tables) = (tasks_by_sink(plan), tables_by_task(plan));
+    let output = Arc::new(WithTables { server, job, generation, sinks, tables, sets_aside, streams: stores.output });
     Ok(Stores { output, claims, ..stores })
+}
+
+fn tasks_by_sink(plan: &Plan) -> Vec<Vec<TaskId>> {
+    let topology = plan.topology();
+    plan.tables().map(|(vertex, _)| topology.tasks_of(vertex).collect()).collect()
 }
 
 fn tables_by_task(plan: &Plan) -> BTreeMap<TaskId, Table> {
@@ -39,8 +46,9 @@ pub(crate) async fn rehearse_claim(job: &Job, instance: &Instance) -> tarn_conne
     let server = postgres_server(&job.settings, &job.plan).map_err(|error| Error::Fatal(format!("{error:#}")))?;
     let Some(server) = server else { return Ok(()) };
     let (tables, sets_aside) = (tables_by_task(&job.plan), job.program.has_dead_letters());
+    let (generation, sinks) = (instance.generation, tasks_by_sink(&job.plan));
     let (job, streams) = (job.store_identity(instance.id), instance.stores.output.clone());
-    WithTables { server, job, tables, sets_aside, streams }.rehearse_claim().await
+    WithTables { server, job, generation, sinks, tables, sets_aside, streams }.rehearse_claim().await
 }
 
 /// Whether this instance of the job has written to the server.
