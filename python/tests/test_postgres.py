@@ -250,6 +250,21 @@ def test_a_start_from_a_savepoint_notices_lost_rows_from_before_an_upgrade(addre
     assert "has lost" in outcome
 
 
+def test_a_new_version_notices_a_backup_that_is_restored_before_its_first_row(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (it int)")
+    with database.launch(tmp_path, "[dict(it=n)]") as job:
+        job.await_protection()
+        job.send("in", 1)
+        wait_for(database.values)
+        folder, code = str(tmp_path / "tarn-data"), str(tmp_path / "job.py")
+        job.tarn("upgrade", "--dir", folder, "--parallelism", "2", "--", "python", code)
+        job.await_protection()
+        job.tarn("checkpoint")
+        database.query("DELETE FROM t; DELETE FROM tarn_sinks")
+        job.send("in", *range(2, 10))
+        assert "table t" in wait_for(lambda: job.status().get("error") or database.values()[7:])
+
+
 def test_no_record_is_refused_for_sharing_a_transactions_time(address: str, tmp_path: Path) -> None:
     tables = f"""CREATE TABLE t (id int PRIMARY KEY, it int); CREATE TABLE history (since timestamptz PRIMARY KEY);
         {trigger("AFTER INSERT OR UPDATE", "INSERT INTO history VALUES (now())")}"""

@@ -47,7 +47,7 @@ pub use input::{Batch, Compaction, Extent, Input, MESSAGE_BYTES_MAX, Reader, UNR
 pub use keyed::Keyed;
 pub use landmark::{Continuity, InputPosition, Landmark, StoredLandmark};
 pub use ledger::{Ledger, LedgerMark};
-pub use limits::{Limits, SizeLimit};
+pub use limits::{LetterWriter, Limits, SizeLimit};
 pub use message::{Headers, Message, RESERVED_HEADER, without_byte_order_mark};
 pub use output::{JobIdentity, Output, Position, StreamId, Table, Writer, Written, partition_of};
 pub use starting::StartingOffsets;

@@ -67,6 +67,9 @@ pub trait Program: Send + Sync {
     /// Whether rows that a table refuses are set aside.
     fn has_dead_letters(&self) -> bool;
 
+    /// How the vertex's writers set aside a message that its stream refuses, if it has dead letters.
+    fn letter_writer(&self, vertex: VertexId) -> Option<tarn_connectors::LetterWriter>;
+
     /// What its gateways serve.
     fn endpoints(&self) -> Vec<crate::gateway::Served>;
 

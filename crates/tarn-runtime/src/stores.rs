@@ -70,8 +70,17 @@ impl Stores {
         generation: Epoch,
         program: &dyn Program,
     ) -> Result<Stores> {
+        let topology = plan.topology();
+        let writers = topology.tasks().filter_map(|task| Some((task, program.letter_writer(topology.locate(task).0)?)));
         let stores = match &settings.kafka {
-            Some(brokers) => kafka::stores(settings, brokers, job.clone(), generation, program.kafka_token_provider()),
+            Some(brokers) => kafka::stores(
+                settings,
+                brokers,
+                job.clone(),
+                generation,
+                writers.collect(),
+                program.kafka_token_provider(),
+            ),
             None => local_stores(settings, job.clone(), generation),
         }?;
         tables::add(stores, settings, plan, job, generation, program.has_dead_letters())

@@ -3,6 +3,8 @@
 //! A dead letter is output like any other, made by a step that goes on to its end. So it is committed once, and a
 //! replay of that step fails on the record in the same way and carries on in the same way.
 
+pub(crate) mod refused;
+
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{Data, Rendered};
 use crate::fault::{Fault, Result, catch};
@@ -231,7 +233,7 @@ impl Step<'_> {
                 (needs_key && key.is_none()).then(|| format!("{:016x}", stand_in.unwrap_or_else(|| xxh3_64(&value))));
             let key = key.as_ref().map(|key| &key[..key.len().min(SHOWN_BYTES_MAX).min(part_bytes)]);
             let message = Message::new(key.or(made_up.as_ref().map(String::as_bytes)), &value);
-            match self.refusal(stream, message) {
+            match self.refusal(stream, message, stand_in.is_some()) {
                 None => {
                     let start = self.output.sink.len();
                     Written { stream, message }.append(&mut self.output.sink);

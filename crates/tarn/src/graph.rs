@@ -82,7 +82,7 @@ pub(crate) struct Graph {
     pub paths: Paths,
     pub ports: Ports,
     pub gaps: Gaps,
-    /// The vertices of the stages whose timers wait for the read mark, as they were numbered at first.
+    /// The vertices of the stages and tables that forget by the read mark, as they were numbered at first.
     pub forgetting: Vec<VertexId>,
     pub backfill: crate::backfill::Notes,
     port_count: usize,
@@ -401,6 +401,10 @@ impl Program for Graph {
     fn has_dead_letters(&self) -> bool {
         let mut tables = self.vertices.iter().enumerate().filter(|(_, vertex)| vertex.table.is_some());
         tables.any(|(index, _)| self.dead_letter_id(VertexId(index)).is_some())
+    }
+
+    fn letter_writer(&self, vertex: VertexId) -> Option<tarn_connectors::LetterWriter> {
+        Some(crate::dead_letter::refused::letter_writer(self.outputs.clone(), self.dead_letter_id(vertex)?))
     }
 
     fn timed_output(&self) -> Option<&str> {

@@ -102,31 +102,53 @@ fn without_dead_letters_it_fails_the_job_which_resumes_with_them_or_with_a_highe
     assert!(letters.len() == 1 && letters[0]["record"]["truncated"] == true);
 }
 
-/// Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
-mod known_issues {
-    use super::*;
+/// Has a step pass message 30,000, which the output then refuses.
+fn tighten_under_a_message(kafka: &Broker, launcher: &Launcher) {
+    let change_topic = |words: &str| {
+        let command = format!("tool TopicCommand --bootstrap-server {} --topic out {words}", kafka.0.endpoints);
+        script(&Vec::from_iter(command.split(' ')));
+    };
+    // The message waits in the sink for as long as there is no topic.
+    change_topic("--delete");
+    swell(kafka, 30_000..30_001);
+    eventually("it is read", || (launcher.status()["vertices"][0]["partitions"][0]["offset"] == 2).then_some(()));
+    change_topic("--create --config max.message.bytes=20000");
+}
 
-    /// kafka-40: a step has passed the message, and its frame cannot be changed.
-    #[test]
-    #[should_panic(expected = "the job has failed")]
-    fn a_message_that_was_made_before_its_topic_was_tightened_is_a_dead_letter() {
-        let (kafka, dir) = (Broker::with_topic("in", 1), TempDir::new().unwrap());
-        let launcher = start(&dir, &format!("--kafka {}", kafka.0.endpoints), "--dead-letters");
-        launcher.await_state("running");
-        swell(&kafka, 2_000_000..2_000_001);
-        eventually("it is a dead letter", || (kafka.read("failed").len() == 1).then_some(()));
-        let change_topic = |words: &str| {
-            let command = format!("tool TopicCommand --bootstrap-server {} --topic out {words}", kafka.0.endpoints);
-            script(&Vec::from_iter(command.split(' ')));
-        };
-        // The message waits in the sink for as long as there is no topic.
-        change_topic("--delete");
-        swell(&kafka, 30_000..30_001);
-        eventually("it is read", || (launcher.status()["vertices"][0]["partitions"][0]["offset"] == 2).then_some(()));
-        change_topic("--create --config max.message.bytes=20000");
-        eventually("that is one too", || {
-            assert_ne!(launcher.status()["state"], "failed", "the job has failed");
-            (kafka.read("failed").len() == 2).then_some(())
-        });
-    }
+#[test]
+fn a_message_that_was_made_before_its_topic_was_tightened_is_a_dead_letter() {
+    let (kafka, dir) = (Broker::with_topic("in", 1), TempDir::new().unwrap());
+    let launcher = start(&dir, &format!("--kafka {}", kafka.0.endpoints), "--dead-letters");
+    launcher.await_state("running");
+    swell(&kafka, 2_000_000..2_000_001);
+    eventually("it is a dead letter", || (kafka.read("failed").len() == 1).then_some(()));
+    tighten_under_a_message(&kafka, &launcher);
+    eventually("that is one too", || {
+        assert_ne!(launcher.status()["state"], "failed", "the job has failed");
+        (kafka.read("failed").len() == 2).then_some(())
+    });
+    swell(&kafka, 0..1);
+    assert_numbers(0..1, || kafka.read("out"));
+}
+
+#[test]
+fn a_job_without_dead_letters_resumes_after_the_broker_has_refused_a_message() {
+    let (kafka, dir) = (Broker::with_topic("in", 1), TempDir::new().unwrap());
+    let flags = format!("--kafka {}", kafka.0.endpoints);
+    let launcher = start(&dir, &flags, "");
+    swell(&kafka, 0..1);
+    assert_numbers(0..1, || kafka.read("out"));
+    // A sink that has closed lets its topic be deleted.
+    launcher.end("stop");
+    let launcher = start(&dir, &flags, "");
+    launcher.await_state("running");
+    outcome(&mut launcher.tarn("checkpoint"), "").unwrap();
+    tighten_under_a_message(&kafka, &launcher);
+    let error = launcher.await_state("failed")["error"].take();
+    assert!(error.as_str().unwrap().contains("is too large for topic \"out\"; raise"), "{error}");
+    launcher.kill();
+    set_limit(&kafka, 40_000);
+    let _launcher = start(&dir, &flags, "");
+    swell(&kafka, 30_001..30_002);
+    assert_numbers(30_000..30_002, || kafka.read("out"));
 }

@@ -9,13 +9,22 @@ use futures::future::try_join_all;
 use std::ops::Range;
 use std::time::Duration;
 
+/// Longer than a reader tries a broker, so that it blames no transaction for an outage.
+const TRANSACTION_PATIENCE: Duration = Duration::from_secs(25);
+
 impl Kafka {
     /// The first committed message among `offsets` of this time or later, or else their end. Kafka's own search also stops at
     /// aborted messages, and at markers, which bear the time of their commit.
     async fn find_time(&self, stream: &str, partition: u32, mut offsets: Range<u64>, time_ms: u64) -> Result<u64> {
         let mut reader = crate::Exchange::follow(self, stream, partition, offsets.start);
         while !offsets.is_empty() {
-            let batch = reader.next().await?;
+            let is_open = |_| {
+                Error::Unavailable(format!(
+                    "the start in partition {partition} of topic {stream:?} waits for a transaction that is open at offset {}",
+                    offsets.start
+                ))
+            };
+            let batch = tokio::time::timeout(TRANSACTION_PATIENCE, reader.next()).await.map_err(is_open)??;
             if let Some(index) = (0..batch.len()).find(|index| batch.message(*index).timestamp_ms >= Some(time_ms)) {
                 return Ok(batch.offset(index).min(offsets.end));
             }
@@ -58,7 +67,7 @@ impl Input for Kafka {
             StartingOffsets::Earliest => try_join_all(partitions.iter().map(|it| self.client.first_offset(it))).await?,
             StartingOffsets::Latest => self.client.stable_offsets(&partitions).await?,
             StartingOffsets::Timestamp(time_ms) => {
-                let ends = self.client.stable_offsets(&partitions).await?;
+                let ends = self.end_offsets(stream).await?;
                 let found = (0..).zip(self.client.offsets_at(&partitions, *time_ms).await?).zip(ends);
                 try_join_all(found.map(|((index, from), end)| self.find_time(stream, index, from..end, *time_ms)))
                     .await?

@@ -5,7 +5,8 @@ use super::client::{Partition, Topic};
 use super::receipts::Receipts;
 use crate::Position;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use tarn_protocol::append::Cursor;
 
 /// A number for each of some partitions. Topics go by name, because new code may number its streams differently.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,6 +40,30 @@ impl FromIterator<(Partition, u64)> for PerPartition {
     }
 }
 
+/// What transactions of one partition each have committed, of frames that are not yet counted. Such a transaction cannot
+/// be torn between outputs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pieces {
+    /// The [refused](super::refused) messages whose dead letters are written.
+    pub set_aside: BTreeSet<Cursor>,
+    /// By topic and partition: it has all its messages before this.
+    pub ends: BTreeMap<String, BTreeMap<u32, Cursor>>,
+}
+
+impl Pieces {
+    /// Those of both, but for the first `count` frames.
+    fn with(&self, later: &Pieces, count: u64) -> Pieces {
+        let set_aside = self.set_aside.union(&later.set_aside).filter(|at| at.frame >= count).copied().collect();
+        let mut all = Pieces { set_aside, ends: BTreeMap::new() };
+        for (topic, ends) in self.ends.iter().chain(&later.ends) {
+            for (index, end) in ends.iter().filter(|(_, end)| end.frame >= count) {
+                all.ends.entry(topic.clone()).or_default().insert(*index, *end);
+            }
+        }
+        all
+    }
+}
+
 /// How much of a sink's output is committed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
@@ -48,12 +73,22 @@ pub struct Progress {
     pub ahead: PerPartition,
     /// Those of an intent's own transaction are not known until it has been written.
     pub receipts: Receipts,
+    /// Stored at the end of its note.
+    #[serde(skip)]
+    pub pieces: Pieces,
 }
 
 impl Progress {
     /// Whether the partition already has its messages of the frame with this number.
     pub fn has(&self, topic: &Topic, index: u32, frame: u64) -> bool {
         self.ahead.get(topic, index).is_some_and(|count| frame < count)
+    }
+
+    /// Whether the message that is `at` this place must still be written to its partition.
+    #[inline]
+    pub fn lacks(&self, topic: &Topic, index: u32, at: Cursor) -> bool {
+        let end = self.pieces.ends.get(topic.name.as_str()).and_then(|ends| ends.get(&index));
+        !self.has(topic, index, at.frame) && !self.pieces.set_aside.contains(&at) && end.is_none_or(|end| at >= *end)
     }
 }
 
@@ -68,6 +103,9 @@ pub struct Intent {
     pub floors: PerPartition,
     /// Which topics had those names.
     pub topic_ids: BTreeMap<String, u128>,
+    /// Stored at the end of its note.
+    #[serde(skip)]
+    pub pieces: Pieces,
 }
 
 impl Intent {
@@ -88,10 +126,12 @@ impl Intent {
     fn reach(&self, count: u64, further: &[Partition]) -> Progress {
         let further = further.iter().map(|partition| (partition.clone(), self.position.count));
         let ahead: PerPartition = self.before.ahead.iter().chain(further).filter(|(_, has)| *has > count).collect();
+        let pieces = self.before.pieces.with(&self.pieces, count);
+        let is_whole = ahead.is_empty() && pieces == Pieces::default();
         // A rollback replays through the frontier, and must make again every frame of which anything has been seen.
-        let floor = if ahead.is_empty() { self.position.frontier } else { self.before.position.frontier };
+        let floor = if is_whole { self.position.frontier } else { self.before.position.frontier };
         let position = Position { count, frontier: self.position.frontier.max(floor) };
-        Progress { position, ahead, receipts: self.before.receipts.clone() }
+        Progress { position, ahead, receipts: self.before.receipts.clone(), pieces }
     }
 }
 

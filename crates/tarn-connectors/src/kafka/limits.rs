@@ -27,6 +27,9 @@ const CODEC_SLACK_PARTS: usize = 128;
 /// A broker has other libraries for the codecs, whose results and savings differ from Tarn's by less than one part in this many.
 const LIBRARY_SLACK_PARTS: usize = 16;
 
+/// A broker hangs up on a request of over 100 MiB, and gives no verdict.
+const UNTRIED_BYTES_MAX: usize = 64 << 20;
+
 /// How large a batch of one message may be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchLimit {
@@ -41,10 +44,10 @@ pub struct BatchLimit {
 
 impl BatchLimit {
     #[inline]
-    pub(crate) fn refusal(&self, message: Message<'_>) -> Option<String> {
+    pub(crate) fn refusal(&self, message: Message<'_>, is_unordered: bool) -> Option<String> {
         let size_bytes = message.size_bytes() + self.header_bytes + OVERHEAD_BYTES_MAX;
         let is_small = size_bytes + size_bytes / CODEC_SLACK_PARTS <= self.bytes_max;
-        (!is_small && !self.fits(message)).then(|| {
+        (!is_small && !self.fits(message, is_unordered)).then(|| {
             format!(
                 "a message of {} bytes is too large, since the topic takes at most {} with a batch around it; raise the \
                  topic's max.message.bytes",
@@ -55,7 +58,7 @@ impl BatchLimit {
     }
 
     #[cold]
-    fn fits(&self, message: Message<'_>) -> bool {
+    fn fits(&self, message: Message<'_>, is_unordered: bool) -> bool {
         let batch = || {
             let mut batch = BatchBuilder::new();
             batch.push(message);
@@ -63,7 +66,11 @@ impl BatchLimit {
         };
         let size_as = |codec| batch().compressed(codec).finish(None, 0).len();
         let fits = |size_bytes: usize| size_bytes + self.header_bytes <= self.bytes_max;
+        let may_shrink = message.size_bytes() <= UNTRIED_BYTES_MAX;
         let fits_packed = |codec| {
+            if is_unordered {
+                return may_shrink;
+            }
             let size_bytes = size_as(codec);
             fits(size_bytes + size_bytes / CODEC_SLACK_PARTS)
         };
@@ -76,7 +83,7 @@ impl BatchLimit {
         let can_be_stored = |codec| match codec {
             Compression::None => fits(plain_bytes),
             // The broker keeps a batch that comes in the topic's codec.
-            _ if codec == self.sent_as => fits_packed(codec),
+            _ if codec == self.sent_as || is_unordered => fits_packed(codec),
             _ => {
                 let size_bytes = batch().size_at_broker(codec, self.stored_level);
                 let doubtful_bytes = size_bytes.min(plain_bytes.saturating_sub(size_bytes));

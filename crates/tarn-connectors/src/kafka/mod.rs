@@ -15,6 +15,7 @@ mod append;
 mod claim;
 mod claim_store;
 mod client;
+mod dealing;
 mod durability;
 mod exchange;
 mod floors;
@@ -33,6 +34,7 @@ mod reader;
 mod receipts;
 mod records;
 mod recreated;
+mod refused;
 mod renewal;
 mod retirement;
 mod surplus;
@@ -51,11 +53,11 @@ use lag::Publisher;
 use ledger::{APPENDS_AT_ONCE_MAX, Pairs};
 use output::OPENS_AT_ONCE_MAX;
 use pins::Pins;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_protocol::Epoch;
 use tarn_protocol::message::StoreReach;
+use tarn_protocol::{Epoch, TaskId};
 use tokio::sync::{OnceCell, Semaphore};
 
 /// Leaves room for the rest of the name of one of Tarn's topics, which Kafka limits to 249 characters.
@@ -75,6 +77,9 @@ pub struct Kafka {
     appends: Arc<Semaphore>,
     pairs: Arc<OnceCell<Pairs>>,
     opens: Arc<Semaphore>,
+    /// By task, the first frame of its last transaction that outlasted the timeout.
+    overruns: Arc<parking_lot::Mutex<BTreeMap<TaskId, u64>>>,
+    refusals: Arc<refused::Refusals>,
     is_transactional: bool,
     trusts_tombstones: bool,
     /// The epoch of the job's last waiver, which has given up whatever output Kafka had lost by then.
@@ -110,6 +115,8 @@ impl Kafka {
             appends: appends.into(),
             pairs: Arc::default(),
             opens: opens.into(),
+            overruns: Arc::default(),
+            refusals: Arc::default(),
             is_transactional,
             trusts_tombstones,
             last_waiver,

@@ -2,19 +2,21 @@
 //! here is the other kind, which puts the sink's messages and its position in a transaction.
 
 use super::Kafka;
-use super::client::{Client, Outbox, Partition, Producer, Topic};
+use super::client::{Appended, Client, Outbox, Partition, Producer, Topic};
+use super::dealing::{Dealer, LaneId, numbered};
 use super::floors::Floors;
-use super::intent::{Intent, Progress};
+use super::intent::{Intent, Pieces, Progress};
 use super::pins::Pin;
 use super::positions::Positions;
 use super::receipts::{PATROL_BATCHES_MAX, PATROL_INTERVAL, Receipt, Receipts};
 use super::tally::Transaction;
-use crate::{Error, Output, Position, Result, Writer, Written, partition_of};
+use crate::{Error, Output, Position, Result, Writer, Written};
 use async_trait::async_trait;
 use bytes::Bytes;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
+use tarn_protocol::append::Cursor;
 use tarn_protocol::{Epoch, Role, TaskId};
 use tokio::time::{Instant, sleep};
 
@@ -29,6 +31,9 @@ const FIRST_TRANSACTION_BYTES: usize = 512 << 10;
 /// Later ones are sized to take this part of the timeout, by what the last one took.
 const TIMEOUT_SHARE: f64 = 1.0 / 6.0;
 const GROWTH_MAX: usize = 16;
+/// Frames whose transaction has outlasted the timeout are written in pieces of this size.
+const PIECE_BYTES: usize = 128 << 10;
+const MESSAGE_OVERHEAD_BYTES: usize = 8;
 /// About what the readers and writers of one takeover need at once.
 const WARM_PER_BROKER: usize = 3;
 
@@ -73,14 +78,14 @@ impl Output for Kafka {
         let position = progress.position;
         if position.frontier.epoch < self.pins.generation {
             // Frames have been numbered afresh since, so no partition has any of those to come.
-            progress.ahead = Default::default();
+            (progress.ahead, progress.pieces) = Default::default();
         }
         let writer = KafkaWriter {
             kafka: self.clone(),
             client: self.client.clone(),
             task: sink.task,
             topics,
-            partition_counts: outputs.iter().map(|pin| pin.partitions).collect(),
+            dealer: Dealer { task: sink.task, partition_counts: outputs.iter().map(|pin| pin.partitions).collect() },
             positions,
             progress,
             floors: Floors::default(),
@@ -147,9 +152,8 @@ struct KafkaWriter {
     client: Arc<Client>,
     task: TaskId,
     /// The output streams by number, and last the positions topic.
-    topics: Vec<Topic>,
-    /// How many partitions each output stream's pin has.
-    partition_counts: Vec<u32>,
+    topics: Arc<[Topic]>,
+    dealer: Dealer,
     positions: Positions,
     progress: Progress,
     floors: Floors,
@@ -180,8 +184,16 @@ impl Writer for KafkaWriter {
     async fn commit(&mut self, mut frames: &[Bytes], position: Position) -> Result<()> {
         loop {
             let ((some, reached), began) = (position.split_off(&mut frames, self.transaction_bytes), Instant::now());
-            self.transact(some, reached).await?;
             let size_bytes: usize = some.iter().map(Bytes::len).sum();
+            if let Err(error) = self.write(some, reached).await {
+                let count = reached.count.saturating_sub(some.len() as u64);
+                let was_least = self.transaction_bytes == FIRST_TRANSACTION_BYTES && size_bytes > PIECE_BYTES;
+                if was_least && began.elapsed() >= self.client.transaction_timeout() {
+                    self.kafka.overruns.lock().insert(self.task, count);
+                }
+                self.take_producer().ok();
+                return Err(self.kafka.after_failure(self.task, count, error).await);
+            }
             let factor = self.client.transaction_timeout().div_duration_f64(began.elapsed()) * TIMEOUT_SHARE;
             let most_bytes = self.transaction_bytes.max(size_bytes * GROWTH_MAX);
             self.transaction_bytes = ((size_bytes as f64 * factor) as usize).clamp(FIRST_TRANSACTION_BYTES, most_bytes);
@@ -209,28 +221,84 @@ impl Writer for KafkaWriter {
 }
 
 impl KafkaWriter {
-    async fn transact(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
-        let (mut producer, began) = (self.take_producer()?, Instant::now());
-        let mut outbox = self.client.outbox(&self.topics);
-        outbox.compression = self.client.compression();
-        let first_frame = position.count.saturating_sub(frames.len() as u64);
-        for (number, frame) in (first_frame..).zip(frames) {
-            self.sort(number, frame, &mut outbox)?;
+    async fn write(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
+        let before = Position { count: position.count.saturating_sub(frames.len() as u64), ..position };
+        if self.kafka.is_wary(self.task) {
+            Box::pin(self.set_refused_aside(frames, before)).await?;
+        }
+        if self.kafka.overruns.lock().get(&self.task) == Some(&before.count) {
+            Box::pin(self.write_in_pieces(frames, before)).await?;
+        }
+        let topics = self.topics.clone();
+        let mut outbox = self.client.outbox(&topics);
+        for (number, frame) in numbered(frames, position.count) {
+            self.deal_unwritten(number, frame, |_, (stream, index), it| outbox.push(stream.into(), index, it.message))?;
             // A commit after an outage may be tens of megabytes.
             tokio::task::consume_budget().await;
         }
+        self.transact(outbox, before.count, position, Pieces::default()).await
+    }
+
+    /// Commits dead letters for what the topics would refuse of the frames that follow `before`.
+    async fn set_refused_aside(&mut self, frames: &[Bytes], before: Position) -> Result<()> {
+        let (mut unwritten, topics) = (Vec::new(), self.topics.clone());
+        for (number, frame) in (before.count..).zip(frames) {
+            self.deal_unwritten(number, frame, |at, _, written| unwritten.push((at, written)))?;
+        }
+        let all = self.kafka.letters_for(self.task, &unwritten, |it| self.dealer.lane_of(it)).await?;
+        for letters in all {
+            let (mut outbox, (stream, index)) = (self.client.outbox(&topics), letters.lane);
+            letters.iter().for_each(|letter| outbox.push(stream.into(), index, letter.message));
+            let pieces = Pieces { set_aside: letters.of.into_iter().collect(), ..Pieces::default() };
+            self.transact(outbox, before.count, before, pieces).await?;
+        }
+        Ok(())
+    }
+
+    /// Commits the messages of the frames that follow `before` in small transactions, since one step's may be too many.
+    async fn write_in_pieces(&mut self, frames: &[Bytes], before: Position) -> Result<()> {
+        let (mut lanes, topics) = (BTreeMap::<LaneId, Vec<_>>::new(), self.topics.clone());
+        for (number, frame) in (before.count..).zip(frames) {
+            self.deal_unwritten(number, frame, |at, lane, it| lanes.entry(lane).or_default().push((at, it.message)))?;
+        }
+        for ((stream, index), messages) in lanes {
+            let (mut outbox, mut size_bytes) = (self.client.outbox(&topics), 0);
+            for (count, &(at, message)) in (1..).zip(&messages) {
+                outbox.push(stream.into(), index, message);
+                size_bytes += message.size_bytes() + MESSAGE_OVERHEAD_BYTES;
+                if size_bytes >= PIECE_BYTES || count == messages.len() {
+                    let (name, end) = (&topics[usize::from(stream)].name, Cursor { message: at.message + 1, ..at });
+                    let pieces =
+                        Pieces { ends: [(name.to_string(), [(index, end)].into())].into(), ..Pieces::default() };
+                    self.transact(outbox, before.count, before, pieces).await?;
+                    (outbox, size_bytes) = (self.client.outbox(&topics), 0);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn transact(
+        &mut self,
+        mut outbox: Outbox<'_>,
+        first_frame: u64,
+        position: Position,
+        pieces: Pieces,
+    ) -> Result<()> {
+        let (mut producer, began) = (self.take_producer()?, Instant::now());
+        outbox.compression = self.client.compression();
         let outputs = outbox.partitions();
         self.own_outputs(&outputs).await?;
         let all = outputs.iter().chain([&self.positions.partition]).cloned().collect();
         let ((), floors) = tokio::try_join!(producer.include(all), self.floors.of(&self.client, &outputs))?;
 
         let topic_ids = self.own_outputs(&outputs).await?;
-        let intent = Intent { before: self.progress.clone(), first_frame, position, floors, topic_ids };
+        let intent = Intent { before: self.progress.clone(), first_frame, position, floors, topic_ids, pieces };
         let (mut fulfilled, topic_ids, identity) = (intent.fulfilled(), intent.topic_ids.clone(), producer.identity());
         let (topic, partition) = (self.topics.len() - 1, self.positions.partition.index as u32);
         Positions::record(self.task, intent, |message| outbox.push(topic, partition, message));
-        // A write that is tried again goes by name, and may have reached a new topic with another number of partitions.
-        let is_dealt_rightly = async { self.own_outputs(&outputs).await.map(drop) };
+        let is_dealt_rightly =
+            |appended: &[(Partition, Appended)]| self.confirm_topics(self.doubtful(appended), &outputs);
         let mut appended = producer.commit(outbox, is_dealt_rightly).await?;
 
         let (_, recorded) = appended.pop().expect("the positions topic comes last");
@@ -252,10 +320,29 @@ impl KafkaWriter {
         Ok(())
     }
 
+    /// A partition of each output that may have been created again unnoticed. One that the sink has just written, and whose
+    /// offsets have gone on rising, has not.
+    fn doubtful(&self, appended: &[(Partition, Appended)]) -> Vec<Partition> {
+        let goes_on = |(partition, last): &(Partition, Appended)| {
+            self.seen_at.get(partition).is_some_and(|at| at.elapsed() < ELECTION_MIN)
+                && self.progress.receipts.get(partition).is_some_and(|receipt| receipt.offset < last.offset)
+        };
+        let by_topic = appended[..appended.len() - 1].chunk_by(|a, b| a.0.topic == b.0.topic);
+        by_topic.filter(|same| !same.iter().any(goes_on)).map(|same| same[0].0.clone()).collect()
+    }
+
+    /// A transaction writes by name, and so may have reached a new topic with another number of partitions.
+    async fn confirm_topics(&self, doubtful: Vec<Partition>, outputs: &[Partition]) -> Result<()> {
+        for partition in &doubtful {
+            self.client.refresh_from_leader(partition).await?;
+        }
+        self.own_outputs(outputs).await.map(drop)
+    }
+
     /// The ids of these partitions' topics, which are [the job's](Kafka::own_output).
     async fn own_outputs(&self, partitions: &[Partition]) -> Result<BTreeMap<String, u128>> {
         let mut ids = BTreeMap::new();
-        for (topic, count) in self.topics.iter().zip(&self.partition_counts) {
+        for (topic, count) in self.topics.iter().zip(&self.dealer.partition_counts) {
             if partitions.iter().any(|partition| partition.topic == *topic) {
                 ids.insert(topic.name.to_string(), self.kafka.own_output(topic, *count).await?);
             }
@@ -292,17 +379,18 @@ impl KafkaWriter {
         std::mem::replace(&mut self.producer, Err(spent))
     }
 
-    /// Puts each of a frame's messages with its partition, unless a torn transaction has already.
-    fn sort(&self, number: u64, mut frame: &[u8], outbox: &mut Outbox<'_>) -> Result<()> {
-        let malformed = || Error::Fatal(format!("task {} made a malformed frame of output", self.task));
-        while !frame.is_empty() {
-            let Written { stream, message } = Written::take(&mut frame).ok_or_else(malformed)?;
-            let count = *self.partition_counts.get(usize::from(stream)).ok_or_else(malformed)?;
-            let partition = message.key.map_or(self.task.0 % count, |key| partition_of(key, count));
-            if !self.progress.has(&self.topics[usize::from(stream)], partition, number) {
-                outbox.push(stream.into(), partition, message);
+    /// Gives `take` each of a frame's messages that no earlier transaction has dealt with.
+    #[inline]
+    fn deal_unwritten<'a>(
+        &self,
+        number: u64,
+        frame: &'a [u8],
+        mut take: impl FnMut(Cursor, LaneId, Written<'a>),
+    ) -> Result<()> {
+        self.dealer.deal(number, frame, |at, lane, written| {
+            if self.progress.lacks(&self.topics[usize::from(lane.0)], lane.1, at) {
+                take(at, lane, written);
             }
-        }
-        Ok(())
+        })
     }
 }

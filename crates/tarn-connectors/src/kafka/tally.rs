@@ -5,7 +5,7 @@
 //! *torn*. That takes a change of coordinator just before an abort, which the markers show.
 
 use super::client::Scanned;
-use super::intent::{Intent, Progress};
+use super::intent::{Intent, Pieces, Progress};
 use super::records::Kind;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -23,8 +23,27 @@ pub enum Note {
 }
 
 impl Note {
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a note is plain data")
+    pub fn encode(mut self) -> Vec<u8> {
+        let pieces = Vec::from_iter(self.pieces().into_iter().map(std::mem::take));
+        postcard::to_stdvec(&(self, pieces)).expect("a note is plain data")
+    }
+
+    fn decode(value: &[u8]) -> Option<Note> {
+        // Up to stored format 24 no pieces follow.
+        let (mut note, pieces): (Note, Vec<Pieces>) = postcard::from_bytes(&[value, &[0]].concat()).ok()?;
+        note.pieces().into_iter().zip(pieces).for_each(|(place, pieces)| *place = pieces);
+        Some(note)
+    }
+
+    fn pieces(&mut self) -> Vec<&mut Pieces> {
+        fn of(intent: &mut Intent) -> [&mut Pieces; 2] {
+            [&mut intent.before.pieces, &mut intent.pieces]
+        }
+        match self {
+            Note::Intent(_, intent) => of(intent).into(),
+            Note::Verdict(_, progress) => vec![&mut progress.pieces],
+            Note::Summary { tally, .. } => tally.0.values_mut().flat_map(|last| of(&mut last.intent)).collect(),
+        }
     }
 }
 
@@ -110,7 +129,7 @@ impl Reading {
                 let is_commit = kind == Kind::Commit;
                 self.events.push((offset, Event::Marked { producer_id, is_commit, coordinator_epoch }));
             }
-            Kind::Plain | Kind::Transactional => match postcard::from_bytes(value).ok()? {
+            Kind::Plain | Kind::Transactional => match Note::decode(value)? {
                 Note::Intent(task, intent) => {
                     let (fate, coordinator_epoch) = (Fate::Open, None);
                     let transaction =
@@ -155,6 +174,9 @@ impl Reading {
 
 #[cfg(test)]
 tarn_fuzz::golden!(Stored, golden_kafka_positions: Fate, Note);
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_kafka_pieces: Pieces);
 
 #[cfg(test)]
 mod tests {

@@ -118,7 +118,9 @@ async fn try_claim(output: &WithTables, attempt: Attempt) -> Result<()> {
         transaction.batch_execute(CREATE).await?;
     }
     let may_race = output.tables.iter().any(|(task, table)| table.is_upsert && output.fellows_of(task).len() > 1);
-    for (is_needed, name, create) in [(output.sets_aside, "tarn_refused", CREATE_REFUSED), (may_race, "tarn_rows", CREATE_ROWS)] {
+    for (is_needed, name, create) in
+        [(output.sets_aside, "tarn_refused", CREATE_REFUSED), (may_race, "tarn_rows", CREATE_ROWS)]
+    {
         if is_needed && transaction.query_one(LACKS, &[&name]).await?.try_get(0)? {
             transaction.batch_execute(create).await?;
         }

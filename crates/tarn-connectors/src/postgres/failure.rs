@@ -4,7 +4,7 @@
 //! and otherwise fails the job.
 
 use crate::Error;
-use tokio_postgres::error::DbError;
+use tokio_postgres::error::{DbError, SqlState};
 
 /// The connection, a standby that is read-only, an idle transaction, a conflict with another, the server's resources, a
 /// lock, a timeout or shutdown, the server's disk, and an old snapshot.
@@ -37,11 +37,13 @@ pub(super) struct Refusal {
     pub why: String,
     /// Whether it says that the database lacks something. That is a record's fault only if a value names the thing.
     pub blames_database: bool,
+    /// Whether a foreign key has found no row.
+    pub lacks_parent: bool,
 }
 
 impl Failure {
     pub fn of_record(why: String) -> Failure {
-        Failure::Refused(Refusal { why, blames_database: false })
+        Failure::Refused(Refusal { why, blames_database: false, lacks_parent: false })
     }
 }
 
@@ -57,6 +59,7 @@ impl From<tokio_postgres::Error> for Failure {
             Some(it) => Failure::Refused(Refusal {
                 why: format!("PostgreSQL refuses: {}", it.message()),
                 blames_database: is_among(OF_THE_DATABASE, it) && !VERDICTS.contains(&it.routine().unwrap_or_default()),
+                lacks_parent: *it.code() == SqlState::FOREIGN_KEY_VIOLATION,
             }),
             None => Failure::Other(unavailable(error)),
         }

@@ -3,6 +3,7 @@
 
 use super::batching::Batching;
 use super::failure::{Failure, Refusal};
+use super::parents::Parents;
 use super::rows::{Run, Target};
 use super::server::statement;
 use super::values;
@@ -27,6 +28,7 @@ const SET_ASIDE: &str = "INSERT INTO tarn_refused (job, target, record, error) V
 
 pub(super) struct Inserts {
     pub target: Target,
+    pub parents: Parents,
     job_name: String,
     /// Whether a record that is refused goes to `tarn_refused`. Otherwise it fails the job.
     sets_aside: bool,
@@ -44,14 +46,19 @@ pub(super) enum Fate {
 }
 
 impl Inserts {
-    pub fn new(target: Target, job_name: &str, sets_aside: bool) -> Inserts {
+    pub fn new(target: Target, parents: Parents, job_name: &str, sets_aside: bool) -> Inserts {
         let job_name = job_name.to_owned();
-        Inserts { target, job_name, sets_aside, statements: HashMap::new(), rows_at_once: 1, refusals: 0 }
+        Inserts { target, parents, job_name, sets_aside, statements: HashMap::new(), rows_at_once: 1, refusals: 0 }
     }
 
     /// Writes the records in order, and gives their fates. If it `sifts`, it finds those that are refused, and may end before
     /// one that needs a transaction of its own.
-    pub async fn write(&mut self, within: &Transaction<'_>, runs: &[Run<'_>], sifts: bool) -> Result<Vec<Fate>, Failure> {
+    pub async fn write(
+        &mut self,
+        within: &Transaction<'_>,
+        runs: &[Run<'_>],
+        sifts: bool,
+    ) -> Result<Vec<Fate>, Failure> {
         let mut fates = Vec::new();
         for Run { fields, records } in runs {
             let mut rest = &records[..];
@@ -86,14 +93,21 @@ impl Inserts {
                     outcome?;
                     statement(within.batch_execute("RELEASE rows")).await?;
                     fates.extend(records.iter().map(|_| Fate::Written));
+                    self.parents.note_progress();
                     continue;
                 }
             };
             if let [record] = records {
                 statement(within.batch_execute("ROLLBACK TO rows")).await?;
-                // The table's own code can tell that records share a transaction, as by `now()`.
-                if self.target.batching == Batching::None && fates.contains(&Fate::Written) {
+                // The table's own code can tell that records share a transaction, as by `now()`. And a parent's writer
+                // may be waiting for the locks of the records before.
+                if (self.target.batching == Batching::None || refusal.lacks_parent) && fates.contains(&Fate::Written) {
                     return Ok(ControlFlow::Break(()));
+                }
+                if refusal.lacks_parent && self.parents.wait().await {
+                    statement(within.batch_execute("RELEASE rows")).await?;
+                    untried.push(records);
+                    continue;
                 }
                 let is_to_blame = self.is_to_blame(within, fields, record, &refusal).await?;
                 statement(within.batch_execute("ROLLBACK TO rows; RELEASE rows")).await?;
@@ -101,6 +115,7 @@ impl Inserts {
                     return Err(Failure::Refused(refusal));
                 }
                 self.set_aside(within, record, &refusal.why).await?;
+                fates.push(Fate::SetAside);
             } else {
                 statement(within.batch_execute("ROLLBACK TO rows; RELEASE rows")).await?;
                 let (first, second) = records.split_at(records.len() / 2);

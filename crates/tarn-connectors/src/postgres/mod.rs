@@ -8,6 +8,7 @@ mod claim;
 mod failure;
 mod hosts;
 mod inserts;
+mod parents;
 mod password;
 mod races;
 mod rows;

@@ -118,7 +118,8 @@ impl Notes {
         let (first_keys, marks) = (column(|it| it.first.key), column(|it| it.first.read_us));
         let (keys, times) = (column(|it| it.last.key), column(|it| it.last.arrived_us));
         let ([instance, generation, sink], ids) = (&self.scope, Vec::from_iter(visits.keys()));
-        let parameters: [&(dyn ToSql + Sync); 8] = [instance, generation, sink, &ids, &first_keys, &marks, &keys, &times];
+        let parameters: [&(dyn ToSql + Sync); 8] =
+            [instance, generation, sink, &ids, &first_keys, &marks, &keys, &times];
         Ok(statement(within.query_opt(note, &parameters)).await?.map(|row| row.get(0)))
     }
 
@@ -130,7 +131,8 @@ impl Notes {
         let read_us: i64 = told.get(0);
         let oldest_us = read_us - WRITER_LAG_MAX.as_micros() as i64;
         let swept =
-            statement(within.execute(SWEEP, &[instance, generation, sink, &oldest_us, &self.writers, &SWEPT_MAX])).await?;
+            statement(within.execute(SWEEP, &[instance, generation, sink, &oldest_us, &self.writers, &SWEPT_MAX]))
+                .await?;
         self.read_us = read_us.cast_unsigned();
         if swept.cast_signed() < SWEPT_MAX {
             self.next_sweep_at = Instant::now() + SWEEP_INTERVAL;

@@ -117,7 +117,9 @@ impl Server {
         };
         let (client, connection) = config.connect(self.tls.get()).await.map_err(explain)?;
         let session = Session { client, connection: tokio::spawn(connection).abort_handle() };
-        session.client.batch_execute(SESSION).await?;
+        // A pooler may have added to the name that the login gave.
+        let label = config.get_application_name().expect("every login has a label");
+        session.client.batch_execute(&format!("{SESSION}; SET application_name = '{label}'")).await?;
         // Otherwise it may be a standby that took the login only because the primary was away.
         if config.get_target_session_attrs() == TargetSessionAttrs::ReadWrite {
             self.last_host.store(number, Relaxed);

@@ -8,6 +8,7 @@
 use super::batching::Batching;
 use super::failure::Failure;
 use super::inserts::{Fate, Inserts};
+use super::parents::Parents;
 use super::races::Notes;
 use super::rows::{self, Record, Target};
 use super::server::{SharedSession, in_time, statement};
@@ -73,6 +74,9 @@ pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Resu
     let (target, advance) = (Target::look_up(client, table).await?, client.prepare(ADVANCE).await?);
     let guard = client.prepare(&target.guard()).await?;
     let batching = client.prepare(&Batching::query(&target.name, table.is_upsert)).await?;
+    let others = output.tables.iter().filter(|(other, _)| **other != role.task).map(|(_, it)| it.name.as_str());
+    let others = Vec::from_iter(others);
+    let parents = Parents::of(client, &target.name, &others).await?;
 
     let incarnation = i64::from(role.since.0);
     if client.query_opt(IS_SUCCESSOR, &[&instance, &task, &incarnation]).await?.is_some()
@@ -99,7 +103,7 @@ pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Resu
         advance,
         guard,
         batching,
-        inserts: Inserts::new(target, &output.job.name, output.sets_aside),
+        inserts: Inserts::new(target, parents, &output.job.name, output.sets_aside),
         notes: Notes::new(instance, output.generation, role.task, output.fellows_of(&role.task)),
     };
     Ok((Box::new(sink), position))
@@ -131,6 +135,7 @@ impl Writer for Sink {
         let frames = self.inserts.target.with_sorted_keys(frames)?;
         let mut session = self.session.clone().lock_owned().await;
         let client = &mut session.client;
+        self.inserts.parents.begin_commit();
         let size_bytes = if self.inserts.target.batching == Batching::None { UNBATCHED_BYTES } else { usize::MAX };
         let mut rest = &frames[..];
         loop {
@@ -172,7 +177,8 @@ impl Sink {
         sifts: bool,
     ) -> Result<usize, Failure> {
         let transaction = statement(client.transaction()).await?;
-        let mut end = Cursor { frame: to.count, message: if to.count == self.done.frame { self.done.message } else { 0 } };
+        let mut end =
+            Cursor { frame: to.count, message: if to.count == self.done.frame { self.done.message } else { 0 } };
         self.advance(&transaction, self.stored..end, to.frontier).await?;
         let fates = self.inserts.write(&transaction, &rows::runs(records)?, sifts).await?;
         if let Some(next) = records.get(fates.len()) {

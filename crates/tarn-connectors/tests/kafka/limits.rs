@@ -125,23 +125,19 @@ async fn keys_and_timestamps_are_judged_as_the_broker_judges_them() {
     }
 }
 
-/// Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
-mod known_issues {
-    use super::*;
-
-    /// kafka-44: a replay may write a hash map's entries in another order, which compresses to another size.
-    #[tokio::test]
-    #[should_panic(expected = "is refused in one order only")]
-    async fn a_compressed_message_is_judged_alike_in_any_order_of_its_entries() {
-        let trial = Trial::new(&[("compression.type", "zstd")], &[("max.message.bytes", "2000")]).await;
-        let allows = |count: u32, seed: u32| {
-            let mut keys = Vec::from_iter(0..count);
-            keys.sort_by_key(|key| murmur2::murmur2(&key.to_le_bytes(), seed));
-            let entries = String::from_iter(keys.iter().map(|key| format!(r#""user-{key}":{},"#, key % 7)));
-            trial.allows(Message::new(None, entries.as_bytes()))
-        };
-        for count in 0..2000 {
-            assert_eq!(allows(count, 1), allows(count, 2), "a map of {count} entries is refused in one order only");
-        }
+/// A replay may write a hash map's entries in another order, which compresses to another size.
+#[tokio::test]
+async fn a_compressed_message_is_judged_alike_in_any_order_of_its_entries() {
+    let trial = Trial::new(&[("compression.type", "zstd")], &[("max.message.bytes", "2000")]).await;
+    let allows = |count: u32, seed: u32| {
+        let mut keys = Vec::from_iter(0..count);
+        keys.sort_by_key(|key| murmur2::murmur2(&key.to_le_bytes(), seed));
+        let entries = String::from_iter(keys.iter().map(|key| format!(r#""user-{key}":{},"#, key % 7)));
+        trial.limits.refusal_in_any_order(Message::new(None, entries.as_bytes()), now_ms()).is_none()
+    };
+    for count in 0..2000 {
+        assert_eq!(allows(count, 1), allows(count, 2), "a map of {count} entries is refused in one order only");
     }
+    let plain = Trial::new(&[], &[("max.message.bytes", "2000")]).await;
+    assert!(plain.limits.refusal_in_any_order(Message::new(None, &[0; 2000]), now_ms()).is_some());
 }

@@ -17,6 +17,7 @@ mod measure;
 mod output;
 mod outsider;
 mod pairs;
+mod refused;
 mod replicas;
 mod requests;
 mod rivals;

@@ -299,3 +299,17 @@ async fn a_transaction_that_reaches_a_topic_with_other_partitions_is_not_committ
     assert_eq!(settled(async || job.process().open(role(0, 2)).await).await.unwrap().1.count, 1);
     assert!(job.outsider.consume(job.output(0), "%k").is_empty());
 }
+
+#[tokio::test]
+async fn nor_is_one_that_follows_a_quiet_spell_in_which_its_topic_was_created_again() {
+    let job = Job::new().await;
+    let (mut writer, _) = job.claim().await.open(role(0, 1)).await.unwrap();
+    writer.commit(&[keyed_frame(0..100)], position(1)).await.unwrap();
+    job.outsider.delete_topic(job.output(0));
+    job.outsider.create_topic(job.output(0), 7, &[]);
+    // Each partition has its leader by the time that it has been read.
+    assert!(job.outsider.consume(job.output(0), "%k").is_empty());
+    assert!(writer.commit(&[keyed_frame(0..100)], position(2)).await.is_err());
+    assert_eq!(settled(async || job.process().open(role(0, 2)).await).await.unwrap().1.count, 1);
+    assert!(job.outsider.consume(job.output(0), "%k").is_empty());
+}

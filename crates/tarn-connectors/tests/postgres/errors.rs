@@ -11,7 +11,9 @@ async fn a_triggers_error_is_its_records_unless_the_code_says_to_try_again() {
         CREATE TRIGGER t BEFORE INSERT ON latest FOR EACH ROW EXECUTE FUNCTION refuse()";
     database.query(trigger).await;
     let record = |code: &str| format!(r#"{{"shop":"{code}"}}"#);
-    let mut records = Vec::from(["42501", "42P01", "55000", "0A000", "21000", "XX000", "U0001", "55006", "53400", "40000"].map(record));
+    let mut records = Vec::from(
+        ["42501", "42P01", "55000", "0A000", "21000", "XX000", "U0001", "55006", "53400", "40000"].map(record),
+    );
     records.extend((1..100).map(|class| record(&format!("{class:02}999"))));
     database.sink("latest", false).await.unwrap().write(&records).await.unwrap();
     for code in ["40001", "40P01", "53100", "55P03", "57014", "08006", "25006"] {
@@ -133,4 +135,21 @@ async fn logins_return_to_the_first_host_once_it_is_back() {
         first.0.order(order, "postgres").await;
         assert_eq!(server.has_job(output.job.instance).await, Ok(has_job));
     }
+}
+
+#[tokio::test]
+async fn a_record_waits_for_a_parent_that_another_writer_commits() {
+    let (database, output) = Database::start(&[]).await;
+    database.query("ALTER TABLE log ADD shop text REFERENCES latest").await;
+    let output = WithTables { sets_aside: true, ..output };
+    output.claim(false).await.unwrap();
+    let (mut lines, mut shops) = (output.open(role(0, 1)).await.unwrap().0, output.open(role(1, 1)).await.unwrap().0);
+    let records = [r#"{"n":1}"#, r#"{"n":2,"shop":"late"}"#, r#"{"n":3,"shop":"none"}"#, r#"{"n":4,"shop":"late"}"#];
+    let add_parent = async {
+        eventually("the first is written", async || database.query(LOG).await.pop()).await;
+        commit(&mut shops, &[r#"{"shop":"late"}"#], 1).await
+    };
+    tokio::try_join!(commit(&mut lines, &records, 1), add_parent).unwrap();
+    assert_eq!(database.query(LOG).await, ["1", "2", "4"]);
+    assert_eq!(database.refused("log").await, [records[2]]);
 }

@@ -121,7 +121,8 @@ async fn a_record_that_is_refused_for_its_company_gets_a_transaction_of_its_own_
         END $$;
         CREATE TRIGGER t AFTER INSERT OR UPDATE ON latest FOR EACH ROW EXECUTE FUNCTION keep()";
     database.query(history).await;
-    let frames = [[0, 1, 2], [3, 4, 5]].map(|it| frame(&it.map(|n| format!(r#"{{"shop":"a","n":{n}}}"#)), Headers::default()));
+    let frames =
+        [[0, 1, 2], [3, 4, 5]].map(|it| frame(&it.map(|n| format!(r#"{{"shop":"a","n":{n}}}"#)), Headers::default()));
     assert_fatal(output.open(role(1, 1)).await.unwrap().0.commit(&frames, position(2)).await, "latest_n_check");
     database.query("ALTER TABLE latest DROP CONSTRAINT latest_n_check").await;
     let (mut writer, at) = output.open(role(1, 2)).await.unwrap();

@@ -57,6 +57,12 @@ impl<W, M: Default> Lane<W, M> {
         &mut last.messages
     }
 
+    /// A batch that leaves its end where it is.
+    pub fn insert(&mut self, messages: M, first_frame: u64, frontier: Tick) {
+        assert!(!self.is_busy(), "its end would move meanwhile");
+        self.waiting.push_back(Batch { messages, first_frame, end: self.listing.end, frontier });
+    }
+
     /// Puts the next batch in flight, unless one is.
     pub fn take_batch(&mut self) -> Option<Batch<M>> {
         let batch = self.waiting.pop_front_if(|_| self.in_flight.is_none())?;

@@ -150,6 +150,23 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
         (at >= lane.listing.end || !skips).then(|| lane.batch_for(at, self.frontier, has_room))
     }
 
+    /// Whether the store has acknowledged every batch and bookmark.
+    pub fn is_idle(&self) -> bool {
+        !self.is_bookmarking && !self.lanes.values().any(Lane::is_busy)
+    }
+
+    /// Ends an order that has no frames, but one batch of the driver's own making. It must be [idle](Self::is_idle).
+    pub fn insert(&mut self, partition: P, messages: M) {
+        let new = || Lane::new(Time::ZERO, Status::Unlisted, Listing::default());
+        self.lanes.entry(partition).or_insert_with(new).insert(messages, self.given, self.frontier);
+        self.end_order(self.given, 0, false);
+    }
+
+    /// Whether a partition already has its message that is `at` this place in the output.
+    pub fn has(&self, partition: P, at: Cursor) -> bool {
+        self.lanes.get(&partition).is_some_and(|lane| at < lane.listing.end)
+    }
+
     /// Ends an order, after which it has been given `count` frames. If the order `closes`, it also records that it has
     /// written no others. Returns the partitions that have anything unwritten, in order.
     pub fn end_order(&mut self, count: u64, size_bytes: usize, closes: bool) -> Vec<P> {

@@ -3,19 +3,22 @@
 use super::{Claims, Stores};
 use crate::settings::Settings;
 use anyhow::Result;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tarn_connectors::kafka::{Kafka, Options};
-use tarn_connectors::{Exchange, JobIdentity, TokenProvider};
-use tarn_protocol::Epoch;
+use tarn_connectors::{Exchange, JobIdentity, LetterWriter, TokenProvider};
+use tarn_protocol::{Epoch, TaskId};
 
 pub(super) fn stores(
     settings: &Settings,
     brokers: &str,
     job: JobIdentity,
     generation: Epoch,
+    letter_writers: BTreeMap<TaskId, LetterWriter>,
     tokens: Option<TokenProvider>,
 ) -> Result<Stores> {
-    let kafka = Arc::new(Kafka::new(options(settings, brokers, tokens)?, job)?.in_generation(generation));
+    let kafka = Kafka::new(options(settings, brokers, tokens)?, job)?;
+    let kafka = Arc::new(kafka.in_generation(generation).with_dead_letters(letter_writers));
     let claims = Claims { streams: Some(kafka.clone()), tables: None };
     Ok(Stores { input: kafka.clone(), output: kafka.clone(), ledger: kafka.clone(), claims, kafka: Some(kafka) })
 }

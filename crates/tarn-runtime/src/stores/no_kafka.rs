@@ -3,11 +3,19 @@
 use super::{Stores, missing_feature};
 use crate::settings::Settings;
 use anyhow::Result;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use tarn_connectors::{Exchange, JobIdentity, TokenProvider};
-use tarn_protocol::Epoch;
+use tarn_connectors::{Exchange, JobIdentity, LetterWriter, TokenProvider};
+use tarn_protocol::{Epoch, TaskId};
 
-pub(super) fn stores(_: &Settings, _: &str, _: JobIdentity, _: Epoch, _: Option<TokenProvider>) -> Result<Stores> {
+pub(super) fn stores(
+    _: &Settings,
+    _: &str,
+    _: JobIdentity,
+    _: Epoch,
+    _: BTreeMap<TaskId, LetterWriter>,
+    _: Option<TokenProvider>,
+) -> Result<Stores> {
     Err(missing_feature("kafka"))
 }
 

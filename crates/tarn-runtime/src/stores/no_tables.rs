@@ -12,7 +12,14 @@ pub(super) fn check(_: &Settings, plan: &Plan) -> Result<()> {
     plan.tables().next().map_or(Ok(()), |_| Err(missing_feature("postgres")))
 }
 
-pub(super) fn add(stores: Stores, settings: &Settings, plan: &Plan, _: JobIdentity, _: Epoch, _: bool) -> Result<Stores> {
+pub(super) fn add(
+    stores: Stores,
+    settings: &Settings,
+    plan: &Plan,
+    _: JobIdentity,
+    _: Epoch,
+    _: bool,
+) -> Result<Stores> {
     check(settings, plan).map(|()| stores)
 }
 

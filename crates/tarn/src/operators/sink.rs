@@ -84,7 +84,7 @@ impl<T: Data, F: Encode<T>> Receiver<T> for Sink<T, F> {
             encoded.map_err(|error| unfit(&error))?;
             let timestamp_ms = self.time_of.map(|time_of| time_of(record) / 1000);
             let message = Message { timestamp_ms, ..self.draft.stored() };
-            if let Some(refusal) = step.refusal(self.id, message) {
+            if let Some(refusal) = step.refusal(self.id, message, has_unordered) {
                 return Err(unfit(&refusal));
             }
             let written = Written { stream: self.id, message };
@@ -144,9 +144,10 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Why the stream can never accept this message, as far as this step has been told.
+    /// Why the stream can never accept this message, as far as this step has been told. Its bytes `may_vary` in a replay.
     #[inline]
-    pub fn refusal(&self, stream: StreamId, message: Message<'_>) -> Option<String> {
-        self.input.limits.get(usize::from(stream))?.refusal(message, self.input.clock_us / 1000)
+    pub fn refusal(&self, stream: StreamId, message: Message<'_>, may_vary: bool) -> Option<String> {
+        let (limits, now_ms) = (self.input.limits.get(usize::from(stream))?, self.input.clock_us / 1000);
+        if may_vary { limits.refusal_in_any_order(message, now_ms) } else { limits.refusal(message, now_ms) }
     }
 }

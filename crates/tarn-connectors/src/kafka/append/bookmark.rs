@@ -3,6 +3,7 @@
 use super::wires::Wire;
 use crate::kafka::receipts::Receipts;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use tarn_protocol::append::Cursor;
 use tarn_protocol::{Epoch, Tick};
 
@@ -22,9 +23,27 @@ pub(super) struct Bookmark {
     pub receipts: Receipts,
     /// In order. No batch that may still arrive bears any other, or will until another bookmark names it.
     pub wires: Vec<Wire>,
+    /// Stored after the rest.
+    #[serde(skip)]
+    pub set_aside: SetAside,
     /// Where it was found.
     #[serde(skip)]
     pub offset: u64,
+}
+
+/// The [refused](crate::kafka::refused) messages of frames that a bookmark does not count.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct SetAside {
+    /// Those whose dead letters are written.
+    pub done: BTreeSet<Cursor>,
+    /// Those whose letters are the sink's next batch. So they are done if any of its batches lies above a floor.
+    pub next: Vec<Cursor>,
+}
+
+impl SetAside {
+    pub fn settle(&mut self, is_written: bool) {
+        self.done.extend(self.next.drain(..).filter(|_| is_written));
+    }
 }
 
 /// One partition that the sink may be writing.
@@ -40,22 +59,27 @@ pub(super) struct Listing {
 
 impl Bookmark {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a bookmark is plain data")
+        postcard::to_stdvec(&(self, &self.set_aside)).expect("a bookmark is plain data")
     }
 
     pub fn decode(value: &[u8]) -> Option<Bookmark> {
-        // A bookmark of format 19 ends a field early.
-        postcard::from_bytes(&[value, &[0]].concat()).ok()
+        // A bookmark of format 19 ends three fields early, and one of up to 24 two.
+        let (bookmark, set_aside) = postcard::from_bytes(&[value, &[0; 3]].concat()).ok()?;
+        Some(Bookmark { set_aside, ..bookmark })
     }
 
     /// How many frames any partition has a part of.
     pub fn frames_begun(&self) -> u64 {
-        self.listed.iter().map(|listing| listing.end.frames_begun()).fold(self.count, u64::max)
+        let with_letters = self.set_aside.done.last().map(|at| at.frame + 1);
+        self.listed.iter().map(|listing| listing.end.frames_begun()).chain(with_letters).fold(self.count, u64::max)
     }
 }
 
 #[cfg(test)]
 tarn_fuzz::golden!(Stored, golden_kafka_bookmarks: Bookmark);
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_kafka_set_aside: SetAside);
 
 #[cfg(test)]
 mod tests {

@@ -144,7 +144,7 @@ impl Opening<'_> {
             bookmark = Bookmark { count: position.count, frontier: position.frontier, receipts, ..Bookmark::default() };
         }
         if bookmark.generation != kafka.pins.generation {
-            bookmark.listed.clear();
+            (bookmark.listed, bookmark.set_aside) = Default::default();
         }
         let last = bookmark.clone();
         let (wire, (), (), ()) = tokio::try_join!(
@@ -214,6 +214,7 @@ impl Opening<'_> {
     async fn catch_up(&self, bookmark: &mut Bookmark) -> Result<()> {
         let searches = Vec::from_iter(bookmark.listed.iter().map(|it| self.last_header(it, bookmark.producer_id)));
         let found: Vec<_> = stream::iter(searches).buffered(PARTITIONS_AT_ONCE_MAX).try_collect().await?;
+        bookmark.set_aside.settle(found.iter().any(|(last, _)| last.is_some()));
         for (listing, (last, marker)) in bookmark.listed.iter_mut().zip(found) {
             let (header, receipt) = last.unzip();
             let Header { end, frontier } = header.unwrap_or_default();

@@ -1,7 +1,7 @@
 //! The task that does a sink's writing. The protocol's [`Appender`] decides what may be sent and when a bookmark is due.
 //! This sorts messages into its batches, makes its requests to Kafka, and keeps the receipts.
 
-use super::bookmark::{Bookmark, Listing};
+use super::bookmark::{Bookmark, Listing, SetAside};
 use super::delivery::{self, Delivered, Delivery, History};
 use super::header::Header;
 use super::output_partition::OutputPartition;
@@ -9,16 +9,19 @@ use super::wires::Wire;
 use super::writer::{Destination, Order, Report};
 use super::{HEADER_BYTES_MAX, POSITION_HEADER};
 use crate::kafka::client::{Deadline, Partition};
+use crate::kafka::dealing::{Dealer, LaneId, numbered};
 use crate::kafka::receipts::{PATROL_BATCHES_MAX, PATROL_INTERVAL, Receipt, Receipts};
 use crate::kafka::records::{BatchBuilder, Stamp};
-use crate::{Error, Message, Result, Written, partition_of};
+use crate::{Error, Message, Result};
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_protocol::append::{self, Appender, Batch, Cursor, Policy, Request};
+use tarn_protocol::Tick;
+use tarn_protocol::append::{self, Appender, Batch, Policy, Request};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -32,9 +35,6 @@ const FRAME_OVERHEAD_BYTES: usize = 64;
 /// A partition that is not written for this long leaves the bookmark, so that an idle sink writes nothing. Its last batch
 /// is then looked for this often.
 const LISTED_IDLE_MAX: Duration = Duration::from_secs(60);
-
-/// An output stream's number, and a partition's.
-type LaneId = (u16, u32);
 
 /// The end of a request to Kafka.
 enum Done {
@@ -54,6 +54,10 @@ enum Done {
 
 pub(super) struct Pump {
     to: Destination,
+    dealer: Dealer,
+    set_aside: SetAside,
+    /// Whether Kafka has taken a batch without saying where, so that it may lie above its floor.
+    has_unplaced_batch: bool,
     appender: Appender<LaneId, Wire, BatchBuilder>,
     /// The appender's clock counts from here.
     opened_at: Instant,
@@ -87,7 +91,7 @@ impl Pump {
         if found.generation != to.generation {
             found = Bookmark { producer_id: to.producer.0, receipts: found.receipts, ..Bookmark::default() };
         }
-        let Bookmark { producer_id, count, frontier, listed, receipts, wires, .. } = found;
+        let Bookmark { producer_id, count, frontier, listed, receipts, wires, set_aside, .. } = found;
         let lanes = Vec::from_iter(listed.iter().filter_map(|it| Some((to.lane_of(&it.topic, it.partition)?, it))));
         let own = lanes.iter().map(|&(id, &Listing { end, floor, .. })| (id, append::Listing { end, floor }));
         let found = append::Bookmark { count, frontier, listed: own.collect(), wires };
@@ -111,6 +115,9 @@ impl Pump {
             next_patrol_at: Instant::now(),
             next_chores_at: Instant::now(),
             spread: (0, 0),
+            dealer: Dealer { task: to.task, partition_counts: to.outputs.iter().map(|(_, count)| *count).collect() },
+            set_aside,
+            has_unplaced_batch: false,
             to,
         };
         for (partition, topic_id, receipt) in receipts.iter() {
@@ -136,7 +143,11 @@ impl Pump {
                 () = sleep_until(self.next_chores_at), if self.orders > 0 => self.do_chores(),
                 else => return,
             };
-            if reports.send(outcome.map(|()| self.report())).is_err() || reports.borrow().is_err() {
+            let report = match outcome {
+                Ok(()) => Ok(self.report()),
+                Err(error) => Err(self.to.kafka.after_failure(self.to.task, self.appender.confirmed(), error).await),
+            };
+            if reports.send(report).is_err() || reports.borrow().is_err() {
                 return;
             }
         }
@@ -149,8 +160,11 @@ impl Pump {
 
     async fn take(&mut self, Order { frames, count, frontier, closes, lease }: Order) -> Result<()> {
         (self.to.lease, self.orders) = (lease, self.orders + 1);
+        if !frames.is_empty() && self.to.kafka.is_wary(self.to.task) {
+            Box::pin(self.set_refused_aside(&frames, count, frontier)).await?;
+        }
         self.appender.begin_order(frontier, Wire::first_at(lease.now_ms()));
-        for (number, frame) in (count.saturating_sub(frames.len() as u64)..).zip(&frames) {
+        for (number, frame) in numbered(&frames, count) {
             self.sort(number, frame)?;
             // A commit after an outage may be tens of megabytes.
             tokio::task::consume_budget().await;
@@ -162,24 +176,58 @@ impl Pump {
         self.make_requests(Appender::poll)
     }
 
-    fn sort(&mut self, number: u64, mut frame: &[u8]) -> Result<()> {
-        let malformed = || Error::Fatal(format!("task {} made a malformed frame of output", self.to.task));
-        let mut at = Cursor { frame: number, message: 0 };
-        let batch_bytes_max = self.to.client.batch_bytes_max().saturating_sub(HEADER_BYTES_MAX);
-        while !frame.is_empty() {
-            let Written { stream, message } = Written::take(&mut frame).ok_or_else(malformed)?;
-            // A partition forgets a producer by its batches' timestamps. A job that sets them is refused at the start.
-            if message.timestamp_ms.is_some() {
-                return Err(Error::Fatal("output with timestamps needs --kafka-option sink=transactional".into()));
-            }
-            let (_, count) = self.to.outputs.get(usize::from(stream)).ok_or_else(malformed)?;
-            let index = message.key.map_or(self.to.task.0 % count, |key| partition_of(key, *count));
-            if let Some(batch) =
-                self.appender.batch_for((stream, index), at, |it| it.has_room(message, batch_bytes_max))
+    fn sort(&mut self, number: u64, frame: &[u8]) -> Result<()> {
+        let (batch_bytes_max, mut is_timed) =
+            (self.to.client.batch_bytes_max().saturating_sub(HEADER_BYTES_MAX), false);
+        self.dealer.deal(number, frame, |at, lane, written| {
+            is_timed |= written.message.timestamp_ms.is_some();
+            if !is_timed
+                && !self.set_aside.done.contains(&at)
+                && let Some(batch) =
+                    self.appender.batch_for(lane, at, |it| it.has_room(written.message, batch_bytes_max))
             {
-                batch.push(message);
+                batch.push(written.message);
             }
-            at.message += 1;
+        })?;
+        // A partition forgets a producer by its batches' timestamps. A job that sets them is refused at the start.
+        match is_timed {
+            true => Err(Error::Fatal("output with timestamps needs --kafka-option sink=transactional".into())),
+            false => Ok(()),
+        }
+    }
+
+    /// Writes dead letters for what the topics would refuse of an order. Nothing else is in flight beside a batch of those.
+    async fn set_refused_aside(&mut self, frames: &[Bytes], count: u64, frontier: Tick) -> Result<()> {
+        let (mut unwritten, dealer) = (Vec::new(), &self.dealer);
+        for (number, frame) in numbered(frames, count) {
+            dealer.deal(number, frame, |at, lane, written| {
+                let is_done = self.appender.has(lane, at) || self.set_aside.done.contains(&at);
+                unwritten.extend((!is_done).then_some((at, written)));
+            })?;
+        }
+        let all = self.to.kafka.letters_for(self.to.task, &unwritten, |it| dealer.lane_of(it)).await?;
+        for letters in all {
+            self.await_idleness().await?;
+            if self.has_unplaced_batch {
+                return Err(Error::Unavailable("the sink must be opened again before it writes dead letters".into()));
+            }
+            let mut batch = BatchBuilder::new();
+            letters.iter().for_each(|letter| batch.push(letter.message));
+            (self.set_aside.next, self.appender.has_news) = (letters.of, true);
+            self.make_requests(Appender::refresh)?;
+            self.await_idleness().await?;
+            self.appender.begin_order(frontier, Wire::first_at(self.to.lease.now_ms()));
+            self.appender.insert(letters.lane, batch);
+            self.make_requests(Appender::poll)?;
+            self.await_idleness().await?;
+        }
+        Ok(())
+    }
+
+    async fn await_idleness(&mut self) -> Result<()> {
+        while !self.appender.is_idle() {
+            let done = self.requests.next().await.expect("an appender that is not idle waits for a request");
+            self.take_answers(done)?;
         }
         Ok(())
     }
@@ -213,6 +261,8 @@ impl Pump {
                 let (receipt, offset_after) = placed.unzip();
                 self.partition(id).on_acknowledged(receipt, trusted_until);
                 self.appender.on_written(now, id, offset_after);
+                self.has_unplaced_batch |= placed.is_none();
+                self.set_aside.settle(true);
             }
             Done::Tripped(id) => self.appender.on_tripped(id),
             Done::Rewired(wire) => self.appender.on_rewired(wire),
@@ -260,7 +310,15 @@ impl Pump {
         decide(&mut self.appender, self.opened_at.elapsed());
         while let Some(request) = self.appender.next_request() {
             let request = match request {
-                Request::Locate(ids) => self.locate(ids).map(|ends| ends.map(Done::Located)).boxed(),
+                Request::Locate(ids) => {
+                    // A topic may have been created again while the sink was quiet.
+                    let (client, locate) = (self.to.client.clone(), self.locate(ids));
+                    async move {
+                        client.reach().await?;
+                        locate.await.map(Done::Located)
+                    }
+                    .boxed()
+                }
                 Request::Refloor(ids) => {
                     // An old floor is still a right one.
                     let ends = timeout(FLOOR_AGE_MAX, self.locate(ids)).map(|ends| ends.ok().and_then(Result::ok));
@@ -382,7 +440,10 @@ impl Pump {
         };
         let (listed, receipts) = (listed.into_iter().map(name).collect(), self.receipts_where(|_| true));
         let (generation, producer_id) = (self.to.generation, self.to.producer.0);
-        let mut bookmark = Bookmark { generation, producer_id, count, frontier, listed, receipts, wires, offset: 0 };
+        self.set_aside.done.retain(|at| at.frame >= count);
+        let set_aside = self.set_aside.clone();
+        let mut bookmark =
+            Bookmark { generation, producer_id, count, frontier, listed, receipts, wires, set_aside, offset: 0 };
         let (key, stamp) = (self.to.task.0.to_be_bytes(), self.stamp(self.bookmark_sequence));
         let news = self.receipts_where(|known| self.bookmarked_receipts.get(&known.partition) != known.receipt);
         (self.bookmarked_receipts, self.bookmark_sequence) = (bookmark.receipts.clone(), self.bookmark_sequence + 1);

@@ -237,6 +237,14 @@ impl Client {
         Ok(self.retry(|| self.route(partition)).await?.leader_epoch)
     }
 
+    /// Learns what the partition's leader knows. Any other broker may be behind that.
+    pub async fn refresh_from_leader(&self, partition: &Partition) -> Result<()> {
+        let request = self.metadata.read().request();
+        let response = self.retry(|| async { self.send(&self.route(partition).await?.broker, &request).await }).await?;
+        self.metadata.write().update(response);
+        Ok(())
+    }
+
     /// Succeeds once any broker has answered.
     pub async fn reach(&self) -> Result<()> {
         self.retry(|| self.refresh()).await

@@ -37,7 +37,7 @@ pub use fetch::{FOLLOW_BYTES_MAX, Fetched, Place, ScanEnd, Scanned, Search};
 pub use idempotent::{APPEND_PATIENCE, Sent};
 pub use metadata::{Partition, Topic};
 pub use oauth::{OidcClient, TokenSource, Tokens};
-pub use produce::{Appended, Outbox};
+pub use produce::{Appended, Outbox, TOO_LARGE};
 pub use producers::LastWrite;
 pub use sasl::{Credentials, Login, Mechanism};
 pub use tls::Tls;

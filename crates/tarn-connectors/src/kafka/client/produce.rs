@@ -19,6 +19,9 @@ pub const BATCH_BYTES_MAX: usize = 1_000_000;
 /// A request that has reached this size takes no more batches.
 const REQUEST_BYTES_FULL: usize = 8 << 20;
 
+/// In the error for a message that a broker has refused for its size.
+pub const TOO_LARGE: &str = "is too large for";
+
 /// Messages that are to be sent together, in batches for each partition.
 pub struct Outbox<'a> {
     topics: &'a [Topic],
@@ -212,7 +215,7 @@ impl Client {
         let topic = &partition.topic;
         if count == 1 {
             return Error::Fatal(format!(
-                "a message of {size_bytes} bytes is too large for {topic}; raise the topic's max.message.bytes"
+                "a message of {size_bytes} bytes {TOO_LARGE} {topic}; raise the topic's max.message.bytes"
             ));
         }
         self.batch_bytes_max.fetch_min(size_bytes / 2, Ordering::Relaxed);

@@ -111,14 +111,14 @@ impl Producer {
     /// After an error the producer must not be used again.
     ///
     /// `last_check` runs once all is written. If it fails, the transaction stays open.
-    pub async fn commit(
+    pub async fn commit<F: Future<Output = Result<()>>>(
         &mut self,
         outbox: Outbox<'_>,
-        last_check: impl Future<Output = Result<()>>,
+        last_check: impl FnOnce(&[(Partition, Appended)]) -> F,
     ) -> Result<Vec<(Partition, Appended)>> {
         let parcels = outbox.seal(|partition, count| Some(self.stamp(partition, count)));
         let appended = self.coordinator.client.produce(Some(&self.coordinator.of), parcels).await?;
-        last_check.await?;
+        last_check(&appended).await?;
         let ending_at = Instant::now();
         self.end().await?;
         // Ending took one replicated write, and two more follow it.

@@ -55,7 +55,7 @@ pub(crate) async fn check(job: &Job, instance: &Instance, record: &Record) -> Re
         lacking.extend(earlier_output::find_lacking(job, instance, record).await?.into_iter().map(Lacking::Stream));
         if !lacking.is_empty() {
             let lacking = Vec::from_iter(lacking.iter().map(Lacking::to_string)).join(" and ");
-            return Err(Error::Fatal(format!("{STORE_LOSS}: what an earlier version of the job wrote to {lacking}")));
+            return Err(lost(&lacking));
         }
         earlier_output::note(job, instance, record).await?;
         former.note_tables_at_waiver(job, instance, record, &stored).await?;
@@ -69,6 +69,29 @@ pub(crate) async fn check(job: &Job, instance: &Instance, record: &Record) -> Re
         }
     };
     persist("check what earlier versions of the job have committed", check).await
+}
+
+/// Fails if a sink that has yet to commit has found a `position` short of its forebear's. Its first commit would hide that.
+pub(crate) async fn check_inherited(
+    job: &Job,
+    instance: &Instance,
+    sink: (TaskId, bool),
+    position: Position,
+) -> tarn_connectors::Result<()> {
+    if position.frontier.epoch >= instance.generation {
+        return Ok(());
+    }
+    match FormerSinks::read(job, instance).await?.1.sinks.remove(&sink) {
+        Some(former) if former.until <= instance.generation && !former.is_covered_by(position) => {
+            let lacking = former.table.map_or("its output".to_owned(), |table| Lacking::Table(table).to_string());
+            Err(lost(&lacking))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn lost(lacking: &str) -> Error {
+    Error::Fatal(format!("{STORE_LOSS}: what an earlier version of the job wrote to {lacking}"))
 }
 
 /// The outputs for which [`check`] would fail.
@@ -186,7 +209,7 @@ impl FormerSinks {
 }
 
 impl FormerSink {
-    /// A later version's commit counts too, since it was made only after this check had passed.
+    /// A later version's commit counts too, since it was made only after [`check_inherited`] had passed.
     fn is_covered_by(&self, Position { count, frontier }: Position) -> bool {
         self.count == 0 || frontier.epoch >= self.until || frontier.epoch >= self.since && count >= self.count
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tarn_connectors::{Limits, Output};
 
 /// How often each worker asks, for every so many workers that the job has. A message that breaks a limit which its worker
-/// has yet to hear of fails the job (`journal/bugs/kafka-40-topic-tightened-under-a-message.md`).
+/// has yet to hear of is left to the sink's writer, which must open again to set it aside.
 const INTERVAL: Duration = Duration::from_millis(250);
 const WORKERS_PER_INTERVAL: u32 = 25;
 

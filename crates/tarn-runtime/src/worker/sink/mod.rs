@@ -5,6 +5,7 @@ pub(crate) mod samples;
 
 use super::inbox::Note;
 use super::{Process, ownership};
+use crate::coordinator::check_inherited;
 use crate::job::Instance;
 use crate::retry::{self, Backoff};
 use crate::threads::BackgroundTask;
@@ -216,6 +217,7 @@ impl Caller {
         loop {
             match self.instance.stores.output.open(self.role).await {
                 Ok((writer, position)) => {
+                    self.check_inherited(position).await?;
                     self.prepares.store(writer.prepares(), Ordering::Release);
                     *self.recorded.lock() = writer.recorded();
                     let found = self.writer.insert(writer).partial().unwrap_or(position.count..position.count);
@@ -230,6 +232,16 @@ impl Caller {
                 return Ok(Event::OwnerRead(self.role, record));
             }
         }
+    }
+
+    /// In Kafka a sink inherits its forebear's receipts, and has checked those.
+    async fn check_inherited(&mut self, position: Position) -> Result<(), String> {
+        let (job, instance, sink) = (&self.process.job, &self.instance, (self.role.task, self.writes_table()));
+        if !sink.1 && instance.stores.kafka.is_some() {
+            return Ok(());
+        }
+        let check = || check_inherited(job, instance, sink, position);
+        retry::persist("check what earlier versions of the job have committed", check).await
     }
 
     async fn read_owner(&mut self) -> Result<tarn_protocol::Record, String> {
