@@ -104,6 +104,20 @@ def test_two_versions_of_a_type_must_agree_on_a_message(symbols: list[str], datu
     assert got == str({"status": status}) if status else "several versions of one type" in got
 
 
+def test_two_versions_of_a_file_may_differ_in_many_types_beside_a_nan() -> None:
+    def common(*symbols: str) -> Any:
+        return record("Common", **{f"e{n}": enum(f"E{n}", *symbols) for n in range(8)})
+
+    entries = {
+        "ids": entry(record("Order", price="float", common="Common", line="Line"), Common="newer", Line="line"),
+        "line": entry(record("Line", common="Common"), Common="older"),
+        "older": entry(common("OPEN")),
+        "newer": entry(common("OPEN", "PAID")),
+    }
+    datum = b"\x00\x00\xc0\x7f" + bytes(16)
+    assert read_avro(lambda path: entries[path.split("/")[2]], record("Order", price="float"), datum) == "{'price': nan}"
+
+
 def logical(kind: str, name: str, **more: object) -> dict[str, Any]:
     return {"type": kind, "logicalType": name, **more}
 

@@ -161,15 +161,18 @@ def test_a_recent_start_takes_an_emptied_partition_for_a_quiet_one(tmp_path: Pat
         assert wait_for(lambda: job.status().get("error") or broker.values("out")) == [2]
 
 
-def test_a_replay_fails_by_name_if_its_input_ends_short(tmp_path: Path, broker: Broker) -> None:
-    flags = [broker.flag, "--checkpoint-interval=10m"]
-    with launch(tmp_path, COPY.format(start="earliest"), *flags) as job:
+def lose_input_since_the_checkpoint(folder: Path, broker: Broker) -> None:
+    with launch(folder, COPY.format(start="earliest"), broker.flag, "--checkpoint-interval=10m") as job:
         job.await_protection()
         job.tarn("checkpoint")
         broker.send("in", 1)
         wait_for(lambda: broker.values("out"))
     broker.lose_all_of("in")
-    with launch(tmp_path, COPY.format(start="earliest"), *flags) as job:
+
+
+def test_a_replay_fails_by_name_if_its_input_ends_short(tmp_path: Path, broker: Broker) -> None:
+    lose_input_since_the_checkpoint(tmp_path, broker)
+    with launch(tmp_path, COPY.format(start="earliest"), broker.flag) as job:
         # The replay first gives the broker half a minute.
         time.sleep(30)
         assert 'topic "in" up to offset 1' in wait_for(lambda: job.status().get("error"))
@@ -187,15 +190,11 @@ def test_known_issues_a_start_needs_no_deleted_message_from_before_its_time(tmp_
     expect("failed" if "retention has deleted" in got else got, [2], symptom="failed")
 
 
-@known_issue("clients-104")
-def test_known_issues_a_replay_names_an_input_that_has_other_messages(tmp_path: Path, broker: Broker) -> None:
-    flags = [broker.flag, "--checkpoint-interval=10m"]
-    with launch(tmp_path, COPY.format(start="earliest"), *flags) as job:
-        job.await_protection()
-        job.tarn("checkpoint")
-        broker.send("in", 1)
-        wait_for(lambda: broker.values("out"))
-    broker.lose_all_of("in")
+def test_a_replay_names_an_input_that_has_other_messages(tmp_path: Path, broker: Broker) -> None:
+    lose_input_since_the_checkpoint(tmp_path, broker)
     broker.send("in", 7)
-    with launch(tmp_path, COPY.format(start="earliest"), *flags) as job:
-        expect('topic "in"' in wait_for(lambda: job.status().get("error")), True, symptom=False)
+    with launch(tmp_path, COPY.format(start="earliest"), broker.flag) as job:
+        assert 'topic "in"' in wait_for(lambda: job.status().get("error"))
+        job.tarn("recover", "--yes")
+        broker.send("in", 8)
+        wait_for(lambda: 8 in broker.values("out"))

@@ -92,6 +92,11 @@ pub trait Input: Send + Sync {
     /// What [`read_on`](Input::read_on) would find, for a job that may have lost its place.
     async fn continuity(&self, stream: &str, partition: u32, at: InputPosition) -> Result<Continuity>;
 
+    /// Whether the job has published an offset for each of these partitions.
+    async fn has_published(&self, _stream: &str, _partitions: std::ops::Range<u32>) -> Result<bool> {
+        Ok(true)
+    }
+
     /// Shows outside tools how far the job has read, as `(partition, next offset)`. Tarn never reads it back.
     async fn publish_offsets(&self, _stream: &str, _offsets: &[(u32, u64)]) -> Result<()> {
         Ok(())

@@ -125,6 +125,17 @@ impl Landmark {
     }
 }
 
+impl Batch {
+    /// Tells its last message among these `offsets` from any other that may take its place.
+    pub fn checksum_of_last_in(&self, offsets: std::ops::Range<u64>) -> Option<u32> {
+        // Offsets rise by one at least, so the message is no further on than this.
+        let first = (!self.is_empty()).then(|| self.offset(0))?;
+        let most = offsets.end.saturating_sub(first).min(self.len() as u64) as usize;
+        let last = (0..most).rfind(|index| self.offset(*index) < offsets.end)?;
+        offsets.contains(&self.offset(last)).then(|| Witness::of(self, last).checksum)
+    }
+}
+
 impl Witness {
     pub(crate) fn of(batch: &Batch, index: usize) -> Witness {
         let Message { key, value, timestamp_ms, .. } = batch.message(index);

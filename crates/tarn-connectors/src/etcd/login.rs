@@ -65,7 +65,12 @@ impl Login {
     /// Notes that a member has refused a call with `token`. The token is kept, since a member that has restarted is the only
     /// one to have forgotten it.
     pub fn on_refusal(&mut self, token: &Option<String>, now: Instant) {
-        if *token == self.token && self.refused_at.replace(now).is_none() && self.error.is_none() {
+        if *token == self.token && self.refused_at.replace(now).is_none() {
+            // A renewal that failed while the token was still good says nothing of the next login, unless it was refused.
+            self.error.take_if(|error| matches!(error, Error::Unavailable(_)));
+            if self.error.is_some() {
+                return;
+            }
             let turn = now + random_part(self.round);
             self.turn = Some(self.turn.map_or(turn, |planned| planned.min(turn)));
         }
@@ -160,6 +165,20 @@ mod tests {
         let mut start = |member, after| login.try_start(member, Urgency::Urgent, now + after);
         let tries = [(0, 0), (0, 1), (1, 1), (0, 9), (1, 9)];
         assert_eq!(tries.map(|(member, s)| start(member, Duration::from_secs(s))), [true, false, false, false, true]);
+    }
+
+    #[test]
+    fn a_failed_renewal_is_not_held_against_a_token_that_is_refused_later() {
+        let (mut login, now) = (Login::new(WORKERS), Instant::now());
+        login.on_refusal(&None, now);
+        for (after, outcome) in [(Duration::ZERO, Ok("old".into())), (AGE_MAX, Err(Error::Unavailable("away".into())))]
+        {
+            assert!(login.try_start(0, Urgency::Urgent, now + after));
+            login.on_outcome(0, outcome, now + after);
+        }
+        login.on_refusal(&Some("old".into()), now + AGE_MAX);
+        assert_eq!(login.error(), None);
+        assert!(login.awaited_turn(now + AGE_MAX).is_some_and(|turn| turn <= now + AGE_MAX + login.round));
     }
 
     #[test]

@@ -67,7 +67,11 @@ impl Input for Kafka {
             StartingOffsets::Earliest => try_join_all(partitions.iter().map(|it| self.client.first_offset(it))).await?,
             StartingOffsets::Latest => self.client.stable_offsets(&partitions).await?,
             StartingOffsets::Timestamp(time_ms) => {
-                let ends = self.end_offsets(stream).await?;
+                // For a time to come, earlier messages are read in any case.
+                let ends = match *time_ms > self.client.brokers_unix_ms() {
+                    true => self.client.stable_offsets(&partitions).await?,
+                    false => self.end_offsets(stream).await?,
+                };
                 let found = (0..).zip(self.client.offsets_at(&partitions, *time_ms).await?).zip(ends);
                 try_join_all(found.map(|((index, from), end)| self.find_time(stream, index, from..end, *time_ms)))
                     .await?
@@ -187,6 +191,11 @@ impl Input for Kafka {
             }),
             continuity => Ok(continuity),
         }
+    }
+
+    async fn has_published(&self, stream: &str, partitions: Range<u32>) -> Result<bool> {
+        let offsets = self.client.committed_offsets(&self.group, &Topic::named(stream), partitions.end).await?;
+        Ok(offsets.iter().skip(partitions.start as usize).all(Option::is_some))
     }
 
     async fn publish_offsets(&self, stream: &str, offsets: &[(u32, u64)]) -> Result<()> {

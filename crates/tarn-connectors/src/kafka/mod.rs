@@ -19,6 +19,7 @@ mod dealing;
 mod durability;
 mod exchange;
 mod floors;
+mod forgotten;
 mod inheritance;
 mod input;
 mod inquest;
@@ -70,6 +71,8 @@ const JOB_NAME_BYTES_MAX: usize = 200;
 pub struct Kafka {
     client: Arc<Client>,
     job: JobIdentity,
+    /// The consumer group under which `lag` publishes the offsets.
+    group: String,
     lag: Arc<Publisher>,
     pins: Arc<Pins>,
     /// The ids of the outputs that have been [created again](recreated), and that this process has found to be the job's.
@@ -79,6 +82,7 @@ pub struct Kafka {
     opens: Arc<Semaphore>,
     /// By task, the first frame of its last transaction that outlasted the timeout.
     overruns: Arc<parking_lot::Mutex<BTreeMap<TaskId, u64>>>,
+    forgotten: Arc<forgotten::Forgotten>,
     refusals: Arc<refused::Refusals>,
     is_transactional: bool,
     trusts_tombstones: bool,
@@ -103,12 +107,13 @@ impl Kafka {
         let (is_transactional, (lease_length, last_waiver)) = (options.is_transactional, Default::default());
         let trusts_tombstones = options.trusts_tombstones;
         let client = Arc::new(Client::new(options));
-        let lag = Publisher::new(client.clone(), group);
+        let lag = Publisher::new(client.clone(), group.clone());
         let pins = Arc::new(Pins::new(client.clone(), &job, Epoch::default()));
         let (appends, opens) = (Semaphore::new(APPENDS_AT_ONCE_MAX), Semaphore::new(OPENS_AT_ONCE_MAX));
         Ok(Kafka {
             client,
             job,
+            group,
             lag,
             pins,
             won_outputs: Arc::default(),
@@ -116,6 +121,7 @@ impl Kafka {
             pairs: Arc::default(),
             opens: opens.into(),
             overruns: Arc::default(),
+            forgotten: Arc::default(),
             refusals: Arc::default(),
             is_transactional,
             trusts_tombstones,

@@ -201,3 +201,20 @@ async fn an_input_that_is_created_again_between_its_pin_and_its_first_read_is_re
     job.outsider.create_topic(&topic, 1, &[]);
     assert_fatal(job.process().read(&topic, 0, 0).poll().await, "has been deleted");
 }
+
+#[tokio::test]
+async fn a_start_at_a_past_time_skips_older_messages_behind_an_open_transaction() {
+    let job = Job::new().await;
+    job.outsider.create_topic(job.output(0), 1, &[]);
+    let kafka = job.claim().await;
+    crate::output::leave_transaction_open(&kafka, role(0, 1)).await;
+    job.outsider.produce(job.output(0), &["k:old"], &[]);
+    let start = StartingOffsets::Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 1);
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    job.outsider.produce(job.output(0), &["k:new"], &[]);
+    let abort = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        crate::servers::settled(async || kafka.open(role(0, 2)).await).await
+    };
+    assert_eq!(tokio::try_join!(kafka.starting_offsets(job.output(0), &start), abort).unwrap().0, [Some(2)]);
+}

@@ -347,12 +347,30 @@ async fn a_message_that_only_the_former_leader_had_compacted_is_not_taken_for_an
 
 #[tokio::test]
 async fn a_sink_notices_that_its_own_topic_has_lost_its_end_and_not_that_it_has_only_changed_leaders() {
-    let (servers, mut jobs, mut cuts) = (lone_broker(), Vec::new(), Vec::new());
+    lose_the_ends_of_own_topics(lone_broker(), std::time::Duration::ZERO).await;
+}
+
+#[tokio::test]
+async fn so_it_does_once_kafka_has_forgotten_its_producer() {
+    let settings = [
+        "producer.id.expiration.ms=16000",
+        "producer.id.expiration.check.interval.ms=200",
+        "transactional.id.expiration.ms=16000",
+        "transaction.remove.expired.transaction.cleanup.interval.ms=200",
+    ];
+    let servers = Servers::start("kafka", settings.map(|setting| ["--set", setting]).as_flattened());
+    lose_the_ends_of_own_topics(servers, std::time::Duration::from_secs(18)).await;
+}
+
+async fn lose_the_ends_of_own_topics(servers: Servers, downtime: std::time::Duration) {
+    let (mut jobs, mut cuts) = (Vec::new(), Vec::new());
     for (kind, own) in [("idempotent", "bookmarks"), ("transactional", "positions")] {
         for frames_kept in 0..=2 {
             let mut job = Job { options: vec![("sink", kind)], ..Job::on(&servers.endpoints) };
             job.identity.tasks = 1;
             let kafka = job.claim().await;
+            // A job writes its ledger before any output.
+            tarn_connectors::Brokers::unix_us(&kafka).await.unwrap();
             // Each frame goes to a partition that the sink has not written before.
             for number in 0..2 {
                 if number == frames_kept {
@@ -371,6 +389,7 @@ async fn a_sink_notices_that_its_own_topic_has_lost_its_end_and_not_that_it_has_
         }
     }
     servers.cut_logs(&Vec::from_iter(cuts.iter().map(|(topic, size_bytes)| (&topic[..], *size_bytes))));
+    tokio::time::sleep(downtime).await;
     for (job, frames_kept) in jobs {
         let found = settled(async || job.process().open(role(0, 1)).await).await.map(|(_, at)| at.count);
         match frames_kept {

@@ -49,16 +49,17 @@ pub(super) async fn keep_up(process: Arc<Process>, instance: Instance) {
             });
             continue;
         };
-        let hosts_us = process.clock.unix_us() + hosts_lead_us;
+        let asked_us = process.clock.unix_us();
         let brokers_us = match &instance.stores.kafka {
             Some(kafka) => timeout(PATIENCE, kafka.unix_us()).await.ok().and_then(Result::ok),
-            None => Some(hosts_us),
+            None => Some(u64::MAX),
         };
-        let Some(reached_us) = brokers_us.map(|brokers_us| brokers_us.min(hosts_us)) else { continue };
-        if reached_us > process.clock.unix_us() + AGREEMENT_US {
+        let (Some(brokers_us), now_us) = (brokers_us, process.clock.unix_us()) else { continue };
+        let reached_us = brokers_us.min(now_us + hosts_lead_us);
+        if reached_us > now_us + AGREEMENT_US {
             process.clock.advance_to(reached_us);
             *process.clock_lead.lock() = Leads::default();
-        } else {
+        } else if is_behind_hosts(brokers_us, asked_us + hosts_lead_us) {
             _warning = Some(warn_while_kept(format!(
                 "most hosts' clocks are {} s ahead of the job's time, but Kafka's is not, so the job keeps its time; set \
                  the clocks that are wrong",
@@ -66,6 +67,11 @@ pub(super) async fn keep_up(process: Arc<Process>, instance: Instance) {
             )));
         }
     }
+}
+
+/// The brokers read their clock after they were asked, so a slow answer never makes it look behind.
+fn is_behind_hosts(brokers_us: u64, hosts_when_asked_us: u64) -> bool {
+    brokers_us + AGREEMENT_US < hosts_when_asked_us
 }
 
 fn count(process: &Process) -> Option<[Option<u64>; 2]> {

@@ -28,7 +28,7 @@ const AGE_LIMIT: &str = "message.timestamp.before.max.ms";
 /// How long the brokers remember a producer that has fallen silent.
 #[derive(Clone, Copy)]
 pub(in crate::kafka) struct Expiries {
-    shortest: Duration,
+    pub shortest: Duration,
     /// How long they keep a silent connection, unless that is for ever.
     idle_limit: Option<Duration>,
 }

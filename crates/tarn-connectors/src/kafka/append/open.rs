@@ -141,7 +141,13 @@ impl Opening<'_> {
         if let Some(Progress { position, receipts, .. }) =
             kafka.inherit_from_position(self.task, bookmark.generation, &producer).await?
         {
-            bookmark = Bookmark { count: position.count, frontier: position.frontier, receipts, ..Bookmark::default() };
+            bookmark = Bookmark {
+                count: position.count,
+                frontier: position.frontier,
+                receipts,
+                producer_id: producer.identity().0,
+                ..Bookmark::default()
+            };
         }
         if bookmark.generation != kafka.pins.generation {
             (bookmark.listed, bookmark.set_aside) = Default::default();
@@ -166,7 +172,9 @@ impl Opening<'_> {
             let header = value.and_then(|value| Header::decode(&value));
             header.is_some_and(|it| it.frontier.epoch >= generation && it.end.frames_begun() > count)
         };
-        let last = LastRecord { task: self.task, partition: &self.bookmarks, offset: last.offset, opened_as };
+        let written_by = if last.count > 0 { last.producer_id } else { opened_as.0 };
+        let last =
+            LastRecord { task: self.task, partition: &self.bookmarks, offset: last.offset, written_by, opened_as };
         kafka.refuse_surplus(last, |partition, _| !listed.contains(partition), is_uncounted).await
     }
 

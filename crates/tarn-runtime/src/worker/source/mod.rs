@@ -385,7 +385,9 @@ impl Source {
     pub fn shares(&self, reads: &[Read], idle_after: Option<Duration>) -> Option<Vec<Share>> {
         let known = self.partitions.iter().map(|(number, partition)| Share {
             partition: *number,
+            // It may have a partition that was added while it was away.
             is_idle: idle_after
+                .filter(|_| self.has_found)
                 .is_some_and(|time| partition.has_waited(if partition.was_idle { Duration::ZERO } else { time })),
             is_at_end: partition.end.get().is_some_and(|end| {
                 let read = reads.iter().find(|read| read.partition == *number);
@@ -408,6 +410,30 @@ impl Source {
             None => LoggedRead::new(Vec::new(), Landmark::default()),
         };
         (reads.iter().any(|read| read.length > 0) && self.logging.is_on()).then(|| reads.iter().map(log).collect())
+    }
+
+    /// A checksum of the last message that each of `reads` has fetched, if any has one.
+    pub fn witness(&self, reads: &[Read]) -> Option<u32> {
+        let last_of = |read: &Read| {
+            let mut batches = self.partitions.get(&read.partition)?.batches.iter().rev();
+            batches.find_map(|(batch, _)| batch.checksum_of_last_in(read.offsets().1))
+        };
+        reads.iter().filter_map(last_of).reduce(|sum, next| sum.rotate_left(1) ^ next)
+    }
+
+    /// Fails if a replay has fetched other messages than those of which its step took this [witness](Self::witness).
+    pub fn check_witness(&self, reads: &[Read], witness: u32) -> Result<(), String> {
+        if self.witness(reads) == Some(witness) {
+            return Ok(());
+        }
+        let kind = if self.origin.process.job.settings.kafka.is_some() { "topic" } else { "stream" };
+        let places =
+            reads.iter().map(Read::offsets).map(|(number, offsets)| format!("{offsets:?} of partition {number}"));
+        Err(format!(
+            "{STORE_LOSS}: {kind} {:?} has other messages than the job has read, among offsets {}",
+            self.origin.stream,
+            Vec::from_iter(places).join(", ")
+        ))
     }
 
     /// Whether all that a step reads has been `logged` or fetched.
@@ -766,8 +792,8 @@ impl Origin {
                 // All go together, or the first could move the watermark before the rest were known.
                 let _ = found.send(new).await;
                 self.process.inbox.wake();
-                if parallelism > 1 && (1..count).contains(&counted) {
-                    tokio::time::sleep(growth::OTHER_TASKS_TIME).await;
+                if self.checks.is_timed && parallelism > 1 && (1..count).contains(&counted) {
+                    self.await_owners(counted..count, &read, &told).await;
                 }
                 self.growth.count.send_if_modified(|known| std::mem::replace(known, count) != count);
                 let mut growth = Box::pin(self.await_growth(count, index));

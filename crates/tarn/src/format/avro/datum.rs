@@ -13,7 +13,6 @@ use uuid::Uuid;
 /// Has a `fixed` of little-endian bytes for each of `u64`, `u128` and `i128`, under that name.
 pub(super) const WIDE_NAMESPACE: &str = "org.apache.avro.rust.";
 
-#[derive(PartialEq)]
 pub(super) enum Datum<'a> {
     Null,
     Boolean(bool),
@@ -36,6 +35,26 @@ pub(super) enum Datum<'a> {
         /// See [`Place::choices`].
         is_in_option: bool,
     },
+}
+
+/// Floats are compared by their bits, so that a NaN equals itself.
+impl PartialEq for Datum<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        use Datum::*;
+        match (self, other) {
+            (Null, Null) => true,
+            (Boolean(a), Boolean(b)) => a == b,
+            (Integer(a), Integer(b)) => a == b,
+            (Float(a), Float(b)) => a.to_bits() == b.to_bits(),
+            (Double(a), Double(b)) => a.to_bits() == b.to_bits(),
+            (Text(a), Text(b)) | (TextOrBytes(a, _), TextOrBytes(b, _)) => a == b,
+            (Bytes(a, of_a), Bytes(b, of_b)) => (a, of_a) == (b, of_b),
+            (Array(a), Array(b)) => a == b,
+            (Fields(a), Fields(b)) => a == b,
+            (Branch { index: i, value: a, .. }, Branch { index: j, value: b, .. }) => (i, a) == (j, b),
+            _ => false,
+        }
+    }
 }
 
 impl<'a> Datum<'a> {

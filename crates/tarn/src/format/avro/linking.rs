@@ -8,33 +8,42 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) const NO_NAMESPACE: &str = "<none>.";
 const PRIMITIVES: [&str; 8] = ["null", "boolean", "int", "long", "float", "double", "bytes", "string"];
 /// Each message is read once for each reading.
-const READINGS_MAX: usize = 16;
+const READINGS_MAX: usize = 64;
 /// References can be chained without end, and the library's parser is recursive.
 const DEPTH_MAX: usize = 128;
 
-/// By full name. In a definition, each named type is only its full name.
-type Definitions = BTreeMap<String, Vec<Json>>;
+/// By full name, and by the number of the file that has it. In a definition, each named type is only its full name.
+type Definitions = BTreeMap<String, BTreeMap<usize, Json>>;
+/// For each set of files that differ on a type, the one that a reading goes by. No writer takes half of a file.
+type Choices = BTreeMap<Vec<usize>, usize>;
 
 /// Gives one schema, unless references lead to several versions of a type. Clients differ on which of those they write
 /// with, so there is then a reading for each choice. `prepare` is shown each type and each field that is an object.
 pub(super) fn readings(root: Json, referenced: Vec<Json>, prepare: fn(&mut Json)) -> Result<Vec<Json>, String> {
     // A first pass learns only which names there are.
     let mut linker =
-        Linker { prepare, definitions: Definitions::new(), visible: BTreeSet::new(), all: BTreeSet::new() };
+        Linker { prepare, file: 0, definitions: Definitions::new(), visible: BTreeSet::new(), all: BTreeSet::new() };
     referenced.iter().for_each(|schema| drop(linker.flatten(schema.clone(), "")));
     let of_references = linker.visible.clone();
     linker.flatten(root.clone(), "");
 
-    let mut linker = Linker { prepare, definitions: Definitions::new(), visible: of_references, all: linker.visible };
-    referenced.into_iter().for_each(|schema| drop(linker.flatten(schema, "")));
+    let mut linker =
+        Linker { prepare, file: 0, definitions: Definitions::new(), visible: of_references, all: linker.visible };
+    for schema in referenced {
+        linker.flatten(schema, "");
+        linker.file += 1;
+    }
     let root = linker.flatten(root, "");
 
-    let (mut readings, mut untried) = (Vec::new(), vec![BTreeMap::new()]);
+    let (mut readings, mut untried, mut tries) = (Vec::new(), vec![Choices::new()], 0);
     while let Some(chosen) = untried.pop() {
         let (definitions, mut schema) = (&linker.definitions, root.clone());
         Inliner { definitions, chosen, declared: BTreeSet::new(), untried: &mut untried }.inline(&mut schema, 0)?;
-        readings.push(schema);
-        if readings.len() + untried.len() > READINGS_MAX {
+        if !readings.contains(&schema) {
+            readings.push(schema);
+        }
+        tries += 1;
+        if readings.len() > READINGS_MAX || tries > READINGS_MAX * READINGS_MAX {
             return Err("its references lead to too many versions of the same types".into());
         }
     }
@@ -43,6 +52,8 @@ pub(super) fn readings(root: Json, referenced: Vec<Json>, prepare: fn(&mut Json)
 
 struct Linker {
     prepare: fn(&mut Json),
+    /// The number of the file that is being read.
+    file: usize,
     definitions: Definitions,
     /// The names that references declare, and those declared so far.
     visible: BTreeSet<String>,
@@ -83,9 +94,9 @@ impl Linker {
             schema["type"] = json!("record");
         }
         let versions = self.definitions.entry(name.clone()).or_default();
-        if !versions.contains(&schema) {
-            versions.push(schema);
-        }
+        // A file that declares a type twice counts as two.
+        self.file += usize::from(versions.get(&self.file).is_some_and(|first| *first != schema));
+        versions.insert(self.file, schema);
         name.into()
     }
 
@@ -99,10 +110,9 @@ impl Linker {
 
 struct Inliner<'a> {
     definitions: &'a Definitions,
-    /// This reading's version of each type that has several.
-    chosen: BTreeMap<String, usize>,
+    chosen: Choices,
     declared: BTreeSet<String>,
-    untried: &'a mut Vec<BTreeMap<String, usize>>,
+    untried: &'a mut Vec<Choices>,
 }
 
 impl Inliner<'_> {
@@ -115,13 +125,14 @@ impl Inliner<'_> {
             && self.declared.insert(name.clone())
         {
             let versions = self.definitions.get(name).ok_or_else(|| format!("it does not declare the type {name}"))?;
-            if versions.len() > 1 && !self.chosen.contains_key(name) {
-                for version in (0..versions.len()).rev() {
-                    self.chosen.insert(name.clone(), version);
-                    self.untried.extend((version > 0).then(|| self.chosen.clone()));
+            let files = Vec::from_iter(versions.keys().copied());
+            if versions.values().any(|it| *it != versions[&files[0]]) && !self.chosen.contains_key(&files) {
+                for file in files.iter().rev() {
+                    self.chosen.insert(files.clone(), *file);
+                    self.untried.extend((*file != files[0]).then(|| self.chosen.clone()));
                 }
             }
-            *schema = versions[self.chosen.get(name).copied().unwrap_or(0)].clone();
+            *schema = versions[self.chosen.get(&files).unwrap_or(&files[0])].clone();
         }
         parts(schema).into_iter().try_for_each(|part| self.inline(part, depth + 1))
     }
