@@ -287,11 +287,18 @@ def test_a_race_for_a_row_is_not_forgotten_at_a_restart(address: str, tmp_path: 
             job.send("in", {"id": 0, "it": it})
             if wait_for(lambda: job.status().get("error") or it in database.values()) is not True:  # noqa: B023
                 break
-        assert "two writers race" in job.status()["error"]
+        status = job.status()
+        assert "two writers race" in status["error"]
+
+    def next_failure(job: Launcher, last: Any) -> Any:
+        return wait_for(lambda: (it := job.status()).get("state") == "failed" and it["epoch"] > last["epoch"] and it)
+
     with launch(tmp_path, ORDERS, "--postgres", database.url, parallelism=2) as job:
-        assert "two writers race" in wait_for(lambda: job.status().get("error"))
-    with launch(tmp_path, ORDERS.replace('key_by("it")', 'key_by("id")'), "--postgres", database.url, parallelism=2) as job:
-        wait_for(lambda: job.status().get("error"))
+        status = next_failure(job, status)
+        assert "two writers race" in status["error"]
+    mended = ORDERS.replace('key_by("it")', 'key_by("id")')
+    with launch(tmp_path, mended, "--postgres", database.url, parallelism=2) as job:
+        next_failure(job, status)
         job.tarn("recover", "--yes")
         job.send("in", {"id": 0, "it": "returned"})
         wait_for(lambda: database.values() == ["returned"])

@@ -3,6 +3,8 @@
 mod conformance;
 #[path = "servers/guarded_etcd.rs"]
 mod guarded_etcd;
+#[path = "servers/saboteur.rs"]
+mod saboteur;
 mod servers;
 
 use bytes::Bytes;
@@ -483,4 +485,19 @@ async fn a_renewed_client_certificate_is_used_with_no_restart() {
     std::fs::copy(pem("server.crt"), certificate).unwrap();
     std::fs::copy(pem("server.key"), key).unwrap();
     servers::eventually("etcd lets it in", async || etcd.read().await.ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_one_fault_at_any_request_is_overcome() {
+    use saboteur::{Fault, Target};
+    let refusals = [(408, 1), (500, 2), (504, 4), (429, 8), (500, 13), (503, 14)];
+    let refusals =
+        refusals.map(|(status, code)| Fault::http(status, &json!({"code": code, "message": "no"}).to_string()));
+    let errors = refusals.into_iter().chain([200, 404, 502].map(|status| Fault::http(status, "<html>")));
+    let scenario = async |_, proxy: std::net::SocketAddr| {
+        let store = Etcd::new(&proxy.to_string(), Access::default(), &unique("job")).unwrap();
+        conformance::persistence::swap_and_announce(&store).await
+    };
+    let servers = Servers::start("etcd", &[]);
+    Target::at(&servers.endpoints).sweep(errors, scenario).await;
 }

@@ -1,9 +1,12 @@
 //! Tables as output, against a real PostgreSQL.
 
+mod conformance;
 #[path = "postgres/errors.rs"]
 mod errors;
 #[path = "postgres/one_by_one.rs"]
 mod one_by_one;
+#[path = "servers/saboteur.rs"]
+mod saboteur;
 mod servers;
 #[path = "postgres/values.rs"]
 mod values;

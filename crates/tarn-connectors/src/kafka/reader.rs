@@ -95,6 +95,10 @@ impl KafkaReader {
         let (confirm_every, confirmed_at) = (self.confirm_every, self.confirmed_at);
         let (bytes_max, is_caught_up, is_proven) = (self.batch_bytes as i32, self.is_caught_up, self.is_proven);
         Box::pin(async move {
+            let epoch = match confirm_every {
+                Some(_) => Box::pin(client.leader_epoch(&partition)).await?,
+                None => 0,
+            };
             let (fetched, turn) = client.follow(&partition, place, bytes_max, is_caught_up).await?;
             let (has_news, was_away) =
                 (!fetched.batches.is_empty(), fetched_at.is_none_or(|at| at.elapsed() > RESTART_MIN));
@@ -106,7 +110,10 @@ impl KafkaReader {
             }
             drop(turn);
             let seems_quiet = is_caught_up && fetched.is_caught_up && !has_news && !fetched.has_open_transaction;
+            let is_deposed =
+                seems_quiet && confirm_every.is_some() && Box::pin(client.has_leader_after(&partition, epoch)).await?;
             let is_stalled = match confirm_every.filter(|every| confirmed_at.is_none_or(|at| at.elapsed() >= *every)) {
+                _ if is_deposed => Some(true),
                 Some(age) if seems_quiet => {
                     Some(Box::pin(client.awaits_replicas(&partition, place.offset, age)).await?)
                 }

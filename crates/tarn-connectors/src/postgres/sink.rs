@@ -111,8 +111,11 @@ pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Resu
 
 /// The task's position as it is now, without a fence. The table that it wrote may be gone.
 pub(super) async fn read_position(server: &Server, instance: u64, task: TaskId) -> Result<Position> {
-    let session = server.connect("tarn").await?;
-    let row = session.client.query_opt(READ, &[&instance.cast_signed(), &i64::from(task.0)]).await?;
+    let parameters: [&(dyn ToSql + Sync); 2] = [&instance.cast_signed(), &i64::from(task.0)];
+    let row = match server.borrow() {
+        Some(session) => session.client.query_opt(READ, &parameters).await?,
+        None => server.connect("tarn").await?.client.query_opt(READ, &parameters).await?,
+    };
     row.map_or(Ok(Position::default()), |row| Ok(position_in(&row, task)?.0))
 }
 

@@ -7,6 +7,7 @@
 #![allow(dead_code, unused_imports, unused_macros)]
 
 pub mod control;
+pub mod persistence;
 pub mod streams;
 
 use std::sync::Arc;

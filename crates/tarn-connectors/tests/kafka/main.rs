@@ -2,12 +2,15 @@
 
 #[path = "../conformance/mod.rs"]
 mod conformance;
+#[path = "../servers/saboteur.rs"]
+mod saboteur;
 #[path = "../servers/mod.rs"]
 mod servers;
 #[path = "../servers/tokens.rs"]
 mod tokens;
 
 mod append;
+mod every_request;
 mod faults;
 mod input;
 mod late;

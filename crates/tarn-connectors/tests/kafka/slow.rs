@@ -40,6 +40,8 @@ enum Pace {
     Queued(Duration),
     /// Every fetch and every write is answered this much later.
     Late(Duration),
+    /// Each kilobyte of a write takes this long.
+    Narrow(Duration),
 }
 
 /// Stands in for the shared broker, and holds back its answers.
@@ -113,20 +115,21 @@ impl Proxy {
                     results.for_each(|result| result.error_code = ResponseError::RequestTimedOut.code());
                 });
             }
-            if let Some(due) = self.answer_at(request[5]) {
+            if let Some(due) = self.answer_at(request[5], request.len()) {
                 sleep_until(due).await;
             }
             client.write_all(&response).await?;
         }
     }
 
-    fn answer_at(&self, api_key: u8) -> Option<Instant> {
+    fn answer_at(&self, api_key: u8, size_bytes: usize) -> Option<Instant> {
         match (*self.pace.lock(), api_key) {
             (Pace::Queued(each), FETCH) => {
                 let mut busy_until = self.busy_until.lock();
                 *busy_until = Instant::now().max(*busy_until) + each;
                 Some(*busy_until)
             }
+            (Pace::Narrow(each), PRODUCE) => Some(Instant::now() + each * size_bytes as u32 / 1000),
             (Pace::Late(delay), FETCH | PRODUCE) => Some(Instant::now() + delay),
             _ => None,
         }
@@ -359,4 +362,25 @@ async fn batches_that_a_broker_is_slow_to_answer_do_not_each_take_a_connection()
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn batches_whose_shared_request_timed_out_do_not_each_take_a_connection() {
     assert_eq!(commit_with_few_connections(TIMED_OUT).await, Ok(()));
+}
+
+#[tokio::test]
+async fn the_output_of_one_step_is_committed_though_it_outlasts_a_transaction() {
+    let (proxy, job) = Proxy::start(2).await;
+    let job = Job { options: vec![("sink", "transactional"), ("transaction.timeout.ms", "5000")], ..job };
+    let kafka = job.claim().await;
+    let message = |n: u32| frame(0, &key_in(u32::from(n == 50), 2), [vec![b'x'; 50_000 + n as usize]]);
+    // The broker looks for expired transactions every ten seconds, and this takes twenty.
+    let frames = [(0..100).flat_map(message).collect()];
+    *proxy.pace.lock() = Pace::Narrow(Duration::from_millis(4));
+    for tries in 0.. {
+        let (mut writer, at) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
+        if at.count == 1 || writer.commit(&frames, position(1)).await.is_ok() {
+            break;
+        }
+        assert!(tries < 3, "it is never committed");
+    }
+    let mut sizes = job.outsider.consume(job.output(0), "%S");
+    sizes.sort();
+    assert_eq!(sizes, Vec::from_iter((50_000..50_100).map(|size| size.to_string())));
 }

@@ -7,6 +7,8 @@ mod connections;
 mod durability;
 mod restores;
 mod retention;
+#[path = "../servers/saboteur.rs"]
+mod saboteur;
 
 use conformance::{Clients, Controls, Streams};
 use std::convert::Infallible;
@@ -120,4 +122,22 @@ impl Controls for Served {
     fn connect(&self) -> Arc<dyn ControlStore> {
         Arc::new(ControlClient::new(self.place.address, Transport::PLAIN, "job"))
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_one_fault_at_any_request_is_overcome() {
+    let served = Served::start().await;
+    served.clients().output.claim(true).await.unwrap();
+    let scenario = async |number: u32, proxy| {
+        let client = Arc::new(Client::new(proxy, Transport::PLAIN, served.job()));
+        let clients = Clients { input: client.clone(), output: client.clone(), ledger: client };
+        conformance::persistence::write_and_read(clients, "out", number).await;
+        conformance::persistence::swap_and_announce(&ControlClient::new(
+            proxy,
+            Transport::PLAIN,
+            &format!("job{number}"),
+        ))
+        .await
+    };
+    saboteur::Target::at(&served.place.address.to_string()).sweep([], scenario).await;
 }

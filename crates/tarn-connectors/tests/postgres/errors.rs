@@ -153,3 +153,44 @@ async fn a_record_waits_for_a_parent_that_another_writer_commits() {
     assert_eq!(database.query(LOG).await, ["1", "2", "4"]);
     assert_eq!(database.refused("log").await, [records[2]]);
 }
+
+#[tokio::test]
+async fn a_session_has_its_name_whatever_a_pooler_has_made_of_its_login() {
+    let (database, output) = Database::start(&[]).await;
+    let (pooler, server) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), database.0.endpoints.clone());
+    let url = format!("postgres://tarn:tarn-secret@{}/tarn?sslmode=disable", pooler.local_addr().unwrap());
+    tokio::spawn(async move {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let (mut client, mut server) = (pooler.accept().await?.0, tokio::net::TcpStream::connect(server).await?);
+        let size_bytes = client.read_u32().await?;
+        let mut login = vec![0; size_bytes as usize - 4];
+        client.read_exact(&mut login).await?;
+        server.write_u32(size_bytes).await?;
+        server.write_all(String::from_utf8_lossy(&login).replace("task", "pool").as_bytes()).await?;
+        tokio::io::copy_bidirectional(&mut client, &mut server).await
+    });
+    let _writer = WithTables { server: Server::new(&url).unwrap(), ..output }.open(role(1, 1)).await.unwrap();
+    assert_eq!(
+        database.query("SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE '% task 1'").await,
+        ["1"]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_one_fault_at_any_request_is_overcome() {
+    let (database, output) = Database::start(&["--set", "max_connections=400", "--set", "fsync=off"]).await;
+    WithTables { sets_aside: true, ..output }.claim(false).await.unwrap();
+    let errors = ["08P01", "25006", "40001", "53100", "53300", "55P03", "57014", "57P01", "58030"].map(|code| {
+        let fields = format!("SFATAL\0C{code}\0Mno\0\0");
+        saboteur::Fault::Refusal(format!("E\0\0\0{}{fields}", char::from(4 + fields.len() as u8)))
+    });
+    let scenario = async |task, proxy| {
+        let server = Server::new(&format!("postgres://tarn:tarn-secret@{proxy}/tarn?sslmode=disable")).unwrap();
+        let tables = [(TaskId(task), Table { name: "log".into(), is_upsert: false })].into();
+        let output = WithTables { server, tables, sets_aside: true, ..database.output(1, "sslmode=disable") };
+        conformance::persistence::write(&output, task).await
+    };
+    let tasks = saboteur::Target::at(&database.0.endpoints).sweep(errors, scenario).await;
+    let expected = Vec::from_iter((0..2 * tasks).map(|n| n.to_string()));
+    assert_eq!(database.query("SELECT n FROM log ORDER BY n / 2, place").await, expected);
+}

@@ -50,7 +50,7 @@ impl Checkpoints {
         loop {
             let entries = self.claim_entries().await?;
             let version @ 1.. = entries.version() else { return Ok((0, None)) };
-            let claim = match async { self.store.get(&self.claim_path(version)).await?.bytes().await }.await {
+            let claim = match async { self.patient_store.get(&self.claim_path(version)).await?.bytes().await }.await {
                 // It has just been replaced.
                 Err(Error::NotFound { .. }) => continue,
                 bytes => unseal(&bytes.map_err(unavailable)?).ok(),
@@ -66,15 +66,16 @@ impl Checkpoints {
     /// Replaces the claim if it is at `version`. Returns whether it has: if not, only a read can tell whose the claim is.
     pub async fn swap_claim(&self, version: u64, claim: Claim) -> Result<bool> {
         let began = Instant::now();
-        let has_won = self.bid_and_write(version, claim).await?;
+        // A store that has answered once is at worst busy, and then it is no help to start over.
+        let entries = self.claim_entries().await?;
+        let has_won = self.patiently().bid_and_write(entries, version, claim).await?;
         if !has_won {
             tokio::time::sleep(began.elapsed().mul_f64(BACKOFF_FACTOR * random_word() as f64 / u64::MAX as f64)).await;
         }
         Ok(has_won)
     }
 
-    async fn bid_and_write(&self, version: u64, claim: Claim) -> Result<bool> {
-        let entries = self.claim_entries().await?;
+    async fn bid_and_write(&self, entries: Entries, version: u64, claim: Claim) -> Result<bool> {
         if entries.version() != version {
             return Ok(false);
         }

@@ -329,3 +329,38 @@ async fn a_full_scrub_writes_again_each_new_object_that_the_store_confirmed_and_
     store.upload_part(&upload().await.unwrap()).await.unwrap();
     assert_eq!(store.download(TASK, tick(1, 2), &Worker::new(ROOMY).folder).await.unwrap().1, meta);
 }
+
+#[tokio::test]
+async fn nor_does_a_claim_start_over_in_a_busy_store() {
+    let (task, mut requests) = (Task::new().await, 0..);
+    task.refuse(SLOW_DOWN, move |_| matches!(requests.next(), Some(1..=4)));
+    assert!(task.store.swap_claim(0, Default::default()).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_one_fault_at_any_request_is_overcome() {
+    use crate::saboteur::{Fault, Target};
+    async fn persist<T>(call: impl AsyncFn() -> Result<T>) -> T {
+        loop {
+            match call().await {
+                Err(Error::Unavailable(_)) => tokio::time::sleep(std::time::Duration::from_millis(50)).await,
+                outcome => return outcome.unwrap(),
+            }
+        }
+    }
+    let worker = Worker::new(ROOMY);
+    let snapshot = snapshot_of(&mut worker.create(), KEYS, 1);
+    let refusals = [DENIED, SLOW_DOWN, (400, "<Error><Code>ExpiredToken</Code></Error>"), (500, ""), (502, "<html>")];
+    let scenario = async |_, proxy| {
+        let url = format!("s3://{BUCKET}/{:x}", fastrand::u64(..));
+        let store = Checkpoints::with_s3_settings(&url, "a job", 1, s3_settings(&format!("http://{proxy}"))).unwrap();
+        while !persist(async || store.swap_claim(store.read_claim().await?.0, Default::default()).await).await {}
+        for (span, base) in [(1, Tick::ZERO), (2, tick(1, 1))] {
+            persist(async || store.upload(TASK, tick(1, span), base, &snapshot, META).await).await;
+        }
+        persist(async || store.prune(tick(1, 2), &[TASK]).await).await;
+        let other = Worker::new(ROOMY);
+        assert_eq!(persist(async || store.download(TASK, tick(1, 2), &other.folder).await).await.1, META);
+    };
+    Target::at(s3_address()).sweep(refusals.map(|(status, body)| Fault::http(status, body)), scenario).await;
+}

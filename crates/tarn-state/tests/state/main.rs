@@ -10,6 +10,8 @@ mod corruption;
 mod local;
 mod model;
 mod purges;
+#[path = "../../../tarn-connectors/tests/servers/saboteur.rs"]
+mod saboteur;
 mod scan;
 mod scrubs;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]

@@ -3,6 +3,9 @@
 //! A broker passes such requests on one at a time, to the controller that it last heard of. It looks for another only once
 //! that connection fails, which takes 30 s if the controller has fallen silent, however long ago a new one was elected.
 //! So a request that a broker sits on is also put to the controllers themselves (KIP-919), and to other brokers.
+//!
+//! Where the controllers admit no client, that wait cannot be avoided. But it can begin early: at any sign of a failure, brokers
+//! are given an empty request to pass on.
 
 use super::Client;
 use super::failure::{Attempt, Failure, check};
@@ -10,16 +13,20 @@ use super::metadata::Broker;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::DescribeClusterRequest;
+use kafka_protocol::messages::{CreatePartitionsRequest, DescribeClusterRequest};
 use kafka_protocol::protocol::StrBytes;
+use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::future::{pending, ready};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// Over ten times what a broker and a sound controller take.
 const FORWARDING_PATIENCE: Duration = Duration::from_millis(500);
 const BROKERS_ASKED: usize = 3;
+const NUDGE_INTERVAL: Duration = Duration::from_secs(10);
 /// How often a controller is asked again while it is not the active one.
 const ELECTION_POLL: Duration = Duration::from_millis(250);
 /// The brokers' settings that list the controllers, of a static quorum and of a dynamic one.
@@ -33,7 +40,34 @@ fn is_not_active((code, _): &Verdict) -> bool {
     *code == ResponseError::NotController.code()
 }
 
+/// When brokers were last nudged, and whether there has been reason to since the last look.
+#[derive(Default)]
+pub(super) struct Nudges {
+    last_at: Mutex<Option<Instant>>,
+    pub is_wanted: AtomicBool,
+}
+
 impl Client {
+    /// The brokers that every process asks, so that those have all found a new controller after one wait.
+    fn forwarders(&self) -> impl Iterator<Item = Broker> + use<> {
+        let mut brokers = self.brokers();
+        brokers.sort_by_key(|broker| broker.id);
+        brokers.into_iter().take(BROKERS_ASKED)
+    }
+
+    /// Has those brokers find out whether their controller is still there, if a write has been slow.
+    pub(super) fn nudge_if_wanted(self: &Arc<Client>) {
+        let mut last_at = self.nudges.last_at.lock();
+        if !self.nudges.is_wanted.swap(false, Relaxed) || last_at.is_some_and(|at| at.elapsed() < NUDGE_INTERVAL) {
+            return;
+        }
+        *last_at = Some(Instant::now());
+        for broker in self.forwarders() {
+            let (client, request) = (self.clone(), CreatePartitionsRequest::default().with_validate_only(true));
+            tokio::spawn(async move { client.ask(&broker.address, &request).await.ok() });
+        }
+    }
+
     /// Has `ask` put its request to `broker`, and to others if need be. The request may be carried out more than once.
     pub(super) async fn ask_controller<F: Future<Output = Attempt<Verdict>>>(
         &self,
@@ -49,10 +83,7 @@ impl Client {
         };
         let otherwise = async {
             sleep(FORWARDING_PATIENCE).await;
-            let mut others = self.brokers();
-            // Every process picks the same, so that those have all found the new controller after one wait.
-            others.sort_by_key(|other| other.id);
-            let others = others.into_iter().take(BROKERS_ASKED).filter(|other| other != broker);
+            let others = self.forwarders().filter(|other| other != broker);
             let others = FuturesUnordered::from_iter(others.map(&ask)).map(Result::ok);
             let verdicts = stream::select(others, stream::once(Box::pin(self.ask_quorum(&ask))));
             match verdicts.filter_map(|verdict| ready(verdict.filter(|it| !is_not_active(it)))).next().await {

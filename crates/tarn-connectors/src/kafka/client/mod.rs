@@ -6,6 +6,7 @@ mod admin;
 mod connection;
 mod controllers;
 mod deadline;
+mod deposed;
 mod failure;
 mod fetch;
 #[cfg(test)]
@@ -98,6 +99,8 @@ pub struct Client {
     gathered_offsets: offsets::GatheredOffsets,
     gathered_producers: producers::GatheredProducers,
     absences: growth::Absences,
+    second_opinions: deposed::SecondOpinions,
+    nudges: controllers::Nudges,
     fetch_turns: Turns,
     trips: tripwire::Trips,
     group_coordinator: Mutex<Option<Broker>>,
@@ -124,6 +127,8 @@ impl Client {
             gathered_offsets: Default::default(),
             gathered_producers: Default::default(),
             absences: Default::default(),
+            second_opinions: Default::default(),
+            nudges: Default::default(),
             fetch_turns: Turns::default(),
             trips: Default::default(),
             group_coordinator: Mutex::default(),
@@ -190,6 +195,7 @@ impl Client {
     /// leader asks a transaction's coordinator about each write, and goes on waiting for one that has been dropped.
     async fn await_departure(&self, broker: &Broker, departures: u64) -> &'static str {
         sleep(SILENCE).await;
+        self.nudges.is_wanted.fetch_or(departures == u64::MAX, Ordering::Relaxed);
         while self.refresh_if_older(DEPARTURE_POLL).await.is_err() || self.is_member(broker) {
             let has_another_left = self.departures() > departures;
             // A write that only waits for the other's replica is answered in this time.
@@ -210,6 +216,10 @@ impl Client {
                 addresses.push(address.as_str().into());
             }
         }
+        self.ask_among(addresses, request).await
+    }
+
+    async fn ask_among<R: Api>(&self, mut addresses: Vec<Arc<str>>, request: &R) -> Attempt<R::Response> {
         let first = self.turn.fetch_add(1, Ordering::Relaxed) % addresses.len();
         addresses.rotate_left(first);
         addresses.sort_by_cached_key(|address| self.pool.is_silent(address));

@@ -92,6 +92,7 @@ impl Client {
         let rounds_per_turn = u64::from(workers / WORKERS_PER_TURN).max(1);
         for round in RandomState::new().hash_one(()) % rounds_per_turn.. {
             sleep(silence / ROUNDS_PER_SILENCE).await;
+            self.nudge_if_wanted();
             while questions.try_join_next().is_some() {}
             let (asked, answered) = (self.pool.take_asked(), self.pool.take_answered());
             let before = std::mem::take(&mut quiets);

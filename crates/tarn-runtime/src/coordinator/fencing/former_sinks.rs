@@ -71,7 +71,8 @@ pub(crate) async fn check(job: &Job, instance: &Instance, record: &Record) -> Re
     persist("check what earlier versions of the job have committed", check).await
 }
 
-/// Fails if a sink that has yet to commit has found a `position` short of its forebear's. Its first commit would hide that.
+/// Fails if a sink that has yet to commit finds that its store has lost what its forebears wrote. Its first commit would
+/// hide that.
 pub(crate) async fn check_inherited(
     job: &Job,
     instance: &Instance,
@@ -81,13 +82,21 @@ pub(crate) async fn check_inherited(
     if position.frontier.epoch >= instance.generation {
         return Ok(());
     }
-    match FormerSinks::read(job, instance).await?.1.sinks.remove(&sink) {
-        Some(former) if former.until <= instance.generation && !former.is_covered_by(position) => {
-            let lacking = former.table.map_or("its output".to_owned(), |table| Lacking::Table(table).to_string());
-            Err(lost(&lacking))
+    let sinks = FormerSinks::read(job, instance).await?.1.sinks;
+    for ((task, is_table), former) in sinks.into_iter().filter(|(_, former)| former.until <= instance.generation) {
+        let found = match (task, is_table) {
+            same if same == sink => Some(position),
+            // Tasks may have other numbers now. Reading a table's position fences nobody.
+            (_, true) if sink.1 => {
+                instance.stores.output.former_position(Role { task, since: former.since }, true).await?
+            }
+            _ => None,
+        };
+        if found.is_some_and(|found| !former.is_covered_by(found)) {
+            return Err(lost(&former.table.map_or("its output".to_owned(), |table| Lacking::Table(table).to_string())));
         }
-        _ => Ok(()),
     }
+    Ok(())
 }
 
 fn lost(lacking: &str) -> Error {

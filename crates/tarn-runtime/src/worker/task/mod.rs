@@ -86,6 +86,8 @@ enum InputDetail<'a> {
     Messages(#[serde(borrow)] Vec<LoggedRead<'a>>),
     /// The edit that it makes before anything else, and its own tick.
     Edit(EditId, Tick),
+    /// The [witness](Source::witness) of its reads.
+    Witness([u8; 4]),
 }
 
 impl<'a> InputDetail<'a> {
@@ -419,7 +421,11 @@ impl TaskRunner {
         let detail = match self.source.as_ref().and_then(|source| source.log(&reads)) {
             Some(logged) => InputDetail::Messages(logged),
             None if let Some(part_bytes) = part_bytes => InputDetail::PartOfFrame(part_bytes),
-            None => self.edits.choose(offer.tick).map_or(InputDetail::None, |id| InputDetail::Edit(id, offer.tick)),
+            None if let Some(id) = self.edits.choose(offer.tick) => InputDetail::Edit(id, offer.tick),
+            None => {
+                let witness = self.source.as_ref().and_then(|source| source.witness(&reads));
+                witness.map_or(InputDetail::None, |sum| InputDetail::Witness(sum.to_le_bytes()))
+            }
         };
         let (answers, limits) = (&self.stages.take_answers(), self.limits.choose(&self.process.output_limits));
         let choices = Decisions { elapsed_us, seed, reads, answers, detail, timers_bits, limits };
@@ -501,6 +507,9 @@ impl TaskRunner {
             self.source.as_mut().is_none_or(|source| source.has(&reads, logged)),
             "a step's messages have been fetched"
         );
+        if let (InputDetail::Witness(sum), Some(source), false) = (&detail, &self.source, self.is_live) {
+            source.check_witness(&reads, u32::from_le_bytes(*sum))?;
+        }
         let topology = &self.process.job.topology;
         let consumed_bytes = if part_bytes.is_some() { 0 } else { frames.iter().map(|(_, frame)| frame.len()).sum() };
         let take = |(producer, frame): &(TaskId, Bytes)| {
