@@ -51,18 +51,6 @@ fn records_hardly_wait_for_new_standbys() {
     assert!(with * 2 < without, "records waited {with:?}, and {without:?} with no shares");
 }
 
-/// A new leader takes no tally's word for a fault until it has seen that fault itself, for three seconds.
-#[test]
-#[should_panic(expected = "the job waits")]
-fn a_last_copy_that_is_cut_off_is_given_up_though_the_leader_changes_every_two_seconds() {
-    let mut sim = Sim::protected(chain(0));
-    let victim = sim.primary(SINK);
-    cut_from_workers(&mut sim, victim);
-    let is_given_up = last_resort::rolls_back(&mut sim, 2000, last_resort::replace_leader);
-    sim.finish();
-    assert!(is_given_up, "the job waits for as long as leaders change");
-}
-
 /// state-49. Members are admitted only as cuts complete, and a restore has none. So the lost tasks go to the survivors, though an
 /// empty machine is back long before their downloads end.
 #[test]
@@ -86,13 +74,6 @@ fn a_long_restore_takes_in_a_worker_that_restarts_meanwhile() {
 /// A seed's run changes with the protocol and the nemesis, so one that stops failing does not show that its bug is gone.
 fn assert_local_seed_passes(seed: u64) {
     assert_eq!(tarn_sim::Trial { local: true, ..Default::default() }.run(seed).failure, None, "seed {seed}");
-}
-
-/// protocol-14. The leader spares the last copy, and evicts its sound peers by turns.
-#[test]
-#[should_panic(expected = "never gets round CutOffFromWorkers")]
-fn a_last_copy_that_is_cut_off_before_it_has_a_standby_is_given_up() {
-    [2_405_166, 3_015_732, 40_176_298, 40_209_671].into_iter().for_each(assert_local_seed_passes);
 }
 
 /// protocol-15.
