@@ -1,8 +1,6 @@
 //! Everything that workers and coordinators say to each other. Any of it may be lost, repeated or late.
 
-use crate::{
-    CoordinatorId, Epoch, Lag, Progress, Record, Reliance, Role, Stamp, TaskId, Tick, Time, Watermarks, WorkerId,
-};
+use crate::{CoordinatorId, Epoch, Lag, Progress, Record, Reliance, Role, Stamp, TaskId, Tick, Watermarks, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -249,17 +247,8 @@ pub struct Report {
     pub leaving: bool,
     /// It has been a member, so it is no sign that anybody has restarted the job.
     pub has_served: bool,
-    /// The last that it has heard.
-    pub roll_call: Option<RollCall>,
-}
-
-/// A leader's question whether anyone still hears it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RollCall {
-    /// Who asked.
-    pub leader: CoordinatorId,
-    /// When, by its own clock.
-    pub at: Time,
+    /// The members whose links to it have been reset within the last silence.
+    pub severed: Vec<WorkerId>,
 }
 
 impl Report {
@@ -471,8 +460,6 @@ pub enum Order {
     Beat(Beat),
     /// Another worker misses this store. The driver passes that to its [`StoreWatch`](crate::worker::StoreWatch).
     Witness(Store),
-    /// To be repeated in the next report.
-    RollCall(RollCall),
     /// Others hear this broker, which the worker has lost. The driver passes that to its [`Tally`](crate::worker::Tally).
     Alone(Broker),
     /// By this leader's word, these troubles still stand, and any others have ended.

@@ -226,7 +226,8 @@ impl Sim {
         self.run_for_millis(rng.u64(millis));
     }
 
-    fn members(&self) -> Vec<Node> {
+    /// The workers that the control store names as members.
+    pub fn members(&self) -> Vec<Node> {
         self.record().assignment.members.iter().map(|member| crate::nodes::node_of(member.id)).collect()
     }
 

@@ -57,6 +57,9 @@ impl Sim {
         if self.process(node).life != Life::Dead {
             self.vanish(node);
             self.reset_connections(node);
+            for peer in self.living().into_iter().filter(|peer| peer.is_worker() && node.is_worker()) {
+                self.world.send_reset(node, peer);
+            }
         }
     }
 

@@ -25,9 +25,7 @@ pub use store_watch::StoreWatch;
 pub use tally::Tally;
 
 use crate::background::{Chore, Policy};
-use crate::message::{
-    Beat, Body, DiskWait, Message, Order, ProgressReport, Report, RollCall, Tallies, TaskMessage, ToStandby,
-};
+use crate::message::{Beat, Body, DiskWait, Message, Order, ProgressReport, Report, Tallies, TaskMessage, ToStandby};
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::{Cx, Outgoing, Shared};
 use crate::{
@@ -37,7 +35,7 @@ use departure::Departure;
 use gate::Gate;
 use ledger::LedgerWriter;
 use roles::{RoleState, Roles};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tree::Tree;
 use troubles::Troubles;
 use turns::Turns;
@@ -56,7 +54,8 @@ pub struct Worker {
     ledger: LedgerWriter,
     /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
     led_at: Option<Time>,
-    roll_call: Option<RollCall>,
+    /// When its links to other workers were last reset.
+    severed_at: BTreeMap<WorkerId, Time>,
     troubles: Troubles,
     swept_at: Time,
     departure: Option<Departure>,
@@ -100,7 +99,7 @@ impl Worker {
             background: Policy::default(),
             ledger: LedgerWriter::default(),
             led_at: None,
-            roll_call: None,
+            severed_at: BTreeMap::new(),
             troubles: Troubles::default(),
             swept_at: Time::ZERO,
             departure: None,
@@ -217,7 +216,6 @@ impl Worker {
         match order {
             Order::Assign(record) => self.adopt(now, driver, record),
             Order::Beat(beat) => self.on_beat(now, driver, beat),
-            Order::RollCall(call) => self.roll_call = Some(call),
             Order::Troubles(leader, standing) if leader == self.record().assignment.leader => {
                 self.troubles.on_told(now, self.shared.config.silence, &standing)
             }
@@ -230,6 +228,11 @@ impl Worker {
         if coordinator == self.shared.record.assignment.leader {
             self.led_at = None;
         }
+    }
+
+    /// Notes that the link to another worker was reset.
+    pub fn on_link_reset(&mut self, now: Time, peer: WorkerId) {
+        self.severed_at.insert(peer, now);
     }
 
     /// Takes a message from another worker.
@@ -378,7 +381,7 @@ impl Worker {
             misses_leader: self.led_at.is_none_or(|at| now >= at + config.least_silence()),
             leaving: self.departure.is_some(),
             has_served: self.has_served,
-            roll_call: self.roll_call,
+            severed: self.severed_at.keys().copied().collect(),
             ..Report::default()
         };
         for (task, role_state) in &self.roles.0 {
@@ -547,6 +550,7 @@ impl Worker {
             self.post.links.forgive_all();
         }
         (self.swept_at, self.post.probes) = (now, 0);
+        self.severed_at.retain(|_, at| now < *at + self.shared.config.silence);
         self.tell_of_departure(now, driver);
         if self.record().has_cut()
             && let Some(sender) = self.gate.take_sender_to_ask(now, self.shared.config.probe_neighbour_after())

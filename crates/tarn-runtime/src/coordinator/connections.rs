@@ -18,13 +18,17 @@ use tarn_protocol::message::Order;
 use tarn_protocol::{Assignment, Epoch, Member, wire};
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 /// Orders for a worker that is not reading are dropped beyond this. Each is repeated or overtaken by a later one.
 const UNSENT_ORDERS_MAX: usize = 16;
 /// A connection that has been silent this long is closed, to free its socket. Detection does not wait for that.
 const ABANDON_AFTER: Duration = Duration::from_secs(120);
+/// A connection is reset if the worker's machine acknowledges nothing for this long. That tells a lost machine from a paused
+/// process, as long as the latter's socket has room. So a worker that has said nothing for a few silences is sent no orders.
+const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(10);
+const UNREAD_SILENCES: u32 = 4;
 /// How often a worker is shown the coordinator's clock, in case either has stood still or been set.
 const READING_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -143,6 +147,9 @@ async fn attend(process: &Arc<Process>, number: u64, tcp: TcpStream, ticket: Tic
         _ => return Ok(()),
     };
     let (mut told_choice, clock) = (process.clock.chosen_at_us(), compare_clocks(&mut stream).await?);
+    let unread_after = process.job.settings.silence * UNREAD_SILENCES;
+    net::give_up_after(&stream, UNACKNOWLEDGED_MAX.max(unread_after))?;
+    let (heard, mut heard_at) = watch::channel(Instant::now());
     let (reader, mut writer) = tokio::io::split(stream);
     let mut reader = BufReader::new(reader);
 
@@ -154,6 +161,7 @@ async fn attend(process: &Arc<Process>, number: u64, tcp: TcpStream, ticket: Tic
     process.notes.send(Note::Joined(line)).await?;
     let listen = async {
         while let Ok(said) = timeout(ABANDON_AFTER, net::read(&mut reader, net::CONTROL_BYTES_MAX)).await {
+            heard.send_replace(Instant::now());
             process.notes.send(Note::Said(worker, number, said?)).await?;
         }
         anyhow::Ok(())
@@ -161,7 +169,11 @@ async fn attend(process: &Arc<Process>, number: u64, tcp: TcpStream, ticket: Tic
     let speak = async {
         let mut told_at = Instant::now();
         loop {
-            let packet = match timeout(READING_INTERVAL, unsent.recv()).await {
+            let next = async {
+                drop(heard_at.wait_for(|at| at.elapsed() < unread_after).await);
+                unsent.recv().await
+            };
+            let packet = match timeout(READING_INTERVAL, next).await {
                 Ok(None) => return Ok(()),
                 received => received.ok().flatten(),
             };

@@ -102,6 +102,7 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
             event_loop.driver.links.on_ready(event, &mut messages);
             messages.drain(..).for_each(|(peer, message)| event_loop.deliver(now, peer, message));
         }
+        event_loop.driver.links.reset.drain(..).for_each(|peer| event_loop.worker.on_link_reset(now, peer));
         let pause = event_loop.finish(started, now);
         if event_loop.is_exiting && event_loop.worker.may_exit(now) {
             exit("it was asked to");

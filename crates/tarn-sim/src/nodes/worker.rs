@@ -167,6 +167,7 @@ impl WorkerNode {
                     self.tally.on_alone(now, driver.world.setup.config.silence, broker)
                 }
                 (_, Cargo::Order(order)) => machine.on_order(now, &mut driver, order),
+                (Node::Worker(peer), Cargo::Reset) => machine.on_link_reset(now, ids[peer]),
                 (Node::Coordinator(index), Cargo::Reset) => machine.on_coordinator_reset(CoordinatorId(index as u64)),
                 (from, cargo) => match driver.carry_on(from, cargo) {
                     Ok(event) => event.into_iter().for_each(|event| machine.on_event(now, &mut driver, event)),

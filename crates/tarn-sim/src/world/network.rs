@@ -2,6 +2,7 @@
 
 use super::{Cargo, Due, Node, Packet, Reply, Store, World};
 use serde::{Serialize, de::DeserializeOwned};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tarn_protocol::wire;
 
@@ -34,6 +35,8 @@ pub(crate) enum Effect {
     Lose,
     /// Everything arrives once the barrier is lifted, even if its sender has died since.
     Hold,
+    /// Messages are lost, and the first on each connection is answered with a reset, as by a firewall's reject rule.
+    Reject,
 }
 
 struct Barrier {
@@ -41,6 +44,7 @@ struct Barrier {
     effect: Effect,
     stops: Box<dyn Fn(&Packet) -> bool>,
     held: Vec<Packet>,
+    rejected: BTreeSet<(Node, Node)>,
 }
 
 #[derive(Default)]
@@ -70,6 +74,11 @@ impl World {
         if !self.chance(loss_permille) {
             self.dispatch(Packet { from, to, cargo });
         }
+    }
+
+    /// It draws no random number, and takes as long as the slowest link.
+    pub fn send_reset(&mut self, from: Node, to: Node) {
+        self.schedule(self.setup.link_latency, Due::Arrival(Packet { from, to, cargo: Cargo::Reset }));
     }
 
     pub fn reply(&mut self, from: Node, to: Node, reply: Reply) {
@@ -102,10 +111,17 @@ impl World {
             return Some(packet);
         };
         match (barrier.effect, packet) {
-            (Effect::Lose, Packet { from, cargo: Cargo::Call(call), .. }) => self.turn_away(from, call),
+            (Effect::Lose | Effect::Reject, Packet { from, cargo: Cargo::Call(call), .. }) => {
+                self.turn_away(from, call)
+            }
             // A driver would ask again until it had its answer, which comes to the same as a late one.
             (Effect::Hold, packet) | (_, packet @ Packet { cargo: Cargo::Reply(_) | Cargo::Fetch(..), .. }) => {
                 barrier.held.push(packet)
+            }
+            (Effect::Reject, Packet { from, to, .. }) => {
+                if barrier.rejected.insert((from, to)) {
+                    self.send_reset(to, from);
+                }
             }
             (Effect::Lose, _) => {}
         }
@@ -121,7 +137,13 @@ impl World {
     pub fn raise(&mut self, effect: Effect, stops: impl Fn(&Packet) -> bool + 'static) -> BarrierId {
         self.barriers.raised += 1;
         let id = BarrierId(self.barriers.raised);
-        self.barriers.standing.push(Barrier { id, effect, stops: Box::new(stops), held: Vec::new() });
+        self.barriers.standing.push(Barrier {
+            id,
+            effect,
+            stops: Box::new(stops),
+            held: Vec::new(),
+            rejected: BTreeSet::new(),
+        });
         id
     }
 

@@ -27,6 +27,7 @@ mod pace;
 mod pairs;
 mod partitions;
 mod placement;
+mod resets;
 mod restoring;
 mod resuming;
 mod returning;
@@ -133,10 +134,10 @@ fn starve_standby(sim: &mut Sim, task: TaskId) -> BarrierId {
     sim.lose(move |packet| (packet.from, packet.to) == link && has_steps(packet))
 }
 
-/// Loses all that a task's primary sends to other workers. It still reaches the ledger.
+/// Loses all that a task's primary sends to other workers. It still reaches the ledger, and they still notice its death.
 fn mute(sim: &mut Sim, task: TaskId) -> BarrierId {
     let primary = sim.primary(task);
-    sim.lose(move |packet| packet.from == primary && packet.to.is_worker())
+    sim.lose(move |packet| packet.from == primary && packet.to.is_worker() && !packet.is_reset())
 }
 
 /// Stops the flow of input, and lets all that came before be committed.

@@ -76,6 +76,24 @@ fn a_cancelled_job_stays_so_while_its_members_are_paused_beside_an_evicted_worke
     sim.finish();
 }
 
+/// fixes-404.
+#[test]
+fn nor_does_it_start_for_restarted_workers_while_a_member_is_only_paused() {
+    for (ending, restarted) in [(Ending::Cancel, 1), (Ending::Stop, 1), (Ending::Stop, 2)] {
+        let mut sim = Sim::protected(packed(&[3, 3], 1, 3));
+        sim.end(ending);
+        sim.run_until(|sim| sim.record().progress.has_ended());
+        let all = workers(&sim);
+        all[restarted..].iter().for_each(|worker| sim.pause(*worker));
+        all[..restarted].iter().for_each(|worker| _ = bounce(&mut sim, *worker));
+        sim.run_for_millis(30_000);
+        assert!(sim.record().progress.has_ended(), "it has started by itself");
+        all[restarted..].iter().for_each(|worker| sim.crash(*worker));
+        sim.run_until(|sim| !sim.record().progress.has_ended());
+        sim.finish();
+    }
+}
+
 #[test]
 fn a_worker_that_slept_through_an_upgrade_and_its_undoing_gives_up_its_old_roles() {
     let mut sim = Sim::protected(chain(1));

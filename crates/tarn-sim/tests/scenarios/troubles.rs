@@ -162,7 +162,7 @@ fn whatever_the_tallies_a_new_leader_waits_as_long_as_for_a_silent_worker() {
         let mut sim = settled(chain(0));
         let victim = sim.primary(SINK);
         let barrier = strike(&mut sim, victim);
-        run_under_leaders(&mut sim, 40, 3000);
+        run_under_leaders(&mut sim, 20, 3000);
         sim.run_for_millis(2500);
         sim.lift(barrier);
         sim.finish();
@@ -175,7 +175,7 @@ fn relapsed(strike: Strike, is_left_out: fn(Node, Node) -> bool) -> (Sim, Barrie
     let mut sim = settled(chain(0));
     let (victim, witness) = (sim.primary(SINK), sim.primary(SOURCE));
     let barrier = strike(&mut sim, victim);
-    run_under_leaders(&mut sim, 40, 3000);
+    run_under_leaders(&mut sim, 20, 3000);
     sim.run_for_millis(2000);
     let gap = sim.lose(move |it| matches!(it.order(), Some(Order::Troubles(..))) && is_left_out(it.to, witness));
     sim.lift(barrier);
@@ -276,6 +276,36 @@ fn last_copies_that_lose_their_peers_and_then_the_ticks_are_given_up_however_man
         sim.run_for_millis(9000);
         victims.iter().for_each(|victim| _ = DEAFEN(&mut sim, *victim));
         assert!(rolls_back(&mut sim, 10_000, replace_leader), "{count} of them");
+        sim.finish();
+    }
+}
+
+#[test]
+fn a_last_copy_that_is_cut_off_is_given_up_though_the_leader_changes_every_two_seconds() {
+    for (fault, strike) in STRIKES {
+        for interval_millis in [2000, 3000] {
+            let mut sim = Sim::protected(chain(0));
+            let victim = sim.primary(SINK);
+            strike(&mut sim, victim);
+            assert!(rolls_back(&mut sim, interval_millis, replace_leader), "{fault}, every {interval_millis} ms");
+            sim.finish();
+        }
+    }
+}
+
+/// protocol-14.
+#[test]
+fn a_last_copy_that_is_cut_off_before_it_has_a_standby_stalls_no_job_for_good() {
+    for (seed, (tolerate, count)) in (0..24).zip([(2, 3), (1, 3), (2, 4), (1, 4)].into_iter().cycle()) {
+        let mut sim = Sim::new(Setup { seed, ..packed(&[1, 2], tolerate, count) });
+        sim.run_until_next(Moment::TargetStored);
+        sim.run_for_millis(50);
+        let victim = sim.primary(SOURCE);
+        CUT(&mut sim, victim);
+        sim.run_for_millis(1000);
+        let committed = sim.committed();
+        sim.run_for_millis(80_000);
+        assert!(sim.committed() > committed, "the job stands still with seed {seed}");
         sim.finish();
     }
 }

@@ -3,11 +3,10 @@
 //! Workers are the witnesses. A spare that merely cannot hear the leader has learned nothing, and one that hears few
 //! workers would make a worse leader than the one that it deposed.
 //!
-//! The two sides of a partition may each have enough witnesses, since idle workers count, and members that were reset
+//! The two sides of a partition may each have enough witnesses, since idle workers count, and members that seem dead
 //! do not. So a leader that has taken over where this spare's workers cannot hear it is deposed only by a majority of
 //! all members, which one side at most can have, or once it has missed a renewal of its record, as when it has died.
 
-pub(crate) mod roll_call;
 pub(crate) mod store_probe;
 
 use super::failover::takeover;
@@ -37,7 +36,6 @@ pub(super) struct Election {
     pub leader_seen_at: Time,
     /// Whether this coordinator saw the present leader take over, and has yet to see its own workers follow.
     pub is_leader_apart: bool,
-    calling: Option<roll_call::Calling>,
     pub comparison: store_probe::Comparison,
 }
 
@@ -126,7 +124,15 @@ impl Coordinator {
         if self.election.is_leader_apart && now < still_since + self.config.silence * OVERDUE_SILENCES {
             return orphaned_members * 2 > assignment.members.len();
         }
-        let connected = assignment.members.iter().filter(|it| !self.health.heartbeats.was_reset(it.id)).count();
+        // Resets that too few have witnessed may be real all the same. A leader that lived would have evicted those few by now.
+        let is_leader_idle = orphaned_members > 0 && self.store.answered_at >= still_since + self.config.silence;
+        let is_dead = |id| {
+            heartbeats.is_dead(id)
+                || is_leader_idle
+                    && heartbeats.was_reset(id)
+                    && heartbeats.has_been_silent(now, id, self.health.policy.settling)
+        };
+        let connected = assignment.members.iter().filter(|it| !is_dead(it.id)).count();
         orphans().count() > connected - orphaned_members || self.outdoes_leader_at_hearing(now)
     }
 
@@ -136,8 +142,12 @@ impl Coordinator {
         let (heartbeats, limit) = (&self.health.heartbeats, self.health.silence_limit(now));
         let is_lost = |id| heartbeats.misses_leader_beyond(now, id, limit) && !heartbeats.is_out_of_earshot(id);
         let lost = self.record.assignment.members.iter().filter(|member| is_lost(member.id));
+        // What the others said before the cut does not show which side of it this spare is on.
+        let is_still_heard =
+            |it: &Member| !heartbeats.has_been_silent(now, it.id, self.config.heartbeat_interval() * 2);
         BTreeSet::from_iter(lost.map(|member| &member.host)).len() > self.health.policy.ration
             && self.hears_every_member(now)
+            && self.record.assignment.members.iter().all(is_still_heard)
     }
 
     /// Whether most of the workers that this spare hears also hear the present leader.
@@ -170,7 +180,7 @@ impl Coordinator {
         let is_tie = witnesses * 2 == assignment.members.len();
         let time = if is_tie && is_quick { self.config.least_silence() } else { self.health.silence_limit(now) };
         let gone = heartbeats.gone(now, assignment, time);
-        let silent = gone.iter().filter(|worker| !heartbeats.was_reset(**worker)).count();
+        let silent = gone.iter().filter(|worker| !heartbeats.is_dead(**worker)).count();
         let is_all = witnesses + gone.len() == assignment.members.len();
         (is_all && (1..=witnesses).contains(&silent) && takeover::survives(&self.record, &gone)).then_some(gone)
     }

@@ -47,8 +47,6 @@ impl Coordinator {
             return Verdict::Act(self.roll_back_without_replay(now, waiver));
         }
         let verdict = self.health.judge(now, &self.record);
-        let must_wait =
-            self.awaits_roll_call(now, if let health::Verdict::Replace(all) = &verdict { all } else { &[] });
         let other_cause = self.cause_of_rollback(now);
         let has_other_cause = other_cause.is_some();
         let (findings, cause) = match (verdict, other_cause) {
@@ -67,7 +65,7 @@ impl Coordinator {
             (verdict, None) => {
                 self.failover.needs_rollback_since = None;
                 return match verdict {
-                    _ if must_wait || self.record.progress.has_ended() => Verdict::Waiting,
+                    _ if self.record.progress.has_ended() => Verdict::Waiting,
                     health::Verdict::Replace(findings) => Verdict::Act(self.take_over(now, &findings)),
                     health::Verdict::Sound => Verdict::Healthy,
                     health::Verdict::Wait | health::Verdict::RollBack(_) => Verdict::Waiting,
@@ -99,11 +97,7 @@ impl Coordinator {
     fn cause_of_rollback(&self, now: Time) -> Option<String> {
         let assignment = &self.record.assignment;
         let cause = if self.record.progress.has_ended() {
-            // A job that has ended is started again only once someone has restarted all its workers.
-            let gone = self.health.heartbeats.gone(now, assignment, self.config.silence);
-            // Silence alone does not show that: they may be paused, beside one that was evicted before the end.
-            let has_new_worker = self.heard(now).any(|(_, report)| !report.has_served);
-            (gone.len() == assignment.members.len() && has_new_worker).then_some(RESTARTED)?
+            self.has_been_restarted(now).then_some(RESTARTED)?
         } else if assignment.tasks.is_empty() {
             "the job is starting"
         } else if self.reports().any(|(_, report)| report.lost_decisions) {
@@ -117,6 +111,16 @@ impl Coordinator {
             return None;
         };
         Some(cause.to_owned())
+    }
+
+    /// Whether someone has started an ended job again: it has a new worker, and none of its members is left.
+    fn has_been_restarted(&self, now: Time) -> bool {
+        let (assignment, heartbeats) = (&self.record.assignment, &self.health.heartbeats);
+        let new = self.heard(now).filter(|(_, report)| !report.has_served).count();
+        // A silent member whose connection stands is only paused. It is passed over only for a whole set of new workers.
+        let is_left = |member: &Member| heartbeats.has_spoken(member.id) && !heartbeats.was_reset(member.id);
+        let needed = if assignment.members.iter().any(is_left) { self.config.workers } else { 1 };
+        new >= needed && heartbeats.gone(now, assignment, self.config.silence).len() == assignment.members.len()
     }
 
     /// A rollback costs far more than a takeover, so it waits longer for a silent worker to come back, and then a little

@@ -59,7 +59,7 @@ impl Health {
             let (state_bytes, room_bytes) = self.disks.state_and_room_bytes();
             // One that holds nothing holds nothing up.
             let has_roles = self.assignment.tasks.iter().any(|task| task.workers().any(|it| it == *worker));
-            if !has_roles || state_bytes >= room_bytes / (self.tolerate as u64 + 1) {
+            if !has_roles || state_bytes >= room_bytes / (self.policy.tolerate as u64 + 1) {
                 return None;
             }
             // Workers that share a disk find it stuck, and then sound again, some seconds apart. Only checkpoints wait.

@@ -39,6 +39,8 @@ pub(in crate::coordinator) struct Policy {
     pub last_resort_by_tally: Duration,
     /// A host that has not failed for this long has a clean record again.
     pub memory: Duration,
+    /// How many hosts may fail together.
+    pub tolerate: usize,
     /// How many hosts may be evicted early before the next cut is complete: as many as the job tolerates.
     pub ration: usize,
     without: Option<Safeguard>,
@@ -64,6 +66,7 @@ impl Policy {
             last_resort: silence * 60,
             last_resort_by_tally: silence * 88,
             memory: silence * 600,
+            tolerate: config.tolerate,
             ration: config.tolerate.max(1),
             without: config.without,
         }

@@ -57,6 +57,11 @@ impl Price {
         }
     }
 
+    /// How late the job last was.
+    pub fn lag(&self) -> Duration {
+        self.lags.back().map_or(Duration::ZERO, |(_, lag)| *lag)
+    }
+
     pub fn on_stall_ended(&mut self, now: Time, host: &str, owed: Duration) {
         let past = self.hosts.entry(host.to_owned()).or_default();
         past.unconfirmed = (now, owed.max(past.unconfirmed.1));

@@ -182,6 +182,9 @@ impl Health {
             };
             due.extend(spare.iter().copied().find(is_overdue));
         }
+        if let Some(finding) = due.iter().find_map(|stall| self.spared_too_long(now, stall)) {
+            return Verdict::RollBack(vec![finding]);
+        }
         if !due.is_empty() {
             let replace = || Verdict::Replace(due.iter().map(|stall| self.explain(stall)).collect());
             return self.heartbeats.wait_if_cut_off(now, &self.assignment, &workers_of(&due)).unwrap_or_else(replace);
@@ -204,9 +207,9 @@ impl Health {
     /// Whether these workers' tasks have all their standbys, and could get them again. Slowness is never worth the
     /// standbys that another failure has left.
     fn is_protected(&self, record: &Record, workers: &[WorkerId]) -> bool {
-        record.assignment.members.len() > self.tolerate + 1
+        record.assignment.members.len() > self.policy.tolerate + 1
             && tasks_relying_on(record, workers)
-                .all(|task| task.promotable(record.progress.cut).count() >= self.tolerate)
+                .all(|task| task.promotable(record.progress.cut).count() >= self.policy.tolerate)
     }
 
     fn explain(&self, stall: &Stall) -> Finding {

@@ -80,7 +80,8 @@ fn observe(health: &mut Health, now: Time, from: &Member, troubles: &[Trouble]) 
     let write_millis = if has(SlowDisk(me)) { 300 } else { 5 };
     let disk = DiskWait { holds_task_up: has(AwaitsDisk(me)), write_time: Some(Duration::from_millis(write_millis)) };
     let event_loop = [LoopState::Busy, LoopState::Stuck].into_iter().find(|it| has(Loop(me, *it))).unwrap_or_default();
-    let mut report = Report { misses_leader: has(Deaf(me)), event_loop, disk, ..Report::default() };
+    let severed = (0..WORKERS).filter(|other| has(Dies(*other))).map(WorkerId).collect();
+    let mut report = Report { misses_leader: has(Deaf(me)), event_loop, disk, severed, ..Report::default() };
     let growth =
         troubles.iter().find_map(|it| if let Queues(who, by) = *it { (who == me).then_some(by) } else { None });
     let queued_ms = growth.map(|by| (1000 + by * (now.as_millis() as i64 - ORIGIN_MILLIS as i64) / 1000).max(0) as u32);

@@ -39,8 +39,9 @@ impl Troubles {
 impl Health {
     /// Notes that the lead has changed hands.
     pub fn on_new_leader(&mut self, now: Time) {
+        self.heartbeats.led_since = now;
         let briefed_at = now + self.policy.settling;
-        self.troubles = Troubles { briefed_at, reviewed_at: briefed_at, ..Troubles::default() };
+        self.troubles = Troubles { briefed_at, reviewed_at: now, ..Troubles::default() };
     }
 
     pub(super) fn on_tallies(&mut self, now: Time, worker: WorkerId, Tallies(tallies): Tallies) {
@@ -52,11 +53,14 @@ impl Health {
     /// What the workers should now be told, if anything: those of the counted troubles that have stood since they last were.
     /// A leader that is out of touch with most says nothing, since the fault may be its own or the network's.
     pub fn review_troubles(&mut self, now: Time) -> Option<Vec<Trouble>> {
-        let last_at = self.troubles.reviewed_at;
+        let Troubles { reviewed_at, briefed_at, .. } = self.troubles;
+        let last_at = reviewed_at.max(briefed_at);
         // An end is told at once, or the next leader might not learn of it.
         let has_ended = |trouble: &Trouble| !self.has_stood_since(now, last_at, *trouble);
-        let is_due = now >= last_at + self.policy.witness_wait || self.troubles.standing.iter().any(has_ended);
-        if !is_due || self.heartbeats.is_in_minority(now, &self.assignment) {
+        let is_due = now >= reviewed_at + self.policy.witness_wait || self.troubles.standing.iter().any(has_ended);
+        // A new leader may not have heard of one yet. But if it kept silent about the rest, brief leaders would add up to nothing.
+        let is_unsure = now < briefed_at + self.policy.witness_wait && self.troubles.counted.keys().any(has_ended);
+        if !is_due || is_unsure || self.heartbeats.is_in_minority(now, &self.assignment) {
             return None;
         }
         let mut counted = std::mem::take(&mut self.troubles.counted);
@@ -68,19 +72,20 @@ impl Health {
         had_any.then(|| self.troubles.standing.clone())
     }
 
-    /// Whether earlier leaders have waited for long enough. The suspect still gets as long from this one as a silent worker would.
+    /// Whether earlier leaders have waited for long enough. The suspect still gets as long from this one as a silent worker would,
+    /// until leaders that did not last so long have used up one more such wait.
     pub(super) fn is_overdue_by_tally(&self, now: Time, due_at: Time, stall: &Stall) -> bool {
         let Troubles { counted, briefed_at, .. } = &self.troubles;
+        let has_waited = now >= due_at.max(*briefed_at) + self.policy.return_wait;
+        let limit = self.policy.last_resort_by_tally + self.policy.last_resort * u32::from(!has_waited);
         let is_overdue = |trouble: &Trouble| {
             let tallies = counted.get(trouble).into_iter().flat_map(BTreeMap::values);
             let fresh = tallies.filter(|(_, at)| now < *at + self.policy.silence);
             // One worker may have missed the end of an earlier trouble, so most must agree.
-            let overdue = fresh.clone().filter(|(total, _)| *total >= self.policy.last_resort_by_tally);
+            let overdue = fresh.clone().filter(|(total, _)| *total >= limit);
             overdue.count() * 2 > fresh.count() && self.has_stood_since(now, *briefed_at, *trouble)
         };
-        now >= due_at.max(*briefed_at) + self.policy.return_wait
-            && stall.troubles.iter().any(is_overdue)
-            && !self.heartbeats.is_in_minority(now, &self.assignment)
+        stall.troubles.iter().any(is_overdue) && !self.heartbeats.is_in_minority(now, &self.assignment)
     }
 
     /// An outage of either end ends a trouble, as it restarts the leader's own count.

@@ -86,6 +86,8 @@ pub(crate) struct CrashLoops {
 #[derive(Default)]
 struct Term {
     relapses: Relapses,
+    /// The last complete cut when this leader took over.
+    inherited_cut: Tick,
     keeper: Option<Keeper>,
     /// Nothing is stored until what was there has been taken in.
     has_recalled: bool,
@@ -157,6 +159,9 @@ impl CrashLoops {
         } else if was.leader != is.leader {
             self.term = Term::default();
         }
+        if was.leader != is.leader {
+            self.term.inherited_cut = new.progress.cut;
+        }
     }
 
     /// For the leader. Bans every stage if workers keep dying though none has named one.
@@ -192,7 +197,11 @@ impl CrashLoops {
         }
         // Under a leader in between, which stored nothing, the job may have run.
         if assignment.former_leaders.iter().nth_back(1).is_none_or(|last_but_one| last_but_one.epoch < deaths.epoch) {
-            self.term.relapses.resume(deaths.streak, deaths.rollback != assignment.rollback);
+            // Or the last one died before it had stored that, as a cut shows which its count knows nothing of.
+            let unknown_from = if deaths.streak.has_moved { deaths.epoch.next() } else { deaths.rollback };
+            if self.term.inherited_cut.epoch < unknown_from {
+                self.term.relapses.resume(deaths.streak, deaths.rollback != assignment.rollback);
+            }
             self.ban = self.ban.take().or(deaths.ban);
         }
         for (stage, age_then, strike) in deaths.strikes {

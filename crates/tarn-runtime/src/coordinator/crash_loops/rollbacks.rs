@@ -37,7 +37,7 @@ pub(crate) struct Relapses {
 pub(crate) struct Streak {
     count: u32,
     /// Whether the job has run at all since the last rollback. If so, that was for half of [`RUNNING_TIME`] at most.
-    has_moved: bool,
+    pub has_moved: bool,
 }
 
 impl Relapses {

@@ -209,6 +209,21 @@ fn rollbacks_add_up_across_leaders_only_if_the_job_cannot_have_run() {
     }
 }
 
+/// known-130.
+#[test]
+fn a_count_that_the_record_has_overtaken_is_not_carried_on() {
+    for millis in [0, 100] {
+        let mut first = CoordinatorLoop::first();
+        first.roll_back(14);
+        first.run_for(millis);
+        let mut record = next(&first.record, 1, false);
+        record.progress.cut = Tick::start_of(record.assignment.epoch);
+        let mut heir = CoordinatorLoop::succeeding(&record, 2);
+        heir.recall(first.deaths());
+        assert!(!heir.fails_after_one_more(), "stored after {millis} ms");
+    }
+}
+
 #[test]
 fn a_leader_that_returns_has_forgotten_the_rollbacks_of_its_last_term() {
     let mut leader_loop = CoordinatorLoop::first();

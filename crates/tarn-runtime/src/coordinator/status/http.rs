@@ -148,7 +148,13 @@ async fn readyz(State(process): State<Arc<Process>>) -> Response {
 
 /// Every route that changes anything.
 pub(crate) fn admin_routes() -> Router<Arc<Process>> {
-    let drain = async |State(process), Path(name)| administer(process, Request::Drain(name)).await;
+    /// A worker that was sent SIGTERM just before a drain gets this long to say so. One that takes longer comes second, and
+    /// leaves as any worker does that has no host to spare.
+    const SIGNAL_TIME: Duration = Duration::from_millis(200);
+    let drain = async |State(process), Path(name)| {
+        tokio::time::sleep(SIGNAL_TIME).await;
+        administer(process, Request::Drain(name)).await
+    };
     Router::new()
         .route("/checkpoint", post(checkpoint))
         .route("/state/set", post(|process, query, body| edit(process, query, body, EditRequest::Set)))

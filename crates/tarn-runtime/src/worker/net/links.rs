@@ -55,6 +55,8 @@ pub(crate) struct Links {
     /// Those of them that have steps for a standby. They are written first, so that a kill between two writes does not leave
     /// a consumer with the only copy of a decision.
     with_steps: Vec<WorkerId>,
+    /// The peers whose last connection has ended since the protocol was told.
+    pub reset: Vec<WorkerId>,
     scratch: Box<[u8]>,
     shrunk_at: Instant,
     /// Whether a socket has been full in this round, at either end.
@@ -91,6 +93,7 @@ impl Links {
             next_token: 0,
             dirty: Vec::new(),
             with_steps: Vec::new(),
+            reset: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
             shrunk_at: Instant::now(),
             is_streaming: false,
@@ -231,6 +234,7 @@ impl Links {
             return tracing::warn!("cannot watch a link: {error}");
         }
         self.connections.insert(token, (peer, Connection::new(stream)));
+        self.reset.retain(|other| *other != peer);
         let link = self.links.entry(peer).or_default();
         *(if dialed { &mut link.dialed } else { &mut link.accepted }) = Some(token);
         link.dialer.iter_mut().for_each(Dialer::wind_down);
@@ -309,6 +313,7 @@ impl Links {
         let Some(link) = self.links.get_mut(&peer) else { return };
         link.accepted.take_if(|own| *own == token);
         link.dialed.take_if(|own| *own == token);
+        self.reset.extend(link.accepted.or(link.dialed).is_none().then_some(peer));
         if link.writing.take_if(|own| *own == token).is_some() {
             // The next connection must start at the start of a packet.
             (link.outgoing, link.written, link.packet) = (Vec::new(), 0, None);

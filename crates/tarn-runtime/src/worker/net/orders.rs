@@ -40,7 +40,7 @@ impl Orders {
             ToWorker::Order(Order::Alone(broker)) => {
                 self.tally.lock().on_alone(process.clock.now(), process.job.settings.silence, broker)
             }
-            ToWorker::Order(order @ (Order::RollCall(_) | Order::Troubles(..))) => {
+            ToWorker::Order(order @ Order::Troubles(..)) => {
                 process.inbox.offer(Note::Order(order));
             }
             ToWorker::Order(order) => return Ok(self.pass_on(order)),
