@@ -83,6 +83,11 @@ impl Folder {
         self.0.may_use_ring.load(Relaxed)
     }
 
+    /// A view with no rows.
+    pub fn empty_view(&self) -> View {
+        View::new(self, Vec::new(), 0)
+    }
+
     /// Opens a list, and takes up those of its files that are here. The rest are [missing](View::missing). Blocks.
     pub fn view(&self, list: &List) -> Result<View> {
         list.check()?;

@@ -46,7 +46,7 @@ pub(crate) fn hash_of(key: &[u8]) -> u64 {
 }
 
 /// A range of hashes that includes both its ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Hashes {
     pub first: u64,
     pub last: u64,

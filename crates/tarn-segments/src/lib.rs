@@ -56,7 +56,7 @@ mod view;
 pub use error::{Error, Result};
 pub use folder::{Folder, Remote, Sieve};
 pub use hashes::{FAMILY_MARKER, SERIES_PREFIX};
-pub use list::{FileInfo, List, Name, Share};
+pub use list::{FileInfo, Fingerprint, List, Name, Share};
 pub use merge::Merge;
 pub use read::Bodies;
 pub use record::Record;

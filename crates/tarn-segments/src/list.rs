@@ -5,8 +5,10 @@ use crate::hashes::Hashes;
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
 use std::fmt;
+use std::hash::Hash;
 use std::ops::Range;
 use std::str::FromStr;
+use xxhash_rust::xxh3::Xxh3;
 
 /// A store's contents at one moment, as the names of its files. It takes about 70 bytes for each file. It has no
 /// checksum of its own, so whoever sends or saves it adds one.
@@ -53,6 +55,10 @@ pub struct Share {
 /// A segment's name: 128 random bits, so that no two hosts or processes ever choose the same.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Name([u8; 16]);
+
+/// Stands for a [`List`]. Two lists that have the same one have the same rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint(u128);
 
 /// What a list says of one segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +146,16 @@ impl List {
         let mut seen = HashSet::new();
         let files = self.runs.iter().flat_map(|run| &run.slices).map(|slice| &slice.file);
         files.filter(|file| seen.insert(file.name)).collect()
+    }
+
+    /// It covers which part of which file lies where, and none of the estimates.
+    pub fn fingerprint(&self) -> Fingerprint {
+        let mut hasher = Xxh3::new();
+        for ListedRun { slices, marker } in &self.runs {
+            let slices = Vec::from_iter(slices.iter().map(|slice| (slice.file.name, slice.hashes)));
+            (slices, marker.as_ref().map(|marker| (&marker.share.description, &marker.ranges))).hash(&mut hasher);
+        }
+        Fingerprint(hasher.digest128())
     }
 
     /// The length of all its files.

@@ -1,12 +1,13 @@
 //! Joining some runs in one range of hashes, a step at a time.
 
 use crate::error::{Error, Result};
-use crate::policy::Plan;
+use crate::hashes::Hashes;
+use crate::policy::{self, Plan};
 use crate::run_writer::RunWriter;
 use crate::scan::Merged;
 use crate::segment::Segment;
-use crate::store::Turn;
-use crate::view::{View, sizes_in};
+use crate::store::{Budget, Turn};
+use crate::view::{Run, View, sizes_in};
 use std::sync::Arc;
 
 /// What handling a record costs, in bytes of copying.
@@ -21,6 +22,25 @@ pub struct Merge {
     input: Merged,
     output: RunWriter,
     failure: Option<Error>,
+}
+
+impl View {
+    /// The same rows, with its last `count` appends as one run. Blocks.
+    pub fn with_newest_runs_joined(&self, count: usize) -> Result<View> {
+        assert!(count < self.runs.len(), "{count} runs were asked of a view that has {}", self.runs.len() - 1);
+        let (older, newest) = self.runs.split_at(self.runs.len() - count);
+        let (size_bytes, budget) =
+            (sizes_in(newest, Hashes::ALL).total_bytes(), Budget { page_cache_bytes: u64::MAX, ..Budget::default() });
+        let files = policy::files_for_batch(self, size_bytes, true, &budget);
+        let mut input = Merged::new(newest, Hashes::ALL);
+        let mut output = RunWriter::new(&self.folder, older, Hashes::ALL, files);
+        while input.advance()? {
+            output.push(input.hash(), input.is_patch(), input.bytes())?;
+        }
+        output.finish()?;
+        let joined = Arc::new(Run { slices: output.finished, marker: None });
+        Ok(View::new(&self.folder, older.to_vec(), self.fold_from).with_runs([joined]))
+    }
 }
 
 impl Merge {

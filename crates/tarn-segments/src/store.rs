@@ -52,7 +52,7 @@ struct Shared {
 impl Store {
     /// An empty store. It touches no disk.
     pub fn new(folder: &Folder) -> Store {
-        let (view, budget) = (View::new(folder, Vec::new(), 0), Budget::default());
+        let (view, budget) = (folder.empty_view(), Budget::default());
         let shared = Shared { view, budget, is_loaded: false, switches: 0, is_merging: false, sequel: None };
         Store(Arc::new(Mutex::new(shared)))
     }
@@ -61,6 +61,11 @@ impl Store {
     pub fn view(&self) -> View {
         let shared = self.0.lock();
         View { fits_page_cache: shared.view.size_bytes <= shared.budget.page_cache_bytes, ..shared.view.clone() }
+    }
+
+    /// What it may use.
+    pub fn budget(&self) -> Budget {
+        self.0.lock().budget
     }
 
     /// Applies to the files that are written or loaded from now on.
@@ -99,7 +104,7 @@ impl Store {
 
     /// Makes it empty. It touches no disk.
     pub fn clear(&self) {
-        let empty = View::new(&self.view().folder, Vec::new(), 0);
+        let empty = self.view().folder.empty_view();
         replace(self.0.lock(), empty);
     }
 

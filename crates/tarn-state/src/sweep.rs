@@ -26,8 +26,8 @@ pub(crate) const VISIT_BYTES: usize = 128;
 pub(crate) enum Kind {
     /// What has changed in the dirty rows, on top of what the store has.
     Changed,
-    /// Every row, in place of what the store has.
-    Rewrite,
+    /// Every row, in place of what the store has. It has no news if no row has changed since the sweep before it.
+    Rewrite { has_news: bool },
     /// Nothing, because the store has the dirty rows already.
     Forget,
 }
@@ -120,7 +120,7 @@ impl Sweeps {
             end_sequence: arena.sequences().end,
             batch: Vec::new(),
             batch_bytes_max,
-            jobs: if kind == Kind::Rewrite { vec![Job::Clear] } else { Vec::new() },
+            jobs: if let Kind::Rewrite { has_news } = kind { vec![Job::Clear { has_news }] } else { Vec::new() },
             later_jobs: Vec::new(),
             chore,
         });
@@ -202,8 +202,13 @@ impl Sweep {
     }
 
     #[inline]
+    fn is_rewrite(&self) -> bool {
+        matches!(self.kind, Kind::Rewrite { .. })
+    }
+
+    #[inline]
     fn is_owed(&self, header: &Header) -> bool {
-        header.generation <= self.generation() && (header.is(Flag::Dirty) || self.kind == Kind::Rewrite)
+        header.generation <= self.generation() && (header.is(Flag::Dirty) || self.is_rewrite())
     }
 
     /// Takes the row if it is owed, and then returns the bytes that it copied.
@@ -215,7 +220,7 @@ impl Sweep {
         let is_deleted = row.header.body_bytes() == 0;
         let is_wanted = match self.kind {
             Kind::Changed => !row.header.is_void(),
-            Kind::Rewrite => !is_deleted,
+            Kind::Rewrite { .. } => !is_deleted,
             Kind::Forget => false,
         };
         let copied_bytes = if is_wanted { self.write(row.as_ref()) } else { 0 };
@@ -236,14 +241,15 @@ impl Sweep {
         }
         let before_bytes = self.batch.len();
         match self.kind {
-            Kind::Rewrite => record::write_whole(&mut self.batch, row.key(), row.body()),
+            Kind::Rewrite { .. } => record::write_whole(&mut self.batch, row.key(), row.body()),
             _ => write_unswept(&mut self.batch, row),
         }
         self.batch.len() - before_bytes
     }
 
     fn close_batch(&mut self, progress: Progress) {
-        self.jobs.push(Job::Write { batch: std::mem::take(&mut self.batch), progress });
+        let has_news = self.kind != Kind::Rewrite { has_news: false };
+        self.jobs.push(Job::Write { batch: std::mem::take(&mut self.batch), progress, has_news });
     }
 
     /// True when it has passed every row that it is owed.
@@ -254,8 +260,7 @@ impl Sweep {
         }
         while self.cursor.sequence < self.end_sequence {
             // The previous sweep took whatever was made dirty before these generations.
-            let is_idle =
-                self.kind != Kind::Rewrite && arena.dirtied_in(self.cursor.sequence) < *self.generations.start();
+            let is_idle = !self.is_rewrite() && arena.dirtied_in(self.cursor.sequence) < *self.generations.start();
             while !is_idle && let Some(address) = arena.address_at(self.cursor) {
                 if *work_bytes == 0 || !self.jobs.is_empty() {
                     return false;

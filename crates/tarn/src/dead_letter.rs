@@ -195,7 +195,7 @@ impl Step<'_> {
         let Some(reason) = fault.record_reason().filter(|_| self.dead_letters.is_some()) else {
             return Err(self.stop_at(fault));
         };
-        self.rows.undo();
+        self.rows.undo().map_err(|fault| self.stop_at(fault))?;
         self.station.notifier.note_failure(self, key, record);
         catch(|| self.write_dead_letter(key, reason, show())).map_err(Fault::blame_job)
     }

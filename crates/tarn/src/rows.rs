@@ -13,6 +13,11 @@ const SNAPSHOT_BYTES_MAX: usize = 32 << 10;
 /// Between steps, what undoes writes keeps no more memory than this.
 const UNDO_BYTES_KEPT: usize = 4 << 10;
 
+/// Once a record has overwritten this much, as by removing a collection, no value is copied that can be had in another way.
+const UNDO_BYTES_COPIED: usize = 256 << 10;
+/// Removing an entry writes this many rows, and removing the next entry writes one of those again.
+const RECENT_WRITES: usize = 4;
+
 pub(crate) struct Rows<'a> {
     state: &'a mut State,
     watch: &'a mut Watch,
@@ -44,8 +49,15 @@ pub(crate) struct Snapshot {
 struct Overwritten {
     row: Row,
     slot: u8,
-    /// Where its value starts in [`Watch::old_values`], if it had one.
-    start: Option<usize>,
+    old: OldValue,
+}
+
+#[derive(Clone, Copy)]
+enum OldValue {
+    Absent,
+    /// It starts here in [`Watch::old_values`].
+    Copied(usize),
+    OnDisk,
 }
 
 impl<'a> Rows<'a> {
@@ -82,6 +94,15 @@ impl<'a> Rows<'a> {
         Ok(row)
     }
 
+    /// The value in one slot of a row, which need not stay in memory.
+    pub fn read(&mut self, key: &[u8], slot: u8) -> Result<Option<&[u8]>> {
+        if self.watch.snapshot.is_none() {
+            return Ok(self.state.read(key, slot)?);
+        }
+        let row = self.resolve(key)?;
+        Ok(self.get(row, slot))
+    }
+
     /// Does `work` on the rows as `snapshot` has them, adds to that any others that it uses, and undoes it all. Unless
     /// it failed, gives its result and the sum of what it [noted](Self::note_kept).
     pub fn try_out<T>(
@@ -104,7 +125,7 @@ impl<'a> Rows<'a> {
             result => result.ok(),
         };
         let kept = rows.watch.kept;
-        rows.undo();
+        rows.undo()?;
         *snapshot = watch.snapshot.unwrap_or_default();
         Ok(result.map(|result| (result, kept)))
     }
@@ -139,9 +160,20 @@ impl<'a> Rows<'a> {
 
     #[inline(never)]
     fn note_overwritten(&mut self, row: Row, slot: u8) {
-        let value = self.state.get(row, slot);
-        self.watch.overwritten.push(Overwritten { row, slot, start: value.map(|_| self.watch.old_values.len()) });
-        append(value.unwrap_or_default(), &mut self.watch.old_values);
+        let Watch { overwritten, old_values, .. } = &mut *self.watch;
+        let is_large = old_values.len() > UNDO_BYTES_COPIED;
+        if is_large && overwritten.iter().rev().take(RECENT_WRITES).any(|it| (it.row, it.slot) == (row, slot)) {
+            return;
+        }
+        let old = match self.state.get(row, slot) {
+            None => OldValue::Absent,
+            Some(_) if is_large && self.state.is_stored(row) => OldValue::OnDisk,
+            Some(value) => {
+                append(value, old_values);
+                OldValue::Copied(old_values.len() - value.len())
+            }
+        };
+        overwritten.push(Overwritten { row, slot, old });
     }
 
     /// Adds something of the job's, by its [fingerprint](crate::encoding::fingerprint), to what a replay must keep too.
@@ -186,14 +218,23 @@ impl<'a> Rows<'a> {
         self.watch.old_values.shrink_to(UNDO_BYTES_KEPT);
     }
 
-    pub fn undo(&mut self) {
+    pub fn undo(&mut self) -> Result<()> {
         self.watch.kept = self.watch.kept_before;
         let mut values = &self.watch.old_values[..];
-        for &Overwritten { row, slot, start } in self.watch.overwritten.iter().rev() {
-            put(self.state, row, slot, start.and_then(|start| values.split_off(start..)));
+        for &Overwritten { row, slot, old } in self.watch.overwritten.iter().rev() {
+            match old {
+                OldValue::Absent => put(self.state, row, slot, None),
+                OldValue::Copied(start) => put(self.state, row, slot, values.split_off(start..)),
+                OldValue::OnDisk => {
+                    let key = self.state.key(row).to_vec();
+                    let value = self.state.read_stored(&key, slot)?.expect("the disk had the value").to_vec();
+                    self.state.set(row, slot, &value);
+                }
+            }
         }
         self.watch.undo_count += 1;
         self.end_undo();
+        Ok(())
     }
 
     /// How many records' writes have been undone.
@@ -208,5 +249,68 @@ fn put(state: &mut State, row: Row, slot: u8, value: Option<&[u8]>) {
     match value {
         Some(value) => state.set(row, slot, value),
         None => state.clear(row, slot),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::collections::allowance::Allowance;
+    use crate::collections::chain::{Chain, chain_name};
+    use tarn_state::Pool;
+
+    const MEMORY_BYTES: usize = 1 << 20;
+    const ENTRIES: u32 = 2000;
+
+    fn element(number: u32) -> Vec<u8> {
+        number.to_le_bytes().repeat(2000)
+    }
+
+    fn list<'a>(state: &'a mut State, watch: &'a mut Watch) -> Chain<'a> {
+        Chain::open(Rows::new(state, watch), chain_name(0, b"key", &[b"list"])).unwrap()
+    }
+
+    /// It has one list, which is sixteen times as large as its memory.
+    fn with_large_list(dir: &std::path::Path) -> State {
+        let (mut state, mut watch) = (State::create(&Pool::new(MEMORY_BYTES).unwrap(), dir.into()), Watch::default());
+        for number in 0..ENTRIES {
+            let mut list = list(&mut state, &mut watch);
+            list.push(&element(number), 1).and_then(|()| list.plan_purge()).unwrap();
+            if number % 50 == 49 {
+                state.cut(false);
+                state.settle().unwrap();
+            }
+        }
+        state
+    }
+
+    fn assert_whole(mut list: Chain<'_>) {
+        let mut cursor = list.cursor();
+        (0..ENTRIES).for_each(|number| assert!(list.advance(&mut cursor).unwrap().unwrap().1 == element(number)));
+        assert!(list.advance(&mut cursor).unwrap().is_none());
+    }
+
+    #[test]
+    fn a_list_that_a_record_walks_over_need_not_fit_in_memory() {
+        let (dir, mut watch) = (tempfile::tempdir().unwrap(), Watch::default());
+        let mut state = with_large_list(dir.path());
+        assert_whole(list(&mut state, &mut watch));
+        assert!((state.stats().cached_bytes as usize) < 2 * MEMORY_BYTES, "{:?}", state.stats());
+    }
+
+    #[test]
+    fn nor_need_one_whose_removal_can_be_undone() {
+        for expires in [false, true] {
+            let (dir, mut watch) = (tempfile::tempdir().unwrap(), Watch::default());
+            let mut state = with_large_list(dir.path());
+            Rows::new(&mut state, &mut watch).start_undo();
+            let mut removed = list(&mut state, &mut watch);
+            if expires { removed.expire(1, &mut { Allowance::BOUNDLESS }) } else { removed.clear() }.unwrap();
+            assert_eq!(removed.len(), 0);
+            let held_bytes = state.stats().cached_bytes as usize + watch.old_values.len();
+            assert!(held_bytes < 3 * MEMORY_BYTES, "{held_bytes} bytes, when it expires: {expires}");
+            Rows::new(&mut state, &mut watch).undo().unwrap();
+            assert_whole(list(&mut state, &mut watch));
+        }
     }
 }

@@ -32,7 +32,7 @@ struct Manifest {
 
 /// It outlives the process, unless it is [discarded](LocalCopy::discard). All its methods block.
 ///
-/// No state is ever opened from its list, so one that is lost, torn or of another history costs only a fetch.
+/// Its list is used only if a primary names that very list, so one that is lost, torn or of another history costs only a fetch.
 #[derive(Clone)]
 pub struct LocalCopy {
     /// Whose state it is, and as of when.

@@ -5,6 +5,7 @@ mod ahead;
 mod fuzz;
 mod new_rows;
 mod open;
+mod passing;
 mod peek;
 mod purge;
 mod refill;
@@ -30,7 +31,7 @@ use new_rows::NewRows;
 use refill::Refill;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tarn_segments::Folder;
 
 /// What one more file costs a checkpoint and a rollback, beyond its length.
@@ -72,6 +73,10 @@ pub struct State {
     new_rows: NewRows,
     /// The row that this step has read from the store last.
     last_loaded: Option<Row>,
+    /// How much this step has brought into the cache from the store.
+    loaded_bytes: usize,
+    /// The last row that it has read from there and not kept.
+    passing_body: Vec<u8>,
     /// The rows in the log that this step has resized, perhaps more than once each.
     unsettled: Vec<Row>,
     /// How far eviction has come in the log's oldest segment.
@@ -130,6 +135,8 @@ impl State {
             usual_row_bytes: 0,
             new_rows: NewRows::default(),
             last_loaded: None,
+            loaded_bytes: 0,
+            passing_body: Vec::new(),
             unsettled: Vec::new(),
             hand_offset: 0,
             counts: Stats::default(),
@@ -172,11 +179,16 @@ impl State {
         self.leads = true;
         let (promise, pending) = PendingSnapshot::new();
         let is_stale = self.are_files_stale();
+        // A rewrite would mix the changes with the other rows, and a worker that returns wants them alone.
+        let writes_changes = !is_stale || self.store.keeps_trail();
+        if writes_changes {
+            self.start_sweep(Kind::Changed, Some(chore));
+        }
         if is_stale {
             self.account.pool.count_compacted(self.cache.arena.live_bytes() as u64);
+            self.start_sweep(Kind::Rewrite { has_news: !writes_changes }, Some(chore));
         }
-        self.start_sweep(if is_stale { Kind::Rewrite } else { Kind::Changed }, Some(chore));
-        self.sweeps.submit(&self.store, Job::Snapshot(promise));
+        self.sweeps.submit(&self.store, Job::Snapshot(promise, chore));
         pending
     }
 
@@ -262,6 +274,12 @@ impl State {
         self.counts.store_reads += rows as u64;
         self.refill.note_misses(rows);
         self.account.pool.count_reads(rows);
+    }
+
+    fn count_awaited_reads(&mut self, rows: usize, since: Instant) {
+        self.counts.awaited_time += since.elapsed();
+        self.counts.awaited_reads += rows as u64;
+        self.account.pool.count_awaited_reads(rows);
     }
 
     fn cached_bytes(&self) -> usize {

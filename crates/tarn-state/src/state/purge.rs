@@ -23,9 +23,14 @@ impl State {
         self.end_step();
         // Only a spilled state's store folds.
         if !self.sweeps.is_spilled && !self.is_writing() && !purge.is_done() {
-            self.start_sweep(Kind::Rewrite, Some(Chore::Checkpoint));
+            self.start_sweep(Kind::Rewrite { has_news: true }, Some(Chore::Checkpoint));
         }
         purge.is_done()
+    }
+
+    /// Lets go of the files that it holds only for workers that may return. Those are then sent whole files.
+    pub fn clear_trail(&self) {
+        self.store.clear_trail();
     }
 
     /// The files that its rows are in.

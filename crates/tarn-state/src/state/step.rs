@@ -100,9 +100,7 @@ impl State {
             self.fill(row, body?);
         }
         if awaited > 0 {
-            self.counts.awaited_time += started.elapsed();
-            self.counts.awaited_reads += awaited as u64;
-            self.account.pool.count_awaited_reads(awaited);
+            self.count_awaited_reads(awaited, started);
         }
         Ok(())
     }
@@ -115,6 +113,7 @@ impl State {
         let mut cached = self.cache.arena.row_mut(address);
         cached.resize(body.len()).copy_from_slice(body);
         cached.header.set(Flag::InStore, true);
+        self.loaded_bytes += cached.header.size_bytes();
         self.count_loaded_row();
     }
 
@@ -270,7 +269,7 @@ impl State {
         }
         unsettled.clear();
         self.unsettled = unsettled;
-        self.last_loaded = None;
+        (self.last_loaded, self.loaded_bytes, self.passing_body) = (None, 0, Vec::new());
         self.cache.handles.end_step();
         self.cache.arena.clear_scratch();
     }

@@ -3,9 +3,11 @@
 mod merging;
 mod purges;
 mod reading;
+mod trail;
 
 pub use purges::Purge;
 pub(crate) use reading::Reading;
+pub(crate) use trail::Place;
 
 use crate::Chore;
 use crate::backlog::Piece;
@@ -19,7 +21,9 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 use tarn_segments::{Budget, Folder, Stats, View};
+use trail::Trail;
 
 /// With this many batches waiting, steps are changing rows that sweeps are owed faster than the disk takes them.
 pub(crate) const JOBS_CONGESTED: usize = 8;
@@ -27,20 +31,20 @@ pub(crate) const JOBS_CONGESTED: usize = 8;
 const JOBS_URGENT: usize = JOBS_CONGESTED / 2;
 
 pub(crate) enum Job {
-    /// Forget every row: what follows replaces them.
-    Clear,
+    /// Forget every row: what follows replaces them. Without news, what follows is the very rows that it had.
+    Clear { has_news: bool },
     /// Get ready for reads.
     Load,
     /// Free the memory that reads need.
     Unload,
     /// A sweep's [records](tarn_segments::record).
-    Write { batch: Vec<u8>, progress: Progress },
+    Write { batch: Vec<u8>, progress: Progress, has_news: bool },
     /// A piece of the [backlog](crate::backlog), with its number.
     WritePiece(u64, Arc<Piece>),
     /// Switch to the primary's files as of a mark.
     Follow(Mark, Snapshot),
     /// Make a snapshot of all that has been written.
-    Snapshot(Promise),
+    Snapshot(Promise, Chore),
     /// Fold until every file has been replaced.
     Purge(Purge),
 }
@@ -77,6 +81,7 @@ struct Shared {
     /// The view is exactly what the counts say.
     published: Mutex<(Written, Arc<View>)>,
     readings: Mutex<reading::Queue>,
+    trail: Arc<Mutex<Trail>>,
     /// Whether the state is a primary's.
     leads: AtomicBool,
     /// After a failure the files lack something, so nothing more is written.
@@ -131,6 +136,7 @@ impl Store {
             merged: Condvar::new(),
             published: Mutex::new((written, Arc::new(view))),
             readings: Mutex::default(),
+            trail: Arc::default(),
             leads: AtomicBool::new(false),
             failure: OnceLock::new(),
             _tidy: Tidy(pool.clone(), folder.clone()),
@@ -140,7 +146,17 @@ impl Store {
     /// Gives a store that has had no jobs the files of a snapshot. Blocks.
     pub fn adopt(&self, snapshot: &Snapshot) -> Result<()> {
         self.0.segments.switch(snapshot.view().unloaded())?;
+        snapshot.fingerprints().for_each(|list| self.0.trail.lock().add_base(list));
         self.0.publish(|_| ())
+    }
+
+    /// Whether the changes that it is given next are likely to stay on its [trail].
+    pub fn keeps_trail(&self) -> bool {
+        self.0.trail.lock().is_worthwhile()
+    }
+
+    pub fn clear_trail(&self) {
+        self.0.trail.lock().clear();
     }
 
     pub fn set_leads(&self, leads: bool) {
@@ -241,23 +257,35 @@ impl Shared {
 
     fn perform(self: &Arc<Shared>, job: Job) -> Result<()> {
         if let Err(failure) = self.check() {
-            if let Job::Snapshot(promise) = job {
+            if let Job::Snapshot(promise, _) = job {
                 let _ = promise.send(Err(failure.clone()));
             }
             return Err(failure);
         }
         let (mut changing, before) = (self.changing.lock(), self.written());
         match job {
-            Job::Snapshot(promise) => {
+            Job::Snapshot(promise, chore) => {
+                let mut snapshot = Snapshot::new(&self.segments.view());
+                // A standby that went on from files which are being purged would keep them.
+                if !changing.purges.need_folds() {
+                    let list = snapshot.list().fingerprint();
+                    snapshot.place = Trail::add_snapshot(&self.trail, list, chore == Chore::Checkpoint, Instant::now());
+                }
                 // If nobody waits for it any more, it is dropped here.
-                let _ = promise.send(Ok(Snapshot::new(&self.segments.view())));
+                let _ = promise.send(Ok(snapshot));
             }
-            Job::Clear => {
+            Job::Clear { has_news } => {
+                if has_news {
+                    self.trail.lock().clear();
+                }
                 self.segments.clear();
                 changing.purges.note_clear();
                 self.publish(|_| ())?;
             }
-            Job::Purge(purge) => changing.purges.add(purge),
+            Job::Purge(purge) => {
+                self.trail.lock().clear();
+                changing.purges.add(purge);
+            }
             Job::Load => {
                 self.segments.load()?;
                 self.publish(|written| written.loads += 1)?;
@@ -267,10 +295,10 @@ impl Shared {
                 changing.purges.restart();
                 self.publish(|_| ())?;
             }
-            Job::Write { batch, progress } => {
+            Job::Write { batch, progress, has_news } => {
                 if !batch.is_empty() {
                     self.await_merges(&mut changing)?;
-                    self.segments.append(&batch)?;
+                    if has_news { self.append_news(&batch)? } else { self.segments.append(&batch)? }
                 }
                 self.publish(|written| written.progress = progress)?;
             }
@@ -280,7 +308,7 @@ impl Shared {
                 if number - before.followed.pieces >= merging::UNMERGED_PIECES_MAX {
                     self.await_merges(&mut changing)?;
                 }
-                self.segments.append(&piece.records)?;
+                self.append_news(&piece.records)?;
                 self.publish(|written| written.pieces = number + 1)?;
             }
             // Its changes since the mark are mixed with older ones, so it must wait for a later mark.
@@ -289,12 +317,20 @@ impl Shared {
                 // Since the mark it has written nothing but pieces, each as one run.
                 let own_runs = before.pieces.saturating_sub(mark.pieces) as usize;
                 let view = snapshot.view().unloaded().with_newest_runs_of(&self.segments.view(), own_runs);
-                self.segments.switch(view)?;
+                self.segments.switch(view.clone())?;
+                self.trail.lock().restart(snapshot.list().fingerprint(), &view, own_runs);
                 changing.purges.restart();
                 self.publish(|written| (written.followed, written.pieces) = (mark, before.pieces.max(mark.pieces)))?;
             }
         }
         self.start_merging(&mut changing);
+        Ok(())
+    }
+
+    fn append_news(&self, records: &[u8]) -> Result<()> {
+        self.segments.append(records)?;
+        let (view, tail_bytes_max) = (self.segments.view(), self.segments.budget().memory_bytes);
+        self.trail.lock().add_run(&view, tail_bytes_max);
         Ok(())
     }
 

@@ -181,13 +181,24 @@ fn rows_that_a_step_loads_only_to_delete_them_share_their_room() {
     }
 }
 
+/// This is what `iter` does to a collection's rows.
+#[test]
+fn rows_that_a_step_only_walks_over_need_not_fit_in_memory() {
+    let worker = Worker::new(CRAMPED);
+    let mut state = spilled(&worker);
+    for key in 0..2000u32 {
+        assert!(state.read(&key.to_le_bytes(), 0).unwrap() == Some(&value(key, 1)), "row {key}");
+    }
+    assert!((state.stats().cached_bytes as usize) < 5 * CRAMPED, "every row is in memory");
+}
+
 mod known_issues {
     use super::*;
 
-    /// store-3: this is what `iter` does to a collection's rows.
+    /// store-2: a step takes its records before anything knows how large their keys' rows are.
     #[test]
     #[should_panic(expected = "every row is in memory")]
-    fn rows_that_a_step_only_walks_over_need_not_fit_in_memory() {
+    fn the_rows_of_one_steps_keys_need_not_fit_in_memory() {
         let worker = Worker::new(CRAMPED);
         let mut state = spilled(&worker);
         for key in 0..2000u32 {

@@ -40,12 +40,14 @@ impl<Tap> Write for Tapped<Tap> {
 fn fetch_through(
     snapshot: &Snapshot,
     to: &Worker,
+    held: &[Snapshot],
     tap: impl FnMut(usize, &mut [u8]) -> io::Result<()>,
 ) -> (Result<()>, Result<(Snapshot, u64)>) {
     let ((near, mut far), transfer) = (UnixStream::pair().unwrap(), Transfer::default());
     std::thread::scope(|scope| {
         let serving = scope.spawn(move || snapshot.serve(&mut far));
         let fetched = Fetch::begin(Tapped(near, 0, tap), &to.folder).and_then(|mut fetch| {
+            fetch.shorten(held)?;
             fetch.take(|_| true, &transfer).map(|()| (fetch.end(), transfer.done_bytes.load(Relaxed)))
         });
         (serving.join().unwrap(), fetched)
@@ -53,7 +55,7 @@ fn fetch_through(
 }
 
 fn fetch(snapshot: &Snapshot, to: &Worker) -> (Snapshot, u64) {
-    fetch_through(snapshot, to, |_, _| Ok(())).1.unwrap()
+    fetch_through(snapshot, to, &[], |_, _| Ok(())).1.unwrap()
 }
 
 /// The length of the files that `later` has and `earlier` has not.
@@ -150,7 +152,8 @@ impl Task {
 
     /// Makes the standby anew on its worker. Gives the bytes that were fetched.
     fn rejoin(&mut self) -> u64 {
-        let (copy, fetched_bytes) = fetch(&self.cut().1, &self.standby.worker);
+        let (snapshot, held) = (self.cut().1, [self.standby.copy.clone()]);
+        let (copy, fetched_bytes) = fetch_through(&snapshot, &self.standby.worker, &held, |_, _| Ok(())).1.unwrap();
         (self.standby.state, self.standby.copy) = (State::open(&self.standby.worker.pool, &copy).unwrap(), copy);
         fetched_bytes
     }
@@ -345,7 +348,7 @@ fn a_stream_that_is_damaged_or_broken_off_leaves_no_wrong_file() {
                     Ok(())
                 }
             };
-            assert!(matches!(fetch_through(&snapshot, &other, tap).1, Err(Error::Transfer(_))));
+            assert!(matches!(fetch_through(&snapshot, &other, &[], tap).1, Err(Error::Transfer(_))));
             verify(&mut State::open(&other.pool, &fetch(&snapshot, &other).0).unwrap(), 0..400, 1).unwrap();
         }
     }
@@ -357,7 +360,7 @@ fn a_file_that_was_damaged_on_disk_is_not_sent() {
         let worker = Worker::new(ROOMY);
         let snapshot = snapshot_of(&mut worker.create(), 400, 1);
         damage(snapshot.view().segments()[0].path());
-        let outcomes = fetch_through(&snapshot, &Worker::new(ROOMY), |_, _| Ok(()));
+        let outcomes = fetch_through(&snapshot, &Worker::new(ROOMY), &[], |_, _| Ok(()));
         assert!(matches!(outcomes, (Err(Error::Disk { .. }), Err(Error::Transfer(_)))));
     }
 }
@@ -403,38 +406,100 @@ async fn a_state_reads_from_the_store_the_files_that_it_lacks_for_as_long_as_tho
     assert!(matches!(part.fetch(in_store, &Transfer::default()).await, Err(Error::Checkpoint { .. })));
 }
 
-/// state-47. Sooner or later a small change makes compaction due, and whoever lacks the new files is then sent them whole.
-mod known_issues {
-    use super::*;
-
-    /// Changes twenty rows under each new primary, until that makes compaction due. `cost` gives the bytes that each sends.
-    async fn expect_small_cost(memory_bytes: usize, cost: impl AsyncFn(&mut Task) -> u64) {
-        let mut task = Task::with_tidy_files(memory_bytes).await;
-        let held_bytes = task.primary.copy.size_bytes();
-        for first in (0..KEYS).step_by(20) {
-            task.trade();
-            task.change(first..first + 20, 2);
-            task.cut();
-            task.primary.state.settle().unwrap();
-            let sent_bytes = cost(&mut task).await;
-            if task.primary.worker.pool.compacted_bytes() > 0 {
-                assert!(sent_bytes < held_bytes / 50, "twenty rows cost {sent_bytes} of {held_bytes} bytes");
-                return;
-            }
+/// Changes twenty rows under each new primary, until that makes compaction due. `cost` gives the bytes that each sends.
+async fn expect_small_cost(memory_bytes: usize, cost: impl AsyncFn(&mut Task) -> u64) {
+    let mut task = Task::with_tidy_files(memory_bytes).await;
+    let held_bytes = task.primary.copy.size_bytes();
+    for first in (0..KEYS).step_by(20) {
+        task.trade();
+        task.change(first..first + 20, 2);
+        task.cut();
+        task.primary.state.settle().unwrap();
+        let sent_bytes = cost(&mut task).await;
+        if task.primary.worker.pool.compacted_bytes() > 0 {
+            assert!(sent_bytes < held_bytes / 50, "twenty rows cost {sent_bytes} of {held_bytes} bytes");
+            return;
         }
     }
+    panic!("no compaction came due");
+}
 
-    #[tokio::test]
-    #[should_panic(expected = "twenty rows cost")]
-    async fn a_worker_that_returns_is_always_sent_only_what_has_changed() {
-        expect_small_cost(SPILLING, async |task| task.rejoin()).await;
-    }
+#[tokio::test]
+async fn a_worker_that_returns_is_always_sent_only_what_has_changed() {
+    expect_small_cost(SPILLING, async |task| task.rejoin()).await;
+}
 
-    #[tokio::test]
-    #[should_panic(expected = "twenty rows cost")]
-    async fn so_is_one_whose_state_fits_in_memory() {
-        expect_small_cost(ROOMY, async |task| task.rejoin()).await;
+#[tokio::test]
+async fn so_is_one_whose_state_fits_in_memory() {
+    expect_small_cost(ROOMY, async |task| task.rejoin()).await;
+}
+
+/// The standby misses checkpoints, each of which adds, changes and deletes a row, until its primary has compacted.
+async fn stay_away_through_compaction(memory_bytes: usize) -> Task {
+    let mut task = Task::with_tidy_files(memory_bytes).await;
+    for key in 0.. {
+        [(KEYS + key, 1), (key + 1, 2), (key, 0)]
+            .into_iter()
+            .for_each(|(key, version)| task.change(key..key + 1, version));
+        task.checkpoint(false).await;
+        task.primary.state.settle().unwrap();
+        if key >= 30 && task.primary.worker.pool.compacted_bytes() > 0 {
+            break;
+        }
     }
+    task
+}
+
+#[tokio::test]
+async fn so_is_one_that_has_missed_many_checkpoints_and_it_can_take_over_at_once() {
+    for memory_bytes in [ROOMY, SPILLING] {
+        let mut task = stay_away_through_compaction(memory_bytes).await;
+        let (changed_bytes, sent_bytes) = (u64::from(task.span) * 2 * 500, task.rejoin());
+        assert!(sent_bytes < changed_bytes * 3 / 2, "{changed_bytes} bytes of changes cost {sent_bytes}");
+        task.trade();
+        task.change(100..120, 3);
+        // The former primary has the same rows in other files.
+        assert!(task.rejoin() < task.primary.copy.size_bytes() / 50);
+        check(&mut task.standby.state, &task.rows);
+        task.checkpoint(true).await;
+        task.place.prune(task.last()).await;
+        task.restore(&Worker::new(ROOMY)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn one_that_returns_after_a_purge_goes_on_from_none_of_its_files() {
+    for memory_bytes in [ROOMY, SPILLING] {
+        let mut task = Task::with_tidy_files(memory_bytes).await;
+        let old = task.standby.state.files();
+        task.change(0..1, 0);
+        let state = &mut task.primary.state;
+        let purge = state.purge();
+        eventually(|| state.maintain().map(|_| state.poll_purge(&purge).then_some(())).unwrap());
+        task.rejoin();
+        assert!(task.standby.state.files().iter().all(|name| !old.contains(name)));
+        check(&mut task.standby.state, &task.rows);
+    }
+}
+
+/// A restored control store uses ticks again, so two histories can each have a checkpoint of one task at one tick.
+#[tokio::test]
+async fn a_local_copy_of_another_history_is_not_taken() {
+    let (mut ours, mut theirs) = (Task::new(ROOMY).await, Task::new(ROOMY).await);
+    for (task, version) in [(&mut ours, 2), (&mut theirs, 3)] {
+        task.change(0..100, version);
+        task.checkpoint(true).await;
+    }
+    assert_eq!(ours.last(), theirs.last());
+    ours.restore(&theirs.primary.worker).await.unwrap();
+    ours.standby = theirs.standby;
+    assert_eq!(ours.rejoin(), ours.primary.copy.size_bytes());
+    check(&mut ours.standby.state, &ours.rows);
+}
+
+/// state-47. A checkpoint uploads whole every file that the store lacks, whatever rows are in it.
+mod known_issues {
+    use super::*;
 
     #[tokio::test]
     #[should_panic(expected = "twenty rows cost")]

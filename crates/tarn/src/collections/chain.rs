@@ -166,6 +166,11 @@ impl<'a> Chain<'a> {
         Ok(self.rows.get(row, ENGINE_SLOT).map(postcard::take_from_bytes).transpose()?)
     }
 
+    /// The same for an entry that is not about to be changed, and so need not stay in memory.
+    pub fn read(&mut self, id: &[u8]) -> Result<Option<(Links, &[u8])>> {
+        Ok(self.rows.read(&entry_key(&self.name, id), ENGINE_SLOT)?.map(postcard::take_from_bytes).transpose()?)
+    }
+
     pub fn cursor(&self) -> Cursor {
         Cursor { last: None, next: self.first() }
     }
@@ -173,7 +178,7 @@ impl<'a> Chain<'a> {
     /// The id and value of the next entry. Each must link back to the one before, so damaged links cannot make a loop.
     pub fn advance(&mut self, cursor: &mut Cursor) -> Result<Option<(KeyBytes, &[u8])>> {
         let Some(id) = cursor.next.take() else { return Ok(None) };
-        let (links, value) = self.follow(&id)?;
+        let (links, value) = self.read(&id)?.ok_or_else(lost_entry)?;
         if links.previous != cursor.last {
             return Err(damaged());
         }

@@ -182,7 +182,7 @@ impl Opened<'_> {
     }
 
     fn get<V: Data>(&mut self, id: &[u8]) -> Option<V> {
-        sure(self.chain.get(id)).map(|(_, value)| sure(decode_element(value)))
+        sure(self.chain.read(id)).map(|(_, value)| sure(decode_element(value)))
     }
 
     fn remove<V: Data>(&mut self, id: &[u8]) -> Option<V> {

@@ -128,7 +128,13 @@ impl LocalCopies {
 
     /// The task's latest snapshot.
     pub fn latest(&self, task: TaskId) -> Option<Snapshot> {
-        self.kept.lock().values().rfind(|(copy, _)| copy.id.task == task).map(|(copy, _)| copy.snapshot.clone())
+        self.all_of(task).pop()
+    }
+
+    /// The task's snapshots, oldest first.
+    pub fn all_of(&self, task: TaskId) -> Vec<Snapshot> {
+        let kept = self.kept.lock();
+        kept.values().filter(|(copy, _)| copy.id.task == task).map(|(copy, _)| copy.snapshot.clone()).collect()
     }
 
     /// Makes a state by `open`. Gives `None` if files that were found here have proved damaged, and must be fetched. An error

@@ -164,6 +164,8 @@ pub(crate) async fn copy(
         let transfer = process.pending_metrics.lock().begin(standby.task, Work::Copy);
         let opener = if precedence == Precedence::Awaited { State::open_promptly } else { State::open };
         fetch.precedence = precedence;
+        // The object store may not keep the runs that a short way has.
+        let checkpoint = checkpoint.filter(|_| !fetch.is_shortened());
         let lazy = checkpoint.and_then(|checkpoint| begin_lazily(process, standby.task, checkpoint, fetch.snapshot()));
         fetch.take(|file| lazy.as_ref().is_none_or(|it| it.awaits(file)), &transfer)?;
         let state = open(process, fetch.snapshot(), opener)?;
@@ -239,7 +241,10 @@ async fn fetch_by(
     let _shut_on_drop = ShutOnDrop(stream.tcp().try_clone()?);
     let (owned, slack) = (process.clone(), process.pool.slack().clone());
     let work = move || {
-        let fetch = Fetch::begin(stream, &owned.local.folder)?;
+        let mut fetch = Fetch::begin(stream, &owned.local.folder)?;
+        if is_new {
+            fetch.shorten(&owned.local.all_of(id.task))?;
+        }
         owned.local.keep(id, false, fetch.snapshot());
         receive(&owned, fetch).map(|snapshot| owned.local.keep_durably(id, false, &snapshot))
     };

@@ -40,6 +40,9 @@ impl EventLoop {
         driver.gauges.sample(started, worker, &driver.replicas, backpressure);
         if self.meter.elapsed() >= process.job.settings.silence / 2 {
             readings::take(process, worker, driver, &mut self.meter, headroom);
+            if process.disk_space.spare_bytes().is_none() {
+                driver.replicas.values().filter_map(|it| it.state.as_ref()).for_each(|state| state.clear_trail());
+            }
             self.process.local.review(
                 &self.worker,
                 self.process.disk_space.spare_bytes(),

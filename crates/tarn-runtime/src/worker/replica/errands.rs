@@ -70,6 +70,8 @@ fn live(replicas: &mut Replicas, primary: Role) -> Option<(&mut Edits, &mut Stat
 
 async fn leftovers(process: Arc<Process>, checkpoint: Tick) -> Result<Leftovers> {
     let standbys = visit(&process, |_, replicas| {
+        // No snapshot names a trail's files, so they would be taken for old ones.
+        replicas.values().filter_map(|replica| replica.state.as_ref()).for_each(State::clear_trail);
         let passive = replicas.iter().filter(|(_, replica)| !replica.startup.is_running());
         Vec::from_iter(passive.map(|(role, replica)| (role.task, replica.state.as_ref().map(State::files))))
     });

@@ -76,7 +76,7 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> S
                 step.rows.start_undo();
             }
             match catch(|| self.fold_visits(step, visits, &records, &rows)) {
-                Err(fault) if fault.record_reason().is_some() && step.dead_letters.is_some() => step.rows.undo(),
+                Err(fault) if fault.record_reason().is_some() && step.dead_letters.is_some() => step.rows.undo()?,
                 Err(fault) => return Err(step.stop_at(fault)),
                 Ok(()) => continue,
             }
