@@ -17,8 +17,8 @@ pub enum Event {
         /// [first offset](crate::first_offset_in) of its entries.
         pages: Vec<u64>,
     },
-    /// These are the entries in the page of the ledger that a primary asked for.
-    LedgerRead(Role, Vec<Bytes>),
+    /// These are the entries in this page of the ledger, one of those that a primary asked for.
+    LedgerRead(Role, usize, Vec<Bytes>),
     /// The state is made, and this is the memo that goes with it.
     Inherited {
         /// The primary.

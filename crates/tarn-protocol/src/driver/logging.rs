@@ -12,7 +12,7 @@ pub trait Logging {
     fn read_after_seal(&mut self, primary: Role);
 
     /// Reads a page of the ledger that was [restored](super::Event::Restored). The pages are kept until the primary
-    /// [goes live](super::Stepping::go_live), and it asks for one at a time. Ends in [`Event::LedgerRead`](super::Event::LedgerRead).
+    /// [goes live](super::Stepping::go_live), and may come in any order. Ends in [`Event::LedgerRead`](super::Event::LedgerRead).
     fn read_ledger(&mut self, primary: Role, page: usize);
 
     /// Stores a channel's next frames, numbered from `first`. Only a consumer's replay could ever need them.

@@ -286,7 +286,7 @@ impl Worker {
                 let survey = Survey::new(cx, primary, part, pages);
                 *role_state = RoleState::after(cx, primary, survey);
             }
-            Event::LedgerRead(primary, entries) => roles.take_ledger_page(cx, primary, entries),
+            Event::LedgerRead(primary, page, entries) => roles.take_ledger_page(cx, primary, page, entries),
             Event::Inherited { primary, memo } => {
                 let Some(role_state) = roles.restoring(primary) else { return };
                 *role_state = RoleState::Primary(Box::new(Primary::inherit(cx, primary, memo)));

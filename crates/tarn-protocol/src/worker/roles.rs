@@ -38,21 +38,21 @@ impl RoleState {
 
     /// What follows a survey that has just begun, or has taken a page.
     pub fn after(cx: &mut Cx, role: Role, survey: Result<Survey, String>) -> RoleState {
-        let go_on = |survey: Survey| match survey.ask(cx) {
+        let go_on = |mut survey: Survey| match survey.ask(cx) {
             true => Ok(RoleState::Surveying(survey.into())),
             false => Primary::roll_back(cx, survey).map(|primary| RoleState::Primary(primary.into())),
         };
         survey.and_then(go_on).unwrap_or_else(|reason| RoleState::Halted(role, reason))
     }
 
-    fn take_ledger_page(self, cx: &mut Cx, entries: Vec<Bytes>) -> RoleState {
+    fn take_ledger_page(self, cx: &mut Cx, page: usize, entries: Vec<Bytes>) -> RoleState {
         let role = self.role();
         match self {
             RoleState::Surveying(mut survey) => {
-                let survey = survey.take_page(cx, entries).map(|()| *survey);
+                let survey = survey.on_page(cx, page, entries).map(|()| *survey);
                 RoleState::after(cx, role, survey)
             }
-            RoleState::Primary(mut primary) => match primary.take_ledger_page(cx, entries) {
+            RoleState::Primary(mut primary) => match primary.on_ledger_page(cx, page, entries) {
                 Ok(()) => RoleState::Primary(primary),
                 Err(reason) => RoleState::Halted(role, reason),
             },
@@ -84,9 +84,9 @@ impl Roles {
         self.0.get_mut(&role.task).filter(|role_state| matches!(role_state, RoleState::Restoring(own) if *own == role))
     }
 
-    pub fn take_ledger_page(&mut self, cx: &mut Cx, role: Role, entries: Vec<Bytes>) {
+    pub fn take_ledger_page(&mut self, cx: &mut Cx, role: Role, page: usize, entries: Vec<Bytes>) {
         if let Some(role_state) = self.0.get_mut(&role.task).filter(|role_state| role_state.role() == role) {
-            *role_state = std::mem::replace(role_state, RoleState::Restoring(role)).take_ledger_page(cx, entries);
+            *role_state = std::mem::replace(role_state, RoleState::Restoring(role)).take_ledger_page(cx, page, entries);
         }
     }
 

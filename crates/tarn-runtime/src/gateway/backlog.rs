@@ -204,7 +204,7 @@ mod tests {
         for (load, capacity) in [2, 4, 15].into_iter().flat_map(|load| [400, 2000, 8000].map(|it| (load, it))) {
             let counts @ [timely, late, late_at_first] = flood(load, capacity);
             println!("{load} times {capacity} a second: {counts:?}");
-            let possible = 15 * capacity * 9 / 10;
+            let possible = 15 * capacity;
             assert!(timely > possible * 3 / 4 && late < timely / 10 && late_at_first < 7 * capacity);
         }
     }

@@ -113,3 +113,43 @@ fn a_replay_that_waits_between_two_pages_of_its_ledger_may_be_replaced() {
         }
     }
 }
+
+/// The consumer's successor has missed the last ticks, and the new leader knows no frontier to tell it.
+#[test]
+fn a_replay_keeps_to_its_limit_though_the_frontier_was_lost_with_the_leader() {
+    const LIMIT_BYTES: usize = 1500;
+    let mut setup = chain(1);
+    (setup.config.cut_interval, setup.config.checkpoint_interval) = (Duration::from_secs(20), Duration::from_secs(20));
+    (setup.config.limits.unconsumed_bytes, setup.config.limits.kept_bytes) = (LIMIT_BYTES, 0);
+    let mut sim = Sim::protected(setup);
+    let successor = sim.standbys(MIDDLE)[0];
+    let leader = sim.leader();
+    sim.lose(move |packet| (packet.from, packet.to) == (leader, successor));
+    sim.run_for_millis(300);
+    [leader, sim.primary(SOURCE), sim.primary(MIDDLE)].into_iter().for_each(|node| sim.crash(node));
+    sim.run_until_task(SOURCE, Moment::Takeover);
+    sim.run_until(|sim| {
+        let output_bytes: usize = sim.backlogs(sim.primary(SOURCE)).map(|backlog| backlog.output_bytes).sum();
+        assert!(output_bytes < LIMIT_BYTES + 200, "the replay holds {output_bytes} bytes");
+        sim.is_protected()
+    });
+}
+
+/// The consumer tells the successor how far it is before that one has replayed the frames that wait there.
+#[test]
+fn a_task_that_is_held_up_keeps_to_its_input_limit_when_its_producer_is_replaced() {
+    let mut setup = chain(1);
+    (setup.config.limits.input_bytes, setup.config.limits.unconsumed_bytes) = (1000, UNCONSUMED_BYTES);
+    (setup.config.cut_interval, setup.config.checkpoint_interval) = (Duration::from_secs(20), Duration::from_secs(20));
+    let mut sim = Sim::protected(setup);
+    let input_bytes = |sim: &Sim| sim.backlogs(sim.primary(SINK)).map(|backlog| backlog.input_bytes).sum::<usize>();
+    sim.hold(|packet| is_for(packet, Store::Output));
+    sim.run_for_millis(1000);
+    let full_bytes = input_bytes(&sim);
+    sim.crash(sim.primary(MIDDLE));
+    sim.run_until_task(MIDDLE, TraceEvent::WentLive);
+    sim.run_for_millis(500);
+    assert!(full_bytes > 0);
+    assert_eq!(input_bytes(&sim), full_bytes);
+    sim.finish();
+}

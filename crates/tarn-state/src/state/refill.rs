@@ -224,6 +224,17 @@ mod tests {
     }
 
     #[test]
+    fn a_standby_leaves_its_loop_free_for_twice_as_long_as_a_page_took() -> Result<()> {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut state, began) = (State::create(&Pool::new(BUDGET_BYTES)?, dir.path().join("task")), Instant::now());
+        state.refill.page_time = Duration::from_millis(40);
+        state.ask_for_page(state.store.view().0.scan(), 0);
+        let Stage::Reading { coming, .. } = &state.refill.stage else { panic!("no page is coming") };
+        assert!(coming.recv().is_ok() && began.elapsed() >= Duration::from_millis(80));
+        Ok(())
+    }
+
+    #[test]
     fn a_page_that_was_read_before_an_eviction_neither_brings_a_row_back_nor_ends_the_reads() -> Result<()> {
         let dir = tempfile::tempdir().unwrap();
         let mut state = State::create(&Pool::new(BUDGET_BYTES)?, dir.path().join("task"));

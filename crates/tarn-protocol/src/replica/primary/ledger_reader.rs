@@ -2,7 +2,7 @@
 //!
 //! The driver keeps the entries in pages, in any order, and says at which offset each page begins. They are read in that
 //! order, so the steps before the next page's first are settled: nothing that is unread can overrule them. They are read
-//! twice. A [`Survey`] finds what must be known before the first step, and then the replay holds two pages at a time.
+//! twice. A [`Survey`] finds what must be known before the first step, and then the replay holds the steps of two pages at a time.
 //!
 //! Under local finality the target only bounds the replay. The ledger has every step that committed output came from, but
 //! of the other steps up to the target it has only some, and zombies may add more while it is read. So a log may end early,
@@ -17,6 +17,10 @@ use bytes::Bytes;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+/// So many pages are on their way, or wait for their turn. If each were asked for only after the last had come, the whole job
+/// would wait for every read in turn, and that two or three times over.
+const PAGES_AHEAD: usize = 16;
+
 /// The offset of the first step in an entry of the ledger. A damaged one gives zero, and is reported when it is read.
 pub fn first_offset_in(entry: &[u8]) -> u64 {
     wire::decode::<Steps>(entry).map_or(0, |steps| steps.first)
@@ -28,6 +32,8 @@ struct Reader {
     target: Tick,
     /// The first offset and the number of each page that is left. The next comes last.
     unread: Vec<(u64, usize)>,
+    /// Those of them that have been asked for, each with its entries once they have come.
+    asked: BTreeMap<usize, Option<Vec<Bytes>>>,
     /// What has been read and is not settled yet.
     unsettled: Fragments,
     /// Where the settled log ends, who chose its last step, and whether it goes no further.
@@ -43,13 +49,28 @@ struct Reader {
 
 impl Reader {
     /// Returns false if no page is left.
-    fn ask(&self, cx: &mut Cx) -> bool {
-        self.unread.last().inspect(|(_, page)| cx.driver.read_ledger(self.primary, *page)).is_some()
+    fn ask(&mut self, cx: &mut Cx) -> bool {
+        for (_, page) in self.unread.iter().rev().take(PAGES_AHEAD) {
+            self.asked.entry(*page).or_insert_with(|| {
+                cx.driver.read_ledger(self.primary, *page);
+                None
+            });
+        }
+        !self.unread.is_empty()
     }
 
-    /// Takes the page that was asked for, and gives the steps that it settles, and whether a zombie's follow them.
+    fn receive(&mut self, page: usize, entries: Vec<Bytes>) {
+        *self.asked.get_mut(&page).expect("a page comes only if it was asked for") = Some(entries);
+    }
+
+    /// The next page's entries, if they have come.
+    fn next_page(&mut self) -> Option<Vec<Bytes>> {
+        let (_, page) = self.unread.pop_if(|(_, page)| self.asked.get(page).is_some_and(Option::is_some))?;
+        self.asked.remove(&page).flatten()
+    }
+
+    /// Gives the steps that the next page settles, and whether a zombie's follow them.
     fn take(&mut self, entries: Vec<Bytes>) -> Result<(Log, bool), String> {
-        self.unread.pop();
         for entry in entries {
             let damaged = |error| format!("task {}'s ledger is damaged: {error}", self.primary.task);
             let written: Steps = wire::decode(&entry).map_err(damaged)?;
@@ -101,6 +122,7 @@ impl Survey {
             primary,
             target: cx.progress().target.expect("a restore starts only once there is a target"),
             unread,
+            asked: BTreeMap::new(),
             unsettled: Fragments::default(),
             end: cut.offset,
             by: cut.by,
@@ -116,12 +138,20 @@ impl Survey {
         self.reader.primary
     }
 
-    /// Asks for the next page. Returns false if the survey is over.
-    pub fn ask(&self, cx: &mut Cx) -> bool {
+    /// Asks for the next pages. Returns false if the survey is over.
+    pub fn ask(&mut self, cx: &mut Cx) -> bool {
         self.reader.ask(cx)
     }
 
-    pub fn take_page(&mut self, cx: &mut Cx, entries: Vec<Bytes>) -> Result<(), String> {
+    pub fn on_page(&mut self, cx: &mut Cx, page: usize, entries: Vec<Bytes>) -> Result<(), String> {
+        self.reader.receive(page, entries);
+        while let Some(entries) = self.reader.next_page() {
+            self.take_page(cx, entries)?;
+        }
+        Ok(())
+    }
+
+    fn take_page(&mut self, cx: &mut Cx, entries: Vec<Bytes>) -> Result<(), String> {
         let (role, (log, met_zombie)) = (self.role(), self.reader.take(entries)?);
         if met_zombie {
             cx.driver.mark(role.task, TraceEvent::StoppedAtZombieStep);
@@ -163,8 +193,8 @@ fn whole_through(cx: &Cx) -> Tick {
 pub(super) struct Rereading {
     reader: Reader,
     inherited_end: u64,
-    /// The next page is asked for once the replay has come this far. `None` while one is on its way.
-    ask_at: Option<u64>,
+    /// The next page is taken once the replay has come this far.
+    turn_at: u64,
 }
 
 impl Primary {
@@ -184,7 +214,7 @@ impl Primary {
         (primary.to_ledger, primary.in_ledger) = (inherited_end, inherited_end);
         if inherited_end > primary.offset {
             cx.driver.mark(role.task, TraceEvent::ReplaysLedger);
-            primary.rereading = Some(Rereading { reader: survey.rereader, inherited_end, ask_at: Some(0) });
+            primary.rereading = Some(Rereading { reader: survey.rereader, inherited_end, turn_at: 0 });
         } else {
             primary.seal(cx);
         }
@@ -221,24 +251,32 @@ impl Primary {
 
     /// Lets go of the steps that have been replayed, and asks for more in time. Nobody needs them from this task: they
     /// are final and in the ledger, and every standby will begin at a later cut.
-    pub(super) fn turn_ledger_page(&mut self, cx: &mut Cx) {
-        let Some(rereading) = &mut self.rereading else { return };
-        self.log.drop_before(self.final_offset);
-        if rereading.ask_at.take_if(|offset| *offset <= self.offset).is_some() {
-            assert!(rereading.reader.ask(cx), "the pages give the same log each time");
+    pub(super) fn turn_ledger_page(&mut self, cx: &mut Cx) -> Result<(), String> {
+        if self.rereading.is_some() {
+            self.log.drop_before(self.final_offset);
         }
-    }
-
-    pub fn take_ledger_page(&mut self, cx: &mut Cx, entries: Vec<Bytes>) -> Result<(), String> {
-        // The log may have been ended while this page was on its way.
-        let Some(mut rereading) = self.rereading.take() else { return Ok(()) };
-        let (log, _) = rereading.reader.take(entries)?;
-        self.inherit_steps(cx, &log);
-        if log.end() < rereading.inherited_end {
-            self.rereading = Some(Rereading { ask_at: Some(log.first()), ..rereading });
-        } else {
-            self.seal(cx);
+        while let Some(Rereading { reader, inherited_end, turn_at }) = &mut self.rereading
+            && *turn_at <= self.offset
+            && reader.ask(cx)
+            && let Some(entries) = reader.next_page()
+        {
+            let (log, _) = reader.take(entries)?;
+            let is_last = log.end() >= *inherited_end;
+            assert!(is_last || !reader.unread.is_empty(), "the pages give the same log each time");
+            *turn_at = log.first();
+            self.inherit_steps(cx, &log);
+            if is_last {
+                self.rereading = None;
+                self.seal(cx);
+            }
         }
         Ok(())
+    }
+
+    pub fn on_ledger_page(&mut self, cx: &mut Cx, page: usize, entries: Vec<Bytes>) -> Result<(), String> {
+        // The log may have been ended while this page was on its way.
+        let Some(rereading) = &mut self.rereading else { return Ok(()) };
+        rereading.reader.receive(page, entries);
+        self.turn_ledger_page(cx)
     }
 }

@@ -244,7 +244,14 @@ impl Outputs {
 
     pub fn push(&mut self, channel: usize, payload: Bytes, tick: Tick, log_end: u64, origin: Stamp) {
         self.uncut.insert(channel);
-        self.change(channel, |output| output.log.push(payload, tick, log_end, origin));
+        self.change(channel, |output| {
+            // The consumer may have said that it has this frame before the replay had made it, and so knew its size.
+            let number = output.log.end();
+            if number < output.peer.flow.sent {
+                output.peer.owe(number, &payload);
+            }
+            output.log.push(payload, tick, log_end, origin);
+        });
     }
 
     pub fn on_ack(&mut self, cx: &mut Cx, consumer: TaskId, ack: Ack) {
@@ -376,8 +383,7 @@ impl OutputChannel {
     fn owe_for_predecessor(&mut self) {
         let first = self.peer.credited.max(self.log.first());
         for (number, sent) in (first..self.peer.flow.sent).zip(self.log.from(first)) {
-            self.peer.owed.push_back((number, sent.payload.len() + FRAME_OVERHEAD_BYTES));
-            self.peer.owed_bytes += sent.payload.len() + FRAME_OVERHEAD_BYTES;
+            self.peer.owe(number, &sent.payload);
         }
     }
 
@@ -499,10 +505,7 @@ impl OutputChannel {
     fn transmit(&mut self, cx: &mut Cx, from: TaskId, frames: Frames) {
         let peer = &mut self.peer;
         for payload in &frames.payloads {
-            if peer.flow.sent >= peer.credited {
-                peer.owed.push_back((peer.flow.sent, payload.len() + FRAME_OVERHEAD_BYTES));
-                peer.owed_bytes += payload.len() + FRAME_OVERHEAD_BYTES;
-            }
+            peer.owe(peer.flow.sent, payload);
             peer.flow.sent += 1;
         }
         cx.tell(from, self.consumer, Body::Frames(frames));
@@ -527,6 +530,14 @@ impl OutputChannel {
 }
 
 impl Peer {
+    /// Counts a frame against the credit, unless the consumer has taken it.
+    fn owe(&mut self, number: u64, payload: &[u8]) {
+        if number >= self.credited {
+            self.owed.push_back((number, payload.len() + FRAME_OVERHEAD_BYTES));
+            self.owed_bytes += payload.len() + FRAME_OVERHEAD_BYTES;
+        }
+    }
+
     fn on_ack(&mut self, ack: Ack) {
         (self.located, self.relied, self.seal) = (true, ack.relied, self.seal.max(ack.seal));
         self.replayed_below = self.replayed_below.max(ack.replaying_at.unwrap_or(Tick::MAX));

@@ -56,13 +56,13 @@ impl Primary {
 
     /// Replays a few steps of the inherited log. Returns whether it could go on at once.
     pub(super) fn replay(&mut self, cx: &mut Cx) -> Result<bool, String> {
-        self.turn_ledger_page(cx);
+        self.turn_ledger_page(cx)?;
         let mut made_bytes = 0;
         for _ in 0..REPLAY_STEPS_MAX {
             let Some(step) = self.log.get(self.offset).cloned() else {
                 if self.rereading.is_some() {
-                    self.turn_ledger_page(cx);
-                    return Ok(false);
+                    self.turn_ledger_page(cx)?;
+                    return Ok(self.offset < self.log.end());
                 }
                 if self.awaits_sink_count(cx) || self.awaits_consumers(cx) {
                     return Ok(false);

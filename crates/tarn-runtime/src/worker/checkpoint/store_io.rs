@@ -91,7 +91,7 @@ async fn scan_ledger(
 
 /// It blocks.
 pub(crate) fn read_ledger_page(process: &Process, primary: Role, pages: &LedgerPages, page: usize) {
-    process.inbox.done(Event::LedgerRead(primary, pages.read(page).unwrap_or_else(|error| die(error))));
+    process.inbox.done(Event::LedgerRead(primary, page, pages.read(page).unwrap_or_else(|error| die(error))));
 }
 
 /// A task's state as of a checkpoint, and the part that was uploaded beside it. No local copy is kept, since a task may take

@@ -18,7 +18,7 @@ impl Logging for SimDriver<'_> {
     fn read_ledger(&mut self, primary: Role, page: usize) {
         let replica = self.replica(primary);
         assert!(!replica.is_live, "a live task reads no ledger");
-        let event = Event::LedgerRead(primary, replica.ledger_pages[page].clone());
+        let event = Event::LedgerRead(primary, page, replica.ledger_pages[page].clone());
         self.later(self.me, Cargo::Reply(Reply::Event(event)));
     }
 
