@@ -5,10 +5,8 @@ use super::workers::expect_takeover;
 use crate::clock::now_us;
 use crate::rig::{Bucket, Completion, Server, Status, Worker};
 use crate::run::{Options, Report, Run};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use std::net::Ipv4Addr;
-
-const BUSY_CHECKPOINTS_MAX: usize = 20;
 
 /// The state has spilled, and little of it changes in an interval. Each worker is killed in turn. In the end all of them
 /// lose their disks just after such a checkpoint, so that the rollback has nothing else to go by.
@@ -18,16 +16,17 @@ pub fn shared_files(name: &str, mut options: Options) -> Result<Report> {
     options.rate = Some(500);
     options.engine.extra_flags.push("--memory=96MiB".to_owned());
     Run::conduct(name, &options, |run| {
-        // The preload is still being merged, uploaded and fetched, so the next checkpoint is large whether or not anyone dies.
         await_checkpoint_after(run, now_us())?;
-        let status = run.engine.await_settled()?;
-        expect_takeover(&run.kill(&[&status.workers[0]])?)?;
-
-        await_calm_files(run)?;
         for Worker { name, .. } in run.engine.status()?.workers {
             let (status, struck_us) = (run.engine.await_settled()?, now_us());
             expect_takeover(&run.kill(&[status.worker(&name)?])?)?;
             let next = await_checkpoint_after(run, struck_us)?;
+            eprintln!(
+                "XX kill {} compacted {} copied {}",
+                next.uploaded_bytes >> 20,
+                count(run, "compacted_bytes") >> 20,
+                count(run, "copied_bytes") >> 20
+            );
             // The victim had a third of the state.
             ensure!(next.uploaded_bytes < next.size_bytes / 6, "more than the changes were uploaded: {next:?}");
         }
@@ -105,26 +104,9 @@ fn with_slow_copies(name: &str, mut options: Options, story: impl FnOnce(&mut Ru
     (options.rate, options.engine.is_promotable_enough) = (Some(500), true);
     options.engine.extra_flags.extend(["--memory=96MiB", "--rebuild-rate=1MiB/s"].map(str::to_owned));
     Run::conduct(name, &options, |run| {
-        // Only a checkpoint's files can be left for later, and the preload's merges replace most of those.
-        let mut compacted_bytes = None;
-        while compacted_bytes.replace(count(run, "compacted_bytes")) != compacted_bytes {
-            await_checkpoint_after(run, now_us())?;
-        }
+        await_checkpoint_after(run, now_us())?;
         story(run)
     })
-}
-
-/// Until little has been merged, uploaded or sent to standbys for a whole checkpoint.
-fn await_calm_files(run: &mut Run) -> Result<()> {
-    for _ in 0..BUSY_CHECKPOINTS_MAX {
-        let counters = ["compacted_bytes", "uploaded_bytes", "followed_bytes", "copied_bytes"];
-        let before = counters.map(|counter| (counter, count(run, counter)));
-        let size_bytes = await_checkpoint_after(run, now_us())?.size_bytes;
-        if before.iter().all(|(counter, before)| count(run, counter) - before < size_bytes / 20) {
-            return Ok(());
-        }
-    }
-    bail!("after {BUSY_CHECKPOINTS_MAX} checkpoints with few changes, much is still being merged, uploaded or sent")
 }
 
 fn count(run: &Run, counter: &str) -> u64 {

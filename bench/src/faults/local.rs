@@ -31,16 +31,16 @@ pub fn await_copies(run: &Run) -> Result<Status> {
     await_counted_copies(run).map(|(status, _)| status)
 }
 
-/// The same. It also gives the work that had been done at a time before that checkpoint.
-fn await_counted_copies(run: &Run) -> Result<(Status, Work)> {
+/// The same. It also gives how many records had been taken at a time before that checkpoint.
+fn await_counted_copies(run: &Run) -> Result<(Status, u64)> {
     loop {
-        let (epoch, work) = (run.engine.await_settled()?.epoch, Work::so_far(run));
+        let (epoch, records) = (run.engine.await_settled()?.epoch, records_so_far(run));
         run.engine.await_checkpoint()?;
         run.engine.await_checkpoint()?;
         run.hold(RUN_UP)?;
         let status = run.engine.status()?;
         if status.epoch == epoch {
-            return Ok((status, work));
+            return Ok((status, records));
         }
     }
 }
@@ -95,52 +95,40 @@ pub fn restart_in_place(run: &mut Run) -> Result<()> {
 /// What a record may add to its task's files. A card's row is forty times as large.
 const CHANGED_BYTES_PER_RECORD: u64 = 50;
 
-/// The counts that explain why a primary has files that its standby's worker lacks.
-struct Work {
-    records: u64,
-    compacted_bytes: u64,
-}
-
-impl Work {
-    fn so_far(run: &Run) -> Work {
-        let watch = run.engine.watch();
-        Work { records: watch.counter("records"), compacted_bytes: watch.counter("compacted_bytes") }
-    }
+fn records_so_far(run: &Run) -> u64 {
+    run.engine.watch().counter("records")
 }
 
 /// What the workers had on their disks before a fault.
 pub struct FilesHeld {
     /// Each with when it was written.
     files: Vec<(PathBuf, SystemTime)>,
-    /// The files include all of this.
-    work: Work,
+    /// The files include the changes of so many.
+    records: u64,
     copied_bytes: u64,
 }
 
 impl FilesHeld {
     /// As [`await_copies`], and notes the files.
     pub fn await_copies(run: &Run) -> Result<(Status, FilesHeld)> {
-        let ((status, work), mut files) = (await_counted_copies(run)?, Vec::new());
+        let ((status, records), mut files) = (await_counted_copies(run)?, Vec::new());
         for worker in &status.workers {
-            let paths = fs::read_dir(run.engine.folder(worker)?.join(FILES))?.flatten().map(|entry| entry.path());
-            // A file is read-only once a local copy has it.
-            let kept = paths.filter(|path| path.metadata().is_ok_and(|it| it.permissions().readonly()));
-            files.extend(kept.filter_map(|path| written_at(&path).map(|at| (path, at))));
+            files.extend(kept_files(run, worker)?.filter_map(|path| written_at(&path).map(|at| (path, at))));
         }
         ensure!(!files.is_empty(), "no worker has any files");
-        Ok((status, FilesHeld { files, work, copied_bytes: run.engine.watch().counter("copied_bytes") }))
+        Ok((status, FilesHeld { files, records, copied_bytes: run.engine.watch().counter("copied_bytes") }))
     }
 
-    /// Once so many `copies` of each task have returned: they were sent only what records have changed or compaction has
-    /// written since, and no file that they had. That compaction counts is the known issue state-47.
+    /// Once so many `copies` of each task have returned: they were sent only what records have changed since, whatever
+    /// has been compacted, and no file that they had.
     pub fn expect_only_news_sent(&self, run: &mut Run, copies: u64) -> Result<()> {
         let again =
             Vec::from_iter(self.files.iter().filter(|(path, at)| written_at(path).is_some_and(|now| now != *at)));
         ensure!(again.is_empty(), "workers fetched files that they had: {again:?}");
-        let (sent, now) = (run.engine.watch().counter("copied_bytes") - self.copied_bytes, Work::so_far(run));
-        let (records, compacted) = (now.records - self.work.records, now.compacted_bytes - self.work.compacted_bytes);
-        let account = format!("{sent} bytes were sent, after {records} records and {compacted} bytes of compaction");
-        ensure!(sent <= copies * (records * CHANGED_BYTES_PER_RECORD + compacted), "{account}");
+        let sent = run.engine.watch().counter("copied_bytes") - self.copied_bytes;
+        let records = records_so_far(run) - self.records;
+        let account = format!("{sent} bytes were sent, after {records} records");
+        ensure!(sent <= copies * records * CHANGED_BYTES_PER_RECORD, "{account}");
         run.note(account);
         Ok(())
     }
@@ -196,6 +184,18 @@ pub fn damage(name: &str, options: Options) -> Result<Report> {
         }
         Ok(())
     })
+}
+
+/// Removes the files of a running worker's local copies, but for those that it is still making.
+pub fn empty_copies(run: &Run, worker: &Worker) -> Result<()> {
+    // The worker may be removing them too.
+    kept_files(run, worker).map(|files| files.for_each(|path| _ = fs::remove_file(path)))
+}
+
+/// A file is read-only once a local copy has it.
+fn kept_files(run: &Run, worker: &Worker) -> Result<impl Iterator<Item = PathBuf> + use<>> {
+    let entries = fs::read_dir(run.engine.folder(worker)?.join(FILES)).into_iter().flatten().flatten();
+    Ok(entries.map(|entry| entry.path()).filter(|path| path.metadata().is_ok_and(|it| it.permissions().readonly())))
 }
 
 /// How often each task that has rows in `status` has been downloaded. The copy of any other has no files to lose.

@@ -54,6 +54,7 @@ const CASES: &[Case] = &[
     short("kill-each-role", workers::kill_each_role, "a standby takes over, and no other task is restarted"),
     short("pause-each-worker", workers::pause_each, "a worker that wakes after its takeover is fenced"),
     short("pause-and-return", workers::pause_and_return, "a woken worker is sent what has changed, and runs on from it"),
+    short("pause-and-count", workers::pause_and_count, "a woken worker is sent a few bytes for each record, and no more"),
     short("lose-both-copies", workers::lose_both_copies, "the job rolls back, and what readers saw still stands"),
     short("upgrade", operations::upgrade, "new versions take over in turn, whatever dies before, during and after"),
     short("rescale", operations::rescale, "a stopped job goes on at another parallelism, whatever dies meanwhile"),

@@ -35,9 +35,30 @@ pub fn pause_each(name: &str, options: Options) -> Result<Report> {
     })
 }
 
+/// The state has spilled, and snapshots are too slow to be of use, so only a copy that returns can protect the job. Each
+/// then gets its primaries back, and the checker sees what it holds.
+pub fn pause_and_return(name: &str, mut options: Options) -> Result<Report> {
+    options.engine.workers.get_or_insert(3);
+    (options.parameters.profile_bytes, options.shape.cards, options.preload) = (2048, 50_000, Some(10_000));
+    options.engine.extra_flags.extend(["--memory=96MiB", "--rebuild-rate=100KiB/s"].map(str::to_owned));
+    Run::conduct(name, &options, |run| {
+        for Worker { name, .. } in run.engine.status()?.workers {
+            let status = run.engine.await_settled()?;
+            let (victim, before) = (status.worker(&name)?, status.worker(&name)?.counter("returned_standbys"));
+            expect_takeover_alone(&run.pause(victim)?, victim)?;
+            let has_returned = |it: &Worker| it.counter("returned_standbys") > before;
+            run.engine
+                .await_status("its copies to have returned", |status| status.worker(&name).is_ok_and(has_returned))?;
+        }
+        run.engine.await_settled()?;
+        run.engine.await_checkpoint()?;
+        run.hold(RUN_UP)
+    })
+}
+
 /// The state has spilled, and each worker in turn must return with the files of every task, and be sent only what is new.
 /// Each then gets its primaries back, and the checker sees what it holds.
-pub fn pause_and_return(name: &str, mut options: Options) -> Result<Report> {
+pub fn pause_and_count(name: &str, mut options: Options) -> Result<Report> {
     // No other worker can take a standby meanwhile, so all that is copied is for the one that returns.
     options.engine.workers = Some(options.engine.tolerate + 1);
     (options.parameters.profile_bytes, options.shape.cards, options.preload) = (2048, 50_000, Some(10_000));

@@ -1,7 +1,7 @@
 //! How messages are written on a link.
 //!
 //! In a wide job most frames hold one record, and a letter's heading and acknowledgement would cost half as much again.
-//! But the letters of one packet mostly share their epoch and tick, so these are written only when they change. Their
+//! But the letters of one packet mostly share their epoch, frontier and tick, so these are written only when they change. Their
 //! senders come in order, so each is written as a short step from the last. And the commonest letters have forms that
 //! leave out what is usual.
 
@@ -18,9 +18,10 @@ pub struct Sign(Form);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Form {
     Whole(Message),
-    /// These two hold for the rest of the packet.
+    /// These three hold for the rest of the packet.
     Epoch(Epoch),
     Tick(Tick),
+    Frontier(Tick),
     /// In these, `from` is how far the sender's number is from the last one's.
     Frame {
         from: i32,
@@ -60,6 +61,7 @@ enum Form {
 #[derive(Debug, Default)]
 pub struct LinkCodec {
     epoch: Epoch,
+    frontier: Tick,
     from: TaskId,
     tick: Tick,
     origin: Stamp,
@@ -76,6 +78,9 @@ impl LinkCodec {
         };
         if std::mem::replace(&mut self.epoch, task_message.epoch) != task_message.epoch {
             put(Form::Epoch(task_message.epoch));
+        }
+        if std::mem::replace(&mut self.frontier, task_message.frontier) != task_message.frontier {
+            put(Form::Frontier(task_message.frontier));
         }
         self.from = task_message.from;
         if let Body::Frames(Frames { tick, .. }) = task_message.body
@@ -96,6 +101,7 @@ impl LinkCodec {
         match form {
             Form::Epoch(epoch) => self.epoch = epoch,
             Form::Tick(tick) => self.tick = tick,
+            Form::Frontier(frontier) => self.frontier = frontier,
             Form::Frame { from, .. }
             | Form::Consumed { from, .. }
             | Form::Taken { from, .. }
@@ -105,7 +111,7 @@ impl LinkCodec {
         }
         let (to, body) = match form {
             Form::Whole(message) => return Some(message),
-            Form::Epoch(_) | Form::Tick(_) => return None,
+            Form::Epoch(_) | Form::Tick(_) | Form::Frontier(_) => return None,
             Form::Frame { to, first, origin, payload, .. } => {
                 self.origin = Stamp(self.origin.0.wrapping_add_signed(origin));
                 let (payloads, tick, origin) = ([payload].into(), self.tick, self.origin);
@@ -121,7 +127,7 @@ impl LinkCodec {
                 (self.from, Body::FromStandby(FromStandby::Steps(Receipt { received: count, resend: false })))
             }
         };
-        Some(Message::Task(TaskMessage { epoch: self.epoch, from: self.from, to, body }))
+        Some(Message::Task(TaskMessage { epoch: self.epoch, frontier: self.frontier, from: self.from, to, body }))
     }
 }
 

@@ -52,6 +52,8 @@ pub struct Path {
 pub struct TaskMessage {
     /// The sender's epoch.
     pub epoch: Epoch,
+    /// The sender's frontier. So whoever holds a step knows the frontier that made room for it, even if the leader is gone.
+    pub frontier: Tick,
     /// The sender's task.
     pub from: TaskId,
     /// The receiver's task.

@@ -72,6 +72,15 @@ fn a_ledger_that_forgets_between_two_rollbacks_gives_no_wrong_output() {
     assert_eq!(Trial::default().run(370_032).failure, None);
 }
 
+/// These once passed a limit on input, or the deadline. Their runs change with the protocol, so scenarios in `memory.rs` and
+/// `long_logs.rs` hold the cases themselves.
+#[test]
+fn restores_keep_to_their_limits_and_their_deadline() {
+    for seed in [40_077_001, 40_175_343, 40_039_357] {
+        assert_eq!(Trial { local: true, ..Trial::default() }.run(seed).failure, None, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_seed_repeats_its_run_exactly() {
     for seed in 0..50 {

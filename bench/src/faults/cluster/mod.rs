@@ -16,11 +16,11 @@ mod stores;
 mod zombie;
 mod zones;
 
-use super::local::downloads;
+use super::local::{downloads, empty_copies};
 use super::{Case, long, short};
 use crate::rig::Cluster;
 use crate::run::{Aftermath, Options, Report, Run};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use std::time::Duration;
 use stores::{Kind, Stores};
 
@@ -126,15 +126,23 @@ fn expect_no_recovery(aftermath: &Aftermath) -> Result<()> {
     Ok(())
 }
 
-/// Destroys every worker, so that the job must restore its whole checkpoint from the store and replay its ledger.
+/// Destroys every copy of a task, and empties the other workers' local copies of checkpoints, so that the job must
+/// restore its whole checkpoint from the store and replay its ledger.
 fn force_rollback(run: &mut Run) -> Result<()> {
-    run.engine.await_status("a first checkpoint", |status| status.checkpoints > 0)?;
-    let status = run.engine.await_settled()?;
-    let before = downloads(run, &status);
-    ensure!(!before.is_empty(), "no task has any state to restore");
-    let aftermath = run.destroy(&Vec::from_iter(&status.workers))?;
-    ensure!(aftermath.rollbacks() > 0, "every copy of a task was destroyed, yet the job did not roll back");
-    let spared = downloads(run, &status).iter().zip(&before).filter(|(now, then)| now == then).count();
-    ensure!(spared == 0, "a rollback found {spared} tasks on local disks");
-    Ok(())
+    // A checkpoint that completes just before the kill leaves new copies. That rollback is checked too, but does not count.
+    for _ in 0..3 {
+        run.engine.await_status("a first checkpoint", |status| status.checkpoints > 0)?;
+        let status = run.engine.await_settled()?;
+        let before = downloads(run, &status);
+        ensure!(!before.is_empty(), "no task has any state to restore");
+        status.workers.iter().try_for_each(|worker| empty_copies(run, worker))?;
+        let aftermath = run.destroy(&status.holders_of("merchant")?)?;
+        ensure!(aftermath.rollbacks() > 0, "every copy of a task was destroyed, yet the job did not roll back");
+        let spared = downloads(run, &status).iter().zip(&before).filter(|(now, then)| now == then).count();
+        if spared == 0 {
+            return Ok(());
+        }
+        run.note(format!("a rollback found {spared} tasks on local disks"));
+    }
+    bail!("no rollback read the whole checkpoint from the store")
 }

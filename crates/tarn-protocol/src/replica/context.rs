@@ -21,6 +21,8 @@ pub(crate) struct Shared {
     pub heard: Tick,
     /// Steps at or below this are final.
     pub frontier: Tick,
+    /// The highest frontier that a letter has borne.
+    pub peers_frontier: Tick,
     /// Those that came with `heard`, unless a rollback has begun since.
     pub watermarks: Watermarks,
     pub as_of: Option<Tick>,
@@ -34,6 +36,10 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    pub fn highest_frontier(&self) -> Tick {
+        self.frontier.max(self.peers_frontier)
+    }
+
     /// Whether a takeover may be under way. A new epoch that appoints no primary looks the same, for a tick or two.
     pub fn is_taking_over(&self) -> bool {
         self.frontier.epoch < self.record.assignment.epoch && self.record.has_cut()
@@ -82,7 +88,8 @@ impl<'a> Cx<'a> {
     }
 
     pub fn send(&mut self, worker: WorkerId, from: TaskId, to: TaskId, body: Body) {
-        let task_message = TaskMessage { epoch: self.assignment().epoch, from, to, body };
+        let task_message =
+            TaskMessage { epoch: self.assignment().epoch, frontier: self.shared.highest_frontier(), from, to, body };
         if worker == self.shared.me {
             self.post.local.push_back(task_message);
         } else {

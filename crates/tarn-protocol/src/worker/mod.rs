@@ -85,6 +85,7 @@ impl Worker {
                 record,
                 heard,
                 frontier,
+                peers_frontier: frontier,
                 watermarks,
                 as_of,
                 clock,
@@ -466,10 +467,11 @@ impl Worker {
         }
         self.background.on_record(now, &self.shared.config, &record);
         let old = std::mem::replace(&mut self.shared.record, record).assignment;
-        let Shared { record: Record { assignment, progress, .. }, frontier, watermarks, .. } = &mut self.shared;
+        let Shared { record: Record { assignment, progress, .. }, frontier, peers_frontier, watermarks, .. } =
+            &mut self.shared;
         if assignment.rollback != old.rollback {
             // Rule 9: what was final but never shown to a reader may now be chosen afresh.
-            (*frontier, *watermarks) = (Tick::ZERO, Watermarks::default());
+            (*frontier, *peers_frontier, *watermarks) = (Tick::ZERO, Tick::ZERO, Watermarks::default());
         }
         *frontier = progress.cut.max(progress.target.unwrap_or_default()).max(*frontier);
         if assignment.leader != old.leader {
@@ -526,6 +528,8 @@ impl Worker {
         }
         let is_premature = config.keeps(Safeguard::StepsInOrder)
             && matches!(&task_message.body, Body::ToStandby(ToStandby::Steps { after, .. }) if !self.roles.hold_logs(after));
+        // Both ends stand, so no rollback has voided this frontier.
+        self.shared.peers_frontier = self.shared.peers_frontier.max(task_message.frontier);
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         match (self.roles.0.get_mut(&task_message.to), task_message.body) {
             (Some(RoleState::Standby(standby)), _) if is_premature => standby.refuse_steps(cx),

@@ -20,29 +20,6 @@ fn a_host_that_fails_together_with_etcds_leader_costs_under_two_seconds() {
     assert!(has_resumed, "output stood still for the whole election");
 }
 
-/// protocol-11. A consumer's successor that has missed the last ticks acknowledges less than its predecessor had, and a new leader knows
-/// no frontier to tell it. The producer's replay cannot wait for one, since the frontier waits for that replay.
-#[test]
-#[should_panic(expected = "the replay holds")]
-fn a_replay_keeps_to_its_limit_though_the_frontier_was_lost_with_the_leader() {
-    const LIMIT_BYTES: usize = 1500;
-    let mut setup = chain(1);
-    (setup.config.cut_interval, setup.config.checkpoint_interval) = (Duration::from_secs(20), Duration::from_secs(20));
-    (setup.config.limits.unconsumed_bytes, setup.config.limits.kept_bytes) = (LIMIT_BYTES, 0);
-    let mut sim = Sim::protected(setup);
-    let successor = sim.standbys(MIDDLE)[0];
-    let leader = sim.leader();
-    sim.lose(move |packet| (packet.from, packet.to) == (leader, successor));
-    sim.run_for_millis(300);
-    [leader, sim.primary(SOURCE), sim.primary(MIDDLE)].into_iter().for_each(|node| sim.crash(node));
-    sim.run_until_task(SOURCE, Moment::Takeover);
-    sim.run_until(|sim| {
-        let output_bytes: usize = sim.backlogs(sim.primary(SOURCE)).map(|backlog| backlog.output_bytes).sum();
-        assert!(output_bytes < LIMIT_BYTES + 200, "the replay holds {output_bytes} bytes");
-        sim.is_protected()
-    });
-}
-
 /// wide-46. Holding copies back shortens the longest wait after a crash, but by less than half.
 #[test]
 #[should_panic(expected = "with no shares")]
@@ -93,18 +70,4 @@ fn assert_local_seed_passes(seed: u64) {
 #[should_panic(expected = "never gets round CutOffFromWorkers")]
 fn a_last_copy_that_is_cut_off_before_it_has_a_standby_is_given_up() {
     [2_405_166, 3_015_732, 40_176_298, 40_209_671].into_iter().for_each(assert_local_seed_passes);
-}
-
-/// protocol-15.
-#[test]
-#[should_panic(expected = "holds Backlog")]
-fn a_task_keeps_to_its_input_limit() {
-    assert_local_seed_passes(40_077_001);
-}
-
-/// protocol-16. With a longer deadline, both end with all their output right.
-#[test]
-#[should_panic(expected = "the output lacks")]
-fn a_rollback_to_the_very_start_is_replayed_within_the_deadline() {
-    [40_175_343, 40_039_357].into_iter().for_each(assert_local_seed_passes);
 }

@@ -77,15 +77,14 @@ fn a_fellow_standby_hands_over_a_long_log_in_pieces() {
 /// Each read of a page takes up to 40 ms, and the seeds draw pages of different sizes.
 #[test]
 fn a_rollback_to_the_very_start_does_not_wait_for_each_page_of_the_ledger_in_turn() {
-    const LIVE_MILLIS: u64 = 10_000;
     for seed in 0..12 {
         let mut setup = Setup { seed, store_latency: Duration::from_millis(10), ..chain(1) };
-        setup.config.checkpoint_interval = Duration::from_secs(600);
+        setup.config.checkpoint_interval = Duration::from_secs(30);
         let mut sim = Sim::protected(setup);
-        sim.run_for_millis(LIVE_MILLIS);
+        sim.run_for_millis(10_000);
         restart_every_worker(&mut sim);
         sim.run_until_next(Moment::TargetStored);
-        sim.run_for_millis(LIVE_MILLIS / 2);
+        sim.run_for_millis(5000);
         assert!(!sim.record().is_restoring(), "seed {seed} is still replaying");
         sim.finish();
     }

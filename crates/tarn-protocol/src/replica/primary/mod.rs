@@ -256,7 +256,9 @@ impl Primary {
     }
 
     fn pass_on(&mut self, cx: &mut Cx) -> Result<(), String> {
-        self.count_final(cx.shared.frontier);
+        // A successor must acknowledge as much as its predecessor did, or its producers' replays would pass their limits.
+        let is_new = cx.shared.frontier.epoch < self.role.since;
+        self.count_final(if is_new { cx.shared.highest_frontier() } else { cx.shared.frontier });
         if let Some(promises) = &mut self.promises {
             match cx.config().keeps(Safeguard::WatermarkWait) {
                 true => promises.settle(self.final_offset, || self.outputs.consumed_log_end()),

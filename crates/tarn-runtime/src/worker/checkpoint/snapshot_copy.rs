@@ -1,7 +1,8 @@
 //! Rule 11: a standby fetches from its primary the files that it lacks, in the background and on a connection of its own.
 //!
 //! A new standby does so for its first cut, no faster than the rebuild rate. After that it follows each checkpoint. So no
-//! standby needs the object store, though a [lazy copy](super::lazy_copy) starts sooner with it.
+//! standby needs the object store, though a [lazy copy](super::lazy_copy) starts sooner with it. One whose worker has an
+//! earlier snapshot starts from that and the changes since, and then follows its first cut as it would a checkpoint.
 
 use super::lazy_copy::{self, LazyCopy};
 use crate::net::{self, Purpose};
@@ -140,6 +141,7 @@ pub(crate) async fn serve(process: Arc<Process>, stream: Socket, id: SnapshotId,
 }
 
 /// A snapshot that a standby's primary keeps.
+#[derive(Clone)]
 pub(crate) struct Source {
     pub worker: WorkerId,
     pub address: String,
@@ -160,6 +162,8 @@ pub(crate) async fn copy(
 ) {
     let (mut backoff, started) = (Backoff::new("copy a task's state from its primary"), Arc::new(Mutex::new(None)));
     let (lazily_started, has_copy) = (started.clone(), process.local.latest(standby.task).is_some());
+    let first_mark = Arc::new(Mutex::new(None));
+    let marking = first_mark.clone();
     let receive = move |process: &Process, mut fetch: Fetch<HandedOver>| {
         let transfer = process.pending_metrics.lock().begin(standby.task, Work::Copy);
         let opener = if precedence == Precedence::Awaited { State::open_promptly } else { State::open };
@@ -168,7 +172,8 @@ pub(crate) async fn copy(
         let checkpoint = checkpoint.filter(|_| !fetch.is_shortened());
         let lazy = checkpoint.and_then(|checkpoint| begin_lazily(process, standby.task, checkpoint, fetch.snapshot()));
         fetch.take(|file| lazy.as_ref().is_none_or(|it| it.awaits(file)), &transfer)?;
-        let state = open(process, fetch.snapshot(), opener)?;
+        let mut state = open(process, fetch.snapshot(), opener)?;
+        *marking.lock() = fetch.is_shortened().then(|| state.mark());
         process.counters.returned_standbys.add(has_copy.into());
         process.counters.lazy_starts.add(lazy.is_some().into());
         *lazily_started.lock() = lazy;
@@ -183,6 +188,11 @@ pub(crate) async fn copy(
                 return;
             }
             backoff.wait(error).await;
+        }
+        // It protects its task already. But as a primary it would compact its old files again, and upload the outcome again.
+        let first_mark = first_mark.lock().take();
+        if let Some(mark) = first_mark {
+            follow(process.clone(), standby, source.clone(), mark).await;
         }
     };
     tokio::select! { () = from_primary => {}, _ = is_replaced => {} }
@@ -216,7 +226,7 @@ fn open(
     opened.ok_or_else(|| Error::Transfer("files that this worker had kept were damaged".to_owned()))
 }
 
-/// Moves a standby on to a checkpoint's files. If that fails, it goes on with its own changes until the next checkpoint.
+/// Moves a standby on to its primary's files. If that fails, it goes on with its own changes until the next checkpoint.
 pub(crate) async fn follow(process: Arc<Process>, standby: Role, source: Source, mark: Mark) {
     let receive = move |process: &Process, mut fetch: Fetch<HandedOver>| {
         // A lazy copy is fetching the others already.

@@ -63,7 +63,13 @@ mod tests {
         let assignment = Assignment { epoch: Epoch(5), tasks: tasks.into(), ..Assignment::default() };
         let is_hastened = |(from, to, frames), final_epoch| {
             let body = Body::Frames(Frames { payloads: vec![Default::default(); frames].into(), ..Frames::default() });
-            let letter = Message::Task(TaskMessage { epoch: Epoch(5), from: TaskId(from), to: TaskId(to), body });
+            let letter = Message::Task(TaskMessage {
+                epoch: Epoch(5),
+                frontier: Default::default(),
+                from: TaskId(from),
+                to: TaskId(to),
+                body,
+            });
             serves_recovery(&letter, &assignment, Epoch(final_epoch))
         };
         let letters = [(0, 1, 1), (0, 1, 0), (0, 2, 1), (2, 1, 1)];
