@@ -68,7 +68,7 @@ A run had at most 12 rounds of trades and handovers, and none in its last 25 s. 
 | An upgrade widens an output and goes back | The next generation copies the wider pin. So keys move though the upgrade failed, but nothing was written in between |
 | An output is also an input | Readers do not use a pin's count |
 
-## protocol-11 stays open
+## protocol-11 stayed open
 
 [It](bugs/protocol-11-replay-after-a-lost-frontier.md) has no small mend. Putting the frontier on a standby's steps is not enough, since a primary may acknowledge under a later frontier and then send no more steps.
-And a frontier that comes from peers would also let sinks commit, which is a large risk to take for a brief excess of memory.
+And a frontier that comes from peers would also let sinks commit, which is a large risk to take for a brief excess of memory. The later fix puts it on every letter, and keeps it from sinks.

@@ -1,4 +1,6 @@
-# protocol-11: a replay passes its limit on output if the frontier was lost with the leader
+# protocol-11: a replay passed its limit on output if the frontier was lost with the leader
+
+**Found by** the simulator.
 
 **Showed.** In one seed, a source's replay held 1,246 bytes of output under a limit of 800. The cluster had split, and the leader, the source and its consumers were all replaced.
 
@@ -7,7 +9,9 @@ But they acknowledge only what final steps have consumed. A successor that had m
 
 The seed ran under local finality. The test runs under global finality, and shows the same.
 
-**Still open.** The excess is at most the frames that were consumed during the ticks which the successor missed, and it ends with the next frontier. No output is wrong.
-The replay cannot wait for that frontier, which waits for the replay. To close it, acknowledgements and steps would have to carry the frontier, so that a standby knows what its primary had relied on.
+**Fix.** Every letter bears its sender's frontier. The acknowledgement that made room for a step tells the producer, the step tells whoever holds it, and the producer's successor tells the consumer's.
+A new primary counts its final steps by that frontier until it hears one of its own epoch. Nothing else goes by it, so no sink commits on a peer's word.
 
-**Test.** `a_replay_keeps_to_its_limit_though_the_frontier_was_lost_with_the_leader` is expected to fail.
+**Cost.** One more tick in each packet between workers, and a new link version. The time was not measured.
+
+**Test.** `a_replay_keeps_to_its_limit_though_the_frontier_was_lost_with_the_leader`, in the simulator's `memory.rs`. It was expected to fail, and passes unchanged.

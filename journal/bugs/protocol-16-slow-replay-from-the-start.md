@@ -1,7 +1,17 @@
-# protocol-16: a replay from the very start misses the simulator's deadline
+# protocol-16: a replay from the very start missed the simulator's deadline
 
-**Open.** Seeds 40039357 and 40175343 end with "the output lacks" under `--local`. By earlier traces, a rollback to the very start takes 12 and 31 s to replay, and the sinks are still committing at the deadline.
+**Found by** the simulator, in seeds 40039357 and 40175343 under local finality.
 
-**Nothing is lost.** In a throwaway build with a deadline of 1,600 silences in place of 400, both pass every check. The deadline stays as it was.
+**Showed.** Both ended with "the output lacks". A rollback to the very start took 12 and 31 s to replay, and the sinks were still committing at the deadline. Nothing was lost.
 
-**Test.** `known_issues::a_rollback_to_the_very_start_is_replayed_within_the_deadline` is expected to fail.
+**Cause.** A task asked for a page of its ledger only once the last had come, and reads the ledger twice, or three times if a seal voids some steps. These seeds drew slow reads of hundreds of small pages.
+
+**Fix.** Sixteen pages are asked for at once, and used in order.
+
+**How it was checked.** The fix changes what a seed plays, so that both pass shows little. A throwaway build therefore read ahead only from about each seed's last rollback on.
+The replays then took 1.0 and 2.7 s, and both met the deadline. Seed 40039357 had only 2.7 s to spare, since it draws commits of 100 bytes, and its sink needs 52 s for the backlog.
+So another seed with so slow a sink may still miss the deadline.
+
+**Cost.** Up to 4 MiB of pages for each task that is being restored. Real pages have 256 KiB and come from memory or the local disk, so the gain there is probably small. It was not measured.
+
+**Test.** `a_rollback_to_the_very_start_does_not_wait_for_each_page_of_the_ledger_in_turn`, in the simulator's `long_logs.rs`, fails if one page is read at a time.

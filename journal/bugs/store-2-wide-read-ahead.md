@@ -10,4 +10,4 @@
 
 **Still open.** A step's own reads are bounded only by how long earlier steps took, so the first large rows after many small ones come as a surprise.
 
-**Test.** `one_input_does_not_have_more_read_ahead_than_memory_holds`.
+**Test.** `one_input_does_not_have_more_read_ahead_than_memory_holds`. `the_rows_of_one_steps_keys_need_not_fit_in_memory` is expected to fail.
