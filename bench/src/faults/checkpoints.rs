@@ -21,12 +21,6 @@ pub fn shared_files(name: &str, mut options: Options) -> Result<Report> {
             let (status, struck_us) = (run.engine.await_settled()?, now_us());
             expect_takeover(&run.kill(&[status.worker(&name)?])?)?;
             let next = await_checkpoint_after(run, struck_us)?;
-            eprintln!(
-                "XX kill {} compacted {} copied {}",
-                next.uploaded_bytes >> 20,
-                count(run, "compacted_bytes") >> 20,
-                count(run, "copied_bytes") >> 20
-            );
             // The victim had a third of the state.
             ensure!(next.uploaded_bytes < next.size_bytes / 6, "more than the changes were uploaded: {next:?}");
         }
