@@ -267,7 +267,7 @@ mod tests {
     }
 
     fn list<'a>(state: &'a mut State, watch: &'a mut Watch) -> Chain<'a> {
-        Chain::open(Rows::new(state, watch), chain_name(0, b"key", &[b"list"])).unwrap()
+        Chain::open(Rows::new(state, watch), chain_name(0, b"key", &[b"list"])).ok().unwrap()
     }
 
     /// It has one list, which is sixteen times as large as its memory.
@@ -275,7 +275,7 @@ mod tests {
         let (mut state, mut watch) = (State::create(&Pool::new(MEMORY_BYTES).unwrap(), dir.into()), Watch::default());
         for number in 0..ENTRIES {
             let mut list = list(&mut state, &mut watch);
-            list.push(&element(number), 1).and_then(|()| list.plan_purge()).unwrap();
+            list.push(&element(number), 1).and_then(|()| list.plan_purge()).ok().unwrap();
             if number % 50 == 49 {
                 state.cut(false);
                 state.settle().unwrap();
@@ -286,8 +286,8 @@ mod tests {
 
     fn assert_whole(mut list: Chain<'_>) {
         let mut cursor = list.cursor();
-        (0..ENTRIES).for_each(|number| assert!(list.advance(&mut cursor).unwrap().unwrap().1 == element(number)));
-        assert!(list.advance(&mut cursor).unwrap().is_none());
+        (0..ENTRIES).for_each(|number| assert!(list.advance(&mut cursor).ok().unwrap().unwrap().1 == element(number)));
+        assert!(list.advance(&mut cursor).ok().unwrap().is_none());
     }
 
     #[test]
@@ -305,11 +305,11 @@ mod tests {
             let mut state = with_large_list(dir.path());
             Rows::new(&mut state, &mut watch).start_undo();
             let mut removed = list(&mut state, &mut watch);
-            if expires { removed.expire(1, &mut { Allowance::BOUNDLESS }) } else { removed.clear() }.unwrap();
+            if expires { removed.expire(1, &mut { Allowance::BOUNDLESS }) } else { removed.clear() }.ok().unwrap();
             assert_eq!(removed.len(), 0);
             let held_bytes = state.stats().cached_bytes as usize + watch.old_values.len();
             assert!(held_bytes < 3 * MEMORY_BYTES, "{held_bytes} bytes, when it expires: {expires}");
-            Rows::new(&mut state, &mut watch).undo().unwrap();
+            Rows::new(&mut state, &mut watch).undo().ok().unwrap();
             assert_whole(list(&mut state, &mut watch));
         }
     }

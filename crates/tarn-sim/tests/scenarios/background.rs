@@ -61,6 +61,20 @@ fn shares_shorten_the_wait_for_new_standbys() {
 }
 
 #[test]
+fn a_new_epoch_does_not_tell_workers_that_nothing_is_queueing() {
+    let mut sim = Sim::protected(packed(&[2, 2], 1, 4));
+    sim.overload();
+    sim.run_for_millis(200);
+    sim.lose(|packet| {
+        assert!(!matches!(packet.order(), Some(Order::Beat(beat)) if beat.lag.queued_ms == 0), "{packet:?}");
+        false
+    });
+    bounce_source(&mut sim);
+    sim.run_until_next(Moment::Takeover);
+    sim.run_until_protected();
+}
+
+#[test]
 fn a_job_that_never_catches_up_is_still_protected_and_checkpointed() {
     let mut sim = calm(loaded(110, false));
     bounce_source(&mut sim);

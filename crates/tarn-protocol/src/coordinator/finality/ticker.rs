@@ -117,9 +117,8 @@ impl Ticker {
         self.has_changes = self.runners.keys().any(|worker| report(*worker).is_some_and(|it| it.has_changes));
         self.needs_cut = self.runners.keys().any(|worker| report(*worker).is_some_and(|it| it.needs_cut));
         self.standing = self.runners.iter().map(standing).reduce(ProgressReport::lower).unwrap_or_default();
-        // A task that has not reported may still have the oldest input.
-        let unreported = Lag { queued_ms: 0, ..self.lag };
-        self.lag = if self.have_all_reported() { self.standing.lag } else { self.standing.lag.worse(unreported) };
+        // A task that has not reported may still have the oldest input, and the longest queue: its worker is the slowest to report.
+        self.lag = if self.have_all_reported() { self.standing.lag } else { self.standing.lag.worse(self.lag) };
         self.late_at = self.lag.is_late().then_some(now).or(self.late_at);
         if self.standing.tick.epoch == self.tick.epoch && self.standing.tick > self.frontier && !self.is_held {
             (self.frontier, self.awaited) = (self.standing.tick, WorkerId::default());
