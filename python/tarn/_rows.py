@@ -3,20 +3,21 @@
 import json
 from typing import Any
 
+import msgspec
 from msgspec import inspect as types
 from tarn._json import WELL_KNOWN_MESSAGES
 
 Wanted = str | dict[str, Any]
 
-SCALARS: dict[type, str] = {
+SCALARS: dict[type, Wanted] = {
     types.BoolType: "boolean",
     types.IntType: "integer",
     types.FloatType: "float",
     types.DecimalType: "decimal",
     types.StrType: "text",
-    types.UUIDType: "symbol",
-    types.TimeType: "symbol",
-    types.TimeDeltaType: "symbol",
+    types.UUIDType: {"symbol": []},
+    types.TimeType: {"symbol": []},
+    types.TimeDeltaType: {"symbol": []},
     types.BytesType: "bytes",
     types.ByteArrayType: "bytes",
     types.DateType: "date",
@@ -50,7 +51,7 @@ def _of_type(node: Any, within: tuple[type, ...], time: object = None) -> Wanted
             values = node.values if isinstance(node, types.LiteralType) else [it.value for it in node.cls]
             kinds = {type(value) for value in values}
             if kinds == {str}:
-                return "text" if "" in values else "symbol"
+                return "text" if "" in values else {"symbol": list(values)}
             return "integer" if kinds == {int} else "any"
         case types.CollectionType():
             return {"list": _of_type(node.item_type, within)}
@@ -80,7 +81,19 @@ def _of_class(node: Any, within: tuple[type, ...], time: object) -> Wanted:
     if getattr(node, "tag_field", None):
         fields.insert(0, (node.tag_field, "text" if isinstance(node.tag, str) else "integer"))
     is_list = isinstance(node, types.NamedTupleType) or getattr(node, "array_like", False)
-    return {"listed_fields" if is_list else "fields": fields}
+    if not is_list:
+        return {"fields": fields}
+    defaults = {field.encode_name: _default_of(field) for field in node.fields}
+    return {"listed_fields": [(name, its, defaults.get(name)) for name, its in fields]}
+
+
+def _default_of(field: types.Field) -> str | None:
+    """As JSON, unless it has none. A factory of the user's may give each record another."""
+    is_empty = field.default_factory in (list, dict, set, bytearray)
+    try:
+        return msgspec.json.encode(field.default_factory() if is_empty else field.default).decode()
+    except (TypeError, ValueError):
+        return None
 
 
 def _of_message(descriptor: Any, within: tuple[object, ...]) -> Wanted:

@@ -9,7 +9,6 @@ from pathlib import Path
 import duckdb
 import pandas as pd
 import pytest
-from known_issues import expect, known_issue
 from support import PROGRAMS
 
 HEAD = """
@@ -117,7 +116,16 @@ def test_local_times_for_spark_are_in_the_zone_given() -> None:
         ('id,it\n1,""\n', "uuid.UUID | None", "", ["None"]),
         ("id,it\n1,\n", "typing.Literal['a', 'b'] = 'a'", "", ["a"]),
         ("id,it\n1,NULL\n", "int | None", "", ["None"]),
-        ('it\r\na\r\n""\r\n" "\r\n\r\n', "str | None", "", ["a", "", " "]),
+        ("id,it\n1,NULL\n", "uuid.UUID | None", "", ["None"]),
+        ("id,it\n1,\\N\n", "time | None", "", ["None"]),
+        ("id,it\n1,NULL\n2,null\n", "typing.Literal['NULL'] | None", "--null=null", ["NULL", "None"]),
+        ('it\r\na\r\n""\r\n" "\r\n', "str | None", "", ["a", "", " "]),
+        ('it\r\na\r\n""\r\n" "\r\n\r\n', "str", "", ["a", "", " "]),
+        ("it\na\n\nNULL\n\n", "str | None", "--null=NULL", ["a", "None"]),
+        ("it\r\n\r\na\r\n\r\n\r\n", "str | None", "--null=", ["None", "a", "None", "None"]),
+        ("id,it\n1,5\n,\n\n,\n", "int", "", ["5"]),
+        ("id,it\n1,5\n\n", "int | None", "", ["5"]),
+        ('it\n"{""a"": ""b\\n""}"\n', "dict[str, str]", "", ["{'a': 'b\\n'}"]),
         ("id\tit\n1\tCORP\\tom\n2\tCORP\\eve\n", "str", "", ["CORP\\tom", "CORP\\eve"]),
     ],
 )
@@ -135,6 +143,9 @@ def test_a_cell_is_read_as_it_was_meant(text: str, hint: str, flags: str, expect
         ("id,it\n1,4.00012E+15\n", "str", "", "what a spreadsheet leaves of a long number"),
         ("id\tit\n1\tCORP\\\\tom\n", "str", "", "a database's text format"),
         ('id\tit\n1\t"Ace"\n', "str", "--null=\\N", "a database's text format"),
+        ("it\nCORP\\\\tom\n", "str", "", "a database's text format"),
+        ("id|it\n1|CORP\\\\tom\n", "str", "", "a database's text format"),
+        ("it\na\n\nb\n", "str", "", "could be a row"),
         ("it\na\n\nb\n", "str | None", "", "could be a row"),
         ("it\r\na\r\n\r\nb\r\n", "str | None", "", "could be a row"),
     ],
@@ -223,20 +234,38 @@ job.source("in", str).key_by(lambda it: it).process(see, name="cards").sink("out
     assert 'row 3, field `shop`: "4000" could be a string or a number' in error
 
 
-@known_issue("clients-214")
-def test_a_null_at_the_end_of_a_file_of_one_column_is_not_lost() -> None:
-    duckdb.execute("COPY (FROM (VALUES ('a'), (NULL)) AS rows(it)) TO 'f' (FORMAT csv)")
-    expect(cells("str | None"), ["a", "None"], symptom=["a"])
+@pytest.mark.parametrize("columns", ["it", "it, it AS other"])
+def test_a_row_of_nulls_is_not_lost(columns: str) -> None:
+    duckdb.execute(f"COPY (SELECT {columns} FROM (VALUES ('a'), (NULL)) AS rows(it)) TO 'f' (FORMAT csv)")
+    assert "row 3 has nothing in it" in cells("str | None")
+    assert cells("str | None", "--null=") == ["a", "None"]
 
 
-@known_issue("fixes-309")
-def test_a_deletion_whose_null_is_left_out_takes_no_other_column() -> None:
-    put("f", '{"key": "a", "value": 5, "offset": 98}\n{"key": "a", "offset": 99}\n')
-    expect(table("int"), ["None", "None"], symptom=["99", "None"])
+def test_a_spreadsheets_empty_rows_are_no_rows_of_a_table() -> None:
+    put("f", "key,value\na,5\n,\n,\n")
+    assert table("int") == ["5", "None"]
 
 
-@known_issue("fixes-314")
-def test_a_databases_text_format_with_one_column_is_not_misread() -> None:
-    put("f", "it\nCORP\\\\tom\n")
-    outcome = cells("str")
-    expect("refused" if isinstance(outcome, str) else outcome, "refused", symptom=["CORP\\\\tom"])
+@pytest.mark.parametrize(("hint", "value"), [("int", "5"), ("Card", '{"limit": 5}')])
+@pytest.mark.parametrize("more", ["", ', "offset": 99'])
+def test_a_deletion_whose_null_is_left_out_is_one(hint: str, value: str, more: str) -> None:
+    put("f/1", f'{{"key": "a"{more}}}\n')
+    put("f/2", f'{{"key": "b", "value": {value}{more}}}\n{{"key": "b"{more}}}\n')
+    assert table(hint) == ["None", "None"]
+
+
+def test_an_empty_value_among_other_columns_is_refused_for_a_table_with_no_type() -> None:
+    pd.DataFrame({"key": list("aa"), "value": ["gold", None], "offset": [0, 1]}).to_parquet("f")
+    assert "could be a deletion" in table("typing.Any")
+    assert table("str") == ["None", "None"]
+
+
+def test_a_key_that_a_spreadsheet_has_cut_short_is_refused() -> None:
+    put("f", "key,value\n4.00012E+15,a\n")
+    assert "a spreadsheet leaves" in backfill("job.source('in', tarn.WithMetadata(tarn.Text()))", "--input=in=f")
+
+
+def test_a_named_tuple_has_its_default_before_a_field_with_a_value() -> None:
+    put("f", "tip,cents\n,5\n")
+    code = "class Sale(typing.NamedTuple):\n    tip: int = 7\n    cents: int = 0\njob.source('in', Sale)"
+    assert backfill(code, "--input=in=f") == ["Sale(tip=7, cents=5)"]

@@ -1,7 +1,7 @@
 //! One source's rows: checked by the job, sorted, and then given out in order.
 
 use crate::counted::{Counted, KNOWN_ROWS_MAX};
-use crate::input::{Chunk, Chunks, InputFile};
+use crate::input::{Chunk, Chunks, InputFile, has_values};
 use crate::sort::{Merge, Run, SortKey, Unsorted};
 use crate::spool::Spool;
 use crate::workers::{Worker, Workers};
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use tarn::backfill::mistaken_unit;
-use tarn::backfill::wire::{Edge, Examined, Fields, KnownRow, Matching, Request, Source, SourceKind, TimeIn, entries};
+use tarn::backfill::wire::{Edge, Examined, Fields, KnownRow, Matching, Request, Source, SourceKind, TimeIn, Trial, entries};
 
 /// How many rows are searched for a field that tells them apart.
 const SAMPLE_ROWS: u64 = 4096;
@@ -77,15 +77,17 @@ impl Feed {
         if !files.is_empty() {
             progress.begin(&format!("reading {}", source.stream), files.iter().map(|file| file.size_bytes).sum());
         }
+        let first = &workers.all[0];
+        let has_values = has_values(files, &|row| try_row(source, order, first, row))?;
         let id_field = match source.kind {
             SourceKind::Requests => Some("id".to_owned()),
-            _ if has_boundary => find_id(source, files, time.clone(), &workers.all[0])?,
+            _ if has_boundary => find_id(source, Chunks::new(files, has_values, None), order, first)?,
             _ => None,
         };
         let loading = Loading {
             source,
             order,
-            chunks: Mutex::new(Chunks::new(files, Some(progress))),
+            chunks: Mutex::new(Chunks::new(files, has_values, Some(progress))),
             spool: &spool,
             has_times,
             future_us,
@@ -161,11 +163,16 @@ impl Feed {
     }
 }
 
+fn try_row(source: &Source, order: &Order, worker: &Worker, row: &[u8]) -> Result<Trial> {
+    let (time, row) = (order.time_of(source), Bytes::copy_from_slice(row));
+    worker.ask(&Request::Try { source: source.stage.clone(), time, row })
+}
+
 /// The field that tells the first rows apart. A mistake in those is left for the reading of all rows to report.
-fn find_id(source: &Source, files: &[InputFile], time: Option<TimeIn>, worker: &Worker) -> Result<Option<String>> {
-    let (mut chunks, mut rows) = (Chunks::new(files, None), Vec::new());
+fn find_id(source: &Source, mut chunks: Chunks<'_>, order: &Order, worker: &Worker) -> Result<Option<String>> {
+    let (mut rows, time, try_row) = (Vec::new(), order.time_of(source), |row: &[u8]| try_row(source, order, worker, row));
     let is_wanted = |chunk: &Chunk<'_>| chunk.rows_before < SAMPLE_ROWS;
-    while let Some(chunk) = chunks.next().ok().flatten().filter(|it| is_wanted(it) && rows.len() < SAMPLE_BYTES_MAX) {
+    while let Some(chunk) = chunks.next(&try_row).ok().flatten().filter(|it| is_wanted(it) && rows.len() < SAMPLE_BYTES_MAX) {
         rows.extend_from_slice(&chunk.rows);
     }
     worker.ask(&Request::FindId { source: source.stage.clone(), time, rows: rows.into() })
@@ -196,7 +203,7 @@ impl Loading<'_> {
         let mut unsorted = Unsorted::default();
         loop {
             *place = u64::MAX;
-            let chunk = self.chunks.lock().next()?;
+            let chunk = self.chunks.lock().next(&|row| try_row(self.source, self.order, worker, row))?;
             if let Some(chunk) = &chunk {
                 *place = chunk.rows_before;
                 self.bind(chunk, worker)?;

@@ -28,8 +28,12 @@ pub(super) struct Csv {
     parsed: Vec<u8>,
     /// Whether the last cell was ended by a carriage return, to which a line feed may yet belong.
     is_after_return: bool,
-    /// Since the header.
-    has_blank_line: bool,
+    /// How many lines with nothing in them came just before the row at hand, or the file's end.
+    blank_lines: u64,
+    /// In a file of one column, the first of those that has been passed over.
+    blank_row: Option<u64>,
+    /// Whether the job could make a record of a row with nothing in it, once that has been tried.
+    takes_blanks: Option<bool>,
 }
 
 impl Csv {
@@ -52,7 +56,9 @@ impl Csv {
             raw: Vec::new(),
             parsed: vec![0; 256],
             is_after_return: false,
-            has_blank_line: false,
+            blank_lines: 0,
+            blank_row: None,
+            takes_blanks: None,
         };
         while csv.split_row()? && csv.is_blank() {}
         let header = Vec::from_iter(csv.cells().map(|(name, _)| name.trim().to_owned()));
@@ -61,17 +67,19 @@ impl Csv {
             bail!("its header has the column {name:?} twice; rename one");
         }
         let heeds_quotes = csv.cells().any(|(_, has_quotes)| !has_quotes);
-        (csv.dialect.heeds_quotes, csv.dialect.has_tabs) = (heeds_quotes, delimiter == b'\t');
-        Ok(Csv { header, has_blank_line: false, ..csv })
+        csv.dialect.heeds_quotes = heeds_quotes;
+        csv.dialect.may_have_escapes = b"\t|".contains(&delimiter) || header.len() == 1;
+        Ok(Csv { header, ..csv })
     }
 
     pub fn read(&mut self, rows: &mut Rows<'_>) -> Result<bool> {
         let has_row = self.split_row()?;
+        if self.header.len() == 1 {
+            self.read_blank_lines(rows)?;
+        }
         if !has_row {
             self.dialect.refuse_doubts()?;
-        } else if self.is_blank() && !(self.header.len() == 1 && self.cells[0].1) {
-            self.has_blank_line = true;
-        } else {
+        } else if self.is_row(rows)? {
             let (row, count, columns) = (self.row, self.cells.len(), self.header.len());
             ensure!(
                 count == columns,
@@ -82,19 +90,56 @@ impl Csv {
                 columns == 1 || !self.cells().map(|(text, _)| text.trim_matches([' ', '\u{feff}'])).eq(&self.header),
                 "row {row} repeats the header, as when files are joined; remove it, or give each file by itself"
             );
-            ensure!(
-                columns > 1 || !self.has_blank_line,
-                "a blank line comes before row {row}, and in a file of one column it could be a row; remove it, or add a \
-                 column"
-            );
-            for (range, has_quotes) in &self.cells {
-                self.dialect.note(row, &self.contents[range.clone()], *has_quotes);
+            if let Some(blank) = self.blank_row {
+                bail!("line {blank} is blank, and in a file of one column it could be a row; remove it, or add a column");
             }
-            let cells = self.cells().map(|(text, has_quotes)| self.dialect.cell_of(text.into(), has_quotes));
-            let fields = self.header.iter().zip(cells).map(|(name, cell)| Field(name.into(), cell));
-            rows.push(row, Cell::Fields(fields.collect()))?;
+            for (range, has_quotes) in &self.cells {
+                self.dialect.note(row, &self.contents[range.clone()], *has_quotes, self.delimiter.into());
+            }
+            rows.push(row, self.row_at_hand())?;
         }
         Ok(has_row)
+    }
+
+    fn row_at_hand(&self) -> Cell<'_> {
+        self.row_of(self.cells().map(|(text, has_quotes)| self.dialect.cell_of(text.into(), has_quotes)))
+    }
+
+    fn row_of<'a>(&'a self, cells: impl IntoIterator<Item = Cell<'a>>) -> Cell<'a> {
+        Cell::Fields(self.header.iter().zip(cells).map(|(name, cell)| Field(name.into(), cell)).collect())
+    }
+
+    /// Spreadsheets leave lines of empty cells, and databases write a row of nulls in the same way. So such a line is
+    /// passed over only if it can be no record.
+    fn is_row(&mut self, rows: &mut Rows<'_>) -> Result<bool> {
+        if !self.is_blank() || self.header.len() == 1 && self.cells[0].1 {
+            return Ok(true);
+        }
+        if self.cells.len() != self.header.len() {
+            return Ok(false);
+        }
+        let is_bare = self.cells().all(|cell| cell == ("", false));
+        let is_record = self.takes_blanks.filter(|_| is_bare).map_or_else(|| rows.takes(self.row_at_hand()), Ok)?;
+        self.takes_blanks = self.takes_blanks.or(is_bare.then_some(is_record));
+        ensure!(!is_record || self.dialect.null().is_some(), blank_doubt(self.row));
+        Ok(is_record)
+    }
+
+    /// In a file of one column, that is how a database writes a null.
+    fn read_blank_lines(&mut self, rows: &mut Rows<'_>) -> Result<()> {
+        let places = self.row..self.row + self.blank_lines;
+        self.row = places.end;
+        if places.is_empty() || self.dialect.null().is_some_and(|null| !null.is_empty()) {
+            return Ok(());
+        }
+        let is_record = self.takes_blanks.map_or_else(|| rows.takes(self.row_of([Cell::Null])), Ok)?;
+        self.takes_blanks = Some(is_record);
+        if !is_record {
+            self.blank_row.get_or_insert(places.start);
+            return Ok(());
+        }
+        ensure!(self.dialect.null().is_some(), blank_doubt(places.start));
+        places.into_iter().try_for_each(|place| rows.push(place, self.row_of([Cell::Null])))
     }
 
     fn is_blank(&self) -> bool {
@@ -107,7 +152,7 @@ impl Csv {
 
     /// Gives false at the end of the file.
     fn split_row(&mut self) -> Result<bool> {
-        self.row += 1;
+        (self.row, self.blank_lines) = (self.row + 1, 0);
         self.cells.clear();
         self.contents.clear();
         while let Some((length, is_last)) = self.split_cell()? {
@@ -150,18 +195,29 @@ impl Csv {
             match outcome {
                 ReadFieldResult::InputEmpty => {}
                 ReadFieldResult::OutputFull => self.parsed.resize(self.parsed.len() * 2, 0),
-                ReadFieldResult::End => return Ok(None),
+                ReadFieldResult::End => {
+                    self.count_blank_lines();
+                    return Ok(None);
+                }
                 ReadFieldResult::Field { record_end } => {
-                    let line_ends = self.raw.iter().take_while(|byte| b"\r\n".contains(byte));
-                    let feeds = line_ends.filter(|byte| **byte == b'\n').count();
-                    self.has_blank_line |= self.cells.is_empty() && feeds > usize::from(self.is_after_return);
-                    self.is_after_return = self.raw.ends_with(b"\r");
+                    self.count_blank_lines();
                     // Unless the file has ended, the last byte is the delimiter or the line's end.
                     self.raw.truncate(self.raw.len() - usize::from(read > 0));
                     return Ok(Some((length, record_end)));
                 }
             }
         }
+    }
+
+    /// The parser passes over those that come before a row's first cell.
+    fn count_blank_lines(&mut self) {
+        if self.cells.is_empty() {
+            for &byte in self.raw.iter().take_while(|byte| b"\r\n".contains(byte)) {
+                self.blank_lines += u64::from(byte == b'\r' || !self.is_after_return);
+                self.is_after_return = byte == b'\r';
+            }
+        }
+        self.is_after_return = self.raw.ends_with(b"\r");
     }
 
     /// What is within a cell's quotes. `raw` is all that follows the opening quote, and the parser has made `text` of it.
@@ -195,4 +251,11 @@ impl Csv {
             && counts.next() == Some(all)
             && counts.all(|count| count == all)
     }
+}
+
+fn blank_doubt(row: u64) -> String {
+    format!(
+        "row {row} has nothing in it, so it could be a row of nulls, or no row; give --null '' if it is one, or else \
+         remove it"
+    )
 }

@@ -12,20 +12,25 @@ pub(super) struct Dialect {
     is_null_quoted: bool,
     /// Whether quotes set a cell apart as text. They need not if the writer quotes all that it can, as the header shows.
     pub heeds_quotes: bool,
-    pub has_tabs: bool,
+    /// Whether a database's text format is usually laid out as this file is.
+    pub may_have_escapes: bool,
     has_bare_null: bool,
     /// The first row that has the user's null in quotes.
     quoted_null_row: Option<u64>,
     /// The first row that means something else in the text format of PostgreSQL and MySQL.
     escaped_row: Option<u64>,
-    /// That format has none.
-    has_lone_backslash: bool,
+    /// Whether it has a lone backslash, or a line end or doubled quotes within quotes, as that format has not.
+    is_surely_csv: bool,
 }
 
 impl Dialect {
     pub fn new(null: Option<&str>) -> Dialect {
         let unquoted = null.and_then(|null| null.strip_prefix('"')?.strip_suffix('"'));
         Dialect { null: unquoted.or(null).map(String::from), is_null_quoted: unquoted.is_some(), ..Dialect::default() }
+    }
+
+    pub fn null(&self) -> Option<&str> {
+        self.null.as_deref()
     }
 
     /// An [untyped](Cell::Untyped) null marker is left for the job's type to judge.
@@ -39,19 +44,20 @@ impl Dialect {
         }
     }
 
-    pub fn note(&mut self, row: u64, text: &str, has_quotes: bool) {
+    pub fn note(&mut self, row: u64, text: &str, has_quotes: bool, delimiter: char) {
         if self.null.as_deref() == Some(text) {
             self.has_bare_null |= !has_quotes;
             self.quoted_null_row = self.quoted_null_row.or(has_quotes.then_some(row));
         }
-        if self.has_tabs && self.heeds_quotes && !NULL_MARKERS.contains(&text) {
+        if self.may_have_escapes && self.heeds_quotes && !NULL_MARKERS.contains(&text) {
+            self.is_surely_csv |= has_quotes && text.contains(['\r', '\n', '"']);
             let mut bytes = text.bytes();
             while bytes.any(|byte| byte == b'\\') {
-                self.has_lone_backslash |= bytes.next().is_none_or(|byte| !b"\\bfnrtv0".contains(&byte));
+                self.is_surely_csv |= bytes.next().is_none_or(|byte| !b"\\bfnrtv0".contains(&byte));
                 self.escaped_row.get_or_insert(row);
             }
             // CSV would not need these quotes, and in that format they are a part of the text.
-            if has_quotes && self.null.as_deref() == Some("\\N") && !text.contains(['\t', '\r', '\n', '"']) {
+            if has_quotes && self.null.as_deref() == Some("\\N") && !text.contains(delimiter) {
                 self.escaped_row.get_or_insert(row);
             }
         }
@@ -67,10 +73,10 @@ impl Dialect {
                  '\"{null}\"' if it is a null, or else another --null"
             );
         }
-        if let Some(row) = self.escaped_row.filter(|_| !self.has_lone_backslash) {
+        if let Some(row) = self.escaped_row.filter(|_| !self.is_surely_csv) {
             bail!(
                 "row {row} has a backslash or quotes, which mean one thing in CSV and another in a database's text format; \
-                 export it with commas, as by PostgreSQL's `FORMAT csv`"
+                 export it with commas and at least two columns, as by PostgreSQL's `FORMAT csv`"
             );
         }
         Ok(())

@@ -15,10 +15,13 @@ use std::fs::File;
 use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use tarn::backfill::wire::{Columns, Moment, entries, put_entry};
+use tarn::backfill::wire::{Columns, Moment, Trial, entries, put_entry};
 use tarn::backfill::{Cell, Field, is_spelling_of};
 
 const CHUNK_BYTES: usize = 256 << 10;
+
+/// Shows the source's format an encoded row.
+pub(crate) type Try<'a> = &'a dyn Fn(&[u8]) -> Result<Trial>;
 
 pub(crate) struct InputFile {
     /// What people call it.
@@ -50,6 +53,8 @@ pub(crate) struct Chunks<'a> {
     /// That of the first file, and how many of its bytes have been reported as read.
     open: Option<(Box<dyn Reader>, u64)>,
     row_count: u64,
+    /// See [`has_values`].
+    has_values: bool,
     progress: Option<&'a dyn Progress>,
 }
 
@@ -75,6 +80,9 @@ trait Reader: Send {
 #[derive(Default)]
 struct Rows<'a> {
     partition: &'a [Field<'static>],
+    /// Whether a row without the column `value` has a null there.
+    implies_value: bool,
+    try_row: Option<Try<'a>>,
     entries: Vec<u8>,
     count: u64,
     encoded: Vec<u8>,
@@ -103,20 +111,52 @@ fn magic_of(file: &File) -> Result<[u8; 4]> {
     Ok(magic)
 }
 
+/// Whether any of the rows has its message's value in a column `value`. Many writers of JSON leave a null out, so a
+/// deletion has no such column, and only the other rows show that it is one.
+///
+/// A mistake in the files is left for the reading of all rows to report.
+pub(crate) fn has_values(files: &[InputFile], try_row: Try<'_>) -> Result<bool> {
+    for file in files.chunks(1) {
+        let mut chunks = Chunks::new(file, false, None);
+        while let Ok(Some(chunk)) = chunks.next(try_row) {
+            if let Some((columns, row)) = &chunk.first {
+                if *columns != Columns::InOnlyLine && !try_row(row)?.seeks_value {
+                    return Ok(false);
+                }
+                if *columns != Columns::InEachRow {
+                    chunks.end();
+                }
+            }
+            for (_, row) in entries(&chunk.rows) {
+                if matches!(postcard::from_bytes(row)?, Cell::Fields(fields) if has_column(&fields, "value")) {
+                    return Ok(true);
+                }
+            }
+        }
+    }
+    Ok(false)
+}
+
+fn has_column(fields: &[Field<'_>], name: &str) -> bool {
+    fields.iter().any(|field| is_spelling_of(&field.0, name))
+}
+
 impl<'a> Chunks<'a> {
-    pub fn new(files: &'a [InputFile], progress: Option<&'a dyn Progress>) -> Chunks<'a> {
-        Chunks { files, open: None, row_count: 0, progress }
+    pub fn new(files: &'a [InputFile], has_values: bool, progress: Option<&'a dyn Progress>) -> Chunks<'a> {
+        Chunks { files, open: None, row_count: 0, has_values, progress }
     }
 
-    pub fn next(&mut self) -> Result<Option<Chunk<'a>>> {
+    pub fn next(&mut self, try_row: Try<'_>) -> Result<Option<Chunk<'a>>> {
         let Some(file) = self.files.first() else { return Ok(None) };
-        self.read(file).map(Some).inspect_err(|_| self.end()).with_context(|| format!("cannot read {}", file.name))
+        let chunk = self.read(file, try_row).inspect_err(|_| self.end());
+        chunk.map(Some).with_context(|| format!("cannot read {}", file.name))
     }
 
-    fn read(&mut self, file: &'a InputFile) -> Result<Chunk<'a>> {
+    fn read(&mut self, file: &'a InputFile, try_row: Try<'_>) -> Result<Chunk<'a>> {
         let starts_file = self.open.is_none();
         let (mut reader, reported_bytes) = self.open.take().map_or_else(|| file.open().map(|it| (it, 0)), Ok)?;
-        let mut rows = Rows { partition: &file.partition, ..Rows::default() };
+        let implies_value = self.has_values && reader.columns() == Columns::InEachRow;
+        let mut rows = Rows { partition: &file.partition, implies_value, try_row: Some(try_row), ..Rows::default() };
         let mut has_more = true;
         while has_more && rows.entries.len() < CHUNK_BYTES {
             has_more = reader.read(&mut rows)?;
@@ -156,16 +196,28 @@ impl Chunk<'_> {
 }
 
 impl Rows<'_> {
-    fn push(&mut self, place: u64, mut row: Cell<'_>) -> Result<()> {
+    /// Adds the columns that the row only implies.
+    fn encode(&mut self, mut row: Cell<'_>) -> Result<()> {
         if let Cell::Fields(fields) = &mut row {
-            for column in self.partition {
-                if fields.iter().all(|field| !is_spelling_of(&field.0, &column.0)) {
+            let value = self.implies_value.then(|| Field("value".into(), Cell::Null));
+            for column in self.partition.iter().chain(&value) {
+                if !has_column(fields, &column.0) {
                     fields.push(column.clone());
                 }
             }
         }
         self.encoded.clear();
-        postcard::to_io(&row, &mut self.encoded)?;
+        Ok(postcard::to_io(&row, &mut self.encoded).map(drop)?)
+    }
+
+    /// Whether the job could make a record of this row.
+    fn takes(&mut self, row: Cell<'_>) -> Result<bool> {
+        self.encode(row)?;
+        self.try_row.map_or(Ok(false), |try_row| Ok(try_row(&self.encoded)?.is_record))
+    }
+
+    fn push(&mut self, place: u64, row: Cell<'_>) -> Result<()> {
+        self.encode(row)?;
         put_entry(Moment { clock_us: 0, serial: place }, &self.encoded, &mut self.entries);
         self.count += 1;
         Ok(())

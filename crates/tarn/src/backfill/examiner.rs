@@ -1,7 +1,7 @@
 //! Checks one source's rows against the job's type before the job runs, and finds their times and hashes.
 
 use super::identity::{Hashed, Shown, id_field_of};
-use super::wire::{self, Columns, Examined, Fields, TimeIn};
+use super::wire::{self, Columns, Examined, Fields, TimeIn, Trial};
 use crate::Error;
 use crate::fault::{Fault, catch};
 use crate::format::row::{Cell, Conventions, Field, Misfit, NULL_MARKERS, Row};
@@ -26,6 +26,13 @@ impl<'a> Examiner<'a> {
     pub fn bind(&self, first: &[u8], columns: Columns, time: Option<&TimeIn>) -> Result<Option<String>, String> {
         let cell = wire::cell_of(first).map_err(|error| error.to_string())?;
         Row::new(&cell, &self.conventions).bind(columns, |row| drop(self.read(row, time)))
+    }
+
+    pub fn try_row(&self, row: &[u8], time: Option<&TimeIn>) -> anyhow::Result<Trial> {
+        let cell = wire::cell_of(row)?;
+        let (is_record, seeks_value) =
+            Row::new(&cell, &self.conventions).noting_value(|row| self.read(row, time).is_ok());
+        Ok(Trial { is_record, seeks_value })
     }
 
     pub fn id_field(&self, rows: &[u8], time: Option<&TimeIn>) -> Option<String> {

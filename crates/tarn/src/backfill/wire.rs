@@ -67,6 +67,8 @@ pub enum Request {
     Start(Setup),
     /// To check a file's columns, by its first row. The answer is perhaps a warning, or else why they do not fit.
     Bind { source: String, time: Option<TimeIn>, columns: Columns, row: Bytes },
+    /// The answer is a [`Trial`].
+    Try { source: String, time: Option<TimeIn>, row: Bytes },
     /// The answer is the field that tells these rows' records apart, if one does.
     FindId { source: String, time: Option<TimeIn>, rows: Bytes },
     /// The answer is each row's [`Examined`] and their [`Fields`], or else the index of the first that does not fit and the reason.
@@ -107,6 +109,14 @@ pub enum TimeIn {
     Column(String),
     /// Of the record, which a live job can see too.
     Field(String),
+}
+
+/// What a source's format makes of one row, which need not be in any file.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Trial {
+    pub is_record: bool,
+    /// Whether a column `value` could stand for the whole of a message's value.
+    pub seeks_value: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -139,6 +139,9 @@ impl<'a> Worker<'a> {
             Request::Bind { source, time, columns, row } => {
                 answer(link, Ok(self.examine(&source, |it| it.bind(&row, columns, time.as_ref()))));
             }
+            Request::Try { source, time, row } => {
+                answer(link, self.examine(&source, |it| it.try_row(&row, time.as_ref())));
+            }
             Request::FindId { source, time, rows } => {
                 answer(link, Ok(self.examine(&source, |it| it.id_field(&rows, time.as_ref()))));
             }

@@ -36,6 +36,9 @@ impl<K, V, KeyFormat: Decode<K> + Clone, ValueFormat: Decode<V> + Clone> Decode<
     }
 
     fn decode_row(&self, row: Row<'_>) -> Result<(K, Option<V>), Error> {
+        if row.fields().all(Row::is_empty) && row.key(|_| Ok(()))?.is_some() {
+            return Err("its key is null, but each row of a changelog needs one".into());
+        }
         let key =
             row.key(|key| self.0.decode_row(key).map_err(|why| format!("field `{}`: {why}", key.name()).into()))?;
         let key =

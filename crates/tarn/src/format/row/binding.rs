@@ -26,13 +26,15 @@ pub(super) struct Asked {
     pub fields: BTreeSet<String>,
     /// Any others, such as `key`.
     pub columns: Vec<String>,
+    /// Whether a column `value` could stand for the whole record.
+    seeks_value: bool,
 }
 
 impl Row<'_> {
     /// Finds what `read` asks of this row, and refuses columns that cannot be meant for that. It gives a warning if a
     /// field has no column while a column has no field.
     pub(crate) fn bind(self, kind: Columns, read: impl FnOnce(Row<'_>)) -> Result<Option<String>, String> {
-        let ((), Asked { fields, columns: others }) = self.noting_names(read);
+        let ((), Asked { fields, columns: others, .. }) = self.noting_names(read);
         let columns = Vec::from_iter(self.fields().map(Row::name).filter(|name| !name.is_empty()));
         let mut unbound = Vec::new();
         for field in fields.iter().filter(|field| !columns.contains(&field.as_str())) {
@@ -68,6 +70,17 @@ impl Row<'_> {
         let asked = Mutex::default();
         let outcome = read(Row { asked: Some(&asked), ..self });
         (outcome, asked.into_inner().expect("nothing panics while it is locked"))
+    }
+
+    /// What `read` gives, and whether it [expects](Self::expect_value) a column `value`.
+    pub(crate) fn noting_value<T>(self, read: impl FnOnce(Row<'_>) -> T) -> (T, bool) {
+        let (outcome, asked) = self.noting_names(read);
+        (outcome, asked.seeks_value)
+    }
+
+    /// Notes that a column `value` could stand for the whole record.
+    pub(super) fn expect_value(self) {
+        self.note(|asked| asked.seeks_value = true);
     }
 
     /// Whether one of these names is a number or a time. pandas numbers the columns that have no names.

@@ -8,6 +8,7 @@ impl Row<'_> {
     ///
     /// A column `value` may be that value, one of its fields, or neither. What the job's type asks of the row tells which.
     pub(crate) fn value<T>(self, read: impl Fn(Row<'_>) -> Result<T, Error>) -> Result<Option<T>, Error> {
+        self.expect_value();
         let Some(value) = self.column("value") else { return read(self).map(Some) };
         let others = || self.fields().filter(|it| it.name != value.name && !self.is_metadata(it.name));
         let is_whole = value.is_empty() || matches!(value.cell, Cell::Fields(_) | Cell::List(_));
@@ -21,6 +22,11 @@ impl Row<'_> {
             let is_scalar = asked.columns.iter().any(|name| name == "value");
             if is_whole && (is_scalar || of_row.is_err() && !value.is_empty()) {
                 return of_column();
+            }
+            if value.is_empty() {
+                return Err("its column `value` is empty, which could be a deletion, or one field of the record; give the \
+                            source a type, or only the columns `key` and `value`"
+                    .into());
             }
             !is_scalar && value.has_field(|_| true)
         } else if is_field(value) {

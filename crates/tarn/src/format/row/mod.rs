@@ -113,7 +113,12 @@ impl<'a> Row<'a> {
 
     /// What stands for a message's key, unless that is null.
     pub(crate) fn key_bytes(self) -> Result<Option<Vec<u8>>, Error> {
-        Ok(self.key(|key| (!key.is_empty()).then(|| key.payload()).transpose())?.flatten())
+        let bytes_of = |key: Row<'_>| match key.cell {
+            _ if key.is_empty() => Ok(None),
+            Cell::Untyped(_) => Ok(Some(key.text().map_err(|misfit| misfit.within(key.name))?.as_bytes().to_vec())),
+            _ => key.payload().map(Some),
+        };
+        Ok(self.key(bytes_of)?.flatten())
     }
 
     fn is_metadata(self, column: &str) -> bool {

@@ -45,6 +45,7 @@ impl<'a> Row<'a> {
         if !self.name.is_empty() {
             return read(self);
         }
+        self.expect_value();
         // It has no default, and no other column may take the place of an empty one.
         let whole = Row { omitted: &[], ..self };
         let mut columns = whole.fields().filter(|it| !self.is_metadata(it.name));

@@ -21,8 +21,8 @@ pub enum Wanted {
     Number,
     Decimal,
     Text,
-    /// Text that is never empty, such as a UUID.
-    Symbol,
+    /// Text that is never empty, such as a UUID. If it is one of a few words, it has those.
+    Symbol(Vec<String>),
     /// In base64.
     Bytes,
     Date,
@@ -36,8 +36,9 @@ pub enum Wanted {
     Map(Box<Wanted>),
     /// Any other field is left out.
     Fields(Vec<(String, Wanted)>),
-    /// The same, for a type whose JSON is the list of their values.
-    ListedFields(Vec<(String, Wanted)>),
+    /// The same, for a type whose JSON is the list of their values. A list has no gaps, so each field comes with the
+    /// JSON of its default, if that is a constant.
+    ListedFields(Vec<(String, Wanted, Option<String>)>),
     /// The field that tells the variant, and each variant by the text in that field.
     Tagged(String, Vec<(String, Wanted)>),
 }
@@ -51,6 +52,11 @@ impl Row<'_> {
         };
         Ok(self.with_defaults(convert)?)
     }
+
+    /// Whether it marks a null, and is none of `words`.
+    fn is_null_among(self, words: &[String]) -> bool {
+        self.may_be_null() && !matches!(self.cell, Cell::Untyped(text) if words.iter().any(|word| word == text))
+    }
 }
 
 fn put(value: impl Serialize, json: &mut Vec<u8>) -> Result<(), Misfit> {
@@ -62,9 +68,9 @@ fn write(row: Row<'_>, wanted: &Wanted, json: &mut Vec<u8>) -> Result<(), Misfit
         Wanted::Any => write_as_it_is(row, json),
         Wanted::Optional(_) if row.is_empty() => put((), json),
         Wanted::Optional(inner) => {
-            let is_null = match **inner {
+            let is_null = match &**inner {
                 Wanted::Text | Wanted::Bytes | Wanted::Any => false,
-                Wanted::Symbol => row.is_empty_unless_text(),
+                Wanted::Symbol(words) => row.is_null_among(words),
                 _ => row.may_be_null(),
             };
             if is_null { put((), json) } else { write(row, inner, json) }
@@ -88,7 +94,7 @@ fn write(row: Row<'_>, wanted: &Wanted, json: &mut Vec<u8>) -> Result<(), Misfit
             Wanted::Date => put(row.date()?.to_string(), json),
             Wanted::Time => put(row.time_text()?, json),
             Wanted::Instant => put(row.instant().and_then(|_| row.time_text())?, json),
-            Wanted::Symbol if row.is_empty_unless_text() => Err(row.is_not("text")),
+            Wanted::Symbol(words) if row.is_null_among(words) => Err(row.is_not("text")),
             Wanted::Bytes => match row.cell {
                 Cell::Bytes(_) | Cell::Uuid(_) => put(BASE64_STANDARD.encode(row.bytes()?), json),
                 _ if row.is_empty() => Err(row.is_not("bytes")),
@@ -115,11 +121,18 @@ fn write_parts<'a>(row: Row<'a>, wanted: &'a Wanted, json: &mut Vec<u8>) -> Resu
             write_all(*b"{}", found.filter_map(|it| Some((it, find(fields, it.name)?))), json)
         }
         (Wanted::ListedFields(fields), Cell::Fields(_)) => {
-            row.expect_fields(fields.iter().map(|(name, _)| name.as_str()));
-            let count = fields.iter().rposition(|(name, _)| row.column(name).is_some()).map_or(0, |last| last + 1);
-            let find =
-                |(name, wanted): &'a (String, _)| Ok((row.column(name).ok_or_else(|| Misfit::missing(name))?, wanted));
-            write_all(*b"[]", fields[..count].iter().map(find).collect::<Result<Vec<_>, Misfit>>()?.into_iter(), json)
+            row.expect_fields(fields.iter().map(|(name, ..)| name.as_str()));
+            let count = fields.iter().rposition(|(name, ..)| row.column(name).is_some()).map_or(0, |last| last + 1);
+            json.push(b'[');
+            for (index, (name, wanted, default)) in fields[..count].iter().enumerate() {
+                json.extend((index > 0).then_some(b','));
+                match row.column(name) {
+                    Some(part) => write(part, wanted, json).map_err(|misfit| misfit.within(part.name))?,
+                    None => json.extend(default.as_ref().ok_or_else(|| Misfit::missing(name))?.bytes()),
+                }
+            }
+            json.push(b']');
+            Ok(())
         }
         (Wanted::ListedFields(fields), _) => write_all(*b"[]", row.items()?.zip(fields.iter().map(|it| &it.1)), json),
         (Wanted::Tagged(name, variants), Cell::Fields(_)) => {
