@@ -65,6 +65,9 @@ pub struct Assignment {
     pub provenance: Provenance,
     /// The latest few versions that have led the job. The leader's is the last, and the others have been replaced.
     pub versions: Vec<Version>,
+    /// The epoch in which the last of those replaced another, and the version that had made the last checkpoint by then,
+    /// if that is known.
+    pub predecessor: (Epoch, Option<Version>),
 }
 
 /// A worker, as it introduces itself.

@@ -3,6 +3,7 @@
 //! Settings stay in deployments, get dropped, and differ between processes. So what they decide once is kept in the record,
 //! where every process finds the same, and where the record's backup has it too. Only the driver interprets any of this.
 
+use crate::{Assignment, Tick};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,11 +39,20 @@ pub struct Version {
     pub plan: u64,
 }
 
-impl Version {
-    /// Makes this the last of `versions`.
-    pub(crate) fn note_in(self, versions: &mut Vec<Version>) {
-        versions.retain(|version| *version != self);
-        versions.push(self);
-        versions.drain(..versions.len().saturating_sub(VERSIONS_KEPT));
+impl Assignment {
+    /// Makes `version` the last of its versions. `checkpoint` is the job's last.
+    pub(crate) fn note_version(&mut self, version: Version, checkpoint: Tick) {
+        if self.versions.last() != Some(&version) {
+            self.predecessor = (self.epoch.next(), self.maker_of(checkpoint));
+        }
+        self.versions.retain(|it| *it != version);
+        self.versions.push(version);
+        self.versions.drain(..self.versions.len().saturating_sub(VERSIONS_KEPT));
+    }
+
+    /// The version that made the job's last `checkpoint`. Any that has led since has yet to show that it can run.
+    pub fn maker_of(&self, checkpoint: Tick) -> Option<Version> {
+        let (replaced_in, maker) = self.predecessor;
+        if checkpoint.epoch < replaced_in { maker } else { self.versions.last().copied() }
     }
 }

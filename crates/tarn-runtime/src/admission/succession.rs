@@ -28,7 +28,8 @@ pub(super) fn has_failed_at_start(record: &Record) -> bool {
 pub(super) fn refuse_replaced_logic(job: &Job, record: &Record) -> Result<(), Refusal> {
     // A launcher restarts no process of a version that it has replaced, and a rollout knows its own by their folders.
     let is_meant = job.settings.start.downgrade || job.settings.exit_with_stdin || job.settings.rollout;
-    let is_needed = has_failed_at_start(record) && is_last_to_have_run(job, record);
+    let has_failed = has_failed_at_start(record) || record.progress.halt.is_some();
+    let is_needed = has_failed && is_last_to_have_run(job, record);
     let logic = job.build().version().logic;
     let is_replaced = conflict(job, record).is_some() && record.assignment.versions.iter().any(|it| it.logic == logic);
     if is_meant || is_needed || !is_replaced {
@@ -51,7 +52,7 @@ pub(super) fn refuse_return_after_crash(job: &Job, record: &Record) -> Result<()
 }
 
 fn is_last_to_have_run(job: &Job, record: &Record) -> bool {
-    record.assignment.versions.iter().rev().nth(1).is_some_and(|version| job.build().is(*version))
+    record.assignment.maker_of(record.progress.checkpoint).is_some_and(|version| job.build().is(version))
 }
 
 /// Whether this process is to go on from the stopped job in `record`. Refuses one that never will be.

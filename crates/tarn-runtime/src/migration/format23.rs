@@ -51,8 +51,7 @@ impl From<Assignment> for tarn_protocol::Assignment {
             takeovers: old.takeovers,
             handovers: old.handovers,
             rollbacks: old.rollbacks,
-            provenance: Default::default(),
-            versions: Vec::new(),
+            ..Self::default()
         }
     }
 }

@@ -20,6 +20,7 @@ mod format19;
 mod format20;
 mod format21;
 mod format23;
+mod format24;
 mod tables;
 
 use crate::admission::import;
@@ -62,7 +63,7 @@ fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malfo
         20 => wire::decode::<format20::Assignment>(packed.assignment)?.into(),
         21 => wire::decode::<format21::Assignment<_>>(packed.assignment)?.convert(|(placement, _)| placement),
         22 | 23 => wire::decode::<format23::Assignment>(packed.assignment)?.into(),
-        // Format 24 has today's record.
+        24 => return Ok((wire::decode::<format24::Assignment>(packed.assignment)?.into(), wire::decode(packed.progress)?)),
         _ => return Ok((wire::decode(packed.assignment)?, wire::decode(packed.progress)?)),
     };
     Ok((assignment, wire::decode::<format23::Progress>(packed.progress)?.into()))
