@@ -182,11 +182,11 @@ class MapState(Collection, MutableMapping[K, V]):
 class BroadcastView(Mapping[Any, Any]):
     """The broadcast state of the stage that is running."""
 
-    def __init__(self, note_missing: Callable[[object], None]) -> None:
-        self._note_missing = note_missing
+    def __init__(self, name: str, stored_keys: object, note_missing: Callable[[object], None]) -> None:
+        self._name, self._stored_keys, self._note_missing = name, stored_keys, note_missing
 
     def __getitem__(self, key: Any) -> Any:
-        found = _native.broadcast_get(key)
+        found = _native.broadcast_get(self._name, self._stored_keys, key)
         if not found:
             self._note_missing(key)
             raise KeyError(key)

@@ -102,6 +102,10 @@ def in_broadcast_key(job: tarn.Job, kind: Kind) -> tarn.Stream[Any]:
     )
 
 
+def in_unhinted_broadcast_key(job: tarn.Job, kind: Kind) -> tarn.Stream[Any]:
+    return in_broadcast_key(job, (Any, kind[1]))
+
+
 def in_broadcast(job: tarn.Job, kind: Kind) -> tarn.Stream[Any]:
     entries = changes(job, (int, int), kind).broadcast("all")
     ask = hinted(lambda it, _, all: all[it] == kind[1](it), _=None)
@@ -113,15 +117,15 @@ def in_table(job: tarn.Job, kind: Kind) -> tarn.Stream[Any]:
     return numbers(job).join_table(table, lambda it, value: value == kind[1](it), name="ask")
 
 
-def is_found(build: Build, old: Kind, new: Kind, parallelism: int = 1) -> bool:
-    jobs = tarn.Job("cards", version=1, dead_letters="failed"), tarn.Job("cards", version=2, dead_letters="failed")
+def is_found(build: Build, old: Kind, new: Kind, parallelism: int = 1, version: int = 2) -> bool:
+    jobs = [tarn.Job("cards", version=it, dead_letters="failed") for it in (1, version)]
     for job, kind in zip(jobs, (old, new), strict=True):
         build(job, kind).sink("out")
         if job is jobs[0]:
             # A collection's hint is that of its latest declaration, so this comes before the next version's.
             first = running(job)
     with first as run:
-        if build in (in_broadcast, in_broadcast_key, in_table):
+        if build in (in_broadcast, in_broadcast_key, in_unhinted_broadcast_key, in_table):
             run.send("changes", 7)
         run.send("in", 7)
         run.take("out")
@@ -134,6 +138,7 @@ def is_found(build: Build, old: Kind, new: Kind, parallelism: int = 1) -> bool:
     ("build", "kinds"),
     [
         *((it, KEYS) for it in (in_key, in_unhinted_key, in_map, in_unhinted_map, in_broadcast_key)),
+        (in_unhinted_broadcast_key, KEYS),
         *((it, VALUES) for it in (in_state, in_list, in_broadcast, in_table)),
     ],
 )
@@ -142,6 +147,37 @@ def test_another_type_is_refused_and_the_same_is_found(build: Build, kinds: list
         assert is_found(build, old, old, parallelism=1 + number % 3)
         with pytest.raises(JobFailed, match=r"is now|are now of type|first key is of type"):
             is_found(build, old, new)
+
+
+@pytest.mark.parametrize("build", [in_unhinted_key, in_unhinted_map, in_unhinted_broadcast_key])
+def test_another_type_of_key_is_refused_at_the_same_version(build: Build) -> None:
+    assert is_found(build, KEYS[0], KEYS[0], version=1)
+    with pytest.raises(JobFailed, match="first key is of type str"):
+        is_found(build, KEYS[0], KEYS[1], version=1)
+
+
+@pytest.mark.parametrize("has_fallback", [False, True])
+def test_a_key_that_is_only_looked_for_is_checked_too(has_fallback: bool) -> None:
+    limits = generic["Map"]("only-looked-for")
+
+    def store(card: int, _: None) -> None:
+        limits[card] = 50
+
+    def ask(card: int, _: None) -> list[Any]:
+        return [limits.get(str(card)) or (has_fallback and limits.get(card))]
+
+    old, new = tarn.Job("cards", version=1), tarn.Job("cards", version=2)
+    numbers(old).process(store, name="limit").sink("out")
+    numbers(new).process(ask, name="limit").sink("out")
+    with running(old) as run:
+        run.send("in", 7)
+        run.restart_as(new)
+        run.send("in", 7)
+        if has_fallback:
+            assert run.take("out") == [[50]]
+        else:
+            with pytest.raises(JobFailed, match="first key is of type str"):
+                run.step()
 
 
 @pytest.mark.parametrize("build", [in_key, in_map, in_broadcast_key, in_state, in_list, in_broadcast, in_table])

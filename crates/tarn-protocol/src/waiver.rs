@@ -113,6 +113,20 @@ pub fn part_between(
     Ok(wire::encode(&cut))
 }
 
+/// The frames that a producer had made for a consumer, and that had not taken, when they uploaded their parts.
+/// A consumer that has no part takes all that the producer holds.
+pub fn frames_between(
+    topology: &Topology,
+    (producer, of_producer): (TaskId, &[u8]),
+    (consumer, of_consumer): (TaskId, Option<&[u8]>),
+) -> Result<Vec<Bytes>, String> {
+    let place = |task, tasks: Vec<TaskId>| tasks.iter().position(|it| *it == task).expect("a channel has two ends");
+    let tail = Cut::decode(of_producer)?.tails.into_iter().nth(place(consumer, topology.consumers(producer)));
+    let (tail, cut) = (tail.unwrap_or_default(), of_consumer.map(Cut::decode).transpose()?.unwrap_or_default());
+    let taken = cut.taken.get(place(producer, topology.producers(consumer))).copied().unwrap_or(0);
+    Ok(tail.frames.into_iter().skip(taken.saturating_sub(tail.first) as usize).collect())
+}
+
 /// The numbers of the frames that a sink had made, and did not know to be committed, when it uploaded `part`.
 pub fn uncommitted_in_part(topology: &Topology, sink: TaskId, part: &[u8]) -> Result<Range<u64>, String> {
     Ok(Cut::decode(part)?.tails.get(topology.consumers(sink).len()).map_or(0..0, |tail| tail.first..tail.end))

@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use tarn::StateContext;
 use tarn::collections::{Declared, ListState, MapState, ValueState};
+use tarn::interpreter::{Map, vet_map_key};
 
 type Object<'py> = Bound<'py, PyAny>;
 
@@ -40,10 +41,6 @@ fn opened<'py>(py: Python<'py>, value: &Encoded) -> PyResult<Object<'py>> {
     })
 }
 
-fn map_key(key: &Object<'_>) -> PyResult<Encoded> {
-    crate::codec::encode_key(key, Vec::new()).map(Encoded)
-}
-
 /// In a list, since the value may itself be `None`.
 fn found(py: Python<'_>, values: impl IntoIterator<Item = Encoded>) -> PyResult<Vec<Object<'_>>> {
     values.into_iter().map(|value| opened(py, &value)).collect()
@@ -65,6 +62,19 @@ impl Collection {
 
     fn map(&self) -> MapState<Encoded, Encoded> {
         self.declared()
+    }
+
+    /// Calls `work` with an encoded key of the map.
+    fn with_key<T>(&self, key: &Object<'_>, work: impl FnOnce(&mut StateContext<'_, Key>, &Encoded) -> T) -> PyResult<T> {
+        let (py, key) = (key.py(), Encoded(crate::codec::encode_key(key, Vec::new())?));
+        let undeclared_type = || -> PyResult<_> {
+            let key = crate::codec::decode(py, &key.0)?;
+            crate::helper(py, "tarn._succession", "undeclared_type_in_map")?.call1((self.name, key))?.extract()
+        };
+        in_state(|cx| {
+            vet_map_key(Map::Collection(self.name), || key_type(undeclared_type().or_fail_job(py)));
+            work(cx, &key)
+        })
     }
 
     pub fn show_in(&self, kind: &str, stream: tarn::Stream<Record, Key>) -> tarn::Stream<Record, Key> {
@@ -119,24 +129,15 @@ impl Collection {
     }
 
     fn map_get<'py>(&self, key: Object<'py>) -> PyResult<Vec<Object<'py>>> {
-        let encoded = map_key(&key)?;
-        found(key.py(), in_state(|cx| cx.map(self.map()).get(&encoded))?)
+        found(key.py(), self.with_key(&key, |cx, key| cx.map(self.map()).get(key))?)
     }
 
     fn map_insert(&self, key: Object<'_>, value: Object<'_>) -> PyResult<()> {
-        let (py, key, value) = (key.py(), map_key(&key)?, Encoded::of(&value)?);
-        let undeclared_type = || -> PyResult<_> {
-            let key = crate::codec::decode(py, &key.0)?;
-            crate::helper(py, "tarn._succession", "undeclared_type_in_map")?.call1((self.name, key))?.extract()
-        };
-        in_state(|cx| {
-            tarn::interpreter::vet_map_key(self.name, || key_type(undeclared_type().or_fail_job(py)));
-            cx.map(self.map()).insert(&key, &value)
-        })
+        Encoded::of(&value).and_then(|value| self.with_key(&key, |cx, key| cx.map(self.map()).insert(key, &value)))
     }
 
     fn map_remove(&self, key: Object<'_>) -> PyResult<bool> {
-        map_key(&key).and_then(|key| in_state(|cx| cx.map(self.map()).remove(&key).is_some()))
+        self.with_key(&key, |cx, key| cx.map(self.map()).remove(key).is_some())
     }
 
     fn map_keys<'py>(&self, py: Python<'py>) -> PyResult<Vec<Object<'py>>> {
@@ -159,10 +160,16 @@ fn in_broadcast<T>(work: impl FnOnce(&crate::context::BroadcastMap) -> T) -> PyR
     })
 }
 
+/// `stored` is the `tarn._keys.StoredKeys` of the broadcast state with this `name`.
 #[pyfunction]
-pub fn broadcast_get(key: Object<'_>) -> PyResult<Vec<Object<'_>>> {
-    let encoded = BroadcastKey(keys::encode(&key)?);
-    found(key.py(), in_broadcast(|map| map.get(&encoded).cloned())?)
+pub fn broadcast_get<'py>(name: &str, stored: Object<'py>, key: Object<'py>) -> PyResult<Vec<Object<'py>>> {
+    let (py, key) = (key.py(), BroadcastKey(keys::encode(&key)?));
+    let undeclared_type = || -> PyResult<_> { stored.call_method1("undeclared_type", (keys::decode(py, &key.0)?,))?.extract() };
+    let get = |map: &crate::context::BroadcastMap| {
+        vet_map_key(Map::Broadcast(name), || key_type(undeclared_type().or_fail_job(py)));
+        map.get(&key).cloned()
+    };
+    found(py, in_broadcast(get)?)
 }
 
 #[pyfunction]

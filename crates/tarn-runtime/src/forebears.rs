@@ -10,9 +10,6 @@ use tarn_protocol::{TaskId, VertexId};
 /// How many heirs may each read a whole task. To deal its rows costs two reads and a write.
 const READERS_MAX: u32 = 2;
 
-/// How many other tasks' memos each heir reads. All of them would cost a wide job the square of its parallelism.
-const SIBLINGS_MAX: usize = 32;
-
 /// A task of the stopped job that may have something for a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Forebear {
@@ -52,15 +49,14 @@ impl Plan {
         forebears
     }
 
-    /// The other tasks of a forebear's vertex, if they may know the type of a collection that this code has changed.
+    /// The tasks of a forebear's vertex, if they may know the type of a collection that other code has changed.
     pub fn siblings(&self, forebear: TaskId, former: &Plan) -> Vec<TaskId> {
         let topology = former.topology();
         let vertex = topology.locate(forebear).0;
         // Collections have keys, and those of another language have no types.
-        let may_differ = self.version != former.version
-            && self.terms.hints.is_empty()
+        let may_differ = self.terms.hints.is_empty()
             && former.vertices[vertex.0].stages.iter().any(|stage| former.shapes.contains_key(stage));
-        topology.tasks_of(vertex).filter(|task| may_differ && *task != forebear).take(SIBLINGS_MAX).collect()
+        topology.tasks_of(vertex).filter(|_| may_differ).collect()
     }
 }
 

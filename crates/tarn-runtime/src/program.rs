@@ -312,6 +312,8 @@ pub trait BroadcastCache: Any {
 pub struct Legacy<'a> {
     /// That job's version.
     pub version: u32,
+    /// Whether its code is known to be this code.
+    pub is_same_code: bool,
     /// The types that its code declared.
     pub hints: &'a Hints,
     /// What [`Program::heirs`] gave.

@@ -100,6 +100,7 @@ impl<T: Data> Feed<T> {
             from,
             port: port.number,
             records,
+            is_broadcast: matches!(route, Route::Broadcast),
             inlet: Box::new(move |wiring| Box::new(wiring.writer(port))),
         });
         graph.add_node(from, Label::After(stage), move |wiring| {

@@ -121,6 +121,8 @@ pub(crate) struct Edge {
     pub from: VertexId,
     /// The number of the port at which it ends.
     pub port: usize,
+    /// Whether it takes each record to every task.
+    pub is_broadcast: bool,
     pub inlet: Recipe<Box<dyn Inlet>>,
     pub records: Shape,
 }

@@ -10,12 +10,13 @@ use crate::operators::roles::Roles;
 use crate::operators::stateless::FlatMap;
 use crate::{Job, KeyEncoding, Stream};
 use serde_json::value::RawValue;
+use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use tarn_runtime::program::DEFAULT_OF;
 
 pub use crate::encoding::fingerprint::{fingerprint_dictionaries, is_fingerprinter};
-pub use crate::task::key_types::{KeyType, vet_map_key};
+pub use crate::task::key_types::{KeyType, Map, vet_map_key};
 pub use tarn_runtime::program::Hints;
 
 /// The runtime of the language in which a job's stages are written.
@@ -61,7 +62,8 @@ pub trait StateCheck {
     fn check_element(&self, place: Place<'_>, element: &[u8]) -> Result<KeyType, String>;
 
     /// Calls `decode` once, and [fails the job](fail_job) at any of the stage's own values in it that does not fit.
-    fn check_values(&self, decode: &mut dyn FnMut());
+    /// Gives the undeclared types of the keys of broadcast state in it.
+    fn check_values(&self, decode: &mut dyn FnMut()) -> BTreeSet<String>;
 }
 
 /// Where a stage keeps a value. A collection goes by its kind and its name, as in `list recent`.

@@ -13,6 +13,13 @@ impl Cluster {
         new
     }
 
+    fn await_failure(&self, cause: &str) {
+        eventually("the job has failed", || {
+            let (Ok(said) | Err(said)) = outcome(&mut self.tarn("status"), "");
+            (said.contains("failed") && said.contains(cause)).then_some(())
+        });
+    }
+
     fn begin_upgrade(&self) -> ByHand {
         let said = File::create(self.log("upgrade")).unwrap();
         ByHand(self.tarn("upgrade").stdout(Stdio::null()).stderr(said).spawn().unwrap())
@@ -81,4 +88,37 @@ fn the_first_version_does_not_take_a_crashed_job_back_unasked() {
     let _first_again = cluster.start_all(&binary, "", "--downgrade");
     cluster.pass(600..700);
     cluster.launcher.assert_tallied(700);
+}
+
+#[test]
+fn the_code_that_last_ran_comes_back_after_two_failed_upgrades() {
+    let (cluster, binary) = (Cluster::new(), example("tally"));
+    let mut last = cluster.start_all(&binary, "", "--upgrade");
+    cluster.pass(500..600);
+    outcome(&mut cluster.tarn("stop"), "").unwrap();
+    for note in ["one", "two"] {
+        let broken = cluster.start_all(&binary, &format!("--release 2 --broken --note {note}"), "--upgrade");
+        std::mem::replace(&mut last, broken).iter_mut().for_each(|process| _ = process.await_exit());
+        cluster.await_failure("the migration is broken");
+    }
+    let _first_again = cluster.start_all(&binary, "", "--upgrade");
+    cluster.pass(600..700);
+    cluster.launcher.assert_tallied(700);
+}
+
+#[test]
+fn the_code_that_last_ran_comes_back_after_a_failed_fix_and_no_earlier_code_does() {
+    let (cluster, binary, rarely) = (Cluster::new(), example("tally"), "--checkpoint-interval 1h");
+    let first = cluster.start_all(&binary, "", "--upgrade");
+    cluster.pass(500..600);
+    let second = cluster.upgrade_to(first, "--fails-every 1000", rarely);
+    cluster.pass(600..700);
+    drop(second);
+    let fix = cluster.start_all(&binary, "--fails-every 650", "");
+    cluster.await_failure("replay");
+    drop(fix);
+    cluster.assert_refuses(&binary, "coordinator", "coordinator --upgrade", "has replaced this one");
+    let _second_again = cluster.start_all(&binary, "--fails-every 1000", "--upgrade");
+    cluster.pass(700..800);
+    cluster.launcher.assert_tallied(800);
 }

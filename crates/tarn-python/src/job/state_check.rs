@@ -6,6 +6,7 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyString;
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use tarn::interpreter::{KeyType, Place, StateCheck, fail_job};
@@ -16,6 +17,8 @@ pub struct Heir(pub Rc<Py<PyAny>>);
 thread_local! {
     /// That of the stage whose values are being decoded.
     static CURRENT: RefCell<Option<Rc<Py<PyAny>>>> = const { RefCell::new(None) };
+    /// The undeclared types of the keys of its broadcast state.
+    static KEY_TYPES: RefCell<BTreeSet<String>> = const { RefCell::new(BTreeSet::new()) };
 }
 
 /// Of what `StoredKeys.undeclared_type` gives.
@@ -50,11 +53,12 @@ impl StateCheck for Heir {
         })
     }
 
-    fn check_values(&self, decode: &mut dyn FnMut()) {
+    fn check_values(&self, decode: &mut dyn FnMut()) -> BTreeSet<String> {
         CURRENT.set(Some(self.0.clone()));
         let outcome = catch_unwind(AssertUnwindSafe(decode));
         CURRENT.set(None);
-        outcome.unwrap_or_else(|fault| resume_unwind(fault));
+        let key_types = KEY_TYPES.take();
+        outcome.map_or_else(|fault| resume_unwind(fault), |()| key_types)
     }
 }
 
@@ -77,5 +81,9 @@ fn check_with(method: &Bound<'_, PyString>, value: &Bound<'_, PyAny>) {
 /// The same for a key of broadcast state.
 pub fn check_broadcast_key(key: &[u8]) {
     let heir = CURRENT.with_borrow(Clone::clone).map(Heir);
-    heir.map_or_else(|| keys::check(key), |it| it.check_key(key).map(drop)).unwrap_or_else(|reason| fail_job(reason));
+    match heir.map_or_else(|| keys::check(key).map(|()| KeyType::Declared), |it| it.check_key(key)) {
+        Ok(KeyType::Undeclared(name)) => _ = KEY_TYPES.with_borrow_mut(|types| types.insert(name)),
+        Ok(_) => {}
+        Err(reason) => fail_job(reason),
+    }
 }

@@ -160,6 +160,9 @@ pub trait Framing {
     /// The frame with its records in the order in which a step processes them, unless they are so already.
     fn sorted(&self, from: VertexId, frame: &[u8]) -> Option<Vec<u8>>;
 
+    /// The changes to broadcast state in what is left of a [sorted](Framing::sorted) frame. Each is a frame too.
+    fn broadcasts<'a>(&self, from: VertexId, rest: &'a [u8]) -> Vec<&'a [u8]>;
+
     /// The length of the fewest whole records, at the start of what is left of a [sorted](Framing::sorted) frame, that
     /// have `least_bytes`. Those records are a frame too, and so is the rest.
     fn part_bytes(&self, from: VertexId, rest: &[u8], least_bytes: usize) -> usize;

@@ -5,6 +5,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::fs::{FallocateFlags, fallocate};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -27,7 +28,8 @@ pub(super) struct Dealt {
     blocks: Vec<Mutex<Vec<Block>>>,
     /// By task. The rows of the other tasks are only counted.
     are_wanted: Vec<bool>,
-    rows_found: Mutex<Vec<Rows>>,
+    /// By [part](Piece::part), and then by task.
+    rows_found: Mutex<BTreeMap<usize, Vec<Rows>>>,
 }
 
 /// Rows of one piece. Each is its number in the file, and then its cells.
@@ -41,9 +43,8 @@ struct Block {
 impl Dealt {
     /// Reads all the pieces. Of the tasks, those that `plan` does not have are the savepoint's own.
     pub fn new(pieces: &[Piece], plan: &Plan, are_wanted: Vec<bool>, dir: &Path) -> Result<Dealt> {
-        let (blocks, rows_found) =
-            (are_wanted.iter().map(|_| Mutex::default()).collect(), vec![Rows::default(); are_wanted.len()]);
-        let dealt = Dealt { dir: dir.to_owned(), blocks, are_wanted, rows_found: rows_found.into() };
+        let blocks = are_wanted.iter().map(|_| Mutex::default()).collect();
+        let dealt = Dealt { dir: dir.to_owned(), blocks, are_wanted, rows_found: Mutex::default() };
         // The first mistake in the order of the files is the one to show.
         let mistake =
             pieces.par_iter().enumerate().find_map_first(|(number, piece)| dealt.deal(number, piece, plan).err());
@@ -86,12 +87,13 @@ impl Dealt {
                 buffered_bytes = 0;
             }
         }
-        self.rows_found.lock().iter_mut().zip(found).for_each(|(total, found)| *total += found);
+        let add = |totals: &mut Vec<Rows>| totals.iter_mut().zip(&found).for_each(|(total, found)| *total += *found);
+        self.rows_found.lock().entry(piece.part).and_modify(add).or_insert(found);
         self.write(number, cell_count, &mut buffers)
     }
 
-    pub fn rows_found(&self, task: TaskId) -> Rows {
-        self.rows_found.lock()[task.index()]
+    pub fn rows_found(&self, part: usize, task: TaskId) -> Rows {
+        self.rows_found.lock().get(&part).map_or_else(Rows::default, |rows| rows[task.index()])
     }
 
     fn write(&self, piece: usize, cell_count: usize, buffers: &mut [Vec<u8>]) -> Result<()> {

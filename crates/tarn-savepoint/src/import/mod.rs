@@ -33,7 +33,7 @@ pub fn is_outage(error: &anyhow::Error) -> bool {
         || matches!(error.downcast_ref(), Some(object_store::Error::Generic { store, .. }) if is_bucket(*store))
 }
 
-/// Carries out `order`, and gives the rows that its files have for each share.
+/// Carries out `order`, and gives the rows for each share: first those of the savepoint, and then those of each `--import`.
 ///
 /// After a failure the stopping point may exist in part, which does no harm while no record names it.
 pub fn import(order: &Import) -> Result<Vec<Rows>> {
@@ -52,8 +52,10 @@ pub fn import(order: &Import) -> Result<Vec<Rows>> {
     let share_of = |task| order.share.owner_of(TaskId(task), &topology);
     let is_wanted = |task| share_of(task) == order.share.number;
     let dealt = Dealt::new(&pieces, &order.plan, (0..tasks).map(is_wanted).collect(), workspace.dir())?;
-    let mut rows = vec![Rows::default(); order.share.count as usize];
-    (0..tasks).for_each(|task| rows[share_of(task) as usize] += dealt.rows_found(TaskId(task)));
+    let mut rows = vec![Rows::default(); order.share.count as usize * (order.replacements.len() + 1)];
+    for (part, rows) in rows.chunks_mut(order.share.count as usize).enumerate() {
+        (0..tasks).for_each(|task| rows[share_of(task) as usize] += dealt.rows_found(part, TaskId(task)));
+    }
 
     let store = Store::new(&order.checkpoints, &order.plan.name, order.instance, order.tick)?;
     (0..tasks).filter(|task| is_wanted(*task)).map(TaskId).par_bridge().try_for_each(|task| {

@@ -34,6 +34,8 @@ pub(super) struct Piece {
     /// What people call the file.
     pub file: String,
     pub first_row: u64,
+    /// 0 for the savepoint's rows, and otherwise the number of their `--import`, from 1.
+    pub part: usize,
     /// Otherwise it is only checked for damage.
     pub is_wanted: bool,
     source: Source,
@@ -82,7 +84,7 @@ pub(super) fn list(
             )
         })?);
         for FoundFile { name: file, path, .. } in parquet_files(files, &dir.join(format!("download-{number}")))? {
-            pieces.extend(of_own_file(&table, &layout, &file, path)?);
+            pieces.extend(of_own_file(&table, &layout, &file, path, number + 1)?);
         }
         replaced.insert(table);
     }
@@ -94,6 +96,7 @@ pub(super) fn list(
             layout: layout.clone(),
             file: place.address(&file.path),
             first_row: 0,
+            part: 0,
             is_wanted: table.contents == Contents::Tasks
                 || table.contents != Contents::Entries && order.heirs.contains(&table.stage),
             source: Source::Saved(place.clone(), file.clone()),
@@ -149,7 +152,7 @@ fn parquet_files(url: &str, spare: &Path) -> Result<Vec<FoundFile>> {
     Ok(files)
 }
 
-fn of_own_file(table: &Table, layout: &Arc<Layout>, file: &str, path: PathBuf) -> Result<Vec<Piece>> {
+fn of_own_file(table: &Table, layout: &Arc<Layout>, file: &str, path: PathBuf, part: usize) -> Result<Vec<Piece>> {
     let metadata = metadata_of(&File::open(&path)?).with_context(|| format!("{file} is no sound Parquet file"))?;
     // A savepoint's own times are in UTC, though pandas drops the zone of those within a list.
     let is_exported = metadata.schema().index_of("_exact").is_ok();
@@ -171,7 +174,7 @@ fn of_own_file(table: &Table, layout: &Arc<Layout>, file: &str, path: PathBuf) -
             layout: layout.clone(),
             file: file.to_owned(),
             first_row,
-            is_wanted: true,
+            part, is_wanted: true,
             source,
         }
     })))

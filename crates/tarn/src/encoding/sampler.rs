@@ -324,7 +324,18 @@ impl<'de> de::Deserializer<'de> for &mut Sampler {
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Made<'de, V> {
         let holder = (type_name::<V>(), self.site.1);
-        self.by::<V>().collection(holder, |elements| visitor.visit_seq(elements))
+        // A set would make one element of many.
+        let is_list = ["alloc::vec::Vec<", "alloc::collections::vec_deque::VecDeque<"].iter().any(|it| type_name::<V::Value>().starts_with(it));
+        let choice = if is_list { self.twin::<V>() } else { None };
+        let Some(choice) = choice.filter(|_| self.twinning.as_ref().is_some_and(|it| it.may_be_long)) else {
+            return self.by::<V>().collection(holder, |elements| visitor.visit_seq(elements));
+        };
+        // What follows the list must be the same in both twins.
+        let (left, before) = (twins::LENGTHS[choice], (self.random.clone(), self.variants_made.clone()));
+        self.notes.offered.extend((left as u64).to_le_bytes());
+        let list = self.descend(|sampler| visitor.visit_seq(Parts { sampler, holder, left, names: &[] }));
+        (self.random, self.variants_made) = before;
+        list
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, visitor: V) -> Made<'de, V> {

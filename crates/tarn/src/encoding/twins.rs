@@ -1,7 +1,7 @@
 //! Finds a type whose writer loses a part of its values, as one does that rounds, masks or skips a field.
 //!
 //! Reading a value back cannot show that, since the copy is compared through the same writer. So this makes *twins*: two
-//! samples that differ in one number or text, which only serde's own code has read. They must be written differently.
+//! samples that differ in one number, text or length, which only serde's own code has read. They must be written differently.
 
 use super::sampler::Sampler;
 use super::{Data, options, quietly, readers};
@@ -21,6 +21,7 @@ const WRITTEN_BYTES_MAX: usize = 256 << 10;
 const VALUES: usize = 6;
 pub(super) const INTEGERS: [i64; VALUES] = [123_456_721, 123_456_722, -123_456_721, -123_456_722, 223_456_721, 0];
 pub(super) const FLOATS: [f64; VALUES] = [0.123_456_7, 0.123_456_72, -0.123_456_7, 0.123_456_700_000_01, 1e9, 0.0];
+pub(super) const LENGTHS: [usize; VALUES] = [256, 257, 1, 1, 1, 1];
 /// They are long, so that a writer which cuts a text short loses the difference.
 pub(super) static TEXTS: LazyLock<[String; VALUES]> = LazyLock::new(|| {
     let text = |(first, end): (&str, &str)| format!("{first}{}{end}", "0".repeat(256));
@@ -60,6 +61,8 @@ pub(super) struct Twinning {
     leaves: Vec<(u64, Option<&'static str>)>,
     /// The path of the leaf in which the twins differ, and which of its values this one has.
     varied: Option<(u64, usize)>,
+    /// Whether there is time left for twins that differ in the length of a list.
+    pub may_be_long: bool,
 }
 
 impl Twinning {
@@ -91,6 +94,7 @@ pub(super) fn lost_part<T: Data>() -> Option<String> {
 
 fn find(write_sample: fn(&mut Sampler) -> Option<Vec<u8>>) -> Option<String> {
     let (mut sampler, mut tried, mut written_bytes) = (Sampler::new(), BTreeSet::new(), 0);
+    let mut listed_bytes = 0;
     for _ in 0..SAMPLES {
         sampler.twinning = Some(Twinning::default());
         let before = sampler.clone();
@@ -100,15 +104,19 @@ fn find(write_sample: fn(&mut Sampler) -> Option<Vec<u8>>) -> Option<String> {
             if tried.len() == LEAVES_MAX || written_bytes > WRITTEN_BYTES_MAX || !tried.insert(path) {
                 continue;
             }
+            let mut longest = 0;
             let mut twins = (0..VALUES).filter_map(|choice| {
                 let mut sampler = before.clone();
-                sampler.twinning = Some(Twinning { varied: Some((path, choice)), ..Twinning::default() });
-                write_sample(&mut sampler).map(|written| (sampler.notes.offered, written))
+                sampler.twinning = Some(Twinning { varied: Some((path, choice)), may_be_long: listed_bytes < WRITTEN_BYTES_MAX, ..Twinning::default() });
+                let written = write_sample(&mut sampler);
+                longest = longest.max(sampler.notes.offered.len());
+                written.map(|written| (sampler.notes.offered, written))
             });
             if twins.next().is_some_and(|first| twins.any(|other| other.0 != first.0 && other.1 == first.1)) {
                 return Some(field.map_or("a part of its value".to_owned(), |field| format!("its field `{field}`")));
             }
             written_bytes += VALUES * sampler.notes.offered.len();
+            listed_bytes += longest;
         }
         if written_bytes > WRITTEN_BYTES_MAX {
             break;

@@ -137,7 +137,7 @@ fn legacies() {
     bench.run(Fuzz::new("the same, inherited from a stopped job").examples(sound.examples()), |input, left| {
         let (memo, mut state) = (sound.forge(input, left), bench.state());
         left.end_step();
-        let legacy = Legacy { version: 0, hints: &[].into(), heirs: &heirs, memo, state: left };
+        let legacy = Legacy { is_same_code: true, version: 0, hints: &[].into(), heirs: &heirs, memo, state: left };
         bench.task(1, &[], &mut state).unwrap().inherit(legacy, &mut state).is_ok()
     });
 }

@@ -264,6 +264,8 @@ pub(crate) struct Entry {
     gets_lineage: bool,
     /// For each inlet, whether its records start with a stamp.
     stamped: Vec<bool>,
+    /// For each inlet, whether every task gets its records.
+    shared: Vec<bool>,
 }
 
 /// One record of a frame.
@@ -301,11 +303,12 @@ impl Packed<'_> {
 
 impl Entry {
     pub fn new(wiring: &mut Wiring<'_>) -> Entry {
-        let (inlets, edges, arrivals, stamped) = Default::default();
-        let mut entry = Entry { inlets, edges, arrivals, gets_lineage: wiring.keeps_lineage(), stamped };
+        let (inlets, edges, arrivals, stamped, shared) = Default::default();
+        let mut entry = Entry { inlets, edges, arrivals, gets_lineage: wiring.keeps_lineage(), stamped, shared };
         for edge in &wiring.graph.vertices[wiring.setting.vertex.0].edges_in {
             entry.edges.entry(edge.from).or_default().push(entry.inlets.len());
             entry.stamped.push(wiring.graph.ports.carries_changelog(edge.port));
+            entry.shared.push(edge.is_broadcast);
             entry.arrivals.push(Vec::new());
             entry.inlets.push((edge.inlet)(wiring));
         }
@@ -391,6 +394,18 @@ impl Entry {
         }
         records.sort_by_key(|(rank, _)| *rank);
         Some(records.into_iter().flat_map(|(_, record)| record).copied().collect())
+    }
+
+    pub fn broadcasts<'a>(&self, from: VertexId, mut rest: &'a [u8]) -> Vec<&'a [u8]> {
+        let has_edges = self.has_edges(from);
+        let records = std::iter::from_fn(|| {
+            let start = rest;
+            let edge = if has_edges { take_number(&mut { start })? } else { 0 };
+            self.take_ranked(has_edges, &mut rest)?;
+            let inlet = *self.edges.get(&from)?.get(edge as usize)?;
+            Some(self.shared[inlet].then(|| &start[..start.len() - rest.len()]))
+        });
+        records.flatten().collect()
     }
 
     pub fn part_bytes(&self, from: VertexId, rest: &[u8], least_bytes: usize) -> usize {

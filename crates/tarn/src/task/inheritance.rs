@@ -6,7 +6,7 @@ use crate::collections::{chain, check_entry};
 use crate::encoding::{put_field, take_field};
 use crate::fault::{Fault, blame};
 use crate::format::Schemas;
-use crate::interpreter::{KeyType, Occasion, StateCheck};
+use crate::interpreter::{KeyType, Map, Occasion, StateCheck};
 use crate::operators::{Bequest, ENGINE_SLOT, Operator, Restore, stateful};
 use crate::succession::Succession;
 use bytes::Bytes;
@@ -42,14 +42,35 @@ struct Heir<'a> {
 #[derive(Clone, Copy)]
 struct Former<'a> {
     version: u32,
+    is_same_code: bool,
     hints: &'a Hints,
     heirs: &'a BTreeSet<String>,
     memo: &'a [u8],
 }
 
 impl<'a> Former<'a> {
-    fn of(&Legacy { version, hints, heirs, memo, .. }: &Legacy<'a>) -> Self {
-        Former { version, hints, heirs, memo }
+    fn of(&Legacy { version, is_same_code, hints, heirs, memo, .. }: &Legacy<'a>) -> Self {
+        Former { version, is_same_code, hints, heirs, memo }
+    }
+
+    /// Whether the job's code has yet to show that it makes keys of the stored types.
+    fn doubts_keys(&self) -> Result<bool, Fault> {
+        Ok(!self.is_same_code || read_memo(self.memo)?.1.is_untried())
+    }
+
+    /// Checks what `decode` makes of a stage's memo, and of the rows that belong to no key.
+    fn check_rest(
+        &self,
+        stage: &str,
+        succession: &Succession,
+        key_types: &RefCell<KeyTypes>,
+        decode: impl FnOnce() -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let broadcast = checking(self.check_of(stage, succession)?.as_deref(), decode)?;
+        if !broadcast.is_empty() && self.doubts_keys()? {
+            key_types.borrow_mut().of_maps.entry(Map::Broadcast(stage).name()).or_default().extend(broadcast);
+        }
+        Ok(())
     }
 
     fn check_of(&self, stage: &str, succession: &Succession) -> Result<Option<Box<dyn StateCheck>>, Fault> {
@@ -58,12 +79,12 @@ impl<'a> Former<'a> {
     }
 }
 
-/// Has `check` see the values that `decode` makes.
-fn checking(check: Option<&dyn StateCheck>, decode: impl FnOnce() -> Result<(), Fault>) -> Result<(), Fault> {
-    let Some(check) = check else { return decode() };
+/// Has `check` see the values that `decode` makes, and gives [its answer](StateCheck::check_values).
+fn checking(check: Option<&dyn StateCheck>, decode: impl FnOnce() -> Result<(), Fault>) -> Result<BTreeSet<String>, Fault> {
+    let Some(check) = check else { return decode().map(|()| BTreeSet::new()) };
     let (mut decode, mut outcome) = (Some(decode), Ok(()));
-    check.check_values(&mut || outcome = decode.take().expect("it is called once")());
-    outcome
+    let key_types = check.check_values(&mut || outcome = decode.take().expect("it is called once")());
+    outcome.map(|()| key_types)
 }
 
 impl Heir<'_> {
@@ -83,7 +104,7 @@ impl Heir<'_> {
             }
             (ENGINE_SLOT, _) if self.is_opaque => self.operator.borrow().check_entry(key, value),
             (ENGINE_SLOT, _) => Ok(()),
-            _ => checking(check, || self.operator.borrow().check_value(key, value)),
+            _ => checking(check, || self.operator.borrow().check_value(key, value)).map(drop),
         }
     }
 }
@@ -207,7 +228,7 @@ impl Task {
                 }
                 let (memo, rest) = if keeps_timers && slot.is_some() { (part, &[][..]) } else { (&[][..], part) };
                 operator.restore(Restore { stage, memo, slots: &mut slots, succession })?;
-                checking(former.check_of(stage, succession)?.as_deref(), || {
+                former.check_rest(stage, succession, &self.key_types, || {
                     while !operator.load_slice(state)? {}
                     let slot = slot.unwrap_or_default();
                     let bequest =
@@ -237,7 +258,7 @@ impl Task {
             let (former_slot, slot) = slots.find(stage).zip(self.slots.find(stage)).unwrap_or_default();
             let bequest = Bequest { memo, state: left, former_slot, slot, had_lineage, former_portion, portion };
             blame(stage, || {
-                checking(former.check_of(stage, &self.succession)?.as_deref(), || operator.inherit(bequest))
+                former.check_rest(stage, &self.succession, &self.key_types, || operator.inherit(bequest))
             })?;
         }
 
@@ -335,8 +356,7 @@ impl<'a> Heirs<'a> {
     /// `version` is that of each stage's newest slot.
     fn of(task: &'a Task, former: Former<'_>, slots: &Slots, version: u32) -> Result<Heirs<'a>, Failure> {
         let (mut heirs, succession) = (BTreeMap::new(), &task.succession);
-        let (_, unproven) = blame(task.first_stage(), || read_memo(former.memo))?;
-        let key_types = (former.version != succession.version || unproven.is_untried()).then_some(&task.key_types);
+        let key_types = blame(task.first_stage(), || former.doubts_keys())?.then_some(&task.key_types);
         for member in task.members.iter().filter(|it| it.is_stage() && former.heirs.contains(it.label.stage())) {
             let (stage, operator) = (member.label.stage(), &*member.operator);
             let (is_opaque, has_collections) = (succession.is_opaque(stage), task.processes.contains(stage));

@@ -1,9 +1,9 @@
-//! Finds that a new version makes keys of another type than the stored ones, where no type is declared.
+//! Finds that new code makes keys of another type than the stored ones, where no type is declared.
 //!
 //! Only running the code shows that. So a task notes the types of the keys that it inherits, and stops the job at the
 //! first new keys of each input, before they have any effect, unless one of them has such a type.
 
-use crate::fault::{Fault, Result};
+use crate::fault::{Fault, Result, catch};
 use crate::interpreter::Interpreter;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
@@ -27,13 +27,44 @@ type Types = BTreeSet<String>;
 pub(crate) struct KeyTypes {
     /// By the stage's name.
     pub of_stages: BTreeMap<String, Types>,
-    /// By the map's name.
+    /// By the [map's name](Map::name).
     pub of_maps: BTreeMap<String, Types>,
     /// The vertices that have sent a key of one of the stages' types.
     proven: BTreeSet<VertexId>,
 }
 
-thread_local!(static OF_MAPS: RefCell<BTreeMap<String, Types>> = const { RefCell::new(BTreeMap::new()) });
+/// Something that a stage's code gives keys to, by its name.
+#[derive(Clone, Copy)]
+pub enum Map<'a> {
+    /// One of a key's collections.
+    Collection(&'a str),
+    /// Broadcast state.
+    Broadcast(&'a str),
+}
+
+impl Map<'_> {
+    pub(crate) fn name(self) -> String {
+        match self {
+            Map::Collection(name) => name.to_owned(),
+            Map::Broadcast(_) => self.to_string(),
+        }
+    }
+}
+
+impl std::fmt::Display for Map<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Map::Collection(name) => write!(f, "map \"{name}\""),
+            Map::Broadcast(name) => write!(f, "broadcast state \"{name}\""),
+        }
+    }
+}
+
+thread_local! {
+    static OF_MAPS: RefCell<BTreeMap<String, Types>> = const { RefCell::new(BTreeMap::new()) };
+    /// For each of those that has been given only keys of other types in this step.
+    static REFUSALS: RefCell<BTreeMap<String, Fault>> = const { RefCell::new(BTreeMap::new()) };
+}
 
 impl KeyTypes {
     pub fn is_empty(&self) -> bool {
@@ -76,22 +107,37 @@ impl KeyTypes {
         Ok(())
     }
 
-    /// Hands those of maps to [`vet_map_key`] before a step, or takes them back after it.
-    pub fn exchange(&mut self) {
-        OF_MAPS.with_borrow_mut(|lent| std::mem::swap(lent, &mut self.of_maps));
+    /// Runs a step, in which [`vet_map_key`] has the types of maps. It fails if a map was given only keys of other types.
+    ///
+    /// One such key proves nothing: code may look for an entry that it has never had, and then for a fallback.
+    pub fn watching_maps(&mut self, step: impl FnOnce() -> Result<()>) -> Result<()> {
+        if self.of_maps.is_empty() {
+            return step();
+        }
+        OF_MAPS.set(std::mem::take(&mut self.of_maps));
+        let outcome = catch(step);
+        self.of_maps = OF_MAPS.take();
+        REFUSALS.take().into_values().next().map_or(outcome, Err)
     }
 }
 
-/// Call it as a key goes into a map. It stops the job if that is the first since an upgrade, and `key_type`
-/// gives a type that no inherited key of the map has.
-pub fn vet_map_key(map: &str, key_type: impl FnOnce() -> KeyType) {
-    let Some(stored) = OF_MAPS.with_borrow(|types| types.get(map).cloned()) else { return };
+/// Call it as a key is looked for in a map, or goes into one.
+pub fn vet_map_key(map: Map<'_>, key_type: impl FnOnce() -> KeyType) {
+    if OF_MAPS.with_borrow(BTreeMap::is_empty) {
+        return;
+    }
+    let name = map.name();
+    let Some(stored) = OF_MAPS.with_borrow(|types| types.get(&name).cloned()) else { return };
     match key_type() {
         KeyType::Incomplete => {}
         KeyType::Undeclared(new) if !stored.contains(&new) => {
-            refusal(&format!("map \"{map}\""), &stored, &new, "it a type of keys").escape()
+            let fault = refusal(&map.to_string(), &stored, &new, "it a type of keys");
+            REFUSALS.with_borrow_mut(|all| all.insert(name, fault));
         }
-        KeyType::Undeclared(_) | KeyType::Declared => drop(OF_MAPS.with_borrow_mut(|types| types.remove(map))),
+        KeyType::Undeclared(_) | KeyType::Declared => {
+            OF_MAPS.with_borrow_mut(|types| types.remove(&name));
+            REFUSALS.with_borrow_mut(|all| all.remove(&name));
+        }
     }
 }
 

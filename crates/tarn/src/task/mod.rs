@@ -302,7 +302,6 @@ impl Stages for Task {
             unranked: Default::default(),
         };
         let key_types = self.key_types.get_mut();
-        key_types.exchange();
         let outcome = catch(|| {
             if input.is_sampled {
                 step.finish_trials(|stage| StageMarker::of(stage).enter())?;
@@ -323,9 +322,8 @@ impl Stages for Task {
                 step.enter(&stations[*station]);
                 lookup.borrow_mut().read_answers(&mut step)?;
             }
-            self.circuit.run(&mut self.members, &mut step)
+            key_types.watching_maps(|| self.circuit.run(&mut self.members, &mut step))
         });
-        key_types.exchange();
         outcome.map_err(|fault| fault.in_stage(step.stage()))?;
         self.records += output.records;
         self.watermark =
@@ -416,6 +414,10 @@ impl Framing for Task {
 
     fn sorted(&self, from: VertexId, frame: &[u8]) -> Option<Vec<u8>> {
         self.entry.as_ref()?.borrow().sorted(from, frame)
+    }
+
+    fn broadcasts<'a>(&self, from: VertexId, rest: &'a [u8]) -> Vec<&'a [u8]> {
+        self.entry.as_ref().map_or(Vec::new(), |entry| entry.borrow().broadcasts(from, rest))
     }
 
     fn part_bytes(&self, from: VertexId, rest: &[u8], least_bytes: usize) -> usize {

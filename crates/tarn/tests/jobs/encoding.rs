@@ -394,6 +394,16 @@ fn a_type_whose_writer_loses_a_part_is_refused() {
     }
     #[derive(Clone, Serialize, Deserialize)]
     struct Shop(#[serde(serialize_with = "short")] String);
+    fn first_ten<S: serde::Serializer>(all: &[Option<u32>], to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(all.iter().take(10))
+    }
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    struct Basket {
+        #[serde(serialize_with = "first_ten")]
+        items: Vec<Option<u32>>,
+        notes: [Option<u32>; 8],
+    }
+    assert_stopped(Basket::default, true, "`items`");
     assert_stopped(|| Shop("quay".into()), true, "does not write all");
     assert_stopped(|| Fee(0.004), true, "does not write all");
     assert_stopped(|| vec![Payer::Card("4002000012345678".into())], true, "does not write all");
@@ -555,6 +565,24 @@ mod known_issues {
             Card(String),
         }
         let job = job_with("key_by", || SelfDescribing(vec![Account::Card("4002".into())]));
+        assert!(complaint(job).is_some(), "it has changed in silence");
+    }
+
+    #[test]
+    #[should_panic(expected = "it has changed in silence")]
+    fn a_field_that_is_rounded_under_a_tag_is_stopped() {
+        fn whole<S: serde::Serializer>(euros: &f64, to: S) -> Result<S::Ok, S::Error> {
+            to.serialize_f64(euros.round())
+        }
+        #[derive(Clone, Serialize, Deserialize)]
+        #[serde(tag = "kind")]
+        enum Entry {
+            Fee {
+                #[serde(serialize_with = "whole")]
+                euros: f64,
+            },
+        }
+        let job = job_with("key_by", || SelfDescribing(Entry::Fee { euros: 0.4 }));
         assert!(complaint(job).is_some(), "it has changed in silence");
     }
 }

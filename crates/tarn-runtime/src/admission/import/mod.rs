@@ -13,6 +13,7 @@ mod tables;
 
 use super::shadow;
 use crate::job::{Instance, Job, plan_of};
+use crate::program::Plan;
 use crate::record_recovery::Recovery;
 use crate::refusal::Refusal;
 use crate::retry::{Backoff, persist};
@@ -196,7 +197,7 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
     } = draft;
     former.starts = starts::fix(&instance, &afresh, origin.as_ref()).await?;
     persist("migrate the job", || migration::prepare_to_replace(job, record)).await.map_err(Refusal)?;
-    takeover.carry_out(job, &instance).await?;
+    takeover.carry_out(job, &instance, origin.as_ref()).await?;
 
     let first_format = match record.progress.started {
         true => record.assignment.first_format,
@@ -238,6 +239,11 @@ fn sources(job: &Job) -> String {
 /// The sources of the record's last checkpoint, if that is an import and not the job's own.
 fn imported_sources(record: &Record) -> Option<String> {
     Some(plan_of(record.job_of_checkpoint()).ok()?.name.strip_prefix(IMPORT_OF)?.to_owned())
+}
+
+/// Whether this is the plan of a made-up job.
+pub(crate) fn is_import(plan: &Plan) -> bool {
+    plan.name.starts_with(IMPORT_OF)
 }
 
 /// Whether the job has taken no step since an import, so that another may replace that unasked.

@@ -10,7 +10,7 @@ use crate::retry::persist;
 use crate::savepoint::{Origin, TableSink};
 use crate::{history, record_recovery, stores};
 use anyhow::{Result, bail, ensure};
-use tarn_connectors::Position;
+use tarn_connectors::{Error, Position};
 use tarn_protocol::{Epoch, Record, Role};
 use tokio::time::sleep;
 
@@ -116,10 +116,11 @@ impl Takeover {
         ))
     }
 
-    pub async fn carry_out(self, job: &Job, instance: &Instance) -> Result<()> {
+    pub async fn carry_out(self, job: &Job, instance: &Instance, origin: Option<&Origin>) -> Result<()> {
+        if let Some(origin) = origin.filter(|it| it.instance != instance.id && it.plan.name == job.plan.name) {
+            self.note_earlier_run(job, origin.instance).await?;
+        }
         let Takeover::Retiring(original, _) = self else { return Ok(()) };
-        let (disks, left) = (Disks::new(&*job.control), Disk::of_earlier_run(&job.plan.name, original.id));
-        persist("reach the control store", || disks.add(&left)).await.map_err(Refusal)?;
         if let Some(kafka) = &original.stores.kafka {
             persist("retire the job's earlier run", || kafka.retire()).await.map_err(Refusal)?;
         } else {
@@ -132,6 +133,17 @@ impl Takeover {
                 break;
             }
             sleep(job.settings.silence).await;
+        }
+        Ok(())
+    }
+
+    /// Has erasures name the files of the savepoint's run, if that is retired or shares this one's checkpoint store.
+    async fn note_earlier_run(&self, job: &Job, instance: u64) -> Result<()> {
+        let checkpoints = job.checkpoints(instance)?;
+        let look = || async { checkpoints.has_markers().await.map_err(|error| Error::Unavailable(error.to_string())) };
+        if matches!(self, Takeover::Retiring(..)) || persist("look for earlier checkpoints", look).await.map_err(Refusal)? {
+            let (disks, left) = (Disks::new(&*job.control), Disk::of_earlier_run(&job.plan.name, instance));
+            persist("reach the control store", || disks.add(&left)).await.map_err(Refusal)?;
         }
         Ok(())
     }

@@ -116,7 +116,8 @@ pub(crate) async fn write(job: &Job, number: u32) -> Result<String> {
         let rows = draft.write(job, attempt.tick, share).await?;
         check_still_awaited(job, &record, number).await?;
         receipt.sign(withdrawn_version, &rows).await?;
-        Ok(format!("share {number} is imported, with {} rows", rows[number as usize].count))
+        let own: u64 = rows.chunks(count as usize).map(|part| part[number as usize].count).sum();
+        Ok(format!("share {number} is imported, with {own} rows"))
     };
     lease.hold(work).await
 }
@@ -164,11 +165,15 @@ async fn accept(receipts: &[Receipt], poll_interval: Duration) -> Result<()> {
 
 /// `rows[reader][owner]` are the owner's rows that were in the reader's files. A reader skips the rows of other shares, so if
 /// it found any, then it must have found the very ones that their owner did.
+///
+/// The owners come round again for each `--import`, since a share may have all the savepoint and only its own keys of that.
 fn check_none_left_out(rows: &[Vec<Rows>]) -> Result<()> {
-    ensure!(rows.iter().all(|found| found.len() == rows.len()), "the receipt of a share is damaged; import it again");
+    let is_whole = |found: &Vec<Rows>| found.len() == rows[0].len() && found.len().is_multiple_of(rows.len());
+    ensure!(rows.iter().all(is_whole), "the receipt of a share is damaged; import it again");
     for (reader, found) in rows.iter().enumerate() {
-        for (owner, &skipped) in found.iter().enumerate().filter(|(_, skipped)| skipped.count > 0) {
-            let imported = rows[owner][owner];
+        for (place, &skipped) in found.iter().enumerate().filter(|(_, skipped)| skipped.count > 0) {
+            let owner = place % rows.len();
+            let imported = rows[owner][place];
             ensure!(
                 skipped == imported,
                 "the files of share {reader} have {} rows that belong to share {owner}, but share {owner} imported {}{}. \

@@ -73,6 +73,11 @@ impl Exchange {
         Exchange { process: process.clone(), store, epoch, task, name }
     }
 
+    /// The one that has, in place of rows, a memo with the types of the collections of all the task's vertex.
+    pub fn of_types(self) -> Exchange {
+        Exchange { name: format!("{}_types", self.name), ..self }
+    }
+
     /// Runs `deal` on a thread of its own, and stores the rows that it puts.
     pub async fn write<T: Send + 'static>(
         &self,
@@ -141,7 +146,7 @@ impl Exchange {
         Ok(())
     }
 
-    async fn read_section(&self, Section { heir, chunk, range, checksum }: Section) -> Result<(bool, Bytes), String> {
+    pub async fn read_section(&self, Section { heir, chunk, range, checksum }: Section) -> Result<(bool, Bytes), String> {
         match self.read(&self.name_of(chunk), Some(range)).await? {
             Some(rows) if crc32c::crc32c(&rows) == checksum => Ok((heir.is_none(), rows)),
             _ => self.give_up().await,

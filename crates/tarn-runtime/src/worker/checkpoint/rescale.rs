@@ -6,6 +6,7 @@ use super::exchange::{Exchange, Put, READS_AT_ONCE};
 use super::salvage::memo_of_lost;
 use super::salvage::siblings::{broadcast_stages, sound_sibling};
 use super::store_io::{load, read_part};
+use crate::admission::import::is_import;
 use crate::job::Instance;
 use crate::program::{Forebear, Legacy, Plan, Stages};
 use crate::status::Work;
@@ -20,9 +21,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::from_fn;
 use std::sync::Arc;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Repairs, Role, TaskId, Tick, memo_at_rest};
+use tarn_protocol::{Repairs, Role, TaskId, Tick, Version, memo_at_rest};
 use tarn_state::{SnapshotId, State};
 use tokio::sync::mpsc;
+
+/// Up to how many memos each heir reads by itself. Beyond that the cost would be the square of a wide job's parallelism.
+const SIBLINGS_READ_MAX: usize = 8;
 
 /// What a task needs in order to take its share.
 #[derive(Clone)]
@@ -31,6 +35,7 @@ struct Heir {
     instance: Instance,
     role: Role,
     former: Plan,
+    is_same_code: bool,
     stages: BTreeSet<String>,
     stopping_point: Tick,
     repairs: Repairs,
@@ -50,13 +55,17 @@ pub(crate) async fn inherit(
     instance: Instance,
     role: Role,
     former_job: String,
+    maker: Option<Version>,
     at: SnapshotId,
     repairs: Repairs,
 ) {
     let work = async {
         let former: Plan = serde_json::from_str(&former_job).map_err(|error| error.to_string())?;
         let stages = process.job.program.heirs(&former)?;
-        Heir { process: process.clone(), instance, role, former, stages, stopping_point: at.tick, repairs }
+        let is_same_code = maker.is_some_and(|it| it.logic == process.job.build().version().logic)
+            && former.version == process.job.plan.version
+            && !is_import(&former);
+        Heir { process: process.clone(), instance, role, former, is_same_code, stages, stopping_point: at.tick, repairs }
             .gather(at)
             .await
     };
@@ -89,6 +98,7 @@ impl Heir {
         for forebear in forebears.iter().filter(|it| it.dealer == Some(index)) {
             dealt.insert(forebear.task, self.deal(forebear.task, self.load(forebear, checkpoint).await?).await?);
         }
+        let types = self.types_of_siblings(&forebears, index, checkpoint).await?;
         let look = |task| {
             let (heir, id) = (&self, SnapshotId { task, ..checkpoint });
             async move {
@@ -100,7 +110,6 @@ impl Heir {
         let looks = stream::iter(Vec::from_iter(others.map(|it| look(it.task))));
         let mut awaited: BTreeMap<_, _> = looks.buffer_unordered(READS_AT_ONCE).try_collect().await?;
 
-        let types = self.memos_of_siblings(forebears.first(), checkpoint).await;
         let ((sender, receiver), heir) = (mpsc::channel(1), self.clone());
         let sifting = tokio::task::spawn_blocking(move || heir.sift(receiver, &siblings, types));
         for forebear in &forebears {
@@ -123,13 +132,38 @@ impl Heir {
         sifting.await.unwrap_or_else(|panic| die(panic))
     }
 
-    /// The stages' memos of a forebear's [siblings](Plan::siblings). Their own heirs report those that are damaged.
-    async fn memos_of_siblings(&self, forebear: Option<&Forebear>, checkpoint: SnapshotId) -> Vec<Bytes> {
+    /// Memos that have the types of all collections of the first forebear's [siblings](Plan::siblings).
+    /// Where those are many, the first heir sums them up for the others.
+    async fn types_of_siblings(&self, forebears: &[Forebear], index: u32, checkpoint: SnapshotId) -> Result<Vec<Bytes>, String> {
+        let siblings_of = |forebear: &Forebear| self.process.job.plan.siblings(forebear.task, &self.former);
+        let Some(own) = forebears.first().filter(|_| !self.is_same_code).map(siblings_of) else { return Ok(Vec::new()) };
+        let vertices = BTreeSet::from_iter(forebears.iter().filter(|_| index == 0).map(siblings_of));
+        for siblings in vertices.into_iter().filter(|siblings| siblings.len() > SIBLINGS_READ_MAX) {
+            let (exchange, heir) = (self.exchange(siblings[0]).of_types(), self.clone());
+            let memos = self.memos_of(siblings, checkpoint).await;
+            let sum_up = move |put: Put<'_>| {
+                let Some(first) = memos.iter().find(|memo| !memo.is_empty()) else { return Ok(true) };
+                let stages = heir.process.job.program.instantiate(setting_of(&heir.process, &heir.instance, heir.role));
+                Ok(put(None, &stages.with_types_of(first, &memos, &heir.stages).map_err(stop_job)?))
+            };
+            exchange.write(sum_up).await?;
+        }
+        if own.len() <= SIBLINGS_READ_MAX {
+            return Ok(self.memos_of(own, checkpoint).await);
+        }
+        let (exchange, mut memos) = (self.exchange(own[0]).of_types(), Vec::new());
+        for section in exchange.await_sections(index).await? {
+            memos.push(exchange.read_section(section).await?.1);
+        }
+        Ok(memos)
+    }
+
+    /// The stages' memos of some former tasks. Their own heirs report those that are damaged.
+    async fn memos_of(&self, siblings: Vec<TaskId>, checkpoint: SnapshotId) -> Vec<Bytes> {
         let read = |task| async move {
             let part = read_part(&self.process, &self.instance, SnapshotId { task, ..checkpoint }).await.ok()?;
             Some(open_memo(&memo_at_rest(&part).ok()?).ok()?.stages)
         };
-        let siblings = forebear.map_or(Vec::new(), |it| self.process.job.plan.siblings(it.task, &self.former));
         stream::iter(siblings).map(read).buffered(READS_AT_ONCE).map(Option::unwrap_or_default).collect().await
     }
 
@@ -162,8 +196,8 @@ impl Heir {
         let deal = move |put: Put<'_>| {
             let stages = heir.process.job.program.instantiate(setting_of(&heir.process, &heir.instance, heir.role));
             let (version, heirs, its_memo) = (heir.former.version, &heir.stages, open_memo(&memo)?.stages);
-            let hints = &heir.former.terms.hints;
-            stages.deal(Legacy { version, hints, heirs, memo: &its_memo, state: &mut state }, put).map_err(stop_job)?;
+            let (hints, is_same_code) = (&heir.former.terms.hints, heir.is_same_code);
+            stages.deal(Legacy { version, is_same_code, hints, heirs, memo: &its_memo, state: &mut state }, put).map_err(stop_job)?;
             Ok((state, memo))
         };
         self.exchange(former).write(deal).await
@@ -177,7 +211,7 @@ impl Heir {
         siblings: &BTreeSet<TaskId>,
         mut types: Vec<Bytes>,
     ) -> Result<Inheritance, String> {
-        let Heir { process, instance, role, former, stages: heirs, .. } = self;
+        let Heir { process, instance, role, former, is_same_code, stages: heirs, .. } = self;
         let setting = setting_of(&process, &instance, role);
         let (index, parallelism) = (setting.index, setting.plan.vertices[setting.vertex.0].shape.parallelism);
         let start = setting.plan.vertices[setting.vertex.0].stages.first().and_then(|it| former.starts.get(it));
@@ -203,7 +237,7 @@ impl Heir {
             let its_memo = stages.with_types_of(&its_memo, &std::mem::take(&mut types), &heirs).map_err(stop_job)?;
             let (version, hints) = (former.version, &former.terms.hints);
             let heirs = if siblings.contains(&forebear.task) { &broadcast } else { &heirs };
-            let legacy = Legacy { version, hints, heirs, memo: &its_memo, state: &mut left };
+            let legacy = Legacy { version, is_same_code, hints, heirs, memo: &its_memo, state: &mut left };
             if forebear.is_replaced && stages.can_adopt(&former, heirs, &its_memo) {
                 stages.adopt(legacy, forebear.is_rescaled).map_err(stop_job)?;
                 own = Some(left);

@@ -48,7 +48,8 @@ impl Parts {
         rest
     }
 
-    fn rest(&mut self, stages: &dyn Stages, (producer, from): Sender, frame: &Bytes) -> Bytes {
+    /// What is yet to be read of a frame.
+    pub fn rest(&mut self, stages: &dyn Stages, (producer, from): Sender, frame: &Bytes) -> Bytes {
         let sort = || stages.sorted(from, frame).map_or_else(|| frame.clone(), Bytes::from);
         let sorted = self.sorted.entry(producer).or_insert_with(sort);
         sorted.slice(self.begun.get(&producer).map_or(0, |read| sorted.len().min(*read))..)
