@@ -9,6 +9,7 @@ from collections.abc import Collection, Mapping
 from typing import Any
 
 import msgspec
+from msgspec import inspect as types
 from tarn import _hints, context
 
 MAPPINGS = (dict, collections.Counter, collections.OrderedDict, collections.defaultdict)
@@ -40,14 +41,14 @@ def parse_state(given: str, hint: Any, initial: object) -> object:
     container: Any = cls
     if parts := _parts_of(hint, cls in MAPPINGS):
         return _like(initial, parse(given, container[parts]))
-    value, fields = parse(given, cls), initial if cls is dict and isinstance(initial, dict) else {}
+    value, fields = msgspec.json.decode(given, type=dict if cls in MAPPINGS else list), initial if cls is dict and isinstance(initial, dict) else {}
     for name, start in fields.items():
         if name not in value:
             raise ValueError(f"it lacks the field `{name}`; give the whole value")
         if start is not None:
             value[name] = parse_state(json.dumps(value[name]), Any, start)
-    _refuse_guesses({name: it for name, it in value.items() if name not in fields} if cls in MAPPINGS else list(value))
-    return _like(initial, value)
+    _refuse_guesses({name: it for name, it in value.items() if name not in fields} if cls in MAPPINGS else value)
+    return _like(initial, container(None, value) if cls is collections.defaultdict else container(value))
 
 
 def _parts_of(hint: Any, is_mapping: bool) -> tuple[Any, ...]:
@@ -79,7 +80,41 @@ def parse(given: str, hint: Any) -> Any:
         )
     value = msgspec.json.decode(given, type=hint, dec_hook=_container)
     _check_fields(json.loads(given), value, "$")
+    _check_hints(json.loads(given), types.type_info(hint))
     return value
+
+
+def _check_hints(plain: Any, node: Any) -> None:
+    """Refuses guesses at any depth. `plain` has been read as the type that `node` describes."""
+    if not plain or not isinstance(plain, dict | list):
+        return
+    parts: list[tuple[Any, Any]] = []
+    match node:
+        case types.Metadata():
+            parts = [(plain, node.type)]
+        case types.UnionType():
+            parts = [(plain, it) for it in node.types]
+        case types.AnyType():
+            _refuse_guesses([plain])
+        case types.DictType() if isinstance(plain, dict):
+            if isinstance(node.key_type, types.AnyType):
+                _refuse_guesses(dict.fromkeys(plain))
+            parts = [(it, node.value_type) for it in plain.values()]
+        case types.CollectionType() if isinstance(plain, list):
+            parts = [(it, node.item_type) for it in plain]
+        case types.TupleType() if isinstance(plain, list):
+            parts = list(zip(plain, node.item_types, strict=False))
+        case types.StructType() | types.DataclassType() | types.TypedDictType() | types.NamedTupleType():
+            tag_field = getattr(node, "tag_field", None)
+            if (isinstance(node, types.NamedTupleType) or getattr(node, "array_like", False)) != isinstance(plain, list):
+                return
+            if isinstance(plain, list):
+                names = [tag_field] * bool(tag_field) + [it.encode_name for it in node.fields]
+                plain = dict(zip(names, plain, strict=False))
+            if not tag_field or plain.get(tag_field) in (None, getattr(node, "tag", None)):
+                parts = [(plain.get(it.encode_name), it.type) for it in node.fields]
+    for part, its in parts:
+        _check_hints(part, its)
 
 
 def _container(hint: Any, plain: Any) -> object:
@@ -99,18 +134,33 @@ def _container(hint: Any, plain: Any) -> object:
 
 def _like(initial: Any, value: Any) -> Any:
     """JSON has neither a deque's `maxlen` nor a defaultdict's factory, so those are as the state starts."""
-    if type(initial) is not type(value):
-        return value
+    initial = initial if type(initial) is type(value) else None
+    if isinstance(value, collections.deque | collections.defaultdict) and initial is None:
+        lacking = "maxlen" if isinstance(value, collections.deque) else "factory"
+        raise TypeError(
+            f"JSON does not have the {lacking} of a {type(value).__name__}, and the state does not start with this one, so "
+            "this key can only be erased"
+        )
+    if isinstance(value, list | tuple | collections.deque):
+        for element in value:
+            _like(None, element)
     if isinstance(value, collections.deque):
         return collections.deque(value, initial.maxlen)
     if isinstance(value, collections.defaultdict):
         value.default_factory = initial.default_factory
-    elif isinstance(value, dict):
-        value.update({name: _like(start, value[name]) for name, start in initial.items() if name in value})
+    if isinstance(value, dict):
+        starts, make = initial or {}, getattr(initial, "default_factory", None) or (lambda: None)
+        for name, part in value.items():
+            value[name] = _like(starts[name] if name in starts else make(), part)
     for name in (_field_names(value) or {}).values():
         force = msgspec.structs.force_setattr if isinstance(value, msgspec.Struct) else object.__setattr__
-        force(value, name, _like(getattr(initial, name), getattr(value, name)))
+        force(value, name, _like(_default(value, name) if initial is None else getattr(initial, name), getattr(value, name)))
     return value
+
+
+def _default(value: Any, name: str) -> Any:
+    fields = msgspec.structs.fields(value) if isinstance(value, msgspec.Struct) else dataclasses.fields(value)
+    return next((it.default_factory() for it in fields if it.name == name and callable(it.default_factory)), None)
 
 
 def _field_names(value: Any) -> dict[str, str] | None:

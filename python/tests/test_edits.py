@@ -2,6 +2,7 @@
 
 import collections
 import dataclasses
+import dataclasses
 import hashlib
 import json
 from collections.abc import Mapping, MutableSequence
@@ -82,7 +83,7 @@ class Named(TypedDict):
         ('{"7": 0.5}', Mapping[int, float], collections.Counter(), "Counter({7: 0.5})"),
         ('{"7": 3}', dict[int, int], collections.defaultdict(int), "defaultdict(<class 'int'>, {7: 3})"),
         ('{"7": 3}', Annotated[dict[int, int], ""], {}, "{7: 3}"),
-        ('[{"last": []}]', MutableSequence[Card], [], "[Card(last=deque([]))]"),
+        ('[{"last": []}]', MutableSequence[Card], [], "[Card(last=deque([], maxlen=2))]"),
         ("[[1, 2]]", list[tuple[int, int]] | None, [], "[(1, 2)]"),
         ("[[1, 2]]", MutableSequence[tuple[int, int]], collections.deque(maxlen=1), "deque([(1, 2)], maxlen=1)"),
     ],
@@ -106,3 +107,18 @@ def test_json_that_the_stage_would_trip_over_is_refused(given: str, hint: Any, i
 def test_contents_whose_type_nothing_gives_are_refused(given: str, initial: object) -> None:
     with pytest.raises(TypeError, match="hint with parameters"):
         _editing.parse_state(given, Any, initial)
+
+
+@pytest.mark.parametrize(
+    ("hint", "given", "cause"),
+    [
+        (dict, '{"7": 3}', "hint with parameters"),
+        (list[dict[Any, int]] | None, '[{"7": 3}]', "hint with parameters"),
+        (Any, "[1, 2]", "hint with parameters"),
+        (dict[str, collections.deque[int]], '{"a": [1]}', "maxlen"),
+    ],
+)
+def test_nothing_is_guessed_within_a_field(hint: Any, given: str, cause: str) -> None:
+    cls = dataclasses.make_dataclass("Terminal", [("seen", hint), ("plain", dict)])
+    with pytest.raises(TypeError, match=cause):
+        _editing.parse_state(f'{{"plain": {{"a": 1}}, "seen": {given}}}', cls, cls({}, {}))

@@ -12,6 +12,8 @@ from support import Launcher
 # An ordinary time, one that clocks skip, one that they repeat, and one from before standard time.
 READINGS = [datetime(2031, 5, 1, 12), datetime(2024, 3, 10, 2, 30), datetime(2024, 11, 3, 1, 30), datetime(1850, 1, 1)]
 TIMES = [it.replace(tzinfo=ZoneInfo("America/New_York"), fold=fold) for it in READINGS for fold in (0, 1)]
+# Some copies of the zones' database have Berlin's double summer time there.
+TIMES += [datetime(1945, 7, 1, tzinfo=ZoneInfo("Europe/Copenhagen"))] * 2
 JOB = f"""
 import datetime, zoneinfo
 
@@ -46,8 +48,11 @@ def test_a_time_with_a_named_zone_is_exported_as_its_instant(tmp_path: Path) -> 
     assert [(it["until"], it["past"]) for it in rows] == [(it, [it]) for it in instants]
 
     # Half of the rows are as stored format 23 exported them.
-    for row in rows[::2]:
+    for row in rows[:-2:2]:
         row.update(until=None, past=None, _exact=row["_exact"].removeprefix(b"\xff" * 8))
+    # And one as format 24 did.
+    in_berlin = datetime(1945, 6, 30, 21, tzinfo=UTC)
+    rows[-1].update(until=in_berlin, past=[in_berlin], _exact=b"\xff" * 8 + rows[-1]["_exact"][8:])
     pq.write_table(pa.Table.from_pylist([it | {"limit": 2} for it in rows], table.schema), tmp_path / "mended.parquet")
     with launch(tmp_path, JOB, "--from", "monday", "--import", "show=mended.parquet") as job:
         assert shown(job) == [it.replace("limit=1", "limit=2") for it in before]

@@ -1,13 +1,14 @@
 """Going back to an earlier version, or on from a recovery, loses no state unasked."""
 
+import contextlib
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues import launch, script, settled, stop
+from known_issues import expect, known_issue, launch, script, settled, stop
 from support import Launcher, server, wait_for
 
 
@@ -102,6 +103,23 @@ job.source("in", int).key_by(lambda it: it).process_with_broadcast(blocked, judg
 """
 
 
+@contextlib.contextmanager
+def recovered(folder: Path, code: str) -> Iterator[Launcher]:
+    """The job, once it has given up its last task."""
+    parts = list(folder.glob("tarn-data/checkpoints/*/*/parts/*"))
+    last_task = max(int(it.name.rsplit("_", 1)[1]) for it in parts)
+    for part in parts:
+        if part.name.endswith(f"_{last_task}"):
+            part.unlink()
+    for disk in folder.glob("tarn-data/worker-*/"):
+        shutil.rmtree(disk)
+    with launch(folder, code, parallelism=2) as job:
+        assert "cannot restore" in settled(job)
+        job.tarn("recover", "--yes")
+        job.await_protection()
+        yield job
+
+
 @pytest.mark.parametrize("is_stopped", [True, False])
 def test_a_task_that_is_given_up_gets_the_broadcast_state_of_the_others(tmp_path: Path, is_stopped: bool) -> None:
     def lengths(job: Launcher) -> set[int]:
@@ -116,18 +134,36 @@ def test_a_task_that_is_given_up_gets_the_broadcast_state_of_the_others(tmp_path
         job.tarn("checkpoint")
         if is_stopped:
             stop(job)
-    parts = list(tmp_path.glob("tarn-data/checkpoints/*/*/parts/*"))
-    last_task = max(int(it.name.rsplit("_", 1)[1]) for it in parts)
-    for part in parts:
-        if part.name.endswith(f"_{last_task}"):
-            part.unlink()
-    for folder in tmp_path.glob("tarn-data/worker-*/"):
-        shutil.rmtree(folder)
-    with launch(tmp_path, BLOCKED, parallelism=2) as job:
-        assert "cannot restore" in settled(job)
-        job.tarn("recover", "--yes")
-        job.await_protection()
+    with recovered(tmp_path, BLOCKED) as job:
         assert lengths(job) == {1}
+
+
+BEHIND = """
+import os, time
+def judge(card: str, _: None, blocked):
+    if card == "a":
+        return time.sleep(0.01 * os.path.exists("slow"))
+    return len(blocked)
+job = tarn.Job("cards")
+blocked = job.source("blocked", tuple[int, int]).broadcast("list")
+job.source("in", str).key_by(lambda it: it).process_with_broadcast(blocked, judge).sink("out")
+"""
+
+
+def test_a_task_that_is_given_up_keeps_a_change_that_the_others_had_yet_to_read(tmp_path: Path) -> None:
+    (tmp_path / "slow").touch()
+    with launch(tmp_path, BEHIND, parallelism=2) as job:
+        job.await_protection()
+        # The first task has the card "a", and the second "d".
+        job.send("in", *["a"] * 10_000)
+        assert ask(job, "d") == 0
+        job.send("blocked", [7, 1])
+        wait_for(lambda: ask(job, "d") == 1)
+        job.tarn("checkpoint")
+        job.tarn("checkpoint")
+    (tmp_path / "slow").unlink()
+    with recovered(tmp_path, BEHIND) as job:
+        assert ask(job, "d") == 1
 
 
 COUNT = """
@@ -175,3 +211,47 @@ def test_a_job_that_was_not_stopped_refuses_another_type_of_state(tmp_path: Path
         ask(job, 0)
     with launch(tmp_path, COUNT.format(out="out").replace("list[int]", "list[str]")) as job:
         assert "was list[int], and is list[str]" in settled(job)
+
+
+def test_a_start_after_a_stop_refuses_another_type_of_key_and_takes_the_mended_code(tmp_path: Path) -> None:
+    code = COUNT.format(out="out")
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        ask(job, 0)
+        stop(job)
+    with launch(tmp_path, code.replace('"a"', "7")) as job:
+        job.await_protection()
+        job.send("in", 0)
+        assert "first key is of type int" in wait_for(lambda: job.status().get("error"))
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        assert job.values("out", 2) == [1, 2]
+
+
+@known_issue("unhinted keys")
+def test_a_job_that_was_not_stopped_refuses_another_type_of_key(tmp_path: Path) -> None:
+    code = COUNT.format(out="out")
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        ask(job, 0)
+        job.tarn("checkpoint")
+    with launch(tmp_path, code.replace('"a"', "7")) as job:
+        if not settled(job):
+            job.send("in", 0)
+            wait_for(lambda: job.status().get("error") or len(job.lines("out", 1)) > 1)
+            expect(job.values("out", 1), [1], symptom=[1, 1])
+
+
+@known_issue("failed trials")
+def test_a_trial_that_fails_at_its_first_key_is_taken_back(tmp_path: Path) -> None:
+    code = LIMIT.format(default=0, version=1)
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        ask(job, 100)
+
+        def send_a_key() -> None:
+            job.send("in", 0)
+            wait_for(lambda: job.status().get("error") or len(job.lines("out", 1)) > 1)
+
+        upgrade_and_revert(job, code.replace('"a"', "7"), send_a_key)
+        expect(job.status()["state"], "running", symptom="failed")

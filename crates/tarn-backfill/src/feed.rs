@@ -11,7 +11,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use tarn::backfill::mistaken_unit;
-use tarn::backfill::wire::{Edge, Examined, Fields, KnownRow, Matching, Request, Source, SourceKind, TimeIn, Trial, entries};
+use tarn::backfill::wire::{
+    Edge, Examined, Fields, KnownRow, Matching, Request, Source, SourceKind, TimeIn, Trial, entries,
+};
 
 /// How many rows are searched for a field that tells them apart.
 const SAMPLE_ROWS: u64 = 4096;
@@ -170,9 +172,12 @@ fn try_row(source: &Source, order: &Order, worker: &Worker, row: &[u8]) -> Resul
 
 /// The field that tells the first rows apart. A mistake in those is left for the reading of all rows to report.
 fn find_id(source: &Source, mut chunks: Chunks<'_>, order: &Order, worker: &Worker) -> Result<Option<String>> {
-    let (mut rows, time, try_row) = (Vec::new(), order.time_of(source), |row: &[u8]| try_row(source, order, worker, row));
+    let (mut rows, time, try_row) =
+        (Vec::new(), order.time_of(source), |row: &[u8]| try_row(source, order, worker, row));
     let is_wanted = |chunk: &Chunk<'_>| chunk.rows_before < SAMPLE_ROWS;
-    while let Some(chunk) = chunks.next(&try_row).ok().flatten().filter(|it| is_wanted(it) && rows.len() < SAMPLE_BYTES_MAX) {
+    while let Some(chunk) =
+        chunks.next(&try_row).ok().flatten().filter(|it| is_wanted(it) && rows.len() < SAMPLE_BYTES_MAX)
+    {
         rows.extend_from_slice(&chunk.rows);
     }
     worker.ask(&Request::FindId { source: source.stage.clone(), time, rows: rows.into() })

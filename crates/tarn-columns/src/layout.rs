@@ -6,7 +6,7 @@
 
 use crate::columns::{Builder, Reader, reader};
 use crate::misfit::Misfit;
-use crate::python::{Hint, Hints, check_key, check_key_column};
+use crate::python::{Hint, Hints, NamedZones, check_key, check_key_column};
 use crate::types::{PythonForm, Type, put_sized, take_sized, with_length};
 use anyhow::Result;
 use arrow_array::{ArrayRef, RecordBatch, StructArray, make_array, new_null_array};
@@ -18,9 +18,11 @@ use tarn_runtime::savepoint::{Cell, Role};
 use tarn_runtime::shape::Kind;
 
 const EXACT: &str = "_exact";
-/// Starts the [`EXACT`] of a row whose columns show a time with a named zone. Stored format 23 exported a null there,
-/// which must not pass for a user's change. It is no length, so that release refuses the row, and does not drop the zone.
-const SHOWS_NAMED_ZONES: [u8; 8] = u64::MAX.to_le_bytes();
+/// A time that an earlier stored format exported otherwise must not pass for a user's change. So the [`EXACT`] of a row
+/// starts with the mark of the last of these rules by which its columns would differ. A mark is no length, so a release that
+/// does not know it refuses the row, and does not drop the zone.
+const FORMER_ZONES: [(NamedZones, [u8; 8]); 2] =
+    [(NamedZones::Unknown, u64::MAX.to_le_bytes()), (NamedZones::Bundled, (u64::MAX - 1).to_le_bytes())];
 /// pandas adds this column to a frame from which rows have been dropped.
 const PANDAS_INDEX: &str = "__index_level_0__";
 
@@ -122,27 +124,29 @@ impl Framing {
     }
 }
 
-/// See [`SHOWS_NAMED_ZONES`].
-fn without_named_zones(stored: &Type) -> Type {
-    fn forget(stored: &mut Type) {
+/// The type by each of the [`FORMER_ZONES`].
+fn with_former_zones(stored: &Type) -> [Type; 2] {
+    fn change(stored: &mut Type, zones: NamedZones) {
         match stored {
-            Type::Python(_, hint) => hint.forget_named_zones(),
-            Type::Option(part) | Type::List(part) => forget(part),
-            Type::Struct(fields) => fields.iter_mut().for_each(|(_, field)| forget(field)),
+            Type::Python(_, hint) => hint.use_former_zones(zones),
+            Type::Option(part) | Type::List(part) => change(part, zones),
+            Type::Struct(fields) => fields.iter_mut().for_each(|(_, field)| change(field, zones)),
             _ => {}
         }
     }
-    let mut former = stored.clone();
-    forget(&mut former);
-    former
+    FORMER_ZONES.map(|(zones, _)| {
+        let mut former = stored.clone();
+        change(&mut former, zones);
+        former
+    })
 }
 
 /// Makes batches of a table's rows.
 pub struct RowWriter {
     /// For each cell, its form, whether that [is lossy](Type::is_lossy), and its columns.
     cells: Vec<(Form, bool, Vec<Builder>)>,
-    /// Each cell that may hold times, with its type [without named zones](without_named_zones).
-    timed: Vec<(usize, Type)>,
+    /// Each cell that may hold times, with its [former types](with_former_zones).
+    timed: Vec<(usize, [Type; 2])>,
     exact: Builder,
     /// That of its batches.
     pub schema: SchemaRef,
@@ -160,8 +164,8 @@ impl RowWriter {
             cells.push((form.clone(), form.stored.is_lossy(), builders));
         }
         fields.push(exact.field(EXACT));
-        let former = layout.0.iter().map(|form| without_named_zones(&form.stored)).enumerate();
-        let timed = former.filter(|(cell, former)| *former != layout.0[*cell].stored).collect();
+        let former = layout.0.iter().map(|form| with_former_zones(&form.stored)).enumerate();
+        let timed = former.filter(|(cell, former)| former[0] != layout.0[*cell].stored).collect();
         RowWriter { cells, timed, exact, schema: Schema::new(fields).into(), buffers: Default::default() }
     }
 
@@ -186,15 +190,18 @@ impl RowWriter {
         if is_exact {
             return self.exact.push_null();
         }
-        let shows_named_zones = self.timed.iter().any(|(cell, former)| {
-            let (form, mut shown) = (&self.cells[*cell].0, [Vec::new(), Vec::new()]);
-            let value = form.framing.open(row[*cell], framed).unwrap_or_default();
-            form.stored.project(&mut { value }, &mut shown[0]).is_some()
-                && (former.project(&mut { value }, &mut shown[1]).is_none() || shown[0] != shown[1])
-        });
+        let mut differs_by = |rules: usize| {
+            self.timed.iter().any(|(cell, former)| {
+                let (form, mut shown) = (&self.cells[*cell].0, [Vec::new(), Vec::new()]);
+                let value = form.framing.open(row[*cell], framed).unwrap_or_default();
+                form.stored.project(&mut { value }, &mut shown[0]).is_some()
+                    && (former[rules].project(&mut { value }, &mut shown[1]).is_none() || shown[0] != shown[1])
+            })
+        };
+        let mark = (0..FORMER_ZONES.len()).rfind(|rules| differs_by(*rules)).map(|rules| FORMER_ZONES[rules].1);
         plain.clear();
         with_length(plain, |out| {
-            out.extend(SHOWS_NAMED_ZONES.iter().filter(|_| shows_named_zones));
+            out.extend(mark.iter().flatten());
             row.iter().for_each(|cell| put_sized(cell, out));
         });
         self.exact.push(&mut &plain[..]);
@@ -219,7 +226,7 @@ pub struct RowReader {
 
 struct CellReader {
     form: Form,
-    without_named_zones: Type,
+    former: [Type; 2],
     read: Reader,
     is_plain: bool,
     is_spread: bool,
@@ -270,8 +277,8 @@ impl RowReader {
                         .within(form.name));
                 }
             };
-            let (is_plain, without_named_zones) = (plain == form.stored, without_named_zones(&form.stored));
-            readers.push(CellReader { is_plain, form, without_named_zones, read, is_spread, is_guessed_key });
+            let (is_plain, former) = (plain == form.stored, with_former_zones(&form.stored));
+            readers.push(CellReader { is_plain, form, former, read, is_spread, is_guessed_key });
         }
         let is_surplus = |name: &&&str| layout.other_names(usize::MAX).all(|known| known != **name);
         if let Some(name) = names.iter().find(is_surplus).filter(|_| readers.iter().all(|it| !it.is_spread)) {
@@ -288,15 +295,15 @@ impl RowReader {
         exact.clear();
         (self.exact)(row, exact).map_err(|it| it.within(EXACT))?;
         let originals = take_sized(&mut &exact[1..]);
-        let after_mark = originals.and_then(|all| all.strip_prefix(&SHOWS_NAMED_ZONES));
-        let mut originals = after_mark.or(originals);
+        let marked = FORMER_ZONES.iter().position(|(_, mark)| originals.is_some_and(|all| all.starts_with(mark)));
+        let mut originals = originals.map(|all| &all[marked.map_or(0, |rules| FORMER_ZONES[rules].1.len())..]);
         for (reader, cell) in self.readers.iter().zip(&mut self.cells) {
             let damaged =
                 || Misfit::new("it is not as it was exported; leave it as it was, or make it null").within(EXACT);
             let original = originals.as_mut().map(|all| take_sized(all).ok_or_else(damaged)).transpose()?;
             cell.clear();
             plain.clear();
-            let stored = if after_mark.is_some() { &reader.form.stored } else { &reader.without_named_zones };
+            let stored = reader.former.get(marked.map_or(0, |rules| rules + 1)).unwrap_or(&reader.form.stored);
             let read = reader.read(row, stored, original, plain, cell);
             read.map_err(|it| if reader.is_spread { it } else { it.within(&reader.form.name) })?;
         }

@@ -65,7 +65,11 @@ impl Collection {
     }
 
     /// Calls `work` with an encoded key of the map.
-    fn with_key<T>(&self, key: &Object<'_>, work: impl FnOnce(&mut StateContext<'_, Key>, &Encoded) -> T) -> PyResult<T> {
+    fn with_key<T>(
+        &self,
+        key: &Object<'_>,
+        work: impl FnOnce(&mut StateContext<'_, Key>, &Encoded) -> T,
+    ) -> PyResult<T> {
         let (py, key) = (key.py(), Encoded(crate::codec::encode_key(key, Vec::new())?));
         let undeclared_type = || -> PyResult<_> {
             let key = crate::codec::decode(py, &key.0)?;
@@ -164,7 +168,8 @@ fn in_broadcast<T>(work: impl FnOnce(&crate::context::BroadcastMap) -> T) -> PyR
 #[pyfunction]
 pub fn broadcast_get<'py>(name: &str, stored: Object<'py>, key: Object<'py>) -> PyResult<Vec<Object<'py>>> {
     let (py, key) = (key.py(), BroadcastKey(keys::encode(&key)?));
-    let undeclared_type = || -> PyResult<_> { stored.call_method1("undeclared_type", (keys::decode(py, &key.0)?,))?.extract() };
+    let undeclared_type =
+        || -> PyResult<_> { stored.call_method1("undeclared_type", (keys::decode(py, &key.0)?,))?.extract() };
     let get = |map: &crate::context::BroadcastMap| {
         vet_map_key(Map::Broadcast(name), || key_type(undeclared_type().or_fail_job(py)));
         map.get(&key).cloned()

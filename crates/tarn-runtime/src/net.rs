@@ -310,8 +310,10 @@ pub(crate) async fn welcome(
 ) -> Result<(Socket, Purpose)> {
     let mut stream = job.transport.as_server(tcp).await?;
     let greeting = tokio::time::timeout(GREETING_TIMEOUT, read(&mut stream, GREETING_BYTES_MAX)).await;
-    let Greeting { link_version, call } =
-        greeting.context("it sent no greeting")?.context("its greeting is not Tarn's, or only one end has --tls")?;
+    let Greeting { link_version, call } = match greeting.context("it sent no greeting")? {
+        Err(error) if error.is::<std::io::Error>() => return Err(error.context("it hung up before its greeting")),
+        greeting => greeting.context("its greeting is not Tarn's, or only one end has --tls")?,
+    };
     let own_version = Release::this().link_version;
     let why = match serde_json::from_slice(&call) {
         Ok(Call { job: name, fingerprint, purpose }) if link_version == own_version || purpose.is_handshake() => {

@@ -99,6 +99,9 @@ pub struct FixedStart {
     pub origin: u32,
     /// By partition. `None` stands for the oldest message, whichever that is by the time it is read.
     pub offsets: Vec<Option<u64>>,
+    /// The stream, if they are its ends at that time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest_of: Option<String>,
 }
 
 /// How far a source, or one of its tasks, has read.

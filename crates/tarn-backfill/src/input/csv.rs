@@ -91,7 +91,9 @@ impl Csv {
                 "row {row} repeats the header, as when files are joined; remove it, or give each file by itself"
             );
             if let Some(blank) = self.blank_row {
-                bail!("line {blank} is blank, and in a file of one column it could be a row; remove it, or add a column");
+                bail!(
+                    "line {blank} is blank, and in a file of one column it could be a row; remove it, or add a column"
+                );
             }
             for (range, has_quotes) in &self.cells {
                 self.dialect.note(row, &self.contents[range.clone()], *has_quotes, self.delimiter.into());

@@ -1,6 +1,8 @@
 //! Which of the versions that wait with `--upgrade` takes a job over.
 
-use crate::upgrades::{ByHand, Cluster};
+use crate::operations::tally;
+use crate::savepoints::{assert_counts, save, start};
+use crate::upgrades::{ByHand, Cluster, having_tallied};
 use crate::*;
 use std::fs::File;
 
@@ -121,4 +123,61 @@ fn the_code_that_last_ran_comes_back_after_a_failed_fix_and_no_earlier_code_does
     let _second_again = cluster.start_all(&binary, "--fails-every 1000", "--upgrade");
     cluster.pass(700..800);
     cluster.launcher.assert_tallied(800);
+}
+
+#[test]
+fn after_a_failed_rollout_only_the_last_good_version_comes_back() {
+    let (cluster, binary) = (Cluster::new(), example("tally"));
+    let mut last = cluster.start_all(&binary, "--note first", "--rollout");
+    for (messages, next) in [(500..600, "--note second"), (600..700, "--release 2 --broken")] {
+        cluster.pass(messages);
+        let next = cluster.start_all(&binary, next, "--rollout");
+        std::mem::replace(&mut last, next).iter_mut().for_each(|process| _ = process.await_exit());
+    }
+    cluster.await_failure("the migration is broken");
+    cluster.assert_refuses(&binary, "leader", "--note first coordinator --rollout", "has replaced this one");
+    let _second_again = cluster.start_all(&binary, "--note second", "--rollout");
+    cluster.pass(700..800);
+    cluster.launcher.assert_tallied(800);
+}
+
+#[test]
+fn a_launchers_command_from_before_an_upgrade_does_not_take_a_crashed_job_back_unasked() {
+    let dir = TempDir::new().unwrap();
+    outcome(&mut having_tallied(&dir, 100).upgrade(&dir, "", "--note second"), "").unwrap();
+    assert_refused(&mut tally(&dir, "", ""), "add --downgrade");
+    let launcher = start(&dir, "--downgrade", "");
+    launcher.send(100..200);
+    assert_counts(&launcher, 0..200);
+}
+
+#[test]
+fn an_import_is_refused_in_an_upgrade_and_is_made_once_the_old_processes_are_gone() {
+    let (dir, cluster, binary) = (TempDir::new().unwrap(), Cluster::new(), example("tally"));
+    let from = format!("--upgrade --start-at latest --from {}", save(&having_tallied(&dir, 100), &dir, "monday"));
+    let old = cluster.start_all(&binary, "", "");
+    cluster.pass(500..600);
+    cluster.assert_refuses(&binary, "new", &format!("--note new coordinator {from}"), "an upgrade keeps");
+    outcome(&mut cluster.tarn("stop"), "").unwrap();
+    drop(old);
+    let _new =
+        cluster.start_all(&binary, "--note new", &format!("{from} --tarn-command {}", env!("CARGO_BIN_EXE_tarn")));
+    wait_for_text(&cluster.log("leader"), "To consent, start the job with --go-back");
+}
+
+#[test]
+fn in_a_wide_job_no_task_stores_a_collection_in_another_type_than_the_last_task_has() {
+    let dir = TempDir::new().unwrap();
+    let is_late = |key: &u64| tarn_connectors::partition_of(&key.to_le_bytes(), 37) > 32;
+    let [early, late] = [false, true].map(|wanted| (0..50).find(|key| is_late(key) == wanted).unwrap());
+    let launcher = start(&dir, "--parallelism 37", "--list-bits 32");
+    launcher.send(late..late + 1);
+    assert_counts(&launcher, [late]);
+    launcher.end("stop");
+
+    let launcher = start(&dir, "", "--release 2 --same-stages --list-bits 64");
+    launcher.send(early..early + 1);
+    assert!(launcher.await_state("failed")["error"].as_str().unwrap().contains("was u32, and is u64"));
+    drop(launcher);
+    assert_counts(&start(&dir, "", "--release 2 --same-stages --list-bits 32"), [early, late]);
 }

@@ -5,13 +5,17 @@ use std::io::ErrorKind;
 use tarn_connectors::transport::{Socket, Transport};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-async fn connected() -> (Socket, Socket) {
+async fn dialed() -> (Transport, tokio::net::TcpStream, tokio::net::TcpStream) {
     let dir = TempDir::new().unwrap();
     outcome(tarn("certs").arg(dir.path()), "").unwrap();
     let transport = Transport::mutual_tls(dir.path()).unwrap();
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let dialed = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    let accepted = listener.accept().await.unwrap().0;
+    (transport, dialed, listener.accept().await.unwrap().0)
+}
+
+async fn connected() -> (Socket, Socket) {
+    let (transport, dialed, accepted) = dialed().await;
     tokio::try_join!(transport.as_client(dialed), transport.as_server(accepted)).unwrap()
 }
 
@@ -39,4 +43,15 @@ async fn bytes_arrive_once_and_in_order_although_the_socket_keeps_filling() {
         assert_eq!(server.read_to_end(&mut received).unwrap_err().kind(), ErrorKind::WouldBlock);
     }
     assert!(blocked > 0 && received == sent);
+}
+
+#[tokio::test]
+async fn only_a_caller_that_sends_plain_text_is_said_to_lack_tls() {
+    for sent in ["", "a plain greeting"] {
+        let (transport, mut caller, accepted) = dialed().await;
+        caller.write_all(sent.as_bytes()).await.unwrap();
+        caller.shutdown().await.unwrap();
+        let complaint = transport.as_server(accepted).await.map(drop).unwrap_err().to_string();
+        assert_eq!(complaint.contains("--tls"), !sent.is_empty(), "{complaint}");
+    }
 }

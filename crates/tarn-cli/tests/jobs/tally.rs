@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 use std::time::Duration;
+use tarn::collections::ListState;
 use tarn::format::Json;
 use tarn::{Data, Job, Table};
 
@@ -37,6 +38,9 @@ struct Arguments {
     /// A table that it also writes, with a row for each message.
     #[arg(long)]
     table: Option<String>,
+    /// Also keeps a list for each key, whose numbers have this many bits.
+    #[arg(long)]
+    list_bits: Option<u32>,
 }
 
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
@@ -62,11 +66,17 @@ fn describe<Count: Data + Default + Copy + Into<u64> + From<u8> + std::ops::AddA
         }
     };
     let fails_every = arguments.fails_every.inspect(|_| job.dead_letters("dead"));
+    let list_bits = arguments.list_bits;
     let counted = keyed.process_with_timers(
         &arguments.stage,
         move |(key, message), count: &mut Count, cx| {
             assert!(fails_every.is_none_or(|every| message % every > 0), "the model is bad");
             *count += 1.into();
+            match list_bits {
+                Some(32) => cx.list(ListState::new("list")).push(&0u32),
+                Some(_) => cx.list(ListState::new("list")).push(&0u64),
+                None => {}
+            }
             cx.set_timer(ECHO_DELAY);
             Some(vec![key, message, (*count).into()])
         },

@@ -5,6 +5,9 @@ mod json;
 mod mend;
 mod project;
 mod restore;
+mod zones;
+
+pub(crate) use zones::NamedZones;
 
 pub use guessed_keys::{check_key, check_key_column};
 
@@ -52,9 +55,9 @@ pub enum Hint {
     Wrapper(ClassId, Box<Hint>),
     /// With the classes `datetime`, `timezone` and `timedelta`.
     Timestamp([ClassId; 3]),
-    /// The same as stored format 23 exported it, where a time with a named zone did not fit.
+    /// The same as an earlier stored format exported it.
     #[serde(skip)]
-    FormerTimestamp([ClassId; 3]),
+    FormerTimestamp([ClassId; 3], NamedZones),
 }
 
 /// All that a job's code says of its types.
@@ -195,7 +198,7 @@ impl Hint {
             Hint::Int => Type::Signed(size_of::<i64>()),
             Hint::Float => Type::Float(size_of::<f64>()),
             Hint::Bytes => Type::Bytes,
-            Hint::Timestamp(_) | Hint::FormerTimestamp(_) => Type::Timestamp,
+            Hint::Timestamp(_) | Hint::FormerTimestamp(..) => Type::Timestamp,
             Hint::Optional(inner) => inner.plain().optional(),
             Hint::List(item) | Hint::TupleOf(item) => Type::List(item.plain().into()),
             Hint::Tuple(parts) => Type::Struct(numbered(parts.iter().map(Hint::plain))),

@@ -1,10 +1,9 @@
 //! From a Python value to the plain form that its hint gives.
 
+use super::zones::{NamedZones, offset_us};
 use super::{ClassId, Hint, is_class, json, split};
 use crate::types::{PythonForm, put_length, put_sized, with_length};
 use chrono::NaiveDate;
-use jiff::SignedDuration;
-use jiff::tz::{AmbiguousOffset, TimeZoneDatabase};
 use tarn_runtime::python_values::*;
 
 impl Hint {
@@ -66,10 +65,12 @@ impl Hint {
             (Hint::Wrapper(id, inner), OBJECT | OBJECT_IN_KEY) if is_class(id, head.bytes) => {
                 inner.project(parts.first()?, out)?
             }
-            (Hint::Timestamp([id, zone_id, _]) | Hint::FormerTimestamp([id, zone_id, _]), OBJECT | OBJECT_IN_KEY)
-                if is_class(id, head.bytes) =>
-            {
-                out.extend(instant_us(&parts, zone_id, matches!(self, Hint::Timestamp(_)))?.to_le_bytes())
+            (
+                Hint::Timestamp([id, zone_id, _]) | Hint::FormerTimestamp([id, zone_id, _], _),
+                OBJECT | OBJECT_IN_KEY,
+            ) if is_class(id, head.bytes) => {
+                let zones = if let Hint::FormerTimestamp(_, zones) = self { *zones } else { NamedZones::AsInPython };
+                out.extend(instant_us(&parts, zone_id, zones)?.to_le_bytes())
             }
             _ => return None,
         }
@@ -77,10 +78,10 @@ impl Hint {
     }
 
     /// See [`Hint::FormerTimestamp`].
-    pub(crate) fn forget_named_zones(&mut self) {
+    pub(crate) fn use_former_zones(&mut self, zones: NamedZones) {
         self.change_leaves(|leaf| {
             if let Hint::Timestamp(ids) = leaf {
-                *leaf = Hint::FormerTimestamp(*ids);
+                *leaf = Hint::FormerTimestamp(*ids, zones);
             }
         });
     }
@@ -106,7 +107,7 @@ fn integer(mut value: &[u8]) -> Option<i64> {
 }
 
 /// A `datetime` without a zone is shown as if it were in UTC.
-fn instant_us(parts: &[&[u8]], zone_id: &ClassId, knows_names: bool) -> Option<i64> {
+fn instant_us(parts: &[&[u8]], zone_id: &ClassId, zones: NamedZones) -> Option<i64> {
     let part = |index: usize| u32::try_from(integer(parts.get(index)?)?).ok();
     let date = NaiveDate::from_ymd_opt(part(0)?.try_into().ok()?, part(1)?, part(2)?)?;
     let reading_us = date.and_hms_micro_opt(part(3)?, part(4)?, part(5)?, part(6)?)?.and_utc().timestamp_micros();
@@ -115,28 +116,11 @@ fn instant_us(parts: &[&[u8]], zone_id: &ClassId, knows_names: bool) -> Option<i
         return Some(reading_us);
     }
     if let [name] = zone_parts[..]
-        && let Some((Head { tag: TEXT, bytes: name, .. }, _)) = split(name).filter(|_| knows_names)
+        && let Some((Head { tag: TEXT, bytes: name, .. }, _)) = split(name)
     {
-        return Some(reading_us - offset_us(str::from_utf8(name).ok()?, reading_us, part(8)? == 1)?);
+        return Some(reading_us - offset_us(str::from_utf8(name).ok()?, reading_us, part(8)? == 1, zones)?);
     }
     let (_, offset) = split(zone_parts.first().filter(|_| is_class(zone_id, zone.bytes))?)?;
     let mut units = offset.iter().zip([86_400_000_000, 1_000_000, 1]);
     units.try_fold(reading_us, |time_us, (count, unit_us)| time_us.checked_sub(integer(count)?.checked_mul(unit_us)?))
-}
-
-/// Where clocks are changed, Python's `fold` chooses the offset from after the change.
-fn offset_us(zone: &str, reading_us: i64, is_folded: bool) -> Option<i64> {
-    let reading =
-        jiff::civil::date(1970, 1, 1).at(0, 0, 0, 0).checked_add(SignedDuration::from_micros(reading_us)).ok()?;
-    let offset = match TimeZoneDatabase::bundled().get(zone).ok()?.to_ambiguous_timestamp(reading).offset() {
-        AmbiguousOffset::Unambiguous { offset } => offset,
-        AmbiguousOffset::Gap { before, after } | AmbiguousOffset::Fold { before, after } => {
-            if is_folded {
-                after
-            } else {
-                before
-            }
-        }
-    };
-    Some(i64::from(offset.seconds()) * 1_000_000)
 }

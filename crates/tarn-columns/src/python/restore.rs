@@ -77,7 +77,7 @@ impl Hint {
                 put_class(id, 1, is_key, out);
                 inner.restore(is_key, plain, out)?;
             }
-            Hint::Timestamp(ids) | Hint::FormerTimestamp(ids) => {
+            Hint::Timestamp(ids) | Hint::FormerTimestamp(ids, _) => {
                 put_instant(i64::from_le_bytes(take_array(plain).expect(WELL_FORMED)), ids, is_key, out)?
             }
         }

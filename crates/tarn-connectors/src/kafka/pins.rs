@@ -29,6 +29,8 @@ pub struct Pin {
     pub replaces: Option<u128>,
     /// And the id that the job first knew by this name.
     pub first_id: Option<u128>,
+    /// Whether it is the copy of an earlier pin, in a generation that does not write the topic.
+    pub is_unwritten: bool,
     /// Where it was found, which tells who came first.
     #[serde(skip)]
     pub offset: u64,
@@ -132,9 +134,9 @@ impl Pins {
 
     async fn load(&self, end: ScanEnd) -> Result<AllPins> {
         let note = |all: &mut AllPins, scanned: Scanned<'_>| {
-            // The pins of stored formats up to 23 end two or three fields early.
+            // The pins of stored formats up to 24 end up to four fields early.
             let pin =
-                postcard::from_bytes::<Pin>(&[scanned.value, &[0; 3]].concat()).ok().filter(|pin| pin.partitions > 0);
+                postcard::from_bytes::<Pin>(&[scanned.value, &[0; 4]].concat()).ok().filter(|pin| pin.partitions > 0);
             let pin = pin.ok_or_else(|| foreign(&self.partition, &scanned))?;
             let key = (pin.instance, pin.name.clone());
             let is_future = pin.instance == self.instance && pin.generation > self.generation;

@@ -43,8 +43,8 @@ impl Kafka {
             }
             if !is_dropped {
                 let gained = if renewal.widens_outputs { self.gained_partitions(pin).await? } else { 0 };
-                let partitions = pin.partitions + gained;
-                self.pins.add(&Pin { generation, partitions, replaces: None, ..pin.clone() }).await?;
+                let (partitions, is_unwritten) = (pin.partitions + gained, !self.job.outputs.contains(&pin.name));
+                self.pins.add(&Pin { generation, partitions, replaces: None, is_unwritten, ..pin.clone() }).await?;
             }
         }
         if renewal.replaces_missing {

@@ -19,8 +19,8 @@ impl Kafka {
         let mut fenced = BTreeSet::new();
         for (output, claims) in self.rivals(pins) {
             if self.exists(claims).await? {
-                // It came second to this topic, and so has never written to it.
-                if self.exists(output).await? {
+                // It has given this output up, or it came second to the topic and so has never written to it.
+                if output.is_unwritten || self.exists(output).await? {
                     continue;
                 }
                 self.revoke(claims).await?;

@@ -103,7 +103,9 @@ impl Transport {
             Protection::OwnUser if let Some(user) = users::foreign_server(&tcp)? => return Err(foreign(user)),
             Protection::OwnUser | Protection::None => return Ok(Socket::Plain(tcp)),
         };
-        Ok(Socket::Tls(Box::new(TlsStream::Client(handshake(connector.connect(certified_name(), tcp)).await?))))
+        Ok(Socket::Tls(Box::new(TlsStream::Client(
+            handshake(connector.connect(certified_name(), tcp)).await.map_err(of_server)?,
+        ))))
     }
 
     /// Protects a connection that this process accepted. Under TLS, nothing that a stranger sent is ever returned.
@@ -114,7 +116,7 @@ impl Transport {
             Protection::OwnUser if let Some(user) = users::foreign_caller(&tcp)? => return Err(foreign(user)),
             Protection::OwnUser | Protection::None => return Ok(Socket::Plain(tcp)),
         };
-        let stream = handshake(acceptor.accept(tcp)).await?;
+        let stream = handshake(acceptor.accept(tcp)).await.map_err(of_caller)?;
         // rustls checks a server's name, but not a client's, and the authority may sign for other things too.
         let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         shown.ok_or(rustls::Error::NoCertificatesPresented).and_then(check_name).map_err(refused)?;
@@ -123,7 +125,26 @@ impl Transport {
 }
 
 async fn handshake<T>(shake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, shake).await.map_err(refused)?.map_err(refused)
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, shake).await?
+}
+
+/// A caller without TLS sends a greeting, which is invalid data. So one that only hangs up shows nothing of its settings.
+fn of_caller(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::InvalidData => refused(error),
+        kind => io::Error::new(kind, format!("it hung up or fell silent during the TLS handshake ({error})")),
+    }
+}
+
+/// A server without TLS just hangs up, as does one that is exiting.
+fn of_server(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::InvalidData => refused(error),
+        _ => io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("the TLS handshake failed: {error}; the other end is exiting or cut off, or else lacks --tls"),
+        ),
+    }
 }
 
 fn foreign(user: users::User) -> io::Error {

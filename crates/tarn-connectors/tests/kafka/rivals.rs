@@ -7,7 +7,8 @@ use crate::servers::{assert_fatal, settled};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use tarn_connectors::kafka::Kafka;
-use tarn_connectors::{Output, Result, Writer, partition_of};
+use tarn_connectors::{ClaimStore, Output, Result, Writer, partition_of};
+use tarn_protocol::Epoch;
 
 const KEYS: u32 = 20;
 
@@ -98,4 +99,21 @@ fn only_the_latest_run_can_write_and_it_keeps_the_output_and_uses_all_of_it_howe
             scope.spawn(move || tokio::runtime::Runtime::new().unwrap().block_on(check(seed)));
         }
     });
+}
+
+#[tokio::test]
+async fn a_run_that_has_given_an_output_up_keeps_its_claim_when_another_takes_that() {
+    let (mut random, mut job) = (fastrand::Rng::with_seed(0), Job::new().await);
+    let later = job.identity.outputs.split_off(1);
+    let mut moved = Run::start(&job, &mut random).await.unwrap().job;
+    moved.identity.outputs = later;
+    let kafka = moved.process().in_generation(Epoch(2));
+    settled(async || kafka.renew(&Default::default()).await).await.unwrap();
+    settled(async || kafka.claim(false).await).await.unwrap();
+    let claim = settled(async || kafka.read_claim().await).await.unwrap();
+
+    job.outsider.delete_topic(job.output(0));
+    job.outsider.create_topic(job.output(0), 1, &[]);
+    Run::start(&job, &mut random).await.unwrap().write().await;
+    assert!(settled(async || kafka.read_claim().await).await.unwrap() == claim, "it has been revoked");
 }

@@ -6,7 +6,7 @@
 //! `journal/kubernetes.md` has the reasons.
 
 use super::identity::digest_of;
-use super::succession::has_failed_at_start;
+use super::succession::is_needed_again;
 use super::upgrade::is_other;
 use super::{find_stranger, read_notices, read_record};
 use crate::job::Job;
@@ -36,7 +36,7 @@ pub(super) async fn has_predecessor(job: &Job, record: &Record) -> Result<bool, 
 pub(super) fn refuse_past_turn(job: &Job, record: &Record) -> Result<(), Refusal> {
     // An import changes the record's plan, but not whose turn it is.
     let is_replaced = is_other(job, record) && record.assignment.versions.last() != Some(&job.build().version());
-    match note_path(job).filter(|note| is_replaced && !has_failed_at_start(record) && note.exists()) {
+    match note_path(job).filter(|note| is_replaced && !is_needed_again(job, record) && note.exists()) {
         Some(note) => Err(Refusal(format!(
             "another version of the job has replaced this one, and runs on. To go back to this one, delete {}, or on \
              Kubernetes this pod",

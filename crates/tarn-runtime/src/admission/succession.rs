@@ -20,19 +20,28 @@ pub(super) fn is_left_over(why: &str) -> bool {
 }
 
 /// Whether the version in `record` has failed to take on its state, so that the one before it is needed again.
-pub(super) fn has_failed_at_start(record: &Record) -> bool {
+fn has_failed_at_start(record: &Record) -> bool {
     record.progress.awaits_successor() && record.progress.phase != JobPhase::Stopped
+}
+
+/// Whether every version that has replaced this one has failed without a checkpoint of its own.
+pub(super) fn is_needed_again(job: &Job, record: &Record) -> bool {
+    (has_failed_at_start(record) || record.progress.halt.is_some()) && is_last_to_have_run(job, record)
+}
+
+/// Whether the other version in `record` has replaced this logic, and no `--downgrade` asks for it back.
+fn is_replaced(job: &Job, record: &Record) -> bool {
+    let logic = job.build().version().logic;
+    conflict(job, record).is_some()
+        && record.assignment.versions.iter().any(|it| it.logic == logic)
+        && !job.settings.start.downgrade
+        && !is_needed_again(job, record)
 }
 
 /// Refuses logic that the other version in `record` has replaced, unless the operator means to go back to it.
 pub(super) fn refuse_replaced_logic(job: &Job, record: &Record) -> Result<(), Refusal> {
     // A launcher restarts no process of a version that it has replaced, and a rollout knows its own by their folders.
-    let is_meant = job.settings.start.downgrade || job.settings.exit_with_stdin || job.settings.rollout;
-    let has_failed = has_failed_at_start(record) || record.progress.halt.is_some();
-    let is_needed = has_failed && is_last_to_have_run(job, record);
-    let logic = job.build().version().logic;
-    let is_replaced = conflict(job, record).is_some() && record.assignment.versions.iter().any(|it| it.logic == logic);
-    if is_meant || is_needed || !is_replaced {
+    if job.settings.exit_with_stdin || job.settings.rollout || !is_replaced(job, record) {
         return Ok(());
     }
     Err(Refusal(REPLACED.into()))
@@ -41,7 +50,9 @@ pub(super) fn refuse_replaced_logic(job: &Job, record: &Record) -> Result<(), Re
 /// The same for a process without `--upgrade`, as the first version's are. Only a job that has ended shows that an operator is
 /// at work: after a crash, the hosts may simply have started the older command first.
 pub(super) fn refuse_return_after_crash(job: &Job, record: &Record) -> Result<(), Refusal> {
-    if record.progress.has_ended() || refuse_replaced_logic(job, record).is_ok() {
+    // A launcher's command changes only by hand, unless `tarn upgrade` has left it out of date.
+    let is_by_hand = job.settings.exit_with_stdin && record.progress.heir.as_ref() != record.assignment.versions.last();
+    if record.progress.has_ended() || is_by_hand || job.settings.rollout || !is_replaced(job, record) {
         return Ok(());
     }
     Err(Refusal(

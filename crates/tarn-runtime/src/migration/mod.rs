@@ -63,7 +63,12 @@ fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malfo
         20 => wire::decode::<format20::Assignment>(packed.assignment)?.into(),
         21 => wire::decode::<format21::Assignment<_>>(packed.assignment)?.convert(|(placement, _)| placement),
         22 | 23 => wire::decode::<format23::Assignment>(packed.assignment)?.into(),
-        24 => return Ok((wire::decode::<format24::Assignment>(packed.assignment)?.into(), wire::decode(packed.progress)?)),
+        24 => {
+            return Ok((
+                wire::decode::<format24::Assignment>(packed.assignment)?.into(),
+                wire::decode(packed.progress)?,
+            ));
+        }
         _ => return Ok((wire::decode(packed.assignment)?, wire::decode(packed.progress)?)),
     };
     Ok((assignment, wire::decode::<format23::Progress>(packed.progress)?.into()))

@@ -174,7 +174,8 @@ fn of_own_file(table: &Table, layout: &Arc<Layout>, file: &str, path: PathBuf, p
             layout: layout.clone(),
             file: file.to_owned(),
             first_row,
-            part, is_wanted: true,
+            part,
+            is_wanted: true,
             source,
         }
     })))

@@ -325,7 +325,9 @@ impl<'de> de::Deserializer<'de> for &mut Sampler {
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Made<'de, V> {
         let holder = (type_name::<V>(), self.site.1);
         // A set would make one element of many.
-        let is_list = ["alloc::vec::Vec<", "alloc::collections::vec_deque::VecDeque<"].iter().any(|it| type_name::<V::Value>().starts_with(it));
+        let is_list = ["alloc::vec::Vec<", "alloc::collections::vec_deque::VecDeque<"]
+            .iter()
+            .any(|it| type_name::<V::Value>().starts_with(it));
         let choice = if is_list { self.twin::<V>() } else { None };
         let Some(choice) = choice.filter(|_| self.twinning.as_ref().is_some_and(|it| it.may_be_long)) else {
             return self.by::<V>().collection(holder, |elements| visitor.visit_seq(elements));

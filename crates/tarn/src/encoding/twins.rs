@@ -107,7 +107,11 @@ fn find(write_sample: fn(&mut Sampler) -> Option<Vec<u8>>) -> Option<String> {
             let mut longest = 0;
             let mut twins = (0..VALUES).filter_map(|choice| {
                 let mut sampler = before.clone();
-                sampler.twinning = Some(Twinning { varied: Some((path, choice)), may_be_long: listed_bytes < WRITTEN_BYTES_MAX, ..Twinning::default() });
+                sampler.twinning = Some(Twinning {
+                    varied: Some((path, choice)),
+                    may_be_long: listed_bytes < WRITTEN_BYTES_MAX,
+                    ..Twinning::default()
+                });
                 let written = write_sample(&mut sampler);
                 longest = longest.max(sampler.notes.offered.len());
                 written.map(|written| (sampler.notes.offered, written))

@@ -80,7 +80,10 @@ impl<'a> Former<'a> {
 }
 
 /// Has `check` see the values that `decode` makes, and gives [its answer](StateCheck::check_values).
-fn checking(check: Option<&dyn StateCheck>, decode: impl FnOnce() -> Result<(), Fault>) -> Result<BTreeSet<String>, Fault> {
+fn checking(
+    check: Option<&dyn StateCheck>,
+    decode: impl FnOnce() -> Result<(), Fault>,
+) -> Result<BTreeSet<String>, Fault> {
     let Some(check) = check else { return decode().map(|()| BTreeSet::new()) };
     let (mut decode, mut outcome) = (Some(decode), Ok(()));
     let key_types = check.check_values(&mut || outcome = decode.take().expect("it is called once")());
@@ -257,9 +260,7 @@ impl Task {
             let Some(memo) = parts.get(stage) else { continue };
             let (former_slot, slot) = slots.find(stage).zip(self.slots.find(stage)).unwrap_or_default();
             let bequest = Bequest { memo, state: left, former_slot, slot, had_lineage, former_portion, portion };
-            blame(stage, || {
-                former.check_rest(stage, &self.succession, &self.key_types, || operator.inherit(bequest))
-            })?;
+            blame(stage, || former.check_rest(stage, &self.succession, &self.key_types, || operator.inherit(bequest)))?;
         }
 
         let (heirs, mut filling) = (Heirs::of(self, former, &slots, version)?, Filling::new(state));

@@ -204,8 +204,11 @@ fn timers_wait_for_a_history_that_an_upgrade_added_though_the_job_is_stopped_aga
     {
         let (memo, heirs) = (task.cut(&mut state).unwrap(), had.split(' ').map(str::to_owned).collect());
         task = bench.task(2, &[], &mut state).unwrap();
-        task.adopt(Legacy { is_same_code: true, version: 0, hints: &[].into(), heirs: &heirs, memo: &memo, state: &mut state }, false)
-            .unwrap();
+        task.adopt(
+            Legacy { is_same_code: true, version: 0, hints: &[].into(), heirs: &heirs, memo: &memo, state: &mut state },
+            false,
+        )
+        .unwrap();
         assert_eq!(task.awaited_turn(), turn, "after {had}");
         let input = StepInput { timers_max: (!is_loaded).then_some(0), ..nothing() };
         task.run(input, &mut state, &mut StepOutput::default()).unwrap();
@@ -410,7 +413,8 @@ fn broadcast_state_is_inherited_from_a_whole_copy_and_not_from_one_that_a_waiver
     for forebears in [[2..3, 0..3], [0..3, 2..3]] {
         let mut heir = Pair::new();
         for mut forebear in forebears.map(copy) {
-            let legacy = Legacy { is_same_code: true,
+            let legacy = Legacy {
+                is_same_code: true,
                 version: 0,
                 hints: &[].into(),
                 heirs: &heirs,

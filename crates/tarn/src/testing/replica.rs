@@ -117,7 +117,14 @@ impl Replicated {
             let Replicated { recipe, changes, memo, .. } = &mut tasks[forebear.task.index()];
             let memo = &self.primary.stages.with_types_of(memo, &others, heirs)?;
             let mut state = recipe.standby(changes)?;
-            let legacy = Legacy { version: former.version, is_same_code: false, hints: &former.terms.hints, heirs, memo, state: &mut state };
+            let legacy = Legacy {
+                version: former.version,
+                is_same_code: false,
+                hints: &former.terms.hints,
+                heirs,
+                memo,
+                state: &mut state,
+            };
             if forebear.is_replaced && self.primary.stages.can_adopt(former, heirs, memo) {
                 self.primary.stages = self.recipe.program.instantiate(self.recipe.setting.clone());
                 self.primary.stages.adopt(legacy, forebear.is_rescaled)?;

@@ -3,7 +3,8 @@
 //! `--from`, `--yes` and `--go-back` all stay in deployments. While the record is there, it shows that they have been
 //! carried out. Once it is lost, the same words look like a move to a new control store, and must not consent to that.
 
-use super::outputs::{Takeover, find_loss};
+use super::outputs::{Takeover, find_gap, find_loss};
+use super::starts::Afresh;
 use super::{Ask, import_id, is_unused_import, sources};
 use crate::backup::Backups;
 use crate::job::{Instance, Job};
@@ -19,6 +20,7 @@ pub(super) async fn require(
     job: &Job,
     record: &Record,
     origin: Option<&Origin>,
+    afresh: &[Afresh],
     takeover: &Takeover,
     ask: Ask<'_>,
 ) -> Result<()> {
@@ -41,6 +43,15 @@ pub(super) async fn require(
             "{loss} that were committed before the savepoint, and the job would not write them again. \
              Start from an older savepoint, or restore a newer backup. {warning} Nothing has been changed. To consent to \
              both, start the job with --go-back {id}"
+        );
+    }
+    if let Some(origin) = origin.filter(|_| retired.is_none())
+        && let Some(gap) = find_gap(job, record, origin, afresh).await?
+    {
+        bail!(
+            "{gap}, so this job's output for the input between those may be MISSING for good. Let this job catch up and \
+             stop it, and then start it from the savepoint. {warning} Nothing has been changed. To consent to both, start \
+             the job with --go-back {id}"
         );
     }
     if let Some((origin, run, counts_from)) = retired

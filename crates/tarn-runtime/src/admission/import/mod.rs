@@ -120,7 +120,7 @@ impl Draft {
         let provenance = provenance_after(job, record, origin.as_ref())?;
         shadow::vet_outputs(job, record, provenance.shadow.as_ref())?;
         // They are looked up again once the state is written, which may take hours.
-        starts::fix(&instance, &former.afresh, origin.as_ref()).await?;
+        starts::fix(&instance, record, &former.afresh, origin.as_ref()).await?;
         let saved_in = origin.as_ref().map(|it| it.checkpoint.epoch).unwrap_or_default();
         Ok(Draft { origin, instance, former, provenance, epoch: record.assignment.epoch.max(saved_in).next() })
     }
@@ -179,7 +179,7 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
     migration::require_stop(record)?;
     let (start, draft) = (&job.settings.start, Draft::new(job, record).await?);
     let takeover = outputs::vet(job, &draft.instance, record, draft.origin.as_ref()).await?;
-    consent::require(job, record, draft.origin.as_ref(), &takeover, ask).await?;
+    consent::require(job, record, draft.origin.as_ref(), &draft.former.afresh, &takeover, ask).await?;
 
     let tick = match start.import_shares {
         Some(count) => shares::await_all(job, record, &draft, count.get()).await?,
@@ -195,7 +195,7 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
         provenance,
         epoch,
     } = draft;
-    former.starts = starts::fix(&instance, &afresh, origin.as_ref()).await?;
+    former.starts = starts::fix(&instance, record, &afresh, origin.as_ref()).await?;
     persist("migrate the job", || migration::prepare_to_replace(job, record)).await.map_err(Refusal)?;
     takeover.carry_out(job, &instance, origin.as_ref()).await?;
 
@@ -253,10 +253,15 @@ pub(crate) fn is_unused_import(record: &Record) -> bool {
 
 /// Whether the settings ask for no import that is still to be made.
 async fn is_finished(job: &Job, record: &Record) -> Result<bool> {
-    let goes_back = job.settings.start.go_back == Some(id_to_go_back(job, record));
     // Files that the job's code turned out not to accept may have been mended since.
     let has_failed = is_unused_import(record) && record.progress.halt.is_some();
-    Ok(!goes_back && !has_failed && is_done(job, record).await?)
+    Ok(!has_failed && !is_new(job, record).await?)
+}
+
+/// Whether the settings ask for another import than those that the job has made.
+pub(crate) async fn is_new(job: &Job, record: &Record) -> Result<bool, Refusal> {
+    let goes_back = job.settings.start.go_back == Some(id_to_go_back(job, record));
+    Ok(job.settings.start.has_state() && (goes_back || !is_done(job, record).await?))
 }
 
 /// What the record remembers of the [`sources`].
@@ -265,7 +270,7 @@ fn import_id(job: &Job) -> u64 {
 }
 
 /// Whether the job in `record` has started from the state that the settings name.
-async fn is_done(job: &Job, record: &Record) -> Result<bool> {
+async fn is_done(job: &Job, record: &Record) -> Result<bool, Refusal> {
     let noted = || noted_by_earlier_release(job, record);
     Ok(record.assignment.provenance.imports.contains(&import_id(job))
         || persist("reach the control store", noted).await.map_err(Refusal)?.is_some())

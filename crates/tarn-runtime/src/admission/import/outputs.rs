@@ -1,17 +1,21 @@
 //! Whose outputs a job that starts from a savepoint would write, and what it takes to make them its own.
 
+use super::starts::Afresh;
 use super::{is_unused_import, read_record, sources};
 use crate::admission::upgrade::list_processes;
 use crate::admission::{STANDSTILL_SILENCES, find_survivor};
+use crate::coordinator::fencing::input_check::{sort, sound_part};
+use crate::coordinator::input::release::offsets_in;
 use crate::disks::{Disk, Disks};
-use crate::job::{Instance, Job};
+use crate::job::{Instance, Job, plan_of};
 use crate::refusal::Refusal;
 use crate::retry::persist;
 use crate::savepoint::{Origin, TableSink};
 use crate::{history, record_recovery, stores};
 use anyhow::{Result, bail, ensure};
+use std::collections::BTreeMap;
 use tarn_connectors::{Error, Position};
-use tarn_protocol::{Epoch, Record, Role};
+use tarn_protocol::{Epoch, Record, Role, VertexId};
 use tokio::time::sleep;
 
 /// In silences: how long brokers get to learn that a run has been retired.
@@ -96,6 +100,39 @@ pub(super) async fn find_loss(job: &Job, origin: &Origin, is_moving: bool) -> Re
     Ok(None)
 }
 
+/// Names some input that another job's savepoint has read, and for which the job in `record` may have written no output.
+pub(super) async fn find_gap(job: &Job, record: &Record, origin: &Origin, afresh: &[Afresh]) -> Result<Option<String>> {
+    // Nobody counts on a shadow's output being whole.
+    if origin.plan.name == job.plan.name || record.assignment.provenance.shadow.is_some() {
+        return Ok(None);
+    }
+    let (instance, former) = (job.instance_of(&record.assignment)?, plan_of(record.job_of_checkpoint())?);
+    for (vertex, source) in former.vertices.iter().enumerate() {
+        let Some((stream, stage)) = source.source.as_ref().zip(source.stages.first()) else { continue };
+        let Some(saved) = origin.inputs.get(stage).filter(|_| afresh.iter().all(|it| it.stage != *stage)) else {
+            continue;
+        };
+        let mut own = BTreeMap::new();
+        for task in former.topology().tasks_of(VertexId(vertex)) {
+            let read = || async { sound_part(&instance, task, record.progress.checkpoint).await.map_err(sort) };
+            if let Some(part) = persist("read the last checkpoint", read).await.map_err(Refusal)? {
+                own.extend(offsets_in(&part)?);
+            }
+        }
+        let own = |partition: &u32| own.get(partition).copied().unwrap_or(0);
+        if let Some((partition, at)) = saved.partitions.iter().find(|(partition, at)| at.offset > own(partition)) {
+            return Ok(Some(format!(
+                "job {:?} had read partition {partition} of stream {stream:?} up to offset {}, and this job's last \
+                 checkpoint only up to {}",
+                origin.plan.name,
+                at.offset,
+                own(partition)
+            )));
+        }
+    }
+    Ok(None)
+}
+
 impl Takeover {
     /// What the operator must consent to, if anything.
     pub fn warning(&self, job: &Job) -> Option<String> {
@@ -141,7 +178,9 @@ impl Takeover {
     async fn note_earlier_run(&self, job: &Job, instance: u64) -> Result<()> {
         let checkpoints = job.checkpoints(instance)?;
         let look = || async { checkpoints.has_markers().await.map_err(|error| Error::Unavailable(error.to_string())) };
-        if matches!(self, Takeover::Retiring(..)) || persist("look for earlier checkpoints", look).await.map_err(Refusal)? {
+        if matches!(self, Takeover::Retiring(..))
+            || persist("look for earlier checkpoints", look).await.map_err(Refusal)?
+        {
             let (disks, left) = (Disks::new(&*job.control), Disk::of_earlier_run(&job.plan.name, instance));
             persist("reach the control store", || disks.add(&left)).await.map_err(Refusal)?;
         }

@@ -2,7 +2,8 @@
 //!
 //! The offsets are stored with the import. So no other process needs the setting, and it does nothing to a later version.
 
-use crate::job::{Instance, Job};
+use super::is_unused_import;
+use crate::job::{Instance, Job, plan_of};
 use crate::refusal::Refusal;
 use crate::retry::persist;
 use crate::savepoint::{FixedStart, Origin};
@@ -11,6 +12,7 @@ use crate::worker::Starting;
 use anyhow::{Result, bail};
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_connectors::StartingOffsets;
+use tarn_protocol::Record;
 
 /// A source that does not go on from a savepoint's offsets.
 pub(super) struct Afresh {
@@ -43,16 +45,26 @@ pub(super) fn wanted(job: &Job, stage: &str, stream: &str, heirs: &BTreeSet<Stri
 }
 
 /// Looks up where each of the `sources` begins.
+///
+/// If the job in `record` has failed to take on an import, `latest` stays where it was then. Input has been accepted since.
 pub(super) async fn fix(
     instance: &Instance,
+    record: &Record,
     sources: &[Afresh],
     origin: Option<&Origin>,
 ) -> Result<BTreeMap<String, FixedStart>> {
     let mut starts = BTreeMap::new();
+    let has_failed = is_unused_import(record) && record.progress.halt.is_some();
+    let mut earlier = if has_failed { plan_of(record.job_of_checkpoint())?.starts } else { BTreeMap::new() };
     for source @ Afresh { stage, stream, start } in sources {
+        let latest_of = (*start == StartingOffsets::Latest).then(|| stream.clone());
+        if let Some(fixed) = earlier.remove(stage).filter(|it| latest_of.is_some() && it.latest_of == latest_of) {
+            starts.insert(stage.clone(), fixed);
+            continue;
+        }
         let look_up = || async {
             let offsets = Starting::fix(instance, stage, stream, start).await?;
-            Ok(FixedStart { origin: origin_of(instance, source, origin).await?, offsets })
+            Ok(FixedStart { origin: origin_of(instance, source, origin).await?, offsets, latest_of: latest_of.clone() })
         };
         starts.insert(stage.clone(), persist("find where an input starts", look_up).await.map_err(Refusal)?);
     }

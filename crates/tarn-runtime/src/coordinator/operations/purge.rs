@@ -9,6 +9,7 @@ use crate::disks::{Disk, Disks, Place};
 use crate::edit::{Errand, Leftovers};
 use crate::retry::persist;
 use axum::http::StatusCode;
+use futures::TryFutureExt;
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -37,7 +38,28 @@ impl Course {
             }
         };
         self.clear_stores().await?;
+        self.clear_imports().await?;
         Ok(away)
+    }
+
+    /// An import that was refused or killed may have left a stopping point that is too far ahead for any pruning.
+    async fn clear_imports(&self) -> Result<(), Refusal> {
+        let fail = |why| (StatusCode::INTERNAL_SERVER_ERROR, why);
+        let unavailable = |error: tarn_state::Error| tarn_connectors::Error::Unavailable(error.to_string());
+        let stores = self.process.job.checkpoints(self.next_record().await?.assignment.instance);
+        for store in stores.map_err(|error| fail(error.to_string()))?.all() {
+            let mut ticks =
+                persist("list the checkpoints", || store.ticks().map_err(unavailable)).await.map_err(fail)?;
+            if ticks.last() <= Some(&self.next_record().await?.progress.checkpoint) {
+                continue;
+            }
+            // All that the job itself had written by then is older than this.
+            let checkpoint = self.checkpoint().await?;
+            ticks.retain(|tick| *tick > checkpoint);
+            let remove = || store.remove_ticks(ticks.clone()).map_err(unavailable);
+            persist("remove what an import has left", remove).await.map_err(fail)?;
+        }
+        Ok(())
     }
 
     /// Returns once every primary of the epoch that it gives has only new files.

@@ -146,7 +146,10 @@ impl Exchange {
         Ok(())
     }
 
-    pub async fn read_section(&self, Section { heir, chunk, range, checksum }: Section) -> Result<(bool, Bytes), String> {
+    pub async fn read_section(
+        &self,
+        Section { heir, chunk, range, checksum }: Section,
+    ) -> Result<(bool, Bytes), String> {
         match self.read(&self.name_of(chunk), Some(range)).await? {
             Some(rows) if crc32c::crc32c(&rows) == checksum => Ok((heir.is_none(), rows)),
             _ => self.give_up().await,

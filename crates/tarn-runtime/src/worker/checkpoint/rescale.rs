@@ -65,9 +65,18 @@ pub(crate) async fn inherit(
         let is_same_code = maker.is_some_and(|it| it.logic == process.job.build().version().logic)
             && former.version == process.job.plan.version
             && !is_import(&former);
-        Heir { process: process.clone(), instance, role, former, is_same_code, stages, stopping_point: at.tick, repairs }
-            .gather(at)
-            .await
+        Heir {
+            process: process.clone(),
+            instance,
+            role,
+            former,
+            is_same_code,
+            stages,
+            stopping_point: at.tick,
+            repairs,
+        }
+        .gather(at)
+        .await
     };
     match work.await {
         Ok(Inheritance { state, memo }) => {
@@ -134,9 +143,16 @@ impl Heir {
 
     /// Memos that have the types of all collections of the first forebear's [siblings](Plan::siblings).
     /// Where those are many, the first heir sums them up for the others.
-    async fn types_of_siblings(&self, forebears: &[Forebear], index: u32, checkpoint: SnapshotId) -> Result<Vec<Bytes>, String> {
+    async fn types_of_siblings(
+        &self,
+        forebears: &[Forebear],
+        index: u32,
+        checkpoint: SnapshotId,
+    ) -> Result<Vec<Bytes>, String> {
         let siblings_of = |forebear: &Forebear| self.process.job.plan.siblings(forebear.task, &self.former);
-        let Some(own) = forebears.first().filter(|_| !self.is_same_code).map(siblings_of) else { return Ok(Vec::new()) };
+        let Some(own) = forebears.first().filter(|_| !self.is_same_code).map(siblings_of) else {
+            return Ok(Vec::new());
+        };
         let vertices = BTreeSet::from_iter(forebears.iter().filter(|_| index == 0).map(siblings_of));
         for siblings in vertices.into_iter().filter(|siblings| siblings.len() > SIBLINGS_READ_MAX) {
             let (exchange, heir) = (self.exchange(siblings[0]).of_types(), self.clone());
@@ -197,7 +213,9 @@ impl Heir {
             let stages = heir.process.job.program.instantiate(setting_of(&heir.process, &heir.instance, heir.role));
             let (version, heirs, its_memo) = (heir.former.version, &heir.stages, open_memo(&memo)?.stages);
             let (hints, is_same_code) = (&heir.former.terms.hints, heir.is_same_code);
-            stages.deal(Legacy { version, is_same_code, hints, heirs, memo: &its_memo, state: &mut state }, put).map_err(stop_job)?;
+            stages
+                .deal(Legacy { version, is_same_code, hints, heirs, memo: &its_memo, state: &mut state }, put)
+                .map_err(stop_job)?;
             Ok((state, memo))
         };
         self.exchange(former).write(deal).await

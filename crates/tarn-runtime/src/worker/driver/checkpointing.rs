@@ -26,8 +26,15 @@ impl Checkpointing for WorkerDriver {
         let id = self.snapshot_id(primary, checkpoint);
         let repairs = waiver.map(|waiver| waiver.repairs.clone()).unwrap_or_default();
         let maker = self.assignment.maker_of(checkpoint);
-        let work =
-            rescale::inherit(self.process.clone(), self.instance(), primary, former_job.into(), maker, id, repairs.clone());
+        let work = rescale::inherit(
+            self.process.clone(),
+            self.instance(),
+            primary,
+            former_job.into(),
+            maker,
+            id,
+            repairs.clone(),
+        );
         let background = BackgroundTask::start(&self.process.transfers, work);
         self.replicas.insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, background, false) });
     }

@@ -211,6 +211,43 @@ fn a_boundary_of_stored_format_23_goes_on() {
 mod known_issues {
     use super::*;
 
+    /// The files of [`boundary`], with more rows than can be known.
+    fn forgetful() -> Boundary {
+        boundary_of(&[payment(100, 1)], Edge { known_from_us: 50, ..edge() }, Matching::default())
+    }
+
+    /// A wrong fate fails in other words than one that is left open.
+    fn assert_fate(found: Fate, right: Fate) {
+        assert_ne!(found, SetAside, "it is in doubt");
+        assert_eq!(found, right);
+    }
+
+    #[test]
+    #[should_panic(expected = "it is in doubt")]
+    fn a_record_whose_row_was_rounded_is_skipped() {
+        assert_fate(fate(&mut forgetful(), payment(100, 2), BEFORE_MS), Skipped);
+    }
+
+    #[test]
+    #[should_panic(expected = "it is in doubt")]
+    fn an_old_record_that_no_file_has_is_counted() {
+        assert_fate(fate(&mut forgetful(), payment(20, 1), BEFORE_MS), Counted);
+    }
+
+    #[test]
+    #[should_panic(expected = "it is in doubt")]
+    fn an_old_record_that_is_the_first_to_be_sent_after_the_backfill_is_counted() {
+        assert_fate(fate(&mut forgetful(), payment(20, 1), AFTER_MS), Counted);
+    }
+
+    #[test]
+    #[should_panic(expected = "it is in doubt")]
+    fn an_old_row_that_is_sent_after_the_backfill_and_after_a_new_record_is_skipped() {
+        let mut task = forgetful();
+        assert_eq!(fate(&mut task, payment(101, 1), AFTER_MS), Counted);
+        assert_fate(fate(&mut task, payment(10, 1), AFTER_MS), Skipped);
+    }
+
     /// Neither task can know of the other's record, and nothing shows that this stream has equal ones.
     #[test]
     #[should_panic(expected = "it is lost")]

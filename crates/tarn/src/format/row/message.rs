@@ -24,9 +24,11 @@ impl Row<'_> {
                 return of_column();
             }
             if value.is_empty() {
-                return Err("its column `value` is empty, which could be a deletion, or one field of the record; give the \
+                return Err(
+                    "its column `value` is empty, which could be a deletion, or one field of the record; give the \
                             source a type, or only the columns `key` and `value`"
-                    .into());
+                        .into(),
+                );
             }
             !is_scalar && value.has_field(|_| true)
         } else if is_field(value) {

@@ -102,7 +102,14 @@ impl Subject {
             let memo = &assembly.finish(&mut part.state).unwrap();
             part.state.end_step();
             task.inherit(
-                Legacy { is_same_code: true, version: 0, hints: &[].into(), heirs: &heirs, memo, state: &mut part.state },
+                Legacy {
+                    is_same_code: true,
+                    version: 0,
+                    hints: &[].into(),
+                    heirs: &heirs,
+                    memo,
+                    state: &mut part.state,
+                },
                 &mut heir.state,
             )
             .unwrap();

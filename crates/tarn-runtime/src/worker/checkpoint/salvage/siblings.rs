@@ -69,7 +69,9 @@ pub(crate) async fn state_of_lost(
                 let frames = &Vec::from_iter(missed.iter().map(|change| (topology.locate(*producer).0, &change[..])));
                 let channels = vec![Vec::new(); topology.consumers(id.task).len()];
                 let input = StepInput { clock_us: memo.clock_us, frames, ..StepInput::default() };
-                stages.run(input, &mut state, &mut StepOutput { channels, ..StepOutput::default() }).map_err(stop_job)?;
+                stages
+                    .run(input, &mut state, &mut StepOutput { channels, ..StepOutput::default() })
+                    .map_err(stop_job)?;
                 state.end_step();
             }
         }

@@ -1,0 +1,130 @@
+"""An import skips no input unasked, leaves nothing that an erasure misses, and blocks no way out."""
+
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pandas as pd
+import pytest
+from known_issues import launch, script, settled, stop
+from support import PROGRAMS, Launcher, server, wait_for
+
+CODE = """
+class Card(tarn.State):
+    count: int = 0
+def count(_: str, card: Card):
+    card.count += 1
+    return card.count
+job = tarn.Job("cards", version=1)
+cards = job.source("in", str).key_by(lambda it: it)
+cards.process(count).sink("out")
+cards.process(count, name="again").sink("other")
+"""
+# As in a deployment, its workers and coordinators have that setting.
+ROLLED_OUT = """
+import os
+if "TARN_NAME" in os.environ:
+    os.environ["TARN_ROLLOUT"] = "true"
+"""
+
+
+def pay(job: Launcher, *cards: str) -> list[int]:
+    job.await_protection()
+    count = len(job.tarn("tail", "out", "--no-follow").splitlines())
+    job.send("in", *cards)
+    return job.values("out", count + len(cards))[count:]
+
+
+@pytest.fixture
+def monday(tmp_path: Path) -> str:
+    with launch(tmp_path, CODE, "--dir=first", "--checkpoints=store") as job:
+        pay(job, "a", "d")
+        job.tarn("savepoint", "--stop", str(tmp_path / "monday"))
+    return "--from=monday"
+
+
+@pytest.mark.parametrize("store", ["store", "another"])
+def test_an_erasure_names_an_earlier_run_in_the_same_store(tmp_path: Path, monday: str, store: str) -> None:
+    with launch(tmp_path, CODE, monday, f"--checkpoints={store}") as job:
+        assert pay(job, "a") == [2]
+        if store == "store":
+            with pytest.raises(AssertionError, match="earlier-run"):
+                job.tarn("erase", "--key=a")
+        job.tarn("erase", "--key=a", *["--wiped=earlier-run"] * (store == "store"))
+
+
+def test_an_erasure_removes_what_a_refused_import_has_left(tmp_path: Path) -> None:
+    with launch(tmp_path, CODE) as job:
+        pay(job, "a")
+        job.tarn("checkpoint")
+        # Such an import's epoch follows its savepoint's, which may be far ahead.
+        part = next(tmp_path.glob("tarn-data/checkpoints/*/*/parts/*"))
+        left = part.with_name(re.sub(r"^\d+", "9999", part.name))
+        left.write_text("a")
+        job.tarn("erase", "--key=a")
+        assert not left.exists() and pay(job, "a") == [1]
+
+
+def test_latest_stays_where_it_was_when_a_failed_import_is_made_again(tmp_path: Path, monday: str) -> None:
+    code = CODE.replace("version=1", "version=2") + 'job.migrate("count", since=2, convert=lambda it: {})'
+    with launch(tmp_path, code.format("1 / 0"), monday, "--start-at=latest") as job:
+        assert "division by zero" in settled(job)
+        job.send("in", "a")
+    with launch(tmp_path, code.format("it"), monday, "--start-at=latest") as job:
+        job.await_protection()
+        assert job.values("out", 1) == [2]
+
+
+def test_each_share_may_have_all_of_a_savepoint_and_only_its_own_keys_of_a_file(tmp_path: Path, monday: str) -> None:
+    with server("etcd", tmp_path / "etcd", 29810) as etcd, server("kafka", tmp_path / "kafka", 29820) as kafka:
+        flags = [monday, "--import=count=own.parquet", "--import-shares=2", "--start-at=latest"]
+        flags += [f"--etcd={etcd}", f"--kafka={kafka}", f"--checkpoints={tmp_path}/shared"]
+        produce(kafka, "a")
+        for share, key in enumerate("ad"):
+            pd.DataFrame({"key": [key], "count": [7]}).to_parquet(tmp_path / "own.parquet")
+            words = ["import-share", f"--share={share}", "--parallelism=2", f"--tarn-command={PROGRAMS}/tarn"]
+            subprocess.run([sys.executable, script(tmp_path, CODE), *words, *flags], cwd=tmp_path, check=True)
+        with launch(tmp_path, CODE, *flags, parallelism=2) as job:
+            assert not settled(job)
+            for key in "ad":
+                assert '"count":7' in job.tarn("state", "count", key) and '"count":1' in job.tarn("state", "again", key)
+
+
+def produce(kafka: str, card: str) -> None:
+    subprocess.run([KCAT, "-P", "-b", kafka, "-t", "in", "-p", "0"], input=f'"{card}"', text=True, check=True)
+
+
+def test_a_job_must_catch_up_with_its_shadow_before_it_takes_that_state(tmp_path: Path) -> None:
+    def save_at(count: int, name: str, *flags: str) -> None:
+        with launch(tmp_path, CODE, *flags) as job:
+            job.await_protection()
+            wait_for(lambda: f'"count":{count}' in job.tarn("state", "count", "a"))
+            job.tarn("savepoint", "--stop", str(tmp_path / name))
+
+    with server("kafka", tmp_path / "kafka", 29830) as kafka:
+        live = f"--kafka={kafka}"
+        produce(kafka, "a")
+        save_at(1, "monday", live)
+        produce(kafka, "a")
+        save_at(2, "trial", live, "--from=monday", "--job-name=trial", "--dir=b", "--stream=out=c", "--stream=other=d")
+        with launch(tmp_path, CODE, live, "--from=trial", "--yes") as job:
+            assert "MISSING" in settled(job)
+        save_at(2, "tuesday", live)
+        save_at(2, "wednesday", live, "--from=trial", "--yes")
+
+
+def test_processes_that_keep_their_rollout_recover_a_record_from_before_it(tmp_path: Path) -> None:
+    later = CODE.replace("version=1", "version=2")
+    for code, folder in (CODE, "old"), (later, "new"):
+        if folder == "new":
+            shutil.copytree(tmp_path / "old", tmp_path / "new")
+        with server("etcd", tmp_path / folder, 29840) as etcd, launch(tmp_path, code, f"--etcd={etcd}") as job:
+            pay(job, "a")
+            stop(job)
+    with server("etcd", tmp_path / "old", 29840) as etcd:
+        with launch(tmp_path, later, f"--etcd={etcd}") as job:
+            consent = "--recover-record=" + settled(job).split("--recover-record ")[1][:16]
+        with launch(tmp_path, ROLLED_OUT + later, f"--etcd={etcd}", consent) as job:
+            assert pay(job, "a") == [3]
