@@ -9,7 +9,7 @@ from pathlib import Path
 import pandas as pd
 import pytest
 from known_issues import launch, script, settled, stop
-from support import PROGRAMS, Launcher, server, wait_for
+from support import PATIENCE_S, PROGRAMS, Launcher, server, wait_for
 
 CODE = """
 class Card(tarn.State):
@@ -93,7 +93,7 @@ def test_each_share_may_have_all_of_a_savepoint_and_only_its_own_keys_of_a_file(
 
 
 def produce(kafka: str, card: str) -> None:
-    subprocess.run([KCAT, "-P", "-b", kafka, "-t", "in", "-p", "0"], input=f'"{card}"', text=True, check=True)
+    subprocess.run(["kcat", "-P", "-b", kafka, "-t", "in", "-p", "0"], input=f'"{card}"', text=True, check=True)
 
 
 def test_a_job_must_catch_up_with_its_shadow_before_it_takes_that_state(tmp_path: Path) -> None:
@@ -128,3 +128,38 @@ def test_processes_that_keep_their_rollout_recover_a_record_from_before_it(tmp_p
             consent = "--recover-record=" + settled(job).split("--recover-record ")[1][:16]
         with launch(tmp_path, ROLLED_OUT + later, f"--etcd={etcd}", consent) as job:
             assert pay(job, "a") == [3]
+
+
+def test_a_migration_rounds_as_the_script_has_said(tmp_path: Path, monday: str) -> None:
+    later = """
+import decimal
+decimal.getcontext().rounding = decimal.ROUND_HALF_UP
+job.migrate("count", lambda _: Card(count=int(decimal.Decimal("12.5").to_integral_value())), since=2)
+job.rewrite_state(since=2)
+"""
+    with launch(tmp_path, CODE.replace("version=1", "version=2") + later, monday) as job:
+        assert pay(job, "a") == [14]
+
+
+def test_a_savepoint_ends_if_the_job_fails_on_its_way_to_the_stop(tmp_path: Path) -> None:
+    code = """
+import asyncio, os
+async def ask(_):
+    open("asked", "w").close()
+    while not os.path.exists("answer"):
+        await asyncio.sleep(0.05)
+job = tarn.Job("cards")
+job.source("in", int).lookup(ask, ask=lambda it: it, finish=lambda it, _: 1 / it, timeout=60).sink("out")
+"""
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        job.send("in", 0)
+        wait_for((tmp_path / "asked").exists)
+        command = ["tarn", "savepoint", "--stop", str(tmp_path / "saved")]
+        saving = subprocess.Popen(command, env=job.variables, stderr=subprocess.PIPE, text=True)
+        try:
+            wait_for(lambda: job.status().get("state") == "stopping")
+            (tmp_path / "answer").touch()
+            assert "division by zero" in saving.communicate(timeout=PATIENCE_S)[1]
+        finally:
+            saving.kill()

@@ -145,7 +145,7 @@ fn a_double_click_kills_one_worker() -> Result<()> {
 #[test]
 fn a_reader_sees_a_locked_job_and_is_asked_for_the_admin_token_to_kill_a_worker() -> Result<()> {
     let tokens = [("TARN_READ_TOKEN", READER), ("TARN_ADMIN_TOKEN", ADMIN)];
-    let job = Launcher::start("--workers=3 --silence=2s --kill-button", &["totals"], &tokens)?;
+    let job = Launcher::start("--workers=3 --kill-button", &["totals"], &tokens)?;
     let browser = Browser::start()?;
     // This is remembered, as if it had been typed into the browser's own dialog.
     browser.open(&job.url.replace("//", &format!("//anyone:{READER}@")))?;

@@ -129,7 +129,9 @@ impl LinkCodec {
 fn take_short_form(from: i32, last_origin: &mut Stamp, task_message: &mut TaskMessage) -> Option<Form> {
     let (to, is_within_task) = (task_message.to, task_message.from == task_message.to);
     Some(match task_message.body {
-        Body::Frames(Frames { first, origin, ref mut payloads, carried: None, .. }) if payloads.len() == 1 => {
+        Body::Frames(Frames { first, origin, ref mut payloads, carried: None, guessed: None, .. })
+            if payloads.len() == 1 =>
+        {
             let origin = origin.0.wrapping_sub(std::mem::replace(last_origin, origin).0).cast_signed();
             Form::Frame { from, to, first, origin, payload: take(&mut payloads[0]) }
         }

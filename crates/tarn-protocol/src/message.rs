@@ -119,6 +119,8 @@ pub struct Frames {
     pub tick: Tick,
     /// When the oldest input behind them could first have been read.
     pub origin: Stamp,
+    /// An earlier time that stands for the origins which were lost on their way. It is [only shown](Lag::guessed).
+    pub guessed: Option<Stamp>,
     /// Decisions for the consumer to keep until they are final (rule 2).
     pub carried: Option<Steps>,
     /// If they are early, the length of the producer's log with the step that made the last (rule 2). Early frames never

@@ -15,6 +15,7 @@ use serde_json::value::RawValue;
 use std::ffi::{OsStr, OsString};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::thread::{self, ThreadId};
 use std::time::{Duration, UNIX_EPOCH};
 use tarn::interpreter::{Hints, Interpreter, KeyType, Occasion, Place, StateCheck, fail_job};
 use tarn::{Endpoint, KeyEncoding, OAuthToken, Watermarks};
@@ -30,6 +31,8 @@ struct CommandLine {
 }
 
 struct CPython {
+    /// The script's thread, and what gives another its context variables, such as the rounding of `decimal`.
+    script: (ThreadId, Py<PyAny>),
     /// Gives the key, and its JSON, for a stage's name and the JSON that an operator gave.
     parse_key: Py<PyAny>,
     /// Gives the value for a stage's name, a collection's label or `None`, whether it is a map's key, and its JSON.
@@ -44,7 +47,12 @@ struct CPython {
 
 impl Interpreter for CPython {
     fn enter(&self, occasion: Occasion, work: &mut dyn FnMut()) {
-        python(|_| context::during(Some(occasion), work));
+        python(|py| {
+            if thread::current().id() != self.script.0 {
+                self.script.1.call0(py).expect("a context variable takes any value");
+            }
+            context::during(Some(occasion), work)
+        });
     }
 
     fn parse_key(&self, stage: &str, given: &RawValue) -> Result<(Vec<u8>, Box<RawValue>), String> {
@@ -142,7 +150,9 @@ impl Job {
         let job = tarn::Job::new(name);
         let ((parse_key, parse_value), (check_default, succession)) = (parsers, checks);
         job.note_hints(python(|py| succession.getattr(py, "outlines")?.extract(py))?);
-        job.interpreter(CPython { parse_key, parse_value, check_default, succession, type_hints });
+        let setter = python(|py| crate::helper(py, "tarn._process", "context_setter")?.call0().map(Bound::unbind))?;
+        let script = (thread::current().id(), setter);
+        job.interpreter(CPython { script, parse_key, parse_value, check_default, succession, type_hints });
         job.version(version);
         dead_letters.into_iter().for_each(|stream| job.dead_letters(stream));
         Ok(Job(job))

@@ -173,7 +173,7 @@ impl Hint {
     }
 
     /// Gives `change` each of its parts that has no parts.
-    pub(crate) fn change_leaves(&mut self, change: fn(&mut Hint)) {
+    pub(crate) fn change_leaves(&mut self, change: impl Fn(&mut Hint) + Copy) {
         match self {
             Hint::Optional(part) | Hint::List(part) | Hint::TupleOf(part) | Hint::Wrapper(_, part) => {
                 part.change_leaves(change)

@@ -139,7 +139,10 @@ impl Pins {
                 postcard::from_bytes::<Pin>(&[scanned.value, &[0; 4]].concat()).ok().filter(|pin| pin.partitions > 0);
             let pin = pin.ok_or_else(|| foreign(&self.partition, &scanned))?;
             let key = (pin.instance, pin.name.clone());
-            let is_future = pin.instance == self.instance && pin.generation > self.generation;
+            // A run keeps its claims through all generations, and whoever has lost its record must find them.
+            let is_future = pin.instance == self.instance
+                && pin.generation > self.generation
+                && !pin.name.ends_with(&format!("-{:016x}-claims", self.instance));
             let gives_way = |held: &Pin| {
                 held.generation < pin.generation || held.generation == pin.generation && pin.replaces == Some(held.id)
             };

@@ -117,3 +117,10 @@ async fn a_run_that_has_given_an_output_up_keeps_its_claim_when_another_takes_th
     Run::start(&job, &mut random).await.unwrap().write().await;
     assert!(settled(async || kafka.read_claim().await).await.unwrap() == claim, "it has been revoked");
 }
+
+#[tokio::test]
+async fn the_claim_of_a_run_that_began_in_a_later_generation_is_found_without_its_record() {
+    let job = Job::new().await;
+    claim_new(&job.process().in_generation(Epoch(5))).await.unwrap();
+    settled(async || job.process().read_claim().await).await.unwrap();
+}

@@ -13,8 +13,8 @@ pub(super) struct Arrival {
     pub input: u32,
     pub tick: Tick,
     pub origin: Stamp,
-    /// The origin of the job's oldest input when it came.
-    pub oldest_then: Stamp,
+    /// Its producer's guess at an earlier one. If it has no origin, that of the job's oldest input when it came.
+    pub guessed: Stamp,
     pub arrived: Stamp,
     pub payload: Bytes,
 }
@@ -90,10 +90,13 @@ impl Arrivals {
         self.in_order.frames.iter().take(count).map(|frame| frame.origin).min().unwrap_or_default()
     }
 
-    /// The same for those that have no origin. One that came before the worker had heard a tick has `inherited`.
+    /// The earliest guess among them. One that came with no origin before the worker had heard a tick has `inherited`.
     pub fn guess_origin_of_next(&self, count: usize, inherited: Stamp) -> Option<Stamp> {
-        let unknown = self.in_order.frames.iter().take(count).filter(|frame| frame.origin == Stamp::NONE);
-        unknown.map(|frame| if frame.oldest_then == Stamp::NONE { inherited } else { frame.oldest_then }).min()
+        let guess = |frame: &Arrival| match frame.guessed {
+            Stamp::NONE => (frame.origin == Stamp::NONE).then_some(inherited),
+            guessed => Some(guessed),
+        };
+        self.in_order.frames.iter().take(count).filter_map(guess).min()
     }
 
     pub fn oldest_origin(&self) -> Stamp {

@@ -136,9 +136,10 @@ impl Inputs {
                 channel.carried.add(steps);
             }
             let (tick, origin, arrived) = (frames.tick, frames.origin, cx.stamp());
-            let oldest_then = cx.shared.lag.shown().min(arrived);
+            let of_job = (origin == Stamp::NONE).then(|| cx.shared.lag.shown().min(arrived));
+            let guessed = frames.guessed.or(of_job).unwrap_or_default();
             for payload in frames.payloads.into_iter().skip(repeats) {
-                self.arrivals.push(Arrival { input: input as u32, tick, origin, oldest_then, arrived, payload });
+                self.arrivals.push(Arrival { input: input as u32, tick, origin, guessed, arrived, payload });
             }
         }
         channel.untold = true;

@@ -242,9 +242,9 @@ impl Outputs {
         replaced
     }
 
-    pub fn push(&mut self, channel: usize, payload: Bytes, tick: Tick, log_end: u64, origin: Stamp) {
+    pub fn push(&mut self, channel: usize, payload: Bytes, tick: Tick, log_end: u64, origins: [Stamp; 2]) {
         self.uncut.insert(channel);
-        self.change(channel, |output| output.log.push(payload, tick, log_end, origin));
+        self.change(channel, |output| output.log.push(payload, tick, log_end, origins));
     }
 
     pub fn on_ack(&mut self, cx: &mut Cx, consumer: TaskId, ack: Ack) {
@@ -476,7 +476,8 @@ impl OutputChannel {
         let next = || self.unsent(reach, limit_bytes);
         let (tick, origin) = (next().last()?.tick, next().map(|sent| sent.origin).min()?);
         let payloads = next().map(|sent| sent.payload.clone()).collect();
-        Some(Frames { first: self.peer.flow.sent, payloads, tick, origin, ..Frames::default() })
+        let guessed = next().map(|sent| sent.guessed).min().filter(|guessed| *guessed < origin);
+        Some(Frames { first: self.peer.flow.sent, payloads, tick, origin, guessed, ..Frames::default() })
     }
 
     /// The next frames, whether or not their decisions are safe.

@@ -14,6 +14,7 @@ pub(super) struct Sent {
     pub tick: Tick,
     pub log_end: u64,
     pub origin: Stamp,
+    pub guessed: Stamp,
     /// The size of all frames before it.
     start_bytes: usize,
 }
@@ -30,7 +31,7 @@ impl SentLog {
     /// A complete cut's frames are final and their decisions are safe, so they need neither tick nor offset.
     pub fn from_tail(tail: Tail) -> SentLog {
         let mut log = SentLog { first: tail.first, frames: VecDeque::new(), first_bytes: 0, end_bytes: 0 };
-        tail.frames.into_iter().for_each(|payload| log.push(payload, Tick::ZERO, 0, Stamp::NONE));
+        tail.frames.into_iter().for_each(|payload| log.push(payload, Tick::ZERO, 0, [Stamp::NONE; 2]));
         assert_eq!(log.end(), tail.end, "a tail is whole before it is used");
         log
     }
@@ -53,10 +54,10 @@ impl SentLog {
         self.frames.back().map_or(Tick::ZERO, |sent| sent.tick)
     }
 
-    pub fn push(&mut self, payload: Bytes, tick: Tick, log_end: u64, origin: Stamp) {
+    pub fn push(&mut self, payload: Bytes, tick: Tick, log_end: u64, [origin, guessed]: [Stamp; 2]) {
         let start_bytes = self.end_bytes;
         self.end_bytes += payload.len() + FRAME_OVERHEAD_BYTES;
-        self.frames.push_back(Sent { payload, tick, log_end, origin, start_bytes });
+        self.frames.push_back(Sent { payload, tick, log_end, origin, guessed, start_bytes });
     }
 
     pub fn from(&self, number: u64) -> impl Iterator<Item = &Sent> {

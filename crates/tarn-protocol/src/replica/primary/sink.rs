@@ -91,7 +91,7 @@ impl Sink {
 
     pub fn push(&mut self, now: Time, payload: Bytes, tick: Tick, log_end: u64, origin: Stamp) {
         self.made.push_back(Made { number: self.log.end(), at: now, origin });
-        self.log.push(payload, tick, log_end, origin);
+        self.log.push(payload, tick, log_end, [origin, Stamp::NONE]);
     }
 
     /// The earliest origin among the first frames that the store has yet to confirm. An outage leaves very many.

@@ -155,9 +155,11 @@ impl Primary {
 
     fn finish_step(&mut self, cx: &mut Cx, step: &Step, made: StepResult, origin: Stamp, guessed: Option<Stamp>) {
         (self.offset, self.by) = (self.offset + 1, step.by);
+        // A guess travels apart from the origin, since tasks take turns by that.
+        let guessed = guessed.unwrap_or_default();
         made.frames
             .into_iter()
-            .for_each(|(channel, frame)| self.outputs.push(channel, frame, step.tick, self.offset, origin));
+            .for_each(|(channel, frame)| self.outputs.push(channel, frame, step.tick, self.offset, [origin, guessed]));
         if let Some(promises) = &mut self.promises {
             let watermark = cx.driver.watermark(self.role);
             promises.push(self.offset, watermark);
@@ -168,8 +170,7 @@ impl Primary {
         }
         if !made.sink.is_empty() {
             let (sink, mut rest) = (self.sink.as_mut().expect("only a sink makes output to commit"), made.sink);
-            // Frames carry no guess, since tasks take turns by their origins.
-            let origin = origin.min(guessed.unwrap_or_default());
+            let origin = origin.min(guessed);
             let mut push = |frame| sink.push(cx.now, frame, step.tick, self.offset, origin);
             made.sink_parts.into_iter().for_each(|size_bytes| push(rest.split_to(size_bytes)));
             push(rest);

@@ -73,7 +73,7 @@ pub(crate) async fn pin(process: &Process, record: &Record) -> Result<Pinned> {
     };
     Ok(Pinned {
         checkpoints: urls.collect::<Result<Vec<_>, _>>()?.join(","),
-        is_stopping: matches!(progress.phase, JobPhase::Stopping | JobPhase::AtRest(_)),
+        is_stopping: progress.is_stopping() && !progress.has_ended(),
         has_stopped: progress.phase == JobPhase::Stopped,
         generation: assignment.generation(),
         origin,
