@@ -12,4 +12,5 @@
 
 **Test.** `an_erasure_names_what_the_run_before_a_move_has_left`.
 
-**Still open, as fixes-306.** A job on the embedded log that goes to another folder retires nothing, since it has a new log. The first run's checkpoints are then not named, even in the same store. Naming every savepoint's origin was turned down: each trial start would have to call a live job wiped.
+**fixes-306.** A job on the embedded log that goes to another folder retires nothing, so the first run's checkpoints were not named, even in the same store. An import now looks for the markers of the savepoint's run in its own store.
+So a trial start with the live job's name and `--checkpoints` must call that job wiped before an erasure succeeds. The test is `test_an_erasure_names_an_earlier_run_in_the_same_store`.

@@ -1,11 +1,13 @@
-# admin-207: old code with `--upgrade` is refused after a failed fix (open)
+# admin-207: old code with `--upgrade` was refused after a failed fix
 
 **Found** by the test of the operator's tools at 0ad24a04. dd40b911 does not have it.
 
-**Shows.** After a crash, fixed code's replay differs. The old processes, whose command still has `--upgrade`, exit with code 78. So do they after two upgrades in a row have failed at their start. The message offers `--downgrade`.
+**Showed.** After a crash, fixed code's replay differed. The old processes, whose command still had `--upgrade`, exited with code 78. So did they after two upgrades in a row had failed at their start.
 
-**Cause.** The fix of stores-2 notes a version when it leads, though it may never run, and looks only one version back.
+**Cause.** The fix of stores-2 noted a version when it led, though it might never run, and looked only one version back.
 
-**Turned down.** Letting any replaced code into a failed job. A host that returned just then would bring back an old model unasked, which is stores-2 again. A cure must record which version last committed.
+**Fix.** The record tells which version made the last checkpoint (`Assignment::maker_of`). That one, and no other, is let back into a failed job. Letting in any replaced code would be stores-2 again.
 
-**Test.** None yet.
+**Cost and limits.** A field in stored format 25. A fix that commits output, and fails before its first checkpoint, also lets the old code back. Its replay is checked as ever.
+
+**Test.** The two tests `the_code_that_last_ran_comes_back_…`, in `cli/successors.rs`.

@@ -6,8 +6,8 @@
 
 **Cause.** Both were read as text, for which empty is a value.
 
-**Fix.** Types that are parsed from text, and cannot be empty, take an empty cell for a null. So does a number take `NULL` or `\N`.
+**Fix.** Types that are parsed from text, and cannot be empty, take an empty cell for a null. They and numbers take `NULL` or `\N` for one too, unless that is an enum's member. A named tuple's default is filled in.
 
-**Cost and limits.** Python still refuses an empty cell for a named tuple's default before a field that has a value, and `NULL` for a UUID or a `time` without `--null`.
+**Cost and limits.** In an `array_like` struct, a default from a factory of the user's is not filled in before a field that has a value.
 
 **Test.** `an_empty_cell_gives_way_to_the_default_of_a_type_that_is_parsed_from_text`, and cases in `test_backfill_exports.py`.

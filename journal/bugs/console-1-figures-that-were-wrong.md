@@ -13,8 +13,8 @@
 | 8 | After a restart, each worker was said to have died | The new leader found them all gone | If it has never heard any of them, the cause is "the job was restarted" |
 | 9 | Nothing said where rare dead letters are | | The warning names the stream and the command |
 
-**Tried in vain.** That guess was first given to the frame as its origin, and so to all that came of it. But tasks take turns by origins, and evictions go by the lag: a scenario of the simulator then had two alarms for one. So the guess is only shown. **console-3 stays open** for a sink that is a `key_by` further on than the backlog.
+**Tried in vain.** That guess was first given to the frame as its origin, and so to all that came of it. But tasks take turns by origins, and evictions go by the lag: a scenario of the simulator then had two alarms for one. So the guess is only shown. It travels beside the origin, so that it reaches a sink that is a `key_by` further on. Such frames cannot use the short form on a link.
 
 **Cost.** A Python sink copies each numeric key once more. It was not measured.
 
-**Tests.** `python/tests/test_figures.py`, and for 6 and 7, `bench/tests/watching/console.rs`. console-3 has none of its own.
+**Tests.** `python/tests/test_figures.py`, and for 6 and 7, `bench/tests/watching/console.rs`.

@@ -12,14 +12,11 @@
 | fixes-310 | A JSON sink refused the key `inf` beside a time | Keys were checked as values | Only their times are checked | `test_sound_values.py` |
 | fixes-311 | An integer went to a union's decimal, and not its timestamp | The new writer's ranks | The decimal comes last | None in the suite |
 
-These are open. No fix has been tried.
+[fixes-309 and fixes-314](fixes-309-deletions-and-escapes.md) and [fixes-312](clients-214-rows-of-one-column.md) have pages of their own. This was left:
 
 | id | shows | in dd40b911 |
 | --- | --- | --- |
-| fixes-309 | In JSON that leaves nulls out, as Spark's does, a table's deletion takes another column for its value, or a record's defaults. So does an empty `value` in an untyped table | Yes |
-| fixes-312 | A CSV row whose every cell is empty is passed over, since spreadsheets leave such rows | Yes |
 | fixes-313 | With references at two versions, a NaN makes two readings differ that agree. Five types that each differ make over 16 readings, so every message is undecodable | No |
-| fixes-314 | A database's text format with one column, or with bars, keeps its escapes. `WithMetadata` takes `4.00012E+15` as a key. A category of durations, which it also showed, is fixed | Yes |
 
 Two changes are meant, and are in the changelog. An empty `value` beside other columns deletes a key of text too (fixes-308). A dictionary that does not fill a union's record goes to its map (fixes-311).
 

@@ -6,12 +6,16 @@
 
 **Cause.** Only `key_by`'s hint was held against stored keys.
 
-**Fix.** The hints of maps and of broadcast state are too. Where there is none, a task notes the types of the keys that it inherits from another version, and fails the job if the first new keys of any input have none of them (`crates/tarn/src/task/key_types.rs`).
+**Fix.** The hints of maps and of broadcast state are too. Where there is none, a task notes the types of the keys that it inherits from other code, and fails the job if the first new keys of any input have none of them (`crates/tarn/src/task/key_types.rs`).
+Maps and broadcast state are checked by the keys that are looked for too, a whole step at a time, since code may try one key and then a fallback. A start of other code after a stop now always reshapes, even with the same plan.
 
 **Not chosen.** Comparing the code of the key's function. The type may change in any stage before it, and comparing all of those would refuse most upgrades.
 
 **Wrong guess.** At first any one key ended the check, and a part that was `None` made another type. The test of the fixes found both (fixes-102 and fixes-101). A key that lacks a part now says nothing.
 
-**Cost.** A job whose unhinted keys have several types can fail after an upgrade, if a task's first key is of a type that it has never stored. A hint mends that. A change at the same version stays unseen, and so does one in broadcast state that has no hint at all.
+**Cost.** A job whose unhinted keys have several types can fail after an upgrade, if a task's first key is of a type that it has never stored. A hint mends that. Such a start reads all of a Python job's state, as an upgrade does; that was not timed.
+
+**Still open.** Other code that goes on after a crash is checked only by its replay. A restore reads no rows, and types that were noted from a few running keys would fail most jobs with keys of two types.
+And `--revert-if` takes back no version that has failed, at this check or any other, since a failed job has no stopping point.
 
 **Test.** `test_another_type_is_refused_and_the_same_is_found`, in `python/tests/test_changed_hints.py`.

@@ -6,8 +6,10 @@
 
 **Cause.** A task compared only with what it had stored itself.
 
-**Fix.** When the version changes, each task also takes the types that up to 32 other tasks of its vertex have stored.
+**Fix.** When the code changes, each task also takes the types that all other tasks of its vertex have stored. If they are over eight, the first heir reads them and leaves one sum in the checkpoint store.
 
-**Cost.** That many more small reads for each task with state while a Rust job is reshaping. In a wider vertex, a collection that none of the first tasks has opened is still not known to all.
+**Wrong guess.** At first each task read up to 32 memos, which missed a collection that only later tasks had opened.
 
-**Test.** `a_task_that_has_never_opened_a_collection_stores_no_other_type_in_it`, in `crates/tarn/tests/jobs/encoding.rs`.
+**Cost.** In a wide Rust job, every heir waits while the first reads all those memos, four at a time. That was not timed.
+
+**Test.** `a_task_that_has_never_opened_a_collection_stores_no_other_type_in_it`, in `crates/tarn/tests/jobs/encoding.rs`, and `in_a_wide_job_no_task_stores_…`, in `cli/successors.rs`.

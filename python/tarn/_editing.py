@@ -41,7 +41,10 @@ def parse_state(given: str, hint: Any, initial: object) -> object:
     container: Any = cls
     if parts := _parts_of(hint, cls in MAPPINGS):
         return _like(initial, parse(given, container[parts]))
-    value, fields = msgspec.json.decode(given, type=dict if cls in MAPPINGS else list), initial if cls is dict and isinstance(initial, dict) else {}
+    value, fields = (
+        msgspec.json.decode(given, type=dict if cls in MAPPINGS else list),
+        initial if cls is dict and isinstance(initial, dict) else {},
+    )
     for name, start in fields.items():
         if name not in value:
             raise ValueError(f"it lacks the field `{name}`; give the whole value")
@@ -106,7 +109,9 @@ def _check_hints(plain: Any, node: Any) -> None:
             parts = list(zip(plain, node.item_types, strict=False))
         case types.StructType() | types.DataclassType() | types.TypedDictType() | types.NamedTupleType():
             tag_field = getattr(node, "tag_field", None)
-            if (isinstance(node, types.NamedTupleType) or getattr(node, "array_like", False)) != isinstance(plain, list):
+            if (isinstance(node, types.NamedTupleType) or getattr(node, "array_like", False)) != isinstance(
+                plain, list
+            ):
                 return
             if isinstance(plain, list):
                 names = [tag_field] * bool(tag_field) + [it.encode_name for it in node.fields]
@@ -154,7 +159,11 @@ def _like(initial: Any, value: Any) -> Any:
             value[name] = _like(starts[name] if name in starts else make(), part)
     for name in (_field_names(value) or {}).values():
         force = msgspec.structs.force_setattr if isinstance(value, msgspec.Struct) else object.__setattr__
-        force(value, name, _like(_default(value, name) if initial is None else getattr(initial, name), getattr(value, name)))
+        force(
+            value,
+            name,
+            _like(_default(value, name) if initial is None else getattr(initial, name), getattr(value, name)),
+        )
     return value
 
 

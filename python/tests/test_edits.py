@@ -2,7 +2,6 @@
 
 import collections
 import dataclasses
-import dataclasses
 import hashlib
 import json
 from collections.abc import Mapping, MutableSequence

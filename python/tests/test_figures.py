@@ -49,11 +49,14 @@ def test_a_stage_that_draws_a_uuid_is_not_called_unrepeatable(job: Launcher) -> 
     assert "not repeatable" not in str(job.status()["warnings"])
 
 
-def test_after_a_restart_a_backlog_counts_from_the_start_and_nobody_is_said_to_have_died(tmp_path: Path) -> None:
+@pytest.mark.parametrize(("stream", "output"), [("backlog", "late"), ("far", "later")])
+def test_after_a_restart_a_backlog_counts_from_the_start_and_nobody_is_said_to_have_died(
+    tmp_path: Path, stream: str, output: str
+) -> None:
     with Launcher(tmp_path, JOB, flags=FLAGS) as job:
         job.await_protection()
-        job.send("backlog", *[1] * 30_000)
-        job.lines("late", 1)
+        job.send(stream, *[1] * 30_000)
+        job.lines(output, 1)
         job.tarn("checkpoint")
         job.process.terminate()
         job.process.wait()
@@ -61,3 +64,5 @@ def test_after_a_restart_a_backlog_counts_from_the_start_and_nobody_is_said_to_h
         assert job.await_protection()["recoveries"][0]["cause"] == "the job was restarted"
         time.sleep(3)
         assert job.status()["lag_ms"] > 2500
+        with urllib.request.urlopen(f"{job.variables['TARN_URL']}/history") as answer:
+            assert json.load(answer)["latencies"][-1]["p50_ms"] > 1000

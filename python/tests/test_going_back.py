@@ -146,7 +146,7 @@ def judge(card: str, _: None, blocked):
     return len(blocked)
 job = tarn.Job("cards")
 blocked = job.source("blocked", tuple[int, int]).broadcast("list")
-job.source("in", str).key_by(lambda it: it).process_with_broadcast(blocked, judge).sink("out")
+job.source("in", tarn.Text()).key_by(lambda it: it).process_with_broadcast(blocked, judge).sink("out")
 """
 
 
@@ -209,16 +209,20 @@ def test_a_job_that_was_not_stopped_refuses_another_type_of_state(tmp_path: Path
     with launch(tmp_path, COUNT.format(out="out")) as job:
         job.await_protection()
         ask(job, 0)
-    with launch(tmp_path, COUNT.format(out="out").replace("list[int]", "list[str]")) as job:
-        assert "was list[int], and is list[str]" in settled(job)
+    for hint in "list[str]", "list[list[int]]":
+        with launch(tmp_path, COUNT.format(out="out").replace("list[int]", hint)) as job:
+            assert f"was list[int], and is {hint}" in settled(job)
 
 
-def test_a_start_after_a_stop_refuses_another_type_of_key_and_takes_the_mended_code(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_a_start_refuses_another_type_of_key_and_takes_the_mended_code(tmp_path: Path, is_stopped: bool) -> None:
     code = COUNT.format(out="out")
     with launch(tmp_path, code) as job:
         job.await_protection()
         ask(job, 0)
-        stop(job)
+        job.tarn("checkpoint")
+        if is_stopped:
+            stop(job)
     with launch(tmp_path, code.replace('"a"', "7")) as job:
         job.await_protection()
         job.send("in", 0)
@@ -229,17 +233,19 @@ def test_a_start_after_a_stop_refuses_another_type_of_key_and_takes_the_mended_c
 
 
 @known_issue("unhinted keys")
-def test_a_job_that_was_not_stopped_refuses_another_type_of_key(tmp_path: Path) -> None:
-    code = COUNT.format(out="out")
+def test_a_job_that_was_not_stopped_refuses_another_type_of_broadcast_key(tmp_path: Path) -> None:
+    code = BLOCKED.replace("len(blocked)", "7 in blocked").replace(".broadcast(", ".map(lambda it: it).broadcast(")
     with launch(tmp_path, code) as job:
         job.await_protection()
-        ask(job, 0)
+        job.send("blocked", [7, 1])
+        wait_for(lambda: ask(job, 0))
+        count = len(job.lines("out", 1))
         job.tarn("checkpoint")
-    with launch(tmp_path, code.replace('"a"', "7")) as job:
-        if not settled(job):
-            job.send("in", 0)
-            wait_for(lambda: job.status().get("error") or len(job.lines("out", 1)) > 1)
-            expect(job.values("out", 1), [1], symptom=[1, 1])
+    with launch(tmp_path, code.replace("7 in", '"7" in')) as job:
+        job.await_protection()
+        job.send("in", 0)
+        wait_for(lambda: job.status().get("error") or len(job.lines("out", 1)) > count)
+        expect(job.values("out", 1)[count:], [], symptom=[False])
 
 
 @known_issue("failed trials")
@@ -255,3 +261,16 @@ def test_a_trial_that_fails_at_its_first_key_is_taken_back(tmp_path: Path) -> No
 
         upgrade_and_revert(job, code.replace('"a"', "7"), send_a_key)
         expect(job.status()["state"], "running", symptom="failed")
+
+
+def test_a_job_that_was_not_stopped_refuses_another_default(tmp_path: Path) -> None:
+    code = COUNT.format(out="out").replace("process(count", "process(count, state=lambda: [{}]")
+    with launch(tmp_path, code.format(1)) as job:
+        job.await_protection()
+        ask(job, 0)
+        job.tarn("checkpoint")
+    with launch(tmp_path, code.format(2).replace('"cards"', '"cards", version=2')) as job:
+        assert "default" in settled(job)
+    with launch(tmp_path, code.format(1)) as job:
+        job.await_protection()
+        assert ask(job, 0) == 3

@@ -9,7 +9,7 @@ from pathlib import Path
 import pandas as pd
 import pytest
 from known_issues import launch, script, settled, stop
-from support import PATIENCE_S, PROGRAMS, Launcher, server, wait_for
+from support import PATIENCE_S, PROGRAMS, SERVERS, Launcher, server, wait_for
 
 CODE = """
 class Card(tarn.State):
@@ -18,7 +18,7 @@ def count(_: str, card: Card):
     card.count += 1
     return card.count
 job = tarn.Job("cards", version=1)
-cards = job.source("in", str).key_by(lambda it: it)
+cards = job.source("in", tarn.Text()).key_by(lambda it: it)
 cards.process(count).sink("out")
 cards.process(count, name="again").sink("other")
 """
@@ -51,20 +51,23 @@ def test_an_erasure_names_an_earlier_run_in_the_same_store(tmp_path: Path, monda
         assert pay(job, "a") == [2]
         if store == "store":
             with pytest.raises(AssertionError, match="earlier-run"):
-                job.tarn("erase", "--key=a")
-        job.tarn("erase", "--key=a", *["--wiped=earlier-run"] * (store == "store"))
+                job.tarn("erase", "--key=a", "--stages=count,again")
+        job.tarn("erase", "--key=a", "--stages=count,again", *["--wiped=earlier-run"] * (store == "store"))
 
 
-def test_an_erasure_removes_what_a_refused_import_has_left(tmp_path: Path) -> None:
+def test_an_erasure_removes_what_a_refused_import_or_a_killed_rescale_has_left(tmp_path: Path) -> None:
     with launch(tmp_path, CODE) as job:
         pay(job, "a")
         job.tarn("checkpoint")
         # Such an import's epoch follows its savepoint's, which may be far ahead.
         part = next(tmp_path.glob("tarn-data/checkpoints/*/*/parts/*"))
         left = part.with_name(re.sub(r"^\d+", "9999", part.name))
-        left.write_text("a")
-        job.tarn("erase", "--key=a")
-        assert not left.exists() and pay(job, "a") == [1]
+        chunk = part.parents[1] / "exchange/1_chunk#1"
+        chunk.parent.mkdir(exist_ok=True)
+        for file in left, chunk:
+            file.write_text("a")
+        job.tarn("erase", "--key=a", "--stages=count,again")
+        assert not left.exists() and not chunk.exists() and pay(job, "a") == [1]
 
 
 def test_latest_stays_where_it_was_when_a_failed_import_is_made_again(tmp_path: Path, monday: str) -> None:
@@ -81,7 +84,7 @@ def test_each_share_may_have_all_of_a_savepoint_and_only_its_own_keys_of_a_file(
     with server("etcd", tmp_path / "etcd", 29810) as etcd, server("kafka", tmp_path / "kafka", 29820) as kafka:
         flags = [monday, "--import=count=own.parquet", "--import-shares=2", "--start-at=latest"]
         flags += [f"--etcd={etcd}", f"--kafka={kafka}", f"--checkpoints={tmp_path}/shared"]
-        produce(kafka, "a")
+        create_input(kafka)
         for share, key in enumerate("ad"):
             pd.DataFrame({"key": [key], "count": [7]}).to_parquet(tmp_path / "own.parquet")
             words = ["import-share", f"--share={share}", "--parallelism=2", f"--tarn-command={PROGRAMS}/tarn"]
@@ -92,8 +95,12 @@ def test_each_share_may_have_all_of_a_savepoint_and_only_its_own_keys_of_a_file(
                 assert '"count":7' in job.tarn("state", "count", key) and '"count":1' in job.tarn("state", "again", key)
 
 
+def create_input(kafka: str) -> None:
+    subprocess.run([SERVERS, "tool", "TopicCommand", "--bootstrap-server", kafka, "--create", "--topic=in"], check=True)
+
+
 def produce(kafka: str, card: str) -> None:
-    subprocess.run(["kcat", "-P", "-b", kafka, "-t", "in", "-p", "0"], input=f'"{card}"', text=True, check=True)
+    subprocess.run(["kcat", "-P", "-b", kafka, "-t", "in", "-p", "0"], input=card, text=True, check=True)
 
 
 def test_a_job_must_catch_up_with_its_shadow_before_it_takes_that_state(tmp_path: Path) -> None:
@@ -105,6 +112,7 @@ def test_a_job_must_catch_up_with_its_shadow_before_it_takes_that_state(tmp_path
 
     with server("kafka", tmp_path / "kafka", 29830) as kafka:
         live = f"--kafka={kafka}"
+        create_input(kafka)
         produce(kafka, "a")
         save_at(1, "monday", live)
         produce(kafka, "a")
@@ -149,7 +157,8 @@ async def ask(_):
     while not os.path.exists("answer"):
         await asyncio.sleep(0.05)
 job = tarn.Job("cards")
-job.source("in", int).lookup(ask, ask=lambda it: it, finish=lambda it, _: 1 / it, timeout=60).sink("out")
+numbers = job.source("in", int).key_by(str)
+numbers.lookup(ask, ask=lambda it: it, finish=lambda it, _: 1 / it, timeout=60).sink("out")
 """
     with launch(tmp_path, code) as job:
         job.await_protection()

@@ -69,8 +69,8 @@ pub use savepoint::{frames_in_flight, part_at_rest};
 pub use topology::{Topology, Vertex, VertexId};
 pub use trace::TraceEvent;
 pub use waiver::{
-    CutBack, LEDGER_LOSS, Repairs, STORE_LOSS, Waiver, emptied_part, frames_between, part_between, uncommitted_in_part,
-    unrestorable, unrestorable_task,
+    CutBack, LEDGER_LOSS, Repairs, STORE_LOSS, Waiver, emptied_part, frames_between, part_between, part_with_memo,
+    uncommitted_in_part, unrestorable, unrestorable_task,
 };
 pub use watermark::{Reliance, Watermark, Watermarks};
 pub use worker::Worker;

@@ -92,6 +92,12 @@ pub fn emptied_part(part: &[u8], memo: Bytes) -> Result<Bytes, String> {
     Ok(wire::encode(&cut))
 }
 
+/// `part` with another memo, for the same state.
+pub fn part_with_memo(part: &[u8], memo: Bytes) -> Result<Bytes, String> {
+    let cut: Cut = Cut { memo, ..Cut::decode(part)? };
+    Ok(wire::encode(&cut))
+}
+
 /// A part for `task` that fits between the `parts` of its producers and consumers. It takes every frame that a producer
 /// still holds, and makes next the frame that each consumer expects. A channel whose other end has no part starts anew.
 pub fn part_between(

@@ -63,6 +63,10 @@ pub trait Inheriting {
     fn with_types_of(&self, memo: &[u8], others: &[bytes::Bytes], heirs: &BTreeSet<String>)
     -> Result<Vec<u8>, Failure>;
 
+    /// Holds a checkpoint that other code has made, and that this is to replay from, against what no plan shows. Gives the
+    /// memo to restore.
+    fn vet_checkpoint(&mut self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure>;
+
     /// In place of `restore`: makes the state of the task that it replaces its own. That reads and writes next to no rows,
     /// unless the vertex `is_rescaled`. Then it removes the keys that now belong to other tasks.
     fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure>;

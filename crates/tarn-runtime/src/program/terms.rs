@@ -27,15 +27,12 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// Fails if a type hint no longer names all that it did. Only a reshaping could hold the stored values against it.
+    /// Fails if a type hint no longer names all that it did, in the same places. Only a reshaping could hold the stored values against it.
     pub(super) fn check_replay_of(&self, former: &Terms) -> Result<(), String> {
-        fn names(hint: &str) -> BTreeSet<&str> {
-            hint.split(['[', ']', ',', '|', ' ']).filter(|name| !["", "object"].contains(name)).collect()
-        }
         for (place, parts) in &self.hints {
             for (part, is) in parts {
                 let Some(was) = former.hints.get(place).and_then(|parts| parts.get(part)) else { continue };
-                if is != "object" && !names(was).is_subset(&names(is)) {
+                if is != "object" && !placed_names(was).is_subset(&placed_names(is)) {
                     return Err(format!("in {place}, the type hint of {part} was {was}, and is {is}"));
                 }
             }
@@ -46,6 +43,23 @@ impl Terms {
     pub(super) fn is_empty(&self) -> bool {
         *self == Terms::default()
     }
+}
+
+/// Each name in a hint, after the names that it is within and its positions in those.
+fn placed_names(hint: &str) -> BTreeSet<(Vec<(&str, usize)>, &str)> {
+    const MARKS: [char; 5] = ['[', ']', ',', '|', ' '];
+    let (mut names, mut within) = (BTreeSet::new(), Vec::new());
+    for piece in hint.split_inclusive(MARKS) {
+        let name = piece.trim_end_matches(MARKS);
+        names.extend((!["", "object"].contains(&name)).then(|| (within.clone(), name)));
+        match &piece[name.len()..] {
+            "[" => within.push((name, 0)),
+            "," => within.last_mut().into_iter().for_each(|(_, position)| *position += 1),
+            "]" => _ = within.pop(),
+            _ => {}
+        }
+    }
+    names
 }
 
 /// If these are the plan's words for a part of a default: the part, and the version that last changed it, or 0.

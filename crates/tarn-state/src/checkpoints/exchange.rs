@@ -9,6 +9,7 @@ use futures::TryStreamExt;
 use object_store::path::Path as ObjectPath;
 use object_store::{GetOptions, ObjectStoreExt};
 use std::ops::Range;
+use std::sync::Arc;
 use tarn_protocol::{Epoch, Tick};
 
 const EXCHANGE: &str = "exchange";
@@ -41,8 +42,13 @@ impl Checkpoints {
     pub(super) async fn prune_exchange(&self, checkpoint: Tick) -> Result<()> {
         let objects = self.store.list(Some(&self.root.clone().join(EXCHANGE))).map_ok(|object| object.location);
         let mut old: Vec<_> = objects.try_collect().await.map_err(unavailable)?;
-        let epoch_of = |object: &ObjectPath| object.filename()?.split_once('_')?.0.parse().ok().map(Epoch);
-        old.retain(|object| epoch_of(object).is_some_and(|epoch| epoch <= checkpoint.epoch));
-        self.delete(old).await
+        let is_old = move |name: &str| {
+            name.split_once('_')
+                .and_then(|(epoch, _)| epoch.parse().ok())
+                .is_some_and(|it| Epoch(it) <= checkpoint.epoch)
+        };
+        old.retain(|object: &ObjectPath| object.filename().is_some_and(is_old));
+        self.delete(old).await?;
+        self.remove_unfinished(EXCHANGE, Arc::new(is_old)).await
     }
 }

@@ -4,7 +4,7 @@
 use super::{KeyTypes, Member, Memo, Slots, Task, read_memo};
 use crate::collections::{chain, check_entry};
 use crate::encoding::{put_field, take_field};
-use crate::fault::{Fault, blame};
+use crate::fault::{Fault, blame, catch};
 use crate::format::Schemas;
 use crate::interpreter::{KeyType, Map, Occasion, StateCheck};
 use crate::operators::{Bequest, ENGINE_SLOT, Operator, Restore, stateful};
@@ -19,7 +19,7 @@ use tarn_state::{Row, State};
 
 /// The new state gets to flush and evict after this many rows.
 const ROWS_PER_STEP: usize = 1024;
-/// How many of a stage's values a new migration is tried out on.
+/// How many of a stage's values a new migration is tried out on, and how many rows fixed code is.
 const VALUES_CHECKED: usize = 2048;
 
 /// A stage that takes on the rows of one slot.
@@ -163,6 +163,10 @@ impl Inheriting for Task {
         })
     }
 
+    fn vet_checkpoint(&mut self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure> {
+        self.in_interpreter(Occasion::Upgrade, |task| task.doubt_checkpoint(legacy))
+    }
+
     fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
         self.in_interpreter(Occasion::Upgrade, |task| task.adopt_state(legacy, is_rescaled))
     }
@@ -248,6 +252,26 @@ impl Task {
             state.retain(|key, slot| heirs.owner_of(key, slot).is_some_and(|(_, key)| portion.has_key(key)))?;
         }
         heirs.check_values(&self.succession, version, state)
+    }
+
+    /// Checks the defaults, and has the memo doubt the types of keys, as a reshaping does.
+    fn doubt_checkpoint(&self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure> {
+        let memo = self.open_memo(legacy.memo, legacy.version, legacy.heirs)?;
+        if self.succession.interpreter.is_some() {
+            let (heirs, mut count) = (Heirs::of(self, Former::of(&legacy), &memo.slots, legacy.version)?, 0);
+            legacy.state.scan_while(|key, slot, value| {
+                if let Some((heir, own_key)) = heirs.owner_of(key, slot) {
+                    // Fixed code must get past a value that it may never read.
+                    let _ = catch(|| heir.check_row(own_key, (key, slot, value)));
+                    count += 1;
+                }
+                Ok::<_, Failure>(count < VALUES_CHECKED)
+            })?;
+        }
+        blame(self.first_stage(), || match self.key_types.take() {
+            key_types if key_types.is_empty() => Ok(legacy.memo.to_vec()),
+            key_types => Ok(postcard::to_stdvec(&(memo, key_types))?),
+        })
     }
 
     fn take_share(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {

@@ -7,7 +7,7 @@ use crate::log::{Fragments, Step};
 use crate::message::{Ack, Body, Frames, SealStage};
 use crate::replica::Cx;
 use crate::topology::place_of;
-use crate::{Epoch, Reliance, TaskId, Tick, TraceEvent};
+use crate::{Epoch, Reliance, Stamp, TaskId, Tick, TraceEvent};
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use std::collections::BTreeSet;

@@ -4,6 +4,7 @@ mod exchange;
 pub(crate) mod lazy_copy;
 pub(crate) mod ledger_pages;
 pub(crate) mod local_copies;
+pub(crate) mod other_code;
 pub(crate) mod rescale;
 pub(crate) mod salvage;
 pub(crate) mod snapshot_copy;

@@ -23,6 +23,7 @@ use tarn_state::{Checkpoints, Scrub, Snapshot, SnapshotId, State, StoredPart, Tr
 use tokio::sync::oneshot;
 
 /// Rule 9: loads the checkpoint and the ledger side by side. Under a waiver, which has `repairs`, it needs no ledger.
+/// `former` is the plan that made the checkpoint, if that was other code.
 pub(crate) async fn restore(
     process: Arc<Process>,
     instance: Instance,
@@ -30,6 +31,7 @@ pub(crate) async fn restore(
     id: SnapshotId,
     key: LedgerKey,
     repairs: Option<Repairs>,
+    former: Option<crate::program::Plan>,
 ) {
     let (replays, repairs) = (repairs.is_none(), repairs.unwrap_or_default());
     let transfer = process.pending_metrics.lock().begin(primary.task, Work::Restore);
@@ -57,7 +59,9 @@ pub(crate) async fn restore(
             opened => opened.map(|(state, part)| (state, Some(part))),
         }
     };
-    match tokio::try_join!(loaded, ledger) {
+    let vetted =
+        async { super::other_code::vet(process.clone(), instance.clone(), primary, former, loaded.await?).await };
+    match tokio::try_join!(vetted, ledger) {
         Ok(((state, part), ledger)) => {
             process.inbox.post(Note::Loaded(primary, Box::new(state)));
             let pages = ledger.as_ref().map(LedgerPages::firsts).unwrap_or_default();

@@ -3,7 +3,7 @@
 use super::WorkerDriver;
 use crate::threads::BackgroundTask;
 use crate::worker::checkpoint::store_io::Upload;
-use crate::worker::checkpoint::{rescale, store_io};
+use crate::worker::checkpoint::{other_code, rescale, store_io};
 use crate::worker::replica::Replica;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -16,7 +16,9 @@ impl Checkpointing for WorkerDriver {
         let id = self.snapshot_id(primary, checkpoint);
         let repairs = waiver.map(|waiver| waiver.repairs.clone());
         let key = self.assignment.ledger_key(primary.task);
-        let restore = store_io::restore(self.process.clone(), self.instance(), primary, id, key, repairs.clone());
+        let former = other_code::other_plan(&self.process.job, &self.assignment, checkpoint);
+        let restore =
+            store_io::restore(self.process.clone(), self.instance(), primary, id, key, repairs.clone(), former);
         let (background, repairs) =
             (BackgroundTask::start(&self.process.transfers, restore), repairs.unwrap_or_default());
         self.replicas.insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, background, false) });
