@@ -24,9 +24,8 @@ impl CoordinatorNode {
         let (config, topology) = (world.setup.config.clone(), world.setup.topology.clone());
         let mut machine = Coordinator::new(CoordinatorId(index as u64), world.version.to_string(), config, topology);
         if world.setup.coordinators_share_hosts {
-            machine = machine
-                .on_host(format!("host-{slot}"))
-                .in_zone(world.setup.zone_of(slot).map(|zone| format!("zone-{zone}")));
+            let zone = world.setup.hosts.iter().position(|host| *host == slot).and_then(|it| world.setup.zone_of(it));
+            machine = machine.on_host(format!("host-{slot}")).in_zone(zone.map(|zone| format!("zone-{zone}")));
         }
         let mut coordinator = CoordinatorNode {
             process: Process::start(world, slot),
