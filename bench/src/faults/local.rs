@@ -11,6 +11,8 @@ use std::time::{Duration, SystemTime};
 
 /// What a worker logs for each task that it downloads.
 const DOWNLOADS: &str = "is not all on this disk";
+/// And for each that has nothing to download.
+const IS_EMPTY: &str = "has no files";
 /// Where in its folder it keeps the files of its states, and the lists of its local copies.
 const FILES: &str = "state/files";
 const LISTS: &str = "state/lists";
@@ -203,7 +205,9 @@ pub fn downloads(run: &Run, status: &Status) -> Vec<usize> {
     let mut tasks = Vec::from_iter(status.primaries().map(|(_, task)| task));
     tasks.sort_by_key(|task| (task.vertex, task.index));
     let with_rows = tasks.iter().enumerate().filter(|(_, task)| task.size_bytes > 0);
-    with_rows.map(|(id, _)| run.engine.count_in_logs(&format!("task {id}'s checkpoint {DOWNLOADS}"))).collect()
+    let count = |id, words| run.engine.count_in_logs(&format!("task {id}'s checkpoint {words}"));
+    // A task whose rows come and go may have had none at the checkpoint.
+    with_rows.map(|(id, _)| count(id, DOWNLOADS) + count(id, IS_EMPTY)).collect()
 }
 
 fn inflict(damage: Damage, folder: &Path) -> Result<()> {

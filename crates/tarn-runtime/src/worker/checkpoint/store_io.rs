@@ -164,6 +164,9 @@ async fn fetch_and_open(
 ) -> Result<(State, Bytes), String> {
     let meta = download(process, id, "read a checkpoint", || part.meta()).await?;
     let (_tally, mut is_local) = (Tally(process, transfer), true);
+    if snapshot.size_bytes() == 0 {
+        tracing::info!("task {}'s checkpoint has no files", id.task);
+    }
     loop {
         if !snapshot.view().has_all_files() {
             tracing::info!("task {}'s checkpoint is not all on this disk, and the rest is downloaded", id.task);
