@@ -8,6 +8,8 @@
 
 **Fix.** An erasure lists the store, takes a checkpoint, and removes what it had listed with a later tick. Cleaning up at the refusal would miss an import that is killed.
 
+**admin-310** was alike: a chunk that a killed rescale was writing stayed in a folder for good. Pruning now removes those too.
+
 **Cost and limits.** One more listing in each erasure.
 
-**Test.** `test_an_erasure_removes_what_a_refused_import_has_left`.
+**Test.** `test_an_erasure_removes_what_a_refused_import_or_a_killed_rescale_has_left`.

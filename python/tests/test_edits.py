@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Annotated, Any, TypedDict
 
 import pytest
+from known_issues import expect, known_issue
 from support import JOBS, Launcher, wait_for
 from tarn import _editing
 
@@ -121,3 +122,12 @@ def test_nothing_is_guessed_within_a_field(hint: Any, given: str, cause: str) ->
     cls = dataclasses.make_dataclass("Terminal", [("seen", hint), ("plain", dict)])
     with pytest.raises(TypeError, match=cause):
         _editing.parse_state(f'{{"plain": {{"a": 1}}, "seen": {given}}}', cls, cls({}, {}))
+
+
+@known_issue("admin-308")
+def test_a_deque_in_a_collection_is_not_given_a_guessed_maxlen() -> None:
+    try:
+        outcome = repr(_editing.parse("[1]", collections.deque[int]))
+    except TypeError:
+        outcome = "refused"
+    expect(outcome, "refused", symptom="deque([1])")
