@@ -17,7 +17,7 @@ pub(crate) const ROUND_TIME: Duration = STEP_TIME.saturating_mul(PRIMARIES_AT_FU
 pub(crate) const STEP_BYTES_MAX: usize = 192 << 10;
 const SOURCE_STEP_BYTES_MAX: usize = 80 << 10;
 /// From this many on, the stages' own limit holds.
-const STEP_TIMERS_MAX: usize = 16_384;
+pub(crate) const STEP_TIMERS_MAX: usize = 16_384;
 /// What a step may take after a lull.
 const FIRST_BYTES: usize = 256;
 const FIRST_TIMERS: usize = 8;

@@ -2,6 +2,7 @@
 
 pub(crate) mod edits;
 pub(crate) mod partial_frames;
+mod precedence;
 pub(crate) mod sampling;
 mod small_frames;
 pub(crate) mod state_check;
@@ -10,7 +11,7 @@ mod timing;
 use super::Process;
 use super::inbox::Call;
 use super::net::connection::PACKET_BYTES_MAX;
-use super::pacing::step_budget::{Budget, STEP_BYTES_MAX};
+use super::pacing::step_budget::{Budget, STEP_BYTES_MAX, STEP_TIMERS_MAX};
 use super::sink::limits::LoggedLimits;
 use super::source::delay::WatermarkDelay;
 use super::source::logged_input::LoggedRead;
@@ -28,6 +29,7 @@ use crate::status::TaskPosition;
 use crate::threads::die;
 use bytes::Bytes;
 use partial_frames::{Begun, Parts};
+use precedence::Precedence;
 use sampling::Sampling;
 use serde::{Deserialize, Serialize};
 use state_check::StateCheck;
@@ -51,8 +53,6 @@ const FRAME_BYTES_MAX: usize = PACKET_BYTES_MAX - (64 << 20);
 const OVERLAPPED_READS: u64 = 48;
 /// The clock of a task that has moved may stand still this long to avoid going back.
 const CLOCK_HOLD_US: u64 = 1_000_000;
-/// A timer that is later than this is fired in a step without records. Ordinary rounds are far shorter.
-const TIMER_LATENESS_MAX_US: u64 = 100_000;
 const NO_TIMERS: u8 = u8::MAX;
 /// The status warns of a record from the far future for this long.
 const FAR_FUTURE_SHOWN: Duration = Duration::from_secs(3600);
@@ -111,16 +111,6 @@ pub(crate) struct TaskMeta {
     pub begun: Begun,
 }
 
-/// What a step means for the order of timers and records in the next.
-#[derive(Clone, Copy)]
-enum LastStep {
-    /// It fired as many timers as it was allowed.
-    LeftTimers,
-    TookInput,
-    /// Then input has its turn, however slow the worker's rounds are.
-    Neither,
-}
-
 pub(crate) struct TaskRunner {
     process: Arc<Process>,
     vertex: VertexId,
@@ -140,7 +130,7 @@ pub(crate) struct TaskRunner {
     clock_us: u64,
     seed: u64,
     secret: [u8; 32],
-    last_step: LastStep,
+    precedence: Precedence,
     /// See [`crate::program::Timekeeping::awaited_turn`].
     awaits_loading: bool,
     has_drawn_seed: bool,
@@ -227,7 +217,7 @@ impl TaskRunner {
             clock_us: memo.clock_us,
             seed: memo.seed,
             secret: [0; 32],
-            last_step: LastStep::TookInput,
+            precedence: Precedence::default(),
             awaits_loading: false,
             has_drawn_seed: false,
             is_live: false,
@@ -266,6 +256,7 @@ impl TaskRunner {
 
     pub fn go_live(&mut self) {
         self.is_live = true;
+        self.precedence.go_live();
         self.source.iter_mut().for_each(|source| source.go_live(&self.stages.dormant_partitions()));
         self.stages.go_live();
         let job = &self.process.job;
@@ -284,14 +275,8 @@ impl TaskRunner {
         self.stages.has_room()
     }
 
-    /// A step fires only so many timers, so after a stall its records would pass those that fell due meanwhile.
     fn must_fire_first(&self) -> bool {
-        let now_us = || self.process.clock.unix_us();
-        self.firable_us().is_some_and(|due_us| match self.last_step {
-            LastStep::LeftTimers => due_us <= self.clock_us.min(now_us()),
-            LastStep::TookInput => due_us.saturating_add(TIMER_LATENESS_MAX_US) <= now_us(),
-            LastStep::Neither => false,
-        })
+        self.firable_us().is_some_and(|due_us| self.precedence.is_timers_turn(due_us, self.process.clock.unix_us()))
     }
 
     /// When its next timer is due, unless timers wait for a table.
@@ -387,14 +372,10 @@ impl TaskRunner {
         let Offer { has_frames, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
         let hold =
             self.process.input_hold.lock().filter(|(hold, at)| offer.tick <= hold.last && at.elapsed() < hold.time);
-        if hold.is_some_and(|(hold, _)| !hold.takes_answers) && !has_frames && self.has_room() {
-            self.last_step = LastStep::Neither;
-            return None;
-        }
         let is_stopping = is_stopping || hold.is_some();
-        if is_stopping {
-            // Timers alone cause no step now, so the frames that are left must not wait for them.
-            self.last_step = LastStep::Neither;
+        self.precedence.is_stopping = is_stopping;
+        if hold.is_some_and(|(hold, _)| !hold.takes_answers) && !has_frames && self.has_room() {
+            return None;
         }
         self.awaits_loading = watermarks.loaded().unwrap_or(0) < self.stages.awaited_turn();
         if !self.can_step() || is_stopping && !has_frames && !self.stages.has_answers() {
@@ -539,6 +520,7 @@ impl TaskRunner {
         };
         let timers_max = timers_bits.checked_sub(1).map(|bits| 1u32.checked_shl(bits.into()).unwrap_or(0));
         let messages = self.source.as_ref().map_or(Vec::new(), |source| source.messages(&reads, logged));
+        let first_due_us = self.firable_us();
         let input = StepInput {
             clock_us: self.clock_us,
             seed: xxh3_64(&self.seed.to_le_bytes()),
@@ -580,11 +562,8 @@ impl TaskRunner {
         let excused = checking + fixed_cost + if is_few { read_time - reads_before.1 } else { Duration::ZERO };
         let timers = std::mem::take(&mut self.output.timers);
         let has_timers_left = timers_max.is_some_and(|most| most > 0 && timers >= most as usize);
-        self.last_step = match taken_bytes {
-            _ if has_timers_left => LastStep::LeftTimers,
-            0 => LastStep::Neither,
-            _ => LastStep::TookInput,
-        };
+        let may_have_timers_left = has_timers_left || timers >= STEP_TIMERS_MAX;
+        self.precedence.note_step(self.clock_us, first_due_us, taken_bytes > 0, may_have_timers_left);
         self.was_full = self.budget.note(started, took.saturating_sub(excused), taken_bytes, timers) || has_timers_left;
         if let Some(delay) = &mut self.delay {
             delay.note(self.stages.watermark().unwrap_or_default(), started);
