@@ -1,8 +1,6 @@
 //! Everything that workers and coordinators say to each other. Any of it may be lost, repeated or late.
 
-use crate::{
-    CoordinatorId, Epoch, Lag, Progress, Record, Reliance, Role, Stamp, TaskId, Tick, Time, Watermarks, WorkerId,
-};
+use crate::{CoordinatorId, Epoch, Lag, Progress, Record, Reliance, Role, Stamp, TaskId, Tick, Watermarks, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -52,6 +50,8 @@ pub struct Path {
 pub struct TaskMessage {
     /// The sender's epoch.
     pub epoch: Epoch,
+    /// The sender's frontier. So whoever holds a step knows the frontier that made room for it, even if the leader is gone.
+    pub frontier: Tick,
     /// The sender's task.
     pub from: TaskId,
     /// The receiver's task.
@@ -119,6 +119,8 @@ pub struct Frames {
     pub tick: Tick,
     /// When the oldest input behind them could first have been read.
     pub origin: Stamp,
+    /// An earlier time that stands for the origins which were lost on their way. It is [only shown](Lag::guessed).
+    pub guessed: Option<Stamp>,
     /// Decisions for the consumer to keep until they are final (rule 2).
     pub carried: Option<Steps>,
     /// If they are early, the length of the producer's log with the step that made the last (rule 2). Early frames never
@@ -249,17 +251,8 @@ pub struct Report {
     pub leaving: bool,
     /// It has been a member, so it is no sign that anybody has restarted the job.
     pub has_served: bool,
-    /// The last that it has heard.
-    pub roll_call: Option<RollCall>,
-}
-
-/// A leader's question whether anyone still hears it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RollCall {
-    /// Who asked.
-    pub leader: CoordinatorId,
-    /// When, by its own clock.
-    pub at: Time,
+    /// The members whose links to it have been reset within the last silence.
+    pub severed: Vec<WorkerId>,
 }
 
 impl Report {
@@ -471,8 +464,6 @@ pub enum Order {
     Beat(Beat),
     /// Another worker misses this store. The driver passes that to its [`StoreWatch`](crate::worker::StoreWatch).
     Witness(Store),
-    /// To be repeated in the next report.
-    RollCall(RollCall),
     /// Others hear this broker, which the worker has lost. The driver passes that to its [`Tally`](crate::worker::Tally).
     Alone(Broker),
     /// By this leader's word, these troubles still stand, and any others have ended.

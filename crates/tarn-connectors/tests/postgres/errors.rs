@@ -11,7 +11,9 @@ async fn a_triggers_error_is_its_records_unless_the_code_says_to_try_again() {
         CREATE TRIGGER t BEFORE INSERT ON latest FOR EACH ROW EXECUTE FUNCTION refuse()";
     database.query(trigger).await;
     let record = |code: &str| format!(r#"{{"shop":"{code}"}}"#);
-    let mut records = Vec::from(["42501", "42P01", "55000", "0A000", "21000", "XX000", "U0001"].map(record));
+    let mut records = Vec::from(
+        ["42501", "42P01", "55000", "0A000", "21000", "XX000", "U0001", "55006", "53400", "40000"].map(record),
+    );
     records.extend((1..100).map(|class| record(&format!("{class:02}999"))));
     database.sink("latest", false).await.unwrap().write(&records).await.unwrap();
     for code in ["40001", "40P01", "53100", "55P03", "57014", "08006", "25006"] {
@@ -133,4 +135,62 @@ async fn logins_return_to_the_first_host_once_it_is_back() {
         first.0.order(order, "postgres").await;
         assert_eq!(server.has_job(output.job.instance).await, Ok(has_job));
     }
+}
+
+#[tokio::test]
+async fn a_record_waits_for_a_parent_that_another_writer_commits() {
+    let (database, output) = Database::start(&[]).await;
+    database.query("ALTER TABLE log ADD shop text REFERENCES latest").await;
+    let output = WithTables { sets_aside: true, ..output };
+    output.claim(false).await.unwrap();
+    let (mut lines, mut shops) = (output.open(role(0, 1)).await.unwrap().0, output.open(role(1, 1)).await.unwrap().0);
+    let records = [r#"{"n":1}"#, r#"{"n":2,"shop":"late"}"#, r#"{"n":3,"shop":"none"}"#, r#"{"n":4,"shop":"late"}"#];
+    let add_parent = async {
+        eventually("the first is written", async || database.query(LOG).await.pop()).await;
+        commit(&mut shops, &[r#"{"shop":"late"}"#], 1).await
+    };
+    tokio::try_join!(commit(&mut lines, &records, 1), add_parent).unwrap();
+    assert_eq!(database.query(LOG).await, ["1", "2", "4"]);
+    assert_eq!(database.refused("log").await, [records[2]]);
+}
+
+#[tokio::test]
+async fn a_session_has_its_name_whatever_a_pooler_has_made_of_its_login() {
+    let (database, output) = Database::start(&[]).await;
+    let (pooler, server) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), database.0.endpoints.clone());
+    let url = format!("postgres://tarn:tarn-secret@{}/tarn?sslmode=disable", pooler.local_addr().unwrap());
+    tokio::spawn(async move {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let (mut client, mut server) = (pooler.accept().await?.0, tokio::net::TcpStream::connect(server).await?);
+        let size_bytes = client.read_u32().await?;
+        let mut login = vec![0; size_bytes as usize - 4];
+        client.read_exact(&mut login).await?;
+        server.write_u32(size_bytes).await?;
+        server.write_all(String::from_utf8_lossy(&login).replace("task", "pool").as_bytes()).await?;
+        tokio::io::copy_bidirectional(&mut client, &mut server).await
+    });
+    let _writer = WithTables { server: Server::new(&url).unwrap(), ..output }.open(role(1, 1)).await.unwrap();
+    assert_eq!(
+        database.query("SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE '% task 1'").await,
+        ["1"]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_one_fault_at_any_request_is_overcome() {
+    let (database, output) = Database::start(&["--set", "max_connections=400", "--set", "fsync=off"]).await;
+    WithTables { sets_aside: true, ..output }.claim(false).await.unwrap();
+    let errors = ["08P01", "25006", "40001", "53100", "53300", "55P03", "57014", "57P01", "58030"].map(|code| {
+        let fields = format!("SFATAL\0C{code}\0Mno\0\0");
+        saboteur::Fault::Refusal(format!("E\0\0\0{}{fields}", char::from(4 + fields.len() as u8)))
+    });
+    let scenario = async |task, proxy| {
+        let server = Server::new(&format!("postgres://tarn:tarn-secret@{proxy}/tarn?sslmode=disable")).unwrap();
+        let tables = [(TaskId(task), Table { name: "log".into(), is_upsert: false })].into();
+        let output = WithTables { server, tables, sets_aside: true, ..database.output(1, "sslmode=disable") };
+        conformance::persistence::write(&output, task).await
+    };
+    let tasks = saboteur::Target::at(&database.0.endpoints).sweep(errors, scenario).await;
+    let expected = Vec::from_iter((0..2 * tasks).map(|n| n.to_string()));
+    assert_eq!(database.query("SELECT n FROM log ORDER BY n / 2, place").await, expected);
 }

@@ -25,9 +25,7 @@ pub use store_watch::StoreWatch;
 pub use tally::Tally;
 
 use crate::background::{Chore, Policy};
-use crate::message::{
-    Beat, Body, DiskWait, Message, Order, ProgressReport, Report, RollCall, Tallies, TaskMessage, ToStandby,
-};
+use crate::message::{Beat, Body, DiskWait, Message, Order, ProgressReport, Report, Tallies, TaskMessage, ToStandby};
 use crate::replica::primary::{Primary, Survey};
 use crate::replica::{Cx, Outgoing, Shared};
 use crate::{
@@ -37,7 +35,7 @@ use departure::Departure;
 use gate::Gate;
 use ledger::LedgerWriter;
 use roles::{RoleState, Roles};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tree::Tree;
 use troubles::Troubles;
 use turns::Turns;
@@ -56,7 +54,8 @@ pub struct Worker {
     ledger: LedgerWriter,
     /// When the leader last spoke. `None` if it never has, or its connection has been reset since.
     led_at: Option<Time>,
-    roll_call: Option<RollCall>,
+    /// When its links to other workers were last reset.
+    severed_at: BTreeMap<WorkerId, Time>,
     troubles: Troubles,
     swept_at: Time,
     departure: Option<Departure>,
@@ -85,6 +84,7 @@ impl Worker {
                 record,
                 heard,
                 frontier,
+                peers_frontier: frontier,
                 watermarks,
                 as_of,
                 clock,
@@ -100,7 +100,7 @@ impl Worker {
             background: Policy::default(),
             ledger: LedgerWriter::default(),
             led_at: None,
-            roll_call: None,
+            severed_at: BTreeMap::new(),
             troubles: Troubles::default(),
             swept_at: Time::ZERO,
             departure: None,
@@ -217,7 +217,6 @@ impl Worker {
         match order {
             Order::Assign(record) => self.adopt(now, driver, record),
             Order::Beat(beat) => self.on_beat(now, driver, beat),
-            Order::RollCall(call) => self.roll_call = Some(call),
             Order::Troubles(leader, standing) if leader == self.record().assignment.leader => {
                 self.troubles.on_told(now, self.shared.config.silence, &standing)
             }
@@ -230,6 +229,11 @@ impl Worker {
         if coordinator == self.shared.record.assignment.leader {
             self.led_at = None;
         }
+    }
+
+    /// Notes that the link to another worker was reset.
+    pub fn on_link_reset(&mut self, now: Time, peer: WorkerId) {
+        self.severed_at.insert(peer, now);
     }
 
     /// Takes a message from another worker.
@@ -286,7 +290,7 @@ impl Worker {
                 let survey = Survey::new(cx, primary, part, pages);
                 *role_state = RoleState::after(cx, primary, survey);
             }
-            Event::LedgerRead(primary, entries) => roles.take_ledger_page(cx, primary, entries),
+            Event::LedgerRead(primary, page, entries) => roles.take_ledger_page(cx, primary, page, entries),
             Event::Inherited { primary, memo } => {
                 let Some(role_state) = roles.restoring(primary) else { return };
                 *role_state = RoleState::Primary(Box::new(Primary::inherit(cx, primary, memo)));
@@ -378,7 +382,7 @@ impl Worker {
             misses_leader: self.led_at.is_none_or(|at| now >= at + config.least_silence()),
             leaving: self.departure.is_some(),
             has_served: self.has_served,
-            roll_call: self.roll_call,
+            severed: self.severed_at.keys().copied().collect(),
             ..Report::default()
         };
         for (task, role_state) in &self.roles.0 {
@@ -466,10 +470,11 @@ impl Worker {
         }
         self.background.on_record(now, &self.shared.config, &record);
         let old = std::mem::replace(&mut self.shared.record, record).assignment;
-        let Shared { record: Record { assignment, progress, .. }, frontier, watermarks, .. } = &mut self.shared;
+        let Shared { record: Record { assignment, progress, .. }, frontier, peers_frontier, watermarks, .. } =
+            &mut self.shared;
         if assignment.rollback != old.rollback {
             // Rule 9: what was final but never shown to a reader may now be chosen afresh.
-            (*frontier, *watermarks) = (Tick::ZERO, Watermarks::default());
+            (*frontier, *peers_frontier, *watermarks) = (Tick::ZERO, Tick::ZERO, Watermarks::default());
         }
         *frontier = progress.cut.max(progress.target.unwrap_or_default()).max(*frontier);
         if assignment.leader != old.leader {
@@ -526,6 +531,8 @@ impl Worker {
         }
         let is_premature = config.keeps(Safeguard::StepsInOrder)
             && matches!(&task_message.body, Body::ToStandby(ToStandby::Steps { after, .. }) if !self.roles.hold_logs(after));
+        // Both ends stand, so no rollback has voided this frontier.
+        self.shared.peers_frontier = self.shared.peers_frontier.max(task_message.frontier);
         let cx = &mut Cx { now, shared: &self.shared, post: &mut self.post, driver };
         match (self.roles.0.get_mut(&task_message.to), task_message.body) {
             (Some(RoleState::Standby(standby)), _) if is_premature => standby.refuse_steps(cx),
@@ -547,6 +554,7 @@ impl Worker {
             self.post.links.forgive_all();
         }
         (self.swept_at, self.post.probes) = (now, 0);
+        self.severed_at.retain(|_, at| now < *at + self.shared.config.silence);
         self.tell_of_departure(now, driver);
         if self.record().has_cut()
             && let Some(sender) = self.gate.take_sender_to_ask(now, self.shared.config.probe_neighbour_after())

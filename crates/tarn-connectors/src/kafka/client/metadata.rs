@@ -232,9 +232,22 @@ impl Client {
         Ok(self.retry(|| self.existing_layout(topic)).await?.partitions())
     }
 
+    /// How many replicas the partition had at the last refresh.
+    pub async fn known_replicas(&self, partition: &Partition) -> Result<usize> {
+        Ok(self.retry(|| self.existing_layout(&partition.topic)).await?.replicas(partition.index as u32).len())
+    }
+
     /// The epoch that the partition's leader had at the last refresh.
     pub async fn leader_epoch(&self, partition: &Partition) -> Result<i32> {
         Ok(self.retry(|| self.route(partition)).await?.leader_epoch)
+    }
+
+    /// Learns what the partition's leader knows. Any other broker may be behind that.
+    pub async fn refresh_from_leader(&self, partition: &Partition) -> Result<()> {
+        let request = self.metadata.read().request();
+        let response = self.retry(|| async { self.send(&self.route(partition).await?.broker, &request).await }).await?;
+        self.metadata.write().update(response);
+        Ok(())
     }
 
     /// Succeeds once any broker has answered.

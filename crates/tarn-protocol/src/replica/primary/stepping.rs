@@ -61,13 +61,13 @@ impl Primary {
 
     /// Replays a few steps of the inherited log. Returns whether it could go on at once.
     pub(super) fn replay(&mut self, cx: &mut Cx) -> Result<bool, String> {
-        self.turn_ledger_page(cx);
+        self.turn_ledger_page(cx)?;
         let mut made_bytes = 0;
         for _ in 0..REPLAY_STEPS_MAX {
             let Some(step) = self.log.get(self.offset).cloned() else {
                 if self.rereading.is_some() {
-                    self.turn_ledger_page(cx);
-                    return Ok(false);
+                    self.turn_ledger_page(cx)?;
+                    return Ok(self.offset < self.log.end());
                 }
                 if self.awaits_sink_count(cx) || self.awaits_consumers(cx) {
                     return Ok(false);
@@ -160,9 +160,11 @@ impl Primary {
 
     fn finish_step(&mut self, cx: &mut Cx, step: &Step, made: StepResult, origin: Stamp, guessed: Option<Stamp>) {
         (self.offset, self.by) = (self.offset + 1, step.by);
+        // A guess travels apart from the origin, since tasks take turns by that.
+        let guessed = guessed.unwrap_or_default();
         made.frames
             .into_iter()
-            .for_each(|(channel, frame)| self.outputs.push(channel, frame, step.tick, self.offset, origin));
+            .for_each(|(channel, frame)| self.outputs.push(channel, frame, step.tick, self.offset, [origin, guessed]));
         if let Some(promises) = &mut self.promises {
             let watermark = cx.driver.watermark(self.role);
             promises.push(self.offset, watermark);
@@ -173,8 +175,7 @@ impl Primary {
         }
         if !made.sink.is_empty() {
             let (sink, mut rest) = (self.sink.as_mut().expect("only a sink makes output to commit"), made.sink);
-            // Frames carry no guess, since tasks take turns by their origins.
-            let origin = origin.min(guessed.unwrap_or_default());
+            let origin = origin.min(guessed);
             let mut push = |frame| sink.push(cx.now, frame, step.tick, self.offset, origin);
             made.sink_parts.into_iter().for_each(|size_bytes| push(rest.split_to(size_bytes)));
             push(rest);

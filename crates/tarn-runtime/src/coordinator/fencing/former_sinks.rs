@@ -55,7 +55,7 @@ pub(crate) async fn check(job: &Job, instance: &Instance, record: &Record) -> Re
         lacking.extend(earlier_output::find_lacking(job, instance, record).await?.into_iter().map(Lacking::Stream));
         if !lacking.is_empty() {
             let lacking = Vec::from_iter(lacking.iter().map(Lacking::to_string)).join(" and ");
-            return Err(Error::Fatal(format!("{STORE_LOSS}: what an earlier version of the job wrote to {lacking}")));
+            return Err(lost(&lacking));
         }
         earlier_output::note(job, instance, record).await?;
         former.note_tables_at_waiver(job, instance, record, &stored).await?;
@@ -69,6 +69,38 @@ pub(crate) async fn check(job: &Job, instance: &Instance, record: &Record) -> Re
         }
     };
     persist("check what earlier versions of the job have committed", check).await
+}
+
+/// Fails if a sink that has yet to commit finds that its store has lost what its forebears wrote. Its first commit would
+/// hide that.
+pub(crate) async fn check_inherited(
+    job: &Job,
+    instance: &Instance,
+    sink: (TaskId, bool),
+    position: Position,
+) -> tarn_connectors::Result<()> {
+    if position.frontier.epoch >= instance.generation {
+        return Ok(());
+    }
+    let sinks = FormerSinks::read(job, instance).await?.1.sinks;
+    for ((task, is_table), former) in sinks.into_iter().filter(|(_, former)| former.until <= instance.generation) {
+        let found = match (task, is_table) {
+            same if same == sink => Some(position),
+            // Tasks may have other numbers now. Reading a table's position fences nobody.
+            (_, true) if sink.1 => {
+                instance.stores.output.former_position(Role { task, since: former.since }, true).await?
+            }
+            _ => None,
+        };
+        if found.is_some_and(|found| !former.is_covered_by(found)) {
+            return Err(lost(&former.table.map_or("its output".to_owned(), |table| Lacking::Table(table).to_string())));
+        }
+    }
+    Ok(())
+}
+
+fn lost(lacking: &str) -> Error {
+    Error::Fatal(format!("{STORE_LOSS}: what an earlier version of the job wrote to {lacking}"))
 }
 
 /// The outputs for which [`check`] would fail.
@@ -186,7 +218,7 @@ impl FormerSinks {
 }
 
 impl FormerSink {
-    /// A later version's commit counts too, since it was made only after this check had passed.
+    /// A later version's commit counts too, since it was made only after [`check_inherited`] had passed.
     fn is_covered_by(&self, Position { count, frontier }: Position) -> bool {
         self.count == 0 || frontier.epoch >= self.until || frontier.epoch >= self.since && count >= self.count
     }
