@@ -10,6 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import tarn
+from known_issues import expect, known_issue
 from support import Start, wait_for
 
 attempts: list[tuple[int, str]] = []
@@ -118,8 +119,8 @@ def blocklist(port: int) -> tarn.Job:
     return job
 
 
-def test_an_answer_that_seems_cut_off_is_asked_for_again(tarn_run: Start) -> None:
-    bodies = [b"", b"[1]", b"[2", b"[2]", b"", b""]
+def answers_of_a_closing_server(tarn_run: Start, bodies: list[bytes], count: int) -> list[object]:
+    """Only the connection's end ends each body."""
 
     class Closing(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
@@ -130,11 +131,20 @@ def test_an_answer_that_seems_cut_off_is_asked_for_again(tarn_run: Start) -> Non
     with ThreadingHTTPServer(("127.0.0.1", 0), Closing) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         run = tarn_run(partial(blocklist, server.server_port), faults=False)
-        for answer in [1], [2], None:
+        for number in range(count):
             run.send("in", 7)
-            run.step_until("out", 1)
-            assert run.take("out") == [[answer]]
+            run.step_until("out", number + 1)
         server.shutdown()
+    return [answer for [answer] in run.take("out")]
+
+
+def test_an_answer_that_seems_cut_off_is_asked_for_again(tarn_run: Start) -> None:
+    assert answers_of_a_closing_server(tarn_run, [b"", b"[1]", b"[2", b"[2]", b"", b""], 3) == [[1], [2], None]
+
+
+@known_issue("clients-308")
+def test_so_is_a_number_that_was_cut_off(tarn_run: Start) -> None:
+    expect(answers_of_a_closing_server(tarn_run, [b"12", b"123"], 1), [123], symptom=[12])
 
 
 class Rates(tarn.Record):

@@ -71,4 +71,17 @@ mod tests {
         };
         assert_eq!((0..100).filter(takes_input).count(), 50);
     }
+
+    mod known_issues {
+        use super::*;
+
+        /// record-303.
+        #[test]
+        #[should_panic(expected = "input passes them")]
+        fn timers_come_first_after_two_stalls_with_one_step_between() {
+            let mut precedence = Precedence::default();
+            precedence.note_step(9 * SECOND_US, Some(SECOND_US), false, false);
+            assert!(precedence.is_timers_turn(10 * SECOND_US, 18 * SECOND_US), "input passes them");
+        }
+    }
 }
