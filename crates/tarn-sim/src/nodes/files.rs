@@ -3,12 +3,14 @@
 use crate::job::{Row, Rows};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tarn_protocol::{Role, Tick};
+use tarn_protocol::{Role, Tick, Time};
 
 /// In a list that is this long, all files but the oldest are merged.
 const FILES_MAX: usize = 4;
 /// The oldest is merged too, once in so many snapshots.
-const SNAPSHOTS_PER_FOLD: usize = 128;
+const SNAPSHOTS_PER_FOLD: usize = 32;
+/// How long after a fold a worker that has the former oldest file can still be sent the changes alone.
+const TRAIL_TIME: Time = Time::from_secs(90);
 
 /// The primary that wrote a file, and the cut at which it did.
 pub(crate) type Name = (Role, Tick);
@@ -18,6 +20,8 @@ pub(crate) type Name = (Role, Tick);
 pub(crate) struct Files {
     list: Vec<Arc<File>>,
     snapshots: usize,
+    /// The files that its last writer has folded away lately, each with when that was.
+    trail: Vec<(Time, Name)>,
 }
 
 #[derive(Debug)]
@@ -39,9 +43,12 @@ impl Files {
     }
 
     /// Adds a file, so that they hold `rows`.
-    pub fn write(&mut self, name: Name, rows: &Rows) {
+    pub fn write(&mut self, now: Time, name: Name, rows: &Rows) {
+        let is_same_writer = self.list.last().is_some_and(|file| file.name.0 == name.0);
+        self.trail.retain(|(at, _)| is_same_writer && now < *at + TRAIL_TIME);
         self.snapshots += 1;
         if self.snapshots.is_multiple_of(SNAPSHOTS_PER_FOLD) {
+            self.trail.extend(self.list.first().map(|file| (now, file.name)));
             self.list.clear();
         } else if self.list.len() >= FILES_MAX {
             self.list.truncate(1);
@@ -50,6 +57,11 @@ impl Files {
         let keys = BTreeSet::from_iter(stored.keys().chain(rows.keys()));
         let changed = keys.into_iter().filter(|key| stored.get(key) != rows.get(key));
         self.list.push(Arc::new(File { name, changes: changed.map(|key| (*key, rows.get(key).cloned())).collect() }));
+    }
+
+    /// A worker that has any of these files need not be sent every row.
+    pub fn bases(&self) -> impl Iterator<Item = Name> {
+        self.names().chain(self.trail.iter().map(|(_, name)| *name))
     }
 
     pub fn names(&self) -> impl Iterator<Item = Name> {

@@ -42,19 +42,21 @@ fn a_copy_returns_to_a_job_that_has_gone_idle() {
 }
 
 #[test]
-fn a_worker_whose_files_have_all_been_merged_away_meanwhile_copies_the_task_whole() {
-    let mut setup = chain(1);
-    setup.config.checkpoint_interval = Duration::from_millis(200);
-    let mut sim = Sim::protected(setup);
-    let sleeper = sim.primary(MIDDLE);
-    evict_by_pause(&mut sim, sleeper);
-    (0..130).for_each(|_| sim.run_until_next(Moment::Checkpoint));
-    let before = whole_copies(&sim, sleeper);
-    sim.resume(sleeper);
-    sim.run_until_protected();
-    assert_eq!((whole_copies(&sim, sleeper) - before, sim.count(Moment::KeptFiles)), (1, 0));
-    sim.crash(sim.primary(MIDDLE));
-    sim.finish();
+fn a_worker_whose_files_have_all_been_merged_away_meanwhile_copies_the_task_whole_only_after_minutes() {
+    for (checkpoints, expected) in [(130, (0, 1)), (700, (1, 0))] {
+        let mut setup = chain(1);
+        setup.config.checkpoint_interval = Duration::from_millis(200);
+        let mut sim = Sim::protected(setup);
+        let sleeper = sim.primary(MIDDLE);
+        evict_by_pause(&mut sim, sleeper);
+        (0..checkpoints).for_each(|_| sim.run_until_next(Moment::Checkpoint));
+        let before = whole_copies(&sim, sleeper);
+        sim.resume(sleeper);
+        sim.run_until_protected();
+        assert_eq!((whole_copies(&sim, sleeper) - before, sim.count(Moment::KeptFiles)), expected);
+        sim.crash(sim.primary(MIDDLE));
+        sim.finish();
+    }
 }
 
 #[test]

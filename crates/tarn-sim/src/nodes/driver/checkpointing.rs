@@ -37,7 +37,7 @@ impl Checkpointing for SimDriver<'_> {
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick, _: Chore) {
         let mut files = self.replica(primary).files.clone();
-        files.write((primary, cut), &self.stages(primary).rows);
+        files.write(self.world.now, (primary, cut), &self.stages(primary).rows);
         assert!(self.replica(primary).snapshots.insert(cut, files.clone()).is_none(), "a cut is recorded once");
         self.take_files(primary, cut, files, true);
     }

@@ -191,7 +191,7 @@ impl SimDriver<'_> {
                 None
             }
             Reply::Fetched(standby, cut, Some(files)) => {
-                let has_any = files.names().any(|name| self.has_file(name));
+                let has_any = files.bases().any(|name| self.has_file(name));
                 self.world.note(if has_any { Moment::KeptFiles } else { Moment::CopiedWhole }, Some(standby.task));
                 *self.world.traffic.whole_copies.entry(self.me).or_default() += usize::from(!has_any);
                 let replica = self.replica(standby);
