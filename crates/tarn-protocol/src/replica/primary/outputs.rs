@@ -242,7 +242,7 @@ impl Outputs {
         replaced
     }
 
-    pub fn push(&mut self, channel: usize, payload: Bytes, tick: Tick, log_end: u64, origin: Stamp) {
+    pub fn push(&mut self, channel: usize, payload: Bytes, tick: Tick, log_end: u64, origins: [Stamp; 2]) {
         self.uncut.insert(channel);
         self.change(channel, |output| {
             // The consumer may have said that it has this frame before the replay had made it, and so knew its size.
@@ -250,7 +250,7 @@ impl Outputs {
             if number < output.peer.flow.sent {
                 output.peer.owe(number, &payload);
             }
-            output.log.push(payload, tick, log_end, origin);
+            output.log.push(payload, tick, log_end, origins);
         });
     }
 
@@ -482,7 +482,8 @@ impl OutputChannel {
         let next = || self.unsent(reach, limit_bytes);
         let (tick, origin) = (next().last()?.tick, next().map(|sent| sent.origin).min()?);
         let payloads = next().map(|sent| sent.payload.clone()).collect();
-        Some(Frames { first: self.peer.flow.sent, payloads, tick, origin, ..Frames::default() })
+        let guessed = next().map(|sent| sent.guessed).min().filter(|guessed| *guessed < origin);
+        Some(Frames { first: self.peer.flow.sent, payloads, tick, origin, guessed, ..Frames::default() })
     }
 
     /// The next frames, whether or not their decisions are safe.
