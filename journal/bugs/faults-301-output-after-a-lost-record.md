@@ -5,7 +5,8 @@ No verdict was wrong. The guarantees promise that such a job commits nothing mor
 
 **Cause.** Only the coordinators noticed the loss, and they exit. Under global finality that stops the output, which waits for their ticks. Under local finality it does not.
 
-**Fix.** Under local finality, a worker that hears no leader reads the record. If that is of an earlier epoch than its own, it holds all input until it has a leader again.
+**Fix.** Under local finality, a worker that hears no leader reads the record. If that has a lower version than the last beat had, it holds all input until it has a leader again.
+The first fix compared epochs. The test of that fix showed that it missed a recent backup of etcd, which has the same epoch (fixes-502).
 An order from the exiting coordinator was turned down by reasoning: the coordinators may have died with etcd.
 
 **Cost.** While such a job has no leader, each worker reads the record every 0.4 to 2 s, and less often in a wide job.

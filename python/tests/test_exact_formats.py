@@ -115,7 +115,9 @@ def test_two_versions_of_a_file_may_differ_in_many_types_beside_a_nan() -> None:
         "newer": entry(common("OPEN", "PAID")),
     }
     datum = b"\x00\x00\xc0\x7f" + bytes(16)
-    assert read_avro(lambda path: entries[path.split("/")[2]], record("Order", price="float"), datum) == "{'price': nan}"
+    assert (
+        read_avro(lambda path: entries[path.split("/")[2]], record("Order", price="float"), datum) == "{'price': nan}"
+    )
 
 
 def logical(kind: str, name: str, **more: object) -> dict[str, Any]:

@@ -9,11 +9,12 @@ use crate::net::InputHold;
 use crate::polling::Polling;
 use crate::retry::persist;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tarn_connectors::ClaimStore;
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Epoch, Finality, Record, Role};
+use tarn_protocol::{Finality, Record, Role, Tick};
 use tokio::time::sleep;
 
 /// How often a worker without a leader reads the record. An ordinary change of leader is over before the first reading.
@@ -48,21 +49,20 @@ pub(super) async fn read_after_seal(process: Arc<Process>, instance: Instance, p
     }
 }
 
-/// Holds all input from when the control store has lost the job's record until there is a leader again. `leaderless_in` gives
-/// the worker's epoch while it hears none.
+/// Holds all input from when the control store has lost the job's record, or its latest version, until there is a leader again.
 ///
 /// The coordinators exit at such a loss. That stops the output only under global finality, where it waits for their ticks.
-pub(super) async fn hold_input_without_record(process: Arc<Process>, leaderless_in: impl Fn() -> Option<Epoch>) {
+pub(super) async fn hold_input_without_record(process: Arc<Process>, is_leaderless: impl Fn() -> bool) {
     while process.job.config().finality == Finality::Local {
         let mut polling = Polling::new(process.job.settings.workers, LEADERLESS_INTERVALS, 1.3);
         let mut is_held = false;
-        while leaderless_in().is_some() {
+        while is_leaderless() {
             sleep(if is_held { LEADERLESS_INTERVALS[0] } else { polling.interval() }).await;
-            if let Some(epoch) = leaderless_in().filter(|_| !is_held)
-                && process.job.read_record().await.is_ok_and(|record| record.assignment.epoch < epoch)
-            {
+            let known = process.record_version.load(Relaxed);
+            let should_look = !is_held && known > 0 && is_leaderless();
+            if should_look && process.job.read_record().await.is_ok_and(|record| record.version < known) {
                 tracing::error!("the control store has lost this job's record, so this worker takes no more input");
-                let hold = InputHold { last: tarn_protocol::Tick::MAX, time: Duration::MAX, takes_answers: false };
+                let hold = InputHold { last: Tick::MAX, time: Duration::MAX, takes_answers: false };
                 (*process.input_hold.lock(), is_held) = (Some((hold, Instant::now())), true);
             }
         }

@@ -28,7 +28,7 @@ use tarn_connectors::Brokers;
 use tarn_connectors::transport::Socket;
 use tarn_protocol::message::{Report, Store, StoreReach};
 use tarn_protocol::worker::Tally;
-use tarn_protocol::{CoordinatorId, Epoch, Time, Worker};
+use tarn_protocol::{CoordinatorId, Time, Worker};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, broadcast, watch};
 use tokio::time::{sleep, sleep_until, timeout};
@@ -99,11 +99,8 @@ impl CoordinatorClient {
         let finding = BackgroundTask::start(&runtime, find_coordinators(process.clone(), outbox.clone()));
         let checking = BackgroundTask::start(&process.stores, keep_checking_stores(process.clone()));
         let report = outbox.report.clone();
-        let leaderless_in = move || {
-            let report = report.lock();
-            (report.orphaned && report.epoch > Epoch::default()).then_some(report.epoch)
-        };
-        let holding = BackgroundTask::start(&process.stores, hold_input_without_record(process.clone(), leaderless_in));
+        let is_leaderless = move || report.lock().orphaned;
+        let holding = BackgroundTask::start(&process.stores, hold_input_without_record(process.clone(), is_leaderless));
         crate::worker::health::watchdog::start(process, outbox.last_words.clone())?;
         Ok(CoordinatorClient {
             outbox,

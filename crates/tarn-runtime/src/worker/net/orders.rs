@@ -63,6 +63,7 @@ impl Orders {
         }
         if let Order::Beat(beat) = &order {
             self.process.activity.has_job_failed.store(beat.progress.halt.is_some(), Relaxed);
+            self.process.record_version.store(beat.version, Relaxed);
         }
         // A new job's workers join before it has written to any store, so they check theirs before their tasks start.
         let progress = if let Order::Beat(beat) = &order { &beat.progress } else { &self.last.progress };
