@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
@@ -10,8 +11,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues import expect, known_issue, launch, settled
-from support import PATIENCE_S, SERVERS, server, wait_for
+from known_issues import expect, known_issue, launch, script, settled
+from support import PATIENCE_S, SERVERS, Launcher, server, wait_for
 
 
 class Broker:
@@ -83,6 +84,25 @@ def test_the_watermark_waits_for_an_added_partition(tmp_path: Path, broker: Brok
                 broker.send("in", 100 * added + 100, partition=partition)
             wait_for(lambda: broker.values("out")[added - 1 :] or broker.values("late"))  # noqa: B023
         assert (broker.values("out"), broker.values("late")) == ([1, 3], [])
+
+
+def test_it_does_so_however_long_an_idle_task_takes_to_find_that(tmp_path: Path, broker: Broker) -> None:
+    flags = [broker.flag, "--disk-reserve=1MiB", "--silence=12s", "--parallelism=3"]
+    with Launcher(tmp_path, script(tmp_path, WINDOWS), flags=flags) as job:
+        workers = job.await_protection()["workers"]
+        [owner] = [it["pid"] for it in workers if any((t["task"], t["role"]) == (1, "primary") for t in it["tasks"])]
+        broker.send("in", 100)
+        wait_for(lambda: any(it["offset"] for it in job.status()["vertices"][0].get("partitions") or []))
+        os.kill(owner, signal.SIGSTOP)
+        try:
+            broker.topic("alter", "in", 2)
+            broker.send("in", 101, partition=1)
+            broker.send("in", 200)
+            time.sleep(4)
+        finally:
+            os.kill(owner, signal.SIGCONT)
+        broker.send("in", 200, partition=1)
+        assert (wait_for(lambda: broker.values("out")), broker.values("late")) == ([2], [])
 
 
 def test_a_source_that_awaits_its_turn_notices_that_its_topic_has_lost_its_end(tmp_path: Path, broker: Broker) -> None:
@@ -198,3 +218,13 @@ def test_a_replay_names_an_input_that_has_other_messages(tmp_path: Path, broker:
         job.tarn("recover", "--yes")
         broker.send("in", 8)
         wait_for(lambda: 8 in broker.values("out"))
+
+
+@known_issue("clients-310")
+def test_known_issues_a_value_of_null_is_not_copied_as_a_tombstone(tmp_path: Path, broker: Broker) -> None:
+    code = 'job, it = tarn.Job("copy"), tarn.WithMetadata(tarn.Json())\njob.source("in", it).sink("out", it)'
+    broker.send("in", None)
+    with launch(tmp_path, code, broker.flag) as job:
+        job.await_protection()
+        sizes = ["kcat", "-b", broker.address, "-Ceq", "-t", "out", "-f", "%S"]
+        expect(wait_for(lambda: subprocess.check_output(sizes)), b"4", symptom=b"-1")

@@ -326,7 +326,8 @@ impl Client {
 
     async fn layout(&self, topic: &Topic) -> Attempt<Option<Arc<Layout>>> {
         let known = || self.metadata.read().topics.get(&topic.name).cloned().flatten();
-        if let Some(answer) = known() {
+        // Nothing else would ask again after an error that ends a call at once.
+        if let Some(answer) = known().filter(|it| !matches!(it, Err(Failure::Final(_)))) {
             return answer;
         }
         self.metadata.write().topics.entry(topic.name.clone()).or_default();

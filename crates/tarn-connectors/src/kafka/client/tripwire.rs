@@ -88,7 +88,8 @@ impl Wiring {
                 return check(code, format_args!("show that {broker} heeds tripwires, as the default sink needs"));
             }
         }
-        Err(unheeded(broker))
+        // A passing error may have taken the place of its verdict.
+        Err(Failure::Suspect(unheeded(broker)))
     }
 }
 
@@ -111,16 +112,16 @@ impl Tripwire {
         } else if let Some(code) = codes().find(|code| *code == ResponseError::TopicAuthorizationFailed.code()) {
             check(code, format_args!("write to {}", self.topic))
         } else {
-            Err(unheeded(&format!("the Kafka broker that leads {partition}")))
+            Err(Failure::Final(Error::Fatal(unheeded(&format!("the Kafka broker that leads {partition}")))))
         }
     }
 }
 
-fn unheeded(broker: &str) -> Failure {
-    Failure::Final(Error::Fatal(format!(
+fn unheeded(broker: &str) -> String {
+    format!(
         "{broker} does not refuse a write that bears a tripped wire, so the default sink could write a late batch \
          twice; use --kafka-option sink=transactional, or Apache Kafka 3.8 or later"
-    )))
+    )
 }
 
 fn entry(topic: &Topic, batches: Vec<PartitionProduceData>) -> TopicProduceData {
