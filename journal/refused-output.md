@@ -11,7 +11,7 @@ A job that only copied its input failed on 1,048,510 bytes, which a topic with t
 
 | who judges | how it stays exactly once | outcome |
 | --- | --- | --- |
-| The store, as [for PostgreSQL](bugs/known-9-refused-row.md): the writer sets aside what is refused | There, the row goes aside in the same transaction. The default Kafka sink has none, and the dead letters' partition may already be past the message's place in the sink's output. A successor that finds a higher limit would also write the message | Not built: see [kafka-40](bugs/kafka-40-topic-tightened-under-a-message.md) for what it takes |
+| The store, as [for PostgreSQL](bugs/known-9-refused-row.md): the writer sets aside what is refused | There, the row goes aside in the same transaction. The default Kafka sink has none, and the dead letters' partition may already be past the message's place in the sink's output. A successor that finds a higher limit would also write the message | Added later, only for what a step has passed: see [kafka-40](bugs/kafka-40-topic-tightened-under-a-message.md) |
 | The step, by the topic's settings as they are now | It does not. A replay after a change makes other output, which stops the job | Rejected |
 | The step, by settings that are read once for each generation | They never change | Rejected: a raised limit would count only after `tarn stop` |
 | **The step, by settings that are a logged decision** | A replay goes by the log | Chosen |

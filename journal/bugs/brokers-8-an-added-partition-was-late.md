@@ -10,6 +10,6 @@
 
 **Turned down.** Naming the next partition in each fetch, since a broker answers a fetch at once if any part of it is an error. Metadata, whose size grows with the topic.
 
-**Cost.** A small request after each fetch, at most every 10 ms for each broker and topic, and its round trip in latency. That was not measured. A source with several tasks pauses for 1.5 s at each addition, since a task with no busy partition holds no watermark back. If such a task takes longer to find its new partition, records can still be late.
+**Cost.** A small request after each fetch, at most every 10 ms for each broker and topic, and its round trip in latency. That was not measured. A task with no busy partition holds no watermark back. So at each addition the others pause until the job's consumer group has an offset for the new partition, for a minute at most, and then 1.5 s more. Without the right to that group only the 1.5 s are left. A task that has just started is not idle until it has looked for its partitions.
 
-**Test.** `test_the_watermark_waits_for_an_added_partition` in `python/tests/test_kafka_changes.py`.
+**Test.** `test_the_watermark_waits_for_an_added_partition` and the next, in `python/tests/test_kafka_changes.py`.

@@ -6,8 +6,8 @@
 
 **Cause.** A replay waited for offsets beyond the partition's end.
 
-**Fix.** It fails the job by name once the store has said for 30 s that it has nothing more.
+**Fix.** It fails the job by name once the store has said for 30 s that it has nothing more. The partition may also have grown again. So a step logs a checksum of the last message of each read, and a replay that finds another names the input, and no stage.
 
-**Cost.** None. If the partition has grown again, the job still fails with words that blame a stage, since a step's offsets have no landmark.
+**Cost.** Four bytes in each step of a source.
 
-**Test.** `test_a_replay_fails_by_name_...` in `python/tests/test_kafka_changes.py`.
+**Tests.** `test_a_replay_fails_by_name_...` and `test_a_replay_names_an_input_...` in `python/tests/test_kafka_changes.py`.

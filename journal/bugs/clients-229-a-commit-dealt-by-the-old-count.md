@@ -6,8 +6,8 @@
 
 **Cause.** A write that is tried again goes by the topic's name, and the topic was checked only before that and after the commit.
 
-**Fix.** It is also checked between the last write and the commit.
+**Fix.** It is also checked between the last write and the commit. That check asks a leader which has taken the write, unless the sink wrote there within the last second and the offsets have gone on rising. The default sink asks before it lists a partition.
 
-**Cost.** None, since that check asks no broker. A sink that wrote nothing while the topic was gone may not have heard of it yet, so stop the job first.
+**Cost.** A request for metadata in a commit after a quiet second. Asking in every commit was turned down, since the answer grows with the job's topics.
 
-**Test.** `a_transaction_that_reaches_a_topic_with_other_partitions_is_not_committed` in `tarn-connectors/tests/kafka/output.rs`.
+**Tests.** `a_transaction_that_reaches_a_topic_with_other_partitions_is_not_committed` and the next, in `tarn-connectors/tests/kafka/output.rs`.

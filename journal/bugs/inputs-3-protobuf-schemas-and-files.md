@@ -11,6 +11,9 @@ A stand-in for a registry served those texts. A Python source that was given a r
 Python now refuses a field of another wire type, as Rust did (`test_a_protobuf_field_may_be_unknown_but_not_of_another_type`). A message of three fields takes 1.2 µs for that, and took 0.4.
 No rule can do more: such a message has the very bytes of a newer version of the job's type, with a new id, and that must be read.
 
+**No fix is possible.** Take two registries. In one, id 7 is the job's `Payment` with a comment added. In the other it is `Refund`, the first type of another file, with the same fields. A message has a zero byte, the id, the index 0 and the fields' numbers and values, and no name.
+So both streams have the same bytes, and a source that asks no registry does the same with both. It must read the first and refuse the second.
+
 | option | why not |
 | --- | --- |
 | Refuse a second schema id | Every new version of the job's own type has one |

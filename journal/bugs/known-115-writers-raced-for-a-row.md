@@ -6,10 +6,15 @@
 
 **Cause.** The stream's key chooses the writer, and nothing compared that with the primary key.
 
-**Fix.** Each writer of a keyed stream holds advisory locks for the 32 lowest hashes among its rows of the last half minute. One that finds a lock taken by another fails the job before it commits (`postgres/races.rs`).
+**Fix.** Each transaction notes in `tarn_rows` under which key each row came, and when. A record under another key is written only if its writer's read mark had passed that time, so that it comes of later input. Otherwise the job fails, and fails again after a restart (`postgres/races.rs`). A note is dropped once every writer's mark has passed it.
 
-**Turned down.** Refusing a key that equals no column of the primary key. Orders that are keyed by their customer are right, and would be refused.
+| turned down | why |
+| --- | --- |
+| Advisory locks on a sample of rows, which was built first | It missed a few rows among many, and a restart forgot what it had found |
+| Refusing a key that equals no column of the primary key | Orders that are keyed by their customer are right |
+| Noting nothing for a record whose key equals its primary key | Another record of that row may have another key |
+| Keeping notes for good | The table would outgrow the user's, and an order could never move to another customer |
 
-**Cost.** Each such record is parsed once more. It is a sample, so a race for a few rows among many goes unnoticed.
+**Cost.** A keyed upsert with several writers writes and deletes a note for each row, and its sources keep a read mark. A row that changes keys within one backlog is refused, even if its records happen to be in order. A writer that gets no records tells no mark, and is taken to be less than a day behind. Rows are compared by their keys' JSON, so `1` and `1.0` count as two.
 
-**Test.** `writers_of_a_keyed_stream_may_not_race_for_a_row` in `tarn-connectors/tests/postgres/one_by_one.rs`.
+**Test.** `writers_of_a_keyed_stream_may_not_race_for_a_row` and the next in `tarn-connectors/tests/postgres/one_by_one.rs`, and the last two in `python/tests/test_postgres.py`.

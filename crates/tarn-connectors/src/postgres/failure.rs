@@ -39,11 +39,13 @@ pub(super) struct Refusal {
     pub blames_database: bool,
     /// Whether a foreign key has found no row.
     pub lacks_parent: bool,
+    /// The table whose constraint has been broken.
+    pub table: Option<String>,
 }
 
 impl Failure {
     pub fn of_record(why: String) -> Failure {
-        Failure::Refused(Refusal { why, blames_database: false, lacks_parent: false })
+        Failure::Refused(Refusal { why, blames_database: false, lacks_parent: false, table: None })
     }
 }
 
@@ -60,6 +62,7 @@ impl From<tokio_postgres::Error> for Failure {
                 why: format!("PostgreSQL refuses: {}", it.message()),
                 blames_database: is_among(OF_THE_DATABASE, it) && !VERDICTS.contains(&it.routine().unwrap_or_default()),
                 lacks_parent: *it.code() == SqlState::FOREIGN_KEY_VIOLATION,
+                table: it.table().map(str::to_owned),
             }),
             None => Failure::Other(unavailable(error)),
         }

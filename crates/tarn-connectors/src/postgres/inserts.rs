@@ -4,7 +4,7 @@
 use super::batching::Batching;
 use super::failure::{Failure, Refusal};
 use super::parents::Parents;
-use super::rows::{Run, Target};
+use super::rows::{self, Record, Run, Target};
 use super::server::statement;
 use super::values;
 use crate::Error;
@@ -56,14 +56,13 @@ impl Inserts {
     pub async fn write(
         &mut self,
         within: &Transaction<'_>,
-        runs: &[Run<'_>],
+        mut rest: &[Record<'_>],
         sifts: bool,
     ) -> Result<Vec<Fate>, Failure> {
         let mut fates = Vec::new();
-        for Run { fields, records } in runs {
-            let mut rest = &records[..];
-            while !rest.is_empty() {
-                let some = rest.split_off(..self.rows_at_once.min(rest.len())).expect("it has that many");
+        while !rest.is_empty() {
+            let next = rest.split_off(..self.rows_at_once.min(rest.len())).expect("it has that many");
+            for Run { fields, records: some } in &rows::runs(next)? {
                 if !sifts {
                     self.insert(within, fields, some).await?;
                     fates.extend(some.iter().map(|_| Fate::Written));
@@ -99,9 +98,7 @@ impl Inserts {
             };
             if let [record] = records {
                 statement(within.batch_execute("ROLLBACK TO rows")).await?;
-                // The table's own code can tell that records share a transaction, as by `now()`. And a parent's writer
-                // may be waiting for the locks of the records before.
-                if (self.target.batching == Batching::None || refusal.lacks_parent) && fates.contains(&Fate::Written) {
+                if self.needs_own_transaction(&refusal) && fates.contains(&Fate::Written) {
                     return Ok(ControlFlow::Break(()));
                 }
                 if refusal.lacks_parent && self.parents.wait().await {
@@ -123,6 +120,19 @@ impl Inserts {
             }
         }
         Ok(ControlFlow::Continue(()))
+    }
+
+    /// The table's own code can tell that records share a transaction, as by `now()`. And a parent's writer may be waiting
+    /// for the locks of the records before.
+    fn needs_own_transaction(&self, refusal: &Refusal) -> bool {
+        if refusal.lacks_parent {
+            return self.sets_aside && self.parents.may_come();
+        }
+        // A job that fails after half a frame cannot resume with code that leaves the record out.
+        let is_own =
+            |table: &String| self.target.name.rsplit('.').next().is_some_and(|it| it.trim_matches('"') == table);
+        let is_of_another_table = refusal.table.as_ref().is_some_and(|table| !is_own(table));
+        self.target.batching == Batching::None && (self.sets_aside || is_of_another_table)
     }
 
     /// Whether a `refusal` is for this record, and not for any that might come. The caller rolls back what this tries.

@@ -35,13 +35,17 @@ impl Parents {
         (self.waits_since, self.has_given_up) = (None, false);
     }
 
+    pub fn may_come(&self) -> bool {
+        self.are_written_by_others && !self.has_given_up
+    }
+
     pub fn note_progress(&mut self) {
         self.waits_since = None;
     }
 
     /// A record's parent is missing. Waits a little, and tells whether to try the record again.
     pub async fn wait(&mut self) -> bool {
-        if !self.are_written_by_others || self.has_given_up {
+        if !self.may_come() {
             return false;
         }
         let is_disappointed = self.gave_up_at.is_some_and(|at| at.elapsed() < DISAPPOINTMENT);

@@ -183,7 +183,7 @@ impl Sink {
         let mut end =
             Cursor { frame: to.count, message: if to.count == self.done.frame { self.done.message } else { 0 } };
         self.advance(&transaction, self.stored..end, to.frontier).await?;
-        let fates = self.inserts.write(&transaction, &rows::runs(records)?, sifts).await?;
+        let fates = self.inserts.write(&transaction, records, sifts).await?;
         if let Some(next) = records.get(fates.len()) {
             self.advance(&transaction, end..next.at, to.frontier).await?;
             end = next.at;

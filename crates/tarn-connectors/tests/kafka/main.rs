@@ -10,6 +10,7 @@ mod servers;
 mod tokens;
 
 mod append;
+mod deposed;
 mod every_request;
 mod faults;
 mod input;

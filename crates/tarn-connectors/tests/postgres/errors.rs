@@ -194,3 +194,25 @@ async fn any_one_fault_at_any_request_is_overcome() {
     let expected = Vec::from_iter((0..2 * tasks).map(|n| n.to_string()));
     assert_eq!(database.query("SELECT n FROM log ORDER BY n / 2, place").await, expected);
 }
+
+/// Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
+mod known_issues {
+    use super::*;
+
+    /// clients-306: a writer cannot tell whether another still has the parent.
+    #[tokio::test]
+    #[should_panic(expected = "a valid row was set aside")]
+    async fn a_record_waits_for_its_parent_however_long_that_is_held_up() {
+        let (database, output) = Database::start(&[]).await;
+        database.query("ALTER TABLE log ADD shop text REFERENCES latest").await;
+        let (output, obstacle) = (WithTables { sets_aside: true, ..output }, database.connect().await);
+        output.claim(false).await.unwrap();
+        obstacle.batch_execute("BEGIN; LOCK latest IN SHARE MODE").await.unwrap();
+        let write = async |task| commit(&mut output.open(role(task, 1)).await?.0, &[r#"{"shop":"a"}"#], 1).await;
+        tokio::select! {
+            _ = write(0) => {}
+            _ = write(1) => {}
+        }
+        assert!(database.refused("log").await.is_empty(), "a valid row was set aside");
+    }
+}
