@@ -63,6 +63,10 @@ pub trait Inheriting {
     fn with_types_of(&self, memo: &[u8], others: &[bytes::Bytes], heirs: &BTreeSet<String>)
     -> Result<Vec<u8>, Failure>;
 
+    /// Holds a checkpoint that other code has made, and that this is to replay from, against what no plan shows. Gives the
+    /// memo to restore.
+    fn vet_checkpoint(&mut self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure>;
+
     /// In place of `restore`: makes the state of the task that it replaces its own. That reads and writes next to no rows,
     /// unless the vertex `is_rescaled`. Then it removes the keys that now belong to other tasks.
     fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure>;
@@ -89,6 +93,13 @@ pub trait Inheriting {
 pub trait Asking {
     /// Replay is over: start the lookups that are still unanswered. Until now no service may be called.
     fn go_live(&mut self);
+
+    /// Gives it the tick of its next step, and the last complete cut. A call whose id depends on what a step chose is made only
+    /// once a cut has that step. Where no step is ever taken afresh this is never called, and no call waits.
+    fn follow_cuts(&mut self, tick: tarn_protocol::Tick, cut: tarn_protocol::Tick);
+
+    /// Whether any call waits for that.
+    fn awaits_cut(&self) -> bool;
 
     /// Whether it can take more records. False while too many wait for lookups, which pushes back.
     fn has_room(&self) -> bool;
@@ -159,6 +170,9 @@ pub trait Framing {
 
     /// The frame with its records in the order in which a step processes them, unless they are so already.
     fn sorted(&self, from: VertexId, frame: &[u8]) -> Option<Vec<u8>>;
+
+    /// The changes to broadcast state in what is left of a [sorted](Framing::sorted) frame. Each is a frame too.
+    fn broadcasts<'a>(&self, from: VertexId, rest: &'a [u8]) -> Vec<&'a [u8]>;
 
     /// The length of the fewest whole records, at the start of what is left of a [sorted](Framing::sorted) frame, that
     /// have `least_bytes`. Those records are a frame too, and so is the rest.

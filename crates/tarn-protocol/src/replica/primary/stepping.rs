@@ -20,7 +20,11 @@ impl Primary {
         self.advance(cx, cx.shared.heard)?;
         let phase = cx.progress().phase;
         let may_step = phase.allows_steps() && self.seal.allows_steps() && !cx.shared.record.is_restoring();
-        if !may_step || self.backpressure(cx.shared).is_some() {
+        let is_held = !may_step || self.backpressure(cx.shared).is_some();
+        self.promises
+            .iter_mut()
+            .for_each(|promises| promises.may_have_woken = cx.driver.may_have_woken(self.role, is_held));
+        if is_held {
             return Ok(false);
         }
         self.preview_arrivals(cx);
@@ -38,7 +42,8 @@ impl Primary {
         let watermark = watermarks.before(&cx.shared.topology, self.role.task);
         let (lone_frame, as_of) = (self.inputs.lone_frame(&inputs), cx.shared.as_of);
         let (has_frames, tick, checkpoint) = (!inputs.is_empty(), self.clock, cx.progress().checkpoint);
-        let offer = Offer { has_frames, lone_frame, watermark, watermarks, as_of, tick, checkpoint, is_stopping };
+        let cut = cx.progress().cut;
+        let offer = Offer { has_frames, lone_frame, watermark, watermarks, as_of, tick, cut, checkpoint, is_stopping };
         let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
         self.standstill.clear();
         let frames_origin = self.inputs.arrivals.origin_of_next(inputs.len());
@@ -56,13 +61,13 @@ impl Primary {
 
     /// Replays a few steps of the inherited log. Returns whether it could go on at once.
     pub(super) fn replay(&mut self, cx: &mut Cx) -> Result<bool, String> {
-        self.turn_ledger_page(cx);
+        self.turn_ledger_page(cx)?;
         let mut made_bytes = 0;
         for _ in 0..REPLAY_STEPS_MAX {
             let Some(step) = self.log.get(self.offset).cloned() else {
                 if self.rereading.is_some() {
-                    self.turn_ledger_page(cx);
-                    return Ok(false);
+                    self.turn_ledger_page(cx)?;
+                    return Ok(self.offset < self.log.end());
                 }
                 if self.awaits_sink_count(cx) || self.awaits_consumers(cx) {
                     return Ok(false);
@@ -155,9 +160,11 @@ impl Primary {
 
     fn finish_step(&mut self, cx: &mut Cx, step: &Step, made: StepResult, origin: Stamp, guessed: Option<Stamp>) {
         (self.offset, self.by) = (self.offset + 1, step.by);
+        // A guess travels apart from the origin, since tasks take turns by that.
+        let guessed = guessed.unwrap_or_default();
         made.frames
             .into_iter()
-            .for_each(|(channel, frame)| self.outputs.push(channel, frame, step.tick, self.offset, origin));
+            .for_each(|(channel, frame)| self.outputs.push(channel, frame, step.tick, self.offset, [origin, guessed]));
         if let Some(promises) = &mut self.promises {
             let watermark = cx.driver.watermark(self.role);
             promises.push(self.offset, watermark);
@@ -168,8 +175,7 @@ impl Primary {
         }
         if !made.sink.is_empty() {
             let (sink, mut rest) = (self.sink.as_mut().expect("only a sink makes output to commit"), made.sink);
-            // Frames carry no guess, since tasks take turns by their origins.
-            let origin = origin.min(guessed.unwrap_or_default());
+            let origin = origin.min(guessed);
             let mut push = |frame| sink.push(cx.now, frame, step.tick, self.offset, origin);
             made.sink_parts.into_iter().for_each(|size_bytes| push(rest.split_to(size_bytes)));
             push(rest);
