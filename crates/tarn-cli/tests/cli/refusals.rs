@@ -136,6 +136,7 @@ fn a_job_without_dead_letters_resumes_after_the_broker_has_refused_a_message() {
     let (kafka, dir) = (Broker::with_topic("in", 1), TempDir::new().unwrap());
     let flags = format!("--kafka {}", kafka.0.endpoints);
     let launcher = start(&dir, &flags, "");
+    launcher.await_state("running");
     swell(&kafka, 0..1);
     assert_numbers(0..1, || kafka.read("out"));
     // A sink that has closed lets its topic be deleted.
