@@ -58,4 +58,7 @@ The loss of the broker shows the bug only if a write to it is left in doubt. A l
 **What is left.** Managed services keep their controllers from clients, and a controller's listener may want other credentials. There the wait is as it was: 37.7 s in both runs of `cut_off_broker.py hidden`, which is expected to fail.
 `controller.socket.timeout.ms=3000` mends that. The trip's 40 ms also stay on a takeover's way. ZooKeeper, and controllers behind TLS, were not tried.
 
+**A second attempt** has that wait begin sooner, since by the argument above it cannot be skipped. A worker whose write has had no answer for a second gives three brokers an empty request to pass on, which starts their 30 s.
+In one run of `cut_off_broker.py hidden` on crowded cores, the loss cost 9.2 s, and a takeover just after it 20.8 s, until 33 s after the cut. The next five took at most 2.4 s. So the script still fails.
+
 **Test.** `late::a_takeover_and_a_repeat_trip_their_wires_while_the_brokers_pass_nothing_on_to_the_controller`, which also has the late batch refused afterwards. The two scripts need root, and `make test` does not run them.
