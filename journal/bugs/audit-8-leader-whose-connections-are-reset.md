@@ -15,3 +15,5 @@ with two hosts, it begins a second later, or once the worker has restarted. Orde
 
 **Checked.** An independent review ran the reproducer, which passes. In the simulator, the death of the leader's whole host stopped output for at most 1.04 s with two hosts,
 and 0.1 s with three. By reading: under `tarn run`, or where a coordinator's `host` is no worker's, no roll is called, so nothing is gained or lost.
+
+**Replaced** by [the fix of storm-1](storm-1-resets-from-the-wrong-side.md). The test stays.

@@ -162,6 +162,22 @@ fn a_drain_that_its_worker_has_yet_to_hear_of_counts_against_the_next() {
 }
 
 #[test]
+fn so_does_a_sigterm_that_another_worker_has_yet_to_report() {
+    let dir = TempDir::new().unwrap();
+    let launcher = Launcher::start_as(&dir, &mut tally(&dir, "--workers 3 --silence 10s", ""));
+    let status = eventually("it is protected", || Some(launcher.status()).filter(|it| it["protected"] == true));
+    let (pid, other) = (status["workers"][0]["pid"].as_u64().unwrap() as u32, &status["workers"][1]["name"]);
+    [Signal::STOP, Signal::TERM].into_iter().for_each(|it| signal(pid, it));
+    let waking = std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        signal(pid, Signal::CONT);
+    });
+    let (code, ..) = launcher.request(&format!("POST /admin/drain/{}", other.as_str().unwrap()), &[], b"");
+    waking.join().unwrap();
+    assert_eq!(code, 409);
+}
+
+#[test]
 fn a_job_is_shown_as_protected_all_through_a_drain() {
     let dir = TempDir::new().unwrap();
     // So long a silence lets no busy machine cause a takeover.

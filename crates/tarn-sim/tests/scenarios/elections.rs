@@ -195,3 +195,12 @@ fn hosts_that_really_fail_one_after_another_are_waited_for_no_longer_than_a_seco
     assert_ne!(sim.primary(SOURCE), victims[0]);
     sim.finish();
 }
+
+/// known-134.
+#[test]
+fn a_leaders_host_that_loses_kafka_costs_under_two_seconds() {
+    let (mut sim, host, _) = sharing_hosts(1, 3);
+    sim.lose(move |it| host.contains(&it.from) && (is_for(it, Store::Ledger) || is_for(it, Store::Output)));
+    let stall = longest_stall_millis(&mut sim, 5000, Sim::committed);
+    assert!(stall < 1500 && sim.count(Moment::Rollback) == 0, "output stood still for {stall} ms");
+}

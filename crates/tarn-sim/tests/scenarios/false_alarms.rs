@@ -66,6 +66,19 @@ fn strike(sim: &mut Sim, fault: Fault, victim: Node, peer: Node) -> Box<dyn Fn(&
     Box::new(move |sim| set(sim, victim, false))
 }
 
+/// The finished job, after a task's primary has had a fault of each length.
+fn after_faults(mut sim: Sim, task: TaskId, fault: Fault, lengths_millis: &[u64]) -> Sim {
+    for millis in lengths_millis {
+        let (victim, peer) = (sim.primary(task), sim.standbys(task)[0]);
+        let end = strike(&mut sim, fault, victim, peer);
+        sim.run_for_millis(*millis);
+        end(&mut sim);
+        sim.run_for_millis(1000);
+    }
+    sim.finish();
+    sim
+}
+
 #[test]
 fn a_fault_that_ends_just_after_it_has_cost_a_takeover_costs_no_second() {
     let cases: [(Fault, &[u64], usize); 4] = [
@@ -75,15 +88,7 @@ fn a_fault_that_ends_just_after_it_has_cost_a_takeover_costs_no_second() {
         (Starvation, &[400], 1),
     ];
     for (fault, lengths_millis, evictions_max) in cases {
-        let mut sim = settled(chain(1));
-        for millis in lengths_millis {
-            let (victim, peer) = (sim.primary(SOURCE), sim.standbys(SOURCE)[0]);
-            let end = strike(&mut sim, fault, victim, peer);
-            sim.run_for_millis(*millis);
-            end(&mut sim);
-            sim.run_for_millis(1000);
-        }
-        sim.finish();
+        let sim = after_faults(settled(chain(1)), SOURCE, fault, lengths_millis);
         assert!(sim.count(Moment::Alarm) <= evictions_max && sim.count(Moment::Rollback) == 0, "{fault:?}");
     }
 }
@@ -111,5 +116,42 @@ fn overlapping_faults_of_every_kind_never_roll_a_small_job_back() {
         }
         sim.finish();
         assert!(sim.count(Moment::Alarm) <= 12 && sim.count(Moment::Rollback) == 0, "seed {seed}");
+    }
+}
+
+/// known-133. None of these cost an eviction at 72ae7e51.
+mod known_issues {
+    use super::*;
+
+    fn assert_no_eviction(sim: Sim, task: TaskId, fault: Fault, lengths_millis: &[u64]) {
+        assert_eq!(
+            after_faults(sim, task, fault, lengths_millis).count(Moment::Alarm),
+            0,
+            "a sound worker was evicted"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "a sound worker was evicted")]
+    fn a_worker_that_hangs_for_a_second_keeps_its_place() {
+        assert_no_eviction(settled(chain(1)), SOURCE, Hang, &[1100]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a sound worker was evicted")]
+    fn a_worker_that_is_complained_of_but_makes_no_complaint_is_given_longer() {
+        assert_no_eviction(Sim::protected(chain(1)), SINK, LateToOnePeer, &[840]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a sound worker was evicted")]
+    fn ever_later_answers_cost_no_eviction() {
+        assert_no_eviction(Sim::protected(Setup::chain(&[1], 1)), SOURCE, LateToOnePeer, &[1000, 1450]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a sound worker was evicted")]
+    fn nor_do_one_workers_ever_later_heartbeats() {
+        assert_no_eviction(settled(Setup::chain(&[1], 1)), SOURCE, LateHeartbeats, &[110, 270, 440]);
     }
 }

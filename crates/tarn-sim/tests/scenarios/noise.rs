@@ -20,9 +20,12 @@ enum Burst {
 
 /// A job with relays and a tree. If it `is_distant`, a takeover costs about half a second, as among 600 workers.
 fn fleet(seed: u64, is_distant: bool) -> Sim {
-    let count = HOSTS * WORKERS_PER_HOST;
+    fleet_of(HOSTS * WORKERS_PER_HOST, seed, is_distant)
+}
+
+fn fleet_of(count: usize, seed: u64, is_distant: bool) -> Sim {
     let hosts = (0..count).map(|index| index / WORKERS_PER_HOST).collect();
-    let mut setup = Setup { seed, hosts, ..packed(&[12, 12], 1, count) };
+    let mut setup = Setup { seed, hosts, ..packed(&[count as u32 / 2; 2], 1, count) };
     (setup.config.relays_from, setup.config.tree_from) = (0, 0);
     (setup.config.tick_interval, setup.config.checkpoint_interval) = (MS * 30, MS * 30_000);
     setup.config.finality = if seed.is_multiple_of(2) { Finality::Global } else { Finality::Local };
@@ -169,4 +172,25 @@ fn real_faults_are_not_taken_for_noise() {
     assert!(millis_until_evicted(&mut sim, 8, |sim, victim| sim.set_hung(victim, true)) <= 850);
     workers_of(8).into_iter().for_each(|victim| sim.set_hung(victim, false));
     sim.finish();
+}
+
+mod known_issues {
+    use super::*;
+
+    /// known-133. The job has gone on without the paused host, so its copies are of no use until they have been made again.
+    #[test]
+    #[should_panic(expected = "one real failure rolled the job back")]
+    fn an_eviction_of_a_worker_that_still_answers_leaves_the_jobs_tolerance() {
+        let mut sim = fleet_of(60, 0, false);
+        for (host, burst) in [Burst::Pause, Burst::LateLinks].into_iter().enumerate() {
+            strike(&mut sim, burst, host, 150);
+        }
+        sim.run_until_protected();
+        let (Node::Worker(paused), heir) = (sim.primary(SOURCE), sim.standbys(SOURCE)[0]) else { unreachable!() };
+        strike(&mut sim, Burst::Pause, paused / WORKERS_PER_HOST, 600);
+        sim.run_for_millis(20);
+        sim.crash(heir);
+        sim.finish();
+        assert_eq!(sim.count(Moment::Rollback), 0, "one real failure rolled the job back");
+    }
 }

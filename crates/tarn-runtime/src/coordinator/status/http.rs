@@ -148,11 +148,10 @@ async fn readyz(State(process): State<Arc<Process>>) -> Response {
 
 /// Every route that changes anything.
 pub(crate) fn admin_routes() -> Router<Arc<Process>> {
-    /// A worker that was sent SIGTERM just before a drain gets this long to say so. One that takes longer comes second, and
-    /// leaves as any worker does that has no host to spare.
-    const SIGNAL_TIME: Duration = Duration::from_millis(200);
-    let drain = async |State(process), Path(name)| {
-        tokio::time::sleep(SIGNAL_TIME).await;
+    let drain = async |State(process): State<Arc<Process>>, Path(name)| {
+        // A worker that has just been sent SIGTERM gets this long to say so. One that takes longer comes second, and leaves
+        // as any worker does that has no host to spare.
+        tokio::time::sleep((process.job.settings.silence / 2).min(Duration::from_secs(1))).await;
         administer(process, Request::Drain(name)).await
     };
     Router::new()
