@@ -78,3 +78,11 @@ fn one_connection_that_is_reset_and_made_again_costs_nothing() {
     sim.finish();
     assert_eq!(sim.count(Moment::Alarm), 0);
 }
+
+/// fixes-501.
+#[test]
+fn a_zone_that_has_most_workers_needs_no_other_to_witness_a_crash() {
+    let mut sim = settled(Setup { zones: 2, ..packed(&[3, 3], 1, 3) });
+    sim.crash(Node::Worker(1));
+    assert_eq!(count_within(&mut sim, Moment::Alarm, 30), 1);
+}

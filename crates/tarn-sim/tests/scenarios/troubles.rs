@@ -309,3 +309,11 @@ fn a_last_copy_that_is_cut_off_before_it_has_a_standby_stalls_no_job_for_good() 
         sim.finish();
     }
 }
+
+/// They showed protocol-14. Their runs change with the protocol, so the story above holds the case itself.
+#[test]
+fn nor_does_it_in_the_seeds_that_first_showed_that() {
+    for seed in [2_405_166, 3_015_732, 40_176_298, 40_209_671] {
+        assert_eq!(tarn_sim::Trial { local: true, ..Default::default() }.run(seed).failure, None, "seed {seed}");
+    }
+}

@@ -4,9 +4,9 @@
 use super::{KeyTypes, Member, Memo, Slots, Task, read_memo};
 use crate::collections::{chain, check_entry};
 use crate::encoding::{put_field, take_field};
-use crate::fault::{Fault, blame};
+use crate::fault::{Fault, blame, catch};
 use crate::format::Schemas;
-use crate::interpreter::{KeyType, Occasion, StateCheck};
+use crate::interpreter::{KeyType, Map, Occasion, StateCheck};
 use crate::operators::{Bequest, ENGINE_SLOT, Operator, Restore, stateful};
 use crate::succession::Succession;
 use bytes::Bytes;
@@ -19,7 +19,7 @@ use tarn_state::{Row, State};
 
 /// The new state gets to flush and evict after this many rows.
 const ROWS_PER_STEP: usize = 1024;
-/// How many of a stage's values a new migration is tried out on.
+/// How many of a stage's values a new migration is tried out on, and how many rows fixed code is.
 const VALUES_CHECKED: usize = 2048;
 
 /// A stage that takes on the rows of one slot.
@@ -42,14 +42,35 @@ struct Heir<'a> {
 #[derive(Clone, Copy)]
 struct Former<'a> {
     version: u32,
+    is_same_code: bool,
     hints: &'a Hints,
     heirs: &'a BTreeSet<String>,
     memo: &'a [u8],
 }
 
 impl<'a> Former<'a> {
-    fn of(&Legacy { version, hints, heirs, memo, .. }: &Legacy<'a>) -> Self {
-        Former { version, hints, heirs, memo }
+    fn of(&Legacy { version, is_same_code, hints, heirs, memo, .. }: &Legacy<'a>) -> Self {
+        Former { version, is_same_code, hints, heirs, memo }
+    }
+
+    /// Whether the job's code has yet to show that it makes keys of the stored types.
+    fn doubts_keys(&self) -> Result<bool, Fault> {
+        Ok(!self.is_same_code || read_memo(self.memo)?.1.is_untried())
+    }
+
+    /// Checks what `decode` makes of a stage's memo, and of the rows that belong to no key.
+    fn check_rest(
+        &self,
+        stage: &str,
+        succession: &Succession,
+        key_types: &RefCell<KeyTypes>,
+        decode: impl FnOnce() -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let broadcast = checking(self.check_of(stage, succession)?.as_deref(), decode)?;
+        if !broadcast.is_empty() && self.doubts_keys()? {
+            key_types.borrow_mut().of_maps.entry(Map::Broadcast(stage).name()).or_default().extend(broadcast);
+        }
+        Ok(())
     }
 
     fn check_of(&self, stage: &str, succession: &Succession) -> Result<Option<Box<dyn StateCheck>>, Fault> {
@@ -58,12 +79,15 @@ impl<'a> Former<'a> {
     }
 }
 
-/// Has `check` see the values that `decode` makes.
-fn checking(check: Option<&dyn StateCheck>, decode: impl FnOnce() -> Result<(), Fault>) -> Result<(), Fault> {
-    let Some(check) = check else { return decode() };
+/// Has `check` see the values that `decode` makes, and gives [its answer](StateCheck::check_values).
+fn checking(
+    check: Option<&dyn StateCheck>,
+    decode: impl FnOnce() -> Result<(), Fault>,
+) -> Result<BTreeSet<String>, Fault> {
+    let Some(check) = check else { return decode().map(|()| BTreeSet::new()) };
     let (mut decode, mut outcome) = (Some(decode), Ok(()));
-    check.check_values(&mut || outcome = decode.take().expect("it is called once")());
-    outcome
+    let key_types = check.check_values(&mut || outcome = decode.take().expect("it is called once")());
+    outcome.map(|()| key_types)
 }
 
 impl Heir<'_> {
@@ -83,7 +107,7 @@ impl Heir<'_> {
             }
             (ENGINE_SLOT, _) if self.is_opaque => self.operator.borrow().check_entry(key, value),
             (ENGINE_SLOT, _) => Ok(()),
-            _ => checking(check, || self.operator.borrow().check_value(key, value)),
+            _ => checking(check, || self.operator.borrow().check_value(key, value)).map(drop),
         }
     }
 }
@@ -137,6 +161,10 @@ impl Inheriting for Task {
             }
             Ok([&postcard::to_stdvec(&memo)?, after].concat())
         })
+    }
+
+    fn vet_checkpoint(&mut self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure> {
+        self.in_interpreter(Occasion::Upgrade, |task| task.doubt_checkpoint(legacy))
     }
 
     fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
@@ -207,7 +235,7 @@ impl Task {
                 }
                 let (memo, rest) = if keeps_timers && slot.is_some() { (part, &[][..]) } else { (&[][..], part) };
                 operator.restore(Restore { stage, memo, slots: &mut slots, succession })?;
-                checking(former.check_of(stage, succession)?.as_deref(), || {
+                former.check_rest(stage, succession, &self.key_types, || {
                     while !operator.load_slice(state)? {}
                     let slot = slot.unwrap_or_default();
                     let bequest =
@@ -226,6 +254,26 @@ impl Task {
         heirs.check_values(&self.succession, version, state)
     }
 
+    /// Checks the defaults, and has the memo doubt the types of keys, as a reshaping does.
+    fn doubt_checkpoint(&self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure> {
+        let memo = self.open_memo(legacy.memo, legacy.version, legacy.heirs)?;
+        if self.succession.interpreter.is_some() {
+            let (heirs, mut count) = (Heirs::of(self, Former::of(&legacy), &memo.slots, legacy.version)?, 0);
+            legacy.state.scan_while(|key, slot, value| {
+                if let Some((heir, own_key)) = heirs.owner_of(key, slot) {
+                    // Fixed code must get past a value that it may never read.
+                    let _ = catch(|| heir.check_row(own_key, (key, slot, value)));
+                    count += 1;
+                }
+                Ok::<_, Failure>(count < VALUES_CHECKED)
+            })?;
+        }
+        blame(self.first_stage(), || match self.key_types.take() {
+            key_types if key_types.is_empty() => Ok(legacy.memo.to_vec()),
+            key_types => Ok(postcard::to_stdvec(&(memo, key_types))?),
+        })
+    }
+
     fn take_share(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
         let (former, Legacy { version, heirs: names, memo, state: left, .. }) = (Former::of(&legacy), legacy);
         let Memo { slots, parts, keeps_lineage: had_lineage, portion: former_portion, awaited_turn, .. } =
@@ -236,9 +284,7 @@ impl Task {
             let Some(memo) = parts.get(stage) else { continue };
             let (former_slot, slot) = slots.find(stage).zip(self.slots.find(stage)).unwrap_or_default();
             let bequest = Bequest { memo, state: left, former_slot, slot, had_lineage, former_portion, portion };
-            blame(stage, || {
-                checking(former.check_of(stage, &self.succession)?.as_deref(), || operator.inherit(bequest))
-            })?;
+            blame(stage, || former.check_rest(stage, &self.succession, &self.key_types, || operator.inherit(bequest)))?;
         }
 
         let (heirs, mut filling) = (Heirs::of(self, former, &slots, version)?, Filling::new(state));
@@ -335,8 +381,7 @@ impl<'a> Heirs<'a> {
     /// `version` is that of each stage's newest slot.
     fn of(task: &'a Task, former: Former<'_>, slots: &Slots, version: u32) -> Result<Heirs<'a>, Failure> {
         let (mut heirs, succession) = (BTreeMap::new(), &task.succession);
-        let (_, unproven) = blame(task.first_stage(), || read_memo(former.memo))?;
-        let key_types = (former.version != succession.version || unproven.is_untried()).then_some(&task.key_types);
+        let key_types = blame(task.first_stage(), || former.doubts_keys())?.then_some(&task.key_types);
         for member in task.members.iter().filter(|it| it.is_stage() && former.heirs.contains(it.label.stage())) {
             let (stage, operator) = (member.label.stage(), &*member.operator);
             let (is_opaque, has_collections) = (succession.is_opaque(stage), task.processes.contains(stage));

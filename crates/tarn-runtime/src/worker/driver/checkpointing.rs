@@ -3,7 +3,7 @@
 use super::WorkerDriver;
 use crate::threads::BackgroundTask;
 use crate::worker::checkpoint::store_io::Upload;
-use crate::worker::checkpoint::{rescale, store_io};
+use crate::worker::checkpoint::{other_code, rescale, store_io};
 use crate::worker::replica::Replica;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -16,7 +16,9 @@ impl Checkpointing for WorkerDriver {
         let id = self.snapshot_id(primary, checkpoint);
         let repairs = waiver.map(|waiver| waiver.repairs.clone());
         let key = self.assignment.ledger_key(primary.task);
-        let restore = store_io::restore(self.process.clone(), self.instance(), primary, id, key, repairs.clone());
+        let former = other_code::other_plan(&self.process.job, &self.assignment, checkpoint);
+        let restore =
+            store_io::restore(self.process.clone(), self.instance(), primary, id, key, repairs.clone(), former);
         let (background, repairs) =
             (BackgroundTask::start(&self.process.transfers, restore), repairs.unwrap_or_default());
         self.replicas.insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, background, false) });
@@ -25,8 +27,16 @@ impl Checkpointing for WorkerDriver {
     fn inherit(&mut self, primary: Role, former_job: &str, checkpoint: Tick, waiver: Option<&Waiver>) {
         let id = self.snapshot_id(primary, checkpoint);
         let repairs = waiver.map(|waiver| waiver.repairs.clone()).unwrap_or_default();
-        let work =
-            rescale::inherit(self.process.clone(), self.instance(), primary, former_job.into(), id, repairs.clone());
+        let maker = self.assignment.maker_of(checkpoint);
+        let work = rescale::inherit(
+            self.process.clone(),
+            self.instance(),
+            primary,
+            former_job.into(),
+            maker,
+            id,
+            repairs.clone(),
+        );
         let background = BackgroundTask::start(&self.process.transfers, work);
         self.replicas.insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, background, false) });
     }
