@@ -31,7 +31,11 @@ impl Place {
         let are_most = agreed * 2 > all || agreed * 2 == all && agreed > tolerate;
         // A zone is one failure, however many hosts it has. A coordinator that names none may be in any.
         let zones = BTreeSet::from_iter(witnesses.iter().map(|it| it.zone.as_ref()).chain(self.zone.iter().map(Some)));
-        let may_be_cut_off = matches!(Vec::from_iter(zones)[..], [Some(zone)] if Some(zone) != lost.zone.as_ref());
+        let is_outnumbered = |zone| {
+            assignment.members.iter().filter(|it| it.zone.as_ref() == zone).count() * 2 <= assignment.members.len()
+        };
+        let may_be_cut_off =
+            matches!(Vec::from_iter(zones)[..], [zone @ Some(_)] if zone != lost.zone.as_ref() && is_outnumbered(zone));
         lost.host == self.host || are_most && !may_be_cut_off
     }
 }
