@@ -7,7 +7,7 @@ A database's text format with one column, or with bars, kept its escapes. `WithM
 
 **Cause.** Each row was read by itself. Escapes were looked for only beside tabs, and keys were not read as text.
 
-**Fix.** If any row of a source has the column `value`, a line of JSON without it has a null there. The other three cases are refused.
+**Fix.** If any line of JSON in a source has `value`, and that is no field of the type, a line without it has a null there. The other three cases are refused.
 
 **Cost and limits.** JSON lines of a table or of bare values that have no `value` are parsed twice. A file of one column whose backslashes could all be escapes is refused, though it may be CSV. If every row of a source is a deletion, nothing shows that.
 

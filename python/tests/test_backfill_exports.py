@@ -254,6 +254,13 @@ def test_a_deletion_whose_null_is_left_out_is_one(hint: str, value: str, more: s
     assert table(hint) == ["None", "None"]
 
 
+def test_a_field_called_value_that_is_left_out_has_its_default() -> None:
+    put("f", '{"key": "a", "kind": "x", "value": 5}\n{"key": "b", "kind": "y"}\n')
+    code = "class Coupon(tarn.Record):\n    kind: str\n    value: int | None = 10\n"
+    code += "job.source('in', tarn.WithMetadata(tarn.Json(Coupon))).map(lambda it: it.value.value)"
+    assert backfill(code, "--input=in=f") == ["5", "10"]
+
+
 def test_an_empty_value_among_other_columns_is_refused_for_a_table_with_no_type() -> None:
     pd.DataFrame({"key": list("aa"), "value": ["gold", None], "offset": [0, 1]}).to_parquet("f")
     assert "could be a deletion" in table("typing.Any")

@@ -53,6 +53,16 @@ def test_there_is_no_going_back_past_a_changed_default(tmp_path: Path) -> None:
         assert ask(job, 0) == 100
 
 
+def test_a_rescale_does_not_bring_back_the_code_that_a_trial_has_rejected(tmp_path: Path) -> None:
+    code = LIMIT.format(default=50, version=1)
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        upgrade_and_revert(job, code.replace("return card.limit", "return -1"), lambda: ask(job, 0))
+        job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--parallelism=2")
+        job.send("in", 70)
+        assert sorted(job.values("out", 2)) == [-1, 70]
+
+
 FEATURE = """
 job = tarn.Job("cards", version={version}, dead_letters="failed")
 cards = job.source("in", int).key_by(lambda _: "a").features(dict({name}=tarn.Count()), over=["{range}"], name="card")

@@ -172,3 +172,13 @@ numbers.lookup(ask, ask=lambda it: it, finish=lambda it, _: 1 / it, timeout=60).
             assert "division by zero" in saving.communicate(timeout=PATIENCE_S)[1]
         finally:
             saving.kill()
+
+
+def test_a_yes_that_is_left_over_does_not_go_back_again_under_another_spelling(tmp_path: Path, monday: str) -> None:
+    flags = "--dir=first", "--checkpoints=store", "--yes"
+    with launch(tmp_path, CODE, monday, *flags) as job:
+        assert pay(job, "a") == [2]
+    with launch(tmp_path, CODE, "--from=./monday", *flags) as job:
+        assert "may be left over" in settled(job)
+    with launch(tmp_path, CODE, *flags) as job:
+        assert pay(job, "a") == [3]

@@ -13,7 +13,7 @@ const VERSIONS_KEPT: usize = 32;
 /// What a run's imports have decided. It changes only in the swap that makes an import.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Provenance {
-    /// A hash of the savepoint's URL and the files' paths, for each import.
+    /// A hash of the savepoint's URL and the files' paths, for each import, and one of each of those by itself.
     pub imports: BTreeSet<u64>,
     /// What tells its call ids from another job's, if it has taken that over from an earlier run. Otherwise its instance does.
     pub call_salt: Option<u64>,

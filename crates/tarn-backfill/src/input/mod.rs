@@ -111,7 +111,7 @@ fn magic_of(file: &File) -> Result<[u8; 4]> {
     Ok(magic)
 }
 
-/// Whether any of the rows has its message's value in a column `value`. Many writers of JSON leave a null out, so a
+/// Whether any line of JSON has its message's value in a column `value`. Many writers of JSON leave a null out, so a
 /// deletion has no such column, and only the other rows show that it is one.
 ///
 /// A mistake in the files is left for the reading of all rows to report.
@@ -120,11 +120,11 @@ pub(crate) fn has_values(files: &[InputFile], try_row: Try<'_>) -> Result<bool> 
         let mut chunks = Chunks::new(file, false, None);
         while let Ok(Some(chunk)) = chunks.next(try_row) {
             if let Some((columns, row)) = &chunk.first {
-                if *columns != Columns::InOnlyLine && !try_row(row)?.seeks_value {
-                    return Ok(false);
-                }
                 if *columns != Columns::InEachRow {
-                    chunks.end();
+                    break;
+                }
+                if !try_row(row)?.seeks_value {
+                    return Ok(false);
                 }
             }
             for (_, row) in entries(&chunk.rows) {

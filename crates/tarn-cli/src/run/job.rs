@@ -30,6 +30,8 @@ pub struct Job {
     original: Option<Arc<File>>,
     /// A Python job's files, once it has been checked.
     kept_code: Option<Arc<KeptCode>>,
+    /// Whether a trial has gone back to it, so that its paths may name the code that was rejected.
+    is_taken_back: bool,
 }
 
 impl Job {
@@ -42,6 +44,7 @@ impl Job {
             variables: Vec::new(),
             original,
             kept_code: None,
+            is_taken_back: false,
         })
     }
 
@@ -54,8 +57,15 @@ impl Job {
         Ok(Job { arguments, variables: shell.search_paths(), ..job })
     }
 
-    /// The same command, with whatever files its paths name now.
+    pub fn taken_back(&self) -> Job {
+        Job { is_taken_back: true, ..self.clone() }
+    }
+
+    /// The same command, with whatever files its paths name now, unless it has been taken back.
     pub fn reopened(&self) -> Job {
+        if self.is_taken_back {
+            return self.clone();
+        }
         Job { original: open_binary(&self.binary), kept_code: None, ..self.clone() }
     }
 

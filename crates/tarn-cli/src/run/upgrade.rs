@@ -153,7 +153,7 @@ impl Running<'_> {
             (None, _) if order.job.is_empty() => (self.job.reopened(), self.given.clone()),
             (None, _) if let Some(shell) = &order.shell => (Job::typed_in(shell, order.job)?, self.given.clone()),
             (None, _) => (Job::new(order.job)?, self.given.clone()),
-            (Some(wanted), Some((trial, job, given))) if wanted == *trial => (job.clone(), given.clone()),
+            (Some(wanted), Some((trial, job, given))) if wanted == *trial => (job.taken_back(), given.clone()),
             (Some(_), _) => bail!("the job has been upgraded again since"),
         };
         given.set("downgrade", order.downgrade.to_string());

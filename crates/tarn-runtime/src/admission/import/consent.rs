@@ -5,7 +5,7 @@
 
 use super::outputs::{Takeover, find_gap, find_loss};
 use super::starts::Afresh;
-use super::{Ask, import_id, is_unused_import, sources};
+use super::{Ask, ids_of_parts, import_id, is_unused_import, sources};
 use crate::backup::Backups;
 use crate::job::{Instance, Job};
 use crate::record_recovery;
@@ -65,6 +65,11 @@ pub(super) async fn require(
             sources(job)
         );
     }
+    ensure!(
+        ids_of_parts(job, origin).any(|part| !record.assignment.provenance.imports.contains(&part)),
+        "the job has started from all of that before, so these settings may be left over; leave them out to resume. \
+         {warning} Nothing has been changed. To consent, start the job with --go-back {id}"
+    );
     ensure!(
         ask(&warning),
         "{warning} Nothing has been changed. To consent, start the job with --go-back {id}, or give `tarn run` --yes"

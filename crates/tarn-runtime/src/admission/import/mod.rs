@@ -165,7 +165,7 @@ async fn describe(job: &Job) -> Result<Option<Origin>> {
 
 fn provenance_after(job: &Job, record: &Record, origin: Option<&Origin>) -> Result<Provenance> {
     let Provenance { mut imports, call_salt, .. } = record.assignment.provenance.clone();
-    imports.insert(import_id(job));
+    imports.extend(ids_of_parts(job, origin).chain([import_id(job)]));
     // A job that moves calls again about the records that it had in hand, and about those that it reads again.
     let is_moving = |origin: &&Origin| {
         let is_backfill = origin.inputs.values().any(|input| input.backfill.is_some());
@@ -267,6 +267,14 @@ pub(crate) async fn is_new(job: &Job, record: &Record) -> Result<bool, Refusal> 
 /// What the record remembers of the [`sources`].
 fn import_id(job: &Job) -> u64 {
     xxh3_64(sources(job).as_bytes())
+}
+
+/// And what it remembers of the savepoint and of each `--import` by itself.
+fn ids_of_parts(job: &Job, origin: Option<&Origin>) -> impl Iterator<Item = u64> {
+    let of_files = job.settings.start.imports.iter().map(|(table, files)| {
+        wire::encode(&(table, Vec::from_iter(files.split('/').filter(|step| !["", "."].contains(step)))))
+    });
+    origin.map(|it| wire::encode(&it.id())).into_iter().chain(of_files).map(|part| xxh3_64(&part))
 }
 
 /// Whether the job in `record` has started from the state that the settings name.

@@ -72,10 +72,10 @@ impl Row<'_> {
         (outcome, asked.into_inner().expect("nothing panics while it is locked"))
     }
 
-    /// What `read` gives, and whether it [expects](Self::expect_value) a column `value`.
+    /// What `read` gives, and whether it [expects](Self::expect_value) a column `value` that is no field.
     pub(crate) fn noting_value<T>(self, read: impl FnOnce(Row<'_>) -> T) -> (T, bool) {
         let (outcome, asked) = self.noting_names(read);
-        (outcome, asked.seeks_value)
+        (outcome, asked.seeks_value && !asked.fields.iter().any(|field| is_spelling_of(field, "value")))
     }
 
     /// Notes that a column `value` could stand for the whole record.
