@@ -11,3 +11,5 @@
 **Cost.** None in use.
 
 **Test.** `test_there_is_no_going_back_past_a_dropped_or_shortened_feature`, in `python/tests/test_going_back.py`.
+
+**fixes-703.** `--downgrade` was checked so only from a higher `Job::version`. It now is at the same one too: `test_nor_is_there_at_the_same_version`.

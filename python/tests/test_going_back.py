@@ -80,6 +80,14 @@ def test_there_is_no_going_back_past_a_dropped_or_shortened_feature(tmp_path: Pa
         assert ask(job, 0) == 2
 
 
+def test_nor_is_there_at_the_same_version(tmp_path: Path) -> None:
+    with launch(tmp_path, FEATURE.format(name="new", range="30d", version=1)) as job:
+        job.await_protection()
+        stop(job)
+    with launch(tmp_path, FEATURE.format(name="old", range="30d", version=1), "--downgrade") as job:
+        assert "drops history of feature" in settled(job)
+
+
 LEVEL = """
 import enum
 class Level(enum.Enum):
