@@ -15,9 +15,11 @@ mod append;
 mod claim;
 mod claim_store;
 mod client;
+mod dealing;
 mod durability;
 mod exchange;
 mod floors;
+mod forgotten;
 mod inheritance;
 mod input;
 mod inquest;
@@ -33,6 +35,7 @@ mod reader;
 mod receipts;
 mod records;
 mod recreated;
+mod refused;
 mod renewal;
 mod retirement;
 mod surplus;
@@ -51,11 +54,11 @@ use lag::Publisher;
 use ledger::{APPENDS_AT_ONCE_MAX, Pairs};
 use output::OPENS_AT_ONCE_MAX;
 use pins::Pins;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_protocol::Epoch;
 use tarn_protocol::message::StoreReach;
+use tarn_protocol::{Epoch, TaskId};
 use tokio::sync::{OnceCell, Semaphore};
 
 /// Leaves room for the rest of the name of one of Tarn's topics, which Kafka limits to 249 characters.
@@ -68,6 +71,8 @@ const JOB_NAME_BYTES_MAX: usize = 200;
 pub struct Kafka {
     client: Arc<Client>,
     job: JobIdentity,
+    /// The consumer group under which `lag` publishes the offsets.
+    group: String,
     lag: Arc<Publisher>,
     pins: Arc<Pins>,
     /// The ids of the outputs that have been [created again](recreated), and that this process has found to be the job's.
@@ -75,6 +80,10 @@ pub struct Kafka {
     appends: Arc<Semaphore>,
     pairs: Arc<OnceCell<Pairs>>,
     opens: Arc<Semaphore>,
+    /// By task, the first frame of its last transaction that outlasted the timeout.
+    overruns: Arc<parking_lot::Mutex<BTreeMap<TaskId, u64>>>,
+    forgotten: Arc<forgotten::Forgotten>,
+    refusals: Arc<refused::Refusals>,
     is_transactional: bool,
     trusts_tombstones: bool,
     /// The epoch of the job's last waiver, which has given up whatever output Kafka had lost by then.
@@ -98,18 +107,22 @@ impl Kafka {
         let (is_transactional, (lease_length, last_waiver)) = (options.is_transactional, Default::default());
         let trusts_tombstones = options.trusts_tombstones;
         let client = Arc::new(Client::new(options));
-        let lag = Publisher::new(client.clone(), group);
+        let lag = Publisher::new(client.clone(), group.clone());
         let pins = Arc::new(Pins::new(client.clone(), &job, Epoch::default()));
         let (appends, opens) = (Semaphore::new(APPENDS_AT_ONCE_MAX), Semaphore::new(OPENS_AT_ONCE_MAX));
         Ok(Kafka {
             client,
             job,
+            group,
             lag,
             pins,
             won_outputs: Arc::default(),
             appends: appends.into(),
             pairs: Arc::default(),
             opens: opens.into(),
+            overruns: Arc::default(),
+            forgotten: Arc::default(),
+            refusals: Arc::default(),
             is_transactional,
             trusts_tombstones,
             last_waiver,

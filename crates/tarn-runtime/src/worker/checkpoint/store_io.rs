@@ -95,7 +95,7 @@ async fn scan_ledger(
 
 /// It blocks.
 pub(crate) fn read_ledger_page(process: &Process, primary: Role, pages: &LedgerPages, page: usize) {
-    process.inbox.done(Event::LedgerRead(primary, pages.read(page).unwrap_or_else(|error| die(error))));
+    process.inbox.done(Event::LedgerRead(primary, page, pages.read(page).unwrap_or_else(|error| die(error))));
 }
 
 /// A task's state as of a checkpoint, and the part that was uploaded beside it. No local copy is kept, since a task may take
@@ -168,6 +168,9 @@ async fn fetch_and_open(
 ) -> Result<(State, Bytes), String> {
     let meta = download(process, id, "read a checkpoint", || part.meta()).await?;
     let (_tally, mut is_local) = (Tally(process, transfer), true);
+    if snapshot.size_bytes() == 0 {
+        tracing::info!("task {}'s checkpoint has no files", id.task);
+    }
     loop {
         if !snapshot.view().has_all_files() {
             tracing::info!("task {}'s checkpoint is not all on this disk, and the rest is downloaded", id.task);
