@@ -145,6 +145,8 @@ def test_a_cell_is_read_as_it_was_meant(text: str, hint: str, flags: str, expect
         ('id\tit\n1\t"Ace"\n', "str", "--null=\\N", "a database's text format"),
         ("it\nCORP\\\\tom\n", "str", "", "a database's text format"),
         ("id|it\n1|CORP\\\\tom\n", "str", "", "a database's text format"),
+        ('id\tit\n1\t"Ace\n2\tCORP\\\\tom\n3\t12"\n', "str", "--null=\\N", "a database's text format"),
+        ("id,it\n1,a\n,\n", "str | None", "--null=NULL", "has nothing in it"),
         ("it\na\n\nb\n", "str", "", "could be a row"),
         ("it\na\n\nb\n", "str | None", "", "could be a row"),
         ("it\r\na\r\n\r\nb\r\n", "str | None", "", "could be a row"),

@@ -123,7 +123,7 @@ impl Csv {
         let is_bare = self.cells().all(|cell| cell == ("", false));
         let is_record = self.takes_blanks.filter(|_| is_bare).map_or_else(|| rows.takes(self.row_at_hand()), Ok)?;
         self.takes_blanks = self.takes_blanks.or(is_bare.then_some(is_record));
-        ensure!(!is_record || self.dialect.null().is_some(), blank_doubt(self.row));
+        ensure!(!is_record || self.dialect.null() == Some(""), blank_doubt(self.row));
         Ok(is_record)
     }
 

@@ -19,7 +19,7 @@ pub(super) struct Dialect {
     quoted_null_row: Option<u64>,
     /// The first row that means something else in the text format of PostgreSQL and MySQL.
     escaped_row: Option<u64>,
-    /// Whether it has a lone backslash, or a line end or doubled quotes within quotes, as that format has not.
+    /// Whether it has a lone backslash, which that format has not, or one column with doubled quotes.
     is_surely_csv: bool,
 }
 
@@ -50,14 +50,16 @@ impl Dialect {
             self.quoted_null_row = self.quoted_null_row.or(has_quotes.then_some(row));
         }
         if self.may_have_escapes && self.heeds_quotes && !NULL_MARKERS.contains(&text) {
-            self.is_surely_csv |= has_quotes && text.contains(['\r', '\n', '"']);
+            // That format leaves quotes as they are, so doubled ones count only where nothing else speaks for it.
+            let is_likely_csv = delimiter == ',' && self.null() != Some("\\N");
+            self.is_surely_csv |= is_likely_csv && has_quotes && text.contains('"');
             let mut bytes = text.bytes();
             while bytes.any(|byte| byte == b'\\') {
                 self.is_surely_csv |= bytes.next().is_none_or(|byte| !b"\\bfnrtv0".contains(&byte));
                 self.escaped_row.get_or_insert(row);
             }
             // CSV would not need these quotes, and in that format they are a part of the text.
-            if has_quotes && self.null.as_deref() == Some("\\N") && !text.contains(delimiter) {
+            if has_quotes && self.null.as_deref() == Some("\\N") && !text.contains([delimiter, '\r', '\n', '"']) {
                 self.escaped_row.get_or_insert(row);
             }
         }

@@ -101,8 +101,10 @@ pub(super) async fn find_loss(job: &Job, origin: &Origin, is_moving: bool) -> Re
 
 /// Names some input that another job's savepoint has read, and for which the job in `record` may have written no output.
 pub(super) async fn find_gap(job: &Job, record: &Record, origin: &Origin, afresh: &[Afresh]) -> Result<Option<String>> {
+    let wrote_all = job.plan.outputs.iter().all(|stream| origin.plan.outputs.contains(stream))
+        && job.plan.tables().all(|(_, own)| origin.plan.tables().any(|(_, table)| table.name == own.name));
     // Nobody counts on a shadow's output being whole.
-    if origin.plan.name == job.plan.name || record.assignment.provenance.shadow.is_some() {
+    if wrote_all || origin.plan.name == job.plan.name || record.assignment.provenance.shadow.is_some() {
         return Ok(None);
     }
     let (instance, former) = (job.instance_of(&record.assignment)?, plan_of(record.job_of_checkpoint())?);
