@@ -145,6 +145,8 @@ def test_a_cell_is_read_as_it_was_meant(text: str, hint: str, flags: str, expect
         ('id\tit\n1\t"Ace"\n', "str", "--null=\\N", "a database's text format"),
         ("it\nCORP\\\\tom\n", "str", "", "a database's text format"),
         ("id|it\n1|CORP\\\\tom\n", "str", "", "a database's text format"),
+        ('id\tit\n1\t"Ace\n2\tCORP\\\\tom\n3\t12"\n', "str", "--null=\\N", "a database's text format"),
+        ("id,it\n1,a\n,\n", "str | None", "--null=NULL", "has nothing in it"),
         ("it\na\n\nb\n", "str", "", "could be a row"),
         ("it\na\n\nb\n", "str | None", "", "could be a row"),
         ("it\r\na\r\n\r\nb\r\n", "str | None", "", "could be a row"),
@@ -252,6 +254,13 @@ def test_a_deletion_whose_null_is_left_out_is_one(hint: str, value: str, more: s
     put("f/1", f'{{"key": "a"{more}}}\n')
     put("f/2", f'{{"key": "b", "value": {value}{more}}}\n{{"key": "b"{more}}}\n')
     assert table(hint) == ["None", "None"]
+
+
+def test_a_field_called_value_that_is_left_out_has_its_default() -> None:
+    put("f", '{"key": "a", "kind": "x", "value": 5}\n{"key": "b", "kind": "y"}\n')
+    code = "class Coupon(tarn.Record):\n    kind: str\n    value: int | None = 10\n"
+    code += "job.source('in', tarn.WithMetadata(tarn.Json(Coupon))).map(lambda it: it.value.value)"
+    assert backfill(code, "--input=in=f") == ["5", "10"]
 
 
 def test_an_empty_value_among_other_columns_is_refused_for_a_table_with_no_type() -> None:

@@ -53,6 +53,16 @@ def test_there_is_no_going_back_past_a_changed_default(tmp_path: Path) -> None:
         assert ask(job, 0) == 100
 
 
+def test_a_rescale_does_not_bring_back_the_code_that_a_trial_has_rejected(tmp_path: Path) -> None:
+    code = LIMIT.format(default=50, version=1)
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        upgrade_and_revert(job, code.replace("return card.limit", "return -1"), lambda: ask(job, 0))
+        job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--parallelism=2")
+        job.send("in", 70)
+        assert sorted(job.values("out", 2)) == [-1, 70]
+
+
 FEATURE = """
 job = tarn.Job("cards", version={version}, dead_letters="failed")
 cards = job.source("in", int).key_by(lambda _: "a").features(dict({name}=tarn.Count()), over=["{range}"], name="card")
@@ -68,6 +78,14 @@ def test_there_is_no_going_back_past_a_dropped_or_shortened_feature(tmp_path: Pa
             code = FEATURE.format(name=name, range=length, version=2)
             assert "drops history of feature" in upgrade_and_revert(job, code, lambda: ask(job, 0))
         assert ask(job, 0) == 2
+
+
+def test_nor_is_there_at_the_same_version(tmp_path: Path) -> None:
+    with launch(tmp_path, FEATURE.format(name="new", range="30d", version=1)) as job:
+        job.await_protection()
+        stop(job)
+    with launch(tmp_path, FEATURE.format(name="old", range="30d", version=1), "--downgrade") as job:
+        assert "drops history of feature" in settled(job)
 
 
 LEVEL = """
