@@ -129,9 +129,7 @@ impl Inserts {
             return self.sets_aside && self.parents.may_come();
         }
         // A job that fails after half a frame cannot resume with code that leaves the record out.
-        let is_own =
-            |table: &String| self.target.name.rsplit('.').next().is_some_and(|it| it.trim_matches('"') == table);
-        let is_of_another_table = refusal.table.as_ref().is_some_and(|table| !is_own(table));
+        let is_of_another_table = refusal.table.as_ref().is_some_and(|table| !self.target.parts.contains(table));
         self.target.batching == Batching::None && (self.sets_aside || is_of_another_table)
     }
 

@@ -33,7 +33,9 @@ const LOOK_UP: &str = "
             ) ELSE '' END
             FROM pg_constraint WHERE condeferrable AND NOT pg_is_other_temp_schema(connamespace) HAVING count(*) > 0
         ) AS deferred_check,
-        current_setting('server_encoding') = 'UTF8' AS is_utf8
+        current_setting('server_encoding') = 'UTF8' AS is_utf8,
+        ARRAY(SELECT part.relname::text FROM pg_partition_tree(found) JOIN pg_class part ON part.oid = relid)
+            || relname::text AS parts
     FROM to_regclass($1) AS found JOIN pg_class ON oid = found WHERE reltype <> 0";
 
 /// A table as the server knows it.
@@ -53,6 +55,8 @@ pub(super) struct Target {
     /// covers the whole database, since a trigger can reach any table.
     pub deferred_check: Option<String>,
     pub is_utf8: bool,
+    /// Its own name and its partitions', as errors give them.
+    pub parts: Vec<String>,
 }
 
 impl Target {
@@ -85,6 +89,7 @@ impl Target {
             batching,
             deferred_check: row.try_get("deferred_check")?,
             is_utf8: row.try_get("is_utf8")?,
+            parts: row.try_get("parts")?,
         })
     }
 

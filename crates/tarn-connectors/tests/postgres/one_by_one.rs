@@ -132,6 +132,18 @@ async fn a_record_that_is_refused_for_its_company_gets_a_transaction_of_its_own_
     assert_eq!(database.query("SELECT n FROM history ORDER BY since").await, ["0", "1", "2", "3", "4", "5"]);
 }
 
+#[tokio::test]
+async fn without_dead_letters_a_tables_own_refusal_leaves_no_half_of_a_frame() {
+    let (database, mut output) = Database::start(&[]).await;
+    database.query(&format!("{FUNCTIONS}; {TABLE}; {}", RULES[13]).replace('@', "whole")).await;
+    for name in ["whole", "whole_part"] {
+        output.tables.insert(TaskId(0), Table { name: name.into(), is_upsert: false });
+        let (mut writer, _) = output.open(role(0, 1)).await.unwrap();
+        assert_fatal(commit(&mut writer, &[r#"{"id":1,"n":1}"#, r#"{"id":2,"n":-1}"#], 1).await, "whole_n_check");
+        assert!(database.query("SELECT id FROM whole").await.is_empty());
+    }
+}
+
 /// Upserts that set these shops to their `key` in the stream.
 fn keyed(shops: std::ops::Range<u32>, key: u64, read_us: u64, arrived_us: u64) -> Bytes {
     let rows = Vec::from_iter(shops.map(|shop| format!(r#"{{"shop":"{shop}","n":{key}}}"#)));
