@@ -32,7 +32,7 @@ fn next(record: &Record, leader: u64, rolls_back: bool) -> Record {
         (assignment.rollback, assignment.members) = (assignment.epoch, vec![member(version)]);
         assignment.rollbacks += 1;
     }
-    Record { version, assignment: Arc::new(assignment), ..Record::default() }
+    Record { version, assignment: Arc::new(assignment), progress: record.progress.clone() }
 }
 
 impl CoordinatorLoop {
