@@ -112,25 +112,31 @@ def test_a_url_has_no_value_as_python_would_show_it() -> None:
             tarn.Request.get("cards", value)
 
 
-def blocklist(port: int) -> tarn.Job:
+def blocklist(port: int, posts: bool) -> tarn.Job:
     job, api = tarn.Job("blocklist"), tarn.Http(f"http://127.0.0.1:{port}", object)
     cards = job.source("in", int).key_by(lambda _: 0)
-    cards.lookup(api, ask=tarn.Request.get, finish=lambda _, it: [it], name="ask").sink("out")
+    request = tarn.Request.post("cards", json=7) if posts else tarn.Request.get(7)
+    cards.lookup(api, ask=lambda _: request, finish=lambda _, it: [it], name="ask").sink("out")
     return job
 
 
-def answers_of_a_closing_server(tarn_run: Start, bodies: list[bytes], count: int) -> list[object]:
+def answers_of_a_closing_server(tarn_run: Start, bodies: list[bytes], count: int, posts: bool = False) -> list[object]:
     """Only the connection's end ends each body."""
 
     class Closing(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             self.send_response(200 if self.headers["accept-encoding"] == "identity" else 406)
+            self.send_header("content-type", "application/json")
             self.end_headers()
             self.wfile.write(bodies.pop(0))
 
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["content-length"]))
+            self.do_GET()
+
     with ThreadingHTTPServer(("127.0.0.1", 0), Closing) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        run = tarn_run(partial(blocklist, server.server_port), faults=False)
+        run = tarn_run(partial(blocklist, server.server_port, posts), faults=False)
         for number in range(count):
             run.send("in", 7)
             run.step_until("out", number + 1)
@@ -142,8 +148,12 @@ def test_an_answer_that_seems_cut_off_is_asked_for_again(tarn_run: Start) -> Non
     assert answers_of_a_closing_server(tarn_run, [b"", b"[1]", b"[2", b"[2]", b"", b""], 3) == [[1], [2], None]
 
 
+def test_a_post_that_is_answered_with_nothing_is_sent_once(tarn_run: Start) -> None:
+    assert answers_of_a_closing_server(tarn_run, [b"", b'"again"'], 1, posts=True) == [None]
+
+
 @known_issue("clients-308")
-def test_so_is_a_number_that_was_cut_off(tarn_run: Start) -> None:
+def test_a_number_that_was_cut_off_is_asked_for_again(tarn_run: Start) -> None:
     expect(answers_of_a_closing_server(tarn_run, [b"12", b"123"], 1), [123], symptom=[12])
 
 

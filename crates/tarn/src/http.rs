@@ -206,10 +206,8 @@ impl<A: Data + Send> Http<A> {
         }
         let has = |name| response.headers().contains_key(name);
         let ends_too_soon = || match body.is_empty() {
-            true => {
-                status == StatusCode::OK && self.only_reads(request)
-                    || status != StatusCode::NO_CONTENT && has(CONTENT_TYPE)
-            }
+            // An empty answer is usual for a call that writes, and each of those would be made twice.
+            true => status == StatusCode::OK && self.only_reads(request),
             false => serde_json::from_slice::<IgnoredAny>(without_byte_order_mark(&body)).is_err_and(|it| it.is_eof()),
         };
         let may_be_cut = status.is_success() && !has(CONTENT_LENGTH) && !has(TRANSFER_ENCODING) && ends_too_soon();
