@@ -433,3 +433,70 @@ Each second reader went by reading, and had not written the change.
 | The writer "spark" of `test_backfills.py`; two times in `test_savepoints.py` | The first writes no Arrow schema, as Spark does not. The others have a zone (clients-210, clients-224) | The old inputs relied on those bugs. The assertions are the same |
 | The job `edited` | Its lookup's branch is keyed anew, as rust-16's refusal asks | No assertion changed |
 | `a_transaction_that_reaches_a_topic_…` | It failed once on crowded cores, since its tool returns before the broker has deleted the topic. It now waits for that, and lets the commit meet the gap | None yet. The assertions are the same, and the cause was found by reading |
+
+## With the fixes to evictions, limits, connectors and tools
+
+Each second reader had not written the change.
+
+| test | what changed, and why | second reader |
+| --- | --- | --- |
+| `pause-and-return` | Three workers and 100 KiB/s again. Its two-worker form is now `pause-and-count` | Word for word as at 72ae7e51. Together they are stricter than at 3acd9cf2 |
+| `pause-and-count`, `local-recovery`, `power-all-in-place` | No allowance for compaction | Stricter than at 3acd9cf2. The last two still allow 50 bytes a record, where 72ae7e51 allowed none, though its counter left changes out |
+| `shared-files` | The first kill has the limit again, with no wait for calm | Stricter than at 3acd9cf2. It has the load and the limit of 72ae7e51 |
+| `lazy-copies`, `lazy-copies-no-store` | No wait for the preload's merges | Stricter than at 3acd9cf2. Not in 72ae7e51 |
+| `force_rollback` | Survivors' local copies are emptied under them again | Word for word as at 72ae7e51. A different fault from 3acd9cf2's, which destroyed every worker and had one try, not three |
+| The fault cases' count of downloads | A task whose checkpoint has no files counts as downloaded | Slightly easier than at 3acd9cf2, and rightly: such a task has nothing to fetch. One that comes from local files still fails, as at 72ae7e51 |
+| The console's test of tokens | No `--silence=2s` | As at 72ae7e51. Stricter than at 3acd9cf2 |
+| The gateway's overload | Unchanged. Its first bar is back beside it, as an expected failure at one load of nine | As at 3acd9cf2. Not in 72ae7e51. The first bar is not met |
+| `a_worker_that_returns_is_always_sent_only_what_has_changed`, `so_is_one_whose_state_fits_in_memory` | They must pass, with the same fiftieth, and fail if no compaction came. `rejoin` offers the local copy, as a worker does | Stricter than at 3acd9cf2. They bring back what 72ae7e51 promised |
+| `a_local_copy_of_another_history_is_not_taken` | Back, with every row checked | Stricter than at 3acd9cf2. It tests the store, where 72ae7e51 tested the worker's index of copies |
+| `rows_that_a_step_only_walks_over_need_not_fit_in_memory` | It calls `read`, checks the values and must pass. Its old body stays as an expected failure | Stricter than at 3acd9cf2. Not in 72ae7e51 |
+| `records_hardly_wait_for_new_standbys` | Ten seeds in place of one, still expected to fail | A stricter demand than at 3acd9cf2, but it guards nothing while it fails. Not in 72ae7e51 |
+| `a_replay_keeps_to_its_limit_though_the_frontier_was_lost_with_the_leader` | Moved unchanged, and must pass | Stricter than at 3acd9cf2. Not in 72ae7e51 |
+| The seeds of protocol-15 and protocol-16 | They must pass. They play other runs now, so each bug also has a scenario | Stricter than at 3acd9cf2. Not in 72ae7e51 |
+| The seeds of protocol-14 | The same four must pass, beside a new scenario | Stricter than at 3acd9cf2. Not in 72ae7e51 |
+| `a_last_copy_that_is_cut_off_is_given_up_though_the_leader_changes_every_two_seconds` | It must pass, for each fault and two intervals | Stricter than at 3acd9cf2. Not in 72ae7e51 |
+| `whatever_the_tallies_a_new_leader_waits_as_long_as_for_a_silent_worker`, and the two tests that use `relapsed` | 20 brief leaders in place of 40, so a fault of 60 s in place of 120 s | **Easier than at both.** They forbade the very rollback that the test above demands. By reckoning 60 s still exceeds the tally's 44 s, so they still test their rule, which now holds only up to 74 s |
+| The simulator's `mute` | It lets a dead worker's resets through to its peers | As at both: the death is believed at once, as it was. These tests do not cover a death that peers miss |
+| The health tests' `observe` | Every worker reports the reset link of one that dies | The same assertions as at 3acd9cf2, given the evidence that the new rule needs. Not compared with 72ae7e51 |
+| `a_fault_that_ends_just_after_it_has_cost_a_takeover_costs_no_second`, and `fleet` in `noise.rs` | A helper was factored out | As at 3acd9cf2. The first still allows evictions that 72ae7e51 did not, which four new expected failures show |
+| The simulator's `crash` | It also resets the links to peers, as a kernel does | No assertion changed since 3acd9cf2 |
+| The simulator's folds | Once in 32 snapshots again, not 128. A worker that returns within 90 s of a fold no longer counts as copied whole | More folds than at 3acd9cf2, but an easier count: the model lacks the real trail's limit of a quarter. 72ae7e51 had no such model |
+| `a_worker_whose_files_have_all_been_merged_away_meanwhile_copies_the_task_whole_only_after_minutes` | Only changes after 130 checkpoints, and a whole copy after 700 | Stricter than at 3acd9cf2: it covers both ways. 72ae7e51 had no such model |
+| `a_transaction_that_reaches_a_topic_…` | It waits until the topic is gone, and lets the commit meet the gap, since it had failed once | Narrower. The assertions are the same, but the order that it left out, in which the commit first finds the new topic, was a real bug. That is now fixed, and `nor_is_one_that_follows_a_quiet_spell_…` has it, though with no prepared transaction |
+| `a_message_that_was_made_before_its_topic_was_tightened_…` | No longer expected to fail. A later message must arrive too | Stricter |
+| `a_compressed_message_is_judged_alike_in_any_order_…` | No longer expected to fail. It calls the new verdict for messages with hash maps | Weaker. That verdict passes every such message, so the loop cannot fail, and nothing shows that a sink's stage asks for it. `refused.rs` covers the writer's half |
+| `a_sink_notices_that_its_own_topic_has_lost_its_end_…` | Its body is shared with a new test, and first writes to the ledger, as a job does | As strict |
+| `a_triggers_error_is_its_records_unless_…` | Three more codes must refuse their records | Stricter |
+| `writers_of_a_keyed_stream_may_not_race_for_a_row` | Notes have replaced samples. One shared row must be refused, by new writers, twice, and within one commit | Stricter |
+| `measure_upserts`; the PostgreSQL fixture; the proxy of `slow.rs` | They follow the new header and fields, and the proxy has one more pace | No assertion changed |
+| `test_a_replay_fails_by_name_if_its_input_ends_short` | Its set-up is shared, and its second start has the default checkpoint interval | As strict |
+| `test_a_replay_names_an_input_that_has_other_messages`; `test_a_race_for_a_row_is_not_forgotten_at_a_restart` | No longer expected to fail. They also demand that `tarn recover` works, and the second that the failure is a new one | Stricter |
+| `test_no_record_is_refused_for_sharing_a_transactions_time`; `test_a_trigger_may_refuse_a_record_with_any_code` | No longer expected to fail | As strict. Despite the second's name, eight codes still ask for another try |
+| Two tables of cases in `test_postgres.py` | Each has a `timetz` more | Stricter |
+| `a_charge_has_one_id_whichever_record_releases_it` | This expected failure compared two separate runs, which no waiting can make agree. `test_a_rollback_changes_no_key_…` kills real workers instead | The reason is sound, but the new test is narrower: it has a `flat_map`, and not two streams that meet in a `process` |
+| `a_flat_map_more_changes_no_id` | It became `nor_does_a_flat_map_a_stage_with_state_or_a_merge`, which must pass | Stricter |
+| Three expected failures of `serving.rs` (record-203, record-211, record-212) | They must pass, with the same bodies | Stricter |
+| `a_retry_that_was_sent_in_time_…` | The retry is also stored after the standstill | Stricter |
+| `a_retry_that_reaches_the_store_after_its_id_was_forgotten_…` | Its time passes in steps, since one jump now counts as an outage, after which the id is kept | As strict. The row above has the jump |
+| `assert_only_stamps_are_left` and `the_last_deletions_are_remembered_…`, in `tables.rs` | Rows are counted to within two, after a rescale to one task. The second has broadcast state too, and so twice the rows | Stricter, except that a leaked row which a rescale drops would not show |
+| `the_key_that_a_dead_letter_shows_waits_five_seconds_…` | A second key has a dead letter, and a step precedes the restart. A stable sort by key keeps each key's order | Stricter |
+| `test_a_gap_in_another_keys_input_is_waited_for_longer` | It has two more keys, and checks the waits to the second | Stricter |
+| The service of `http.rs` | It has two more paths | No assertion changed |
+| `so_it_does_once_the_outputs_have_forgotten_its_producer` | It is new. Its first form also let the transactional id expire, and that half is now an expected failure | Narrower than its first form, and what it leaves out is marked as open (clients-101) |
+| `boundary/tests.rs`: four tests in `known_issues` | Those of dd40b911 are back, as expected failures. | As strict: the same edge, records and demands. Only "set aside" counts as the expected failure, so a loss or a double count fails them. |
+| `a_reader_sees_a_locked_job_and_is_asked_for_the_admin_token_to_kill_a_worker` | It has lost the `--silence=2s` that an earlier change had added. | Stricter. |
+| `test_a_null_at_the_end_of_a_file_of_one_column_is_not_lost`, now `test_a_row_of_nulls_is_not_lost` | It was an expected failure that asked for the null with no flag. It now asks for a refusal, and for the null under `--null ''`, with one column and with two. | As strict against loss. It asks for less in one way: the file is no longer read without a flag. |
+| `test_a_deletion_whose_null_is_left_out_takes_no_other_column`, now `test_a_deletion_whose_null_is_left_out_is_one` | An expected failure that now passes, with two types and two files. | Stricter: the old case is among the four. |
+| `test_a_databases_text_format_with_one_column_is_not_misread` | It became a case of `test_a_cell_with_two_readings_is_refused`. | Stricter: the same file, and the refusal must name its cause. |
+| `test_a_cell_is_read_as_it_was_meant` | The case of an optional text with a blank last line is split in two: without that line, and with a type that takes no null. There are more cases. | As strict for the cells. The old case itself is now refused, on purpose, since it contradicted clients-214's test. That is a cost of the fix. |
+| `test_edits.py`: a `Card` in a `MutableSequence` | Its `deque` must now have its field's `maxlen`. | As strict. The old result was the bug. |
+| `test_a_task_that_is_given_up_gets_the_broadcast_state_of_the_others` | Its recovery moved into a helper. | The same steps and assertions. |
+| `test_a_job_that_was_not_stopped_refuses_another_type_of_state` | A second hint. | Stricter. |
+| `test_another_type_is_refused_and_the_same_is_found` | One more case, for unhinted broadcast keys. Its helper takes a version, which is as before by default. | Stricter. |
+| `test_after_a_restart_a_backlog_counts_from_the_start_and_nobody_is_said_to_have_died` | A second stream, and an assertion on the latency. | Stricter. |
+| `test_a_time_with_a_named_zone_is_exported_as_its_instant` | Two more times, one of them as format 24 exported it. | Stricter: the same rows as before are put in format 23's form. |
+| `a_type_whose_writer_loses_a_part_is_refused` | One more case, a list that is cut short. | Stricter. |
+| `cli/transport.rs` | The helper that connects is split in two. | The same. |
+| `task/tests.rs`, `sliding/tests.rs`, `fuzz/rows.rs` | Each `Legacy` has the new field `is_same_code: true`. | The same: their equal versions meant that before. |
+| The jobs `tally.rs` and `watched.py` | An option that is off by default, and one more stream. | The same for the tests that had them. |
