@@ -90,7 +90,11 @@ def test_it_does_so_however_long_an_idle_task_takes_to_find_that(tmp_path: Path,
     flags = [broker.flag, "--disk-reserve=1MiB", "--silence=12s", "--parallelism=3"]
     with Launcher(tmp_path, script(tmp_path, WINDOWS), flags=flags) as job:
         workers = job.await_protection()["workers"]
-        [owner] = [it["pid"] for it in workers if any((t["vertex"], t["index"], t["role"]) == (0, 1, "primary") for t in it["tasks"])]
+        [owner] = [
+            it["pid"]
+            for it in workers
+            if any((t["vertex"], t["index"], t["role"]) == (0, 1, "primary") for t in it["tasks"])
+        ]
         broker.send("in", 100)
         wait_for(lambda: any(it["offset"] for it in job.status()["vertices"][0].get("partitions") or []))
         os.kill(owner, signal.SIGSTOP)
