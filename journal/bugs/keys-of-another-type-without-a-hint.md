@@ -15,7 +15,8 @@ Maps and broadcast state are checked by the keys that are looked for too, a whol
 
 **Cost.** A job whose unhinted keys have several types can fail after an upgrade, if a task's first key is of a type that it has never stored. A hint mends that. Such a start reads all of a Python job's state, as an upgrade does; that was not timed.
 
-**Still open.** [After a crash](admin-314-other-code-after-a-crash.md), the keys of broadcast state are not checked.
+**Still open.** [After a crash](admin-314-other-code-after-a-crash.md), the keys of broadcast state are not checked. Nor were they in a test that started from a savepoint (fixes-707), and reading the code did not show why.
+A new release or a savepoint counts as other code, so unchanged code can fail if it first asks for a key of a type that it has never stored (fixes-704).
 And `--revert-if` takes back no version that has failed, at this check or any other, since a failed job has no stopping point.
 
 **Test.** `test_another_type_is_refused_and_the_same_is_found`, in `python/tests/test_changed_hints.py`.
