@@ -11,6 +11,9 @@
 That left `iter`, which kept each row that it passed, and jobs with dead letters, which copied each removed value in order to undo the removal.
 Now a step keeps the rows that it only reads until it has loaded a sixteenth of the memory for state. And once a record has overwritten 256 KiB, a value that the disk has is not copied: an undo reads it again.
 
+In one run with the worker confined to 384 MiB, page cache included, it peaked at 134 MiB through a walk over that list, and at 283 MiB as it cleared the list. That job had no dead letters.
+The clearing was one step of 40 s, on a crowded machine, since each row is a read of its own.
+
 **Cost.** A second walk in the same step reads the disk again, and so does an undo.
 
 **Still open.** Each deleted row takes a little memory until the step ends. If the record that removed a large collection does become a dead letter, all of the collection comes back into memory in that step.
