@@ -7,6 +7,7 @@ from typing import Any
 
 import pytest
 import tarn
+from known_issues import expect, known_issue
 from support import Start
 
 
@@ -74,6 +75,24 @@ def test_a_gap_is_waited_for_while_nothing_has_been_taken_out(tarn_run: Start) -
     for _ in range(8):
         run.advance(100)
     assert run.take("out") == []
+
+
+def sorted_beside() -> tarn.Job:
+    job = tarn.Job("shares", dead_letters="dead")
+    payments = job.source("in", Payment, time=lambda it: 1_700_000_000_000_000 + it.n, lag=20).key_by("card")
+    payments.sort_by_time(name="sort")[0].sink("sorted")
+    ordered = payments.map(share).key_by("card").reorder("n", first=1, name="reorder")
+    ordered.map(lambda it: it.n).sink("out")
+    return job
+
+
+@known_issue("fixes-708")
+def test_a_sort_on_another_branch_keeps_no_key_waiting_for_a_dead_letter(tarn_run: Start) -> None:
+    run = tarn_run(sorted_beside, faults=False)
+    run.send("in", Payment("a", 0, 1), Payment("a", 1, 2))
+    for _ in range(8):
+        run.advance(10)
+    expect(run.take("out"), [2], symptom=[])
 
 
 def tidy(payment: dict[str, Any]) -> dict[str, Any]:
