@@ -41,10 +41,8 @@ def parse_state(given: str, hint: Any, initial: object) -> object:
     container: Any = cls
     if parts := _parts_of(hint, cls in MAPPINGS):
         return _like(initial, parse(given, container[parts]))
-    value, fields = (
-        msgspec.json.decode(given, type=dict if cls in MAPPINGS else list),
-        initial if cls is dict and isinstance(initial, dict) else {},
-    )
+    value: Any = msgspec.json.decode(given, type=dict if cls in MAPPINGS else list)
+    fields = initial if cls is dict and isinstance(initial, dict) else {}
     for name, start in fields.items():
         if name not in value:
             raise ValueError(f"it lacks the field `{name}`; give the whole value")
