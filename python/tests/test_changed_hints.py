@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, TypedDict
 import pytest
 import tarn
 import typing_extensions
-from known_issues import running
+from known_issues import known_issue, no_failure, running
 from tarn.testing import JobFailed
 
 
@@ -306,3 +306,12 @@ def test_a_record_that_waits_must_fit_its_changed_hint() -> None:
 
     with pytest.raises(JobFailed, match="a record that waits in it does not fit"):
         is_found(waiting, (int, int), (str, str))
+
+
+@known_issue("fixes-704")
+def test_unchanged_code_may_make_a_key_of_a_type_that_it_has_yet_to_store() -> None:
+    with running(orders(1, lambda it: it or "guest")) as run, no_failure(symptom="first key is of type str"):
+        run.send("in", 7)
+        run.restart_as(orders(2, lambda it: it or "guest"))
+        run.send("in", 0)
+        assert run.take("out") == [False, False]

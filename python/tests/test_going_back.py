@@ -251,15 +251,16 @@ def test_a_start_refuses_another_type_of_key_and_takes_the_mended_code(tmp_path:
 
 
 @known_issue("unhinted keys")
-def test_a_job_that_was_not_stopped_refuses_another_type_of_broadcast_key(tmp_path: Path) -> None:
+@pytest.mark.parametrize("flags", [[], ["--from=saved", "--yes"]])
+def test_a_job_that_was_not_stopped_refuses_another_type_of_broadcast_key(tmp_path: Path, flags: list[str]) -> None:
     code = BLOCKED.replace("len(blocked)", "7 in blocked").replace(".broadcast(", ".map(lambda it: it).broadcast(")
     with launch(tmp_path, code) as job:
         job.await_protection()
         job.send("blocked", [7, 1])
         wait_for(lambda: ask(job, 0))
         count = len(job.lines("out", 1))
-        job.tarn("checkpoint")
-    with launch(tmp_path, code.replace("7 in", '"7" in')) as job:
+        job.tarn("savepoint", str(tmp_path / "saved"))
+    with launch(tmp_path, code.replace("7 in", '"7" in'), *flags) as job:
         job.await_protection()
         job.send("in", 0)
         wait_for(lambda: job.status().get("error") or len(job.lines("out", 1)) > count)
