@@ -129,14 +129,16 @@ async fn keys_and_timestamps_are_judged_as_the_broker_judges_them() {
 #[tokio::test]
 async fn a_compressed_message_is_judged_alike_in_any_order_of_its_entries() {
     let trial = Trial::new(&[("compression.type", "zstd")], &[("max.message.bytes", "2000")]).await;
-    let allows = |count: u32, seed: u32| {
+    let map = |count: u32, seed: u32| {
         let mut keys = Vec::from_iter(0..count);
         keys.sort_by_key(|key| murmur2::murmur2(&key.to_le_bytes(), seed));
-        let entries = String::from_iter(keys.iter().map(|key| format!(r#""user-{key}":{},"#, key % 7)));
-        trial.limits.refusal_in_any_order(Message::new(None, entries.as_bytes()), now_ms()).is_none()
+        String::from_iter(keys.iter().map(|key| format!(r#""user-{key}":{},"#, key % 7))).into_bytes()
     };
-    for count in 0..2000 {
-        assert_eq!(allows(count, 1), allows(count, 2), "a map of {count} entries is refused in one order only");
+    let fits = |value: &[u8]| trial.allows(Message::new(None, value));
+    let mut orders = (0..2000).map(|count| [map(count, 1), map(count, 2)]);
+    let orders = orders.find(|[one, other]| fits(one) != fits(other)).expect("some map fits in one order only");
+    for value in &orders {
+        assert_eq!(trial.limits.refusal_in_any_order(Message::new(None, value), now_ms()), None);
     }
     let plain = Trial::new(&[], &[("max.message.bytes", "2000")]).await;
     assert!(plain.limits.refusal_in_any_order(Message::new(None, &[0; 2000]), now_ms()).is_some());
