@@ -116,11 +116,14 @@ impl Coordinator {
     /// Whether someone has started an ended job again: it has a new worker, and none of its members is left.
     fn has_been_restarted(&self, now: Time) -> bool {
         let (assignment, heartbeats) = (&self.record.assignment, &self.health.heartbeats);
-        let new = self.heard(now).filter(|(_, report)| !report.has_served).count();
-        // A silent member whose connection stands is only paused. It is passed over only for a whole set of new workers.
-        let is_left = |member: &Member| heartbeats.has_spoken(member.id) && !heartbeats.was_reset(member.id);
+        let new = Vec::from_iter(self.heard(now).filter(|(_, report)| !report.has_served).map(|(it, _)| &it.name));
+        // A silent member whose connection stands, and whose name nobody has taken, is only paused.
+        // It is passed over only for a whole set of new workers.
+        let is_left = |member: &Member| {
+            heartbeats.has_spoken(member.id) && !heartbeats.was_reset(member.id) && !new.contains(&&member.name)
+        };
         let needed = if assignment.members.iter().any(is_left) { self.config.workers } else { 1 };
-        new >= needed && heartbeats.gone(now, assignment, self.config.silence).len() == assignment.members.len()
+        new.len() >= needed && heartbeats.gone(now, assignment, self.config.silence).len() == assignment.members.len()
     }
 
     /// A rollback costs far more than a takeover, so it waits longer for a silent worker to come back, and then a little
