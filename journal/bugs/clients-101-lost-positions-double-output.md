@@ -6,13 +6,15 @@
 
 **Cause.** Receipts show that the output has all that a position says, but not that it has no more.
 
-**Fix.** If that topic has changed leaders since a sink's last record, or has one replica, the sink asks each output partition when its producer last wrote there, and reads those that may have more (`kafka/surplus.rs`). A batch or a commit that the record does not cover fails the job.
+**Fix.** If that topic has changed leaders since a sink's last record, the sink asks each output partition when its producer last wrote there, and reads those that may have more (`kafka/surplus.rs`). A batch or a commit that the record does not cover fails the job.
 A partition forgets a producer after a day. So if the ledger shows that the last checkpoint is as old, the output since then is read, once for all sinks (`kafka/forgotten.rs`).
 
 **Turned down.** Going on from what is found. The lost bookmarks also named the partitions and wires to fence.
 
 **Cost.** Such an open needs a leader for every output partition. A job that has been down for a day reads its output since the checkpoint.
 
-**Still open.** The topic has lost *all* of a sink's records, and Kafka has forgotten its transactional id, after a week by default. The sink then has a new producer id, and nothing tells which batches were its own.
+**Still open** on a lone Kafka 3 broker, whose leader epoch does not change. Checking at every open of a topic with one replica was built and undone: a takeover then waited for a silent remote tier, and a sink whose positions had been given up was refused.
+
+It is also open if the topic has lost *all* of a sink's records, and Kafka has forgotten its transactional id, after a week by default. The sink then has a new producer id, and nothing tells which batches were its own.
 
 **Test.** `a_sink_notices_that_its_own_topic_has_lost_its_end_...` in `tarn-connectors/tests/kafka/losses.rs`.

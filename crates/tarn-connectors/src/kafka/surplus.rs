@@ -1,7 +1,7 @@
 //! Finding output that a sink's own topic knows nothing of.
 //!
 //! Receipts show that the output has all that a bookmark or a position says, but not that it has no more. It has more if that
-//! topic has lost its end, which takes a change of leader or a lone replica. So then a sink that opens asks every partition of its outputs
+//! topic has lost its end, which takes a change of leader. So after one, a sink that opens asks every partition of its outputs
 //! when its producer last wrote there, and reads those in which that may be since its last record. A partition may have
 //! [forgotten](super::forgotten) that.
 
@@ -107,9 +107,7 @@ impl Kafka {
     /// A time before anything that followed `offset` was written, unless the partition has had one leader since.
     async fn time_before_election(&self, partition: &Partition, offset: u64) -> Result<Option<i64>> {
         let leader_epoch = self.client.leader_epoch(partition).await?;
-        // Under Kafka 3 a lone replica comes back from a crash in the same epoch.
-        let is_alone = self.client.known_replicas(partition).await? == 1;
-        if leader_epoch == 0 && !is_alone {
+        if leader_epoch == 0 {
             return Ok(None);
         }
         if offset == 0 && self.client.end_offset(partition).await? == 0 {
@@ -120,7 +118,7 @@ impl Kafka {
         let changed = || Error::Unavailable(format!("{partition} changed while a sink was searching it"));
         let batch = fetched.and_then(|it| it.batches.into_iter().next()).ok_or_else(changed)?;
         // If even its first batch is the present leader's, it may have lost them all.
-        Ok(match batch.leader_epoch < leader_epoch || is_alone && offset > 0 {
+        Ok(match batch.leader_epoch < leader_epoch {
             true => Some((batch.timestamp_ms - SKEW_MS).max(0)),
             false => (offset == 0).then_some(0),
         })

@@ -232,11 +232,6 @@ impl Client {
         Ok(self.retry(|| self.existing_layout(topic)).await?.partitions())
     }
 
-    /// How many replicas the partition had at the last refresh.
-    pub async fn known_replicas(&self, partition: &Partition) -> Result<usize> {
-        Ok(self.retry(|| self.existing_layout(&partition.topic)).await?.replicas(partition.index as u32).len())
-    }
-
     /// The epoch that the partition's leader had at the last refresh.
     pub async fn leader_epoch(&self, partition: &Partition) -> Result<i32> {
         Ok(self.retry(|| self.route(partition)).await?.leader_epoch)
