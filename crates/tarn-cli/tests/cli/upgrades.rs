@@ -57,7 +57,8 @@ fn upgrades_in_a_row_keep_every_count_and_timer_and_download_nothing_unless_keys
     launcher.send(4000..5000);
     assert_eq!(launcher.status()["rollbacks"], 0);
     drop(launcher);
-    Launcher::start_as(&dir, &mut tally(&dir, "", "--release 3")).assert_tallied(5000);
+    // After the crash it goes back to the logic without the note.
+    Launcher::start_as(&dir, &mut tally(&dir, "--downgrade", "--release 3")).assert_tallied(5000);
 }
 
 #[test]
