@@ -13,7 +13,7 @@ use std::time::Duration;
 const BLINK: Duration = Duration::from_millis(100);
 /// Long enough for TCP to send again what was held up.
 const HAUNTING: Duration = Duration::from_secs(4);
-/// Whether a commit is on its way at the very moment of the cut is up to chance.
+/// Whether a commit, or a ledger write that no standby has, is on its way at the very moment of the cut is up to chance.
 const ATTEMPTS_MAX: usize = 5;
 
 /// No checkpoint comes in the meantime, so the rollback reads all that the zombie wrote to the ledger.
@@ -21,18 +21,22 @@ pub fn run(name: &str, mut options: Options) -> Result<Report> {
     options.engine.checkpoint_interval = Duration::from_secs(3600);
     conduct(name, options, &[], |run, site| {
         let mut attempts = 1;
-        while !is_refused(run, &site)? {
-            ensure!(attempts < ATTEMPTS_MAX, "none of {attempts} zombies had both a commit and a message refused");
+        while !(is_refused(run, &site)? && is_overruled(run)?) {
+            ensure!(attempts < ATTEMPTS_MAX, "none of {attempts} zombies had a commit, a message and a log refused");
             attempts += 1;
         }
-        run.kill_everything()?;
-        run.engine.await_settled()?;
         let [commits, messages, logs] =
             ["refused_commits", "refused_messages", "refused_ledger_logs"].map(|name| run.engine.watch().counter(name));
-        ensure!(logs > 0, "the rollback met no step of a zombie's in the ledger");
         run.note(format!("zombies: {attempts}; refused: {commits} commits, {messages} messages, {logs} logs"));
         Ok(())
     })
+}
+
+/// Rolls the job back. Returns whether that met a zombie's steps in the ledger.
+fn is_overruled(run: &mut Run) -> Result<bool> {
+    run.kill_everything()?;
+    run.engine.await_settled()?;
+    Ok(run.engine.watch().counter("refused_ledger_logs") > 0)
 }
 
 /// Makes a zombie of a sink's worker. Returns whether it had both a commit and a message refused.
