@@ -5,7 +5,7 @@ use crate::contract::{Stream, Verdict};
 use crate::rig::{Signal, Status};
 use crate::run::{Options, Report, Run};
 use crate::transport::{Batch, Kafka, Stop, Transport};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use std::collections::HashMap;
 
 const OUTPUTS: [Stream; 2] = [Stream::Verdicts, Stream::Rejects];
@@ -64,12 +64,26 @@ fn save(run: &Run, name: &str, flags: &str, injure: fn(&Run, &Status) -> Result<
     run.engine.finish_command(saving).map(|()| path)
 }
 
+/// The job cannot know that the shadows' output has been spliced into its own, so it must refuse. Gives the id that consents.
+fn consent_to_gap(run: &mut Run, flags: Vec<String>, parallelism: u32) -> Result<String> {
+    run.engine.set_variant("", flags)?;
+    run.engine.relaunch(parallelism)?;
+    let refusal = run.engine.await_status("a refusal", Status::is_running).err();
+    let refusal = format!("{:#}", refusal.context("the job took a shadow's state without naming the gap")?);
+    let id = refusal
+        .rsplit_once("To consent to both, start the job with --go-back ")
+        .and_then(|(_, rest)| rest.split_whitespace().next());
+    Ok(id.with_context(|| format!("no consent was asked for: {refusal}"))?.to_owned())
+}
+
 /// Starts the job, or the shadow of this name, and kills all its processes once as it takes on its state.
 fn start(run: &mut Run, shadow: Option<&str>, savepoint: &str, parallelism: u32) -> Result<Status> {
     let (prefix, mut flags) = (run.kafka()?.prefix().to_owned(), vec![format!("--from={savepoint}"), "--yes".into()]);
     if let Some(shadow) = shadow {
         flags.push(format!("--job-name={prefix}{shadow}"));
         flags.extend(OUTPUTS.map(Stream::name).map(|it| format!("--stream={prefix}{it}={prefix}{shadow}-{it}")));
+    } else {
+        flags.push(format!("--go-back={}", consent_to_gap(run, flags.clone(), parallelism)?));
     }
     run.engine.set_variant(shadow.unwrap_or_default(), flags)?;
     run.engine.relaunch(parallelism)?;
