@@ -500,3 +500,7 @@ Each second reader had not written the change.
 | `cli/transport.rs` | The helper that connects is split in two. | The same. |
 | `task/tests.rs`, `sliding/tests.rs`, `fuzz/rows.rs` | Each `Legacy` has the new field `is_same_code: true`. | The same: their equal versions meant that before. |
 | The jobs `tally.rs` and `watched.py` | An option that is off by default, and one more stream. | The same for the tests that had them. |
+| `a_compressed_message_is_judged_alike_…`, again | It finds a map that fits in one order only, and a step must pass both | None yet |
+| `upgrades_in_a_row_keep_…` | Its last start goes back to replaced code after a crash, and so gives `--downgrade` (admin-303) | The old test asked for the bug. The assertions are the same |
+| The fault case `zombie` | It failed once, since no ledger write was in flight. Its five attempts now cover that too | The same three refusals are demanded, but the last has five chances. The cause was found by reading, and no second attempt has been seen |
+| The fault case `savepoints` | It splices the shadows' output by hand, which the job cannot know. It now demands admin-302's refusal, and consents | None yet. The checks of output are the same |
