@@ -2,7 +2,11 @@
 //!
 //! Reading a value back cannot show that, since the copy is compared through the same writer. So this makes *twins*: two
 //! samples that differ in one number, text or length, which only serde's own code has read. They must be written differently.
+//!
+//! No verdict may depend on a hash order, which can make twins alike by chance, or hide that they are.
 
+use super::copies::COPIES;
+use super::fingerprint::{self, Tolerance};
 use super::sampler::Sampler;
 use super::{Data, options, quietly, readers};
 use bincode::Options;
@@ -84,15 +88,27 @@ impl Twinning {
     }
 }
 
+/// What a sample's writer has made of it.
+#[derive(PartialEq)]
+enum Written {
+    Bytes(Vec<u8>),
+    /// A fingerprint that leaves out the order of its whole hash maps and sets.
+    Unordered(u64),
+}
+
 /// Words for a part of a `T` that its writer loses, if one is found.
 pub(super) fn lost_part<T: Data>() -> Option<String> {
     find(|sampler| {
-        let write = |sample: T| options().with_limit(u64::MAX).serialize(&sample).ok();
+        let write = |sample: T| {
+            let bytes = options().with_limit(u64::MAX).serialize(&sample).ok()?;
+            let print = fingerprint::of(&sample, Tolerance::HashTables);
+            Some(if print.has_unordered { Written::Unordered(print.hash) } else { Written::Bytes(bytes) })
+        };
         quietly(|| Ok(sampler.make(PhantomData::<T>).ok().and_then(write))).ok()?
     })
 }
 
-fn find(write_sample: fn(&mut Sampler) -> Option<Vec<u8>>) -> Option<String> {
+fn find(write_sample: fn(&mut Sampler) -> Option<Written>) -> Option<String> {
     let (mut sampler, mut tried, mut written_bytes) = (Sampler::new(), BTreeSet::new(), 0);
     let mut listed_bytes = 0;
     for _ in 0..SAMPLES {
@@ -105,7 +121,7 @@ fn find(write_sample: fn(&mut Sampler) -> Option<Vec<u8>>) -> Option<String> {
                 continue;
             }
             let mut longest = 0;
-            let mut twins = (0..VALUES).filter_map(|choice| {
+            let mut twin = |choice| {
                 let mut sampler = before.clone();
                 sampler.twinning = Some(Twinning {
                     varied: Some((path, choice)),
@@ -115,8 +131,8 @@ fn find(write_sample: fn(&mut Sampler) -> Option<Vec<u8>>) -> Option<String> {
                 let written = write_sample(&mut sampler);
                 longest = longest.max(sampler.notes.offered.len());
                 written.map(|written| (sampler.notes.offered, written))
-            });
-            if twins.next().is_some_and(|first| twins.any(|other| other.0 != first.0 && other.1 == first.1)) {
+            };
+            if has_alike_pair(&mut twin) {
                 return Some(field.map_or("a part of its value".to_owned(), |field| format!("its field `{field}`")));
             }
             written_bytes += VALUES * sampler.notes.offered.len();
@@ -127,4 +143,15 @@ fn find(write_sample: fn(&mut Sampler) -> Option<Vec<u8>>) -> Option<String> {
         }
     }
     None
+}
+
+/// Whether the first twin is always written like some other. `twin` gives what each was offered, and has made of that.
+fn has_alike_pair(twin: &mut dyn FnMut(usize) -> Option<(Vec<u8>, Written)>) -> bool {
+    let Some((first, (offered, written))) = (0..VALUES).find_map(|choice| Some((choice, twin(choice)?))) else {
+        return false;
+    };
+    (first + 1..VALUES).any(|other| {
+        twin(other).is_some_and(|it| it.0 != offered && it.1 == written)
+            && [first, other].repeat(COPIES).into_iter().all(|choice| twin(choice).is_some_and(|it| it.1 == written))
+    })
 }

@@ -413,6 +413,36 @@ fn a_type_whose_writer_loses_a_part_is_refused() {
 }
 
 #[test]
+fn a_writer_that_goes_by_hash_order_gets_the_same_verdict_in_every_thread() {
+    fn distinct<S: serde::Serializer>(all: &[bool], to: S) -> Result<S::Ok, S::Error> {
+        Vec::from_iter(std::collections::HashSet::<_>::from_iter(all)).serialize(to)
+    }
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    struct Outcomes(#[serde(serialize_with = "distinct")] Vec<bool>);
+
+    #[derive(Clone, Default, Deserialize)]
+    struct Split {
+        net: f64,
+        tax: f64,
+        tip: f64,
+    }
+    impl Serialize for Split {
+        fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            HashMap::from([("net", self.net), ("tax", self.tax), ("tip", self.tip.round())]).serialize(to)
+        }
+    }
+    // Each thread tries the samples afresh.
+    for _ in 0..24 {
+        let verdicts = || {
+            assert_eq!(complaint(job_with("key_by", Outcomes::default)), None);
+            let refusal = complaint(job_with("key_by", || SelfDescribing(Split::default())));
+            assert!(refusal.as_ref().is_some_and(|it| it.contains("`tip`")), "{refusal:?}");
+        };
+        std::thread::spawn(verdicts).join().unwrap();
+    }
+}
+
+#[test]
 fn an_untagged_variant_that_would_become_another_is_stopped() {
     #[derive(Clone, Serialize, Deserialize)]
     struct Charge {
