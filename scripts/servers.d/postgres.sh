@@ -33,4 +33,4 @@ postgres_launch() {
         --shared_buffers=32MB "${options[@]}" "${settings[@]/#/--}"
 }
 
-postgres_ready() { grep -q 'ready to accept connections' "$(folder "$1")/log"; }
+postgres_ready() { grep -q 'ready to accept .*connections' "$(folder "$1")/log"; }

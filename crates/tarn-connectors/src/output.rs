@@ -155,6 +155,11 @@ pub trait Writer: Send {
     fn spread(&self) -> Option<(u32, &str, u32)> {
         None
     }
+
+    /// What is wrong though its commits succeed, in words that follow the name of its process.
+    fn trouble(&self) -> Option<String> {
+        None
+    }
 }
 
 /// A message on its way to an output stream.

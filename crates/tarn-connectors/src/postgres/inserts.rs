@@ -92,7 +92,6 @@ impl Inserts {
                     outcome?;
                     statement(within.batch_execute("RELEASE rows")).await?;
                     fates.extend(records.iter().map(|_| Fate::Written));
-                    self.parents.note_progress();
                     continue;
                 }
             };
@@ -101,10 +100,8 @@ impl Inserts {
                 if self.needs_own_transaction(&refusal) && fates.contains(&Fate::Written) {
                     return Ok(ControlFlow::Break(()));
                 }
-                if refusal.lacks_parent && self.parents.wait().await {
-                    statement(within.batch_execute("RELEASE rows")).await?;
-                    untried.push(records);
-                    continue;
+                if refusal.lacks_parent && self.parents.should_wait(record) {
+                    return Err(Failure::Refused(refusal));
                 }
                 let is_to_blame = self.is_to_blame(within, fields, record, &refusal).await?;
                 statement(within.batch_execute("ROLLBACK TO rows; RELEASE rows")).await?;
@@ -122,8 +119,8 @@ impl Inserts {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// The table's own code can tell that records share a transaction, as by `now()`. And a parent's writer may be waiting
-    /// for the locks of the records before.
+    /// The table's own code can tell that records share a transaction, as by `now()`. And a wait for a parent would
+    /// undo the records before.
     fn needs_own_transaction(&self, refusal: &Refusal) -> bool {
         if refusal.lacks_parent {
             return self.sets_aside && self.parents.may_come();

@@ -1,10 +1,12 @@
 //! Waiting for a row that a foreign key refers to, if another of the job's writers may be about to commit it.
+//!
+//! No transaction is open during a wait. That writer may need its locks, and PostgreSQL could not see such a deadlock.
 
 use crate::Result;
 use std::time::{Duration, Instant};
 use tokio_postgres::Client;
 
-/// It outlasts a takeover of the other writer, and is within the time that a transaction may be idle.
+/// It outlasts a takeover of the other writer.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// While records come that have no parent at all, waiting so long for each would stall the table.
 const SHORT_PATIENCE: Duration = Duration::from_millis(500);
@@ -18,7 +20,10 @@ const REFERS_TO_ANY: &str = "
 
 pub(super) struct Parents {
     are_written_by_others: bool,
-    waits_since: Option<Instant>,
+    /// The record that waits, and since when.
+    waiting: Option<(String, Instant)>,
+    /// How long to wait before the next transaction.
+    pause: Option<Duration>,
     /// When a wait was last in vain, and whether that was in this commit, whose other records are as old.
     gave_up_at: Option<Instant>,
     has_given_up: bool,
@@ -28,33 +33,34 @@ impl Parents {
     /// `others` are the tables of the job's other writers.
     pub async fn of(client: &Client, table: &str, others: &[&str]) -> Result<Parents> {
         let are_written_by_others = client.query_opt(REFERS_TO_ANY, &[&table, &others]).await?.is_some();
-        Ok(Parents { are_written_by_others, waits_since: None, gave_up_at: None, has_given_up: false })
+        Ok(Parents { are_written_by_others, waiting: None, pause: None, gave_up_at: None, has_given_up: false })
     }
 
     pub fn begin_commit(&mut self) {
-        (self.waits_since, self.has_given_up) = (None, false);
+        (self.waiting, self.has_given_up) = (None, false);
     }
 
     pub fn may_come(&self) -> bool {
         self.are_written_by_others && !self.has_given_up
     }
 
-    pub fn note_progress(&mut self) {
-        self.waits_since = None;
-    }
-
-    /// A record's parent is missing. Waits a little, and tells whether to try the record again.
-    pub async fn wait(&mut self) -> bool {
+    /// A record's parent is missing. Tells whether to roll back, and to try again after a [pause](Self::take_pause).
+    pub fn should_wait(&mut self, record: &str) -> bool {
         if !self.may_come() {
             return false;
         }
         let is_disappointed = self.gave_up_at.is_some_and(|at| at.elapsed() < DISAPPOINTMENT);
-        let waited = self.waits_since.get_or_insert_with(Instant::now).elapsed();
+        self.waiting.take_if(|(earlier, _)| earlier != record);
+        let waited = self.waiting.get_or_insert_with(|| (record.to_owned(), Instant::now())).1.elapsed();
         if waited > if is_disappointed { SHORT_PATIENCE } else { PATIENCE } {
             (self.gave_up_at, self.has_given_up) = (Some(Instant::now()), true);
             return false;
         }
-        tokio::time::sleep(PAUSE.max(waited / 8)).await;
+        self.pause = Some(PAUSE.max(waited / 8));
         true
+    }
+
+    pub fn take_pause(&mut self) -> Option<Duration> {
+        self.pause.take()
     }
 }

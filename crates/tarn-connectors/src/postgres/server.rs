@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
 use tokio_postgres::config::TargetSessionAttrs;
-use tokio_postgres::{Client, Config};
+use tokio_postgres::{Client, Config, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,6 +31,8 @@ const SESSION: &str = "
     SET default_transaction_isolation = 'read committed';
     SET jit = off;
     SET client_min_messages = 'warning'";
+/// A standby is of no use even for reading: whatever it has yet to replay would seem to be lost.
+const IS_STANDBY: &str = "SELECT pg_is_in_recovery()";
 
 const LOGIN_CLASS: &str = "28";
 /// The classes of SQLSTATE with which a login is refused for good: its settings, user, database or rights. Poolers and
@@ -119,8 +121,12 @@ impl Server {
         let session = Session { client, connection: tokio::spawn(connection).abort_handle() };
         // A pooler may have added to the name that the login gave.
         let label = config.get_application_name().expect("every login has a label");
-        session.client.batch_execute(&format!("{SESSION}; SET application_name = '{label}'")).await?;
-        // Otherwise it may be a standby that took the login only because the primary was away.
+        let answers =
+            session.client.simple_query(&format!("{SESSION}; SET application_name = '{label}'; {IS_STANDBY}")).await?;
+        if answers.iter().any(|answer| matches!(answer, SimpleQueryMessage::Row(row) if row.get(0) == Some("t"))) {
+            return Err(Error::Unavailable("PostgreSQL is unavailable: the server is a standby".to_owned()));
+        }
+        // Otherwise the order of the hosts counts, and this one may have taken the login only because the first was away.
         if config.get_target_session_attrs() == TargetSessionAttrs::ReadWrite {
             self.last_host.store(number, Relaxed);
         }

@@ -28,6 +28,8 @@ use tokio_postgres::{Client, Row, Statement, Transaction};
 /// To find a row, the server walks past each version of it that the transaction has made. So where each record is written
 /// by itself, a transaction ends with the frame that brings it to this size, or a hot key would take quadratic time.
 const UNBATCHED_BYTES: usize = 32 << 10;
+/// So many refusals in a row are more likely the table's fault than the records'.
+const REFUSED_IN_A_ROW_MAX: usize = 10;
 
 const IS_SUCCESSOR: &str = "SELECT FROM tarn_sinks WHERE instance = $1 AND task = $2 AND incarnation <= $3";
 /// A writer that was paused in a transaction holds the lock, and would hold up its successor. It only costs time to
@@ -64,6 +66,8 @@ struct Sink {
     batching: Statement,
     inserts: Inserts,
     notes: Notes,
+    /// How many records have been set aside since one was written.
+    refused_in_a_row: usize,
 }
 
 pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Result<(Box<dyn Writer>, Position)> {
@@ -105,6 +109,7 @@ pub(super) async fn open(output: &WithTables, role: Role, table: &Table) -> Resu
         batching,
         inserts: Inserts::new(target, parents, &output.job.name, output.sets_aside),
         notes: Notes::new(instance, output.generation, role.task, output.fellows_of(&role.task)),
+        refused_in_a_row: 0,
     };
     Ok((Box::new(sink), position))
 }
@@ -149,6 +154,13 @@ impl Writer for Sink {
             }
         }
     }
+
+    fn trouble(&self) -> Option<String> {
+        let table = &self.table.name;
+        (self.refused_in_a_row >= REFUSED_IN_A_ROW_MAX).then(|| {
+            format!("has all its latest records refused by table {table}; they are in tarn_refused, which says why")
+        })
+    }
 }
 
 impl Sink {
@@ -160,6 +172,7 @@ impl Sink {
             match self.transact(client, rest, position, sifts).await {
                 Ok(done) if done == rest.len() => return Ok(()),
                 Ok(done) => rest = &rest[done..],
+                Err(_) if let Some(pause) = self.inserts.parents.take_pause() => tokio::time::sleep(pause).await,
                 // A row is not to blame for what its table was before.
                 Err(Failure::Refused(_) | Failure::Other(Error::Fatal(_))) if self.is_table_altered(client).await? => {
                     return Err(altered(&self.table));
@@ -204,6 +217,8 @@ impl Sink {
         }
         statement(transaction.commit()).await?;
         (self.stored, self.done) = (end, end);
+        let since_written = fates.iter().rev().position(|fate| *fate == Fate::Written);
+        self.refused_in_a_row = since_written.unwrap_or(self.refused_in_a_row + fates.len());
         Ok(fates.len())
     }
 

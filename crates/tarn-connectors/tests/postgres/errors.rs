@@ -138,6 +138,37 @@ async fn logins_return_to_the_first_host_once_it_is_back() {
 }
 
 #[tokio::test]
+async fn what_a_standby_lacks_is_not_taken_for_lost() {
+    let ((database, output), standby) = (Database::start(&[]).await, Servers::start("postgres", &[]));
+    standby.order("stop", "postgres").await;
+    std::fs::write(standby.dir.join("postgres-1/data/standby.signal"), "").unwrap();
+    standby.order("start", "postgres").await;
+    let at = |hosts: &str| Server::new(&format!("postgres://tarn:tarn-secret@{hosts}/tarn")).unwrap();
+    let (lone, instance) = (at(&standby.endpoints), output.job.instance);
+    let swapped = tarn_connectors::postgres::Claims::new(lone.clone(), instance).swap_claim(0, "a".into()).await;
+    for outcome in [swapped, lone.has_job(instance).await] {
+        assert!(matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("standby")), "{outcome:?}");
+    }
+    assert_eq!(at(&format!("{},{}", standby.endpoints, database.0.endpoints)).has_job(instance).await, Ok(true));
+}
+
+#[tokio::test]
+async fn a_record_that_waits_for_its_parent_holds_up_no_writer_of_other_parents() {
+    let (database, output) = Database::start(&[]).await;
+    database.query("ALTER TABLE log ADD shop text REFERENCES latest; INSERT INTO latest VALUES ('old')").await;
+    let (mut lines, mut shops) = (output.open(role(0, 1)).await.unwrap().0, output.open(role(1, 1)).await.unwrap().0);
+    let add_parent = async {
+        // The whole batch, and then each record by itself.
+        let tried = "SELECT 1 FROM log_place_seq WHERE last_value >= 4";
+        eventually("the second has been tried", async || database.query(tried).await.pop()).await;
+        commit(&mut shops, &[r#"{"shop":"old"}"#, r#"{"shop":"new"}"#], 1).await
+    };
+    let records = [r#"{"n":1,"shop":"old"}"#, r#"{"n":2,"shop":"new"}"#];
+    tokio::try_join!(commit(&mut lines, &records, 1), add_parent).unwrap();
+    assert_eq!(database.query(LOG).await, ["1", "2"]);
+}
+
+#[tokio::test]
 async fn a_record_waits_for_a_parent_that_another_writer_commits() {
     let (database, output) = Database::start(&[]).await;
     database.query("ALTER TABLE log ADD shop text REFERENCES latest").await;
@@ -198,6 +229,20 @@ async fn any_one_fault_at_any_request_is_overcome() {
 /// Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
 mod known_issues {
     use super::*;
+
+    /// fixes-601: the records before it are committed, so that it can be tried in a new transaction.
+    #[tokio::test]
+    #[should_panic(expected = "code that leaves the record out cannot resume")]
+    async fn without_dead_letters_another_tables_refusal_leaves_no_half_of_a_frame() {
+        let (database, output) = Database::start(&[]).await;
+        let copying = "CREATE TABLE small (n int CHECK (n < 2));
+            CREATE FUNCTION copy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO small VALUES (NEW.n); RETURN NEW; END';
+            CREATE TRIGGER copy AFTER INSERT ON log FOR EACH ROW EXECUTE FUNCTION copy()";
+        database.query(copying).await;
+        let (mut writer, _) = output.open(role(0, 1)).await.unwrap();
+        assert_fatal(commit(&mut writer, &[r#"{"n":1}"#, r#"{"n":2}"#], 1).await, "small_n_check");
+        assert!(database.query(LOG).await.is_empty(), "code that leaves the record out cannot resume");
+    }
 
     /// clients-306: a writer cannot tell whether another still has the parent.
     #[tokio::test]

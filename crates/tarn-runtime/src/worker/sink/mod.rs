@@ -55,6 +55,7 @@ impl Sink {
             instance,
             role,
             writer: None,
+            warning: None,
             backoff: Backoff::new("commit"),
             is_preparing: is_preparing.clone(),
             prepares: prepares.clone(),
@@ -111,6 +112,8 @@ struct Caller {
     instance: Instance,
     role: Role,
     writer: Option<Box<dyn Writer>>,
+    /// The status shows it while it is kept.
+    warning: Option<Arc<str>>,
     backoff: Backoff,
     prepares: Arc<AtomicBool>,
     is_preparing: Arc<AtomicBool>,
@@ -165,6 +168,7 @@ impl Caller {
                 if matches!(event, Event::Committed(_, confirmed) if confirmed == position.count) {
                     self.process.pending_metrics.lock().committed(role, frames);
                     self.warn_if_spread();
+                    self.warning = self.writer().trouble().map(retry::warn_while_kept);
                 }
                 Ok(Some(event))
             }
