@@ -123,7 +123,7 @@ impl Csv {
         let is_bare = self.cells().all(|cell| cell == ("", false));
         let is_record = self.takes_blanks.filter(|_| is_bare).map_or_else(|| rows.takes(self.row_at_hand()), Ok)?;
         self.takes_blanks = self.takes_blanks.or(is_bare.then_some(is_record));
-        ensure!(!is_record || self.dialect.null() == Some(""), blank_doubt(self.row));
+        ensure!(!is_record || self.dialect.null() == Some(""), self.blank_doubt(self.row));
         Ok(is_record)
     }
 
@@ -140,8 +140,20 @@ impl Csv {
             self.blank_row.get_or_insert(places.start);
             return Ok(());
         }
-        ensure!(self.dialect.null().is_some(), blank_doubt(places.start));
+        ensure!(self.dialect.null().is_some(), self.blank_doubt(places.start));
         places.into_iter().try_for_each(|place| rows.push(place, self.row_of([Cell::Null])))
+    }
+
+    fn blank_doubt(&self, row: u64) -> String {
+        // A title has one cell, and is often followed by an empty row.
+        let title = match Vec::from_iter(self.header.iter().filter(|name| !name.is_empty()))[..] {
+            [name] => format!(". If {name:?} is a title, remove that too: the first line must name the columns"),
+            _ => String::new(),
+        };
+        format!(
+            "row {row} has nothing in it, so it could be a row of nulls, or no row; give --null '' if it is one, or else \
+             remove it{title}"
+        )
     }
 
     fn is_blank(&self) -> bool {
@@ -253,11 +265,4 @@ impl Csv {
             && counts.next() == Some(all)
             && counts.all(|count| count == all)
     }
-}
-
-fn blank_doubt(row: u64) -> String {
-    format!(
-        "row {row} has nothing in it, so it could be a row of nulls, or no row; give --null '' if it is one, or else \
-         remove it"
-    )
 }
