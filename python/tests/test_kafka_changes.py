@@ -46,10 +46,12 @@ class Broker:
 
 
 @pytest.fixture
-def broker(tmp_path: Path, worker_id: str) -> Iterator[Broker]:
+def broker(tmp_path: Path, worker_id: str, request: pytest.FixtureRequest) -> Iterator[Broker]:
+    """Its parameter, if it has one, is the number of brokers."""
     port = 29000 + 10 * int(worker_id.removeprefix("gw").replace("master", "0"))
     settings = ["--set", "num.partitions=1", "--set", "auto.create.topics.enable=false"]
-    with server("kafka", tmp_path, port, "--heap", "256m", *settings) as address:
+    count = str(getattr(request, "param", 1))
+    with server("kafka", tmp_path, port, "--count", count, "--heap", "256m", *settings) as address:
         broker = Broker(tmp_path, address)
         broker.topic("create", "in")
         yield broker
@@ -106,6 +108,27 @@ def test_it_does_so_however_long_an_idle_task_takes_to_find_that(tmp_path: Path,
         finally:
             os.kill(owner, signal.SIGCONT)
         broker.send("in", 200, partition=1)
+        assert (wait_for(lambda: broker.values("out")), broker.values("late")) == ([2], [])
+
+
+@pytest.mark.parametrize("broker", [3], indirect=True)
+def test_it_does_so_for_one_that_was_added_while_the_job_was_down(tmp_path: Path, broker: Broker) -> None:
+    def has_read(job: Launcher, count: int) -> bool:
+        return any(it["offset"] == count for v in job.status().get("vertices", []) for it in v.get("partitions") or [])
+
+    with launch(tmp_path, WINDOWS, broker.flag, parallelism=2) as job:
+        broker.send("in", 100)
+        wait_for(lambda: has_read(job, 1))
+        job.tarn("checkpoint")
+    # Its only broker is away at first, so its task cannot find where it starts.
+    broker.tool("TopicCommand", "--alter", "--topic=in", "--partitions=2", "--replica-assignment=1,3")
+    broker.send("in", 101, 200, partition=1)
+    broker.send("in", 200)
+    subprocess.run([str(SERVERS), "stop", "kafka-3", "--dir", str(tmp_path)], check=True)
+    with launch(tmp_path, WINDOWS, broker.flag, parallelism=2) as job:
+        wait_for(lambda: has_read(job, 2))
+        time.sleep(2)
+        subprocess.run([str(SERVERS), "start", "kafka-3", "--dir", str(tmp_path)], check=True)
         assert (wait_for(lambda: broker.values("out")), broker.values("late")) == ([2], [])
 
 
@@ -224,11 +247,10 @@ def test_a_replay_names_an_input_that_has_other_messages(tmp_path: Path, broker:
         wait_for(lambda: 8 in broker.values("out"))
 
 
-@known_issue("clients-310")
-def test_known_issues_a_value_of_null_is_not_copied_as_a_tombstone(tmp_path: Path, broker: Broker) -> None:
+def test_a_value_of_null_is_not_copied_as_a_tombstone(tmp_path: Path, broker: Broker) -> None:
     code = 'job, it = tarn.Job("copy"), tarn.WithMetadata(tarn.Json())\njob.source("in", it).sink("out", it)'
     broker.send("in", None)
     with launch(tmp_path, code, broker.flag) as job:
         job.await_protection()
         sizes = ["kcat", "-b", broker.address, "-Ceq", "-t", "out", "-f", "%S"]
-        expect(wait_for(lambda: subprocess.check_output(sizes)), b"4", symptom=b"-1")
+        assert wait_for(lambda: subprocess.check_output(sizes)) == b"4"

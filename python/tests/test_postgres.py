@@ -1,8 +1,10 @@
 """Rows reach a PostgreSQL table unchanged and one by one, or are set aside."""
 
 import os
+import signal
 import subprocess
 import tempfile
+import time
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
@@ -318,3 +320,34 @@ def test_a_row_may_come_under_another_key_long_after_its_last_record(address: st
         wait_for(have_both_writers_passed_it)
         job.send("in", {"id": 0, "it": "paid"})
         assert wait_for(lambda: job.status().get("error") or "paid" in database.values()) is True
+
+
+def test_a_writers_successor_knows_how_long_ago_a_row_had_its_last_record(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (id int PRIMARY KEY, it text)")
+    with launch(tmp_path, ORDERS, "--postgres", database.url, "--cut-interval=20ms", parallelism=2) as job:
+
+        def move_rows(turn: int) -> None:
+            rows = [f"{id}-{turn}" for id in range(10)]
+            job.send("in", *({"id": id, "it": it} for id, it in enumerate(rows)))
+            assert wait_for(lambda: job.status().get("error") or database.values() == rows) is True
+
+        job.await_protection()
+        move_rows(0)
+        for turn in (1, 2, 3):
+            # The read mark passes those records, and cuts leave the writers no step to replay.
+            time.sleep(4)
+            status = job.await_protection()
+            writing = {(len(status["vertices"]) - 1, "primary")}
+            writers = [it for it in status["workers"] if writing & {(t["vertex"], t["role"]) for t in it["tasks"]}]
+            os.kill(writers[0]["pid"], signal.SIGKILL)
+            move_rows(turn)
+
+
+def test_the_status_warns_while_a_table_refuses_every_row(address: str, tmp_path: Path) -> None:
+    database = create(address, "CREATE TABLE t (it int CHECK (it > 0))")
+    with database.launch(tmp_path, "[dict(it=n)]") as job:
+        job.await_protection()
+        job.send("in", *[0] * 10)
+        wait_for(lambda: "refused by table t" in str(job.status().get("warnings")))
+        job.send("in", 1)
+        wait_for(lambda: "refused by table t" not in str(job.status().get("warnings")))

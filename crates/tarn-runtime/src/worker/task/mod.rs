@@ -309,7 +309,11 @@ impl TaskRunner {
 
     pub fn may_have_woken(&mut self, is_held: bool) -> bool {
         self.has_looked &= !is_held;
-        !self.has_looked && self.timing.as_ref().is_some_and(|(event_time, _)| event_time.idle_after.is_some())
+        let Some((event_time, _)) = &self.timing else { return false };
+        // One that is loaded first may have handed event time on for good, and its stream may be gone.
+        let may_grow = event_time.is_timed && !event_time.is_loaded_first;
+        !self.has_looked && event_time.idle_after.is_some()
+            || may_grow && self.source.as_ref().is_some_and(Source::may_lack_partition)
     }
 
     pub fn counting(&self) -> &dyn Counting {
@@ -446,7 +450,10 @@ impl TaskRunner {
         let mut now = Timing { watermark: watermark.unwrap_or(told.watermark), shares, as_of: None };
         self.source.iter().for_each(|source| now.watermark.read_us = source.read_us());
         let before = std::mem::replace(told, now.clone());
-        let is_news = now != before;
+        // No cut holds a table's read mark, by which its successor tells a row's new key from a race. So a step follows each.
+        let writes_table = || self.process.job.plan.vertices[self.vertex.0].table.is_some();
+        let owes_mark = event_time.has_read_mark && self.last_watermark.is_unlogged() && writes_table();
+        let is_news = now != before || owes_mark;
         let as_of = as_of.filter(|_| now.watermark.time_us != before.watermark.time_us);
         let shares = now.shares.filter(|shares| Some(shares) != before.shares.as_ref());
         Some((Timing { shares, as_of, ..now }, is_news))
