@@ -500,7 +500,27 @@ Each second reader had not written the change.
 | `cli/transport.rs` | The helper that connects is split in two. | The same. |
 | `task/tests.rs`, `sliding/tests.rs`, `fuzz/rows.rs` | Each `Legacy` has the new field `is_same_code: true`. | The same: their equal versions meant that before. |
 | The jobs `tally.rs` and `watched.py` | An option that is off by default, and one more stream. | The same for the tests that had them. |
-| `a_compressed_message_is_judged_alike_…`, again | It finds a map that fits in one order only, and a step must pass both | None yet |
+| `a_compressed_message_is_judged_alike_…`, again | It finds a map that fits in one order only, and a step must pass both | [See below](#a-second-reading-at-52b77b7e) |
 | `upgrades_in_a_row_keep_…` | Its last start goes back to replaced code after a crash, and so gives `--downgrade` (admin-303) | The old test asked for the bug. The assertions are the same |
 | The fault case `zombie` | It failed once, since no ledger write was in flight. Its five attempts now cover that too | The same three refusals are demanded, but the last has five chances. The cause was found by reading, and no second attempt has been seen |
-| The fault case `savepoints` | It splices the shadows' output by hand, which the job cannot know. It now demands admin-302's refusal, and consents | None yet. The checks of output are the same |
+| The fault case `savepoints` | It splices the shadows' output by hand, which the job cannot know. It now demands admin-302's refusal, and consents | Stricter, and the checks of output are the same |
+
+## A second reading at 52b77b7e
+
+The reader had written none of these, compared each with dd40b911 and 72ae7e51, and went by reading. No fault was planted.
+
+| test | against dd40b911 | against 72ae7e51 | what is lost |
+| --- | --- | --- | --- |
+| The fault case `savepoints` | Stricter. It has the same kills and the same checker, and must now also be refused, in the words for a gap | Not there | Nothing that was right. Its last start no longer goes by `--yes` alone, which was [admin-302](bugs/admin-302-a-shadow-had-read-further.md) |
+| `a_compressed_message_is_judged_alike_…` | Stricter. It must pass, it asserts that some map fits in one order only, and a verdict that went by compression would fail it. A message that is too large uncompressed must still be refused | Not there | The old form called the verdict that every step used. The new one calls `refusal_in_any_order`, and **no test shows that a sink's stage chooses that one** for a hash map. Nor does any have a topic whose codec is not the sink's, or a message over 64 MiB |
+| `upgrades_in_a_row_keep_…` | As strict: the same upgrades, crash and 5,000 counts | The same | That replaced code resumes a crashed job unasked, which was admin-303. `a_launchers_command_from_before_an_upgrade_…` demands the refusal, and the changelog has the step |
+| `successors.rs` | It is new, and no assertion has left it since | Not there | Nothing. But three of its tests ask less than they could. `an_import_is_refused_in_an_upgrade_and_is_made_…` ends at the request for consent, so its import is never made. `a_former_parallelism_…` and `an_upgrade_does_not_choose_…` wait for the last record, and check no counts |
+| The fault case `zombie` | **Slightly looser.** The fault, the three refusals and the checker are the same, and there are still five attempts in all. But the refused log may now come from any attempt | The same, since the case was equal in both | A rollback that counts a zombie's log only now and then would pass. One that *used* such a log is still judged by the checker, in every attempt. The old form was wrong to count on a ledger write being on its way |
+| `whatever_the_tallies_…` and the two tests that use `relapsed` | **Looser:** 60 s of brief leaders, not 120 | The same | That such leaders never roll back, which the fix of a stall gave up on purpose: they now do at a tally of 74 s. All three also need the tally to pass 44 s, or they pass idly. 120 s made that plain. 60 s does so narrowly, since elections are not counted, and **nothing asserts it** |
+| The simulator's count of whole copies | **Looser** for a worker that returns within 90 s of a fold, which no longer counts. Folds are four times as frequent, and the old case of 130 checkpoints now expects no whole copy | **Looser.** There a test counted the snapshots that the worker asked for, and allowed none | The model sends every row either way, and only classes the copy. So these scenarios show that a worker gets its former tasks, and not what it is sent. That rests on `copies.rs` and `pause-and-return`. The model has neither the trail's limit of a quarter nor a short disk, and no test passes that limit on purpose |
+| `a_charge_has_one_id_whichever_record_releases_it`, replaced by `test_a_rollback_changes_no_key_…` | In neither. Against the form that it replaced, it is stricter in that it must pass, on real processes, and **narrower** | Not there | Two streams that meet in a `process`, and Rust. record-204 still names that case as open, and its expected failure has only the case of chance. The old test could never pass, since it compared two separate runs |
+| Features' `assert_within_error` and `assert_equal_to_a_query` | Stricter above and **looser below**, by exactly the bound in `features.md`. For ranges of a minute or more, the end's whole allowance is narrower than it was | Not there | That a late record's answer has *every* earlier record near its end, which the fix of known-106 gave up. The Rust test is also looser than the promise: a late record's own value need not be in its sum, extremes, distinct count or quantile. The Python test demands that |
+| The four safeguards that `taking_away_any_safeguard_…` leaves out | Unchanged | As strict. All four belong to local finality, which is newer, and every older safeguard that still exists must make a seed fail | Each has a scenario that passes with it and fails without it. Three demand the kind of failure, and that of `SinkSeal` takes any panic. Only those stories test them, and no random faults |
+| The drills | Unchanged | **Looser.** Four have shorter or other stalls, and the safeguards `SecondWitness`, `ColdBacklog` and `FollowSuspicions` have gone | That those stalls cost no eviction, which is [known-133](bugs/known-133-an-eviction-spends-the-tolerance.md). Three of the old demands are expected failures in `false_alarms.rs`, at fixed lengths. **That of `cold_backlog` is not:** `waits.rs` demands exactly one eviction for it. `late_answers_again_and_again` is tied to no safeguard |
+
+So some tests are still weaker than at 72ae7e51: the drills, the three of `troubles.rs`, the count of whole copies and, slightly, `zombie`.
