@@ -517,7 +517,7 @@ The reader had written none of these, compared each with dd40b911 and 72ae7e51, 
 | `successors.rs` | It is new, and no assertion has left it since | Not there | Nothing. But three of its tests ask less than they could. `an_import_is_refused_in_an_upgrade_and_is_made_…` ends at the request for consent, so its import is never made. `a_former_parallelism_…` and `an_upgrade_does_not_choose_…` wait for the last record, and check no counts |
 | The fault case `zombie` | **Slightly looser.** The fault, the three refusals and the checker are the same, and there are still five attempts in all. But the refused log may now come from any attempt | The same, since the case was equal in both | A rollback that counts a zombie's log only now and then would pass. One that *used* such a log is still judged by the checker, in every attempt. The old form was wrong to count on a ledger write being on its way |
 | `whatever_the_tallies_…` and the two tests that use `relapsed` | **Looser:** 60 s of brief leaders, not 120 | The same | That such leaders never roll back, which the fix of a stall gave up on purpose: they now do at a tally of 74 s. All three also need the tally to pass 44 s, or they pass idly. 120 s made that plain. 60 s does so narrowly, since elections are not counted, and **nothing asserts it** |
-| The simulator's count of whole copies | **Looser** for a worker that returns within 90 s of a fold, which no longer counts. Folds are four times as frequent, and the old case of 130 checkpoints now expects no whole copy | **Looser.** There a test counted the snapshots that the worker asked for, and allowed none | The model sends every row either way, and only classes the copy. So these scenarios show that a worker gets its former tasks, and not what it is sent. That rests on `copies.rs` and `pause-and-return`. The model has neither the trail's limit of a quarter nor a short disk, and no test passes that limit on purpose |
+| The simulator's count of whole copies | **Looser** for a worker that returns within 90 s of a fold, which no longer counts. Folds are four times as frequent, and the old case of 130 checkpoints now expects no whole copy | **Looser.** There a test counted the snapshots that the worker asked for, and allowed none | The model sends every row either way, and only classes the copy. So these scenarios show that a worker gets its former tasks, and not what it is sent. That rests on `copies.rs` and `pause-and-return`. The model has neither the trail's limit of a quarter nor a short disk. A unit test in `trail.rs` has that limit |
 | `a_charge_has_one_id_whichever_record_releases_it`, replaced by `test_a_rollback_changes_no_key_…` | In neither. Against the form that it replaced, it is stricter in that it must pass, on real processes, and **narrower** | Not there | Two streams that meet in a `process`, and Rust. record-204 still names that case as open, and its expected failure has only the case of chance. The old test could never pass, since it compared two separate runs |
 | Features' `assert_within_error` and `assert_equal_to_a_query` | Stricter above and **looser below**, by exactly the bound in `features.md`. For ranges of a minute or more, the end's whole allowance is narrower than it was | Not there | That a late record's answer has *every* earlier record near its end, which the fix of known-106 gave up. The Rust test is also looser than the promise: a late record's own value need not be in its sum, extremes, distinct count or quantile. The Python test demands that |
 | The four safeguards that `taking_away_any_safeguard_…` leaves out | Unchanged | As strict. All four belong to local finality, which is newer, and every older safeguard that still exists must make a seed fail | Each has a scenario that passes with it and fails without it. Three demand the kind of failure, and that of `SinkSeal` takes any panic. Only those stories test them, and no random faults |

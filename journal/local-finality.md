@@ -142,6 +142,7 @@ The broker's CPU was not counted, and a write to it is far quicker than a replic
 
 On separate machines, where each shuffle pays for a replicated write, it [tied with the frontier on 20 and won on 200](the-target.md#which-finality). It was to become the default for large jobs if a million seeds passed. **They did not.**
 Five of 320,000 failed, and two of another 189,000. In each the job was slow or stuck, and none had wrong output. Seed 2405166 fails under global finality too: a task's only copy is cut off from the other workers, and the leader evicts those by turns.
+Seven such seeds are pinned and now pass, since protocol-14, protocol-15 and protocol-16 were fixed. The million have not been run again.
 
 The choice by size is built in `d99ce77a`, which is not in this release. It takes local finality for a job on Kafka with a parallelism of 256 or more, unless the setting is given. The runs had 60 and 512, so 256 is a guess.
 
