@@ -12,4 +12,4 @@
 
 **Cost.** One write for each worker's start, and 10 s more for an erasure while a disk is away. Disks that went with their machines must be named once. Those that left under an earlier release, or before a loss of the control store, are not known, and the posting does not hold up a worker's first task.
 
-**Test.** `an_erasure_names_a_disk_that_it_cannot_reach_and_is_not_done_until_that_is_called_wiped`. The reproducer took any failure of the command for an error of its own, so a copy was run that accepts one. A second reader agreed that the command should fail. `check_erasure` knows an absent worker by the new words.
+**Test.** `an_erasure_names_a_disk_that_it_cannot_reach_and_is_not_done_until_that_is_called_wiped`. The reproducer took any failure of the command for an error of its own, so a copy was run that accepts one. A second reader agreed that the command should fail. At 52b77b7e another copy passed, with and without its trigger, which also demands that the failure name that worker, and that a second erasure leave the key on no disk once the worker is back. `check_erasure` knows an absent worker by the new words.
