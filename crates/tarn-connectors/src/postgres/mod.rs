@@ -11,6 +11,7 @@ mod inserts;
 mod parents;
 mod password;
 mod races;
+mod row_keys;
 mod rows;
 mod server;
 mod sink;

@@ -8,11 +8,11 @@
 //! passed it.
 
 use super::failure::Failure;
-use super::rows::{Record, Target, malformed};
+use super::row_keys::RowKeys;
+use super::rows::{Record, Target};
 use super::server::statement;
 use crate::{Error, Keyed, Result};
 use aws_lc_rs::digest::{SHA256, digest};
-use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tarn_protocol::{Epoch, TaskId};
@@ -23,6 +23,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 const SWEPT_MAX: i64 = 100_000;
 /// A writer that gets no records tells no mark. It is taken to be no further than this behind the others.
 const WRITER_LAG_MAX: Duration = Duration::from_hours(24);
+/// After an outage it may be, so it first has this long to write what it has.
+const CATCHING_UP: Duration = Duration::from_mins(10);
 
 /// The rows themselves are locked by now, so this sees the notes of any writer that had them first.
 const NOTE: &str = "
@@ -58,13 +60,15 @@ pub(super) struct Notes {
     writers: i64,
     /// The highest mark that this task is known to have had.
     read_us: u64,
+    opened_at: Instant,
     next_sweep_at: Instant,
+    row_keys: RowKeys,
     note: Option<Statement>,
 }
 
 /// The records of one row in one transaction.
-struct Visit<'a> {
-    values: Vec<&'a str>,
+struct Visit {
+    values: Vec<String>,
     first: Keyed,
     last: Keyed,
 }
@@ -72,7 +76,8 @@ struct Visit<'a> {
 impl Notes {
     pub fn new(instance: i64, generation: Epoch, task: TaskId, writers: &[TaskId]) -> Notes {
         let scope = [instance, generation.0.into(), writers[0].0.into()];
-        Notes { scope, task, writers: writers.len() as i64, read_us: 0, next_sweep_at: Instant::now(), note: None }
+        let (writers, now, row_keys) = (writers.len() as i64, Instant::now(), RowKeys::default());
+        Notes { scope, task, writers, read_us: 0, opened_at: now, next_sweep_at: now, row_keys, note: None }
     }
 
     /// Notes the records that a transaction has written, and fails if any may have overtaken another, or been overtaken.
@@ -85,12 +90,11 @@ impl Notes {
             self.sweep(within).await?;
         }
         let mut visits = BTreeMap::<Vec<u8>, Visit>::new();
-        for (record, keyed) in records.iter().filter_map(|record| Some((record, record.keyed?))) {
+        for (record, values) in records.iter().zip(self.row_keys.of(within, target, key, records).await?) {
+            let Some(keyed) = record.keyed else { continue };
             self.read_us = self.read_us.max(keyed.read_us);
             let keyed = Keyed { read_us: self.read_us, ..keyed };
-            let row: BTreeMap<String, &RawValue> = serde_json::from_str(record.json).map_err(|_| malformed())?;
-            let values = key.iter().map(|column| row.get(column).map(|it| it.get()).filter(|it| *it != "null"));
-            let Some(values) = values.collect::<Option<Vec<_>>>() else { continue };
+            let Some(values) = values else { continue };
             let id = digest(&SHA256, values.join(",").as_bytes()).as_ref()[..16].to_vec();
             let visit = visits.entry(id).or_insert(Visit { values, first: keyed, last: keyed });
             if visit.last.key != keyed.key && visit.last.arrived_us >= keyed.read_us {
@@ -108,7 +112,7 @@ impl Notes {
     async fn note(
         &mut self,
         within: &Transaction<'_>,
-        visits: &BTreeMap<Vec<u8>, Visit<'_>>,
+        visits: &BTreeMap<Vec<u8>, Visit>,
     ) -> Result<Option<Vec<u8>>, Failure> {
         let note = match &self.note {
             Some(note) => note,
@@ -129,7 +133,7 @@ impl Notes {
         let own_us = self.read_us.cast_signed();
         let told = statement(within.query_one(TELL_MARK, &[instance, generation, sink, &id, &own_us])).await?;
         let read_us: i64 = told.get(0);
-        let oldest_us = read_us - WRITER_LAG_MAX.as_micros() as i64;
+        let oldest_us = lowest_mark_us(read_us, self.opened_at.elapsed());
         let swept =
             statement(within.execute(SWEEP, &[instance, generation, sink, &oldest_us, &self.writers, &SWEPT_MAX]))
                 .await?;
@@ -141,7 +145,12 @@ impl Notes {
     }
 }
 
-fn race(target: &Target, key: &[String], visit: &Visit<'_>) -> Error {
+/// The mark that a writer takes all others to have reached, whatever they have told.
+fn lowest_mark_us(own_us: i64, open_for: Duration) -> i64 {
+    if open_for < CATCHING_UP { 0 } else { own_us - WRITER_LAG_MAX.as_micros() as i64 }
+}
+
+fn race(target: &Target, key: &[String], visit: &Visit) -> Error {
     Error::Fatal(format!(
         "two writers race for the row of table {} whose ({}) is ({}), so it could end with the older record: its records \
          have different keys in the stream; key the stream by the primary key or a part of it, start the job, and run \
@@ -150,4 +159,17 @@ fn race(target: &Target, key: &[String], visit: &Visit<'_>) -> Error {
         key.join(", "),
         visit.values.join(", "),
     ))
+}
+
+#[cfg(test)]
+mod known_issues {
+    use super::*;
+
+    /// known-115.
+    #[test]
+    #[should_panic(expected = "its notes are dropped")]
+    fn notes_are_kept_for_a_writer_that_stays_days_behind() {
+        let two_days = Duration::from_hours(48);
+        assert_eq!(lowest_mark_us(two_days.as_micros() as i64, two_days), 0, "its notes are dropped");
+    }
 }

@@ -3,6 +3,7 @@
 use super::Table;
 use super::batching::Batching;
 use super::failure::Failure;
+use super::values::without_domains;
 use crate::{Error, Keyed, Message, Result, Written};
 use bytes::Bytes;
 use serde::de::IgnoredAny;
@@ -10,7 +11,7 @@ use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use tarn_protocol::append::Cursor;
 use tokio_postgres::Client;
-use tokio_postgres::types::{Field, Kind};
+use tokio_postgres::types::{Field, Kind, Type};
 
 const LOOK_UP: &str = "
     SELECT found::text, ARRAY(
@@ -165,6 +166,23 @@ impl Target {
     /// A query that only converts the values which [`insert`](Self::insert) would be given.
     pub fn conversion(&self) -> String {
         format!("SELECT made IS NULL FROM {}", self.rows())
+    }
+
+    /// A query that gives each record's values for the `key` as JSON, in the server's own spelling.
+    pub fn spelling(&self, key: &[String]) -> String {
+        let spelled = |name: &String| {
+            let column = listed("made.", std::slice::from_ref(name));
+            match self.type_of(name).is_some_and(|it| it.name() == "citext") {
+                true => format!("to_jsonb(lower({column}::text))::text"),
+                false => format!("to_jsonb({column})::text"),
+            }
+        };
+        let values = Vec::from_iter(key.iter().map(spelled)).join(", ");
+        format!("SELECT ARRAY[{values}] FROM {} ORDER BY given.place", self.rows())
+    }
+
+    pub fn type_of(&self, column: &str) -> Option<&Type> {
+        self.columns.iter().find(|it| it.name() == column).map(|it| without_domains(it.type_()))
     }
 
     /// Each starts as a row of nulls. If it started as null, the domains of the columns that it leaves out would be checked.

@@ -28,7 +28,7 @@ fn needs_care(wanted: &Type) -> bool {
     }
 }
 
-fn without_domains(wanted: &Type) -> &Type {
+pub(super) fn without_domains(wanted: &Type) -> &Type {
     if let Kind::Domain(inner) = wanted.kind() { without_domains(inner) } else { wanted }
 }
 

@@ -192,6 +192,67 @@ async fn a_row_may_take_another_key_once_nothing_older_is_on_its_way_and_is_then
     assert_fatal(commit_anew(&output, 0, &[keyed(0..1, 1, 25, 50)]).await, "two writers race");
 }
 
+/// Whether two writers are found to race, if they give a primary key of this type these values.
+async fn is_race((database, output): &mut (Database, WithTables), column: &str, values: [&str; 2]) -> bool {
+    database.query(&format!("DROP TABLE IF EXISTS spelled; CREATE TABLE spelled (id {column} PRIMARY KEY)")).await;
+    database.query("DELETE FROM tarn_rows").await;
+    output.tables.values_mut().for_each(|table| table.name = "spelled".into());
+    let [first, second] = [0, 1].map(|key| {
+        let keyed = Keyed { key: key as u64, arrived_us: 10, read_us: 0 };
+        [frame(&[format!(r#"{{"id":{}}}"#, values[key])], keyed.encode(&mut Vec::new()))]
+    });
+    commit_anew(output, 0, &first).await.unwrap();
+    let outcome = commit_anew(output, 1, &second).await;
+    outcome.inspect_err(|error| assert!(error.to_string().contains("two writers race"), "{error}")).is_err()
+}
+
+async fn with_notes() -> (Database, WithTables) {
+    let (database, output) = with_two_writers().await;
+    commit_anew(&output, 0, &[keyed(0..1, 1, 0, 10)]).await.unwrap();
+    (database, output)
+}
+
+#[tokio::test]
+async fn writers_may_not_race_for_a_row_whose_key_they_spell_differently() {
+    let mut both = with_notes().await;
+    both.0.query("CREATE EXTENSION citext; CREATE DOMAIN amount AS numeric").await;
+    let uuid = r#""abcdef00-0000-0000-0000-000000000000""#;
+    for (column, [one, same, other]) in [
+        ("numeric", ["10", "10.0", "1"]),
+        ("amount", ["1.50", r#""15e-1""#, "15"]),
+        ("float8", ["0.0", "-0.0", "0.1"]),
+        ("bigint", ["7", r#""07""#, "-7"]),
+        ("text", [r#""1.0""#, "1.0", "1"]),
+        ("text", [r#""é""#, r#""\u00e9""#, r#""\u00c9""#]),
+        ("char(3)", [r#""a""#, r#""a ""#, r#"" a""#]),
+        ("citext", [r#""a""#, r#""A""#, r#""b""#]),
+        ("uuid", [uuid, &uuid.to_uppercase(), &uuid.replace('f', "e")]),
+        ("timestamptz", [r#""2030-01-01T12:00:00Z""#, r#""2030-01-01T13:00:00+01:00""#, r#""2030-01-01T13:00:00Z""#]),
+    ] {
+        assert!(is_race(&mut both, column, [one, same]).await, "{column}: {one} and {same}");
+        assert!(!is_race(&mut both, column, [one, other]).await, "{column}: {one} and {other}");
+    }
+}
+
+#[tokio::test]
+async fn a_race_is_found_after_an_outage_of_days() {
+    let ((_database, output), later_us) = (with_notes().await, 48 * 3600 * 1_000_000);
+    commit_anew(&output, 0, &[keyed(1..2, 1, later_us, later_us)]).await.unwrap();
+    assert_fatal(commit_anew(&output, 1, &[keyed(0..1, 2, 0, 5)]).await, "two writers race");
+}
+
+/// known-115.
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "the race goes unseen")]
+    async fn a_race_is_found_for_keys_that_are_equal_but_stored_differently() {
+        let values = [r#""1 day""#, r#""24 hours""#];
+        assert!(is_race(&mut with_notes().await, "interval", values).await, "the race goes unseen");
+    }
+}
+
 #[tokio::test]
 #[ignore = "it measures"]
 async fn measure_upserts() {
