@@ -20,12 +20,16 @@ use tokio_postgres::types::ToSql;
 use tokio_postgres::{Statement, Transaction};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+/// The most notes that one statement looks at, and that one writes. Each then ends in time, however many there are.
 const SWEPT_MAX: i64 = 100_000;
+const NOTED_MAX: usize = 8192;
 /// A writer that gets no records tells no mark. It is taken to be no further than this behind the others.
 const WRITER_LAG_MAX: Duration = Duration::from_hours(24);
 /// After an outage it may be, so it first has this long to write what it has.
 const CATCHING_UP: Duration = Duration::from_mins(10);
 
+/// Sweeps leave the table small while the job is quiet. A plan for that size would scan it for each row of a burst.
+const USE_INDEX: &str = "SET LOCAL enable_seqscan = off";
 /// The rows themselves are locked by now, so this sees the notes of any writer that had them first.
 const NOTE: &str = "
     WITH given AS (
@@ -43,13 +47,27 @@ const NOTE: &str = "
 const TELL_MARK: &str = "
     INSERT INTO tarn_rows AS note VALUES ($1, $2, $3, $4, 0, $5)
     ON CONFLICT (instance, generation, sink, id) DO UPDATE SET at_us = greatest(note.at_us, $5) RETURNING at_us";
-const SWEEP: &str = "
+/// Looks at so many notes after an id. Gives how many it has dropped, and the last id unless it has reached the end.
+const SWEEP: &str = r"
+    WITH own AS NOT MATERIALIZED (
+        SELECT id, at_us FROM tarn_rows WHERE (instance, generation, sink) = ($1, $2, $3)
+    ), last AS (
+        SELECT id FROM own WHERE id > $7 ORDER BY id OFFSET $6::bigint - 1 LIMIT 1
+    ), dropped AS (
+        DELETE FROM tarn_rows WHERE ctid = ANY(ARRAY(
+            SELECT ctid FROM tarn_rows
+            WHERE (instance, generation, sink) = ($1, $2, $3) AND length(id) > 4
+                AND id > $7 AND id <= coalesce((TABLE last), '\xffffffffffffffffffffffffffffffff') AND at_us < (
+                    SELECT greatest($4, min(coalesce((SELECT at_us FROM own WHERE id = mark), 0)))
+                    FROM unnest($5::bytea[]) mark
+                )
+            FOR UPDATE SKIP LOCKED
+        )) RETURNING 1
+    )
+    SELECT count(*), (TABLE last) FROM dropped";
+const DROP_FORMER: &str = "
     DELETE FROM tarn_rows WHERE ctid = ANY(ARRAY(
-        SELECT ctid FROM tarn_rows
-        WHERE instance = $1 AND (generation < $2 OR generation = $2 AND sink = $3 AND length(id) > 4 AND at_us < (
-            SELECT greatest($4, CASE WHEN count(*) = $5 THEN min(at_us) END) FROM tarn_rows
-            WHERE (instance, generation, sink) = ($1, $2, $3) AND length(id) = 4
-        )) LIMIT $6 FOR UPDATE SKIP LOCKED
+        SELECT ctid FROM tarn_rows WHERE instance = $1 AND generation < $2 LIMIT $3 FOR UPDATE SKIP LOCKED
     ))";
 
 /// One writer's part in keeping the notes of its sink.
@@ -57,11 +75,14 @@ pub(super) struct Notes {
     /// The instance, the generation and the sink's first task. Another generation may key the stream in another way.
     scope: [i64; 3],
     task: TaskId,
-    writers: i64,
+    /// The ids of all the writers' marks.
+    marks: Vec<Vec<u8>>,
     /// The highest mark that this task is known to have had.
     read_us: u64,
     opened_at: Instant,
     next_sweep_at: Instant,
+    /// The id after which the next sweep goes on.
+    swept_to: Vec<u8>,
     row_keys: RowKeys,
     note: Option<Statement>,
 }
@@ -76,8 +97,9 @@ struct Visit {
 impl Notes {
     pub fn new(instance: i64, generation: Epoch, task: TaskId, writers: &[TaskId]) -> Notes {
         let scope = [instance, generation.0.into(), writers[0].0.into()];
-        let (writers, now, row_keys) = (writers.len() as i64, Instant::now(), RowKeys::default());
-        Notes { scope, task, writers, read_us: 0, opened_at: now, next_sweep_at: now, row_keys, note: None }
+        let (marks, now) = (writers.iter().copied().map(id_of_mark).collect(), Instant::now());
+        let (swept_to, row_keys) = Default::default();
+        Notes { scope, task, marks, read_us: 0, opened_at: now, next_sweep_at: now, swept_to, row_keys, note: None }
     }
 
     /// Notes the records that a transaction has written, and fails if any may have overtaken another, or been overtaken.
@@ -86,6 +108,7 @@ impl Notes {
             return Ok(());
         };
         self.read_us = self.read_us.max(first.read_us);
+        statement(within.batch_execute(USE_INDEX)).await?;
         if Instant::now() >= self.next_sweep_at {
             self.sweep(within).await?;
         }
@@ -102,26 +125,28 @@ impl Notes {
             }
             visit.last = keyed;
         }
-        match self.note(within, &visits).await? {
-            Some(id) => Err(race(target, key, &visits[&id])),
-            None => Ok(()),
+        for some in Vec::from_iter(&visits).chunks(NOTED_MAX) {
+            if let Some(id) = self.note(within, some).await? {
+                return Err(race(target, key, &visits[&id]));
+            }
         }
+        Ok(())
     }
 
     /// Gives a row whose former note forbids its visit.
     async fn note(
         &mut self,
         within: &Transaction<'_>,
-        visits: &BTreeMap<Vec<u8>, Visit>,
+        visits: &[(&Vec<u8>, &Visit)],
     ) -> Result<Option<Vec<u8>>, Failure> {
         let note = match &self.note {
             Some(note) => note,
             None => self.note.insert(statement(within.prepare(NOTE)).await?),
         };
-        let column = |of: fn(&Visit) -> u64| Vec::from_iter(visits.values().map(|visit| of(visit).cast_signed()));
+        let column = |of: fn(&Visit) -> u64| Vec::from_iter(visits.iter().map(|(_, visit)| of(visit).cast_signed()));
         let (first_keys, marks) = (column(|it| it.first.key), column(|it| it.first.read_us));
         let (keys, times) = (column(|it| it.last.key), column(|it| it.last.arrived_us));
-        let ([instance, generation, sink], ids) = (&self.scope, Vec::from_iter(visits.keys()));
+        let ([instance, generation, sink], ids) = (&self.scope, Vec::from_iter(visits.iter().map(|(id, _)| id)));
         let parameters: [&(dyn ToSql + Sync); 8] =
             [instance, generation, sink, &ids, &first_keys, &marks, &keys, &times];
         Ok(statement(within.query_opt(note, &parameters)).await?.map(|row| row.get(0)))
@@ -129,20 +154,25 @@ impl Notes {
 
     /// Tells its mark, and drops the notes that can forbid nothing any more.
     async fn sweep(&mut self, within: &Transaction<'_>) -> Result<(), Failure> {
-        let ([instance, generation, sink], id) = (&self.scope, &self.task.0.to_be_bytes()[..]);
+        let ([instance, generation, sink], id) = (&self.scope, id_of_mark(self.task));
         let own_us = self.read_us.cast_signed();
         let told = statement(within.query_one(TELL_MARK, &[instance, generation, sink, &id, &own_us])).await?;
         let read_us: i64 = told.get(0);
         let oldest_us = lowest_mark_us(read_us, self.opened_at.elapsed());
-        let swept =
-            statement(within.execute(SWEEP, &[instance, generation, sink, &oldest_us, &self.writers, &SWEPT_MAX]))
-                .await?;
-        self.read_us = read_us.cast_unsigned();
-        if swept.cast_signed() < SWEPT_MAX {
+        let former = statement(within.execute(DROP_FORMER, &[instance, generation, &SWEPT_MAX])).await?;
+        let parameters: [&(dyn ToSql + Sync); 7] =
+            [instance, generation, sink, &oldest_us, &self.marks, &SWEPT_MAX, &self.swept_to];
+        let swept = statement(within.query_one(SWEEP, &parameters)).await?;
+        (self.read_us, self.swept_to) = (read_us.cast_unsigned(), swept.get::<_, Option<_>>(1).unwrap_or_default());
+        if former.cast_signed().max(swept.get(0)) < SWEPT_MAX / 2 {
             self.next_sweep_at = Instant::now() + SWEEP_INTERVAL;
         }
         Ok(())
     }
+}
+
+fn id_of_mark(writer: TaskId) -> Vec<u8> {
+    writer.0.to_be_bytes().to_vec()
 }
 
 /// The mark that a writer takes all others to have reached, whatever they have told.

@@ -212,6 +212,41 @@ async fn with_notes() -> (Database, WithTables) {
     (database, output)
 }
 
+/// A figure of the server's for `tarn_rows`, once the sessions that have added so many notes have ended and reported.
+async fn figure_of_notes(database: &Database, figure: &str, added: u32) -> u64 {
+    let query =
+        format!("SELECT {figure} FROM pg_stat_user_tables WHERE relname = 'tarn_rows' AND n_tup_ins >= {added}");
+    eventually("the writer has reported", async || database.query(&query).await.pop()).await.parse().unwrap()
+}
+
+#[tokio::test]
+async fn a_burst_after_a_quiet_spell_does_not_scan_the_notes_for_each_row() {
+    let (database, output) = with_notes().await;
+    database.query("ANALYZE tarn_rows").await;
+    let (mut writer, at) = output.open(role(0, 1)).await.unwrap();
+    for (count, shops) in (at.count + 1..).zip([1; 8].into_iter().chain([10_000])) {
+        writer.commit(&[keyed(0..shops, 1, 0, 10)], position(count)).await.unwrap();
+    }
+    drop(writer);
+    assert!(figure_of_notes(&database, "seq_scan", 10_000).await < 100);
+}
+
+#[tokio::test]
+async fn a_sweep_reads_only_a_part_of_many_notes_and_the_next_goes_on() {
+    let (database, output) = with_notes().await;
+    let fill = "INSERT INTO tarn_rows SELECT instance, generation, sink, decode(md5(n::text), 'hex'), 1, 10
+        FROM (TABLE tarn_rows LIMIT 1) note, generate_series(1, 300000) n";
+    database.query(fill).await;
+    // The other writer has told no mark, so none can go.
+    commit_anew(&output, 0, &[keyed(1..2, 1, 20, 30)]).await.unwrap();
+    assert!(figure_of_notes(&database, "seq_tup_read + idx_tup_fetch", 300_003).await < 250_000);
+    let (mut writer, _) = output.open(role(1, 1)).await.unwrap();
+    for count in 1..=4 {
+        writer.commit(&[keyed(2..3, 2, 20, 30)], position(count)).await.unwrap();
+    }
+    assert_eq!(database.query("SELECT count(*) FROM tarn_rows WHERE at_us = 10").await, ["0"]);
+}
+
 #[tokio::test]
 async fn writers_may_not_race_for_a_row_whose_key_they_spell_differently() {
     let mut both = with_notes().await;
