@@ -17,4 +17,7 @@ A partition forgets a producer after a day. So if the ledger shows that the last
 
 It is also open if the topic has lost *all* of a sink's records, and Kafka has forgotten its transactional id, after a week by default. The sink then has a new producer id, and nothing tells which batches were its own.
 
+**Why that cannot be told.** Several sinks and jobs may write one topic. Take a sink that has lost all its records, and one that has never committed, beside another job whose id Kafka has forgotten too. Both find an empty partition of their own, and batches of an unknown producer in the output.
+Only a name in each batch could part them. The default sink's header has none, and a transactional sink adds nothing to its messages.
+
 **Test.** `a_sink_notices_that_its_own_topic_has_lost_its_end_...` in `tarn-connectors/tests/kafka/losses.rs`.

@@ -21,4 +21,6 @@ The memo keeps the latest made-up time for that. A simulation that starts at an 
 
 **Still open.** Dates before 2002 themselves pass. Refusing them would stop most tests, whose times are in the first quarter of an hour or the first eleven days. Only a source that declares its unit would end this.
 
+No rule on the records can. 946,684,800,123 is the first second of 2000 in milliseconds, and the eleventh day of a simulation in microseconds, which dd40b911 runs and its manual allows. Both jobs have the same code and the same input.
+
 **Tests** are in `crates/tarn/tests/jobs/time_units.rs`, with one that is expected to fail.

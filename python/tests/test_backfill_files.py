@@ -141,3 +141,10 @@ def test_a_fraction_in_an_output_rounds_no_integer() -> None:
     path().write_text(f"id,beløb\n1,{2**53 + 1}\n2,0.5\n")
     assert backfill().returncode == 0
     assert column("amount") == [str(2**53 + 1), "0.5"]
+
+
+def test_a_title_above_an_empty_row_is_named() -> None:
+    text("Card payments,\n,\nid,text\n1,a\n")()
+    Path("job.py").write_text('import tarn\njob = tarn.Job("any")\njob.source("in", dict).sink("out")\njob.main()\n')
+    command = [f"{PROGRAMS}/tarn", "backfill", "--input=in=lake", "--output=out=out", "--", sys.executable, "job.py"]
+    assert '"Card payments" is a title' in subprocess.run(command, capture_output=True, text=True).stderr

@@ -334,3 +334,19 @@ def test_a_time_that_is_an_old_date_in_seconds_is_a_dead_letter(tmp_path: Path) 
 def test_a_duration_cannot_be_text() -> None:
     with pytest.raises(TypeError, match="'5M' is no duration"):
         tarn.Job("lag").source("in", int, time=lambda it: it, lag="5M")  # type: ignore[arg-type]
+
+
+def test_a_null_is_no_tombstone_after_a_key_by_or_in_state() -> None:
+    messages = tarn.WithMetadata(tarn.Json())
+
+    def keep(message: tarn.Envelope[Any], last: list[tarn.Envelope[Any]]) -> list[tarn.Envelope[Any]]:
+        earlier, last[:] = last[:], [message]
+        return earlier
+
+    job = tarn.Job("copy")
+    job.source("in", messages).key_by(lambda _: 0).process(keep, state=list).flat_map(iter).sink("out", messages)
+    with contextlib.closing(TestRun(job)) as run:
+        for value in (b"null", None, b"1", b"2"):
+            run.send_message("in", value, key="k")
+            run.step()
+        assert [it.value for it in run.take_messages("out")] == [b"null", None, b"1"]
