@@ -12,11 +12,15 @@
 
 **Cost.** A small request after each fetch, at most every 10 ms for each broker and topic, and its round trip in latency. That was not measured. A task with no busy partition holds no watermark back. So at each addition the others pause until the job's consumer group has an offset for the new partition, for a minute at most, and then 1.5 s more. Without the right to that group only the 1.5 s are left. A task that has just started is not idle until it has looked for its partitions.
 
-**A second fix.** A task with no partition was idle until it had found where a new one starts. After a restart nothing waited for it, and that can take long if the partition has no leader.
-Now a task is not idle from its start until it has listed its partitions, nor while it has listed one that it has not begun. And if the group has shown nothing, the others wait a `silence` longer, in which a paused task wakes or is replaced.
-A source that is loaded first is left as it was, since its stream may be gone once it has handed event time on.
+**What is left** is known only from reading: a task with no partition may be idle for a moment before it has found a new one, if the job was down at the addition, or may not use its group.
+A fix was built, and undone because no test failed without it. It kept a task from being idle until it had begun every partition that it had listed, and had the others wait a `silence` longer without the group.
 
-**What is left.** A task that has not *seen* the addition is still idle. The others wait for it, unless it alone cannot reach Kafka for longer than they do, or one of them starts anew in the half second before it looks, and so knows of no addition.
-Making each start wait would cost every takeover 1.5 s. Letting an idle task's word expire after a second was not built: among hundreds of such tasks and a slow broker, one would always hold the watermark.
+| tried on the code without that fix | outcome |
+| --- | --- |
+| The partition is added while the job is down, and its only broker is away at the start | Nothing is late. An added partition begins at offset 0, with no question to its leader |
+| The same, and a proxy keeps the task from beginning it for two seconds after the other task has read on. The job had been killed after a checkpoint, or stopped, or the idle task had been taken over since the checkpoint | Nothing is late. A new primary is not idle until it takes a step, and one with no partition has no reason for any |
+| The group has a member and so takes no offsets, and the task is paused for four seconds | Nothing is late |
 
-**Test.** `test_the_watermark_waits_for_an_added_partition` and the next two, in `python/tests/test_kafka_changes.py`.
+So a replay of an idle step would have to win a race, and no test has brought that about.
+
+**Test.** `test_the_watermark_waits_for_an_added_partition` and the next, in `python/tests/test_kafka_changes.py`.

@@ -46,12 +46,10 @@ class Broker:
 
 
 @pytest.fixture
-def broker(tmp_path: Path, worker_id: str, request: pytest.FixtureRequest) -> Iterator[Broker]:
-    """Its parameter, if it has one, is the number of brokers."""
+def broker(tmp_path: Path, worker_id: str) -> Iterator[Broker]:
     port = 29000 + 10 * int(worker_id.removeprefix("gw").replace("master", "0"))
     settings = ["--set", "num.partitions=1", "--set", "auto.create.topics.enable=false"]
-    count = str(getattr(request, "param", 1))
-    with server("kafka", tmp_path, port, "--count", count, "--heap", "256m", *settings) as address:
+    with server("kafka", tmp_path, port, "--heap", "256m", *settings) as address:
         broker = Broker(tmp_path, address)
         broker.topic("create", "in")
         yield broker
@@ -108,27 +106,6 @@ def test_it_does_so_however_long_an_idle_task_takes_to_find_that(tmp_path: Path,
         finally:
             os.kill(owner, signal.SIGCONT)
         broker.send("in", 200, partition=1)
-        assert (wait_for(lambda: broker.values("out")), broker.values("late")) == ([2], [])
-
-
-@pytest.mark.parametrize("broker", [3], indirect=True)
-def test_it_does_so_for_one_that_was_added_while_the_job_was_down(tmp_path: Path, broker: Broker) -> None:
-    def has_read(job: Launcher, count: int) -> bool:
-        return any(it["offset"] == count for v in job.status().get("vertices", []) for it in v.get("partitions") or [])
-
-    with launch(tmp_path, WINDOWS, broker.flag, parallelism=2) as job:
-        broker.send("in", 100)
-        wait_for(lambda: has_read(job, 1))
-        job.tarn("checkpoint")
-    # Its only broker is away at first, so its task cannot find where it starts.
-    broker.tool("TopicCommand", "--alter", "--topic=in", "--partitions=2", "--replica-assignment=1,3")
-    broker.send("in", 101, 200, partition=1)
-    broker.send("in", 200)
-    subprocess.run([str(SERVERS), "stop", "kafka-3", "--dir", str(tmp_path)], check=True)
-    with launch(tmp_path, WINDOWS, broker.flag, parallelism=2) as job:
-        wait_for(lambda: has_read(job, 2))
-        time.sleep(2)
-        subprocess.run([str(SERVERS), "start", "kafka-3", "--dir", str(tmp_path)], check=True)
         assert (wait_for(lambda: broker.values("out")), broker.values("late")) == ([2], [])
 
 

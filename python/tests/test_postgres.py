@@ -293,7 +293,11 @@ def test_a_race_for_a_row_is_not_forgotten_at_a_restart(address: str, tmp_path: 
         assert "two writers race" in status["error"]
 
     def next_failure(job: Launcher, last: Any) -> Any:
-        return wait_for(lambda: (it := job.status()).get("state") == "failed" and it["epoch"] > last["epoch"] and it)
+        def is_new(status: Any) -> bool:
+            # A new leader shows the old failure, in a new epoch, until it has begun the restart's rollback.
+            return status.get("state") == "failed" and bool(status["rollbacks"] > last["rollbacks"])
+
+        return wait_for(lambda: is_new(it := job.status()) and it)
 
     with launch(tmp_path, ORDERS, "--postgres", database.url, parallelism=2) as job:
         status = next_failure(job, status)

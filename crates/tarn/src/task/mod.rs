@@ -181,7 +181,6 @@ impl Task {
             keeps_lineage: wiring.keeps_lineage(),
             dead_letters: graph.dead_letter_id(wiring.setting.vertex),
             event_time: wiring.follows_event_time().then_some(EventTime {
-                is_timed: vertex.watermarks.is_some(),
                 idle_after,
                 is_loaded_first: vertex.turn.is_awaited,
                 has_read_mark: wiring.follows_read_mark(),

@@ -1,8 +1,7 @@
 //! Keeps the watermark from passing the records of a partition that has been added, and that its task has yet to find.
 //!
 //! Only messages that were written after the partition can take the watermark that far. So a timed source takes a batch only
-//! once the store has said, since the fetch, that the stream has no more partitions than the task has looked at. And no task
-//! is idle while it [may lack one](super::Source::may_lack_partition) of its own.
+//! once the store has said, since the fetch, that the stream has no more partitions than the task has looked at.
 
 use super::{Offsets, Origin};
 use crate::retry::persist;
@@ -24,8 +23,6 @@ pub(super) struct Growth {
     /// The task has found its own among so many partitions, or among none yet.
     pub count: watch::Sender<u32>,
     is_suspected: Notify,
-    /// How many partitions are the task's own, as last listed. It may take long to find where one starts.
-    pub own_count: Mutex<Option<usize>>,
 }
 
 impl Origin {
@@ -59,10 +56,7 @@ impl Origin {
                 tokio::time::sleep(OWNER_POLL).await;
             }
         };
-        if tokio::time::timeout(OWNER_PATIENCE, wait).await != Ok(Ok(())) {
-            // By then an owner that was paused has either woken or been replaced.
-            tokio::time::sleep(self.process.job.settings.silence).await;
-        }
+        let _ = tokio::time::timeout(OWNER_PATIENCE, wait).await;
         tokio::time::sleep(REPORT_TIME).await;
     }
 

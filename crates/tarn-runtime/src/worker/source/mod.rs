@@ -260,11 +260,6 @@ impl Source {
         self.partitions.iter().map(|(number, partition)| (*number, position(partition))).collect()
     }
 
-    /// Whether the stream may have a partition for this task that no step has begun.
-    pub fn may_lack_partition(&self) -> bool {
-        self.origin.growth.own_count.lock().is_none_or(|count| count > self.partitions.len() + self.awaited.len())
-    }
-
     /// Its partitions for the status, once it knows them.
     pub fn partition_positions(&self) -> Option<BTreeMap<u32, PartitionPosition>> {
         let of = |it: &Partition| PartitionPosition {
@@ -787,7 +782,6 @@ impl Origin {
                     new.extend((!known.contains_key(&next)).then_some(next));
                     next += parallelism;
                 }
-                *self.growth.own_count.lock() = Some((next / parallelism) as usize);
                 let counted = *self.growth.count.borrow();
                 if counted == 0 && new.is_empty() {
                     self.growth.count.send_replace(count);

@@ -309,11 +309,7 @@ impl TaskRunner {
 
     pub fn may_have_woken(&mut self, is_held: bool) -> bool {
         self.has_looked &= !is_held;
-        let Some((event_time, _)) = &self.timing else { return false };
-        // One that is loaded first may have handed event time on for good, and its stream may be gone.
-        let may_grow = event_time.is_timed && !event_time.is_loaded_first;
-        !self.has_looked && event_time.idle_after.is_some()
-            || may_grow && self.source.as_ref().is_some_and(Source::may_lack_partition)
+        !self.has_looked && self.timing.as_ref().is_some_and(|(event_time, _)| event_time.idle_after.is_some())
     }
 
     pub fn counting(&self) -> &dyn Counting {
