@@ -93,7 +93,7 @@ pub async fn run(command: Command) -> Result<()> {
             upgrade_cluster(&target).await?;
             keep_or_revert(&target, &revert, || {
                 eprintln!("if they are not waiting yet, start the old version's processes with --upgrade --downgrade");
-                Ok("/admin/upgrade".into())
+                Ok("/admin/revert".into())
             })
             .await
         }

@@ -80,6 +80,50 @@ fn an_upgrade_does_not_choose_between_two_new_versions() {
     cluster.pass(600..700);
 }
 
+/// Puts a version on trial, has a third wait, and then makes the trial fail. Gives the command, and all processes that are left.
+fn fail_a_trial_while_a_third_version_waits(cluster: &Cluster) -> (ByHand, [[ByHand; 3]; 2]) {
+    let binary = example("tally");
+    let mut old = cluster.start_all(&binary, "", "");
+    cluster.pass(500..600);
+    let new = cluster.start_all(&binary, "--fails-every 1", "--upgrade");
+    let said = File::create(cluster.log("upgrade")).unwrap();
+    let mut trial = cluster.tarn("upgrade --revert-if dead-letters>10% --watch 1h");
+    let trial = ByHand(trial.stdout(Stdio::null()).stderr(said).spawn().unwrap());
+    old.iter_mut().for_each(|process| _ = process.await_exit());
+    wait_for_text(&cluster.log("upgrade"), "watching the new version");
+    let third = cluster.start_all(&binary, "--note third", "--upgrade");
+    eventually("the third version waits", || {
+        let waits = |name| std::fs::read_to_string(cluster.log(name)).unwrap().matches("waits for `tarn up").count();
+        (["leader", "one", "two"].map(waits) == [2; 3]).then_some(())
+    });
+    cluster.launcher.send(600..700);
+    wait_for_text(&cluster.log("upgrade"), "going back");
+    (trial, [new, third])
+}
+
+#[test]
+fn a_revert_goes_back_to_the_replaced_version_whatever_else_waits() {
+    let cluster = Cluster::new();
+    let (mut trial, [_new, mut third]) = fail_a_trial_while_a_third_version_waits(&cluster);
+    let mut back = cluster.start_all(&example("tally"), "", "--upgrade --downgrade");
+    assert_eq!(trial.await_exit(), Some(1));
+    wait_for_text(&cluster.log("upgrade"), "the old version is running again");
+    third.iter_mut().for_each(|process| process.0.kill().unwrap());
+    assert!(back.iter_mut().all(|process| process.0.try_wait().unwrap().is_none()), "the old version was refused");
+    cluster.pass(700..800);
+}
+
+#[test]
+fn nor_does_it_take_another_upgrade_for_its_own() {
+    let cluster = Cluster::new();
+    let (mut trial, _processes) = fail_a_trial_while_a_third_version_waits(&cluster);
+    wait_for_text(&cluster.log("upgrade"), "waiting for a coordinator of the old version");
+    outcome(&mut cluster.tarn("upgrade"), "").unwrap();
+    assert_eq!(trial.await_exit(), Some(1));
+    wait_for_text(&cluster.log("upgrade"), "going back has failed");
+    cluster.pass(700..800);
+}
+
 #[test]
 fn the_first_version_does_not_take_a_crashed_job_back_unasked() {
     let (cluster, binary) = (Cluster::new(), example("tally"));

@@ -17,8 +17,11 @@ pub(crate) enum Request {
     /// The checkpoint that follows such a hold.
     EndHold(bool),
     End(Ending),
-    /// With what earlier answers said: the epoch of the first, and the tick at which the new version was ready.
-    Upgrade(Option<Epoch>, Option<Tick>),
+    /// With what earlier answers said: the epoch of the first, the tick at which the new version was ready, and for a
+    /// revert the logic to go back to.
+    Upgrade(Option<Epoch>, Option<Tick>, Option<u64>),
+    /// An upgrade to the version that the running one has replaced, and to no other.
+    Revert,
     /// The worker of this name.
     Drain(String),
     /// For the failure that followed this rollback.
@@ -37,7 +40,8 @@ impl CoordinatorLoop {
         let is_stopping_or_stopped =
             matches!(progress.phase, JobPhase::Stopping | JobPhase::AtRest(_) | JobPhase::Stopped);
         match request {
-            Request::Upgrade(from, after) => self.upgrade(from, after),
+            Request::Upgrade(from, after, back_to) => self.upgrade(from, after, back_to),
+            Request::Revert => self.revert(),
             Request::Waive(rollback, waiver) => {
                 self.coordinator.waive(rollback, *waiver);
                 under_way("rolling back")

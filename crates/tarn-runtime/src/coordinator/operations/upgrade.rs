@@ -51,14 +51,18 @@ impl Successors {
     }
 
     /// The version whose processes are all waiting, or why none can take over yet. `former` are those that have had the job.
-    fn choose(&self, former: &[Version]) -> Result<Option<Version>, String> {
+    /// A revert takes only the logic that it goes `back_to`.
+    fn choose(&self, former: &[Version], back_to: Option<u64>) -> Result<Option<Version>, String> {
         let waiting = self.waiting.lock();
+        let is_wanted =
+            |it: &&Successor| back_to.is_none_or(|logic| it.build.as_ref().is_some_and(|it| has_logic(it, logic)));
+        let (which, flags) = if back_to.is_some() { ("old", "--upgrade --downgrade") } else { ("new", "--upgrade") };
         // Beside a new version, one that has had the job is most likely left over. A rollback is a rollout like any other.
         let is_new = |it: &&Successor| it.rollout.is_some() || it.version().is_none_or(|it| !former.contains(&it));
-        let has_new = waiting.values().any(|it| is_new(&it));
-        let candidates = Vec::from_iter(waiting.values().filter(|it| !has_new || is_new(it)));
+        let has_new = waiting.values().filter(is_wanted).any(|it| is_new(&it));
+        let candidates = Vec::from_iter(waiting.values().filter(is_wanted).filter(|it| !has_new || is_new(it)));
         let Some(coordinator) = candidates.iter().rfind(|successor| !successor.is_worker) else {
-            return Err("waiting for a coordinator of the new version; start it with --upgrade".into());
+            return Err(format!("waiting for a coordinator of the {which} version; start it with {flags}"));
         };
         let (own, others): (Vec<&Successor>, _) = candidates.iter().partition(|it| it.may_run_beside(coordinator));
         // The latest rollout is the wanted one, and Kubernetes ends an abandoned one only later.
@@ -70,11 +74,16 @@ impl Successors {
         let workers = BTreeSet::from_iter(own.iter().filter(|it| it.is_worker).map(|it| &it.name)).len();
         match coordinator.workers as usize {
             wanted if workers < wanted => {
-                Err(format!("waiting for the new version's workers: {workers} of {wanted} are ready"))
+                Err(format!("waiting for the {which} version's workers: {workers} of {wanted} are ready"))
             }
             _ => Ok(coordinator.version()),
         }
     }
+}
+
+/// Whether a build has that binary and those arguments, or is declared to be as good, at whatever parallelism.
+fn has_logic(build: &Build, logic: u64) -> bool {
+    build.is(Version { logic, plan: build.fingerprint })
 }
 
 impl Successor {
@@ -114,12 +123,20 @@ pub(crate) async fn attend(process: &Arc<Process>, number: u64, successor: Succe
 }
 
 impl CoordinatorLoop {
+    /// Begins an upgrade to the logic that last ran before the present version.
+    pub(crate) fn revert(&mut self) -> Outcome {
+        let (_, replaced) = self.coordinator.record().assignment.predecessor;
+        let replaced = replaced.ok_or((StatusCode::CONFLICT, "the job knows of no version to go back to".into()))?;
+        self.upgrade(None, None, Some(replaced.logic))
+    }
+
     /// `from` is the epoch in which the operator first asked, and `after` the tick at which the successors were ready.
-    pub(crate) fn upgrade(&mut self, from: Option<Epoch>, mut after: Option<Tick>) -> Outcome {
+    /// `back_to` is the only logic that a revert accepts.
+    pub(crate) fn upgrade(&mut self, from: Option<Epoch>, mut after: Option<Tick>, back_to: Option<u64>) -> Outcome {
         let Record { assignment, progress, .. } = self.coordinator.record().clone();
         let from = from.unwrap_or(assignment.epoch);
         let is_replaced = assignment.reshaped > from;
-        let chosen = self.process.successors.choose(&assignment.versions);
+        let chosen = self.process.successors.choose(&assignment.versions, back_to);
         let message = match progress.phase {
             _ if progress.awaits_successor() && !is_replaced => "waiting for the new version to take over".into(),
             _ if let Some(error) = explain_failure(&progress) => {
@@ -127,6 +144,9 @@ impl CoordinatorLoop {
             }
             _ if progress.cancelled => return Err((StatusCode::CONFLICT, "the job is cancelled".into())),
             JobPhase::Reshaping | JobPhase::Resuming { .. } => "waiting for the job to take on its state".into(),
+            _ if is_replaced && back_to.is_some_and(|logic| !has_logic(&self.process.job.build(), logic)) => {
+                return Err((StatusCode::CONFLICT, "another upgrade has replaced the version meanwhile".into()));
+            }
             // Without `after`, the job had stopped for an earlier request, whose version may have failed since.
             _ if is_replaced
                 && after.is_some()
@@ -148,7 +168,11 @@ impl CoordinatorLoop {
             }
         };
         let query = after.map(|after| format!("?after={after}")).unwrap_or_default();
-        Ok(Answer { done: false, message, again: Some(format!("/admin/upgrade/{}{query}", from.0)) })
+        let again = match back_to {
+            Some(logic) => format!("/admin/revert/{}/{logic}{query}", from.0),
+            None => format!("/admin/upgrade/{}{query}", from.0),
+        };
+        Ok(Answer { done: false, message, again: Some(again) })
     }
 
     /// Takes two checkpoints in a row. The first saves up to a whole interval's changes, and the second those that came

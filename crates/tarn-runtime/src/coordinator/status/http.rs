@@ -163,6 +163,8 @@ pub(crate) fn admin_routes() -> Router<Arc<Process>> {
         .route("/stop", post(stop))
         .route("/upgrade", post(upgrade))
         .route("/upgrade/{from}", post(upgrade))
+        .route("/revert", post(async |State(process)| administer(process, Request::Revert).await))
+        .route("/revert/{from}/{logic}", post(revert))
         .route("/cancel", post(async |State(process)| administer(process, Request::End(Ending::Cancel)).await))
         .route("/drain/{worker}", post(drain))
         .route("/recover", post(async |State(process)| recover(process, None).await))
@@ -245,7 +247,15 @@ async fn hold(State(process): State<Arc<Process>>, Path((milliseconds, takes_ans
 }
 
 async fn upgrade(State(process): State<Arc<Process>>, from: Option<Path<u32>>, query: RawQuery) -> Response {
-    administer_after(process, query, |after| Request::Upgrade(from.map(|Path(from)| Epoch(from)), after)).await
+    administer_after(process, query, |after| Request::Upgrade(from.map(|Path(from)| Epoch(from)), after, None)).await
+}
+
+async fn revert(
+    State(process): State<Arc<Process>>,
+    Path((from, logic)): Path<(u32, u64)>,
+    query: RawQuery,
+) -> Response {
+    administer_after(process, query, |after| Request::Upgrade(Some(Epoch(from)), after, Some(logic))).await
 }
 
 /// For a request that waits for a checkpoint after the tick in its query.
