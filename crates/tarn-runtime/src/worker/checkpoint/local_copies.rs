@@ -172,7 +172,12 @@ impl LocalCopies {
 
     /// All that it has whole, if that has changed since the last call.
     pub fn take_news(&self) -> Option<Vec<message::LocalCopies>> {
-        let kept = self.has_news.swap(false, Relaxed).then(|| self.kept.lock())?;
+        self.has_news.swap(false, Relaxed).then(|| self.whole())
+    }
+
+    /// All that it has whole.
+    pub fn whole(&self) -> Vec<message::LocalCopies> {
+        let kept = self.kept.lock();
         let whole = Vec::from_iter(kept.values().filter(|(_, is_whole)| *is_whole).map(|(copy, _)| copy));
         let cuts = whole.chunk_by(|one, other| (one.id.instance, one.id.tick) == (other.id.instance, other.id.tick));
         let describe = |copies: &[&LocalCopy]| message::LocalCopies {
@@ -180,7 +185,7 @@ impl LocalCopies {
             cut: copies[0].id.tick,
             tasks: copies.iter().map(|copy| (copy.id.task, copy.is_primarys)).collect(),
         };
-        Some(cuts.map(describe).collect())
+        cuts.map(describe).collect()
     }
 
     /// Has `bulk` remove what is no longer needed, and check what is in use once no rollback is waiting for the disk.

@@ -86,8 +86,10 @@ struct Outbox {
 impl CoordinatorClient {
     pub fn start(process: Arc<Process>) -> Result<CoordinatorClient> {
         let poll = Poll::new()?;
+        // Heartbeats can begin before the event loop has, and a rollback places its tasks as soon as the last worker has spoken.
+        let first = Report { orphaned: true, local: process.local.whole(), ..Report::default() };
         let outbox = Outbox {
-            report: Arc::new(Mutex::new(Report { orphaned: true, ..Report::default() })),
+            report: Arc::new(Mutex::new(first)),
             leader: watch::Sender::default(),
             lines: Arc::default(),
             sockets: Arc::new(poll.registry().try_clone()?),
