@@ -59,6 +59,7 @@ fn a_former_parallelism_takes_over_only_by_an_upgrade_to_it() {
     let three = cluster.upgrade_to(two, "", "--parallelism 3");
     let _two_again = cluster.upgrade_to(three, "", "");
     cluster.pass(600..700);
+    cluster.launcher.assert_tallied(700);
 
     let mut left_over = cluster.start_waiting("left-over", "coordinator --parallelism 3");
     outcome(&mut cluster.tarn("stop"), "").unwrap();
@@ -78,6 +79,7 @@ fn an_upgrade_does_not_choose_between_two_new_versions() {
     drop(abandoned);
     assert_eq!(upgrade.await_exit(), Some(0));
     cluster.pass(600..700);
+    cluster.launcher.assert_tallied(700);
 }
 
 /// Puts a version on trial, has a third wait, and then makes the trial fail. Gives the command, and all processes that are left.
@@ -196,7 +198,7 @@ fn a_launchers_command_from_before_an_upgrade_does_not_take_a_crashed_job_back_u
 }
 
 #[test]
-fn an_import_is_refused_in_an_upgrade_and_is_made_once_the_old_processes_are_gone() {
+fn an_import_is_refused_in_an_upgrade_and_asks_for_consent_once_the_old_processes_are_gone() {
     let (dir, cluster, binary) = (TempDir::new().unwrap(), Cluster::new(), example("tally"));
     let from = format!("--upgrade --start-at latest --from {}", save(&having_tallied(&dir, 100), &dir, "monday"));
     let old = cluster.start_all(&binary, "", "");
