@@ -86,3 +86,40 @@ fn a_zone_that_has_most_workers_needs_no_other_to_witness_a_crash() {
     sim.crash(Node::Worker(1));
     assert_eq!(count_within(&mut sim, Moment::Alarm, 30), 1);
 }
+
+/// Cuts off the first zone, which has most of these hosts, with resets or without. Gives how often the job rolls back.
+fn rollbacks_if_largest_zone_is_cut_off(seed: u64, zones: usize, hosts: &[usize], is_reset: bool) -> usize {
+    let setup = Setup { seed, zones, hosts: hosts.to_vec(), ..packed(&[hosts.len() as u32; 2], 1, hosts.len()) };
+    let mut sim = settled(Setup { coordinators: 3, coordinators_share_hosts: true, ..setup });
+    let is_inside = |node: &Node| matches!(node, Node::Worker(it) | Node::Coordinator(it) if hosts[*it] % zones == 0);
+    let (side, others): (Vec<Node>, Vec<Node>) = sim.living().into_iter().partition(is_inside);
+    if is_reset {
+        sim.reject(&side, &others);
+    } else {
+        sim.lose(move |it| {
+            side.contains(&it.from) && others.contains(&it.to) || others.contains(&it.from) && side.contains(&it.to)
+        });
+    }
+    sim.run_for_millis(8000);
+    sim.finish();
+    sim.count(Moment::Rollback)
+}
+
+#[test]
+fn the_larger_of_two_zones_goes_on_through_a_cut_with_no_rollback() {
+    for (seed, is_reset) in (0..8).zip([true, false].into_iter().cycle()) {
+        assert_eq!(rollbacks_if_largest_zone_is_cut_off(seed, 2, &[0, 1, 2, 3, 4], is_reset), 0, "seed {seed}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The largest zone. The side that has most workers goes on, though it is one zone and the other side is two.
+    #[test]
+    #[should_panic(expected = "cuts rolled the job back")]
+    fn so_do_two_zones_that_are_cut_from_a_third_with_most_workers() {
+        let cut = |seed| rollbacks_if_largest_zone_is_cut_off(seed, 3, &[0, 1, 2, 3, 4, 5, 6, 9, 12], seed % 2 == 0);
+        assert_eq!((0..4).map(cut).sum::<usize>(), 0, "cuts rolled the job back");
+    }
+}

@@ -170,6 +170,20 @@ fn whatever_the_tallies_a_new_leader_waits_as_long_as_for_a_silent_worker() {
     }
 }
 
+/// The story above and those of `relapsed` would pass idly if twenty such leaders left a tally short of its limit.
+#[test]
+fn twenty_brief_leaders_leave_a_tally_that_the_next_acts_on() {
+    for (fault, strike) in STRIKES {
+        let mut sim = settled(chain(0));
+        let victim = sim.primary(SINK);
+        strike(&mut sim, victim);
+        run_under_leaders(&mut sim, 20, 3000);
+        assert_eq!(sim.count(Moment::Rollback), 0, "{fault}");
+        assert_eq!(count_within(&mut sim, Moment::Rollback, 6000), 1, "{fault}");
+        sim.finish();
+    }
+}
+
 /// A fault outlasts leaders that are too brief to act on its tallies. It ends, unknown to some workers, and begins again.
 fn relapsed(strike: Strike, is_left_out: fn(Node, Node) -> bool) -> (Sim, BarrierId) {
     let mut sim = settled(chain(0));
