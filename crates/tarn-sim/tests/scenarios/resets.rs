@@ -91,7 +91,8 @@ fn a_zone_that_has_most_workers_needs_no_other_to_witness_a_crash() {
 fn rollbacks_if_largest_zone_is_cut_off(seed: u64, zones: usize, hosts: &[usize], is_reset: bool) -> usize {
     let setup = Setup { seed, zones, hosts: hosts.to_vec(), ..packed(&[hosts.len() as u32; 2], 1, hosts.len()) };
     let mut sim = settled(Setup { coordinators: 3, coordinators_share_hosts: true, ..setup });
-    let is_inside = |node: &Node| matches!(node, Node::Worker(it) | Node::Coordinator(it) if hosts[*it] % zones == 0);
+    let is_inside =
+        |node: &Node| matches!(node, Node::Worker(it) | Node::Coordinator(it) if hosts[*it].is_multiple_of(zones));
     let (side, others): (Vec<Node>, Vec<Node>) = sim.living().into_iter().partition(is_inside);
     if is_reset {
         sim.reject(&side, &others);
@@ -119,7 +120,9 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "cuts rolled the job back")]
     fn so_do_two_zones_that_are_cut_from_a_third_with_most_workers() {
-        let cut = |seed| rollbacks_if_largest_zone_is_cut_off(seed, 3, &[0, 1, 2, 3, 4, 5, 6, 9, 12], seed % 2 == 0);
+        let cut = |seed: u64| {
+            rollbacks_if_largest_zone_is_cut_off(seed, 3, &[0, 1, 2, 3, 4, 5, 6, 9, 12], seed.is_multiple_of(2))
+        };
         assert_eq!((0..4).map(cut).sum::<usize>(), 0, "cuts rolled the job back");
     }
 }
