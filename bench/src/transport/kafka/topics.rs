@@ -46,7 +46,10 @@ impl Kafka {
         let admin: AdminClient<DefaultClientContext> = self.config().create()?;
         let options = AdminOptions::new().operation_timeout(Some(REQUEST_TIMEOUT));
         for outcome in admin.create_topics([&new], &options).await? {
-            outcome.map_err(|(topic, code)| anyhow!("cannot create topic {topic}: {code}"))?;
+            // A broker asks a slow controller again, and passes on the second answer. No other run has this name.
+            if !matches!(outcome, Err((_, RDKafkaErrorCode::TopicAlreadyExists))) {
+                outcome.map_err(|(topic, code)| anyhow!("cannot create topic {topic}: {code}"))?;
+            }
         }
         Ok(())
     }
