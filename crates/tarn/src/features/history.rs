@@ -100,7 +100,13 @@ impl Bucket {
     }
 
     fn is_trace(&self) -> bool {
-        self.cells.iter().any(|cell| cell.lacking_until_us().is_some())
+        (0..self.cells.len()).any(|index| self.trace(index).is_some())
+    }
+
+    /// A query may give a cell a count of 0 too, but not with a total that is a later time.
+    fn trace(&self, index: usize) -> Option<Trace> {
+        let lacking_until_us = self.cell(index).lacking_until_us().filter(|until_us| *until_us > self.first_us)?;
+        Some(Trace { first_us: self.first_us, last_us: self.last_us, lacking_until_us })
     }
 
     /// Takes in the records of `other`, unless the two would span too much time for their age.
@@ -343,11 +349,7 @@ fn expired_count(buckets: &[Bucket], present_us: u64, kept_us: u64) -> usize {
 
 /// That of the feature at `index`, if it has dropped anything.
 fn trace_in(buckets: &[Bucket], index: usize) -> Option<Trace> {
-    let trace_of = |it: &Bucket| {
-        let lacking_until_us = it.cell(index).lacking_until_us()?;
-        Some(Trace { first_us: it.first_us, last_us: it.last_us, lacking_until_us })
-    };
-    buckets.iter().filter_map(trace_of).reduce(Trace::and)
+    buckets.iter().filter_map(|it| it.trace(index)).reduce(Trace::and)
 }
 
 /// Takes out what is too old for each feature, and the traces of earlier drops. Gives the traces of both.

@@ -75,7 +75,11 @@ fn assert_within_error(events: &[Event], answer: &FeatureValues) {
             let chosen = events.iter().filter(move |it| (from_us..=to_us).contains(&it.0));
             (chosen.clone().count() as f64, Vec::from_iter(chosen.filter_map(|it| it.1)))
         };
-        let (least, inner) = within(time_us - range_us + slack_us, time_us - early_us);
+        let (mut least, mut inner) = within(time_us - range_us + slack_us, time_us - early_us);
+        if early_us > 0 {
+            least += 1.0;
+            inner.extend(events.last().unwrap().1);
+        }
         let (most, outer) = within(time_us - range_us - slack_us, time_us);
         let between = |name: &str, none: f64, low: f64, high: f64| {
             let value = get(name).unwrap_or(none);
@@ -173,13 +177,39 @@ fn records_that_are_ahead_by_less_than_the_shortest_range_do_not_pile_up() {
     assert!(key.stored().len() < 12_000, "{} bytes", key.stored().len());
 }
 
-#[test]
-fn a_late_record_counts_a_bucket_that_was_merged_by_a_coarser_rule() {
+/// Of the 601 records, 571 are dated no later than the last.
+fn late_count_in_coarse_buckets() -> i128 {
     let mut key = Key::counting_days(1000.0);
     (1..=600).rev().for_each(|number| drop(key.add((START_US - 10 * number * SECOND_US, None))));
     key.schema.precision = 0.05;
-    let count = key.add((START_US - 305 * SECOND_US, None)).integer("n_1d").unwrap();
+    key.add((START_US - 305 * SECOND_US, None)).integer("n_1d").unwrap()
+}
+
+#[test]
+fn a_late_record_counts_a_bucket_that_was_merged_by_a_coarser_rule() {
+    let count = late_count_in_coarse_buckets();
     assert!((540..=601).contains(&count), "{count}");
+}
+
+mod known_issues {
+    /// admin-201.
+    #[test]
+    #[should_panic(expected = "dated later")]
+    fn a_late_record_counts_only_the_earlier_part_of_such_a_bucket() {
+        let count = super::late_count_in_coarse_buckets();
+        assert!(count <= 571, "it counts records that are dated later: {count}");
+    }
+}
+
+#[test]
+fn an_imported_cell_that_counts_nothing_costs_no_feature_its_history() {
+    let mut key = Key::new();
+    for number in 0..100 {
+        let (time_us, mut cells) = (START_US + number * 600 * SECOND_US, key.features.extract(&(0, Some(1))).1);
+        cells[2] = Cell::Integers { count: 0, total: 0 };
+        assert!(key.history.add(&key.schema, time_us, cells, &mut key.rows).is_ok());
+    }
+    assert_eq!(key.add((START_US + 60_000 * SECOND_US, Some(1))).integer("sum_1d"), Some(101));
 }
 
 #[test]
