@@ -152,9 +152,29 @@ def test_a_post_that_is_answered_with_nothing_is_sent_once(tarn_run: Start) -> N
     assert answers_of_a_closing_server(tarn_run, [b"", b'"again"'], 1, posts=True) == [None]
 
 
-@known_issue("clients-308")
 def test_a_number_that_was_cut_off_is_asked_for_again(tarn_run: Start) -> None:
-    expect(answers_of_a_closing_server(tarn_run, [b"12", b"123"], 1), [123], symptom=[12])
+    bodies = [b"12", b"123", b"456", b"4", b"7\n", b"8", b"8"]
+    assert answers_of_a_closing_server(tarn_run, bodies, 4) == [123, 456, 7, 8]
+
+
+@known_issue("clients-308")
+def test_a_number_that_was_cut_off_is_no_answer_to_a_post(tarn_run: Start) -> None:
+    expect(answers_of_a_closing_server(tarn_run, [b"12", b"123"], 1, posts=True), [123], symptom=[12])
+
+
+@pytest.mark.parametrize("headers", [b"x: y\r\n" * 120, b"x: y,\r\n z\r\n", b"x : y\r\n"], ids=["many", "folded", "gap"])
+def test_an_answer_with_unusual_headers_is_read(tarn_run: Start, headers: bytes) -> None:
+    class Unusual(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.wfile.write(b"HTTP/1.0 200 OK\r\n" + headers + b"content-length: 1\r\n\r\n5")
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Unusual) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        run = tarn_run(partial(blocklist, server.server_port, False), faults=False)
+        run.send("in", 7)
+        run.step_until("out", 1)
+        server.shutdown()
+    assert run.take("out") == [[5]]
 
 
 class Rates(tarn.Record):

@@ -28,7 +28,7 @@ use reqwest::header::{
     ACCEPT, ACCEPT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER,
     TRANSFER_ENCODING,
 };
-use reqwest::{Client, StatusCode, Url};
+use reqwest::{Client, StatusCode, Url, Version};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
@@ -37,6 +37,7 @@ use std::time::Duration;
 
 /// Answers go into the decision log, so a body longer than this is refused.
 const BODY_BYTES_MAX: usize = 1 << 20;
+const HEADERS_MAX: usize = 1024;
 const EXCERPT_BYTES: usize = 200;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const JSON: HeaderValue = HeaderValue::from_static("application/json");
@@ -73,6 +74,14 @@ pub struct Refusal {
     pub reason: String,
 }
 
+/// Why a body that only the connection's end has ended may have been cut off, and its length.
+#[derive(Clone, Copy, PartialEq)]
+enum Doubt {
+    EndsTooSoon(usize),
+    /// It is a number, and so may have had more digits.
+    EndsInDigit(usize),
+}
+
 impl<A> Http<A> {
     /// An API at `url`, which starts with `http://` or `https://`. Nothing connects yet.
     pub fn new(url: &str) -> Result<Self, Error> {
@@ -100,6 +109,11 @@ impl<A> Http<A> {
     fn client(&self) -> Result<&Client, &str> {
         let build = || {
             let builder = Client::builder().default_headers(self.headers.clone()).connect_timeout(CONNECT_TIMEOUT);
+            // An answer that cannot be read counts as a broken connection, and its request would be sent again and again.
+            let builder = builder
+                .http1_max_headers(HEADERS_MAX)
+                .http1_allow_obsolete_multiline_headers_in_responses(true)
+                .http1_allow_spaces_after_header_name_in_responses(true);
             builder.redirect(reqwest::redirect::Policy::none()).build().map_err(|error| describe(error).to_string())
         };
         self.client.get_or_init(build).as_ref().map_err(String::as_str)
@@ -157,12 +171,16 @@ impl<A: Data + Send> Service for Http<A> {
     }
 
     async fn call(&self, request: &Request, id: CallId) -> Result<Self::Answer, Error> {
-        let (answer, may_be_cut) = self.exchange(request, id).await?;
-        let Some(length) = may_be_cut else { return Ok(answer) };
-        // If it ends at the same place again, it is meant to.
-        match self.exchange(request, id).await? {
-            (_, Some(other)) if other != length => Err("the service's answer was cut off".into()),
-            (answer, _) => Ok(answer),
+        let (first, doubt) = self.exchange(request, id).await?;
+        let Some(doubt) = doubt else { return Ok(first) };
+        match (doubt, self.exchange(request, id).await?) {
+            // A number may change between two calls, so it need not come twice.
+            (Doubt::EndsInDigit(length), (_, Some(Doubt::EndsInDigit(other)))) if other < length => Ok(first),
+            // If it ends at the same place again, it is meant to.
+            (_, (_, Some(other @ Doubt::EndsTooSoon(_)))) if other != doubt => {
+                Err("the service's answer was cut off".into())
+            }
+            (_, (second, _)) => Ok(second),
         }
     }
 
@@ -181,8 +199,8 @@ impl<A: Data + Send> Service for Http<A> {
 }
 
 impl<A: Data + Send> Http<A> {
-    /// Sends one request. It also gives the body's length if that seems cut off, and only the connection's end has ended it.
-    async fn exchange(&self, request: &Request, id: CallId) -> Result<(Result<A, Refusal>, Option<usize>), Error> {
+    /// Sends one request. It also says if the answer may have been cut off.
+    async fn exchange(&self, request: &Request, id: CallId) -> Result<(Result<A, Refusal>, Option<Doubt>), Error> {
         let outgoing = match (self.url(request), request.body.clone().transpose()) {
             (Ok(url), Ok(None)) => self.client()?.get(url),
             (Ok(url), Ok(Some(body))) => self.client()?.post(url).header(CONTENT_TYPE, JSON).body(body.text),
@@ -204,15 +222,24 @@ impl<A: Data + Send> Http<A> {
         {
             body.extend_from_slice(&chunk);
         }
+        let is_framed = response.version() >= Version::HTTP_2;
         let has = |name| response.headers().contains_key(name);
         let ends_too_soon = || match body.is_empty() {
             // An empty answer is usual for a call that writes, and each of those would be made twice.
             true => status == StatusCode::OK && self.only_reads(request),
             false => serde_json::from_slice::<IgnoredAny>(without_byte_order_mark(&body)).is_err_and(|it| it.is_eof()),
         };
-        let may_be_cut = status.is_success() && !has(CONTENT_LENGTH) && !has(TRANSFER_ENCODING) && ends_too_soon();
+        let is_number = || serde_json::from_slice::<f64>(without_byte_order_mark(&body)).is_ok();
+        let doubt = if !status.is_success() || has(CONTENT_LENGTH) || has(TRANSFER_ENCODING) || is_framed {
+            None
+        } else if ends_too_soon() {
+            Some(Doubt::EndsTooSoon(body.len()))
+        } else {
+            let may_go_on = self.only_reads(request) && body.last().is_some_and(u8::is_ascii_digit) && is_number();
+            may_go_on.then_some(Doubt::EndsInDigit(body.len()))
+        };
         let answer = read_answer(status, &body).map_err(|reason| Refusal { status: status.as_u16(), reason });
-        Ok((answer, may_be_cut.then_some(body.len())))
+        Ok((answer, doubt))
     }
 }
 
