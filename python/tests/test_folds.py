@@ -1,0 +1,49 @@
+"""What it means when a window's fold gives `None`."""
+
+from typing import Any
+
+import pytest
+import tarn
+from known_issues import expect, known_issue, running
+from tarn.testing import JobFailed
+
+
+def folded(fold: Any, initial: Any, *coupons: object) -> list[object]:
+    job = tarn.Job("coupons")
+    orders = job.source("in", dict[str, Any], time=lambda _: 1_700_000_000_000_000, lag=10).key_by(lambda _: 0)
+    orders.window(60, fold, initial=initial, name="fold")[0].map(lambda it: [it.value]).sink("out")
+    with running(job) as run:
+        run.send("in", *({"coupon": it} for it in coupons))
+        run.end_input()
+        return [value for [value] in run.take("out")]
+
+
+@pytest.mark.parametrize("initial", [str, lambda: None])
+def test_a_none_that_a_fold_comes_upon_does_not_keep_the_old_value(initial: Any) -> None:
+    with pytest.raises(JobFailed, match="cannot be changed in place"):
+        folded(lambda _, it: it["coupon"], initial, "a", None)
+
+
+def first(value: str | None, order: dict[str, str]) -> Any:
+    if value is None:
+        return order["coupon"]
+
+
+@pytest.mark.parametrize(
+    ("fold", "initial", "value"),
+    [
+        (first, lambda: None, "a"),
+        (lambda old, it: None if old else it["coupon"], str, "a"),
+        (lambda old, it: it["coupon"] if not old else None, str, "a"),
+        (lambda old, it: old or it["coupon"], lambda: None, "a"),
+        (lambda old, it: [] if old is None else old.append(it["coupon"]), lambda: None, ["a", "b"]),
+        (lambda old, it: old[0].append(it["coupon"]), lambda: ([],), [[None, "a", "b"]]),
+    ],
+)
+def test_a_fold_may_keep_its_value_or_change_it_in_place(fold: Any, initial: Any, value: object) -> None:
+    assert folded(fold, initial, None, "a", "b") == [value]
+
+
+@known_issue("folds")
+def test_nor_does_it_keep_a_value_that_could_have_been_changed_in_place() -> None:
+    expect(folded(lambda _, it: it["coupon"], list, ["a"], None), [None], symptom=[["a"]])
