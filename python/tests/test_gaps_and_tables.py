@@ -77,18 +77,27 @@ def test_a_gap_is_waited_for_while_nothing_has_been_taken_out(tarn_run: Start) -
     assert run.take("out") == []
 
 
-def sorted_beside() -> tarn.Job:
+def sorted_beside(is_reordered: bool = False) -> tarn.Job:
     job = tarn.Job("shares", dead_letters="dead")
     payments = job.source("in", Payment, time=lambda it: 1_700_000_000_000_000 + it.n, lag=20).key_by("card")
-    payments.sort_by_time(name="sort")[0].sink("sorted")
+    by_time = payments.sort_by_time(name="sort")[0]
+    (by_time.reorder("n", first=1, name="after-sort") if is_reordered else by_time).sink("sorted")
     ordered = payments.map(share).key_by("card").reorder("n", first=1, name="reorder")
     ordered.map(lambda it: it.n).sink("out")
     return job
 
 
-@known_issue("fixes-708")
 def test_a_sort_on_another_branch_keeps_no_key_waiting_for_a_dead_letter(tarn_run: Start) -> None:
     run = tarn_run(sorted_beside, faults=False)
+    run.send("in", Payment("a", 0, 1), Payment("a", 1, 2))
+    for _ in range(8):
+        run.advance(10)
+    assert run.take("out") == [2]
+
+
+@known_issue("fixes-708")
+def test_nor_does_one_whose_own_records_go_to_a_reorder(tarn_run: Start) -> None:
+    run = tarn_run(partial(sorted_beside, True), faults=False)
     run.send("in", Payment("a", 0, 1), Payment("a", 1, 2))
     for _ in range(8):
         run.advance(10)

@@ -93,6 +93,7 @@ impl Graph {
             }
             clues.insert(port, clue);
         }
+        self.ports.mark_readers.insert(output.number);
         self.gaps.reorders.push(Described { vertex: output.vertex, output: output.number, clues });
     }
 

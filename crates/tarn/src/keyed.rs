@@ -147,7 +147,10 @@ impl<T: Data, K: Data> Stream<T, K> {
         graph.ports.timed_inputs.extend(is_timed.then_some(number));
         graph.vertices[vertex.0].reads_watermark |= is_timed;
         graph.editor(name).allow_value::<S>();
-        graph.forgetting.extend((timer_kind == Some(TimerKind::ReadMark)).then_some(vertex));
+        if timer_kind == Some(TimerKind::ReadMark) {
+            graph.forgetting.push(vertex);
+            graph.ports.mark_readers.insert(number);
+        }
         let has_timers = timer_kind.is_some();
         if has_timers {
             graph.editor(name).allow_timers(is_timed);

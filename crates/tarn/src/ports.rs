@@ -19,6 +19,8 @@ pub(crate) struct Ports {
     pub changelogs: BTreeSet<usize>,
     /// Those that a stage reads which goes by the watermark.
     pub timed_inputs: BTreeSet<usize>,
+    /// Those that a stage reads, or a `reorder` writes, which goes by the read mark.
+    pub mark_readers: BTreeSet<usize>,
     /// Those that a `process` writes. It may give nothing for the records of some sources.
     pub processed: BTreeSet<usize>,
     /// Those that a stage writes in which a record may wait for minutes: for a service, a timer or its turn.
@@ -76,9 +78,18 @@ impl Ports {
 
     /// Whether what comes of the records at `port` reaches a stage that goes by the watermark.
     pub fn leads_to_timed_input(&self, port: usize) -> bool {
+        self.leads_to(port, &self.timed_inputs)
+    }
+
+    /// The same for the read mark.
+    pub fn leads_to_mark_reader(&self, port: usize) -> bool {
+        self.leads_to(port, &self.mark_readers)
+    }
+
+    fn leads_to(&self, port: usize, others: &BTreeSet<usize>) -> bool {
         let mut later = BTreeSet::from([port]);
         self.links.iter().for_each(|link| later.extend(later.contains(&link.from).then_some(link.to)));
-        !later.is_disjoint(&self.timed_inputs)
+        !later.is_disjoint(others)
     }
 
     /// Whether the records at `port` come from sources, and go on to be a changelog, with no stage that has state on the way.

@@ -113,7 +113,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
     ) -> WithLate<T, T, K> {
         self.note_sort::<O>(name, "records to sort by time".to_owned());
         let tie_break = Arc::new(tie_break);
-        self.add_timed_stage(name, None, move |pipes| Sort::new(pipes, tie_break.clone()))
+        self.add_timed_stage(name, None, move |pipes, wiring| Sort::new(pipes, tie_break.clone(), wiring))
     }
 
     /// Gives each record the count, sum and mean of its key's values over each of `ranges`, up to its own time.
@@ -181,8 +181,8 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         self.note_sort::<V>(name, format!("rolling aggregates over {ranges_us:?} us"));
         self.show_state(name, rolling::show::<A>);
         let mistake = ranges_us.is_empty().then(|| "there are no ranges, so give it one".to_owned());
-        self.add_timed_stage(name, mistake, move |pipes| {
-            RollingAggregates::new(pipes, ranges_us.clone(), value_of.clone())
+        self.add_timed_stage(name, mistake, move |pipes, wiring| {
+            RollingAggregates::new(pipes, ranges_us.clone(), value_of.clone(), wiring)
         })
     }
 

@@ -125,7 +125,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
         choose: impl Fn(T, &mut Context<K>) -> Either<L, R> + Send + Sync + 'static,
     ) -> (Stream<L, K>, Stream<R, K>) {
         let choose = Arc::new(choose);
-        self.add_forked_stage(name, move |pipes| Split { pipes, choose: choose.clone(), key: PhantomData })
+        self.add_forked_stage(name, move |pipes, _| Split { pipes, choose: choose.clone(), key: PhantomData })
     }
 
     /// Gives each record a key, and sends all records with equal keys to one task.
@@ -319,14 +319,15 @@ impl<T: Data, K: 'static> Stream<T, K> {
     pub(crate) fn add_forked_stage<U: Data, V: Data, O: Into<Roles>>(
         self,
         name: &str,
-        recipe: impl Fn(Pipes<T, U, V>) -> O + Send + Sync + 'static,
+        recipe: impl Fn(Pipes<T, U, V>, &Wiring<'_>) -> O + Send + Sync + 'static,
     ) -> (Stream<U, K>, Stream<V, K>) {
         let graph = &mut *self.graph.borrow_mut();
         let feed = self.flow.place(graph);
         graph.links.feed_stage(&feed, name);
         let (input, output, side) = (feed.port, graph.add_port(feed.port.vertex), graph.add_port(feed.port.vertex));
         graph.add_node(input.vertex, Label::Stage(name.to_owned()), move |wiring| {
-            recipe(Pipes { input: wiring.reader(input), output: wiring.writer(output), side: wiring.writer(side) })
+            let pipes = Pipes { input: wiring.reader(input), output: wiring.writer(output), side: wiring.writer(side) };
+            recipe(pipes, wiring)
         });
         graph.ports.ways.forks.insert((output.number, side.number));
         (self.after(graph, &feed, name, output), self.after(graph, &feed, name, side))

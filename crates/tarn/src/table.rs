@@ -90,7 +90,10 @@ impl<T: Data, K: 'static> Stream<T, K> {
         let vertex =
             graph.add_vertex(Vertex { parallelism: writers, sink: true, table: Some(table), ..Vertex::default() });
         let is_dealt_by_key = is_upsert && route.is_keyed() && writers != Some(1);
-        graph.forgetting.extend(is_dealt_by_key.then_some(vertex));
+        if is_dealt_by_key {
+            graph.forgetting.push(vertex);
+            graph.ports.mark_readers.insert(records.number);
+        }
         let arrived = Flow::new(vec![Feed { port: rows, route: route.onward(), stage }]).place_in(graph, vertex);
         if is_upsert {
             graph.note_writer(&arrived, &output);

@@ -4,7 +4,7 @@
 
 use crate::encoding::Data;
 use crate::flow::Feed;
-use crate::graph::Graph;
+use crate::graph::{Graph, Wiring};
 use crate::operators::Pipes;
 use crate::operators::join::{self, IntervalJoin};
 use crate::operators::roles::Roles;
@@ -257,7 +257,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
             Some(layout) => sliding::show(it, layout, its_merge.as_deref()),
             None => windows::show::<A>(it, windows),
         });
-        let results = self.add_timed_stage(name, windows.mistake(), move |pipes| match layout {
+        let results = self.add_timed_stage(name, windows.mistake(), move |pipes, _| match layout {
             Some(layout) => Roles::from(SlidingWindows::new(pipes, layout, fold.clone(), merge.clone())),
             None => Roles::from(FixedWindows::new(pipes, windows, fold.clone())),
         });
@@ -285,7 +285,8 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         self.show_state(name, sessions::show::<A>);
         let (gap_us, functions) = (micros(gap), Arc::new((fold, merge)));
         let mistake = (gap_us == 0).then(|| "the sessions' gap is 0, so raise it".to_owned());
-        let results = self.add_timed_stage(name, mistake, move |pipes| Sessions::new(pipes, gap_us, functions.clone()));
+        let results =
+            self.add_timed_stage(name, mistake, move |pipes, _| Sessions::new(pipes, gap_us, functions.clone()));
         results.0.graph.borrow_mut().editor(name).allow_window::<A>();
         // A session's end depends on which records were late.
         (results.0.after_a_choice(), results.1)
@@ -311,14 +312,14 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         self.graph.borrow_mut().note_type::<Either<T, R>>(name, WAITING);
         self.show_state(name, move |it| join::show::<T, R>(it, micros(before), micros(after)));
         self.merge(other)
-            .add_timed_stage(name, None, move |pipes| IntervalJoin::new(pipes, micros(before), micros(after)))
+            .add_timed_stage(name, None, move |pipes, _| IntervalJoin::new(pipes, micros(before), micros(after)))
     }
 
     pub(crate) fn add_timed_stage<U: Data, O: Into<Roles>>(
         self,
         name: &str,
         mistake: Option<String>,
-        recipe: impl Fn(Pipes<T, U, T>) -> O + Send + Sync + 'static,
+        recipe: impl Fn(Pipes<T, U, T>, &Wiring<'_>) -> O + Send + Sync + 'static,
     ) -> WithLate<U, T, K> {
         let mut graph = self.graph.borrow_mut();
         let feed = self.flow.place(&mut graph);

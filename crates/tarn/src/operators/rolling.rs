@@ -13,6 +13,7 @@ use crate::editing::Editing;
 use crate::encoding::{Data, decode, decode_over, encode_checked};
 use crate::fault::{Result, catch};
 use crate::fusion::Held;
+use crate::graph::Wiring;
 use crate::packed::Packed;
 use crate::pipe::Tag;
 use crate::queryable::Inspection;
@@ -79,10 +80,10 @@ impl<A: Default> Frame<A> {
 }
 
 impl<T: Data + Timed, V: Data, A, F> RollingAggregates<T, V, A, F> {
-    pub fn new(pipes: Pipes<T, Rolling<T, A>, T>, ranges_us: Vec<u64>, value_of: Arc<F>) -> Self {
+    pub fn new(pipes: Pipes<T, Rolling<T, A>, T>, ranges_us: Vec<u64>, value_of: Arc<F>, wiring: &Wiring<'_>) -> Self {
         let (slot, purges, buffer, row_keys, types) = Default::default();
         let queues = Queues { slot, ranges_us, purges, buffer, row_keys, types };
-        RollingAggregates { pipes, value_of, sorter: Sorter::new(), queues }
+        RollingAggregates { pipes, value_of, sorter: Sorter::new(wiring), queues }
     }
 }
 

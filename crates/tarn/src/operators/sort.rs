@@ -13,6 +13,7 @@ use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{Data, afresh, decode, encode_checked};
 use crate::fault::{Fault, Result, catch};
 use crate::fusion::Held;
+use crate::graph::Wiring;
 use crate::lineage::Lineage;
 use crate::packed::Packed;
 use crate::pipe::{Pipe, Rank, Reader, Tag};
@@ -63,6 +64,8 @@ pub(super) fn damaged() -> Fault {
 pub(super) struct Sorter<T, E> {
     pub slot: u8,
     pub deadlines: Deadlines,
+    /// Only if its own records reach a stage that goes by it. A task has one mark, for all its branches.
+    holds_read_mark: bool,
     batch: Batch<T, E>,
     row_keys: Packed,
 }
@@ -95,9 +98,10 @@ struct Marks {
 type Header = (u32, Lineage);
 
 impl<T: Data + Timed, E: Data> Sorter<T, E> {
-    pub fn new() -> Self {
+    pub fn new(wiring: &Wiring<'_>) -> Self {
         let batch = Batch { peers: Vec::new(), records: Vec::new() };
-        Sorter { slot: 0, deadlines: Deadlines::default(), batch, row_keys: Packed::default() }
+        let holds_read_mark = wiring.destinations.iter().any(|port| wiring.graph.ports.leads_to_mark_reader(*port));
+        Sorter { slot: 0, deadlines: Deadlines::default(), holds_read_mark, batch, row_keys: Packed::default() }
     }
 
     /// Stores the step's records, and gives how many there were.
@@ -183,7 +187,7 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
     /// Lets a [read mark](tarn_protocol::Watermark::read_us) pass only once the records that came before it have left.
     fn hold_read_mark(&mut self, step: &mut Step<'_>) -> Result<()> {
         let row = step.rows.resolve(&[b"\xffmark", &[self.slot][..]].concat())?;
-        if self.deadlines.timers.next_us().is_none() {
+        if !self.holds_read_mark || self.deadlines.timers.next_us().is_none() {
             step.rows.unwatched().clear(row, ENGINE_SLOT);
             return Ok(());
         }
@@ -264,8 +268,8 @@ pub(crate) struct Sort<T, O, F> {
 }
 
 impl<T: Data + Timed, O: Data, F> Sort<T, O, F> {
-    pub fn new(pipes: Pipes<T, T, T>, tie_break: Arc<F>) -> Self {
-        Sort { pipes, tie_break, sorter: Sorter::new() }
+    pub fn new(pipes: Pipes<T, T, T>, tie_break: Arc<F>, wiring: &Wiring<'_>) -> Self {
+        Sort { pipes, tie_break, sorter: Sorter::new(wiring) }
     }
 }
 
