@@ -11,6 +11,9 @@ That holds for all of a new primary's calls, since its predecessor may have made
 
 **Not chosen.** Trying every 409 again, which would make each true conflict wait out its timeout.
 
-**Cost.** In the first timeout after a start or a takeover, a true 409 waits for the end of that time, and its key's records wait behind it.
+**Cost.** In the first timeout after a takeover or a rollback, a true 409 waits for the end of that time, and its key's records wait behind it.
+The test of clients and connectors at 52b77b7e measured 12 to 18 s without output, with a timeout of 15 s and a true 409 for one call in five (clients-405).
+That was so after every start. Now it is not after a first start, a stop or an upgrade, unless the job has rolled back before or began with an import.
+After a failure it must stay: a true 409 and one for a call that is under way can be the same bytes, and only waiting tells them apart.
 
-**Test.** `a_conflict_is_final_unless_an_earlier_attempt_may_be_its_cause`, in `crates/tarn/tests/jobs/http.rs`.
+**Tests.** `a_conflict_is_final_unless_an_earlier_attempt_may_be_its_cause`, in `crates/tarn/tests/jobs/http.rs`, and `python/tests/test_conflicts.py`.

@@ -13,6 +13,8 @@
 **Still open** for a key that was removed as idle, also while its record waited in a `reorder`. To tell it from a new key takes something for each key that was ever removed, and that is not bounded.
 The stage could keep only the newest time that it has removed, and withhold from every new key whose range reaches back to that. But the history of a new customer would then get `None` throughout, though nothing was lost.
 
+[The argument for deletions](known-110-deleted-key-returns.md) holds here too: with bounded state, some key that was removed looks like one that never came.
+
 **Cost.** A sparse key keeps up to 16 more buckets. Code that compares a count fails on the `None`. What earlier releases dropped, and a key that was removed as idle, leave no trace.
 
 **Test.** `answers_to_late_and_future_records_are_those_of_a_plain_query`, in `crates/tarn/tests/jobs/features.rs`.

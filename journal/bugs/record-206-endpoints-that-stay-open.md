@@ -12,6 +12,8 @@ An upgrade made the id a `UUID`, and retries with capitals were scored again. Id
 | Admit by the id as it was sent | Two spellings of one UUID would both be scored, and share one answer |
 | Refuse that upgrade | It is sound for callers who write UUIDs in the usual form, and the only way past would be another URL |
 
+Refusing only where a remembered id would change does not work either. From `UUID` to text, state has only the usual spelling, and says nothing of how callers write.
+
 Its test is in `python/tests/test_known_issues_endpoints.py`.
 
 ## record-207
@@ -22,5 +24,7 @@ Ten payments of one card, each sent once the last was `stored`, were scored in a
 | --- | --- |
 | Sort requests by their stamps | Each would wait for the read mark, which moves twice a second. Two gateways' stamps do not show their order anyway |
 | One partition, and one task that admits | An endpoint could not grow beyond one core |
+
+Two requests that went through two gateways into two partitions leave the same bytes in the store in either order, but for stamps from two clocks. So only one partition could keep their order.
 
 Its test is in `known_issues` of `crates/tarn/tests/serving.rs`.

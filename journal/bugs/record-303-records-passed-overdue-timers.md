@@ -8,8 +8,18 @@
 
 **Fix.** Input has that turn only if the timers have waited less than 100 ms, or less than twice as long as they had for that step. A step that fires the most timers that any may now also counts as having left some.
 
-**What is left.** Frames that are on their way during a stop or a savepoint still pass late timers, since those would keep the job from coming to rest. By reading the code, so do records after the second of two stalls that have a single step between them.
+**In a stop** it showed with no stall at all. While the stop waited for a slow lookup, 200 timers fell due, and the answered record found state that should have been cleared 2 s before.
+A step for answers fired no timers, and one for frames only eight, which is the budget after a lull.
+Now frames and answers wait for late timers in a stop or a savepoint too, and answers do so at any time. A wait of a second counts as a stall even if the step before followed one.
 
-**Cost.** After a stall, records wait for the overdue timers, as they did after most stalls.
+**What is left.** Each of these keeps something else from never ending.
 
-**Tests** are in `crates/tarn-runtime/src/worker/task/precedence.rs`.
+| a record passes timers | or else |
+| --- | --- |
+| If it is an answer, and a timer before a lookup of its task is due too | Timers and calls could cause each other, and [the job would never stop](operators-11-stop-never-ends.md) |
+| That fell due after it began to wait in a stop, in a task whose timers never run out | A job that has too many timers could not be stopped and rescaled |
+| After five stalls in a row with single steps between them, or after two of under a second | A worker whose rounds are all slow would take no input. To fire all that are due in that step would leave its length and its frames unbounded |
+
+**Cost.** After a stall, records wait for the overdue timers. So does a stop or a savepoint, if records are on their way to such a task. Where every round takes over a second, input has each fifth one.
+
+**Tests** are in `crates/tarn-runtime/src/worker/task/precedence.rs` and `python/tests/test_stopping_timers.py`.

@@ -27,6 +27,16 @@ def pad(payment: int, cx: tarn.Context):
     return [0] * (cx.now_us() % 997) + [payment]
 payments = job.source("in", int).flat_map(pad).filter(lambda it: it > 0).key_by(lambda it: it)
 """
+# Whichever of an order and its payment comes second releases the charge.
+BY_MEETING = f"""{SERVICE}
+class Met(tarn.State):
+    count: int = 0
+def meet(payment: int, met: Met):
+    met.count += 1
+    return payment if met.count == 2 else None
+both = job.source("in", int).union(job.source("orders", int))
+pay(both.key_by(lambda it: it).process(meet))
+"""
 
 
 def calls(folder: Path) -> list[str]:
@@ -49,6 +59,21 @@ def test_a_rollback_changes_no_key_of_a_call_whose_way_chance_chose(tmp_path: Pa
         assert len(set(calls(tmp_path))) == 1
         job.send("in", 2)
         stop(job)
+
+
+def test_nor_does_it_change_the_key_of_a_call_that_the_second_of_two_streams_released(tmp_path: Path) -> None:
+    with launch(tmp_path, BY_MEETING, "--checkpoint-interval", "1h") as job:
+        workers = job.await_protection()["workers"]
+        for payment, streams in enumerate([("in", "orders"), ("orders", "in")]):
+            for stream in streams:
+                job.send(stream, payment)
+        wait_for(lambda: calls(tmp_path)[1:])
+        for worker in workers:
+            os.kill(worker["pid"], signal.SIGKILL)
+        wait_for(lambda: calls(tmp_path)[3:])
+        (tmp_path / "answer").touch()
+        assert sorted(job.values("out", 2)) == [0, 1]
+        assert len(set(calls(tmp_path))) == 2
 
 
 @known_issue("record-204")

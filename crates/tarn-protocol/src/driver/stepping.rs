@@ -70,6 +70,8 @@ pub trait Stepping {
 pub struct Offer<'a> {
     /// Whether it will be given frames.
     pub has_frames: bool,
+    /// Whether any wait, even if it has no room for them.
+    pub frames_wait: bool,
     /// Its frame and that frame's producer, if it has just one. It may then choose to [read only a part](StepResult::leaves_frame).
     pub lone_frame: Option<(TaskId, &'a Bytes)>,
     /// The task has consumed every frame that came before this. To act on it is a decision like any other.

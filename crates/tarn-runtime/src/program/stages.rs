@@ -94,6 +94,9 @@ pub trait Asking {
     /// Replay is over: start the lookups that are still unanswered. Until now no service may be called.
     fn go_live(&mut self);
 
+    /// Says, before that, that a former primary may have made any of its calls in steps that were lost with it.
+    fn expect_repeated_calls(&mut self);
+
     /// Gives it the tick of its next step, and the last complete cut. A call whose id depends on what a step chose is made only
     /// once a cut has that step. Where no step is ever taken afresh this is never called, and no call waits.
     fn follow_cuts(&mut self, tick: tarn_protocol::Tick, cut: tarn_protocol::Tick);
@@ -118,6 +121,12 @@ pub trait Asking {
 
     /// Those answers, compactly encoded for the decision log; empty if there are none. The next step is given them.
     fn take_answers(&mut self) -> Vec<u8>;
+
+    /// The same, but the answers to lookups are left for a later step.
+    fn take_schemas(&mut self) -> Vec<u8>;
+
+    /// Whether a timer that is due by then may lead to a call.
+    fn has_timer_before_lookup(&self, clock_us: u64) -> bool;
 
     /// Whether it can take a live step at all. False while a sink waits for a schema registry.
     fn can_step(&self) -> bool;

@@ -69,6 +69,8 @@ pub(crate) trait Reading {
 pub(crate) trait Calling {
     fn go_live(&mut self);
 
+    fn expect_repeated_calls(&mut self);
+
     fn follow_cuts(&mut self, tick: Tick, cut: Tick);
 
     fn awaits_cut(&self) -> bool;

@@ -31,10 +31,6 @@ impl<C> Unsettled<C> {
         std::iter::from_fn(move || self.calls.pop_front_if(|(tick, _)| *tick < cut).map(|(_, call)| call))
     }
 
-    pub fn may_retake_steps(&self) -> bool {
-        self.tick.is_some()
-    }
-
     pub fn count(&self) -> usize {
         self.calls.len()
     }

@@ -11,6 +11,10 @@ impl Asking for Task {
         self.schemas.iter_mut().for_each(Schemas::go_live);
     }
 
+    fn expect_repeated_calls(&mut self) {
+        self.lookups().for_each(|mut lookup| lookup.expect_repeated_calls());
+    }
+
     fn follow_cuts(&mut self, tick: Tick, cut: Tick) {
         self.lookups().for_each(|mut lookup| lookup.follow_cuts(tick, cut));
     }
@@ -46,6 +50,17 @@ impl Asking for Task {
             self.lookups().for_each(|mut lookup| lookup.take_answers(&mut answers));
         }
         answers
+    }
+
+    fn take_schemas(&mut self) -> Vec<u8> {
+        let mut answers = Vec::new();
+        self.schemas.iter_mut().filter(|it| it.has_answers()).for_each(|schemas| schemas.take_answers(&mut answers));
+        answers
+    }
+
+    fn has_timer_before_lookup(&self, clock_us: u64) -> bool {
+        let last_lookup = self.lookups.last().map_or(0, |(member, _)| *member);
+        self.operators().take(last_lookup).filter_map(|it| it.next_timer_us()).any(|due_us| due_us <= clock_us)
     }
 
     fn can_step(&self) -> bool {

@@ -9,7 +9,7 @@ use crate::worker::task::TaskRunner;
 use bytes::Bytes;
 use std::cell::RefCell;
 use tarn_protocol::worker::{Offer, StepResult, Stepping};
-use tarn_protocol::{Reliance, Role, TaskId, Watermark};
+use tarn_protocol::{Assignment, Reliance, Role, TaskId, Watermark};
 
 impl Stepping for WorkerDriver {
     fn start(&mut self, primary: Role, memo: Bytes) {
@@ -45,9 +45,12 @@ impl Stepping for WorkerDriver {
     }
 
     fn go_live(&mut self, primary: Role) {
+        // A stop waits for all calls. Only a failure, or the run that a savepoint is of, can have left one under way.
+        let Assignment { rollback, rollbacks, provenance, .. } = &*self.assignment;
+        let may_repeat_calls = primary.since != *rollback || *rollbacks > 0 || !provenance.imports.is_empty();
         let replica = self.replica(primary);
         (replica.is_catching_up, replica.ledger_pages) = (true, None);
-        replica.startup.running_mut().into_iter().for_each(TaskRunner::go_live);
+        replica.startup.running_mut().into_iter().for_each(|running| running.go_live(may_repeat_calls));
     }
 
     fn room_bytes(&mut self, primary: Role) -> usize {

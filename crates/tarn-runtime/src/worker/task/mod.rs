@@ -256,7 +256,10 @@ impl TaskRunner {
         }
     }
 
-    pub fn go_live(&mut self) {
+    pub fn go_live(&mut self, may_repeat_calls: bool) {
+        if may_repeat_calls {
+            self.stages.expect_repeated_calls();
+        }
         self.is_live = true;
         self.precedence.go_live();
         self.source.iter_mut().for_each(|source| source.go_live(&self.stages.dormant_partitions()));
@@ -371,16 +374,18 @@ impl TaskRunner {
     pub fn choose(&mut self, offer: Offer) -> Option<Bytes> {
         self.stages.follow_cuts(offer.tick, offer.cut);
         self.has_looked = false;
-        let Offer { has_frames, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
+        let Offer { has_frames, frames_wait, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
         let hold =
             self.process.input_hold.lock().filter(|(hold, at)| offer.tick <= hold.last && at.elapsed() < hold.time);
         let is_stopping = is_stopping || hold.is_some();
         self.precedence.is_stopping = is_stopping;
-        if hold.is_some_and(|(hold, _)| !hold.takes_answers) && !has_frames && self.has_room() {
+        self.awaits_loading = watermarks.loaded().unwrap_or(0) < self.stages.awaited_turn();
+        let is_timers_turn = !has_frames && self.must_fire_first();
+        let is_for_frames = has_frames || frames_wait && is_timers_turn && self.has_room();
+        if hold.is_some_and(|(hold, _)| !hold.takes_answers) && !is_for_frames && self.has_room() {
             return None;
         }
-        self.awaits_loading = watermarks.loaded().unwrap_or(0) < self.stages.awaited_turn();
-        if !self.can_step() || is_stopping && !has_frames && !self.stages.has_answers() {
+        if !self.can_step() || is_stopping && !is_for_frames && !self.stages.has_answers() {
             return None;
         }
         self.source.iter_mut().for_each(|source| source.follow_checkpoints(&offer));
@@ -411,8 +416,10 @@ impl TaskRunner {
             let sender = (producer, self.process.job.topology.locate(producer).0);
             self.parts.choose(&*self.stages, sender, frame, self.budget.part_bytes(now, frame.len())?)
         });
-        // If answers fired timers, and those made calls, a stopping job would never come to rest. Frames run out.
-        let timers_bits = match self.awaits_loading || is_stopping && !has_frames {
+        // If answers fired timers that made calls, a stopping job would never come to rest. Frames run out.
+        let timers_may_call = timer_due && self.stages.has_timer_before_lookup(clock_us);
+        let is_for_answers = timer_due && !timers_may_call;
+        let timers_bits = match self.awaits_loading || is_stopping && !is_for_frames && !is_for_answers {
             true => NO_TIMERS,
             false => self.budget.timers(now).map_or(0, |most| most.ilog2() as u8 + 1),
         };
@@ -425,7 +432,11 @@ impl TaskRunner {
                 witness.map_or(InputDetail::None, |sum| InputDetail::Witness(sum.to_le_bytes()))
             }
         };
-        let (answers, limits) = (&self.stages.take_answers(), self.limits.choose(&self.process.output_limits));
+        // Answers wait for late timers as frames do, unless those would add to the calls meanwhile.
+        let answers_wait = is_timers_turn && is_for_answers;
+        let answers = &if answers_wait { self.stages.take_schemas() } else { self.stages.take_answers() };
+        self.precedence.note_choice(clock_us, is_timers_turn && timers_bits != NO_TIMERS);
+        let limits = self.limits.choose(&self.process.output_limits);
         let choices = Decisions { elapsed_us, seed, reads, answers, detail, timers_bits, limits };
         let mut encoded = postcard::to_extend(&choices, Vec::with_capacity(USUAL_DECISIONS_BYTES));
         if let Some(timing) = timing.filter(|timing| self.last_watermark.must_log(timing)) {
@@ -571,7 +582,8 @@ impl TaskRunner {
         let excused = checking + fixed_cost + if is_few { read_time - reads_before.1 } else { Duration::ZERO };
         let timers = std::mem::take(&mut self.output.timers);
         let has_timers_left = timers_max.is_some_and(|most| most > 0 && timers >= most as usize);
-        let may_have_timers_left = has_timers_left || timers >= STEP_TIMERS_MAX;
+        let barred_timers = timers_max == Some(0) && first_due_us.is_some_and(|due_us| due_us <= self.clock_us);
+        let may_have_timers_left = has_timers_left || barred_timers || timers >= STEP_TIMERS_MAX;
         self.precedence.note_step(self.clock_us, first_due_us, taken_bytes > 0, may_have_timers_left);
         self.was_full = self.budget.note(started, took.saturating_sub(excused), taken_bytes, timers) || has_timers_left;
         if let Some(delay) = &mut self.delay {

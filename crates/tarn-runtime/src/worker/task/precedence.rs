@@ -5,38 +5,60 @@
 
 /// A timer that is later than this is fired in a step without records. Ordinary rounds are far shorter.
 const LATENESS_MAX_US: u64 = 100_000;
+/// A wait of this long is a stall, unless it comes before so many steps in a row.
+const STALL_US: u64 = 1_000_000;
+const STALLS_MAX: u8 = 4;
 
 #[derive(Default)]
 pub(super) struct Precedence {
-    /// Timers alone then cause no step, so the frames that are left must not wait for them.
     pub is_stopping: bool,
+    /// In a stop, input waits only for the timers that were due when it began to. Others may never run out.
+    awaited_until_us: Option<u64>,
     /// The rest is of the last step.
+    was_timers_turn: bool,
     clock_us: u64,
     took_input: bool,
     left_timers: bool,
     /// For how long its first timer had been waiting for a step.
     lateness_us: u64,
+    /// How many steps in a row, up to it, have followed a stall and taken no input.
+    stalls: u8,
 }
 
 impl Precedence {
+    /// Called before each live step.
+    pub fn note_choice(&mut self, clock_us: u64, is_timers_turn: bool) {
+        self.awaited_until_us =
+            self.awaited_until_us.or(is_timers_turn.then_some(clock_us)).filter(|_| self.is_stopping);
+        self.was_timers_turn = is_timers_turn;
+    }
+
     pub fn note_step(&mut self, clock_us: u64, first_due_us: Option<u64>, took_input: bool, left_timers: bool) {
         let lateness_us = first_due_us.map_or(0, |due_us| self.wait_us(due_us, clock_us));
-        *self = Precedence { clock_us, took_input, left_timers, lateness_us, ..*self };
+        let stalls = if lateness_us >= STALL_US && !took_input { self.stalls.saturating_add(1) } else { 0 };
+        let awaited_until_us = self.awaited_until_us.filter(|_| self.was_timers_turn || left_timers);
+        *self = Precedence { awaited_until_us, clock_us, took_input, left_timers, lateness_us, stalls, ..*self };
     }
 
     /// The rounds of another primary say nothing of this one's.
     pub fn go_live(&mut self) {
-        self.lateness_us = 0;
+        (self.lateness_us, self.stalls) = (0, 0);
     }
 
     /// `due_us` is that of the first timer.
     pub fn is_timers_turn(&self, due_us: u64, now_us: u64) -> bool {
         let is_late = match self.took_input {
             true => now_us.saturating_sub(due_us) >= LATENESS_MAX_US,
-            // Rounds cannot keep doubling in length, so this starves no input.
-            false => self.wait_us(due_us, now_us) >= LATENESS_MAX_US.max(self.lateness_us.saturating_mul(2)),
+            false => self.wait_us(due_us, now_us) >= self.usual_wait_max_us(),
         };
-        !self.is_stopping && (is_late || self.left_timers && due_us <= self.clock_us.min(now_us))
+        let is_awaited = self.awaited_until_us.is_none_or(|until_us| due_us <= until_us);
+        is_awaited && (is_late || self.left_timers && due_us <= self.clock_us.min(now_us))
+    }
+
+    /// Rounds cannot keep doubling in length, so this starves no input.
+    fn usual_wait_max_us(&self) -> u64 {
+        let doubled_us = LATENESS_MAX_US.max(self.lateness_us.saturating_mul(2));
+        if self.stalls < STALLS_MAX { doubled_us.min(STALL_US) } else { doubled_us }
     }
 
     fn wait_us(&self, due_us: u64, now_us: u64) -> u64 {
@@ -72,16 +94,51 @@ mod tests {
         assert_eq!((0..100).filter(takes_input).count(), 50);
     }
 
+    /// Whether input has each of these turns, if every step follows a stall in which a timer fell due.
+    fn turns_between_stalls(count: u64) -> Vec<bool> {
+        let mut precedence = Precedence::default();
+        let takes_input = |stall: u64| {
+            let (due_us, now_us) = ((9 * stall + 1) * SECOND_US, 9 * (stall + 1) * SECOND_US);
+            let takes_input = !precedence.is_timers_turn(due_us, now_us);
+            precedence.note_step(now_us, Some(due_us), takes_input, false);
+            takes_input
+        };
+        (0..count).map(takes_input).collect()
+    }
+
+    #[test]
+    fn timers_come_first_after_two_stalls_with_one_step_between() {
+        let mut precedence = Precedence::default();
+        precedence.note_step(9 * SECOND_US, Some(SECOND_US), false, false);
+        assert!(precedence.is_timers_turn(10 * SECOND_US, 18 * SECOND_US), "input passes them");
+    }
+
+    #[test]
+    fn stalls_without_end_starve_no_input() {
+        assert_eq!(turns_between_stalls(100).into_iter().filter(|it| *it).count(), 20);
+    }
+
+    #[test]
+    fn in_a_stop_input_waits_once_for_timers_that_never_run_out() {
+        let mut precedence = Precedence { is_stopping: true, ..Precedence::default() };
+        let takes_input = |step: u64| {
+            let (due_us, now_us) = (step * SECOND_US, (step + 10) * SECOND_US);
+            let is_timers_turn = precedence.is_timers_turn(due_us, now_us);
+            precedence.note_choice(now_us, is_timers_turn);
+            precedence.note_step(now_us, Some(due_us), !is_timers_turn, true);
+            !is_timers_turn
+        };
+        assert_eq!(Vec::from_iter((0..30).map(takes_input)), Vec::from_iter((0..30).map(|step| step > 10)));
+    }
+
     mod known_issues {
         use super::*;
 
         /// record-303.
         #[test]
         #[should_panic(expected = "input passes them")]
-        fn timers_come_first_after_two_stalls_with_one_step_between() {
-            let mut precedence = Precedence::default();
-            precedence.note_step(9 * SECOND_US, Some(SECOND_US), false, false);
-            assert!(precedence.is_timers_turn(10 * SECOND_US, 18 * SECOND_US), "input passes them");
+        fn timers_come_first_after_five_stalls_with_single_steps_between() {
+            assert!(!turns_between_stalls(5).contains(&true), "input passes them");
         }
     }
 }
