@@ -18,10 +18,11 @@ def check_of_none(function: Any, initial: Initial) -> Callable[[object], None] |
 
 def _says_none(function: Any) -> bool:
     """Whether its code has a `None` that it may return, as it does if it can end without a `return`."""
+    code = list(dis.get_instructions(function))
     return any(
         (one.opname, one.argval) == ("RETURN_CONST", None)
         or ((one.opname, one.argval) == ("LOAD_CONST", None) and next_one.opname.startswith(("RETURN", "JUMP")))
-        for one, next_one in itertools.pairwise([*(code := list(dis.get_instructions(function))), code[-1]])
+        for one, next_one in itertools.pairwise([*code, code[-1]])
     )
 
 
