@@ -162,7 +162,9 @@ def test_a_number_that_was_cut_off_is_no_answer_to_a_post(tarn_run: Start) -> No
     expect(answers_of_a_closing_server(tarn_run, [b"12", b"123"], 1, posts=True), [123], symptom=[12])
 
 
-@pytest.mark.parametrize("headers", [b"x: y\r\n" * 120, b"x: y,\r\n z\r\n", b"x : y\r\n"], ids=["many", "folded", "gap"])
+@pytest.mark.parametrize(
+    "headers", [b"x: y\r\n" * 120, b"x: y,\r\n z\r\n", b"x : y\r\n"], ids=["many", "folded", "gap"]
+)
 def test_an_answer_with_unusual_headers_is_read(tarn_run: Start, headers: bytes) -> None:
     class Unusual(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
