@@ -10,6 +10,8 @@
 
 **Not chosen.** Doing so for every timer that a timer sets. One that repeats an old answer would give it to a later request that never came near it.
 
+**What is left.** If one request began two such timers, only the first to fire is freed. The later request then gets the fallback if the other has its answer. A cure needs a count in the stored entry.
+
 **Cost.** In a stage with timers, each request and each of its timers looks for one more row. A key has rows for that only while such a timer runs.
 
-**Tests.** The two named `a_timer_that_sets_itself_again_…`, in `crates/tarn/tests/serving.rs`.
+**Tests.** The two named `a_timer_that_sets_itself_again_…`, in `crates/tarn/tests/serving.rs`. What is left has an expected failure there.

@@ -8,6 +8,9 @@
 
 **Fix.** A source with `idle_after` does not count as idle from when anything keeps it from stepping until it has looked at its partitions again.
 
+**Two more ways** to be kept from stepping were found by the same check at 52b77b7e. A source that waited for its turn behind slow stages had up to 360 late records (record-402), and so it was with one that stood still for a trade while etcd was away (record-403).
+Now a standstill counts too, and so does a wait of 200 ms for a turn. If every missed turn counted, some source of a busy job would always lack one, and no window would close.
+
 **Cost.** Windows wait meanwhile, even if the partition is still quiet.
 
-**Test.** `python/tests/test_idleness.py`.
+**Tests** are in `python/tests/test_idleness.py` and `crates/tarn-runtime/src/worker/task/last_look.rs`.

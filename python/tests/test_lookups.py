@@ -148,8 +148,9 @@ def test_an_answer_that_seems_cut_off_is_asked_for_again(tarn_run: Start) -> Non
     assert answers_of_a_closing_server(tarn_run, [b"", b"[1]", b"[2", b"[2]", b"", b""], 3) == [[1], [2], None]
 
 
-def test_a_post_that_is_answered_with_nothing_is_sent_once(tarn_run: Start) -> None:
-    assert answers_of_a_closing_server(tarn_run, [b"", b'"again"'], 1, posts=True) == [None]
+@pytest.mark.parametrize("nothing", [b"", b"\n"])
+def test_a_post_that_is_answered_with_nothing_is_sent_once(tarn_run: Start, nothing: bytes) -> None:
+    assert answers_of_a_closing_server(tarn_run, [nothing, b'"again"'], 1, posts=True) == [None]
 
 
 def test_a_number_that_was_cut_off_is_asked_for_again(tarn_run: Start) -> None:

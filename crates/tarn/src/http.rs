@@ -224,7 +224,7 @@ impl<A: Data + Send> Http<A> {
         }
         let is_framed = response.version() >= Version::HTTP_2;
         let has = |name| response.headers().contains_key(name);
-        let ends_too_soon = || match body.is_empty() {
+        let ends_too_soon = || match body.trim_ascii().is_empty() {
             // An empty answer is usual for a call that writes, and each of those would be made twice.
             true => status == StatusCode::OK && self.only_reads(request),
             false => serde_json::from_slice::<IgnoredAny>(without_byte_order_mark(&body)).is_err_and(|it| it.is_eof()),
@@ -250,7 +250,7 @@ fn read_answer<A: Data>(status: StatusCode, body: &[u8]) -> Result<A, String> {
     if body.len() > BODY_BYTES_MAX {
         return Err(format!("the body is longer than {BODY_BYTES_MAX} bytes"));
     }
-    let document = if body.is_empty() { b"null" } else { body };
+    let document = if body.trim_ascii().is_empty() { b"null" } else { body };
     from_json(without_byte_order_mark(document))
         .map_err(|error| format!("the body is not the JSON that was expected: {error}"))
 }

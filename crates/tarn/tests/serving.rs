@@ -531,6 +531,38 @@ mod known_issues {
         assert_eq!(run.written("scored"), 1, "it is scored again");
     }
 
+    /// record-211.
+    #[test]
+    #[should_panic(expected = "it gets only the fallback")]
+    fn either_of_two_recurring_timers_may_answer_the_id_that_began_them_once_more() {
+        for answering in [0, 1] {
+            let job = Job::new("visits");
+            job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER))
+                .key_by(|_| ())
+                .process_with_timers(
+                    "batch",
+                    |visit, (ticks, held): &mut (u32, Option<Visit>), cx| {
+                        if *ticks == 0 {
+                            [SECOND, SECOND].into_iter().for_each(|delay| cx.set_timer(delay));
+                        }
+                        held.replace(visit)
+                    },
+                    move |(ticks, held), cx| {
+                        cx.set_timer(SECOND);
+                        *ticks += 1;
+                        held.take_if(|_| *ticks % 2 == answering)
+                    },
+                )
+                .reply("visit");
+            let mut run = TestRun::new(job, 1).unwrap();
+            for (page, time) in [(2, 4 * REMEMBER), (3, 10 * SECOND)] {
+                visit(&mut run, 1, page);
+                pass(&mut run, time).unwrap();
+            }
+            assert!(!visit(&mut run, 1, 3).is_fallback, "it gets only the fallback");
+        }
+    }
+
     /// record-207.
     #[test]
     #[should_panic(expected = "out of order")]

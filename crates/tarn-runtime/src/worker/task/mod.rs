@@ -1,6 +1,7 @@
 //! A primary's code at work: making a step's decisions, and running the stages on them.
 
 pub(crate) mod edits;
+mod last_look;
 pub(crate) mod partial_frames;
 mod precedence;
 pub(crate) mod sampling;
@@ -28,6 +29,7 @@ use crate::retry::warn_while_kept;
 use crate::status::TaskPosition;
 use crate::threads::die;
 use bytes::Bytes;
+use last_look::LastLook;
 use partial_frames::{Begun, Parts};
 use precedence::Precedence;
 use sampling::Sampling;
@@ -121,7 +123,7 @@ pub(crate) struct TaskRunner {
     /// Only a live source has one, in a job with `idle_after`.
     delay: Option<WatermarkDelay>,
     /// Whether a source has looked at its partitions since it was last kept from taking a step.
-    has_looked: bool,
+    last_look: LastLook,
     began: Began,
     output: StepOutput,
     budget: Budget,
@@ -203,7 +205,7 @@ impl TaskRunner {
         Ok(TaskRunner {
             budget: Budget::new(Instant::now(), source.is_some(), primaries),
             delay: None,
-            has_looked: false,
+            last_look: LastLook::default(),
             parts: Parts::new(memo.begun),
             limits: LoggedLimits::new(planned.shape.sink),
             key_encoding: KeyEncoding::of_first_format(instance.first_format),
@@ -310,9 +312,9 @@ impl TaskRunner {
         self.stages.watermark().map(|actual| self.delay.as_ref().map_or(actual, |delay| delay.apply(actual)))
     }
 
-    pub fn may_have_woken(&mut self, is_held: bool) -> bool {
-        self.has_looked &= !is_held;
-        !self.has_looked && self.timing.as_ref().is_some_and(|(event_time, _)| event_time.idle_after.is_some())
+    pub fn may_have_woken(&mut self, is_held: bool, has_turn: bool) -> bool {
+        let has_looked = self.last_look.still_counts(is_held, has_turn);
+        !has_looked && self.timing.as_ref().is_some_and(|(event_time, _)| event_time.idle_after.is_some())
     }
 
     pub fn counting(&self) -> &dyn Counting {
@@ -373,7 +375,7 @@ impl TaskRunner {
 
     pub fn choose(&mut self, offer: Offer) -> Option<Bytes> {
         self.stages.follow_cuts(offer.tick, offer.cut);
-        self.has_looked = false;
+        self.last_look = LastLook::default();
         let Offer { has_frames, frames_wait, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
         let hold =
             self.process.input_hold.lock().filter(|(hold, at)| offer.tick <= hold.last && at.elapsed() < hold.time);
@@ -403,15 +405,15 @@ impl TaskRunner {
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);
         let (timing, is_news) = self.choose_timing(watermark, as_of, &reads).unzip();
-        self.has_looked = true;
-        let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(Instant::now()));
+        let now = Instant::now();
+        self.last_look = LastLook::at(now);
+        let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(now));
         let has_work = has_frames || releases || is_news == Some(true) || !reads.is_empty() || timer_due;
         if !has_work && !self.stages.has_answers() && !self.edits.want_step() {
             return None;
         }
         let elapsed_us = clock_us.wrapping_sub(self.clock_us).cast_signed();
         let seed = (!std::mem::replace(&mut self.has_drawn_seed, true)).then(rand::random);
-        let now = Instant::now();
         let part_bytes = lone_frame.and_then(|(producer, frame)| {
             let sender = (producer, self.process.job.topology.locate(producer).0);
             self.parts.choose(&*self.stages, sender, frame, self.budget.part_bytes(now, frame.len())?)
