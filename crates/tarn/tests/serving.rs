@@ -458,22 +458,24 @@ fn a_longer_memory_holds_for_the_ids_that_the_job_has() {
     expect_one_scoring(run.restart_as(dawdling(60 * REMEMBER, SECOND), 1).unwrap()).unwrap();
 }
 
-#[test]
-fn a_timer_that_sets_itself_again_may_answer_the_id_that_began_it_once_more() {
+/// The first request begins so many recurring timers, which take turns. Only one of them gives answers.
+fn expect_an_answer_once_more(timers: u32, answering: u32) {
     let job = Job::new("visits");
     job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER))
         .key_by(|_| ())
         .process_with_timers(
             "batch",
-            |visit, (is_ticking, held): &mut (bool, Option<Visit>), cx| {
-                if !std::mem::replace(is_ticking, true) {
-                    cx.set_timer(SECOND);
+            move |visit, (ticks, held): &mut (u32, Option<Visit>), cx| {
+                if *ticks == 0 {
+                    (0..timers).for_each(|_| cx.set_timer(SECOND));
+                    *ticks = 1;
                 }
                 held.replace(visit)
             },
-            |(_, held), cx| {
+            move |(ticks, held), cx| {
                 cx.set_timer(SECOND);
-                held.take()
+                *ticks += 1;
+                held.take_if(|_| *ticks % timers == answering)
             },
         )
         .reply("visit");
@@ -483,6 +485,11 @@ fn a_timer_that_sets_itself_again_may_answer_the_id_that_began_it_once_more() {
         pass(&mut run, time).unwrap();
     }
     assert!(!visit(&mut run, 1, 3).is_fallback, "it gets only the fallback");
+}
+
+#[test]
+fn a_timer_that_sets_itself_again_may_answer_the_id_that_began_it_once_more() {
+    expect_an_answer_once_more(1, 0);
 }
 
 #[test]
@@ -535,32 +542,7 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "it gets only the fallback")]
     fn either_of_two_recurring_timers_may_answer_the_id_that_began_them_once_more() {
-        for answering in [0, 1] {
-            let job = Job::new("visits");
-            job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER))
-                .key_by(|_| ())
-                .process_with_timers(
-                    "batch",
-                    |visit, (ticks, held): &mut (u32, Option<Visit>), cx| {
-                        if *ticks == 0 {
-                            [SECOND, SECOND].into_iter().for_each(|delay| cx.set_timer(delay));
-                        }
-                        held.replace(visit)
-                    },
-                    move |(ticks, held), cx| {
-                        cx.set_timer(SECOND);
-                        *ticks += 1;
-                        held.take_if(|_| *ticks % 2 == answering)
-                    },
-                )
-                .reply("visit");
-            let mut run = TestRun::new(job, 1).unwrap();
-            for (page, time) in [(2, 4 * REMEMBER), (3, 10 * SECOND)] {
-                visit(&mut run, 1, page);
-                pass(&mut run, time).unwrap();
-            }
-            assert!(!visit(&mut run, 1, 3).is_fallback, "it gets only the fallback");
-        }
+        (0..2).for_each(|answering| expect_an_answer_once_more(2, answering));
     }
 
     /// record-207.
