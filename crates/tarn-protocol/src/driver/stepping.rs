@@ -50,8 +50,8 @@ pub trait Stepping {
     fn watermark(&mut self, primary: Role) -> Watermark;
 
     /// Whether the task is a source whose idle partitions may have had records since it last looked, because it could take no
-    /// step. It `is_held` if the protocol lets it take none now.
-    fn may_have_woken(&mut self, _primary: Role, _is_held: bool) -> bool {
+    /// step. It `is_held` if the protocol lets it take none now, and lacks a turn if other tasks come first.
+    fn may_have_woken(&mut self, _primary: Role, _is_held: bool, _has_turn: bool) -> bool {
         false
     }
 
@@ -70,6 +70,8 @@ pub trait Stepping {
 pub struct Offer<'a> {
     /// Whether it will be given frames.
     pub has_frames: bool,
+    /// Whether any wait, even if it has no room for them.
+    pub frames_wait: bool,
     /// Its frame and that frame's producer, if it has just one. It may then choose to [read only a part](StepResult::leaves_frame).
     pub lone_frame: Option<(TaskId, &'a Bytes)>,
     /// The task has consumed every frame that came before this. To act on it is a decision like any other.
