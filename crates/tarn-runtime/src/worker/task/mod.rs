@@ -1,6 +1,7 @@
 //! A primary's code at work: making a step's decisions, and running the stages on them.
 
 pub(crate) mod edits;
+mod last_look;
 pub(crate) mod partial_frames;
 mod precedence;
 pub(crate) mod sampling;
@@ -28,6 +29,7 @@ use crate::retry::warn_while_kept;
 use crate::status::TaskPosition;
 use crate::threads::die;
 use bytes::Bytes;
+use last_look::LastLook;
 use partial_frames::{Begun, Parts};
 use precedence::Precedence;
 use sampling::Sampling;
@@ -121,7 +123,7 @@ pub(crate) struct TaskRunner {
     /// Only a live source has one, in a job with `idle_after`.
     delay: Option<WatermarkDelay>,
     /// Whether a source has looked at its partitions since it was last kept from taking a step.
-    has_looked: bool,
+    last_look: LastLook,
     began: Began,
     output: StepOutput,
     budget: Budget,
@@ -203,7 +205,7 @@ impl TaskRunner {
         Ok(TaskRunner {
             budget: Budget::new(Instant::now(), source.is_some(), primaries),
             delay: None,
-            has_looked: false,
+            last_look: LastLook::default(),
             parts: Parts::new(memo.begun),
             limits: LoggedLimits::new(planned.shape.sink),
             key_encoding: KeyEncoding::of_first_format(instance.first_format),
@@ -256,7 +258,10 @@ impl TaskRunner {
         }
     }
 
-    pub fn go_live(&mut self) {
+    pub fn go_live(&mut self, may_repeat_calls: bool) {
+        if may_repeat_calls {
+            self.stages.expect_repeated_calls();
+        }
         self.is_live = true;
         self.precedence.go_live();
         self.source.iter_mut().for_each(|source| source.go_live(&self.stages.dormant_partitions()));
@@ -307,9 +312,9 @@ impl TaskRunner {
         self.stages.watermark().map(|actual| self.delay.as_ref().map_or(actual, |delay| delay.apply(actual)))
     }
 
-    pub fn may_have_woken(&mut self, is_held: bool) -> bool {
-        self.has_looked &= !is_held;
-        !self.has_looked && self.timing.as_ref().is_some_and(|(event_time, _)| event_time.idle_after.is_some())
+    pub fn may_have_woken(&mut self, is_held: bool, has_turn: bool) -> bool {
+        let has_looked = self.last_look.still_counts(is_held, has_turn);
+        !has_looked && self.timing.as_ref().is_some_and(|(event_time, _)| event_time.idle_after.is_some())
     }
 
     pub fn counting(&self) -> &dyn Counting {
@@ -370,17 +375,19 @@ impl TaskRunner {
 
     pub fn choose(&mut self, offer: Offer) -> Option<Bytes> {
         self.stages.follow_cuts(offer.tick, offer.cut);
-        self.has_looked = false;
-        let Offer { has_frames, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
+        self.last_look = LastLook::default();
+        let Offer { has_frames, frames_wait, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
         let hold =
             self.process.input_hold.lock().filter(|(hold, at)| offer.tick <= hold.last && at.elapsed() < hold.time);
         let is_stopping = is_stopping || hold.is_some();
         self.precedence.is_stopping = is_stopping;
-        if hold.is_some_and(|(hold, _)| !hold.takes_answers) && !has_frames && self.has_room() {
+        self.awaits_loading = watermarks.loaded().unwrap_or(0) < self.stages.awaited_turn();
+        let is_timers_turn = !has_frames && self.must_fire_first();
+        let is_for_frames = has_frames || frames_wait && is_timers_turn && self.has_room();
+        if hold.is_some_and(|(hold, _)| !hold.takes_answers) && !is_for_frames && self.has_room() {
             return None;
         }
-        self.awaits_loading = watermarks.loaded().unwrap_or(0) < self.stages.awaited_turn();
-        if !self.can_step() || is_stopping && !has_frames && !self.stages.has_answers() {
+        if !self.can_step() || is_stopping && !is_for_frames && !self.stages.has_answers() {
             return None;
         }
         self.source.iter_mut().for_each(|source| source.follow_checkpoints(&offer));
@@ -398,21 +405,23 @@ impl TaskRunner {
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);
         let (timing, is_news) = self.choose_timing(watermark, as_of, &reads).unzip();
-        self.has_looked = true;
-        let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(Instant::now()));
+        let now = Instant::now();
+        self.last_look = LastLook::at(now);
+        let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(now));
         let has_work = has_frames || releases || is_news == Some(true) || !reads.is_empty() || timer_due;
         if !has_work && !self.stages.has_answers() && !self.edits.want_step() {
             return None;
         }
         let elapsed_us = clock_us.wrapping_sub(self.clock_us).cast_signed();
         let seed = (!std::mem::replace(&mut self.has_drawn_seed, true)).then(rand::random);
-        let now = Instant::now();
         let part_bytes = lone_frame.and_then(|(producer, frame)| {
             let sender = (producer, self.process.job.topology.locate(producer).0);
             self.parts.choose(&*self.stages, sender, frame, self.budget.part_bytes(now, frame.len())?)
         });
-        // If answers fired timers, and those made calls, a stopping job would never come to rest. Frames run out.
-        let timers_bits = match self.awaits_loading || is_stopping && !has_frames {
+        // If answers fired timers that made calls, a stopping job would never come to rest. Frames run out.
+        let timers_may_call = timer_due && self.stages.has_timer_before_lookup(clock_us);
+        let is_for_answers = timer_due && !timers_may_call;
+        let timers_bits = match self.awaits_loading || is_stopping && !is_for_frames && !is_for_answers {
             true => NO_TIMERS,
             false => self.budget.timers(now).map_or(0, |most| most.ilog2() as u8 + 1),
         };
@@ -425,7 +434,11 @@ impl TaskRunner {
                 witness.map_or(InputDetail::None, |sum| InputDetail::Witness(sum.to_le_bytes()))
             }
         };
-        let (answers, limits) = (&self.stages.take_answers(), self.limits.choose(&self.process.output_limits));
+        // Answers wait for late timers as frames do, unless those would add to the calls meanwhile.
+        let answers_wait = is_timers_turn && is_for_answers;
+        let answers = &if answers_wait { self.stages.take_schemas() } else { self.stages.take_answers() };
+        self.precedence.note_choice(clock_us, is_timers_turn && timers_bits != NO_TIMERS);
+        let limits = self.limits.choose(&self.process.output_limits);
         let choices = Decisions { elapsed_us, seed, reads, answers, detail, timers_bits, limits };
         let mut encoded = postcard::to_extend(&choices, Vec::with_capacity(USUAL_DECISIONS_BYTES));
         if let Some(timing) = timing.filter(|timing| self.last_watermark.must_log(timing)) {
@@ -574,7 +587,8 @@ impl TaskRunner {
         let excused = checking + fixed_cost + if is_few { read_time - reads_before.1 } else { Duration::ZERO };
         let timers = std::mem::take(&mut self.output.timers);
         let has_timers_left = timers_max.is_some_and(|most| most > 0 && timers >= most as usize);
-        let may_have_timers_left = has_timers_left || timers >= STEP_TIMERS_MAX;
+        let barred_timers = timers_max == Some(0) && first_due_us.is_some_and(|due_us| due_us <= self.clock_us);
+        let may_have_timers_left = has_timers_left || barred_timers || timers >= STEP_TIMERS_MAX;
         self.precedence.note_step(self.clock_us, first_due_us, taken_bytes > 0, may_have_timers_left);
         self.was_full = self.budget.note(started, took.saturating_sub(excused), taken_bytes, timers) || has_timers_left;
         if let Some(delay) = &mut self.delay {
