@@ -9,6 +9,8 @@
 
 **Turned down.** An index on the notes' times, which each update of a note would have to change. Looking for the marks with `id = ANY(...)`, which an unanalysed table answered by reading all of a sink's notes.
 
-**Cost.** One more round trip for each commit. A table of many notes may be twice as large as it need be. It still has a day of notes if a writer gets no records.
+**Cost.** One more round trip for each commit. A table of many notes may be twice as large as it need be.
 
-**Tests.** `a_burst_after_a_quiet_spell_...` and the next, in `tarn-connectors/tests/postgres/one_by_one.rs`. They count the server's scans, and not its time.
+**Still open.** The table has a day of notes if a writer gets no records, which is what clients-406's script counts. Such a writer would have to commit its mark by itself.
+
+**Tests.** `a_burst_after_a_quiet_spell_...` and the next, in `tarn-connectors/tests/postgres/one_by_one.rs`. They count the server's scans, and not its time. What is open is in `known_issues` there.

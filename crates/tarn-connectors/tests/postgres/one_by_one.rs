@@ -286,6 +286,17 @@ mod known_issues {
         let values = [r#""1 day""#, r#""24 hours""#];
         assert!(is_race(&mut with_notes().await, "interval", values).await, "the race goes unseen");
     }
+
+    /// clients-406: a writer tells its mark only in a commit that has records.
+    #[tokio::test]
+    #[should_panic(expected = "an old note is kept")]
+    async fn notes_are_dropped_though_a_writer_gets_no_records() {
+        let ((database, output), hour_us) = (with_notes().await, 3_600_000_000);
+        let (mut idle, _) = output.open(role(1, 1)).await.unwrap();
+        idle.commit(&[], position(0)).await.unwrap();
+        commit_anew(&output, 0, &[keyed(1..2, 1, hour_us, hour_us)]).await.unwrap();
+        assert!(database.query("SELECT 1 FROM tarn_rows WHERE at_us = 10").await.is_empty(), "an old note is kept");
+    }
 }
 
 #[tokio::test]
