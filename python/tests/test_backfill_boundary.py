@@ -80,7 +80,8 @@ def test_each_record_is_counted_once_or_is_set_aside_if_its_row_was_rounded(monk
         launcher.await_protection()
         rounded = []
         for stream, (_, sent) in streams.items():
-            launcher.send(stream, *draw.sample(sent, len(sent)))
+            messages = ({"key": it["card"], "value": it} for it in draw.sample(sent, len(sent)))
+            launcher.tarn("send", stream, input="".join(json.dumps(it) + "\n" for it in messages))
         for stream, (rows, sent) in streams.items():
             history = list(pd.read_parquet(f"{stream}-shown")["shown"])
             changed = [it for it in rows if shown(it) not in history]
@@ -90,6 +91,20 @@ def test_each_record_is_counted_once_or_is_set_aside_if_its_row_was_rounded(monk
             assert sorted(it["shown"] for it in launcher.values(f"{stream}-shown", len(new))) == new, stream
         letters = [it["record"] for it in launcher.values("failed", len(rounded))]
         assert sorted((it["stream"], shown(json.loads(it["value"]))) for it in letters) == sorted(rounded)
+
+
+@pytest.mark.parametrize(("flags", "doubts"), [("", 2), ("--until 2024-03-01T10:00:01Z", 0)])
+def test_one_row_does_not_stand_for_two_equal_records(monkeypatch: pytest.MonkeyPatch, flags: str, doubts: int) -> None:
+    monkeypatch.setenv("STREAMS", "sales")
+    job, sale = JOBS / "backfilled_exports.py", {"at": "2024-03-01T10:00:01.000301Z", "card": "a", "price": 5.0}
+    Path("in").write_text(json.dumps(sale | {"at": "2024-03-01T10:00:00.000301Z"}) + "\n" + json.dumps(sale) + "\n")
+    assert backfill(f"--input sales=in --save warm --parallelism 1 {flags}", job) is None
+    with Launcher(Path.cwd(), job, flags=[*LIVE, "--parallelism", "2", "--partitions", "2"]) as launcher:
+        launcher.await_protection()
+        # These keys are in different partitions.
+        launcher.tarn("send", "sales", input="".join(json.dumps({"key": key, "value": sale}) + "\n" for key in "bd"))
+        found = launcher.values("failed" if doubts else "sales-shown", 2)
+        assert [it.get("reason", "").count("--until") for it in found] == [bool(doubts)] * 2
 
 
 def test_a_record_whose_row_was_read_in_a_wrong_zone_is_set_aside(monkeypatch: pytest.MonkeyPatch) -> None:

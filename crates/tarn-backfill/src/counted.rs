@@ -55,11 +55,7 @@ impl Counted {
         let known_row = |it: &Examined| matching.known_row(it.time_us, it.identity, it.likeness);
         let mut rows = Vec::from_iter(self.known.iter().map(known_row));
         rows.sort_unstable();
-        matching.twins = match matching.id_field {
-            None if rows.windows(2).any(|pair| pair[0] == pair[1]) => Twins::Seen,
-            None if matching.unit_us >= SECOND_US => Twins::Possible,
-            _ => Twins::Unlikely,
-        };
+        matching.twins = if matching.id_field.is_none() { Twins::Possible } else { Twins::Unlikely };
         (edge, matching, rows)
     }
 }

@@ -157,12 +157,12 @@ impl Boundary {
                 Found::Equal(_) if is_request => return Ok(true),
                 Found::Equal(place) => {
                     self.rows.spend(place);
-                    let may_have_twin =
-                        matching.is_some_and(|it| it.twins >= Twins::Possible && time_us >= it.ragged_from_us);
+                    // Whatever its time, since the files may lack one that came late.
+                    let may_have_twin = matching.is_some_and(|it| it.twins >= Twins::Possible);
                     let is_keyed = || fetched.message.key.is_some_and(|key| shown.has_value(key));
                     if may_have_twin && self.is_shared && !is_vouched_for && !is_keyed() {
-                        return Err("it equals one of the last rows, but has no id, and an equal record in another \
-                                    partition could be that row"
+                        return Err("it equals a row, but has no id, and an equal record that another task reads \
+                                    could be that row"
                             .into());
                     }
                     return Ok(true);

@@ -150,7 +150,11 @@ fn a_request_is_skipped_with_its_retries_unless_a_caller_waits_for_it() {
 fn fates_of_twins(twins: Twins, key: &[u8]) -> [Fate; 2] {
     let record = json!({"at": 100, "card": "a"});
     [(); 2].map(|()| {
-        let task = boundary_of(std::slice::from_ref(&record), edge(), Matching { twins, ..Matching::default() });
+        let task = boundary_of(
+            std::slice::from_ref(&record),
+            edge(),
+            Matching { twins, ragged_from_us: 101, ..Matching::default() },
+        );
         fate_of(&mut Boundary { is_shared: true, ..task }, &record, Message::new(Some(key), b""))
     })
 }
@@ -246,12 +250,5 @@ mod known_issues {
         let mut task = forgetful();
         assert_eq!(fate(&mut task, payment(101, 1), AFTER_MS), Counted);
         assert_fate(fate(&mut task, payment(10, 1), AFTER_MS), Skipped);
-    }
-
-    /// Neither task can know of the other's record, and nothing shows that this stream has equal ones.
-    #[test]
-    #[should_panic(expected = "it is lost")]
-    fn one_row_stands_for_only_one_of_two_equal_records_that_different_tasks_read() {
-        assert_ne!(fates_of_twins(Twins::Unlikely, b"other"), [Skipped, Skipped], "it is lost");
     }
 }
