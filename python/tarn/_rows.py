@@ -91,7 +91,9 @@ def _default_of(field: types.Field) -> str | None:
     """As JSON, unless it has none. A factory of the user's may give each record another."""
     is_empty = field.default_factory in (list, dict, set, bytearray)
     try:
-        return msgspec.json.encode(field.default_factory() if is_empty else field.default).decode()
+        default = msgspec.to_builtins(field.default_factory() if is_empty else field.default, str_keys=True)
+        # msgspec would write an infinity as null.
+        return json.dumps(default, allow_nan=False)
     except (TypeError, ValueError):
         return None
 

@@ -256,6 +256,34 @@ def test_a_deletion_whose_null_is_left_out_is_one(hint: str, value: str, more: s
     assert table(hint) == ["None", "None"]
 
 
+@pytest.mark.parametrize(
+    ("hint", "lines", "rows"),
+    [
+        ("int", '{"key": "a", "limit": 7}\n{"key": "b", "value": 5}', ["7", "5"]),
+        (
+            "Card",
+            '{"key": "a", "tier": 1}\n{"key": "b", "tier": 1, "limit": 5, "value": 3}',
+            ["Card(limit=0)", "Card(limit=5)"],
+        ),
+    ],
+)
+def test_a_row_is_no_deletion_just_because_another_has_a_value(hint: str, lines: str, rows: list[str]) -> None:
+    put("f", lines)
+    assert table(hint) == rows
+
+
+def test_an_event_with_no_type_may_lack_a_field_called_value() -> None:
+    put("f", '{"key": "a", "event": "click"}\n{"key": "b", "event": "buy", "value": 5}\n')
+    code = "job.source('in', tarn.WithMetadata(tarn.Json())).map(lambda it: it.value['event'])"
+    assert backfill(code, "--input=in=f") == ["click", "buy"]
+
+
+def test_a_default_that_json_lacks_does_not_become_none() -> None:
+    put("f", "cents\n5\n")
+    code = "class Sale(typing.NamedTuple):\n    limit: float | None = float('inf')\n    cents: int = 0\n"
+    assert "field `limit`" in backfill(code + "job.source('in', Sale)", "--input=in=f")
+
+
 def test_a_field_called_value_that_is_left_out_has_its_default() -> None:
     put("f", '{"key": "a", "kind": "x", "value": 5}\n{"key": "b", "kind": "y"}\n')
     code = "class Coupon(tarn.Record):\n    kind: str\n    value: int | None = 10\n"

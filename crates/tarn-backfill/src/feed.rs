@@ -1,7 +1,7 @@
 //! One source's rows: checked by the job, sorted, and then given out in order.
 
 use crate::counted::{Counted, KNOWN_ROWS_MAX};
-use crate::input::{Chunk, Chunks, InputFile, has_values};
+use crate::input::{Chunk, Chunks, InputFile, message_columns};
 use crate::sort::{Merge, Run, SortKey, Unsorted};
 use crate::spool::Spool;
 use crate::workers::{Worker, Workers};
@@ -80,16 +80,24 @@ impl Feed {
             progress.begin(&format!("reading {}", source.stream), files.iter().map(|file| file.size_bytes).sum());
         }
         let first = &workers.all[0];
-        let has_values = has_values(files, &|row| try_row(source, order, first, row))?;
+        let message_columns = message_columns(files, &|row| try_row(source, order, first, row))?;
         let id_field = match source.kind {
             SourceKind::Requests => Some("id".to_owned()),
-            _ if has_boundary => find_id(source, Chunks::new(files, has_values, None), order, first)?,
+            _ if has_boundary => find_id(source, Chunks::new(files, &message_columns, None), order, first)?,
             _ => None,
         };
+        if has_boundary && id_field.is_none() && order.until_us.is_none() {
+            progress.note(&format!(
+                "the rows of stream {:?} have no id. Unless each message's key is one of its fields, a live job with several \
+                 tasks cannot take a record that equals a row. If the stream has any, give --until a time before which the \
+                 files have every record",
+                source.stream
+            ));
+        }
         let loading = Loading {
             source,
             order,
-            chunks: Mutex::new(Chunks::new(files, has_values, Some(progress))),
+            chunks: Mutex::new(Chunks::new(files, &message_columns, Some(progress))),
             spool: &spool,
             has_times,
             future_us,

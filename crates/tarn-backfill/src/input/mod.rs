@@ -11,8 +11,11 @@ pub(crate) use listing::find;
 use crate::Progress;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use std::fs::File;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::Read;
+use std::mem::discriminant;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use tarn::backfill::wire::{Columns, Moment, Trial, entries, put_entry};
@@ -22,6 +25,8 @@ const CHUNK_BYTES: usize = 256 << 10;
 
 /// Shows the source's format an encoded row.
 pub(crate) type Try<'a> = &'a dyn Fn(&[u8]) -> Result<Trial>;
+
+type Names = BTreeSet<String>;
 
 pub(crate) struct InputFile {
     /// What people call it.
@@ -53,8 +58,8 @@ pub(crate) struct Chunks<'a> {
     /// That of the first file, and how many of its bytes have been reported as read.
     open: Option<(Box<dyn Reader>, u64)>,
     row_count: u64,
-    /// See [`has_values`].
-    has_values: bool,
+    /// See [`message_columns`].
+    message_columns: &'a Names,
     progress: Option<&'a dyn Progress>,
 }
 
@@ -80,8 +85,8 @@ trait Reader: Send {
 #[derive(Default)]
 struct Rows<'a> {
     partition: &'a [Field<'static>],
-    /// Whether a row without the column `value` has a null there.
-    implies_value: bool,
+    /// A row that has only these columns, and not `value`, has a null there.
+    message_columns: Option<&'a Names>,
     try_row: Option<Try<'a>>,
     entries: Vec<u8>,
     count: u64,
@@ -111,30 +116,38 @@ fn magic_of(file: &File) -> Result<[u8; 4]> {
     Ok(magic)
 }
 
-/// Whether any line of JSON has its message's value in a column `value`. Many writers of JSON leave a null out, so a
-/// deletion has no such column, and only the other rows show that it is one.
+/// The columns of the lines of JSON that have their message's value in a column `value`. Many writers of JSON leave a null
+/// out, so a deletion has no such column, and only those lines show that it is one: it has no column that they lack.
 ///
 /// A mistake in the files is left for the reading of all rows to report.
-pub(crate) fn has_values(files: &[InputFile], try_row: Try<'_>) -> Result<bool> {
+pub(crate) fn message_columns(files: &[InputFile], try_row: Try<'_>) -> Result<Names> {
+    let (none, mut found, mut tried) = (Names::new(), Names::new(), BTreeSet::new());
     for file in files.chunks(1) {
-        let mut chunks = Chunks::new(file, false, None);
+        let mut chunks = Chunks::new(file, &none, None);
         while let Ok(Some(chunk)) = chunks.next(try_row) {
             if let Some((columns, row)) = &chunk.first {
                 if *columns != Columns::InEachRow {
                     break;
                 }
                 if !try_row(row)?.seeks_value {
-                    return Ok(false);
+                    return Ok(Names::new());
                 }
             }
             for (_, row) in entries(&chunk.rows) {
-                if matches!(postcard::from_bytes(row)?, Cell::Fields(fields) if has_column(&fields, "value")) {
-                    return Ok(true);
+                let Cell::Fields(fields) = postcard::from_bytes(row)? else { continue };
+                let Some(Field(_, value)) = fields.iter().find(|field| is_spelling_of(&field.0, "value")) else {
+                    continue;
+                };
+                let names = Vec::from_iter(fields.iter().map(|field| &*field.0));
+                // Lines of one form are read alike, so the job is asked once for each.
+                let form = BuildHasherDefault::<DefaultHasher>::new().hash_one((&names, discriminant(value)));
+                if names.iter().any(|name| !found.contains(*name)) && tried.insert(form) && try_row(row)?.takes_value {
+                    found.extend(names.into_iter().chain(["timestamp"]).map(str::to_owned));
                 }
             }
         }
     }
-    Ok(false)
+    Ok(found)
 }
 
 fn has_column(fields: &[Field<'_>], name: &str) -> bool {
@@ -142,8 +155,8 @@ fn has_column(fields: &[Field<'_>], name: &str) -> bool {
 }
 
 impl<'a> Chunks<'a> {
-    pub fn new(files: &'a [InputFile], has_values: bool, progress: Option<&'a dyn Progress>) -> Chunks<'a> {
-        Chunks { files, open: None, row_count: 0, has_values, progress }
+    pub fn new(files: &'a [InputFile], message_columns: &'a Names, progress: Option<&'a dyn Progress>) -> Chunks<'a> {
+        Chunks { files, open: None, row_count: 0, message_columns, progress }
     }
 
     pub fn next(&mut self, try_row: Try<'_>) -> Result<Option<Chunk<'a>>> {
@@ -155,8 +168,9 @@ impl<'a> Chunks<'a> {
     fn read(&mut self, file: &'a InputFile, try_row: Try<'_>) -> Result<Chunk<'a>> {
         let starts_file = self.open.is_none();
         let (mut reader, reported_bytes) = self.open.take().map_or_else(|| file.open().map(|it| (it, 0)), Ok)?;
-        let implies_value = self.has_values && reader.columns() == Columns::InEachRow;
-        let mut rows = Rows { partition: &file.partition, implies_value, try_row: Some(try_row), ..Rows::default() };
+        let message_columns =
+            Some(self.message_columns).filter(|it| !it.is_empty() && reader.columns() == Columns::InEachRow);
+        let mut rows = Rows { partition: &file.partition, message_columns, try_row: Some(try_row), ..Rows::default() };
         let mut has_more = true;
         while has_more && rows.entries.len() < CHUNK_BYTES {
             has_more = reader.read(&mut rows)?;
@@ -199,7 +213,8 @@ impl Rows<'_> {
     /// Adds the columns that the row only implies.
     fn encode(&mut self, mut row: Cell<'_>) -> Result<()> {
         if let Cell::Fields(fields) = &mut row {
-            let value = self.implies_value.then(|| Field("value".into(), Cell::Null));
+            let is_message = |columns: &Names| fields.iter().all(|field| columns.contains(&*field.0));
+            let value = self.message_columns.is_some_and(is_message).then(|| Field("value".into(), Cell::Null));
             for column in self.partition.iter().chain(&value) {
                 if !has_column(fields, &column.0) {
                     fields.push(column.clone());

@@ -30,9 +30,9 @@ impl<'a> Examiner<'a> {
 
     pub fn try_row(&self, row: &[u8], time: Option<&TimeIn>) -> anyhow::Result<Trial> {
         let cell = wire::cell_of(row)?;
-        let (is_record, seeks_value) =
+        let (is_record, seeks_value, takes_value) =
             Row::new(&cell, &self.conventions).noting_value(|row| self.read(row, time).is_ok());
-        Ok(Trial { is_record, seeks_value })
+        Ok(Trial { is_record, seeks_value, takes_value })
     }
 
     pub fn id_field(&self, rows: &[u8], time: Option<&TimeIn>) -> Option<String> {

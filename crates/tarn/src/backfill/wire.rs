@@ -117,6 +117,8 @@ pub struct Trial {
     pub is_record: bool,
     /// Whether a column `value` could stand for the whole of a message's value.
     pub seeks_value: bool,
+    /// Whether this row's does.
+    pub takes_value: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -149,7 +151,7 @@ pub struct Edge {
 pub struct Matching {
     /// The time of the earliest row.
     pub first_us: u64,
-    /// From this time on, the files may lack records that were not even late.
+    /// From this time on, the files may lack records that were not even late. It is stored, but no longer read.
     pub ragged_from_us: u64,
     /// Every row's time is a multiple of this, so an export may have rounded it. See also [`Self::FOR_REQUESTS`].
     pub unit_us: u64,
@@ -163,11 +165,11 @@ pub struct Matching {
 /// Whether two records of a stream can be equal.
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum Twins {
-    /// They have ids or exact times.
+    /// They have ids.
     #[default]
     Unlikely,
     Possible,
-    /// The files have some.
+    /// Only stored formats 24 and 25 have this: the files had some.
     Seen,
 }
 

@@ -28,6 +28,8 @@ pub(super) struct Asked {
     pub columns: Vec<String>,
     /// Whether a column `value` could stand for the whole record.
     seeks_value: bool,
+    /// Whether it has.
+    takes_value: bool,
 }
 
 impl Row<'_> {
@@ -72,15 +74,25 @@ impl Row<'_> {
         (outcome, asked.into_inner().expect("nothing panics while it is locked"))
     }
 
-    /// What `read` gives, and whether it [expects](Self::expect_value) a column `value` that is no field.
-    pub(crate) fn noting_value<T>(self, read: impl FnOnce(Row<'_>) -> T) -> (T, bool) {
+    /// What `read` gives, whether it [expects](Self::expect_value) a column `value` that is no field, and whether it
+    /// has [taken](Self::take_value) one.
+    pub(crate) fn noting_value<T>(self, read: impl FnOnce(Row<'_>) -> T) -> (T, bool, bool) {
         let (outcome, asked) = self.noting_names(read);
-        (outcome, asked.seeks_value && !asked.fields.iter().any(|field| is_spelling_of(field, "value")))
+        (
+            outcome,
+            asked.seeks_value && !asked.fields.iter().any(|field| is_spelling_of(field, "value")),
+            asked.takes_value,
+        )
     }
 
     /// Notes that a column `value` could stand for the whole record.
     pub(super) fn expect_value(self) {
         self.note(|asked| asked.seeks_value = true);
+    }
+
+    /// Notes that it does.
+    pub(super) fn take_value(self) {
+        self.note(|asked| asked.takes_value = true);
     }
 
     /// Whether one of these names is a number or a time. pandas numbers the columns that have no names.

@@ -12,7 +12,10 @@ impl Row<'_> {
         let Some(value) = self.column("value") else { return read(self).map(Some) };
         let others = || self.fields().filter(|it| it.name != value.name && !self.is_metadata(it.name));
         let is_whole = value.is_empty() || matches!(value.cell, Cell::Fields(_) | Cell::List(_));
-        let of_column = || (!value.is_empty()).then(|| read(value)).transpose();
+        let of_column = || {
+            self.take_value();
+            (!value.is_empty()).then(|| read(value)).transpose()
+        };
         if is_whole && others().next().is_none() {
             return of_column();
         }
@@ -30,12 +33,16 @@ impl Row<'_> {
                         .into(),
                 );
             }
+            if is_scalar {
+                self.take_value();
+            }
             !is_scalar && value.has_field(|_| true)
         } else if is_field(value) {
             false
         } else if others().any(is_field) {
             value.has_field(is_field)
         } else {
+            self.take_value();
             return if value.may_be_null() { Ok(None) } else { of_column() };
         };
         if is_in_doubt {
