@@ -8,6 +8,9 @@
 
 **Fix.** Times before 1970 go by the files that Python reads. A row that differs so has a mark of its own, so that an earlier export is not taken for a change.
 
-**Cost and limits.** The exporting machine's files count. If an importing machine has others, such a time keeps its instant and loses its zone.
+**Wrong guess.** An importing machine with other files computed another instant, took that for the user's change, and dropped the zone (admin-406, found by the test of the operator's tools at 52b77b7e).
+So such a row's `_exact` now ends with what its columns held.
 
-**Test.** `test_a_time_with_a_named_zone_is_exported_as_its_instant`.
+**Cost and limits.** The exporting machine's files count. A machine with others refuses such a row if it has been changed.
+
+**Tests.** Both in `python/tests/test_exported_times.py`.

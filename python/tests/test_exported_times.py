@@ -6,7 +6,8 @@ from zoneinfo import ZoneInfo
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from known_issues import launch
+import pytest
+from known_issues import launch, settled
 from support import Launcher
 
 # An ordinary time, one that clocks skip, one that they repeat, and one from before standard time.
@@ -56,3 +57,19 @@ def test_a_time_with_a_named_zone_is_exported_as_its_instant(tmp_path: Path) -> 
     pq.write_table(pa.Table.from_pylist([it | {"limit": 2} for it in rows], table.schema), tmp_path / "mended.parquet")
     with launch(tmp_path, JOB, "--from", "monday", "--import", "show=mended.parquet") as job:
         assert shown(job) == [it.replace("limit=1", "limit=2") for it in before]
+
+
+def test_a_machine_with_other_zones_changes_no_time(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    with launch(tmp_path, JOB, "--dir", "first") as job:
+        before = shown(job)
+        job.tarn("savepoint", str(tmp_path / "monday"))
+    rows = pq.read_table(tmp_path / "monday/show/values")
+    pq.write_table(
+        pa.Table.from_pylist([it | {"limit": 2} for it in rows.to_pylist()], rows.schema), tmp_path / "mended"
+    )
+    # Python then goes by its package `tzdata`.
+    monkeypatch.setenv("PYTHONTZPATH", "")
+    with launch(tmp_path, JOB, "--from", "monday", "--import", "show=mended") as job:
+        assert "this machine has other rules" in settled(job)
+    with launch(tmp_path, JOB, "--from", "monday") as job:
+        assert shown(job) == before

@@ -23,6 +23,8 @@ const EXACT: &str = "_exact";
 /// does not know it refuses the row, and does not drop the zone.
 const FORMER_ZONES: [(NamedZones, [u8; 8]); 2] =
     [(NamedZones::Unknown, u64::MAX.to_le_bytes()), (NamedZones::Bundled, (u64::MAX - 1).to_le_bytes())];
+/// The mark of a row whose columns depend on the exporting machine's zones. What they held follows its cells.
+const BY_MACHINE: usize = 1;
 /// pandas adds this column to a frame from which rows have been dropped.
 const PANDAS_INDEX: &str = "__index_level_0__";
 
@@ -198,11 +200,18 @@ impl RowWriter {
                     && (former[rules].project(&mut { value }, &mut shown[1]).is_none() || shown[0] != shown[1])
             })
         };
-        let mark = (0..FORMER_ZONES.len()).rfind(|rules| differs_by(*rules)).map(|rules| FORMER_ZONES[rules].1);
+        let mark = (0..FORMER_ZONES.len()).rfind(|rules| differs_by(*rules));
         plain.clear();
         with_length(plain, |out| {
-            out.extend(mark.iter().flatten());
+            out.extend(mark.iter().flat_map(|rules| FORMER_ZONES[*rules].1));
             row.iter().for_each(|cell| put_sized(cell, out));
+            for ((form, ..), cell) in self.cells.iter().zip(row).filter(|_| mark == Some(BY_MACHINE)) {
+                again.clear();
+                let value = form.framing.open(cell, framed);
+                let has_columns =
+                    value.is_some_and(|mut it| form.stored.project(&mut it, again).is_some() && it.is_empty());
+                put_sized(if has_columns { again } else { &[] }, out);
+            }
         });
         self.exact.push(&mut &plain[..]);
     }
@@ -297,6 +306,8 @@ impl RowReader {
         let originals = take_sized(&mut &exact[1..]);
         let marked = FORMER_ZONES.iter().position(|(_, mark)| originals.is_some_and(|all| all.starts_with(mark)));
         let mut originals = originals.map(|all| &all[marked.map_or(0, |rules| FORMER_ZONES[rules].1.len())..]);
+        let mut columns = originals.filter(|_| marked == Some(BY_MACHINE)).unwrap_or_default();
+        self.readers.iter().for_each(|_| _ = take_sized(&mut columns));
         for (reader, cell) in self.readers.iter().zip(&mut self.cells) {
             let damaged =
                 || Misfit::new("it is not as it was exported; leave it as it was, or make it null").within(EXACT);
@@ -304,7 +315,8 @@ impl RowReader {
             cell.clear();
             plain.clear();
             let stored = reader.former.get(marked.map_or(0, |rules| rules + 1)).unwrap_or(&reader.form.stored);
-            let read = reader.read(row, stored, original, plain, cell);
+            let as_exported = take_sized(&mut columns).filter(|it| !it.is_empty());
+            let read = reader.read(row, stored, original, as_exported, plain, cell);
             read.map_err(|it| if reader.is_spread { it } else { it.within(&reader.form.name) })?;
         }
         Ok(())
@@ -313,12 +325,13 @@ impl RowReader {
 
 impl CellReader {
     /// `original` is the cell as it was stored, if the row has that, and `stored` is the type that it was exported by.
-    /// `plain` and `cell` are empty.
+    /// Some rows also have its columns `as_exported`. `plain` and `cell` are empty.
     fn read(
         &self,
         row: usize,
         stored: &Type,
         original: Option<&[u8]>,
+        as_exported: Option<&[u8]>,
         plain: &mut Vec<u8>,
         cell: &mut Vec<u8>,
     ) -> Result<(), Misfit> {
@@ -331,13 +344,19 @@ impl CellReader {
                 value.is_some_and(|mut it| stored.project(&mut it, &mut exported).is_some() && it.is_empty());
             // A cell that had no columns was exported as nulls.
             let is_untouched = match &read {
-                Ok(()) if had_columns => exported == *plain,
+                Ok(()) if had_columns => as_exported.unwrap_or(&exported) == *plain,
                 Ok(()) => is_all_null(&stored.plain(), plain, self.is_spread),
                 Err(misfit) => !had_columns && misfit.is_null(),
             };
             if is_untouched {
                 cell.extend_from_slice(original);
                 return Ok(());
+            }
+            if as_exported.is_some_and(|it| it != exported) {
+                return Err(Misfit::new(
+                    "it has been changed, and has a time from before 1970 for which this machine has other rules than the \
+                     one that exported it; install the same time zones, or make `_exact` null to import its times in UTC",
+                ));
             }
             value = value.filter(|_| had_columns);
         }
