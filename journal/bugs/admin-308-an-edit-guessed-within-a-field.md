@@ -6,8 +6,10 @@
 
 **Cause.** Guesses were refused only at the top of a value.
 
-**Fix.** They are refused at any depth. A `deque` or a `defaultdict` in a state takes what JSON lacks from the initial state or its field's default, and is otherwise refused.
+**Fix.** They are refused at any depth. A `deque` or a `defaultdict` takes what JSON lacks from the initial state or its field's default, and is otherwise refused.
 
-**Cost and limits.** Such a key can only be erased, even if its deques have no `maxlen`. A `deque` in an element of a collection, or in broadcast state, still gets none.
+**Wrong guesses.** At first collections and broadcast state were left out, and a named tuple that did start with its deque was refused (admin-407).
 
-**Test.** `test_nothing_is_guessed_within_a_field`.
+**Cost and limits.** Such a key can only be erased, even if its deques have no `maxlen`.
+
+**Tests.** `test_nothing_is_guessed_within_a_field`, and those of deques after it.

@@ -144,6 +144,8 @@ def _like(initial: Any, value: Any) -> Any:
             f"JSON does not have the {lacking} of a {type(value).__name__}, and the state does not start with this one, so "
             "this key can only be erased"
         )
+    if isinstance(value, tuple) and initial is not None and len(initial) == len(value):
+        return getattr(value, "_make", tuple)(map(_like, initial, value))
     if isinstance(value, list | tuple | collections.deque):
         for element in value:
             _like(None, element)

@@ -341,9 +341,9 @@ class Job:
     def _parse_value(self, stage: str, collection: str | None, is_map_key: bool, given: str) -> object:
         """See `Interpreter::parse_value`."""
         if collection is not None:
-            return _editing.parse(given, _editing.element_type(collection, is_map_key))
+            return _editing.parse_state(given, _editing.element_type(collection, is_map_key), None)
         if stage in self._broadcast_types:
-            return _editing.parse(given, self._broadcast_types[stage][1])
+            return _editing.parse_state(given, self._broadcast_types[stage][1], None)
         return _editing.parse_state(given, *self._value_types[stage])
 
 

@@ -6,10 +6,10 @@ import hashlib
 import json
 from collections.abc import Mapping, MutableSequence
 from pathlib import Path
-from typing import Annotated, Any, TypedDict
+from typing import Annotated, Any, NamedTuple, TypedDict
 
 import pytest
-from known_issues import expect, known_issue
+import tarn
 from support import JOBS, Launcher, wait_for
 from tarn import _editing
 
@@ -124,10 +124,24 @@ def test_nothing_is_guessed_within_a_field(hint: Any, given: str, cause: str) ->
         _editing.parse_state(f'{{"plain": {{"a": 1}}, "seen": {given}}}', cls, cls({}, {}))
 
 
-@known_issue("admin-308")
-def test_a_deque_in_a_collection_is_not_given_a_guessed_maxlen() -> None:
-    try:
-        outcome = repr(_editing.parse("[1]", collections.deque[int]))
-    except TypeError:
-        outcome = "refused"
-    expect(outcome, "refused", symptom="deque([1])")
+def test_a_deque_in_a_named_tuple_has_the_maxlen_that_it_starts_with() -> None:
+    class Pair(NamedTuple):
+        total: int
+        recent: collections.deque[int]
+
+    value = _editing.parse_state("[1, [2]]", Pair, Pair(0, collections.deque(maxlen=3)))
+    assert repr(value) == "Pair(total=1, recent=deque([2], maxlen=3))"
+
+
+@pytest.mark.parametrize(("stage", "collection"), [("keep", "list edited-recent"), ("limits", None)])
+def test_a_deque_in_a_collection_or_in_broadcast_state_is_not_given_a_guessed_maxlen(
+    stage: str, collection: str | None
+) -> None:
+    def keep(_: int, __: None, limits: Mapping[int, collections.deque[int]]) -> None:
+        recent.append(limits[0])
+
+    job, recent = tarn.Job("edited"), tarn.ListState[collections.deque[int]]("edited-recent")
+    limits: Any = job.source("limits", tuple[int, list[int]]).broadcast("limits")
+    job.source("in", int).key_by(lambda it: it).process_with_broadcast(limits, keep)
+    with pytest.raises(TypeError, match="maxlen"):
+        job._parse_value(stage, collection, False, "[1]")
