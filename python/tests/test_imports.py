@@ -103,24 +103,28 @@ def produce(kafka: str, card: str) -> None:
     subprocess.run(["kcat", "-P", "-b", kafka, "-t", "in", "-p", "0"], input=card, text=True, check=True)
 
 
-def test_a_job_must_catch_up_with_its_shadow_before_it_takes_that_state(tmp_path: Path) -> None:
+@pytest.mark.parametrize("began_as_shadow", [False, True])
+def test_a_job_must_catch_up_with_its_shadow_before_it_takes_that_state(tmp_path: Path, began_as_shadow: bool) -> None:
     def save_at(count: int, name: str, *flags: str) -> None:
         with launch(tmp_path, CODE, *flags) as job:
             job.await_protection()
             wait_for(lambda: f'"count":{count}' in job.tarn("state", "count", "a"))
             job.tarn("savepoint", "--stop", str(tmp_path / name))
 
-    with server("kafka", tmp_path / "kafka", 29830) as kafka:
-        live = f"--kafka={kafka}"
+    with server("kafka", tmp_path / "kafka", 29830 + 1000 * began_as_shadow) as kafka:
+        store = f"--kafka={kafka}"
+        live = [store, *["--job-name=eu", "--stream=out=e", "--stream=other=f"] * began_as_shadow]
         create_input(kafka)
         produce(kafka, "a")
-        save_at(1, "monday", live)
+        if began_as_shadow:
+            save_at(1, "sunday", store, "--dir=a")
+        save_at(1, "monday", *live, *["--from=sunday"] * began_as_shadow)
         produce(kafka, "a")
-        save_at(2, "trial", live, "--from=monday", "--job-name=trial", "--dir=b", "--stream=out=c", "--stream=other=d")
-        with launch(tmp_path, CODE, live, "--from=trial", "--yes") as job:
+        save_at(2, "trial", store, "--from=monday", "--job-name=trial", "--dir=b", "--stream=out=c", "--stream=other=d")
+        with launch(tmp_path, CODE, *live, "--from=trial", "--yes") as job:
             assert "MISSING" in settled(job)
-        save_at(2, "tuesday", live)
-        save_at(2, "wednesday", live, "--from=trial", "--yes")
+        save_at(2, "tuesday", *live)
+        save_at(2, "wednesday", *live, "--from=trial", "--yes")
 
 
 def test_processes_that_keep_their_rollout_recover_a_record_from_before_it(tmp_path: Path) -> None:

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from known_issues import settled
 from support import JOBS, PROGRAMS, Launcher, wait_for
 
 FIXTURES = Path(__file__).parent / "saved_serving"
@@ -69,6 +70,17 @@ def test_a_saved_job_remembers_requests_features_and_calls(folder: Path, flags: 
         assert_scores(launcher, range(ALL))
         checked = launcher.values("checked", SAVED_AT * (2 if flags else 1))
         assert {f"call-{id}-{key}" for id, key in checked} == calls
+
+
+@pytest.mark.parametrize("folder", [FIXTURES / "23.tar.xz"], indirect=True)
+def test_a_yes_does_not_go_back_to_a_savepoint_that_an_earlier_release_may_have_started_from(folder: Path) -> None:
+    with start(folder, 3) as launcher:
+        launcher.await_protection()
+    with start(folder, 3, "--from", "./savepoint", "--yes") as launcher:
+        refusal = settled(launcher)
+        assert "may be left over" in refusal
+    with start(folder, 3, "--from", "./savepoint", "--go-back", refusal.split("--go-back ")[1][:16]) as launcher:
+        assert settled(launcher) == ""
 
 
 def test_a_saved_backfill_skips_just_what_it_has_counted(folder: Path) -> None:

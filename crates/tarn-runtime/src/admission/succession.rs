@@ -50,8 +50,9 @@ pub(super) fn refuse_replaced_logic(job: &Job, record: &Record) -> Result<(), Re
 /// The same for a process without `--upgrade`, as the first version's are. Only a job that has ended shows that an operator is
 /// at work: after a crash, the hosts may simply have started the older command first.
 pub(super) fn refuse_return_after_crash(job: &Job, record: &Record) -> Result<(), Refusal> {
-    // A launcher's command changes only by hand, unless `tarn upgrade` has left it out of date.
-    let is_by_hand = job.settings.exit_with_stdin && record.progress.heir.as_ref() != record.assignment.versions.last();
+    // A launcher's command changes only by hand, unless `tarn upgrade` has left it out of date. The version that
+    // the job last stopped for need not be the one that runs, since it may have failed and been mended.
+    let is_by_hand = job.settings.exit_with_stdin && record.progress.heir.is_none();
     if record.progress.has_ended() || is_by_hand || job.settings.rollout || !is_replaced(job, record) {
         return Ok(());
     }

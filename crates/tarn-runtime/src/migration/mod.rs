@@ -137,8 +137,7 @@ async fn attempt(job: &Job, record: &Record, format: u32) -> Result<bool> {
     }
     // Copies of a control store are told apart by their leaders (rule 13), so this change needs a leader of its own.
     let mut assignment = record.handed_to(CoordinatorId(rand::random()), job.identity.to_stored());
-    // Since format 24, the record itself lists its imports.
-    if format < 24 {
+    if format < import::LISTS_IMPORTS_SINCE {
         assignment.provenance.imports.extend(import::noted_by_earlier_release(job, record).await?);
     }
     let assignment = stored_record::encode_assignment(&assignment);

@@ -5,7 +5,7 @@
 
 use super::outputs::{Takeover, find_gap, find_loss};
 use super::starts::Afresh;
-use super::{Ask, ids_of_parts, import_id, is_unused_import, sources};
+use super::{Ask, LISTS_IMPORTS_SINCE, ids_of_parts, import_id, is_unused_import, sources};
 use crate::backup::Backups;
 use crate::job::{Instance, Job};
 use crate::record_recovery;
@@ -71,6 +71,11 @@ pub(super) async fn require(
          {warning} Nothing has been changed. To consent, start the job with --go-back {id}"
     );
     ensure!(
+        !origin.is_some_and(|origin| may_have_started_unlisted(record, origin)),
+        "the job may have started from that savepoint under an earlier release, so these settings may be left over; leave \
+         them out to resume. {warning} Nothing has been changed. To consent, start the job with --go-back {id}"
+    );
+    ensure!(
         ask(&warning),
         "{warning} Nothing has been changed. To consent, start the job with --go-back {id}, or give `tarn run` --yes"
     );
@@ -85,6 +90,13 @@ pub(super) fn id_to_go_back(job: &Job, record: &Record) -> String {
 
 fn id_of(act: &impl serde::Serialize) -> String {
     format!("{:016x}", xxh3_64(&wire::encode(act)))
+}
+
+/// Whether the job may have started from that savepoint in a release which knew an import only by all its words.
+fn may_have_started_unlisted(record: &Record, origin: &Origin) -> bool {
+    let (assignment, is_early) = (&record.assignment, |format| format < LISTS_IMPORTS_SINCE);
+    let has_run_on = origin.instance == assignment.instance && assignment.generation() <= origin.checkpoint.epoch;
+    assignment.first_format.is_some_and(is_early) && is_early(origin.stored_format) && !has_run_on
 }
 
 /// Whether the settings may be left over from an import into `run`, which the savepoint was taken of.

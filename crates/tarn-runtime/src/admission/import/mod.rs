@@ -31,6 +31,9 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Says whether the operator consents to what these words describe.
 pub(crate) type Ask<'a> = &'a dyn Fn(&str) -> bool;
 
+/// The stored format since which a job's record lists its imports.
+pub(crate) const LISTS_IMPORTS_SINCE: u32 = 24;
+
 /// The `tarn` command could not reach a store.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}. Nothing has been changed")]
@@ -281,18 +284,18 @@ fn ids_of_parts(job: &Job, origin: Option<&Origin>) -> impl Iterator<Item = u64>
 async fn is_done(job: &Job, record: &Record) -> Result<bool, Refusal> {
     let noted = || noted_by_earlier_release(job, record);
     Ok(record.assignment.provenance.imports.contains(&import_id(job))
-        || persist("reach the control store", noted).await.map_err(Refusal)?.is_some())
+        || persist("reach the control store", noted).await.map_err(Refusal)?.contains(&import_id(job)))
 }
 
-/// The import that the settings name, if the job made it in stored format 23 or earlier. Those kept a subrecord for each,
-/// and subrecords cannot be listed.
-pub(crate) async fn noted_by_earlier_release(job: &Job, record: &Record) -> tarn_connectors::Result<Option<u64>> {
+/// The ids of the import that the settings name and of its files, if the job made it in stored format 23 or earlier. Those
+/// kept a subrecord for each, and subrecords cannot be listed.
+pub(crate) async fn noted_by_earlier_release(job: &Job, record: &Record) -> tarn_connectors::Result<Vec<u64>> {
     if record.version == 0 || !job.settings.start.has_state() {
-        return Ok(None);
+        return Ok(Vec::new());
     }
     let note = job.control.subrecord(&format!("imports/{:016x}/{:016x}", record.assignment.instance, import_id(job)));
     let is_noted = imported_sources(record) == Some(sources(job)) || note.read().await?.version > 0;
-    Ok(is_noted.then(|| import_id(job)))
+    Ok(ids_of_parts(job, None).chain([import_id(job)]).filter(|_| is_noted).collect())
 }
 
 /// All attempts agree on the instance, so that none leaves files where the job would never prune.

@@ -103,8 +103,10 @@ pub(super) async fn find_loss(job: &Job, origin: &Origin, is_moving: bool) -> Re
 pub(super) async fn find_gap(job: &Job, record: &Record, origin: &Origin, afresh: &[Afresh]) -> Result<Option<String>> {
     let wrote_all = job.plan.outputs.iter().all(|stream| origin.plan.outputs.contains(stream))
         && job.plan.tables().all(|(_, own)| origin.plan.tables().any(|(_, table)| table.name == own.name));
-    // Nobody counts on a shadow's output being whole.
-    if wrote_all || origin.plan.name == job.plan.name || record.assignment.provenance.shadow.is_some() {
+    // A shadow is refreshed from its original as a matter of course. But a live job may have begun as a shadow.
+    let mut originals =
+        record.assignment.provenance.shadow.iter().flat_map(|it| it.streams.values().chain(it.tables.values()));
+    if wrote_all || origin.plan.name == job.plan.name || originals.any(|name| *name == origin.plan.name) {
         return Ok(None);
     }
     let (instance, former) = (job.instance_of(&record.assignment)?, plan_of(record.job_of_checkpoint())?);
