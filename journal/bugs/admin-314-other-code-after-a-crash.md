@@ -8,6 +8,9 @@
 
 **Fix.** A task that restores other code's checkpoint checks its defaults, and notes the types of its keys (`worker/checkpoint/other_code.rs`). A name in a hint counts only in its place.
 
-**Cost and limits.** Only the first 2,048 rows of a task are read, so a stage or a map with none among those is not checked. Nor is broadcast state. A job with unhinted keys of several types may need a hint before fixed code runs.
+**Wrong guesses.** At first only 2,048 rows of a task were read, and no broadcast state. And every error was dropped, so that fixed code could get past a bad value.
+That also dropped the error of a key that did not fit a new hint (admin-404, found by the test of the operator's tools at 52b77b7e). Now every key is checked, and no value but those of broadcast state, which is loaded whole anyway.
+
+**Cost.** Other Python code reads all of a task's rows before it resumes after a crash. It decodes each key, unless its type is declared and no hint has changed. That was not timed.
 
 **Tests.** The tests `test_a_job_that_was_not_stopped_…` and `test_a_start_refuses_another_type_of_key_…`, in `test_going_back.py`.

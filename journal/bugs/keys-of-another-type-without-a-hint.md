@@ -13,10 +13,11 @@ Maps and broadcast state are checked by the keys that are looked for too, a whol
 
 **Wrong guess.** At first any one key ended the check, and a part that was `None` made another type. The test of the fixes found both (fixes-102 and fixes-101). A key that lacks a part now says nothing.
 
-**Cost.** A job whose unhinted keys have several types can fail after an upgrade, if a task's first key is of a type that it has never stored. A hint mends that. Such a start reads all of a Python job's state, as an upgrade does; that was not timed.
+**Cost.** A job whose unhinted keys have several types can fail after its code has changed, if a task's first key is of a type that it has never stored. A hint mends that. Such a start reads all of a Python job's state, as an upgrade does; that was not timed.
 
-**Still open.** [After a crash](admin-314-other-code-after-a-crash.md), the keys of broadcast state are not checked. Nor were they in a test that started from a savepoint (fixes-707), and reading the code did not show why.
-A new release or a savepoint counts as other code, so unchanged code can fail if it first asks for a key of a type that it has never stored (fixes-704).
-And `--revert-if` takes back no version that has failed, at this check or any other, since a failed job has no stopping point.
+**Still open.** That failure ("mixed keys") cannot be told from a changed type: in both, other code makes a first key of a type that is not stored. Only later keys could tell, and by then the first has had its effect.
 
-**Test.** `test_another_type_is_refused_and_the_same_is_found`, in `python/tests/test_changed_hints.py`.
+`--revert-if` takes back no version that has failed, at this check or any other ("failed trials"). A failed job has no stopping point, so its successor must replay what was committed since the last checkpoint, and only the failed code is sure to repeat that.
+To go back anyway would repeat output. A cure is for the failed version to replay its own steps and stop before the one that failed. That is a new course in the protocol, and was not built.
+
+**Test.** `test_another_type_is_refused_and_the_same_is_found`, in `python/tests/test_changed_hints.py`. See also [fixes-704](fixes-704-unchanged-code-failed.md) and [fixes-707](fixes-707-made-up-keys-counted.md).

@@ -5,7 +5,7 @@ import os
 import platform
 import re
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from tarn import _native, _sources
@@ -19,14 +19,7 @@ INSTALLERS = ("pip", "setuptools", "wheel", "uv")
 
 def identity(models: Iterable[Model[object]], function_modules: Iterable[str]) -> dict[str, str]:
     """By the words with which a refusal names each part."""
-    parts = {
-        "its Python": f"{sys.version} {sys.flags.optimize} {platform.libc_ver()}",
-        "its hash seed": os.environ.get("PYTHONHASHSEED", ""),
-        "its processor's features": processor(),
-        "its build of Tarn": _digest(
-            map(Path.read_bytes, [Path(_native.__file__), *sorted(Path(__file__).parent.glob("*.py"))])
-        ),
-    }
+    parts = _surroundings()
     texts = _sources.remember()
     for file, module in _sources.own_modules().items():
         digest = hashlib.sha256(texts[file] if file in texts else _sources.read(file, module)).hexdigest()
@@ -42,6 +35,24 @@ def identity(models: Iterable[Model[object]], function_modules: Iterable[str]) -
         parts[f"package {package}"] = _digest(_sources.read(*it) for it in files)
     parts |= {f"library {name}": version for name, version in _libraries().items()}
     return parts | {f"model {number} ({model.path.name})": model.digest for number, model in enumerate(models, 1)}
+
+
+def own_code(parts: Mapping[str, str]) -> int:
+    """A digest of those `parts` of an identity that the job's author has chosen. Only they can change its keys' types."""
+    foreign = {f"library {name}" for name in _libraries().keys() - _sources.used_packages()} | _surroundings().keys()
+    own = sorted(it for it in parts.items() if it[0] not in foreign)
+    return int.from_bytes(hashlib.sha256(repr(own).encode()).digest()[:4])
+
+
+def _surroundings() -> dict[str, str]:
+    return {
+        "its Python": f"{sys.version} {sys.flags.optimize} {platform.libc_ver()}",
+        "its hash seed": os.environ.get("PYTHONHASHSEED", ""),
+        "its processor's features": processor(),
+        "its build of Tarn": _digest(
+            map(Path.read_bytes, [Path(_native.__file__), *sorted(Path(__file__).parent.glob("*.py"))])
+        ),
+    }
 
 
 def processor() -> str:

@@ -87,6 +87,14 @@ def reachable(names: Iterable[str]) -> set[str]:
     return found
 
 
+def used_packages() -> set[str]:
+    """The top-level packages whose modules, classes or functions the job's own modules have imported, in lower case."""
+    values = [it for module in own_modules().values() for it in list(vars(module).values())]
+    names = [vars(it).get("__name__") for it in values if issubclass(type(it), ModuleType)]
+    names += [it.__module__ for it in values if issubclass(type(it), type | FunctionType)]
+    return {it.lower() for it in packages_of(map(str, names))}
+
+
 def remember() -> dict[str, bytes]:
     """Reads the job's files once. A traceback may be output, so it must not change when a deployment replaces them."""
     new = ((file, module) for file, module in own_modules().items() if file not in _texts and not file.endswith(".so"))

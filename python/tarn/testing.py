@@ -61,7 +61,9 @@ class TestRun:
     ) -> None:
         self._given, self._settings = job, (parallelism, seed if faults else None)
         self._job = job if isinstance(job, Job) else job()
+        self._code_changes = 0
         native = self._job._build()
+        native.note_own_code(self._code_changes)
         self._job._warm_up()
         self._run = _native.TestRun(native, *self._settings)
 
@@ -174,9 +176,11 @@ class TestRun:
     def restart_as(self, job: Job | Callable[[], Job], *, parallelism: int | None = None) -> None:
         """Stops as `tarn stop` would, and goes on as `job`. It fails where a real start would be refused."""
         self.step()
+        self._code_changes += job is not self._given
         self._given, self._settings = job, (parallelism or self._settings[0], self._settings[1])
         self._job = job if isinstance(job, Job) else job()
         native = self._job._build()
+        native.note_own_code(self._code_changes)
         self._job._warm_up()
         _engine(self._run.restart_as, native, self._settings[0])
 

@@ -308,8 +308,17 @@ def test_a_record_that_waits_must_fit_its_changed_hint() -> None:
         is_found(waiting, (int, int), (str, str))
 
 
-@known_issue("fixes-704")
 def test_unchanged_code_may_make_a_key_of_a_type_that_it_has_yet_to_store() -> None:
+    job = orders(1, lambda it: it or "guest")
+    with running(job) as run:
+        run.send("in", 7)
+        run.restart_as(job)
+        run.send("in", 0)
+        assert run.take("out") == [False, False]
+
+
+@known_issue("mixed keys")
+def test_so_may_a_later_version() -> None:
     with running(orders(1, lambda it: it or "guest")) as run, no_failure(symptom="first key is of type str"):
         run.send("in", 7)
         run.restart_as(orders(2, lambda it: it or "guest"))

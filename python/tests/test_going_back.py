@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -61,6 +62,19 @@ def test_a_rescale_does_not_bring_back_the_code_that_a_trial_has_rejected(tmp_pa
         job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--parallelism=2")
         job.send("in", 70)
         assert sorted(job.values("out", 2)) == [-1, 70]
+
+
+def test_the_first_command_does_not_bring_back_code_that_a_mended_upgrade_has_replaced(tmp_path: Path) -> None:
+    code, flags = LIMIT.format(default=0, version=1), ["--dir", str(tmp_path / "tarn-data"), "--", "python"]
+    broken = code.replace('lambda _: "a"', "key").replace("class Card", "def key(it) -> int: return 7\nclass Card")
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        ask(job, 100)
+        with pytest.raises(AssertionError, match="keys are now of type int"):
+            job.tarn("upgrade", *flags, str(script(tmp_path, broken)))
+        job.tarn("upgrade", *flags, str(script(tmp_path, code.replace("return card.limit", "return -1"))))
+    with launch(tmp_path, code) as job:
+        assert "add --downgrade" in settled(job)
 
 
 FEATURE = """
@@ -250,7 +264,6 @@ def test_a_start_refuses_another_type_of_key_and_takes_the_mended_code(tmp_path:
         assert job.values("out", 2) == [1, 2]
 
 
-@known_issue("unhinted keys")
 @pytest.mark.parametrize("flags", [[], ["--from=saved", "--yes"]])
 def test_a_job_that_was_not_stopped_refuses_another_type_of_broadcast_key(tmp_path: Path, flags: list[str]) -> None:
     code = BLOCKED.replace("len(blocked)", "7 in blocked").replace(".broadcast(", ".map(lambda it: it).broadcast(")
@@ -264,7 +277,91 @@ def test_a_job_that_was_not_stopped_refuses_another_type_of_broadcast_key(tmp_pa
         job.await_protection()
         job.send("in", 0)
         wait_for(lambda: job.status().get("error") or len(job.lines("out", 1)) > count)
-        expect(job.values("out", 1)[count:], [], symptom=[False])
+        assert job.values("out", 1)[count:] == []
+        assert "first key is of type str" in job.status()["error"]
+
+
+def test_a_job_that_was_not_stopped_refuses_a_new_hint_that_its_keys_do_not_fit(tmp_path: Path) -> None:
+    code = COUNT.format(out="out").replace('lambda _: "a"', "card")
+    with launch(tmp_path, f"def card(it): return it{code}") as job:
+        job.await_protection()
+        ask(job, 7)
+        job.tarn("checkpoint")
+    with launch(tmp_path, f"def card(it) -> str: return str(it){code}") as job:
+        assert "its keys are now of type str" in settled(job)
+    with launch(tmp_path, f"def card(it) -> int: return it{code}") as job:
+        job.await_protection()
+        assert ask(job, 7) == 2
+
+
+RARE = """
+seen = tarn.MapState("seen")
+def count(_: int, all: list[int]):
+    all.append(0)
+    seen[{map_key}] = 1
+    return len(all)
+job = tarn.Job("cards")
+numbers = job.source("in", int).key_by(lambda it: it)
+def note(it: int, all: list[int]):
+    all.append(it)
+    return it if it < 0 else None
+numbers.process(note).filter(lambda it: it < 0).process(count).sink("out")
+"""
+
+
+def test_a_job_that_was_not_stopped_checks_a_map_that_has_few_of_its_rows(tmp_path: Path) -> None:
+    with launch(tmp_path, RARE.format(map_key=7)) as job:
+        job.await_protection()
+        job.send("in", *range(50_000))
+        ask(job, -1)
+        job.tarn("checkpoint")
+    with launch(tmp_path, RARE.format(map_key='"7"')) as job:
+        job.await_protection()
+        job.send("in", -1)
+        wait_for(lambda: job.status().get("error") or len(job.lines("out", 1)) > 1)
+        assert "first key is of type str" in str(job.status().get("error"))
+
+
+MIXED = COUNT.format(out="out").replace('lambda _: "a"', 'lambda it: it or "guest"')
+
+
+@pytest.mark.parametrize("way", ["stop", "crash", "savepoint", "backfill"])
+def test_unchanged_code_may_make_a_key_of_a_type_that_it_has_yet_to_store(tmp_path: Path, way: str) -> None:
+    with launch(tmp_path, MIXED) as job:
+        job.await_protection()
+        ask(job, 7)
+        job.tarn("savepoint", str(tmp_path / "savepoint"))
+        if way == "backfill":
+            (tmp_path / "in.jsonl").write_text("7\n")
+            flags = [f"--input=in={tmp_path}/in.jsonl", f"--save={tmp_path}/backfill", "--parallelism=1"]
+            job.tarn("backfill", *flags, "--", sys.executable, str(tmp_path / "job.py"))
+        if way != "crash":
+            stop(job)
+    # As a new release of Tarn would, this gives the same script another identity.
+    (tmp_path / "unused-1.0.dist-info").mkdir()
+    flags = [f"--from={way}", "--yes", *["--start-at=latest"] * (way == "backfill")] * (way not in ("stop", "crash"))
+    with launch(tmp_path, MIXED, *flags) as job:
+        job.await_protection()
+        job.send("in", 0, 0)
+        wait_for(lambda: job.status().get("error") or len(job.lines("out", 1)) > 2)
+        assert job.values("out", 1) == [1, 1, 2]
+
+
+def test_a_savepoint_does_not_vouch_for_code_that_has_yet_to_make_a_key(tmp_path: Path) -> None:
+    code = COUNT.format(out="out")
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        ask(job, 0)
+        stop(job)
+    with launch(tmp_path, code.replace('"a"', "7")) as job:
+        job.await_protection()
+        job.tarn("savepoint", str(tmp_path / "saved"))
+    with launch(tmp_path, code.replace('"a"', "7"), "--from=saved", "--yes", parallelism=2) as job:
+        job.await_protection()
+        job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--parallelism=1")
+        job.send("in", 0)
+        wait_for(lambda: job.status().get("error") or len(job.lines("out", 1)) > 1)
+        assert "first key is of type int" in str(job.status().get("error"))
 
 
 @known_issue("failed trials")

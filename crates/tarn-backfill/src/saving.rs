@@ -39,6 +39,7 @@ pub(crate) fn save(
         inputs: BTreeMap::new(),
         plan: workers.plan.clone(),
         state: workers.state.clone(),
+        own_code: workers.own_code,
         provenance: Default::default(),
         table_sinks: Vec::new(),
         output_ends: Default::default(),

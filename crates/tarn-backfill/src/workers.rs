@@ -19,6 +19,8 @@ pub(crate) struct Workers {
     pub plan: Plan,
     /// See [`Origin::state`](tarn_runtime::savepoint::Origin::state).
     pub state: serde_json::Value,
+    /// See [`Origin::own_code`](tarn_runtime::savepoint::Origin::own_code).
+    pub own_code: Option<u32>,
     pub instance: u64,
 }
 
@@ -53,8 +55,8 @@ impl Workers {
             plans.iter().all(|plan| *plan == plans[0]),
             "the job's processes describe different jobs; has it just changed?"
         );
-        let (plan, state) = serde_json::from_str(&plans[0])?;
-        Ok(Workers { all, profile, plan, state, instance: setup.instance })
+        let (plan, state, own_code) = serde_json::from_str(&plans[0])?;
+        Ok(Workers { all, profile, plan, state, own_code, instance: setup.instance })
     }
 
     /// Has each worker carry out one of `requests`, all at the same time.

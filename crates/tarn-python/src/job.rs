@@ -236,6 +236,10 @@ impl Job {
         Ok(())
     }
 
+    fn note_own_code(&self, digest: u32) {
+        self.0.note_own_code(digest);
+    }
+
     fn note_default(&self, stage: &str, part: &str, value: &str) {
         self.0.note_default(stage, part, value);
     }

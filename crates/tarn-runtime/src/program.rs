@@ -46,6 +46,9 @@ pub trait Program: Send + Sync {
     /// What the `tarn` command must know, beside the plan, in order to export or import the stages' state.
     fn describe_state(&self) -> serde_json::Value;
 
+    /// If its stages are in another language, a digest of their code alone: no release of Tarn and no machine changes it.
+    fn own_code(&self) -> Option<u32>;
+
     /// Gets the id of each sink's schema from its registry, or says why it cannot. No sink could take a step without.
     fn vet_schemas(&self, setting: TaskSetting) -> BoxFuture<'static, Result<(), String>>;
 
@@ -139,6 +142,9 @@ pub struct Plan {
     /// Where the sources begin that an import starts afresh. Only the made-up job of an import has any.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub starts: BTreeMap<String, crate::savepoint::FixedStart>,
+    /// The [own code](Program::own_code) that has made all its keys, if any has. Only the made-up job of an import says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keys_made_by: Option<u32>,
     /// Its runs of fused stages, each after its upstreams.
     pub vertices: Vec<PlannedVertex>,
     /// The streams that its sinks write, numbered by this list.
@@ -315,7 +321,7 @@ pub trait BroadcastCache: Any {
 pub struct Legacy<'a> {
     /// That job's version.
     pub version: u32,
-    /// Whether its code is known to be this code.
+    /// Whether its keys were made by this job's [own code](Program::own_code).
     pub is_same_code: bool,
     /// The types that its code declared.
     pub hints: &'a Hints,

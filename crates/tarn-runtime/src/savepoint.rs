@@ -61,6 +61,9 @@ pub struct Origin {
     pub plan: Plan,
     /// See [`Program::describe_state`](crate::program::Program::describe_state).
     pub state: serde_json::Value,
+    /// See [`Program::own_code`](crate::program::Program::own_code).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub own_code: Option<u32>,
     /// How that run began.
     #[serde(default)]
     pub provenance: Provenance,

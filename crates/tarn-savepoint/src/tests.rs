@@ -171,6 +171,7 @@ fn manifest() -> String {
         inputs,
         plan,
         state,
+        own_code: None,
         provenance: Default::default(),
         table_sinks: Vec::new(),
         output_ends: Default::default(),

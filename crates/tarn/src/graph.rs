@@ -350,6 +350,7 @@ impl Program for Graph {
             },
             confirms_layouts: self.succession.confirms_layouts(),
             starts: Default::default(),
+            keys_made_by: None,
             vertices,
             outputs: self.outputs.clone(),
             is_transactional: false,
@@ -363,6 +364,10 @@ impl Program for Graph {
 
     fn mirrors(&self) -> BTreeMap<String, Vec<String>> {
         self.ports.mirrors.clone()
+    }
+
+    fn own_code(&self) -> Option<u32> {
+        self.succession.own_code
     }
 
     fn describe_state(&self) -> serde_json::Value {

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use tarn_runtime::program::DEFAULT_OF;
 
 pub use crate::encoding::fingerprint::{fingerprint_dictionaries, is_fingerprinter};
+pub use crate::encoding::is_sampling;
 pub use crate::task::key_types::{KeyType, Map, vet_map_key};
 pub use tarn_runtime::program::Hints;
 
@@ -130,6 +131,11 @@ impl Job {
     /// Keeps `hints` in the plan, for the next version's [`Interpreter::state_check`].
     pub fn note_hints(&self, hints: Hints) {
         self.graph.borrow_mut().succession.hints = hints;
+    }
+
+    /// Tells the code of the job's stages from any other, whatever runs it. Only other code can make keys of another type.
+    pub fn note_own_code(&self, digest: u32) {
+        self.graph.borrow_mut().succession.own_code = Some(digest);
     }
 
     /// Keeps `description` with the stage's state, for the next version's [`Interpreter::check_default`].

@@ -45,6 +45,9 @@ pub(crate) struct Identity {
     pub release: Release,
     binary: u64,
     arguments: Arguments,
+    /// See [`Program::own_code`](crate::program::Program::own_code).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    own_code: Option<u32>,
     /// The id of another logic, from which the operator says that this one differs harmlessly.
     same_logic_as: Option<String>,
     launcher: Option<String>,
@@ -76,11 +79,12 @@ impl Build {
 }
 
 impl Identity {
-    pub fn of_this_process(settings: &Settings) -> Result<Identity> {
+    pub fn of_this_process(settings: &Settings, own_code: Option<u32>) -> Result<Identity> {
         Ok(Identity {
             release: Release::this(),
             binary: binary_id().with_context(|| format!("cannot read {EXECUTABLE} to tell which binary this is"))?,
             arguments: settings.arguments.clone(),
+            own_code,
             same_logic_as: settings.same_logic_as.clone(),
             launcher: settings.launcher.clone(),
             home: Some(Home::of(settings)),
@@ -102,9 +106,11 @@ impl Identity {
         format!("{:016x}", self.logic())
     }
 
+    /// Its upper half is the job's own code, if that is known apart, since the record has no more of an earlier version.
     fn logic(&self) -> u64 {
         let words = [&self.binary].into_iter().chain(self.arguments.0.values()).map(|word| word.to_le_bytes());
-        digest_of(words)
+        let digest = digest_of(words);
+        self.own_code.map_or(digest, |code| u64::from(code) << 32 | digest >> 32)
     }
 
     /// Why this process may not run beside the `job`'s, with the remedy, unless it may.
@@ -134,6 +140,11 @@ impl Identity {
             differences.join(", ")
         ))
     }
+}
+
+/// The [own code](crate::program::Program::own_code) of a version that had any.
+pub(crate) fn own_code_of(version: Version) -> u32 {
+    (version.logic >> 32) as u32
 }
 
 /// A cryptographic hash, because a fast one can be run backwards to a short password.

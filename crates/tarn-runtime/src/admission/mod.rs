@@ -16,7 +16,7 @@ pub(crate) mod upgrade;
 mod witnesses;
 
 pub use identity::Arguments;
-pub(crate) use identity::{Build, Identity, binary_id};
+pub(crate) use identity::{Build, Identity, binary_id, own_code_of};
 pub(crate) use probe::{answer_claim_check, answer_probe};
 pub(crate) use stores::{Store, StoreCheck, answer_store_check};
 

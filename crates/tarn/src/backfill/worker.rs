@@ -45,7 +45,7 @@ pub(crate) fn serve(graph: &Graph) -> Result<()> {
     match Worker::start(graph, setup) {
         Err(error) => answer::<()>(&link, Err(error)),
         Ok(mut worker) => {
-            answer(&link, Ok(serde_json::to_string(&(&worker.plan, graph.describe_state()))?));
+            answer(&link, Ok(serde_json::to_string(&(&worker.plan, graph.describe_state(), graph.own_code()))?));
             while let Ok(request) = link.receive() {
                 worker.handle(request, &link);
             }

@@ -218,26 +218,38 @@ impl Opened<'_> {
 }
 
 /// Fails if a job in another language, whose elements are all bytes to Rust, could not read this one.
-pub(crate) fn check_entry(
-    check: &dyn StateCheck,
-    Entry { label, id, value }: Entry<'_>,
-    key_types: Option<&mut KeyTypes>,
-) -> Result<()> {
-    let label = String::from_utf8_lossy(label);
-    let (kind, name) = label.split_once(' ').unwrap_or_default();
-    if name == crate::features::SKETCHES_NAME {
+pub(crate) fn check_entry(check: &dyn StateCheck, entry: Entry<'_>, key_types: Option<&mut KeyTypes>) -> Result<()> {
+    let label = String::from_utf8_lossy(entry.label);
+    // The engine has chains of its own.
+    if !matches!(label.split_once(' '), Some(("value" | "list" | "map", name)) if name != crate::features::SKETCHES_NAME)
+    {
         return Ok(());
     }
-    let unfit = |why| Fault::new(format!("its {kind} \"{name}\" has an element that it cannot read ({why}); {REMEDY}"));
-    check.check_element(Place::Element(&label), &decode::<Bytes>(value)?).map_err(unfit)?;
-    if kind == "map"
-        && let KeyType::Undeclared(key_type) =
-            check.check_element(Place::MapKey(&label), &decode::<Bytes>(id)?).map_err(unfit)?
-        && let Some(types) = key_types
-    {
-        types.of_maps.entry(name.to_owned()).or_default().insert(key_type);
+    check.check_element(Place::Element(&label), &decode::<Bytes>(entry.value)?).map_err(|why| unfit(&label, why))?;
+    check_map_key(check, &entry, key_types).map(drop)
+}
+
+/// The same for its key alone, if it is in a map. Notes that key's type, and gives it.
+pub(crate) fn check_map_key(
+    check: &dyn StateCheck,
+    entry: &Entry<'_>,
+    key_types: Option<&mut KeyTypes>,
+) -> Result<KeyType> {
+    let label = String::from_utf8_lossy(entry.label);
+    let Some(name) = label.strip_prefix("map ").filter(|name| *name != crate::features::SKETCHES_NAME) else {
+        return Ok(KeyType::Declared);
+    };
+    let key = decode::<Bytes>(entry.id)?;
+    let key_type = check.check_element(Place::MapKey(&label), &key).map_err(|why| unfit(&label, why))?;
+    if let (KeyType::Undeclared(words), Some(types)) = (&key_type, key_types) {
+        types.of_maps.entry(name.to_owned()).or_default().insert(words.clone());
     }
-    Ok(())
+    Ok(key_type)
+}
+
+fn unfit(label: &str, why: String) -> Fault {
+    let (kind, name) = label.split_once(' ').unwrap_or_default();
+    Fault::new(format!("its {kind} \"{name}\" has an element that it cannot read ({why}); {REMEDY}"))
 }
 
 fn encoded<V: Data>(value: &V) -> Vec<u8> {

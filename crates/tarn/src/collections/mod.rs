@@ -41,7 +41,7 @@ mod setting;
 
 pub(crate) use catalog::Catalog;
 pub use handles::{List, Map, Value};
-pub(crate) use handles::{Store, check_entry};
+pub(crate) use handles::{Store, check_entry, check_map_key};
 pub(crate) use purges::Purges;
 pub use queryable::Collection;
 

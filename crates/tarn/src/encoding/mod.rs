@@ -29,6 +29,7 @@ pub(crate) use fields::{append, put_field, put_number, take_field, take_number};
 pub(crate) use keeper::Keeper;
 pub(crate) use keys::{check_stored_key, decode_key, encode_checked_key, encode_key, is_plain_key, needs_key_check};
 pub(crate) use measure::Measure;
+pub use probe::is_sampling;
 pub(crate) use probe::{
     Finding, ReadVariants, UNEVEN, finding, has_steady_bytes, is_doubtful, is_in_hash_order, lossy,
     may_have_hash_table, read_back, reads_hash_table, take_type_in_hash_order,

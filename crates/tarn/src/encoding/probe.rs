@@ -82,15 +82,24 @@ pub(super) fn check_variants<T: Data>(measure: Measure, encoded: &[u8]) -> Resul
     with_known::<T, _>(|known| known.variants.clone()).check::<T>(measure, encoded)
 }
 
+thread_local!(static IS_SAMPLING: Cell<bool> = const { Cell::new(false) });
+
+/// Whether the values that are being read are made up, to try out a type at its first use on this thread.
+pub fn is_sampling() -> bool {
+    IS_SAMPLING.get()
+}
+
 /// Shows `look` what is known of a `T`. Its samples are tried once on each thread.
 fn with_known<T: Data, R>(look: impl Fn(&Known) -> R) -> R {
     thread_local!(static KNOWN: RefCell<BTreeMap<TypeId, Known>> = const { RefCell::new(BTreeMap::new()) });
     KNOWN.with_borrow(|known| known.get(&TypeId::of::<T>()).map(&look)).unwrap_or_else(|| {
+        let was_sampling = IS_SAMPLING.replace(true);
         let makeup = walk::makeup_of::<T>();
         let finding = match probe::<T>(makeup.is_plain) {
             Finding::Sound | Finding::Unproven if let Some(part) = twins::lost_part::<T>() => Finding::Loses(part),
             finding => finding,
         };
+        IS_SAMPLING.set(was_sampling);
         let found = Known { finding, makeup, variants: Rc::default() };
         KNOWN.with_borrow_mut(|known| look(known.entry(TypeId::of::<T>()).or_insert(found)))
     })

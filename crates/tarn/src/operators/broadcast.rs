@@ -363,6 +363,10 @@ impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
         Ok(if count == 0 && purges.is_empty() { Vec::new() } else { [postcard::to_stdvec(&count)?, purges].concat() })
     }
 
+    fn check_entry(&self, _: &[u8], value: &[u8]) -> Result<()> {
+        decode::<(B, V)>(value).map(drop)
+    }
+
     fn timer_bytes(&self) -> usize {
         self.winners.timer_bytes()
     }

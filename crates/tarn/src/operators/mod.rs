@@ -114,7 +114,7 @@ pub(crate) trait Operator {
         Ok(())
     }
 
-    /// The same for a row that is named like those of its [chains](chain).
+    /// The same for a row that is named like those of its [chains](chain), or has an entry of its broadcast state.
     fn check_entry(&self, _row_key: &[u8], _value: &[u8]) -> Result<()> {
         Ok(())
     }

@@ -21,6 +21,7 @@ use tarn_state::State;
 #[derive(Default)]
 pub struct Assembly {
     memo: Memo,
+    after_memo: Vec<u8>,
     stages: BTreeMap<String, Stage>,
     watch: Watch,
     /// The name of the list that was last added to, and the position of that element.
@@ -93,7 +94,10 @@ impl Assembly {
         if let (Contents::Tasks, [_, row_key, bytes]) = (&table.contents, cells) {
             match decode::<Option<Vec<u8>>>(row_key)? {
                 Some(row_key) => put(&mut rows, &row_key, ENGINE_SLOT, without_length(bytes))?,
-                None => self.memo = postcard::from_bytes(without_length(bytes))?,
+                None => {
+                    let (memo, after) = postcard::take_from_bytes(without_length(bytes))?;
+                    (self.memo, self.after_memo) = (memo, after.to_vec());
+                }
             }
             return Ok(None);
         }
@@ -192,7 +196,7 @@ impl Assembly {
                 self.memo.parts.insert(name, part.into());
             }
         }
-        Ok(postcard::to_stdvec(&self.memo)?)
+        Ok([postcard::to_stdvec(&self.memo)?, self.after_memo].concat())
     }
 }
 

@@ -33,6 +33,8 @@ pub struct Disassembly {
     pub tables: Vec<(Table, Vec<Cell>)>,
     task: u32,
     memo: Memo,
+    /// The types of keys that the job's code has yet to make again.
+    after_memo: Vec<u8>,
     /// By slot.
     owners: Vec<Option<Owner>>,
 }
@@ -57,7 +59,7 @@ const TASKS: usize = 0;
 
 impl Disassembly {
     pub fn new(plan: &Plan, description: &Description, task: u32, memo: &[u8]) -> Result<Disassembly> {
-        let (mut memo, mut tables): (Memo, _) = (postcard::from_bytes(memo)?, Vec::new());
+        let ((mut memo, after_memo), mut tables): ((Memo, _), _) = (postcard::take_from_bytes(memo)?, Vec::new());
         let mut add = |stage: &str, contents, shapes: &_| {
             let table = Table { stage: stage.to_owned(), contents };
             tables.push((table.clone(), table.cells(shapes, plan)?));
@@ -103,7 +105,7 @@ impl Disassembly {
                     Some(Owner { stage, is_process, values, encoded, collections, suffix_bytes, step_us });
             }
         }
-        Ok(Disassembly { tables, task, memo, owners })
+        Ok(Disassembly { tables, task, memo, after_memo: after_memo.to_vec(), owners })
     }
 
     /// Shows `visit` every row of every table. The state is of no use afterwards. `scratch` is an empty file.
@@ -125,7 +127,7 @@ impl Disassembly {
                 self.take_timers(&owner.stage, slot, state, visit)?;
             }
         }
-        self.keep_with_task(None, &postcard::to_stdvec(&self.memo)?, visit)
+        self.keep_with_task(None, &[&postcard::to_stdvec(&self.memo)?[..], &self.after_memo].concat(), visit)
     }
 
     fn take_value(&self, row_key: &[u8], slot: u8, value: &[u8], visit: Visit<'_>) -> Result<()> {

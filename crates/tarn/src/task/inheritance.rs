@@ -2,11 +2,12 @@
 //! its share of any other's row by row. Slots differ between tasks, so all goes by stages' names.
 
 use super::{KeyTypes, Member, Memo, Slots, Task, read_memo};
-use crate::collections::{chain, check_entry};
+use crate::collections::{chain, check_entry, check_map_key};
 use crate::encoding::{put_field, take_field};
-use crate::fault::{Fault, blame, catch};
+use crate::fault::{Fault, blame};
 use crate::format::Schemas;
-use crate::interpreter::{KeyType, Map, Occasion, StateCheck};
+use crate::interpreter::{Interpreter, KeyType, Map, Occasion, StateCheck, within};
+use crate::operators::broadcast::slot_of_entry;
 use crate::operators::{Bequest, ENGINE_SLOT, Operator, Restore, stateful};
 use crate::succession::Succession;
 use bytes::Bytes;
@@ -19,7 +20,7 @@ use tarn_state::{Row, State};
 
 /// The new state gets to flush and evict after this many rows.
 const ROWS_PER_STEP: usize = 1024;
-/// How many of a stage's values a new migration is tried out on, and how many rows fixed code is.
+/// How many of a stage's values a new migration is tried out on.
 const VALUES_CHECKED: usize = 2048;
 
 /// A stage that takes on the rows of one slot.
@@ -53,11 +54,6 @@ impl<'a> Former<'a> {
         Former { version, is_same_code, hints, heirs, memo }
     }
 
-    /// Whether the job's code has yet to show that it makes keys of the stored types.
-    fn doubts_keys(&self) -> Result<bool, Fault> {
-        Ok(!self.is_same_code || read_memo(self.memo)?.1.is_untried())
-    }
-
     /// Checks what `decode` makes of a stage's memo, and of the rows that belong to no key.
     fn check_rest(
         &self,
@@ -67,7 +63,7 @@ impl<'a> Former<'a> {
         decode: impl FnOnce() -> Result<(), Fault>,
     ) -> Result<(), Fault> {
         let broadcast = checking(self.check_of(stage, succession)?.as_deref(), decode)?;
-        if !broadcast.is_empty() && self.doubts_keys()? {
+        if !broadcast.is_empty() && !self.is_same_code {
             key_types.borrow_mut().of_maps.entry(Map::Broadcast(stage).name()).or_default().extend(broadcast);
         }
         Ok(())
@@ -95,11 +91,10 @@ impl Heir<'_> {
     fn check_row(&self, own_key: &[u8], (key, slot, value): RawRow<'_>) -> Result<(), Fault> {
         let (check, mut key_types) = (self.check.as_deref(), self.key_types.map(RefCell::borrow_mut));
         self.succession.check_key(self.stage, own_key)?;
-        if let Some(KeyType::Undeclared(name)) =
-            check.map(|it| it.check_key(own_key)).transpose().map_err(Fault::new)?
+        if let Some(key_type) = check.map(|it| it.check_key(own_key)).transpose().map_err(Fault::new)?
             && let Some(types) = &mut key_types
         {
-            types.of_stages.entry(self.stage.to_owned()).or_default().insert(name);
+            types.note_of_stage(self.stage, key_type);
         }
         match (slot, check) {
             (ENGINE_SLOT, Some(check)) if self.has_collections => {
@@ -164,7 +159,7 @@ impl Inheriting for Task {
     }
 
     fn vet_checkpoint(&mut self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure> {
-        self.in_interpreter(Occasion::Upgrade, |task| task.doubt_checkpoint(legacy))
+        self.doubt_checkpoint(legacy)
     }
 
     fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
@@ -222,6 +217,7 @@ impl Task {
         let Memo { mut slots, parts, keeps_lineage: had_lineage, portion: former_portion, awaited_turn, .. } =
             self.open_memo(memo, version, names)?;
         self.awaited_turn = self.awaited_turn.max(self.loading.awaited_turn(names, awaited_turn));
+        self.keep_doubts(former)?;
         blame(self.first_stage(), || Schemas::forget(&slots, state))?;
         // Otherwise stages read their timers, and store afresh those that are still theirs.
         let keeps_timers = !is_rescaled && had_lineage == self.keeps_lineage;
@@ -254,23 +250,77 @@ impl Task {
         heirs.check_values(&self.succession, version, state)
     }
 
+    /// The same code makes the same keys, but may have yet to show that they are like those of the code before it.
+    fn keep_doubts(&self, former: Former<'_>) -> Result<(), Failure> {
+        if former.is_same_code {
+            let (_, doubted) = blame(self.first_stage(), || read_memo(former.memo))?;
+            let is_heir = |stage: &str| former.heirs.contains(stage) && self.stage_names().any(|own| own == stage);
+            self.key_types.borrow_mut().take_on(doubted, is_heir);
+        }
+        Ok(())
+    }
+
     /// Checks the defaults, and has the memo doubt the types of keys, as a reshaping does.
-    fn doubt_checkpoint(&self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure> {
-        let memo = self.open_memo(legacy.memo, legacy.version, legacy.heirs)?;
-        if self.succession.interpreter.is_some() {
-            let (heirs, mut count) = (Heirs::of(self, Former::of(&legacy), &memo.slots, legacy.version)?, 0);
-            legacy.state.scan_while(|key, slot, value| {
-                if let Some((heir, own_key)) = heirs.owner_of(key, slot) {
-                    // Fixed code must get past a value that it may never read.
-                    let _ = catch(|| heir.check_row(own_key, (key, slot, value)));
-                    count += 1;
-                }
-                Ok::<_, Failure>(count < VALUES_CHECKED)
-            })?;
+    fn doubt_checkpoint(&mut self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure> {
+        let former = Former::of(&legacy);
+        let memo =
+            self.in_interpreter(Occasion::Upgrade, |task| task.open_memo(former.memo, former.version, former.heirs))?;
+        if let Some(interpreter) = self.succession.interpreter.as_deref().filter(|_| !former.is_same_code) {
+            self.check_keys(interpreter, former, &memo.slots, legacy.state)?;
         }
         blame(self.first_stage(), || match self.key_types.take() {
             key_types if key_types.is_empty() => Ok(legacy.memo.to_vec()),
             key_types => Ok(postcard::to_stdvec(&(memo, key_types))?),
+        })
+    }
+
+    /// Fails at a key that the job's code could not make, and notes the types of those that it does not declare.
+    ///
+    /// It reads every row, since a stage may have few among the others'. Fixed code must get past a value that it may
+    /// never read, so those are left alone.
+    fn check_keys(
+        &self,
+        interpreter: &dyn Interpreter,
+        former: Former<'_>,
+        slots: &Slots,
+        state: &mut State,
+    ) -> Result<(), Failure> {
+        let (heirs, has_same_hints) =
+            (Heirs::of(self, former, slots, former.version)?, *former.hints == self.succession.hints);
+        // The stages, and their collections, whose keys have the type that was declared before.
+        let mut settled = BTreeSet::new();
+        // The interpreter's lock is taken for one row at a time, since most may not need it.
+        let run = |stage, check: &mut dyn FnMut() -> Result<(), Fault>| {
+            within(interpreter, Occasion::Upgrade, || blame(stage, check))
+        };
+        let mut check_key = |stage, label: &[u8], check: &dyn Fn(&mut KeyTypes) -> Result<KeyType, Fault>| {
+            let holder = (stage, label.to_vec());
+            if settled.contains(&holder) {
+                return Ok(());
+            }
+            run(stage, &mut || {
+                let is_declared = matches!(check(&mut self.key_types.borrow_mut())?, KeyType::Declared);
+                settled.extend((is_declared && has_same_hints).then(|| holder.clone()));
+                Ok(())
+            })
+        };
+        state.scan(|key, slot, value| {
+            if let Some(heir) = slot_of_entry(key).filter(|_| slot == ENGINE_SLOT).and_then(|it| heirs.0.get(&it)) {
+                let decode = || heir.operator.borrow().check_entry(key, value);
+                return run(heir.stage, &mut || {
+                    former.check_rest(heir.stage, heir.succession, &self.key_types, decode)
+                });
+            }
+            let Some((Heir { stage, check: Some(check), has_collections, .. }, own_key)) = heirs.owner_of(key, slot)
+            else {
+                return Ok(());
+            };
+            check_key(*stage, b"", &|types| {
+                Ok(types.note_of_stage(stage, check.check_key(own_key).map_err(Fault::new)?))
+            })?;
+            let has_entries = slot == ENGINE_SLOT && *has_collections;
+            let entry = blame(stage, || if has_entries { chain::entry_in(key, value) } else { Ok(None) })?;
+            entry.map_or(Ok(()), |it| check_key(stage, it.label, &|types| check_map_key(&**check, &it, Some(types))))
         })
     }
 
@@ -279,6 +329,7 @@ impl Task {
         let Memo { slots, parts, keeps_lineage: had_lineage, portion: former_portion, awaited_turn, .. } =
             self.open_memo(memo, version, names)?;
         self.awaited_turn = self.awaited_turn.max(self.loading.awaited_turn(names, awaited_turn));
+        self.keep_doubts(former)?;
         let portion = self.portion;
         for (stage, mut operator) in Member::stages(&mut self.members).filter(|(stage, _)| names.contains(*stage)) {
             let Some(memo) = parts.get(stage) else { continue };
@@ -381,7 +432,7 @@ impl<'a> Heirs<'a> {
     /// `version` is that of each stage's newest slot.
     fn of(task: &'a Task, former: Former<'_>, slots: &Slots, version: u32) -> Result<Heirs<'a>, Failure> {
         let (mut heirs, succession) = (BTreeMap::new(), &task.succession);
-        let key_types = blame(task.first_stage(), || former.doubts_keys())?.then_some(&task.key_types);
+        let key_types = (!former.is_same_code).then_some(&task.key_types);
         for member in task.members.iter().filter(|it| it.is_stage() && former.heirs.contains(it.label.stage())) {
             let (stage, operator) = (member.label.stage(), &*member.operator);
             let (is_opaque, has_collections) = (succession.is_opaque(stage), task.processes.contains(stage));

@@ -71,9 +71,22 @@ impl KeyTypes {
         self.of_stages.is_empty() && self.of_maps.is_empty()
     }
 
-    /// Whether the code that inherited these has yet to make a key of a stage, or of some map.
-    pub fn is_untried(&self) -> bool {
-        !self.of_maps.is_empty() || !self.of_stages.is_empty() && self.proven.is_empty()
+    /// Takes on what a former task of the same code still doubted: of any map, and of the stages that `is_heir`.
+    pub fn take_on(&mut self, former: KeyTypes, is_heir: impl Fn(&str) -> bool) {
+        for (stage, types) in former.of_stages.into_iter().filter(|it| former.proven.is_empty() && is_heir(&it.0)) {
+            self.of_stages.entry(stage).or_default().extend(types);
+        }
+        for (map, types) in former.of_maps {
+            self.of_maps.entry(map).or_default().extend(types);
+        }
+    }
+
+    /// Notes the type of one of a stage's stored keys, and gives it back.
+    pub fn note_of_stage(&mut self, stage: &str, key_type: KeyType) -> KeyType {
+        if let KeyType::Undeclared(name) = &key_type {
+            self.of_stages.entry(stage.to_owned()).or_default().insert(name.clone());
+        }
+        key_type
     }
 
     pub fn doubts(&self, from: VertexId) -> bool {

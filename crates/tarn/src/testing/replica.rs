@@ -119,7 +119,7 @@ impl Replicated {
             let mut state = recipe.standby(changes)?;
             let legacy = Legacy {
                 version: former.version,
-                is_same_code: false,
+                is_same_code: recipe.program.own_code() == self.recipe.program.own_code(),
                 hints: &former.terms.hints,
                 heirs,
                 memo,

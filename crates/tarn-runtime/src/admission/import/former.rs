@@ -42,6 +42,9 @@ pub(super) async fn make_up(
     };
     plan.vertices = job.plan.vertices.iter().chain(&plan.vertices).map(bare).collect();
     (plan.name, plan.outputs) = (format!("{IMPORT_OF}{}", sources(job)), job.plan.outputs.clone());
+    let is_own = |origin: &Origin| job.has_own_code(origin.own_code, origin.plan.version);
+    plan.keys_made_by =
+        job.program.own_code().filter(|_| job.settings.start.imports.is_empty() && origin.is_some_and(is_own));
 
     let is_imported = |stage: &str| {
         let mut tables = job.settings.start.imports.iter().filter_map(|(table, _)| table.strip_prefix(stage));

@@ -3,6 +3,7 @@
 //! Safety rests on neither. The command checks the checkpoint for frames, and starts again if a file has gone.
 
 use super::admin::{Outcome, under_way};
+use crate::admission::own_code_of;
 use crate::coordinator::fencing::former_sinks;
 use crate::coordinator::fencing::input_check::sound_part;
 use crate::coordinator::{CoordinatorLoop, Process};
@@ -68,6 +69,7 @@ pub(crate) async fn pin(process: &Process, record: &Record) -> Result<Pinned> {
         output_ends: output_ends(process, record, &plan).await?,
         plan,
         state: process.savepoints.state.get_or_init(|| job.program.describe_state()).clone(),
+        own_code: job.program.own_code().and(assignment.maker_of(progress.checkpoint)).map(own_code_of),
         provenance: assignment.provenance.clone(),
         table_sinks: former_sinks::of_tables(job, &job.instance_of(assignment)?).await?,
     };

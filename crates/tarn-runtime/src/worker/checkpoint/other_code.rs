@@ -1,5 +1,6 @@
 //! Checking a checkpoint that other code has made, when the job was not stopped and so does not reshape.
 
+use crate::admission::own_code_of;
 use crate::job::{Instance, Job, plan_of};
 use crate::program::{Legacy, Plan};
 use crate::threads::die;
@@ -10,10 +11,19 @@ use std::sync::Arc;
 use tarn_protocol::{Assignment, Role, Tick, memo_of_part, part_with_memo};
 use tarn_state::State;
 
-/// The plan of the code that made `checkpoint`, unless that is this code.
-pub(crate) fn other_plan(job: &Job, assignment: &Assignment, checkpoint: Tick) -> Option<Plan> {
+/// The logic that made a checkpoint.
+pub(crate) struct Maker {
+    plan: Plan,
+    /// Whether only what surrounds the job's own code differs.
+    is_same_code: bool,
+}
+
+/// What made `checkpoint`, unless that is this logic.
+pub(crate) fn other_maker(job: &Job, assignment: &Assignment, checkpoint: Tick) -> Option<Maker> {
     let maker = assignment.maker_of(checkpoint).filter(|maker| !job.build().is(*maker))?;
-    if maker.plan == job.fingerprint { Some(Plan::clone(&job.plan)) } else { plan_of(&assignment.former_job).ok() }
+    let plan =
+        if maker.plan == job.fingerprint { Plan::clone(&job.plan) } else { plan_of(&assignment.former_job).ok()? };
+    Some(Maker { is_same_code: job.has_own_code(Some(own_code_of(maker)), plan.version), plan })
 }
 
 /// Gives the state and the part that a task goes on from, or why the job cannot.
@@ -21,17 +31,17 @@ pub(super) async fn vet(
     process: Arc<Process>,
     instance: Instance,
     primary: Role,
-    former: Option<Plan>,
+    former: Option<Maker>,
     (mut state, part): (State, Option<Bytes>),
 ) -> Result<(State, Option<Bytes>), String> {
-    let Some((former, part)) = former.zip(part.clone()) else { return Ok((state, part)) };
+    let Some((Maker { plan: former, is_same_code }, part)) = former.zip(part.clone()) else { return Ok((state, part)) };
     let check = move || {
         let mut memo: TaskMeta = postcard::from_bytes(&memo_of_part(&part)?).map_err(|error| error.to_string())?;
         if !memo.stages.is_empty() {
             let mut stages = process.job.program.instantiate(setting_of(&process, &instance, primary));
             let (version, hints, heirs) =
                 (former.version, &former.terms.hints, &former.state.keys().cloned().collect());
-            let legacy = Legacy { version, is_same_code: false, hints, heirs, memo: &memo.stages, state: &mut state };
+            let legacy = Legacy { version, is_same_code, hints, heirs, memo: &memo.stages, state: &mut state };
             memo.stages = stages.vet_checkpoint(legacy).map_err(stop_job)?.into();
         }
         let memo = postcard::to_stdvec(&memo).expect("a memo can always be encoded");

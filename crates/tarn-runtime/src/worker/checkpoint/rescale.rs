@@ -7,6 +7,7 @@ use super::salvage::memo_of_lost;
 use super::salvage::siblings::{broadcast_stages, sound_sibling};
 use super::store_io::{load, read_part};
 use crate::admission::import::is_import;
+use crate::admission::own_code_of;
 use crate::job::Instance;
 use crate::program::{Forebear, Legacy, Plan, Stages};
 use crate::status::Work;
@@ -35,6 +36,7 @@ struct Heir {
     instance: Instance,
     role: Role,
     former: Plan,
+    is_same_logic: bool,
     is_same_code: bool,
     stages: BTreeSet<String>,
     stopping_point: Tick,
@@ -62,14 +64,19 @@ pub(crate) async fn inherit(
     let work = async {
         let former: Plan = serde_json::from_str(&former_job).map_err(|error| error.to_string())?;
         let stages = process.job.program.heirs(&former)?;
-        let is_same_code = maker.is_some_and(|it| it.logic == process.job.build().version().logic)
+        let is_same_logic = maker.is_some_and(|it| it.logic == process.job.build().version().logic)
             && former.version == process.job.plan.version
             && !is_import(&former);
+        let is_same_code = match is_import(&former) {
+            true => former.keys_made_by.is_some() && process.job.has_own_code(former.keys_made_by, former.version),
+            false => process.job.has_own_code(maker.map(own_code_of), former.version),
+        };
         Heir {
             process: process.clone(),
             instance,
             role,
             former,
+            is_same_logic,
             is_same_code,
             stages,
             stopping_point: at.tick,
@@ -150,7 +157,7 @@ impl Heir {
         checkpoint: SnapshotId,
     ) -> Result<Vec<Bytes>, String> {
         let siblings_of = |forebear: &Forebear| self.process.job.plan.siblings(forebear.task, &self.former);
-        let Some(own) = forebears.first().filter(|_| !self.is_same_code).map(siblings_of) else {
+        let Some(own) = forebears.first().filter(|_| !self.is_same_logic).map(siblings_of) else {
             return Ok(Vec::new());
         };
         let vertices = BTreeSet::from_iter(forebears.iter().filter(|_| index == 0).map(siblings_of));

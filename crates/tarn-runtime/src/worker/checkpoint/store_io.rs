@@ -31,7 +31,7 @@ pub(crate) async fn restore(
     id: SnapshotId,
     key: LedgerKey,
     repairs: Option<Repairs>,
-    former: Option<crate::program::Plan>,
+    former: Option<super::other_code::Maker>,
 ) {
     let (replays, repairs) = (repairs.is_none(), repairs.unwrap_or_default());
     let transfer = process.pending_metrics.lock().begin(primary.task, Work::Restore);

@@ -16,7 +16,7 @@ impl Checkpointing for WorkerDriver {
         let id = self.snapshot_id(primary, checkpoint);
         let repairs = waiver.map(|waiver| waiver.repairs.clone());
         let key = self.assignment.ledger_key(primary.task);
-        let former = other_code::other_plan(&self.process.job, &self.assignment, checkpoint);
+        let former = other_code::other_maker(&self.process.job, &self.assignment, checkpoint);
         let restore =
             store_io::restore(self.process.clone(), self.instance(), primary, id, key, repairs.clone(), former);
         let (background, repairs) =
