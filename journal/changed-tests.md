@@ -524,3 +524,24 @@ The reader had written none of these, compared each with dd40b911 and 72ae7e51, 
 | The drills | Unchanged | **Looser.** Four have shorter or other stalls, and the safeguards `SecondWitness`, `ColdBacklog` and `FollowSuspicions` have gone | That those stalls cost no eviction, which is [known-133](bugs/known-133-an-eviction-spends-the-tolerance.md). Three of the old demands are expected failures in `false_alarms.rs`, at fixed lengths. **That of `cold_backlog` is not:** `waits.rs` demands exactly one eviction for it. `late_answers_again_and_again` is tied to no safeguard |
 
 So some tests are still weaker than at 72ae7e51: the drills, the three of `troubles.rs`, the count of whole copies and, slightly, `zombie`.
+
+## With the fixes since 52b77b7e
+
+- cli/successors.rs, after the second reading: `a_former_parallelism_…` and `an_upgrade_does_not_choose_…` also check every count. `an_import_is_refused_in_an_upgrade_and_is_made_once_…` never made the import, and is renamed `…_and_asks_for_consent_once_…`.
+- scenarios/troubles.rs: the new `twenty_brief_leaders_leave_a_tally_that_the_next_acts_on` is the control that the second reading asked for.
+- `cold_backlog` gets no expected failure: a test in waits.rs demands the opposite, so one of the two would always have to fail.
+- `upgrades_in_a_row_…` and faults `zombie` are unchanged.
+- Expected failures that are now ordinary: `timers_come_first_after_two_stalls_with_one_step_between` (unchanged), `test_a_sort_on_another_branch_…` (unchanged), `test_a_number_that_was_cut_off_is_asked_for_again` (three more cases). Each bug has a new, narrower expected failure.
+- `test_a_post_that_is_answered_with_nothing_is_sent_once` has a line end as a second case.
+- features/tests.rs: `assert_within_error` is stricter (a late record's own value must count). `a_late_record_counts_a_bucket_…` shares its setup with admin-201's expected failure; same assertion.
+- test_call_ids.py has the case of two streams that meet again, as an ordinary test under a rollback.
+- serving.rs: `a_timer_that_sets_itself_again_may_answer_…` shares its job with record-211's expected failure; same steps and assertion.
+- `test_kafka_changes.py`: clients-310's test is ordinary.
+- `test_postgres.py`, `test_a_race_for_a_row_is_not_forgotten_at_a_restart`: waits for a failure after a later *rollback*, not a later epoch. It failed once with "state is rolling back" at `tarn recover`; by reading, a new leader shows the old failure in a new epoch first. Stricter.
+- `scripts/servers.d/postgres.sh` also takes a standby for ready.
+- test_backfill_boundary.py, test_each_record_is_counted_once_…: messages now have the card as their key. Without one, its sales (no id, two tasks) are now set aside on purpose (boundary-twins). Its assertions are unchanged.
+- boundary/tests.rs: the expected failure one_row_stands_for_… is replaced by the real-process test_one_row_does_not_stand_for_two_equal_records (the backfill no longer says `Unlikely` without an id). fates_of_twins now has its record before the ragged end, which is stricter.
+- test_going_back.py, …refuses_another_type_of_broadcast_key: expected failure turned into a test, which also checks the error.
+- test_changed_hints.py: the expected failure of fixes-704 changed the version and the function, so it was not unchanged code. It stays as it was, as test_so_may_a_later_version ("mixed keys"). Its name went to a new test with the same job.
+- test_edits.py: the expected failure of admin-308 called the inner parser. It is now a test of Job._parse_value, for a collection and for broadcast state.
+- test_imports.py, …catch_up_with_its_shadow…: has a second case. The first is unchanged.
