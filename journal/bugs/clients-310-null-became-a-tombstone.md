@@ -1,15 +1,14 @@
-# clients-310: Python copied a value of JSON `null` as a tombstone
+# clients-310: Python copies a value of JSON `null` as a tombstone (and fixes-903)
 
-**Found by** the test of clients and connectors at 3acd9cf2.
+**Open.** It was found by the test of clients and connectors at 3acd9cf2.
 
-**Showed.** A job that copied a topic with `WithMetadata(Json())` wrote a tombstone for the four bytes `null`.
+**Shows.** A job that copies a topic with `WithMetadata(Json())` writes a tombstone for the four bytes `null`.
 
-**Cause.** An `Envelope` had `None` for both.
+**Cause.** An `Envelope` has `None` for both.
 
-**Fix.** A message whose format decodes it as `None` is a `NullEnvelope`, a subclass with the same fields. A sink gives its `None` to the format. The class crosses a `key_by` and is kept in state like any other.
+**A fix was built and undone.** In 1b2ca30d such a message was a subclass of `Envelope`, whose `None` a sink gave to its format. The copy was then right, also across a `key_by` and in state.
+The test of that fix found fixes-903: the class outlasts a job's own `message.value = None` and `msgspec.structs.replace`. Such a job follows the manual, but no longer deleted the key, or failed if its sink's format has no null.
 
-**Turned down.** Making such a message undecodable, which would fail jobs that only read it. A further field of `Envelope`, which changes a class that jobs keep in state.
+**Why no mark on the envelope will do.** A job that copies the message and one that replaces its value by `None` hand the sink equal envelopes, with any further field too. Only another value than `None` for a null would part them, and that breaks the jobs that only read it. So would making the message undecodable.
 
-**Cost.** `msgspec.structs.replace(it, value=None)` keeps the class, so it makes no tombstone of such a message. A new `Envelope` with its `None` is still one, as documented.
-
-**Test.** `test_a_value_of_null_is_not_copied_as_a_tombstone` in `python/tests/test_kafka_changes.py`, and `test_a_null_is_no_tombstone_...` in `python/tests/test_formats.py`.
+**Tests.** `test_known_issues_a_value_of_null_...` in `python/tests/test_kafka_changes.py`, which is expected to fail. For fixes-903, `test_a_job_can_make_a_tombstone_...` in `python/tests/test_formats.py`.

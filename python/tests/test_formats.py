@@ -336,17 +336,11 @@ def test_a_duration_cannot_be_text() -> None:
         tarn.Job("lag").source("in", int, time=lambda it: it, lag="5M")  # type: ignore[arg-type]
 
 
-def test_a_null_is_no_tombstone_after_a_key_by_or_in_state() -> None:
-    messages = tarn.WithMetadata(tarn.Json())
-
-    def keep(message: tarn.Envelope[Any], last: list[tarn.Envelope[Any]]) -> list[tarn.Envelope[Any]]:
-        earlier, last[:] = last[:], [message]
-        return earlier
-
-    job = tarn.Job("copy")
-    job.source("in", messages).key_by(lambda _: 0).process(keep, state=list).flat_map(iter).sink("out", messages)
+@pytest.mark.parametrize("format", [tarn.Json(), tarn.Raw()])
+def test_a_job_can_make_a_tombstone_of_a_message_whose_value_is_null(format: tarn.Format[Any]) -> None:
+    job = tarn.Job("delete")
+    messages = job.source("in", tarn.WithMetadata(tarn.Json()))
+    messages.map(lambda it: msgspec.structs.replace(it, value=None)).sink("out", tarn.WithMetadata(format))
     with contextlib.closing(TestRun(job)) as run:
-        for value in (b"null", None, b"1", b"2"):
-            run.send_message("in", value, key="k")
-            run.step()
-        assert [it.value for it in run.take_messages("out")] == [b"null", None, b"1"]
+        run.send_message("in", b"null", key="k")
+        assert [it.value for it in run.take_messages("out")] == [None]

@@ -153,14 +153,7 @@ fn headers_of(headers: Vec<Header>) -> Vec<(String, Option<Vec<u8>>)> {
 
 fn envelope_of(py: Python<'_>, class: &Object, envelope: Envelope<Object>) -> PyResult<Object> {
     let Envelope { key, value, headers, timestamp_ms, partition, offset } = envelope;
-    let class = if value.as_ref().is_some_and(|value| value.is_none(py)) { null_envelope(py)? } else { class.bind(py) };
-    class.call1((key, value, headers_of(headers), timestamp_ms, partition, offset)).map(Bound::unbind)
-}
-
-/// Python has one `None` for a null and for a tombstone, so the envelope's class tells them apart.
-fn null_envelope(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
-    static CLASS: PyOnceLock<Object> = PyOnceLock::new();
-    CLASS.import(py, "tarn.records", "NullEnvelope")
+    class.call1(py, (key, value, headers_of(headers), timestamp_ms, partition, offset))
 }
 
 fn change_of(py: Python<'_>, change: (Object, Option<Object>)) -> PyResult<Object> {
@@ -243,8 +236,6 @@ struct Outgoing {
 impl Outgoing {
     fn envelope(py: Python<'_>, record: &Object) -> Result<Envelope<Object>, Error> {
         let Outgoing { key, value, headers } = record.extract(py).or_reason(py)?;
-        let is_null = || null_envelope(py).and_then(|class| record.bind(py).is_instance(class)).or_reason(py);
-        let value = if value.is_none() && is_null()? { Some(py.None()) } else { value };
         let headers = headers.into_iter().map(|(name, value)| Header { name, value: value.map(|it| it.to_vec()) });
         Ok(Envelope { key: key.map(|key| key.to_vec()), headers: headers.collect(), ..Envelope::new([], value) })
     }
