@@ -244,6 +244,51 @@ mod known_issues {
         assert!(database.query(LOG).await.is_empty(), "code that leaves the record out cannot resume");
     }
 
+    /// fixes-904: each takes the parents' locks in the order of its own records.
+    #[tokio::test]
+    #[should_panic(expected = "the writers deadlock")]
+    async fn the_writers_of_children_and_of_their_parents_do_not_deadlock() {
+        let (database, output) = Database::start(&[]).await;
+        let tables = "ALTER TABLE log ADD shop text REFERENCES latest; ALTER TABLE latest ADD UNIQUE (n);
+            INSERT INTO latest VALUES ('a'), ('b');
+            CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(NEW.n); RETURN NEW; END';
+            CREATE TRIGGER gate BEFORE INSERT ON log FOR EACH ROW EXECUTE FUNCTION gate()";
+        database.query(tables).await;
+        let (mut lines, mut shops) =
+            (output.open(role(0, 1)).await.unwrap().0, output.open(role(1, 1)).await.unwrap().0);
+        let gate = database.connect().await;
+        gate.batch_execute("SELECT pg_advisory_lock(2)").await.unwrap();
+        let await_waiters = async |count: usize| {
+            let waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+            eventually("they wait", async || (database.query(waiting).await.len() == count).then_some(())).await
+        };
+        let update = async {
+            await_waiters(1).await;
+            commit(&mut shops, &[r#"{"shop":"b","n":1}"#, r#"{"shop":"a","n":2}"#], 1).await
+        };
+        let open_gate = async {
+            await_waiters(2).await;
+            drop(gate);
+        };
+        let records = [r#"{"n":1,"shop":"a"}"#, r#"{"n":2,"shop":"b"}"#];
+        let (inserted, updated, ()) = tokio::join!(commit(&mut lines, &records, 1), update, open_gate);
+        assert_eq!(inserted.and(updated), Ok(()), "the writers deadlock");
+    }
+
+    /// fixes-905: without dead letters, neither commits the parent that the other waits for.
+    #[tokio::test]
+    #[should_panic(expected = "valid rows fail the job")]
+    async fn two_writers_of_a_table_that_refers_to_itself_may_each_have_the_others_parent() {
+        let (database, mut output) = Database::start(&[]).await;
+        database.query("CREATE TABLE tree (id int PRIMARY KEY, parent int REFERENCES tree)").await;
+        output.tables.values_mut().for_each(|table| *table = Table { name: "tree".into(), is_upsert: false });
+        let write =
+            async |task, records: [&str; 2]| commit(&mut output.open(role(task, 1)).await?.0, &records, 1).await;
+        let first = write(0, [r#"{"id":1}"#, r#"{"id":3,"parent":2}"#]);
+        let second = write(1, [r#"{"id":2}"#, r#"{"id":4,"parent":1}"#]);
+        assert_eq!(tokio::try_join!(first, second), Ok(((), ())), "valid rows fail the job");
+    }
+
     /// clients-306: a writer cannot tell whether another still has the parent.
     #[tokio::test]
     #[should_panic(expected = "a valid row was set aside")]
