@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import re
 import sys
 from collections.abc import Iterable
 from importlib.machinery import SourceFileLoader
@@ -11,6 +12,7 @@ from types import FunctionType, ModuleType
 from tarn._kept import LIBRARY_FOLDERS
 
 _PACKAGE = Path(__file__).resolve().parent
+_IMPORT = re.compile(r"(?:^|[:;])[ \t]*(?:from[ \t]+(\w[\w.]*)[ \t]+import\b|import[ \t]+([\w., \t]+))", re.MULTILINE)
 
 _texts: dict[str, bytes] = {}
 # The files and folders of the job's packages, which may have been installed among the libraries.
@@ -88,11 +90,11 @@ def reachable(names: Iterable[str]) -> set[str]:
 
 
 def used_packages() -> set[str]:
-    """The top-level packages whose modules, classes or functions the job's own modules have imported, in lower case."""
-    values = [it for module in own_modules().values() for it in list(vars(module).values())]
-    names = [vars(it).get("__name__") for it in values if issubclass(type(it), ModuleType)]
-    names += [it.__module__ for it in values if issubclass(type(it), type | FunctionType)]
-    return {it.lower() for it in packages_of(map(str, names))}
+    """The top-level packages that the job's own modules import, but for Tarn, in lower case."""
+    # A module's variables do not show where a constant or a wrapped function came from, nor an import within a function.
+    statements = (it for text in remember().values() for it in _IMPORT.findall(text.decode(errors="replace")))
+    names = (name for source, listed in statements for name in (source or listed).split(","))
+    return {re.split(r"[.\s]", name.strip())[0].lower() for name in names} - {"tarn"}
 
 
 def remember() -> dict[str, bytes]:

@@ -347,6 +347,22 @@ def test_unchanged_code_may_make_a_key_of_a_type_that_it_has_yet_to_store(tmp_pa
         assert job.values("out", 1) == [1, 1, 2]
 
 
+def test_another_version_of_an_imported_library_is_other_code(tmp_path: Path) -> None:
+    # The script's variables do not show that it uses the library. `KEY` stands for what the new version changes.
+    code = "from msgspec import __version__\nimport os\nKEY = 7 if os.path.exists('msgspec-99.dist-info') else 'a'"
+    code += COUNT.format(out="out").replace('"a"', "KEY")
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        ask(job, 0)
+        stop(job)
+    (tmp_path / "msgspec-99.dist-info").mkdir()
+    with launch(tmp_path, code) as job:
+        job.await_protection()
+        job.send("in", 0)
+        wait_for(lambda: job.status().get("error") or len(job.lines("out", 1)) > 1)
+        assert "first key is of type int" in str(job.status().get("error"))
+
+
 def test_a_savepoint_does_not_vouch_for_code_that_has_yet_to_make_a_key(tmp_path: Path) -> None:
     code = COUNT.format(out="out")
     with launch(tmp_path, code) as job:

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues import settled
+from known_issues import expect, known_issue, settled
 from support import JOBS, PROGRAMS, Launcher, wait_for
 
 FIXTURES = Path(__file__).parent / "saved_serving"
@@ -22,9 +22,9 @@ JOB = JOBS / "saved_serving.py"
 CARDS, SAVED_AT, ALL = 3, 12, 20
 
 
-def start(folder: Path, parallelism: int, *more: str) -> Launcher:
+def start(folder: Path, parallelism: int, *more: str, job: Path = JOB) -> Launcher:
     flags = ["--parallelism", str(parallelism), "--partitions", "1", "--silence", "2s", "--disk-reserve", "1MiB"]
-    return Launcher(folder, JOB, flags=[*flags, *more])
+    return Launcher(folder, job, flags=[*flags, *more])
 
 
 def request(n: int) -> dict[str, Any]:
@@ -81,6 +81,19 @@ def test_a_yes_does_not_go_back_to_a_savepoint_that_an_earlier_release_may_have_
         assert "may be left over" in refusal
     with start(folder, 3, "--from", "./savepoint", "--go-back", refusal.split("--go-back ")[1][:16]) as launcher:
         assert settled(launcher) == ""
+
+
+@known_issue("fixes-1001")
+@pytest.mark.parametrize("folder", [FIXTURES / "23.tar.xz"], indirect=True)
+def test_other_code_at_the_same_version_is_held_against_an_earlier_releases_keys(folder: Path) -> None:
+    changed = folder / JOB.name
+    changed.write_text(JOB.read_text().replace('lag=60).key_by("card")', "lag=60).key_by(lambda it: (it.card,))"))
+    with start(folder, 1, "--from", "savepoint", "--yes", job=changed) as launcher:
+        launcher.await_protection()
+        launcher.send("payments", payment(SAVED_AT))
+        wait_for(lambda: launcher.status().get("error") or len(launcher.lines("scores", SAVED_AT)) > SAVED_AT)
+        counts = [it["count_9000d"] for it in launcher.values("scores", SAVED_AT) if it["id"] == SAVED_AT]
+        expect(counts, [], symptom=[1])
 
 
 def test_a_saved_backfill_skips_just_what_it_has_counted(folder: Path) -> None:
