@@ -14,5 +14,6 @@ A paused process acknowledges until its socket is full. So a worker that has bee
 **Cost.** A restart with fewer workers waits up to ten seconds after a member's machine was lost. That wait has no test.
 
 **Test.** `nor_does_it_start_for_restarted_workers_while_a_member_is_only_paused`, in the simulator's `operations.rs`.
+What is left has `one_restarted_worker_does_not_start_a_stopped_job_whose_other_members_are_cut_off`, in its `known_issues.rs`, which is expected to fail. Resets stand there for the end of the connections.
 
 The first fix left operated seed 355 stopped for good, under local finality. A dead member's late heartbeat came after its reset, so it seemed paused. A member whose name a new worker has taken now counts as gone.

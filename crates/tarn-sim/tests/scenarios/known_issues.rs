@@ -48,3 +48,34 @@ fn a_long_restore_takes_in_a_worker_that_restarts_meanwhile() {
     sim.finish();
     assert!(is_taken_in, "the restarted worker was left out");
 }
+
+/// fixes-404. The connections of members that are cut off end after ten seconds, as those of a lost machine do.
+#[test]
+#[should_panic(expected = "it has started by itself")]
+fn one_restarted_worker_does_not_start_a_stopped_job_whose_other_members_are_cut_off() {
+    let mut sim = Sim::protected(packed(&[3, 3], 1, 3));
+    operations::stop(&mut sim);
+    let all = workers(&sim);
+    let coordinators = Vec::from_iter(sim.living().into_iter().filter(|node| node.is_coordinator()));
+    sim.reject(&coordinators, &all[1..]);
+    bounce(&mut sim, all[0]);
+    sim.run_for_millis(30_000);
+    assert!(sim.record().progress.has_ended(), "it has started by itself");
+}
+
+/// No task takes a live step until every task has restored its state, so one slow download holds up all output.
+#[test]
+#[should_panic(expected = "all output waited for the downloads")]
+fn a_rollback_does_not_wait_for_its_downloads() {
+    let mut sim = Sim::protected(packed(&[2, 2], 1, 4));
+    sim.run_until_next(Moment::Checkpoint);
+    sim.crash_every_copy(SOURCE);
+    let downloads = sim.hold(|packet| packet.from.is_worker() && is_for(packet, Store::Checkpoints));
+    sim.run_until_next(Moment::TargetStored);
+    let committed = sim.committed();
+    sim.run_for_millis(10_000);
+    let has_resumed = sim.committed() > committed;
+    sim.lift(downloads);
+    sim.finish();
+    assert!(has_resumed, "all output waited for the downloads");
+}
