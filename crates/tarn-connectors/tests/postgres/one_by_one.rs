@@ -192,6 +192,102 @@ async fn a_row_may_take_another_key_once_nothing_older_is_on_its_way_and_is_then
     assert_fatal(commit_anew(&output, 0, &[keyed(0..1, 1, 25, 50)]).await, "two writers race");
 }
 
+/// Whether two writers are found to race, if they give a primary key of this type these values.
+async fn is_race((database, output): &mut (Database, WithTables), column: &str, values: [&str; 2]) -> bool {
+    database.query(&format!("DROP TABLE IF EXISTS spelled; CREATE TABLE spelled (id {column} PRIMARY KEY)")).await;
+    database.query("DELETE FROM tarn_rows").await;
+    output.tables.values_mut().for_each(|table| table.name = "spelled".into());
+    let [first, second] = [0, 1].map(|key| {
+        let keyed = Keyed { key: key as u64, arrived_us: 10, read_us: 0 };
+        [frame(&[format!(r#"{{"id":{}}}"#, values[key])], keyed.encode(&mut Vec::new()))]
+    });
+    commit_anew(output, 0, &first).await.unwrap();
+    let outcome = commit_anew(output, 1, &second).await;
+    outcome.inspect_err(|error| assert!(error.to_string().contains("two writers race"), "{error}")).is_err()
+}
+
+async fn with_notes() -> (Database, WithTables) {
+    let (database, output) = with_two_writers().await;
+    commit_anew(&output, 0, &[keyed(0..1, 1, 0, 10)]).await.unwrap();
+    (database, output)
+}
+
+/// A figure of the server's for `tarn_rows`, once the sessions that have added so many notes have ended and reported.
+async fn figure_of_notes(database: &Database, figure: &str, added: u32) -> u64 {
+    let query =
+        format!("SELECT {figure} FROM pg_stat_user_tables WHERE relname = 'tarn_rows' AND n_tup_ins >= {added}");
+    eventually("the writer has reported", async || database.query(&query).await.pop()).await.parse().unwrap()
+}
+
+#[tokio::test]
+async fn a_burst_after_a_quiet_spell_does_not_scan_the_notes_for_each_row() {
+    let (database, output) = with_notes().await;
+    database.query("ANALYZE tarn_rows").await;
+    let (mut writer, at) = output.open(role(0, 1)).await.unwrap();
+    for (count, shops) in (at.count + 1..).zip([1; 8].into_iter().chain([10_000])) {
+        writer.commit(&[keyed(0..shops, 1, 0, 10)], position(count)).await.unwrap();
+    }
+    drop(writer);
+    assert!(figure_of_notes(&database, "seq_scan", 10_000).await < 100);
+}
+
+#[tokio::test]
+async fn a_sweep_reads_only_a_part_of_many_notes_and_the_next_goes_on() {
+    let (database, output) = with_notes().await;
+    let fill = "INSERT INTO tarn_rows SELECT instance, generation, sink, decode(md5(n::text), 'hex'), 1, 10
+        FROM (TABLE tarn_rows LIMIT 1) note, generate_series(1, 300000) n";
+    database.query(fill).await;
+    // The other writer has told no mark, so none can go.
+    commit_anew(&output, 0, &[keyed(1..2, 1, 20, 30)]).await.unwrap();
+    assert!(figure_of_notes(&database, "seq_tup_read + idx_tup_fetch", 300_003).await < 250_000);
+    let (mut writer, _) = output.open(role(1, 1)).await.unwrap();
+    for count in 1..=4 {
+        writer.commit(&[keyed(2..3, 2, 20, 30)], position(count)).await.unwrap();
+    }
+    assert_eq!(database.query("SELECT count(*) FROM tarn_rows WHERE at_us = 10").await, ["0"]);
+}
+
+#[tokio::test]
+async fn writers_may_not_race_for_a_row_whose_key_they_spell_differently() {
+    let mut both = with_notes().await;
+    both.0.query("CREATE EXTENSION citext; CREATE DOMAIN amount AS numeric").await;
+    let uuid = r#""abcdef00-0000-0000-0000-000000000000""#;
+    for (column, [one, same, other]) in [
+        ("numeric", ["10", "10.0", "1"]),
+        ("amount", ["1.50", r#""15e-1""#, "15"]),
+        ("float8", ["0.0", "-0.0", "0.1"]),
+        ("bigint", ["7", r#""07""#, "-7"]),
+        ("text", [r#""1.0""#, "1.0", "1"]),
+        ("text", [r#""é""#, r#""\u00e9""#, r#""\u00c9""#]),
+        ("char(3)", [r#""a""#, r#""a ""#, r#"" a""#]),
+        ("citext", [r#""a""#, r#""A""#, r#""b""#]),
+        ("uuid", [uuid, &uuid.to_uppercase(), &uuid.replace('f', "e")]),
+        ("timestamptz", [r#""2030-01-01T12:00:00Z""#, r#""2030-01-01T13:00:00+01:00""#, r#""2030-01-01T13:00:00Z""#]),
+    ] {
+        assert!(is_race(&mut both, column, [one, same]).await, "{column}: {one} and {same}");
+        assert!(!is_race(&mut both, column, [one, other]).await, "{column}: {one} and {other}");
+    }
+}
+
+#[tokio::test]
+async fn a_race_is_found_after_an_outage_of_days() {
+    let ((_database, output), later_us) = (with_notes().await, 48 * 3600 * 1_000_000);
+    commit_anew(&output, 0, &[keyed(1..2, 1, later_us, later_us)]).await.unwrap();
+    assert_fatal(commit_anew(&output, 1, &[keyed(0..1, 2, 0, 5)]).await, "two writers race");
+}
+
+/// known-115.
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "the race goes unseen")]
+    async fn a_race_is_found_for_keys_that_are_equal_but_stored_differently() {
+        let values = [r#""1 day""#, r#""24 hours""#];
+        assert!(is_race(&mut with_notes().await, "interval", values).await, "the race goes unseen");
+    }
+}
+
 #[tokio::test]
 #[ignore = "it measures"]
 async fn measure_upserts() {
