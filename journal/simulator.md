@@ -116,7 +116,20 @@ Seeds 0 to 999,999 at `ba47ec5` gave no wrong output, but ten got stuck. 50,000 
 At `da650b3` all million pass.
 
 **After the bug fixes,** at `05c4ca5`, seeds 9,000,000 to 9,999,999 all passed, with overflow checks: 600,000 plain, 200,000 with `--operated`, 100,000 with `--event-time`
-and 100,000 with both. Neither the protocol nor the simulator has changed since. Drills were not among them: of some 60,000 at that commit and just before, one failed, [by its own fault](bugs/wide-45-drill-stalls-too-soon.md).
+and 100,000 with both. Drills were not among them: of some 60,000 at that commit and just before, one failed, [by its own fault](bugs/wide-45-drill-stalls-too-soon.md).
+
+**At `52b77b7e`,** seeds 610,000,000 to 610,283,999 all passed, without overflow checks. The protocol's stepping has changed since, and at `12dd8b33` only 2,000 new seeds have run, which passed too.
+
+| flags | seeds at `52b77b7e` | at `12dd8b33` |
+| --- | --- | --- |
+| None | 48,000 | 1,000 |
+| `--local` | 48,000 | 500 |
+| `--operated` | 24,000 | 500 |
+| `--local --operated` | 24,000 | |
+| `--operated --event-time` | 22,000 | |
+| `--event-time`, with and without `--local` | 24,000 each | |
+| `--zoned`, with and without `--local` | 24,000 each | |
+| `--drilled` | 22,000 | |
 
 ## A sink without transactions
 

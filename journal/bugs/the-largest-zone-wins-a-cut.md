@@ -1,6 +1,6 @@
 # A zone that has most workers wins a cut from two others (open)
 
-**Found** in the simulator at 52b77b7e, while looking whether [fixes-501](storm-1-resets-from-the-wrong-side.md) had opened storm-1 again. It had not: with that change undone, the same cuts of up to seven hosts rolled back.
+**Found** in the simulator at 52b77b7e, while looking whether [fixes-501](storm-1-resets-from-the-wrong-side.md) had opened storm-1 again. It had not: with that change undone, the same cuts rolled back.
 
 **Showed.** Nine hosts are in zones of five, two and two, at `tolerate` 1. The largest is cut off from the others, and all still reach the stores. It goes on, and six of eight seeds roll back, whether the cut resets connections or drops packets. No answer is wrong.
 With two zones, or where the largest has only half of the hosts, no cut rolled back. Nor did one if the largest zone lost the stores too, though output then stood still for 3 s if it had the leader.
