@@ -545,3 +545,4 @@ So some tests are still weaker than at 72ae7e51: the drills, the three of `troub
 - test_changed_hints.py: the expected failure of fixes-704 changed the version and the function, so it was not unchanged code. It stays as it was, as test_so_may_a_later_version ("mixed keys"). Its name went to a new test with the same job.
 - test_edits.py: the expected failure of admin-308 called the inner parser. It is now a test of Job._parse_value, for a collection and for broadcast state.
 - test_imports.py, …catch_up_with_its_shadow…: has a second case. The first is unchanged.
+- `cli/saved`: the stored formats [take turns](bugs/ci-401-saved-jobs-stalled-the-disk.md), with the same assertions and limits.

@@ -17,18 +17,17 @@ use tarn_connectors::{ControlStore, Stored};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved");
 
-/// Each stored format that has fixtures, and their folder.
-fn formats() -> Vec<(u32, PathBuf)> {
+/// Calls `test` with each stored format that has fixtures, and their folder.
+///
+/// They take turns. These tests run side by side, and a cluster for each format of each would stall the machine's disk.
+fn for_each_format(test: impl Fn(u32, &Path)) {
     let folders = Vec::from_iter(std::fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path()));
     assert!(!folders.is_empty());
-    let format_of = |folder: &Path| folder.file_name().unwrap().to_str().unwrap().parse().unwrap();
-    folders.into_iter().map(|folder| (format_of(&folder), folder)).collect()
-}
-
-/// Calls `test` with all of those at once.
-fn for_each_format(test: impl Fn(u32, &Path) + Sync) {
-    let (formats, test) = (formats(), &test);
-    std::thread::scope(|scope| formats.iter().for_each(|(format, it)| drop(scope.spawn(move || test(*format, it)))));
+    for folder in folders {
+        let format = folder.file_name().unwrap().to_str().unwrap().parse().unwrap();
+        println!("stored format {format}");
+        test(format, &folder);
+    }
 }
 
 fn unpack(folder: &Path, name: &str, to: &Path) {
@@ -99,10 +98,9 @@ fn assert_a_trial_is_refused(site: &Site) {
     assert!(refusal.trim_end().ends_with("change them by `tarn upgrade`"), "{refusal}");
 }
 
-/// The formats take turns, since each has a broker, two other servers and two jobs of its own.
 #[test]
 fn so_do_jobs_in_kafka_etcd_and_postgres_with_either_sink() {
-    for (_, folder) in &formats() {
+    for_each_format(|_, folder| {
         let stores = Stores::start(|kind, dir| {
             if kind != "postgres" {
                 unpack(folder, &format!("{kind}-server"), dir);
@@ -114,7 +112,7 @@ fn so_do_jobs_in_kafka_etcd_and_postgres_with_either_sink() {
             scope.spawn(|| assert_goes_on(&restore(folder, "kafka", Layout::Kafka(&stores)), ""));
             assert_goes_on(&restore(folder, "transactional", Layout::Transactional(&stores)), "");
         });
-    }
+    });
 }
 
 /// Every file of the job's checkpoints, and its control record.
