@@ -536,7 +536,7 @@ So some tests are still weaker than at 72ae7e51: the drills, the three of `troub
 - features/tests.rs: `assert_within_error` is stricter (a late record's own value must count). `a_late_record_counts_a_bucket_…` shares its setup with admin-201's expected failure; same assertion.
 - test_call_ids.py has the case of two streams that meet again, as an ordinary test under a rollback.
 - serving.rs: `a_timer_that_sets_itself_again_may_answer_…` shares its job with record-211's expected failure; same steps and assertion.
-- `test_kafka_changes.py`: clients-310's test is ordinary.
+- `kafka/deposed.rs`: the set-up of its test is a function, shared with an expected failure. Same assertions.
 - `test_postgres.py`, `test_a_race_for_a_row_is_not_forgotten_at_a_restart`: waits for a failure after a later *rollback*, not a later epoch. It failed once with "state is rolling back" at `tarn recover`; by reading, a new leader shows the old failure in a new epoch first. Stricter.
 - `scripts/servers.d/postgres.sh` also takes a standby for ready.
 - test_backfill_boundary.py, test_each_record_is_counted_once_…: messages now have the card as their key. Without one, its sales (no id, two tasks) are now set aside on purpose (boundary-twins). Its assertions are unchanged.
