@@ -1,7 +1,6 @@
 """Tells a fold that gives `None` to keep its value from one that has come upon a `None` and given that."""
 
 import dis
-import itertools
 from collections.abc import Callable
 from typing import Any
 
@@ -12,17 +11,17 @@ UNCHANGING = (*IMMUTABLE, tuple, frozenset)
 
 def check_of_none(function: Any, initial: Initial) -> Callable[[object], None] | None:
     """What to call with the old value when the function has given `None`, if that may be in doubt."""
-    is_in_doubt = isinstance(initial.value, UNCHANGING) and hasattr(function, "__code__") and not _says_none(function)
+    is_in_doubt = (
+        isinstance(initial.value, UNCHANGING) and hasattr(function, "__code__") and not _may_mean_none(function)
+    )
     return _refuse_unchanging if is_in_doubt else None
 
 
-def _says_none(function: Any) -> bool:
-    """Whether its code has a `None` that it may return, as it does if it can end without a `return`."""
-    code = list(dis.get_instructions(function))
+def _may_mean_none(function: Any) -> bool:
+    """Whether it has a `None` of its own, as it does if it can end without a `return`, or calls a function that may."""
     return any(
-        (one.opname, one.argval) == ("RETURN_CONST", None)
-        or ((one.opname, one.argval) == ("LOAD_CONST", None) and next_one.opname.startswith(("RETURN", "JUMP")))
-        for one, next_one in itertools.pairwise([*code, code[-1]])
+        it.opname.startswith("CALL") or (it.opcode in dis.hasconst and it.argval is None)
+        for it in dis.get_instructions(function)
     )
 
 

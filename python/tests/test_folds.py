@@ -29,10 +29,25 @@ def first(value: str | None, order: dict[str, str]) -> Any:
         return order["coupon"]
 
 
+def wrapped(value: str | None, order: dict[str, str]) -> Any:
+    result = first(value, order)
+    assert order
+    return result
+
+
+def by_variable(value: str | None, order: dict[str, str]) -> Any:
+    result = None
+    if not value:
+        result = order["coupon"]
+    return result
+
+
 @pytest.mark.parametrize(
     ("fold", "initial", "value"),
     [
         (first, lambda: None, "a"),
+        (wrapped, lambda: None, "a"),
+        (by_variable, lambda: None, "a"),
         (lambda old, it: None if old else it["coupon"], str, "a"),
         (lambda old, it: it["coupon"] if not old else None, str, "a"),
         (lambda old, it: old or it["coupon"], lambda: None, "a"),
