@@ -1,21 +1,17 @@
-# A Python fold that gave `None` kept its old value
+# A Python fold that gives `None` keeps its old value (open)
 
-**Found by** reading the Python package at 3acd9cf2. dd40b911 has it too.
+**Found by** reading the Python package. dd40b911 has it too.
 
-**Showed.** With `lambda last, order: order["coupon"]`, a window whose last order had no coupon gave the coupon before.
+**Shows.** With `lambda last, order: order["coupon"]`, a window whose last order has no coupon gives the coupon before.
 
-**Cause.** `None` means that the fold has changed its value in place, or keeps it.
+**Cause.** `None` also means that the fold has changed its value in place, or keeps it. Both give the same result from the same value.
 
-**Fix.** The record fails if the value cannot be changed in place, and the function's code has no `None` of its own and calls nothing. The error says how to keep the value, and how to hold a `None`.
-
-| turned down | why |
+| cure | what it breaks |
 | --- | --- |
+| Fail the record if the value cannot change in place, and the function's bytecode has no `None` to return. This was built, and undone | It is a guess. The test of that fix found that a sound fold failed behind a decorator or a lambda (fixes-901) |
 | Take `None` for the new value | A fold that ends without a `return` when it has nothing to change would silently lose its value |
-| Refuse every `None` for such a value | The same folds are sound, and fit the type hints |
+| Refuse every `None` for a value that cannot change in place | The same folds are sound, and fit the type hints |
 
-**What is left.** For a list, a set or a class, `None` always keeps the value: `seen.add(it)` gives `None` too, and may change nothing. So it does if the function has a `None`, may end without a `return`, calls another, or is no plain function.
-At first calls were not counted, and the test of this fix found that a sound fold failed behind a decorator (fixes-901).
+Only another signature would end it, with one way to give a value and another to change it.
 
-**Cost.** A fold that passed on a missing field in order to keep its value must now return that value.
-
-**Tests** are in `python/tests/test_folds.py`.
+**Tests** are in `python/tests/test_folds.py`. The last is expected to fail.

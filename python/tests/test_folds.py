@@ -5,7 +5,6 @@ from typing import Any
 import pytest
 import tarn
 from known_issues import expect, known_issue, running
-from tarn.testing import JobFailed
 
 
 def folded(fold: Any, initial: Any, *coupons: object) -> list[object]:
@@ -16,12 +15,6 @@ def folded(fold: Any, initial: Any, *coupons: object) -> list[object]:
         run.send("in", *({"coupon": it} for it in coupons))
         run.end_input()
         return [value for [value] in run.take("out")]
-
-
-@pytest.mark.parametrize("initial", [str, lambda: None])
-def test_a_none_that_a_fold_comes_upon_does_not_keep_the_old_value(initial: Any) -> None:
-    with pytest.raises(JobFailed, match="cannot be changed in place"):
-        folded(lambda _, it: it["coupon"], initial, "a", None)
 
 
 def first(value: str | None, order: dict[str, str]) -> Any:
@@ -60,5 +53,6 @@ def test_a_fold_may_keep_its_value_or_change_it_in_place(fold: Any, initial: Any
 
 
 @known_issue("folds")
-def test_nor_does_it_keep_a_value_that_could_have_been_changed_in_place() -> None:
-    expect(folded(lambda _, it: it["coupon"], list, ["a"], None), [None], symptom=[["a"]])
+@pytest.mark.parametrize(("initial", "coupon"), [(str, "a"), (list, ["a"])])
+def test_a_none_that_a_fold_comes_upon_does_not_keep_the_old_value(initial: Any, coupon: object) -> None:
+    expect(folded(lambda _, it: it["coupon"], initial, coupon, None), [None], symptom=[coupon])

@@ -19,10 +19,6 @@ pub fn python<T>(work: impl for<'py> FnOnce(Python<'py>) -> T) -> T {
 pub struct Function(Py<PyAny>, Vec<Py<PyAny>>);
 
 impl Function {
-    pub fn callable(&self) -> &Py<PyAny> {
-        &self.0
-    }
-
     /// An exception fails the record.
     #[inline]
     pub fn call<'py>(&self, py: Python<'py>, arguments: &[&Bound<'py, PyAny>]) -> Bound<'py, PyAny> {

@@ -28,7 +28,7 @@ use reqwest::header::{
     ACCEPT, ACCEPT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER,
     TRANSFER_ENCODING,
 };
-use reqwest::{Client, StatusCode, Url, Version};
+use reqwest::{Client, StatusCode, Url};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
@@ -72,14 +72,6 @@ pub struct Refusal {
     pub status: u16,
     /// The start of the body, or what was wrong with it or with the request.
     pub reason: String,
-}
-
-/// Why a body that only the connection's end has ended may have been cut off, and its length.
-#[derive(Clone, Copy, PartialEq)]
-enum Doubt {
-    EndsTooSoon(usize),
-    /// It is a number, and so may have had more digits.
-    EndsInDigit(usize),
 }
 
 impl<A> Http<A> {
@@ -171,16 +163,12 @@ impl<A: Data + Send> Service for Http<A> {
     }
 
     async fn call(&self, request: &Request, id: CallId) -> Result<Self::Answer, Error> {
-        let (first, doubt) = self.exchange(request, id).await?;
-        let Some(doubt) = doubt else { return Ok(first) };
-        match (doubt, self.exchange(request, id).await?) {
-            // A number may change between two calls, so it need not come twice.
-            (Doubt::EndsInDigit(length), (_, Some(Doubt::EndsInDigit(other)))) if other < length => Ok(first),
-            // If it ends at the same place again, it is meant to.
-            (_, (_, Some(other @ Doubt::EndsTooSoon(_)))) if other != doubt => {
-                Err("the service's answer was cut off".into())
-            }
-            (_, (second, _)) => Ok(second),
+        let (answer, may_be_cut) = self.exchange(request, id).await?;
+        let Some(length) = may_be_cut else { return Ok(answer) };
+        // If it ends at the same place again, it is meant to.
+        match self.exchange(request, id).await? {
+            (_, Some(other)) if other != length => Err("the service's answer was cut off".into()),
+            (answer, _) => Ok(answer),
         }
     }
 
@@ -199,8 +187,8 @@ impl<A: Data + Send> Service for Http<A> {
 }
 
 impl<A: Data + Send> Http<A> {
-    /// Sends one request. It also says if the answer may have been cut off.
-    async fn exchange(&self, request: &Request, id: CallId) -> Result<(Result<A, Refusal>, Option<Doubt>), Error> {
+    /// Sends one request. It also gives the body's length if that seems cut off, and only the connection's end has ended it.
+    async fn exchange(&self, request: &Request, id: CallId) -> Result<(Result<A, Refusal>, Option<usize>), Error> {
         let outgoing = match (self.url(request), request.body.clone().transpose()) {
             (Ok(url), Ok(None)) => self.client()?.get(url),
             (Ok(url), Ok(Some(body))) => self.client()?.post(url).header(CONTENT_TYPE, JSON).body(body.text),
@@ -222,24 +210,15 @@ impl<A: Data + Send> Http<A> {
         {
             body.extend_from_slice(&chunk);
         }
-        let is_framed = response.version() >= Version::HTTP_2;
         let has = |name| response.headers().contains_key(name);
         let ends_too_soon = || match body.trim_ascii().is_empty() {
             // An empty answer is usual for a call that writes, and each of those would be made twice.
             true => status == StatusCode::OK && self.only_reads(request),
             false => serde_json::from_slice::<IgnoredAny>(without_byte_order_mark(&body)).is_err_and(|it| it.is_eof()),
         };
-        let is_number = || serde_json::from_slice::<f64>(without_byte_order_mark(&body)).is_ok();
-        let doubt = if !status.is_success() || has(CONTENT_LENGTH) || has(TRANSFER_ENCODING) || is_framed {
-            None
-        } else if ends_too_soon() {
-            Some(Doubt::EndsTooSoon(body.len()))
-        } else {
-            let may_go_on = self.only_reads(request) && body.last().is_some_and(u8::is_ascii_digit) && is_number();
-            may_go_on.then_some(Doubt::EndsInDigit(body.len()))
-        };
+        let may_be_cut = status.is_success() && !has(CONTENT_LENGTH) && !has(TRANSFER_ENCODING) && ends_too_soon();
         let answer = read_answer(status, &body).map_err(|reason| Refusal { status: status.as_u16(), reason });
-        Ok((answer, doubt))
+        Ok((answer, may_be_cut.then_some(body.len())))
     }
 }
 
