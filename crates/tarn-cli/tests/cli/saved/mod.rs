@@ -18,11 +18,16 @@ use tarn_connectors::{ControlStore, Stored};
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved");
 
 /// Calls `test` with each stored format that has fixtures, and their folder.
-fn for_each_format(test: impl Fn(u32, &Path) + Sync) {
+///
+/// They take turns. These tests run side by side, and a cluster for each format of each would stall the machine's disk.
+fn for_each_format(test: impl Fn(u32, &Path)) {
     let folders = Vec::from_iter(std::fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path()));
     assert!(!folders.is_empty());
-    let format_of = |folder: &Path| folder.file_name().unwrap().to_str().unwrap().parse().unwrap();
-    std::thread::scope(|scope| folders.iter().for_each(|folder| drop(scope.spawn(|| test(format_of(folder), folder)))));
+    for folder in folders {
+        let format = folder.file_name().unwrap().to_str().unwrap().parse().unwrap();
+        println!("stored format {format}");
+        test(format, &folder);
+    }
 }
 
 fn unpack(folder: &Path, name: &str, to: &Path) {
