@@ -9,8 +9,11 @@
 **Fix.** A source with `idle_after` does not count as idle from when anything keeps it from stepping until it has looked at its partitions again.
 
 **Two more ways** to be kept from stepping were found by the same check at 52b77b7e. A source that waited for its turn behind slow stages had up to 360 late records (record-402), and so it was with one that stood still for a trade while etcd was away (record-403).
-Now a standstill counts too, and so does a wait of 200 ms for a turn. If every missed turn counted, some source of a busy job would always lack one, and no window would close.
+Now a standstill counts too.
+
+**record-402 is open.** A wait of 200 ms for a turn was made to count, and that ended it. But on workers that were 90% busy with a slow stage, some source then always lacked a turn, and 0 to 8 windows closed in 40 s, against 108 (fixes-801). So it was undone.
+A cure to try is to doubt a source only once its reader has fetched something.
 
 **Cost.** Windows wait meanwhile, even if the partition is still quiet.
 
-**Tests** are in `python/tests/test_idleness.py` and `crates/tarn-runtime/src/worker/task/last_look.rs`.
+**Tests** are in `python/tests/test_idleness.py`. record-402 and record-403 have none.

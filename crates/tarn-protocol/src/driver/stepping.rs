@@ -50,8 +50,8 @@ pub trait Stepping {
     fn watermark(&mut self, primary: Role) -> Watermark;
 
     /// Whether the task is a source whose idle partitions may have had records since it last looked, because it could take no
-    /// step. It `is_held` if the protocol lets it take none now, and lacks a turn if other tasks come first.
-    fn may_have_woken(&mut self, _primary: Role, _is_held: bool, _has_turn: bool) -> bool {
+    /// step. It `is_held` if the protocol lets it take none now.
+    fn may_have_woken(&mut self, _primary: Role, _is_held: bool) -> bool {
         false
     }
 

@@ -21,7 +21,10 @@ impl Primary {
         let phase = cx.progress().phase;
         let may_step = phase.allows_steps() && self.seal.allows_steps() && !cx.shared.record.is_restoring();
         let is_held = !may_step || self.backpressure(cx.shared).is_some();
-        self.doubt_idleness(cx, is_held || self.standstill.holds_in(cx.assignment().epoch), has_turn);
+        let cannot_look = is_held || self.standstill.holds_in(cx.assignment().epoch);
+        self.promises
+            .iter_mut()
+            .for_each(|promises| promises.may_have_woken = cx.driver.may_have_woken(self.role, cannot_look));
         if is_held {
             return Ok(false);
         }
@@ -53,9 +56,7 @@ impl Primary {
             checkpoint,
             is_stopping,
         };
-        let choices = cx.driver.choose(self.role, offer);
-        self.doubt_idleness(cx, false, has_turn);
-        let Some(choices) = choices else { return Ok(false) };
+        let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
         self.standstill.clear();
         let frames_origin = self.inputs.arrivals.origin_of_next(inputs.len());
         let guessed = self.inputs.arrivals.guess_origin_of_next(inputs.len(), self.origins.inherited);
@@ -68,12 +69,6 @@ impl Primary {
         self.finish_step(cx, &step, made, origin, guessed);
         self.log.push(step);
         Ok(room_bytes > 0 && self.inputs.arrivals.are_waiting())
-    }
-
-    fn doubt_idleness(&mut self, cx: &mut Cx, is_held: bool, has_turn: bool) {
-        if let Some(promises) = &mut self.promises {
-            promises.may_have_woken = cx.driver.may_have_woken(self.role, is_held, has_turn);
-        }
     }
 
     /// Replays a few steps of the inherited log. Returns whether it could go on at once.

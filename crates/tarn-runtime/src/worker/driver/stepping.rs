@@ -106,9 +106,9 @@ impl Stepping for WorkerDriver {
         self.replica(primary).startup.running().and_then(TaskRunner::watermark).unwrap_or_default()
     }
 
-    fn may_have_woken(&mut self, primary: Role, is_held: bool, has_turn: bool) -> bool {
+    fn may_have_woken(&mut self, primary: Role, is_held: bool) -> bool {
         let is_held = is_held || !self.may_step_live(primary);
-        self.replica(primary).startup.running_mut().is_some_and(|running| running.may_have_woken(is_held, has_turn))
+        self.replica(primary).startup.running_mut().is_some_and(|running| running.may_have_woken(is_held))
     }
 
     fn relied(&mut self, _: Role, choices: &[u8]) -> Reliance {

@@ -1,7 +1,6 @@
 //! A primary's code at work: making a step's decisions, and running the stages on them.
 
 pub(crate) mod edits;
-mod last_look;
 pub(crate) mod partial_frames;
 mod precedence;
 pub(crate) mod sampling;
@@ -29,7 +28,6 @@ use crate::retry::warn_while_kept;
 use crate::status::TaskPosition;
 use crate::threads::die;
 use bytes::Bytes;
-use last_look::LastLook;
 use partial_frames::{Begun, Parts};
 use precedence::Precedence;
 use sampling::Sampling;
@@ -123,7 +121,7 @@ pub(crate) struct TaskRunner {
     /// Only a live source has one, in a job with `idle_after`.
     delay: Option<WatermarkDelay>,
     /// Whether a source has looked at its partitions since it was last kept from taking a step.
-    last_look: LastLook,
+    has_looked: bool,
     began: Began,
     output: StepOutput,
     budget: Budget,
@@ -205,7 +203,7 @@ impl TaskRunner {
         Ok(TaskRunner {
             budget: Budget::new(Instant::now(), source.is_some(), primaries),
             delay: None,
-            last_look: LastLook::default(),
+            has_looked: false,
             parts: Parts::new(memo.begun),
             limits: LoggedLimits::new(planned.shape.sink),
             key_encoding: KeyEncoding::of_first_format(instance.first_format),
@@ -312,9 +310,9 @@ impl TaskRunner {
         self.stages.watermark().map(|actual| self.delay.as_ref().map_or(actual, |delay| delay.apply(actual)))
     }
 
-    pub fn may_have_woken(&mut self, is_held: bool, has_turn: bool) -> bool {
-        let has_looked = self.last_look.still_counts(is_held, has_turn);
-        !has_looked && self.timing.as_ref().is_some_and(|(event_time, _)| event_time.idle_after.is_some())
+    pub fn may_have_woken(&mut self, is_held: bool) -> bool {
+        self.has_looked &= !is_held;
+        !self.has_looked && self.timing.as_ref().is_some_and(|(event_time, _)| event_time.idle_after.is_some())
     }
 
     pub fn counting(&self) -> &dyn Counting {
@@ -375,7 +373,7 @@ impl TaskRunner {
 
     pub fn choose(&mut self, offer: Offer) -> Option<Bytes> {
         self.stages.follow_cuts(offer.tick, offer.cut);
-        self.last_look = LastLook::default();
+        self.has_looked = false;
         let Offer { has_frames, frames_wait, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
         let hold =
             self.process.input_hold.lock().filter(|(hold, at)| offer.tick <= hold.last && at.elapsed() < hold.time);
@@ -406,7 +404,7 @@ impl TaskRunner {
         let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);
         let (timing, is_news) = self.choose_timing(watermark, as_of, &reads).unzip();
         let now = Instant::now();
-        self.last_look = LastLook::at(now);
+        self.has_looked = true;
         let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(now));
         let has_work = has_frames || releases || is_news == Some(true) || !reads.is_empty() || timer_due;
         if !has_work && !self.stages.has_answers() && !self.edits.want_step() {
