@@ -531,7 +531,7 @@ So some tests are still weaker than at 72ae7e51: the drills, the three of `troub
 - scenarios/troubles.rs: the new `twenty_brief_leaders_leave_a_tally_that_the_next_acts_on` is the control that the second reading asked for.
 - `cold_backlog` gets no expected failure: a test in waits.rs demands the opposite, so one of the two would always have to fail.
 - `upgrades_in_a_row_…` and faults `zombie` are unchanged.
-- Expected failures that are now ordinary: `timers_come_first_after_two_stalls_with_one_step_between` (unchanged), `test_a_sort_on_another_branch_…` (unchanged), `test_a_number_that_was_cut_off_is_asked_for_again` (three more cases). Each bug has a new, narrower expected failure.
+- Expected failures that are now ordinary: `timers_come_first_after_two_stalls_with_one_step_between` (unchanged), `test_a_sort_on_another_branch_…` (unchanged). Each bug has a new, narrower expected failure.
 - `test_a_post_that_is_answered_with_nothing_is_sent_once` has a line end as a second case.
 - features/tests.rs: `assert_within_error` is stricter (a late record's own value must count). `a_late_record_counts_a_bucket_…` shares its setup with admin-201's expected failure; same assertion.
 - test_call_ids.py has the case of two streams that meet again, as an ordinary test under a rollback.
