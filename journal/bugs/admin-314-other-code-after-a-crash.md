@@ -11,6 +11,7 @@
 **Wrong guesses.** At first only 2,048 rows of a task were read, and no broadcast state. And every error was dropped, so that fixed code could get past a bad value.
 That also dropped the error of a key that did not fit a new hint (admin-404, found by the test of the operator's tools at 52b77b7e). Now every key is checked, and no value but those of broadcast state, which is loaded whole anyway.
 
-**Cost.** Other Python code reads all of a task's rows before it resumes after a crash. It decodes each key, unless its type is declared and no hint has changed. That was not timed.
+**Cost.** Other Python code reads all of a task's rows before it resumes after a crash. It decodes each key, unless its type is declared and no hint has changed.
+On a crowded machine, a test of this fix at 12dd8b33 waited 40 s for 600,000 unhinted entries of maps, and over 150 s for three million, where the same script started in 7 s (fixes-1004). It enters the interpreter for each row; doing so for many at once was not tried.
 
 **Tests.** The tests `test_a_job_that_was_not_stopped_…` and `test_a_start_refuses_another_type_of_key_…`, in `test_going_back.py`.
