@@ -268,7 +268,10 @@ fn input_that_kafka_has_compacted_since_it_was_read_stops_a_rollback_until_it_is
     });
 
     let second = site.start("template", "");
-    second.await_failure("when Kafka compacts it");
+    // If a step read only visits that are gone, and not the one that is left, another check is the first to notice.
+    let is_split =
+        second.await_state("failed")["error"].to_string().contains("has other messages than the job has read");
+    second.await_failure(if is_split { "among offsets 10.." } else { "when Kafka compacts it" });
     assert_refused(&mut second.tarn("recover"), "nothing was changed");
     assert_eq!(kafka.read("counts").len() as u64, 2 * PAGES);
     second.recover(&["may be repeated", "the messages that it has removed are not processed again"]);
