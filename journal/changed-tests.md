@@ -546,3 +546,5 @@ So some tests are still weaker than at 72ae7e51: the drills, the three of `troub
 - test_edits.py: the expected failure of admin-308 called the inner parser. It is now a test of Job._parse_value, for a collection and for broadcast state.
 - test_imports.py, …catch_up_with_its_shadow…: has a second case. The first is unchanged.
 - `cli/saved`: the stored formats [take turns](bugs/ci-401-saved-jobs-stalled-the-disk.md), with the same assertions and limits.
+- `test_imports.py`, `…catch_up_with_its_shadow…`: a third case is expected to fail (fixes-1003). The assertion goes through `expect`, and asks the same.
+- `cli/resuming.rs`, `input_that_kafka_has_compacted_…`: it takes either of the two refusals that compaction can cause, depending on how the visits fell into steps. Its later assertions are the same.
