@@ -13,7 +13,13 @@ Kestrel ran with eight workers on eight cores of a 32-core EPYC machine that ran
 | 1 | 1,077,487; 996,325; 970,400 | 1,094,248; 984,099; 1,070,401 |
 | 2 | 607,831; 898,247; 906,048 | 889,478; 867,451; 821,517 |
 
-The ranges overlap. The fixes after 3acd9cf2 were not timed in this way.
+The ranges overlap. Another such machine then ran 1a1fabcb, which has all the later fixes, at `tolerate` 1.
+
+| dd40b911 | 1a1fabcb |
+| --- | --- |
+| 988,808; 1,115,632; 1,073,049 | 867,992; 1,106,367; 994,727 |
+
+The new code was slower in each pair, and by 7% in the medians. These ranges overlap too, so three runs do not tell that from chance.
 
 ## Faults
 
