@@ -12,16 +12,16 @@ FINALITY ?= global
 # The cluster cases need root, and fail without it unless SKIP_CLUSTER=1 is given.
 FAULTS := target/release/tarn-bench faults $(if $(filter 1,$(SKIP_CLUSTER)),--skip-cluster)
 
-.PHONY: test-kubernetes wheel test-python build test quick lint lint-rust demo bench faults audit fuzz pin sim known-issues
+.PHONY: test-kubernetes wheel test-python build test quick lint lint-rust demo bench perf faults audit fuzz pin sim known-issues
 .NOTPARALLEL:
 
 # Leaves tarn, kestrel and tarn-bench in target/release.
 build:
 	$(CARGO) build $(WHOLE)
 
-# Everything that a change must pass.
+# Everything that a change must pass. ONLY='python tarn-cli/cli' builds and runs only those suites.
 test:
-	@SKIP_CLUSTER=$(SKIP_CLUSTER) scripts/with-tools scripts/python plain .ci/everything.py
+	@SKIP_CLUSTER=$(SKIP_CLUSTER) scripts/with-tools scripts/python plain .ci/everything.py $(ONLY)
 
 # Takes a change in the protocol to its unit tests, its scenarios and a few seeds. It compiles incrementally.
 quick:
@@ -65,6 +65,11 @@ demo: build
 # Checks every answer of one scenario, and prints its figures last, as a line of JSON.
 bench: build
 	@target/release/tarn-bench $(SCENARIO) $(ARGS)
+
+# The same, seconds after an edit, since it compiles incrementally. Take final figures from `make bench`.
+perf:
+	$(CARGO) build --profile perf --workspace --locked --bin kestrel --bin tarn --bin tarn-bench
+	@target/perf/tarn-bench $(SCENARIO) $(ARGS)
 
 # Runs the suite once with each Kafka sink. FINALITY=local runs it under the other rule.
 faults: build

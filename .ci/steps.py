@@ -11,14 +11,19 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 LOGS = ROOT / "target/ci"
+# The next run overwrites the other logs, and a rare failure may not come again.
+FAILURES = LOGS / "failed"
 CORES = sorted(os.sched_getaffinity(0))
-# Far more than any step takes on two cores. A step that hangs then fails, and its log is shown.
-TIMEOUT = ["timeout", "--verbose", "--foreground", "--kill-after=10s", "60m"]
+# Without root there are no namespaces either, and the suites take turns.
+SKIP_CLUSTER = os.environ.get("SKIP_CLUSTER") == "1"
+# Far more than any step takes. A step that hangs then fails, and its log is shown.
+TIMEOUT = ["timeout", "--verbose", "--foreground", "--kill-after=10s", f"{max(60, 360 // len(CORES))}m"]
 # The shell stands in for init: it reaps orphans, from another session. When it ends, so does every process of the step.
 NAMESPACES = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
 NAMESPACES += ["bash", "-c", 'ip link set lo up && setsid --wait "$@"; exit', "init"]
+IN_MEMORY = ["sh", "-c", 'mount -t tmpfs -o mode=755 scratch "$TMPDIR" && exec "$@"', "mount"]
 # How the logs of Rust's tests, pytest and the fault suite end.
-CLOSING_LINE = re.compile(r'^(?:test result: |\d+ passed|\{"passed":).*', re.MULTILINE)
+CLOSING_LINE = re.compile(r'^(?:test result: |\d+ (?:passed|skipped|xfailed)|\{"passed":).*', re.MULTILINE)
 # Cargo's account of each file that it has built, which is not for people.
 CARGO_MESSAGE = re.compile(r'^\{"reason":.*\n', re.MULTILINE)
 
@@ -31,12 +36,21 @@ class Step:
     cores: int = 0
     # Whether it has network and process namespaces of its own, which takes root.
     is_isolated: bool = False
+    # Whether its temporary files stay in memory, which takes those namespaces.
+    is_in_memory: bool = False
     folder: Path = ROOT
     variables: dict[str, str] = field(default_factory=dict)
+    # It starts once these have passed, and never if one has failed.
+    needs: list["Step"] = field(default_factory=list)
+    has_passed: bool = False
+    seconds: float = 0
 
     @property
     def log(self) -> Path:
         return LOGS / f"{self.name.replace('/', '.')}.log"
+
+    def output(self) -> str:
+        return self.log.read_text(errors="replace")
 
 
 class Run:
@@ -50,7 +64,7 @@ class Run:
         variables = {**os.environ, **step.variables, "TMPDIR": str(self.scratch)}
         command = ["taskset", "--cpu-list", ",".join(map(str, cores or CORES))]
         if step.is_isolated:
-            command += NAMESPACES
+            command += NAMESPACES + (IN_MEMORY if step.is_in_memory else [])
             variables = {name: value for name, value in variables.items() if not name.lower().endswith("_proxy")}
         command += TIMEOUT + step.command
         with step.log.open("w") as log:
@@ -60,13 +74,16 @@ class Run:
 
     def finish(self, exit_code: int, processor_s: float) -> str:
         """Prints the step's closing lines, or its whole log if it has failed. Gives its row for the table."""
-        self.process.returncode = exit_code
+        step, self.process.returncode = self.step, exit_code
         shutil.rmtree(self.scratch, ignore_errors=True)
-        verdict, seconds = "FAILED" if exit_code else "ok", time.monotonic() - self.began
-        row = f"{verdict:7}{self.step.name:34}{seconds:4.0f} s on {len(self.cores or CORES):2} cores"
-        row += f", {processor_s:4.0f} s of processor time"
-        log = CARGO_MESSAGE.sub("", self.step.log.read_text(errors="replace"))
+        step.has_passed, step.seconds = not exit_code, time.monotonic() - self.began
+        row = f"{'FAILED' if exit_code else 'ok':7}{step.name:38}{step.seconds:4.0f} s"
+        row += f" on {len(self.cores or CORES):2} cores, {processor_s:4.0f} s of processor time"
+        log = CARGO_MESSAGE.sub("", step.output())
         print(row, *([log, f"exit code {exit_code}"] if exit_code else CLOSING_LINE.findall(log)), sep="\n", flush=True)
+        if exit_code:
+            FAILURES.mkdir(exist_ok=True)
+            (FAILURES / f"{time.strftime('%Y%m%d-%H%M%S')}-{step.log.name}").write_text(log)
         return row
 
 
@@ -76,15 +93,20 @@ class Runner:
     failed: list[str] = field(default_factory=list)
 
     def run(self, steps: list[Step]) -> None:
-        """Starts the steps in order, each as soon as enough cores are free, and waits for them all."""
+        """Starts the steps in order, each as soon as it has what it needs and enough cores, and waits for them all."""
         LOGS.mkdir(parents=True, exist_ok=True)
         waiting, free = list(steps), list(CORES)
         running: dict[int, Run] = {}
         try:
-            while waiting or running:
-                while waiting and (count := min(waiting[0].cores, len(CORES))) <= len(free):
-                    run, free = Run(waiting.pop(0), free[:count]), free[count:]
+            while True:
+                for step in [step for step in waiting if all(need.has_passed for need in step.needs)]:
+                    if (count := min(step.cores, len(CORES))) > len(free):
+                        break
+                    waiting.remove(step)
+                    run, free = Run(step, free[:count]), free[count:]
                     running[run.process.pid] = run
+                if not running:
+                    break
                 pid, status, usage = os.wait4(-1, 0)
                 run = running.pop(pid)
                 free = sorted(free + run.cores)
@@ -95,3 +117,5 @@ class Runner:
             # Ctrl-C does not reach a step in another session.
             for run in running.values():
                 run.process.kill()
+        self.rows += [f"{'-':7}{step.name:38}not started" for step in waiting]
+        assert self.failed or not waiting, "a step needs one that was never run"

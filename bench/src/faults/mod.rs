@@ -146,8 +146,10 @@ impl Suite {
         let (mut sandboxed, plain) = (self.choose(cluster::CASES), self.choose(CASES));
         let mut summary = Summary::default();
         if self.list {
-            for Case { name, is_short, promise, .. } in plain.into_iter().chain(sandboxed) {
-                eprintln!("{name:<22} {:<6} {promise}", if *is_short { "short" } else { "" });
+            for (place, cases) in [("local", plain), ("cluster", sandboxed)] {
+                for Case { name, is_short, promise, .. } in cases {
+                    eprintln!("{name:<22} {:<6} {place:<8} {promise}", if *is_short { "short" } else { "" });
+                }
             }
             return Ok(summary);
         }
