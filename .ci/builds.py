@@ -13,7 +13,10 @@ WHOLE = ["--release", "--workspace", "--locked"]
 WITH_EXTENSION = [*WHOLE, "--features=tarn-python/python"]
 # The tests of these packages are built only with overflow checks, as are all unit tests.
 CHECKED_PACKAGES = {"tarn", "tarn-sim"}
-CHECKED_TEST = ["cargo", "--config=.cargo/overflow-checks.toml", "--config=.ci/unoptimised.toml", "test", *WHOLE]
+# In that build only these are optimised, for the simulator and the models. The rest would take longer to optimise than to run.
+OPTIMISED_PACKAGES = {"tarn-protocol", "tarn-segments", "tarn-sim", "tarn-state"}
+# The jobs of the audit and of the benchmarks of shapes must build, but no test runs them.
+IDLE_PACKAGES = {"loom", "shapes"}
 # These take minutes to compile, on one core. Each does so among the suites, so that the other cores do not wait.
 BUILT_LATE = {"tarn/jobs"}
 
@@ -38,16 +41,24 @@ def test_flags(checked: bool) -> list[str]:
     return ["--message-format=json-render-diagnostics", *(f"--test={name}" for name in tests)]
 
 
+def unoptimised(names: set[str]) -> list[str]:
+    """Level 1 would save next to nothing."""
+    return [f"--config=profile.release.package.{name}.opt-level=0" for name in sorted(names)]
+
+
 def build_step(name: str, folder: str, command: list[str]) -> Step:
     """Cargo runs one build at a time in a folder. A small machine has the memory for only one, so there they take turns."""
     cores = len(CORES) if len(CORES) < 8 else 0
     return Step(name, command, cores, variables={"CARGO_TARGET_DIR": str(ROOT / "target" / folder)})
 
 
+CHECKED_TEST = ["cargo", "test", *WHOLE, "--config=.cargo/overflow-checks.toml"]
+CHECKED_TEST += unoptimised({package["name"] for package in PACKAGES.values()} - OPTIMISED_PACKAGES)
+
 SERVERS = Step("install-servers", ["nice", "scripts/servers", "install"])
 ENVIRONMENT = Step("install-python", ["nice", "scripts/python", "run", "true"])
 RELEASE = build_step("build", "", ["cargo", "build", *WITH_EXTENSION, "--lib", "--bins", "--examples"])
-RELEASE.command += test_flags(checked=False)
+RELEASE.command += test_flags(checked=False) + unoptimised(IDLE_PACKAGES)
 CHECKED = build_step("build-checked", "checked", [*CHECKED_TEST, "--no-run", "--lib", "--bins"])
 CHECKED.command += test_flags(checked=True)
 LINT_RUST = build_step("lint-rust", "lint", ["nice", "make", "lint-rust"])

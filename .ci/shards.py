@@ -31,6 +31,8 @@ class Dealing:
     # It finds `test` and `seconds` in a shard's log. A test may have several parts.
     timed: str
     cores_each: int = 1
+    # Each of these must keep up with a load, and so gets a shard to itself.
+    loners: tuple[str, ...] = ()
 
 
 @dataclass
@@ -56,12 +58,15 @@ class Suite:
         assert tests, f"{self.listing.log} names no test"
         known = [TIMES[name, test] for test in tests if (name, test) in TIMES] or [UNKNOWN_S]
         core_s = {test: TIMES.get((name, test), sum(known) / len(known)) * dealing.cores_each for test in tests}
-        count = 1 if SKIP_CLUSTER else math.ceil(sum(core_s.values()) / SHARD_CORE_S[self.whole.cores])
+        loners = [test for test in tests if test in dealing.loners]
+        core_s |= {test: core_s[test] * self.whole.cores for test in loners}
+        others = sorted((test for test in tests if test not in loners), key=lambda test: -core_s[test])
+        count = 1 if SKIP_CLUSTER else math.ceil(sum(core_s[test] for test in others) / SHARD_CORE_S[self.whole.cores])
         hands: list[list[str]] = [[] for _ in range(max(count, 1))]
-        for test in sorted(tests, key=lambda test: -core_s[test]):
+        for test in others:
             min(hands, key=lambda hand: sum(core_s[held] for held in hand)).append(test)
         # A shard that was given no names would run every test.
-        for number, hand in enumerate(filter(None, hands), start=1):
+        for number, hand in enumerate(filter(None, hands + [[test] for test in loners]), start=1):
             shard = replace(self.whole, name=f"{name}.{number}", command=self.whole.command + dealing.run_flags + hand)
             self.shards.append((shard, sum(core_s[test] for test in hand) / self.whole.cores))
 

@@ -26,6 +26,8 @@ IN_MEMORY = ["sh", "-c", 'mount -t tmpfs -o mode=755 scratch "$TMPDIR" && exec "
 CLOSING_LINE = re.compile(r'^(?:test result: |\d+ (?:passed|skipped|xfailed)|\{"passed":).*', re.MULTILINE)
 # Cargo's account of each file that it has built, which is not for people.
 CARGO_MESSAGE = re.compile(r'^\{"reason":.*\n', re.MULTILINE)
+# Pytest's list of times, which would bury a failure.
+DURATION = re.compile(r"^[\d.]+s (?:setup|call|teardown) .*\n", re.MULTILINE)
 
 
 @dataclass
@@ -79,7 +81,7 @@ class Run:
         step.has_passed, step.seconds = not exit_code, time.monotonic() - self.began
         row = f"{'FAILED' if exit_code else 'ok':7}{step.name:38}{step.seconds:4.0f} s"
         row += f" on {len(self.cores or CORES):2} cores, {processor_s:4.0f} s of processor time"
-        log = CARGO_MESSAGE.sub("", step.output())
+        log = DURATION.sub("", CARGO_MESSAGE.sub("", step.output()))
         print(row, *([log, f"exit code {exit_code}"] if exit_code else CLOSING_LINE.findall(log)), sep="\n", flush=True)
         if exit_code:
             FAILURES.mkdir(exist_ok=True)

@@ -16,12 +16,13 @@ TIMING_FLAGS = ["-Zunstable-options", "--report-time"]
 
 RUST = Dealing(["--list"], r"^(\S+): test$", ["--exact"], r"test (?P<test>\S+) .*<(?P<seconds>[\d.]+)s>")
 # All cases of a function go together.
-FUNCTION = r"\S+\.py::[^\[\s]+"
+FUNCTION = r"[^\s:]+\.py::[^\[\s]+"
 PYTHON = Dealing(
     ["--collect-only"],
     rf"^({FUNCTION})",
     ["--maxschedchunk=1", "--durations=0"],
     rf"^(?P<seconds>[\d.]+)s \w+ +(?P<test>{FUNCTION})",
+    loners=("python/tests/test_processes.py::test_python_kestrel_passes_the_checker_through_kills",),
 )
 CASES = Dealing(["--list"], r"^(\S+) +short +local ", [], r"^ok +(?P<test>\S+) +(?P<seconds>\d+) s", cores_each=2)
 DEALINGS = {
