@@ -8,6 +8,10 @@ const PAGES: u64 = 10;
 /// A checkpoint comes only when a test asks for one.
 const FLAGS: &str = "--checkpoint-interval 1h --memory 128MiB";
 
+fn visits_to(pages: std::ops::Range<u64>) -> String {
+    pages.map(|page| format!("{{\"key\": \"all\", \"value\": {{\"page\": \"{page}\"}}}}\n")).collect()
+}
+
 /// One job's folder, and the Kafka that it uses, if any.
 struct Site {
     dir: TempDir,
@@ -31,8 +35,7 @@ impl Site {
 
     /// Visits each page once.
     fn visit(&self, launcher: Option<&Launcher>) {
-        let line = |page| format!("{{\"key\": \"all\", \"value\": {{\"page\": \"{page}\"}}}}\n");
-        let lines: String = (0..PAGES).map(line).collect();
+        let lines = visits_to(0..PAGES);
         match &self.kafka {
             Some(kafka) => kafka.send("visits", &lines),
             None => drop(outcome(&mut launcher.unwrap().tarn("send visits"), &lines).unwrap()),
@@ -87,9 +90,13 @@ impl Site {
 impl Launcher {
     #[track_caller]
     fn await_failure(&self, cause: &str) {
+        self.await_advice(cause, true);
+    }
+
+    #[track_caller]
+    fn await_advice(&self, cause: &str, can_be_waived: bool) {
         let has_cause = |error: &String| error.contains(cause);
         let error = eventually(cause, || self.status()["error"].as_str().map(str::to_owned).filter(has_cause));
-        let can_be_waived = !error.starts_with("stage \"read\" failed");
         assert!(error.ends_with("`tarn recover`") == can_be_waived && error.contains("`tarn run`"), "{error}");
     }
 
@@ -124,7 +131,7 @@ impl Launcher {
 fn fail_on_a_bad_message(site: &Site) {
     let first = site.start_and_visit_twice("template", "");
     outcome(&mut first.tarn("send visits"), r#"{"key": "all", "value": 7}"#).unwrap();
-    first.await_failure("Job::dead_letters");
+    first.await_advice("Job::dead_letters", false);
     assert_refused(&mut first.tarn("stop"), "`tarn run`");
     site.visit(Some(&first));
 }
@@ -251,14 +258,24 @@ fn an_input_that_was_cut_back_and_has_grown_again_stops_a_new_version_and_is_the
     site.assert_counts(&second, &[1, 2, 3, 4]);
 }
 
-#[test]
-fn input_that_kafka_has_compacted_since_it_was_read_stops_a_rollback_until_it_is_given_up() {
+/// Has a job count each page before a checkpoint and after it, and Kafka then compact all but the last visit away.
+/// The visits after the checkpoint come in two parts, of which the first has so many.
+fn compact_what_was_read(first_part: u64) -> Site {
     let servers = servers::Servers::start("kafka", &["--heap", "512m", "--set", "log.cleaner.backoff.ms=200"]);
     script(&["install", "kcat"]);
     let site = Site::new(Some(Broker(servers)));
     let kafka = site.kafka.as_ref().unwrap();
     kafka.create_topic("visits", 1);
-    drop(site.start_and_visit_twice("template", ""));
+    let first = site.start("template", "");
+    site.visit_and_assert(&first, &[1]);
+    outcome(&mut first.tarn("checkpoint"), "").unwrap();
+    for pages in [0..first_part, first_part..PAGES] {
+        let count = (PAGES + pages.end) as usize;
+        kafka.send_as_one_batch("visits", &visits_to(pages));
+        eventually("they are counted", || (kafka.read("counts").len() >= count).then_some(()));
+    }
+    site.assert_counts(&first, &[1, 2]);
+    drop(first);
     let settings = "cleanup.policy=compact,segment.ms=100,min.cleanable.dirty.ratio=0";
     site.kafka_tool("ConfigCommand", &["--alter", "--topic", "visits", "--add-config", settings]);
     eventually("only the last visit is left", || {
@@ -266,12 +283,25 @@ fn input_that_kafka_has_compacted_since_it_was_read_stops_a_rollback_until_it_is
         kafka.send("visits", r#"{"key": "filler", "value": {"page": "filler"}}"#);
         (kafka.read("visits").iter().filter(|it| it["page"] != "filler").count() == 1).then_some(())
     });
+    site
+}
 
-    let second = site.start("template", "");
-    // If a step read only visits that are gone, and not the one that is left, another check is the first to notice.
-    let is_split =
-        second.await_state("failed")["error"].to_string().contains("has other messages than the job has read");
-    second.await_failure(if is_split { "among offsets 10.." } else { "when Kafka compacts it" });
+#[test]
+fn input_that_kafka_has_compacted_since_it_was_read_stops_a_rollback_until_it_is_given_up() {
+    assert_stopped_by_compaction(&compact_what_was_read(PAGES), "when Kafka compacts it");
+}
+
+#[test]
+fn so_does_a_step_whose_last_message_kafka_has_compacted() {
+    assert_stopped_by_compaction(
+        &compact_what_was_read(1),
+        "has other messages than the job has read, among offsets 10..11",
+    );
+}
+
+fn assert_stopped_by_compaction(site: &Site, refusal: &str) {
+    let (second, kafka) = (site.start("template", ""), site.kafka.as_ref().unwrap());
+    second.await_failure(refusal);
     assert_refused(&mut second.tarn("recover"), "nothing was changed");
     assert_eq!(kafka.read("counts").len() as u64, 2 * PAGES);
     second.recover(&["may be repeated", "the messages that it has removed are not processed again"]);

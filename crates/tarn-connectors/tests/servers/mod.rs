@@ -136,9 +136,23 @@ impl Broker {
 
     /// Takes JSON lines as `tarn send` would, and returns once Kafka has them.
     pub fn send(&self, topic: &str, lines: &str) {
+        self.send_with(topic, lines, &[]);
+    }
+
+    /// A reader then fetches them all or none. They wait until kcat has read the last.
+    pub fn send_as_one_batch(&self, topic: &str, lines: &str) {
+        self.send_with(topic, lines, &["-Xlinger.ms=30000"]);
+    }
+
+    fn send_with(&self, topic: &str, lines: &str, flags: &[&str]) {
         let text = |json: &serde_json::Value| json.as_str().map_or_else(|| json.to_string(), str::to_owned);
-        let mut kcat =
-            self.kcat(topic).args(["-P", "-K\t", "-Xmax.in.flight=1"]).stdin(Stdio::piped()).spawn().unwrap();
+        let mut kcat = self
+            .kcat(topic)
+            .args(["-P", "-K\t", "-Xmax.in.flight=1"])
+            .args(flags)
+            .stdin(Stdio::piped())
+            .spawn()
+            .unwrap();
         for line in lines.lines() {
             let message: serde_json::Value = serde_json::from_str(line).unwrap();
             writeln!(kcat.stdin.as_ref().unwrap(), "{}\t{}", text(&message["key"]), text(&message["value"])).unwrap();

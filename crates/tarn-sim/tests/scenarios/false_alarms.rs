@@ -143,6 +143,13 @@ mod known_issues {
         assert_no_eviction(Sim::protected(chain(1)), SINK, LateToOnePeer, &[840]);
     }
 
+    /// The longest stall that the drill `one_complaint` drew.
+    #[test]
+    #[should_panic(expected = "a sound worker was evicted")]
+    fn one_complaint_costs_no_eviction() {
+        assert_no_eviction(Sim::protected(Setup::chain(&[1], 1)), SOURCE, LateToOnePeer, &[1200]);
+    }
+
     #[test]
     #[should_panic(expected = "a sound worker was evicted")]
     fn ever_later_answers_cost_no_eviction() {

@@ -11,6 +11,8 @@ const CUT: Strike = |sim, victim| {
 };
 const DEAFEN: Strike = |sim, victim| sim.lose(move |it| it.to == victim && it.from.is_coordinator());
 const STRIKES: [(&str, Strike); 2] = [("cut off", CUT), ("deaf", DEAFEN)];
+/// At a tally of 74 s a leader no longer waits. So many leaders of three seconds, and one of less, stay just below that.
+const BRIEF_LEADERS_MAX: usize = 24;
 
 fn coordinators(sim: &Sim) -> Vec<Node> {
     sim.living().into_iter().filter(|node| node.is_coordinator()).collect()
@@ -159,14 +161,16 @@ fn no_tally_is_kept_while_most_workers_are_deaf() {
 #[test]
 fn whatever_the_tallies_a_new_leader_waits_as_long_as_for_a_silent_worker() {
     for (fault, strike) in STRIKES {
-        let mut sim = settled(chain(0));
-        let victim = sim.primary(SINK);
-        let barrier = strike(&mut sim, victim);
-        run_under_leaders(&mut sim, 20, 3000);
-        sim.run_for_millis(2500);
-        sim.lift(barrier);
-        sim.finish();
-        assert_eq!(sim.count(Moment::Rollback), 0, "{fault}");
+        for (leaders, rollbacks) in [(20, 0), (BRIEF_LEADERS_MAX, 0), (40, 1)] {
+            let mut sim = settled(chain(0));
+            let victim = sim.primary(SINK);
+            let barrier = strike(&mut sim, victim);
+            run_under_leaders(&mut sim, leaders, 3000);
+            sim.run_for_millis(2500);
+            sim.lift(barrier);
+            sim.finish();
+            assert_eq!(sim.count(Moment::Rollback), rollbacks, "{fault} under {leaders} leaders");
+        }
     }
 }
 
@@ -189,7 +193,7 @@ fn relapsed(strike: Strike, is_left_out: fn(Node, Node) -> bool) -> (Sim, Barrie
     let mut sim = settled(chain(0));
     let (victim, witness) = (sim.primary(SINK), sim.primary(SOURCE));
     let barrier = strike(&mut sim, victim);
-    run_under_leaders(&mut sim, 20, 3000);
+    run_under_leaders(&mut sim, BRIEF_LEADERS_MAX, 3000);
     sim.run_for_millis(2000);
     let gap = sim.lose(move |it| matches!(it.order(), Some(Order::Troubles(..))) && is_left_out(it.to, witness));
     sim.lift(barrier);

@@ -381,3 +381,84 @@ fn a_hang_of_a_worker_that_a_backlog_has_left_short_of_time_costs_under_two_seco
     let stall = longest_stall_millis(&mut sim, 7000, Sim::committed);
     assert!(stall <= 2000, "output stood still for {stall} ms");
 }
+
+/// known-133. None of these cost an eviction at 72ae7e51. The tests above demand one, or a short stall, for the same hangs,
+/// so a fix must either do without the hung worker while it keeps its place, or change those.
+mod known_issues {
+    use super::*;
+
+    fn hang(sim: &mut Sim, victim: Node, millis: u64) {
+        sim.set_hung(victim, true);
+        sim.run_for_millis(millis);
+        sim.set_hung(victim, false);
+    }
+
+    fn assert_no_eviction(mut sim: Sim) {
+        sim.finish();
+        assert_eq!(sim.count(Moment::Alarm), 0, "a sound worker was evicted");
+    }
+
+    #[test]
+    #[should_panic(expected = "a sound worker was evicted")]
+    fn a_worker_that_a_backlog_holds_up_just_as_it_misses_the_ticks_keeps_its_place() {
+        let (mut sim, victim) = short_of_time();
+        let ticks = sim.hold(move |packet| packet.to == victim && packet.from.is_coordinator());
+        sim.run_for_millis(600);
+        sim.set_hung(victim, true);
+        sim.lift(ticks);
+        hang(&mut sim, victim, 3000);
+        assert_no_eviction(sim);
+    }
+
+    #[test]
+    #[should_panic(expected = "a sound worker was evicted")]
+    fn workers_that_a_backlog_holds_up_for_ever_longer_keep_their_places() {
+        let mut sim = behind(true);
+        for millis in [400, 1200, 2500, 3800] {
+            for victim in (0..3).map(Node::Worker) {
+                hang(&mut sim, victim, millis);
+                sim.run_for_millis(300);
+            }
+        }
+        assert_no_eviction(sim);
+    }
+
+    #[test]
+    #[should_panic(expected = "a sound worker was evicted")]
+    fn so_does_one_whose_first_long_stall_comes_with_little_warning() {
+        for millis in [2000, 2500, 3800] {
+            let (mut sim, victim) = short_of_time();
+            hang(&mut sim, victim, millis);
+            assert_no_eviction(sim);
+        }
+    }
+
+    /// The second backlog is the oldest that the drill `cold_backlog` drew.
+    #[test]
+    #[should_panic(expected = "a sound worker was evicted")]
+    fn a_cold_backlog_excuses_a_stall_once_it_is_a_second_old() {
+        for phase_millis in (0..250).step_by(10) {
+            for backlog_millis in [1000, 3000] {
+                let (mut sim, victim) = hung_in_a_cold_backlog(phase_millis, backlog_millis);
+                hang(&mut sim, victim, 3800);
+                assert_no_eviction(sim);
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a sound worker was evicted")]
+    fn in_overload_a_worker_that_is_late_to_answer_its_peers_is_given_three_seconds() {
+        let mut sim = Sim::protected(chain(1));
+        sim.overload();
+        sim.run_for_millis(6000);
+        let late = sim.primary(MIDDLE);
+        hang(&mut sim, late, 300);
+        sim.run_for_millis(300);
+        sim.set_hung(late, true);
+        assert_eq!(count_within(&mut sim, Moment::Takeover, 3000), 0, "a sound worker was evicted");
+        sim.run_until_next(Moment::Takeover);
+        sim.set_hung(late, false);
+        sim.finish();
+    }
+}

@@ -319,6 +319,13 @@ impl TestRun {
         Ok(self.tasks.iter().map(Replicated::rows).sum())
     }
 
+    /// The same without the rows that hold timers, whose number depends on where the cuts fell.
+    #[doc(hidden)]
+    pub fn rows_but_timers(&mut self) -> Result<u64, Error> {
+        self.cut()?;
+        self.tasks.iter_mut().map(Replicated::rows_but_timers).sum()
+    }
+
     /// Loses every primary. Each standby takes over, replays the steps since the last cut, and goes on.
     ///
     /// It is an error, naming the stage, if the replay's output, state or lookups differ in anything but the order of a

@@ -201,6 +201,15 @@ impl Replicated {
         self.primary.state.stats().cached_rows
     }
 
+    pub fn rows_but_timers(&mut self) -> Result<u64, Error> {
+        let mut keys = std::collections::BTreeSet::new();
+        self.primary.state.scan(|key, _, _| {
+            keys.extend((!key.starts_with(crate::operators::timers::ROW_PREFIX)).then(|| key.to_vec()));
+            Ok::<_, Error>(())
+        })?;
+        Ok(keys.len() as u64)
+    }
+
     /// How many steps it has taken since the last cut.
     pub fn log_len(&self) -> usize {
         self.log.len()

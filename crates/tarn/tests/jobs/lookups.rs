@@ -112,7 +112,8 @@ fn an_error_is_retried_under_the_same_id() -> Outcome {
 
 #[test]
 fn a_call_that_has_waited_for_its_turn_gets_its_whole_timeout_after_a_takeover() -> Outcome {
-    const TIMEOUT: Duration = Duration::from_secs(2);
+    // It is also the slack of the upper bound, which no stall of the machine should use up.
+    const TIMEOUT: Duration = Duration::from_secs(6);
     let (mut run, gate) = start(|lookup| lookup.timeout(TIMEOUT).concurrency(1))?;
     send(&mut run, "in", [('a', 1), ('b', 2), ('c', 3)]);
     run.step_until(|_| gate.attempts().len() == 1)?;
@@ -124,7 +125,7 @@ fn a_call_that_has_waited_for_its_turn_gets_its_whole_timeout_after_a_takeover()
     run.crash()?;
     run.step_until(|run| run.written("out") == 1)?;
     assert_eq!(take::<Finished>(&mut run, "out"), [(2, tarn::Outcome::TimedOut)]);
-    assert!(crashed.elapsed() >= TIMEOUT);
+    assert!((TIMEOUT..2 * TIMEOUT).contains(&crashed.elapsed()), "it timed out after {:?}", crashed.elapsed());
     // Had the third call's timeout run while it waited for its turn, it would have ended with the second's.
     gate.release([3]);
     run.step_until(|run| run.written("out") == 1)?;

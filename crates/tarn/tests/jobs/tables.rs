@@ -48,9 +48,11 @@ fn both_job() -> Job {
 
 fn check_changes(seed: u64, rounds: &[Vec<Change>]) -> Outcome {
     let (mut run, mut model) = (TestRun::with_faults(both_job(), 2, seed)?, BTreeMap::new());
+    let mut parallelism = 2;
     for (index, round) in rounds.iter().enumerate() {
         if index % 3 == 2 {
-            run = run.restart_as(both_job(), [3, 4, 1][index / 3 % 3])?;
+            parallelism = [3, 4, 1][index / 3 % 3];
+            run = run.restart_as(both_job(), parallelism)?;
         }
         send_changes(&mut run, "changes", round);
         for (key, value) in round {
@@ -68,14 +70,16 @@ fn check_changes(seed: u64, rounds: &[Vec<Change>]) -> Outcome {
     }
     send_changes(&mut run, "changes", &Vec::from_iter((0..KEYS).map(|key| (key, None))));
     run.step()?;
-    assert_only_stamps_are_left(run, both_job)
+    assert_only_stamps_are_left(run, parallelism, both_job)
 }
 
 /// In one task, the table and the broadcast state each have a stamp for each deleted key, and one or two runs of timers.
-fn assert_only_stamps_are_left(run: TestRun, job: fn() -> Job) -> Outcome {
+fn assert_only_stamps_are_left(mut run: TestRun, parallelism: u32, job: fn() -> Job) -> Outcome {
+    assert_eq!(run.rows_but_timers()?, u64::from(KEYS) * u64::from(1 + parallelism));
     let mut run = run.restart_as(job(), 2)?.restart_as(job(), 1)?;
     run.advance(Duration::from_secs(3600));
     run.step()?;
+    assert_eq!(run.rows_but_timers()?, 2 * u64::from(KEYS));
     assert!((2..=4).contains(&(run.rows()? - 2 * u64::from(KEYS))));
     Ok(())
 }
@@ -157,7 +161,7 @@ fn check_scattered(seed: u64, rounds: &[Vec<Written>]) -> Outcome {
     let mut run = TestRun::with_faults(scattered_job(), 2, seed)?;
     // For each key and partition: the highest timestamp, and the last value.
     let mut model = BTreeMap::<(u8, u32), (u64, Option<u32>)>::new();
-    let mut serial = 0;
+    let (mut serial, mut parallelism) = (0, 2);
     for (index, round) in rounds.iter().enumerate() {
         for &((key, value), message_key, timestamp_ms) in round {
             // No two are equal.
@@ -179,12 +183,13 @@ fn check_scattered(seed: u64, rounds: &[Vec<Written>]) -> Outcome {
         assert_eq!(out, Vec::from_iter((0..KEYS).map(|key| (key, newest(key), newest(key)))));
         run.advance(Duration::from_secs(60));
         if index % 2 == 1 {
-            run = run.restart_as(scattered_job(), [3, 3, 1][index / 2 % 3])?;
+            parallelism = [3, 3, 1][index / 2 % 3];
+            run = run.restart_as(scattered_job(), parallelism)?;
         }
     }
     (0..KEYS).for_each(|key| send_written(&mut run, ((key, None), 0, 10_000)));
     run.step()?;
-    assert_only_stamps_are_left(run, scattered_job)
+    assert_only_stamps_are_left(run, parallelism, scattered_job)
 }
 
 #[test]

@@ -270,3 +270,30 @@ fn the_workers_of_one_host_are_one_suspect_and_one_that_only_complains_of_its_ho
     assert_eq!(verdict(&[(2, 4), (4, 2)]), "replace Unreachable 4 at 250");
     assert_eq!(verdict(&[(0, 2), (2, 4)]), "replace Unreachable 2 at 250");
 }
+
+/// known-133. Each trouble ends just before it would have cost an eviction at 72ae7e51.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a sound worker was evicted")]
+    #[rustfmt::skip]
+    fn troubles_that_soon_end_by_themselves_cost_no_eviction() {
+        let after_backlog = |until, trouble| [(0..EVER, Behind), (5000..until, trouble)];
+        let timetables: [&[(Range<u64>, Trouble)]; 10] = [
+            &[(0..100, Silent(4)), (1000..1450, Silent(2))],
+            &after_backlog(5450, Silent(2)),
+            &[(0..475, Deaf(2))],
+            &[(0..475, Complains(0, 2)), (0..475, Complains(4, 2))],
+            &[(0..725, Complains(4, 2))],
+            &[(0..725, Complains(4, 1)), (0..725, Complains(4, 2))],
+            &[(0..725, Loop(2, LoopState::Stuck))],
+            &after_backlog(5975, Complains(4, 2)),
+            &[(0..EVER, Behind), (0..5000, Crowded(2)), (5000..9725, Loop(2, LoopState::Stuck))],
+            &[(0..400, Starved(2, 100))],
+        ];
+        let record = record(1, 0..WORKERS, true);
+        let verdicts = timetables.map(|timetable| first_verdict(&Config::default(), &record, timetable));
+        assert_eq!(verdicts, ["none"; 10], "a sound worker was evicted");
+    }
+}
