@@ -283,6 +283,7 @@ def kestrel(arguments: argparse.Namespace) -> tarn.Job:
             risk.ask,
             ask=lambda payment: payment.id if payment.draw % 1000 < arguments.sample_permille else None,
             finish=note_risk,
+            read_only=True,
             name="lookup",
             timeout=arguments.lookup_timeout,
             concurrency=8192,

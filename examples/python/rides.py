@@ -23,22 +23,29 @@ def rides(workshop: str | None = None) -> tarn.Job:
     if workshop:
         book_repairs(worn_bikes, workshop).sink("bookings")
     else:
-        worn_bikes.sink("worn-bikes")
+        worn_bikes.map(lambda repair: repair.bike).sink("worn-bikes")
     return job
 
 
 class Bike(tarn.State):
     minutes: int = 0
+    repairs: int = 0
 
 
-def wear(ride: Ride, bike: Bike) -> int | None:
+class Repair(tarn.Record):
+    bike: int
+    number: int
+
+
+def wear(ride: Ride, bike: Bike) -> Repair | None:
     bike.minutes += ride.minutes
     if ride.minutes > 24 * 60:
         raise ValueError("the ride is impossibly long")
     if bike.minutes < 600:
         return None
     bike.minutes = 0
-    return ride.bike
+    bike.repairs += 1
+    return Repair(ride.bike, bike.repairs)
 
 
 SEEN = tarn.ValueState[bool]("seen", time_to_live=timedelta(hours=1))
@@ -60,14 +67,15 @@ def count_arrivals(rides: tarn.Stream[Ride]) -> None:
     late.sink("late-rides")
 
 
-def book(bike: int, outcome: int | tarn.Refusal | tarn.Unanswered) -> tuple[int, int | None]:
-    return bike, outcome if isinstance(outcome, int) else None
+def book(repair: Repair, outcome: int | tarn.Refusal | tarn.Unanswered) -> tuple[int, int | None]:
+    return repair.bike, outcome if isinstance(outcome, int) else None
 
 
-def book_repairs(bikes: tarn.Stream[int], workshop: str) -> tarn.Stream[tuple[int, int | None]]:
-    return bikes.lookup(
+def book_repairs(repairs: tarn.Stream[Repair], workshop: str) -> tarn.Stream[tuple[int, int | None]]:
+    return repairs.lookup(
         tarn.Http(workshop, int),
-        ask=lambda bike: tarn.Request.post("bookings", json=bike),
+        id="number",
+        ask=lambda repair: tarn.Request.post("bookings", json=repair.bike),
         finish=book,
         timeout=2,
         concurrency=16,

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import duckdb
 import pytest
-from known_issues import expect, known_issue, launch, settled, stop
+from known_issues import launch, settled, stop
 from support import wait_for
 
 SERVICE = """
@@ -18,8 +18,8 @@ async def charge(payment: object, key: str) -> bool:
         await asyncio.sleep(0.01)
     return True
 job = tarn.Job("charges")
-def pay(payments, finish=lambda payment, _: payment):
-    payments.lookup(charge, ask=lambda payment: payment, finish=finish, timeout=600).sink("out")
+def pay(payments, finish=lambda payment, _: payment, **more):
+    payments.lookup(charge, ask=lambda payment: payment, finish=finish, timeout=600, **more).sink("out")
 """
 # A step that is taken afresh gives the payment another place among the results.
 BY_CHANCE = f"""{SERVICE}
@@ -35,7 +35,7 @@ def meet(payment: int, met: Met):
     met.count += 1
     return payment if met.count == 2 else None
 both = job.source("in", int).union(job.source("orders", int))
-pay(both.key_by(lambda it: it).process(meet))
+pay(both.key_by(lambda it: it).process(meet), id=int)
 """
 
 
@@ -47,7 +47,7 @@ def calls(folder: Path) -> list[str]:
 @pytest.mark.parametrize("cut_interval", ["200ms", "1h"])
 def test_a_rollback_changes_no_key_of_a_call_whose_way_chance_chose(tmp_path: Path, cut_interval: str) -> None:
     flags = ["--cut-interval", cut_interval, "--checkpoint-interval", "1h"]
-    with launch(tmp_path, BY_CHANCE + "pay(payments)", *flags) as job:
+    with launch(tmp_path, BY_CHANCE + "pay(payments, id=int)", *flags) as job:
         workers = job.await_protection()["workers"]
         job.send("in", 1)
         wait_for(lambda: calls(tmp_path))
@@ -76,17 +76,16 @@ def test_nor_does_it_change_the_key_of_a_call_that_the_second_of_two_streams_rel
         assert len(set(calls(tmp_path))) == 2
 
 
-@known_issue("record-204")
 def test_nor_does_mending_a_job_that_has_failed(tmp_path: Path) -> None:
     (tmp_path / "answer").touch()
-    with launch(tmp_path, BY_CHANCE + "pay(payments, lambda payment, _: 1 / 0)") as job:
+    with launch(tmp_path, BY_CHANCE + "pay(payments, lambda payment, _: 1 / 0, id=int)") as job:
         job.await_protection()
         job.send("in", 1, 2, 3)
         wait_for(lambda: settled(job))
-    with launch(tmp_path, BY_CHANCE.replace("997", "997 + 997") + "pay(payments)") as job:
+    with launch(tmp_path, BY_CHANCE + "pay(payments, id=int)") as job:
         job.await_protection()
         job.values("out", 3)
-        expect(len(set(calls(tmp_path))) > 3, False, symptom=True)
+        assert len(set(calls(tmp_path))) == 3
 
 
 RENEWALS = f"""{SERVICE}
@@ -97,7 +96,7 @@ def card(number: int) -> int:
 def renew(number: int, state: Nothing, cx: tarn.Context):
     cx.set_timer(3600)
     return number
-pay(job.source("in", int).key_by(card).process(renew, on_timer=lambda _, cx: cx.key))
+pay(job.source("in", int).key_by(card).process(renew, on_timer=lambda _, cx: cx.key), read_only=True)
 """
 
 

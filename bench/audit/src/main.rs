@@ -50,6 +50,10 @@ impl Service for Oracle {
         socket.write_all(format!("{sum} {id}\n").as_bytes()).await?;
         Ok((socket.read_u64_le().await?, id.to_string()))
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        false
+    }
 }
 
 fn spin((thread, stamp): (Thread, u64), chain: &mut Chain, cx: &mut TimerContext<String>) -> Option<Link> {
@@ -114,9 +118,10 @@ fn loom(Arguments { oracle, prefix, tables, ballast_words, stripes }: Arguments)
         .map("strip", |link, _| link.knot)
         .key_by(|link| format!("asked-{}", link.draw % 211))
         .parallelism(5)
-        .lookup(
+        .lookup_with_id(
             "ask",
             oracle,
+            |link| link.sum,
             |link| (link.draw % 16 == 1).then_some(link.sum),
             |link, outcome| match outcome {
                 Outcome::Answered(answer) => (link, Some(answer)),

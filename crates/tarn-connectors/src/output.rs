@@ -118,6 +118,12 @@ pub trait Writer: Send {
     /// partition has its messages. It goes on writing them.
     async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()>;
 
+    /// A commit, perhaps of no frames, that must write its frontier to the store whatever that has already. Gives the highest
+    /// tick of those asked for that such a write has [settled](tarn_protocol::worker::Commit::settles).
+    async fn commit_and_settle(&mut self, frames: &[Bytes], position: Position, settles: Tick) -> Result<Tick> {
+        self.commit(frames, position).await.map(|()| settles)
+    }
+
     /// If the store's partitions advance alone: how many frames they all have, and how many any has a part of. After an
     /// open the first may be too low, and the writer skips what it is given again.
     fn partial(&self) -> Option<Range<u64>> {

@@ -144,6 +144,13 @@ async fn commit(writer: &mut Box<dyn Writer>, rows: &[&str], count: u64) -> Resu
 }
 
 #[tokio::test]
+async fn a_commit_of_no_rows_settles_the_frontier() {
+    let (database, output) = Database::start(&[]).await;
+    conformance::streams::settle_and_reopen(&output, frame(&[r#"{"n":1}"#], Headers::default())).await;
+    assert_eq!(database.query(LOG).await, ["1"]);
+}
+
+#[tokio::test]
 async fn fields_fill_their_columns_in_order_and_an_upsert_keeps_the_last() {
     let (database, output) = Database::start(&[]).await;
     let (mut log, _) = output.open(role(0, 1)).await.unwrap();

@@ -68,6 +68,8 @@ pub struct Assignment {
     /// The epoch in which the last of those replaced another, and the version that had made the last checkpoint by then,
     /// if that is known.
     pub predecessor: (Epoch, Option<Version>),
+    /// Whether the last rollback was a first start or went on from a stopping point, and so undid nothing.
+    pub is_resumed: bool,
 }
 
 /// A worker, as it introduces itself.

@@ -132,6 +132,8 @@ pub enum Safeguard {
     Seal,
     /// A watermark is reported only once its step is final and the frames before it are consumed.
     WatermarkWait,
+    /// Rule 14: a call that may write waits for a sink's commit, and not only for the frontier.
+    CallAfterCommit,
     /// Rule 2: a frame leaves its worker only once its step is in the ledger. From here to `SinkSeal`, finality is local.
     FrameAfterLedger,
     /// Rule 4: a sink commits a frame only once its step is in the ledger.
@@ -140,6 +142,8 @@ pub enum Safeguard {
     CommitAfterStandbys,
     /// Rule 4: the tick that it stores is at least its last frame's.
     CommitTick,
+    /// Rule 14: a commit settles only the frontier, and not the sink's own tick.
+    SettleFrontier,
     /// Rule 9: a rollback ends a log at the first step whose frames no producer's log makes.
     DropOrphans,
     /// Rule 10: a new primary shares its seal only once it has passed rule 8's check.

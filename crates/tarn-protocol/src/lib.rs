@@ -18,6 +18,7 @@
 //! | 11. Standbys join and leave in order | `coordinator/placement/standbys.rs`, and `replica/stale.rs` and `coordinator/placement/returning.rs` for a copy that returns |
 //! | 12. A replay that differs stops the job | `replica/primary/stepping.rs`, `checksum.rs` |
 //! | 13. One history commits to an output | `history.rs` |
+//! | 14. A write waits until its step is settled | `settling.rs`, `replica/primary/calls.rs`, `replica/primary/sink.rs` |
 //! | A primary trades places only from a standstill | `replica/primary/trade.rs` |
 //! | Watermarks never overtake records | `replica/primary/watermarks.rs` |
 
@@ -44,6 +45,7 @@ mod outline;
 mod provenance;
 mod replica;
 mod savepoint;
+mod settling;
 mod topology;
 mod trace;
 pub mod varint;
@@ -66,6 +68,7 @@ pub use outline::Outline;
 pub use provenance::{Provenance, Shadow, Version};
 pub use replica::primary::first_offset_in;
 pub use savepoint::{frames_in_flight, part_at_rest};
+pub use settling::Settling;
 pub use topology::{Topology, Vertex, VertexId};
 pub use trace::TraceEvent;
 pub use waiver::{

@@ -1,6 +1,8 @@
 //! Everything that workers and coordinators say to each other. Any of it may be lost, repeated or late.
 
-use crate::{CoordinatorId, Epoch, Lag, Progress, Record, Reliance, Role, Stamp, TaskId, Tick, Watermarks, WorkerId};
+use crate::{
+    CoordinatorId, Epoch, Lag, Progress, Record, Reliance, Role, Settling, Stamp, TaskId, Tick, Watermarks, WorkerId,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -400,6 +402,8 @@ pub struct ProgressReport {
     pub watermarks: Watermarks,
     /// How late they were as they reported `tick`, or since.
     pub lag: Lag,
+    /// What any of their calls waits for, and what any of their sinks has settled (rule 14).
+    pub settling: Settling,
 }
 
 impl ProgressReport {
@@ -423,6 +427,7 @@ impl ProgressReport {
             rested: pick(self.rested, other.rested),
             watermarks: self.watermarks,
             lag: self.lag,
+            settling: self.settling.merge(other.settling),
         }
     }
 }
@@ -493,4 +498,6 @@ pub struct Beat {
     pub ends: Stamp,
     /// How late the whole job is.
     pub lag: Lag,
+    /// The whole job's (rule 14).
+    pub settling: Settling,
 }

@@ -196,10 +196,9 @@ impl Stream {
         name: &str,
         service: crate::lookups::AnyService,
         limits: crate::lookups::Limits,
-        ask: Function,
-        finish: Function,
+        functions: crate::lookups::Functions,
     ) -> PyResult<Stream> {
-        crate::lookups::lookup(self.keyed()?, name, service, limits, ask, finish)
+        crate::lookups::lookup(self.keyed()?, name, service, limits, functions)
     }
 
     fn window(

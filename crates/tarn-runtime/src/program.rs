@@ -189,6 +189,9 @@ pub struct PlannedVertex {
     pub shape: Vertex,
 }
 
+/// What the plan lists for the stage that keeps the names of a lookup's calls.
+pub const CALL_NAMES: &str = "the names of calls";
+
 impl Plan {
     /// The plan without its names.
     pub fn topology(&self) -> Topology {
@@ -227,7 +230,10 @@ impl Plan {
         let is_same_graph = self.vertices.len() == former.vertices.len() && pairs().all(is_placed_alike);
         require(self.name == former.name && is_same_graph, "its sources, tables or key_bys differ")?;
         require(pairs().all(|(new, old)| new.shape.parallelism == old.shape.parallelism), "its parallelism differs")?;
-        require(self.state == former.state && pairs().all(keeps_its_state), "its stages that keep state differ")?;
+        // A job that has stopped at a call with no name must be able to gain the stage that keeps the names.
+        let gains_names = |stage: &String| self.shape(stage, CALL_NAMES).is_some() && !former.state.contains_key(stage);
+        let has_same_state = self.state.iter().filter(|(stage, _)| !gains_names(stage)).eq(&former.state);
+        require(has_same_state && pairs().all(keeps_its_state), "its stages that keep state differ")?;
         require(self.migrations.is_superset(&former.migrations), "it lacks a migration that some values still need")?;
         require(pairs().all(|(new, old)| new.has_lookup == old.has_lookup), "its lookups differ")?;
         require(

@@ -1,4 +1,4 @@
-//! The checker. It sees what was put in and what was committed, and nothing of how.
+//! The checker. It sees what was put in, what was committed and what was called, and nothing of how.
 
 use crate::job::{self, Cause, Link, Stamp, Trail};
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,7 +30,7 @@ impl Audit {
     /// Checks a committed frame against all that came before.
     pub fn read(&mut self, topology: &Topology, frame: &[u8]) -> Result<(), String> {
         for trail in job::decode::<Vec<Trail>>(frame) {
-            trail.iter().try_for_each(|stamp| self.note(topology, *stamp))?;
+            self.see(topology, &trail)?;
             let link = trail[trail.len() - 1].link;
             if link.count > 1 && !self.done.contains(&Duty::Commit(Link { count: link.count - 1, ..link })) {
                 return Err(format!("{link:?} was committed ahead of the link before it"));
@@ -38,6 +38,11 @@ impl Audit {
             self.fulfil(Duty::Commit(link))?;
         }
         Ok(())
+    }
+
+    /// Checks a trail that the outside world has seen, in the output or in a call.
+    pub fn see(&mut self, topology: &Topology, trail: &Trail) -> Result<(), String> {
+        trail.iter().try_for_each(|stamp| self.note(topology, *stamp))
     }
 
     /// Something that the output still lacks, if it lacks anything.

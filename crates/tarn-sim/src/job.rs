@@ -4,6 +4,7 @@
 //! random draw. A record goes to every downstream vertex with all its stamps, so every link reaches some sink. A step
 //! that is lost, repeated, or replayed differently forks a chain.
 
+use crate::calls::Calls;
 use bytes::Bytes;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -81,6 +82,8 @@ pub(crate) struct Stages {
     pub last_records: u32,
     /// How many records it has read of each producer's next frame, where that is any.
     begun: BTreeMap<TaskId, usize>,
+    /// If the job makes any.
+    pub calls: Option<Calls>,
     parallelism: u32,
     downstream_parallelisms: Vec<u32>,
     is_sink: bool,
@@ -104,6 +107,7 @@ impl Stages {
             offset,
             last_records: 0,
             begun: if begun.is_empty() { BTreeMap::new() } else { decode(begun) },
+            calls: None,
             parallelism: vertices[vertex.0].parallelism,
             downstream_parallelisms: topology.downstreams(vertex).map(|next| vertices[next.0].parallelism).collect(),
             is_sink: topology.is_sink(task),
@@ -149,6 +153,7 @@ impl Stages {
         for (key, cause, trail) in &mut work {
             let draw = draws.u64(..) ^ trail.last().map_or(0, |last| u64::from(last.hash));
             trail.push(self.stamp(*key, *cause, draw, clock_millis));
+            self.calls.iter_mut().for_each(|calls| calls.note(trail));
         }
         StepResult { leaves_frame, ..self.route(work.iter().map(|(_, _, trail)| trail).collect()) }
     }

@@ -6,6 +6,7 @@
 //! finish its input and come to rest. [`Trial`] runs seeds, and [`Sim`] is also the API for scripted scenarios.
 
 mod audit;
+mod calls;
 mod drill;
 mod event_time;
 mod failure;
@@ -28,5 +29,5 @@ pub use failure::{Failure, FailureKind};
 pub use moment::{Moment, Operation};
 pub use setup::{Costs, Fencing, Setup};
 pub use sim::Sim;
-pub use trial::{Outcome, Summary, Trial, is_local};
+pub use trial::{Outcome, Summary, Trial, is_for_calls, is_local};
 pub use world::{BarrierId, Node, Packet, Store, Traffic};

@@ -48,6 +48,9 @@ struct Flavour {
     /// Has the job go by event time.
     #[arg(long)]
     event_time: bool,
+    /// Has the job make calls that write.
+    #[arg(long)]
+    calling: bool,
     /// Has an operator drain workers, and stop, cancel and upgrade the job.
     #[arg(long)]
     operated: bool,
@@ -86,11 +89,24 @@ fn main() -> ExitCode {
     }
     let passed = match command {
         Command::Run { seeds, flavour } => run(&seeds, flavour),
-        Command::Trace { seed, without, flavour: Flavour { event_time, operated, drilled, local, zoned }, verbose } => {
-            let failure =
-                Trial { without, event_time, operated, drilled, local, zoned, verbosity: verbose.saturating_add(1) }
-                    .run(seed)
-                    .failure;
+        Command::Trace {
+            seed,
+            without,
+            flavour: Flavour { event_time, calling, operated, drilled, local, zoned },
+            verbose,
+        } => {
+            let failure = Trial {
+                without,
+                event_time,
+                calling,
+                operated,
+                drilled,
+                local,
+                zoned,
+                verbosity: verbose.saturating_add(1),
+            }
+            .run(seed)
+            .failure;
             // A long story is often piped to something that stops reading.
             _ = writeln!(
                 std::io::stdout(),
@@ -106,13 +122,15 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(seeds: &Seeds, Flavour { event_time, operated, drilled, local, zoned }: Flavour) -> bool {
-    let summary = Trial { event_time, operated, drilled, local, zoned, ..Trial::default() }.run_all(seeds.range());
+fn run(seeds: &Seeds, Flavour { event_time, calling, operated, drilled, local, zoned }: Flavour) -> bool {
+    let summary =
+        Trial { event_time, calling, operated, drilled, local, zoned, ..Trial::default() }.run_all(seeds.range());
     for moment in Moment::all().chain(Operation::all().filter(|_| operated)) {
         println!("{moment:24}{:>12}", summary.counts.get(&moment).unwrap_or(&0));
     }
     let flags = [
         (event_time, " --event-time"),
+        (calling, " --calling"),
         (operated, " --operated"),
         (drilled, " --drilled"),
         (local, " --local"),

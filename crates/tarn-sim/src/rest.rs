@@ -78,6 +78,8 @@ impl Sim {
         require(record.assignment.leaving.is_empty(), "a worker never leaves")?;
         require(self.watermarks_have_arrived(), "a watermark never arrives")?;
         require(self.members_are_sound(), "a dead worker is still a member")?;
+        let has_waiting_calls = |task| self.held_for(task).any(Replica::has_waiting_calls);
+        require(!setup.topology.tasks().any(has_waiting_calls), "a call is never made")?;
         require(record.assignment.members.len() == setup.hosts.len(), "a worker has not been let in")?;
         require(record.is_protected(standbys), "the job is not protected")?;
         require(standbys == 0 || record.indispensable_zones().is_empty(), "some task's copies stay in one zone")?;

@@ -55,6 +55,8 @@ pub struct Setup {
     pub nondeterministic: Option<TaskId>,
     /// Whether the job goes by event time.
     pub event_time: bool,
+    /// Whether it makes calls that write.
+    pub makes_calls: bool,
     /// Whether workers' ids are chosen so that, given enough workers, each role starts on one of its own.
     pub roles_apart: bool,
     /// What work takes of each worker's one core. Without this it takes no time.
@@ -144,6 +146,7 @@ impl Setup {
             sizes_bytes: Vec::new(),
             nondeterministic: None,
             event_time: false,
+            makes_calls: false,
             roles_apart: true,
             processor: None,
         }
@@ -182,6 +185,7 @@ impl Setup {
             leaves_files: rng.bool(),
             nondeterministic: None,
             event_time: false,
+            makes_calls: false,
             roles_apart: false,
             processor: None,
             upload_time: MILLI * pick(rng, &[0, 30, 300]),

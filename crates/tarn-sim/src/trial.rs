@@ -19,6 +19,11 @@ pub fn is_local(safeguard: Safeguard) -> bool {
     (Safeguard::FrameAfterLedger as usize..=Safeguard::SinkSeal as usize).contains(&(safeguard as usize))
 }
 
+/// Whether only a job that makes calls needs this safeguard.
+pub fn is_for_calls(safeguard: Safeguard) -> bool {
+    matches!(safeguard, Safeguard::CallAfterCommit | Safeguard::SettleFrontier)
+}
+
 /// How to run seeds.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Trial {
@@ -26,6 +31,8 @@ pub struct Trial {
     pub without: Option<Safeguard>,
     /// Whether the job goes by event time. It does anyway if the safeguard of that is taken away.
     pub event_time: bool,
+    /// Whether it makes calls that write. It does anyway if a safeguard of those is taken away.
+    pub calling: bool,
     /// Whether an operator is at work. One is anyway if the safeguard of that is taken away.
     pub operated: bool,
     /// Whether the run is a drill of the leader's verdicts. It is anyway if a safeguard of those is taken away.
@@ -92,6 +99,7 @@ impl Trial {
         setup.config.without = self.without;
         setup.config.finality = if self.local { Finality::Local } else { Finality::Global };
         setup.event_time = self.event_time || self.without == Some(Safeguard::WatermarkWait);
+        setup.makes_calls = self.calling || self.without.is_some_and(is_for_calls);
         let mut sim = Sim::new(setup);
         sim.trace(self.verbosity);
         sim.world.trace(1, format_args!("{:?}", sim.world.setup));

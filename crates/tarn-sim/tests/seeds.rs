@@ -2,7 +2,7 @@
 
 use strum::VariantArray;
 use tarn_protocol::{Safeguard, TaskId, TraceEvent};
-use tarn_sim::{Moment, Operation, Setup, Sim, Trial, is_drilled, is_local};
+use tarn_sim::{Moment, Operation, Setup, Sim, Trial, is_drilled, is_for_calls, is_local};
 
 const ONLY_IF_LOCAL: [TraceEvent; 3] =
     [TraceEvent::SealEstablished, TraceEvent::DroppedOrphans, TraceEvent::VoidedIncarnation];
@@ -25,6 +25,14 @@ fn so_they_do_under_local_finality() {
     }
     let summary = Trial { operated: true, ..local }.run_all(0..500);
     assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED --local --operated`");
+}
+
+#[test]
+fn every_call_is_made_and_none_shows_what_a_rollback_takes_back() {
+    for (local, operated) in [(false, false), (true, false), (false, true), (true, true)] {
+        let trial = Trial { calling: true, local, operated, ..Trial::default() };
+        assert_eq!(trial.run_all(0..300).failures.first_key_value(), None, "replay it as {trial:?}");
+    }
 }
 
 #[test]
@@ -102,6 +110,7 @@ fn taking_away_any_safeguard_makes_some_seed_fail() {
         let kept = Trial {
             event_time,
             operated,
+            calling: is_for_calls(safeguard),
             drilled: is_drilled(safeguard),
             local: is_local(safeguard),
             ..Trial::default()

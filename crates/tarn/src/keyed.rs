@@ -1,5 +1,6 @@
 //! The stages that need a key: state, timers, lookups and reordering.
 
+use crate::call_ids::Naming;
 use crate::context::{Context, StateContext, TimerContext};
 use crate::encoding::Data;
 use crate::fault::{Fault, Result};
@@ -8,11 +9,12 @@ use crate::operators::lookup::LookupStage;
 use crate::operators::reorder::{self, Reorder};
 use crate::operators::roles::Roles;
 use crate::operators::stateful::{self, Stateful, TimerKind};
-use crate::service::{Lookup, Outcome, Service};
+use crate::service::{IdUse, Lookup, Outcome, Service};
 use crate::stored::Clocks;
 use crate::stream::Stream;
 use crate::succession::{ANSWERS, KEYED_VALUES, STATE, WAITING};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 impl<T: Data, K: Data> Stream<T, K> {
     /// Turns each record into another, with the state that this stage keeps for the record's key.
@@ -133,7 +135,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         )
     }
 
-    fn add_stateful<S: Data + Default, U: Data, I: IntoIterator<Item = U>, J: IntoIterator<Item = U>>(
+    pub(crate) fn add_stateful<S: Data + Default, U: Data, I: IntoIterator<Item = U>, J: IntoIterator<Item = U>>(
         self,
         name: &str,
         timer_kind: Option<TimerKind>,
@@ -181,6 +183,9 @@ impl<T: Data, K: Data> Stream<T, K> {
     /// Calls overlap. A key's records leave in the order in which they came, and other keys' overtake them. Answers
     /// are logged, so a replay makes no call.
     ///
+    /// After a stage with state, a `flat_map`, a session window or a union of two copies of a stream, a call that may write
+    /// stops the job before it is made. Use [`lookup_with_id`](Self::lookup_with_id) there.
+    ///
     /// ```
     /// # use tarn::{CallId, Job, Lookup, Outcome, Service, format::Json, testing::TestRun};
     /// struct Names;
@@ -191,6 +196,10 @@ impl<T: Data, K: Data> Stream<T, K> {
     ///
     ///     async fn call(&self, user: &u64, _: CallId) -> Result<String, tarn::Error> {
     ///         Ok(format!("user {user}"))
+    ///     }
+    ///
+    ///     fn only_reads(&self, _: &u64) -> bool {
+    ///         true
     ///     }
     /// }
     ///
@@ -216,6 +225,73 @@ impl<T: Data, K: Data> Stream<T, K> {
         ask: impl Fn(&T) -> Option<S::Request> + Send + Sync + 'static,
         finish: impl Fn(T, Outcome<S::Answer>) -> U + Send + Sync + 'static,
     ) -> Stream<U, K> {
+        let mut graph = self.graph.borrow_mut();
+        let port = self.flow.place(&mut graph).port.number;
+        let naming = match lookup.service.id_use() == IdUse::Never || graph.has_fixed_lineages(port) {
+            true => Naming::Derived,
+            false => Naming::refused(graph.interpreter.is_some()),
+        };
+        if let (Naming::Refused(reason), IdUse::InEveryCall) = (&naming, lookup.service.id_use()) {
+            graph.mistakes.push(format!("in stage \"{name}\" {reason}"));
+        }
+        drop(graph);
+        self.add_lookup(name, lookup, naming, Arc::new((ask, finish)), Arc::default())
+    }
+
+    /// Like [`lookup`](Self::lookup), but `id_of` names each call that may write. Its [`CallId`] then goes by this stage's
+    /// name, the record's key and that id, so it survives any change to the stages before, and going back to a savepoint.
+    ///
+    /// The key and the id must come of the input, and never of the clock or chance. The stage `NAME-ids` keeps each key's
+    /// ids for a day, and a second record with one of them stops the job before its call is made.
+    ///
+    /// ```
+    /// # use tarn::{Job, Lookup, Outcome, format::Json, http::{Http, Request}};
+    /// let job = Job::new("instalments");
+    /// job.source("read", "orders", Json)
+    ///     .key_by(|(order, _): &(u64, u32)| *order)
+    ///     .flat_map("split", |(order, count), _| (1..=count).map(move |instalment| (order, instalment)))
+    ///     .lookup_with_id(
+    ///         "charge",
+    ///         Lookup::new(Http::<u64>::new("https://pay.example.com")?),
+    ///         |(_, instalment)| *instalment,
+    ///         |due| Some(Request::post(["charges"], due)),
+    ///         |due, outcome| (due, matches!(outcome, Outcome::Answered(Ok(_)))),
+    ///     )
+    ///     .sink("charged", Json);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn lookup_with_id<S: Service, I: Data, U: Data>(
+        self,
+        name: &str,
+        lookup: Lookup<S>,
+        id_of: impl Fn(&T) -> I + Send + Sync + 'static,
+        ask: impl Fn(&T) -> Option<S::Request> + Send + Sync + 'static,
+        finish: impl Fn(T, Outcome<S::Answer>) -> U + Send + Sync + 'static,
+    ) -> Stream<U, K> {
+        let (functions, is_stubbed) = (Arc::new((ask, finish)), Arc::<AtomicBool>::default());
+        let writes = {
+            let (functions, is_stubbed, service) = (functions.clone(), is_stubbed.clone(), lookup.service.clone());
+            move |record: &T| {
+                !is_stubbed.load(Relaxed) && functions.0(record).is_some_and(|it| !service.only_reads(&it))
+            }
+        };
+        let (named, naming) = self.with_names(name, id_of, writes);
+        named.add_lookup(name, lookup, naming, functions, is_stubbed)
+    }
+
+    /// Only a task that is being wired knows whether a backfill has a stub for the stage, and then sets `is_stubbed`.
+    fn add_lookup<S: Service, U: Data, F, G>(
+        self,
+        name: &str,
+        lookup: Lookup<S>,
+        naming: Naming<T>,
+        functions: Arc<(F, G)>,
+        is_stubbed: Arc<AtomicBool>,
+    ) -> Stream<U, K>
+    where
+        F: Fn(&T) -> Option<S::Request> + Send + Sync + 'static,
+        G: Fn(T, Outcome<S::Answer>) -> U + Send + Sync + 'static,
+    {
         let (service, mut graph) = (lookup.service.clone(), self.graph.borrow_mut());
         graph.mistakes.extend(lookup.mistake().map(|mistake| format!("in stage \"{name}\" {mistake}")));
         graph.note_key::<K>(name);
@@ -224,15 +300,15 @@ impl<T: Data, K: Data> Stream<T, K> {
         let stubbed = service.clone();
         graph.backfill.lookups.insert(name.to_owned(), Box::new(move |json| stubbed.stub(json).map(drop)));
         graph.warm_ups.push(Box::new(move || service.warm_up()));
-        let Port { vertex, number, .. } = self.flow.place(&mut graph).port;
-        let has_fixed_ids = graph.has_fixed_lineages(number);
+        let Port { vertex, .. } = self.flow.place(&mut graph).port;
         graph.vertices[vertex.0].has_lookup = true;
         drop(graph);
-        let (stage, functions) = (name.to_owned(), Arc::new((ask, finish)));
+        let stage = name.to_owned();
         let answered = self.add_stage(name, move |input, output, wiring| {
+            is_stubbed.store(wiring.graph.backfill.stub(&stage).is_some(), Relaxed);
             Roles::lookup(
                 input,
-                LookupStage::new(output, functions.clone(), &stage, lookup.clone(), has_fixed_ids, wiring),
+                LookupStage::new(output, functions.clone(), &stage, lookup.clone(), naming.clone(), wiring),
             )
         });
         answered.graph.borrow_mut().paths.note_lookup(&answered.flow.feeds()[0]);

@@ -46,6 +46,7 @@
 pub mod backfill;
 mod batched;
 mod branches;
+mod call_ids;
 mod changelog;
 pub mod collections;
 mod context;
@@ -112,7 +113,7 @@ pub use encoding::{Data, SelfDescribing};
 pub use job::{Job, PlanError};
 pub use launch::{NoArguments, main, try_main};
 pub use message_keys::KeyEncoding;
-pub use service::{CallId, Lookup, Outcome, Service};
+pub use service::{CallId, IdUse, Lookup, Outcome, Service};
 pub use serving::{Endpoint, Id};
 pub use sorted::{Accumulator, Rolling, Totals};
 pub use stream::{Stream, Unkeyed};

@@ -22,10 +22,14 @@ pub trait Service: Send + Sync + 'static {
     /// future is dropped.
     fn call(&self, request: &Self::Request, id: CallId) -> impl Future<Output = Result<Self::Answer, Error>> + Send;
 
-    /// Whether a call with this request changes nothing, so that it does no harm to repeat it under another id. Such a call
-    /// never [waits for its id to be settled](CallId).
-    fn only_reads(&self, _request: &Self::Request) -> bool {
-        false
+    /// Whether a call with this request changes nothing. Such a call is made at once. Any other waits until no failure can
+    /// change it, and after a stage with state it [needs a name](crate::Stream::lookup_with_id).
+    fn only_reads(&self, request: &Self::Request) -> bool;
+
+    /// What a binding for another language knows of its service before any request.
+    #[doc(hidden)]
+    fn id_use(&self) -> IdUse {
+        IdUse::ByRequest
     }
 
     /// Whether this answer may mean only that an earlier attempt with the same id is still being worked on. Where there may
@@ -43,18 +47,23 @@ pub trait Service: Send + Sync + 'static {
     }
 }
 
+/// Which of a service's calls write under their ids.
+#[doc(hidden)]
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IdUse {
+    Never,
+    ByRequest,
+    InEveryCall,
+}
+
 /// An idempotency key: the same for every call about one record, and different for any other record, stage or job.
 ///
-/// It comes from the stream, partition, offset and contents of the record's message, and from the way that the record took from there.
-/// So no error, takeover or rollback changes it, even when the step that made the first call is lost, and the record
-/// then gets another key.
+/// It comes from the stream, partition, offset and contents of the record's message, or else from
+/// [the name that you give the call](crate::Stream::lookup_with_id).
 ///
-/// Such a step is taken afresh, though. A request that holds a clock reading, a random word or state may then differ
-/// from the one that first had its id.
-///
-/// A record that a stage emits is known by the record or timer that the stage was handling, and a step that is taken afresh
-/// may choose another. So after a stage with state or a `flat_map`, a call is made only once a cut has its step, which takes
-/// up to `cut-interval` and a commit. One that [only reads](Service::only_reads) is made at once.
+/// A call that may write is made only once a sink has committed past its step, which takes about as long as any output. So no
+/// takeover or rollback changes its id or its record. One that [only reads](Service::only_reads) is made at once, and after a
+/// failure may be made again with another request or id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CallId(pub u128);
 

@@ -35,19 +35,19 @@ fn rides(workshop: Option<Http<u64>>) -> Job {
     let worn_bikes = find_worn_bikes(rides);
     match workshop {
         Some(workshop) => book_repairs(worn_bikes, workshop).sink("bookings", Json),
-        None => worn_bikes.sink("worn-bikes", Json),
+        None => worn_bikes.map("bike", |(bike, _), _| bike).sink("worn-bikes", Json),
     }
     job
 }
 
-fn find_worn_bikes(rides: Stream<Ride, u64>) -> Stream<u32, u32> {
-    rides.key_by(|ride| ride.bike).try_process("wear", |ride, minutes: &mut u32, _| {
+fn find_worn_bikes(rides: Stream<Ride, u64>) -> Stream<(u32, u32), u32> {
+    rides.key_by(|ride| ride.bike).try_process("wear", |ride, (minutes, repairs): &mut (u32, u32), _| {
         *minutes = minutes.checked_add(ride.minutes).ok_or("the ride is impossibly long")?;
         if *minutes < 600 {
             return Ok(None);
         }
-        *minutes = 0;
-        Ok(Some(ride.bike))
+        (*minutes, *repairs) = (0, *repairs + 1);
+        Ok(Some((ride.bike, *repairs)))
     })
 }
 
@@ -69,12 +69,13 @@ fn count_arrivals(rides: Stream<Ride, u64>) {
     late.sink("late-rides", Json);
 }
 
-fn book_repairs(bikes: Stream<u32, u32>, workshop: Http<u64>) -> Stream<(u32, Option<u64>), u32> {
-    bikes.lookup(
+fn book_repairs(bikes: Stream<(u32, u32), u32>, workshop: Http<u64>) -> Stream<(u32, Option<u64>), u32> {
+    bikes.lookup_with_id(
         "book",
         Lookup::new(workshop).timeout(Duration::from_secs(5)).concurrency(16),
-        |bike| Some(Request::post(["bookings"], bike)),
-        |bike, outcome| match outcome {
+        |(_, repair)| *repair,
+        |(bike, _)| Some(Request::post(["bookings"], bike)),
+        |(bike, _), outcome| match outcome {
             Outcome::Answered(Ok(booking)) => (bike, Some(booking)),
             _ => (bike, None),
         },

@@ -25,6 +25,10 @@ impl Service for Arguments {
     async fn call(&self, (): &(), _: CallId) -> Result<(), tarn::Error> {
         if self.silent { std::future::pending().await } else { Ok(()) }
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        false
+    }
 }
 
 fn main() -> ExitCode {

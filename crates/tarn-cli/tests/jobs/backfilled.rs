@@ -32,6 +32,10 @@ impl Service for Risk {
     async fn call(&self, (): &(), _: CallId) -> Result<u32, Error> {
         Ok(1)
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 fn main() -> std::process::ExitCode {

@@ -59,6 +59,10 @@ impl Service for Directory {
     async fn call(&self, card: &u32, _: CallId) -> Result<String, tarn::Error> {
         Ok(key_of(*card))
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 /// No two keys have much in common, so that a store's compression hides none.

@@ -29,6 +29,10 @@ impl Service for Gate {
         }
         Ok(())
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -29,6 +29,10 @@ impl Service for Sums {
     async fn call(&self, labels: &Labels, _: CallId) -> Result<u32, tarn::Error> {
         Ok(labels.values().sum())
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -17,6 +17,10 @@ impl Service for Slow {
         tokio::time::sleep(4 * INTERVAL).await;
         Ok(())
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 /// Gives the key, and how often it has polled.

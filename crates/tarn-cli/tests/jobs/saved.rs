@@ -75,6 +75,10 @@ impl Service for Echo {
     async fn call(&self, (): &(), _: CallId) -> Result<(), tarn::Error> {
         Ok(())
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 fn seconds(count: u64) -> Duration {

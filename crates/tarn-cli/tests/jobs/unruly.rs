@@ -105,6 +105,10 @@ impl Service for Obedient {
         obey(order, *number).for_each(drop);
         Ok(())
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 fn main() -> ExitCode {

@@ -57,6 +57,7 @@ macro_rules! stream_tests {
             a_new_incarnation_fences_the_old_and_learns_its_position,
             opening_again_voids_the_same_incarnations_earlier_writer,
             a_commit_that_races_an_open_is_in_the_position_or_never_happens,
+            a_settled_frontier_is_in_the_next_position_and_a_fenced_writer_settles_none,
             sinks_and_instances_do_not_share_positions,
             a_new_instance_is_refused_once_another_has_the_output,
             a_job_whose_claim_is_gone_is_refused,

@@ -183,6 +183,28 @@ pub async fn a_commit_that_races_an_open_is_in_the_position_or_never_happens(sub
     assert_output(&clients, &job, &(0..at.count).map(|count| count.to_string()).collect::<Vec<_>>()).await;
 }
 
+pub async fn a_settled_frontier_is_in_the_next_position_and_a_fenced_writer_settles_none(subject: &impl Streams) {
+    let (job, clients) = start(subject).await;
+    settle_and_reopen(&*clients.output, frame(0, KEY, ["only"])).await;
+    assert_output(&clients, &job, &["only"]).await;
+}
+
+/// Settles a frontier before any frame, with one, and after it.
+pub async fn settle_and_reopen(output: &dyn Output, frame: Bytes) {
+    let (mut writer, _) = output.open(role(0, 1)).await.unwrap();
+    for (since, frames, count) in [(2, vec![], 0), (3, vec![frame], 1), (4, vec![], 1)] {
+        let at = Position { count, frontier: position(since.into()).frontier };
+        let mut frames = &frames[..];
+        // A writer need not wait for a slow store.
+        while writer.commit_and_settle(std::mem::take(&mut frames), at, at.frontier).await.unwrap() < at.frontier {}
+        let (successor, found) = output.open(role(0, since)).await.unwrap();
+        assert_eq!(found.frontier, at.frontier);
+        let (mut zombie, later) = (std::mem::replace(&mut writer, successor), position(9).frontier);
+        let outcome = zombie.commit_and_settle(&[], Position { frontier: later, ..at }, later).await;
+        assert!(outcome.is_err() || outcome.is_ok_and(|settled| settled < later));
+    }
+}
+
 pub async fn sinks_and_instances_do_not_share_positions(subject: &impl Streams) {
     let (job, clients) = start(subject).await;
     let stranger = subject.connect(elsewhere(another_instance(&job)));

@@ -1,6 +1,6 @@
 //! The sink that commits with idempotent appends, with its output read by a standard consumer at both isolation levels.
 
-use crate::conformance::streams::{claim_new, frame, position, role};
+use crate::conformance::streams::{claim_new, frame, position, role, settle_and_reopen};
 use crate::servers::{Servers, assert_fatal, eventually, settled};
 use crate::{Job, SHARED};
 use bytes::Bytes;
@@ -53,6 +53,13 @@ impl Job {
         assert!(committed == all, "the isolation levels differ");
         in_order
     }
+}
+
+#[tokio::test]
+async fn a_header_or_a_bookmark_settles_the_frontier() {
+    let job = job_on(&SHARED.endpoints);
+    settle_and_reopen(&job.claim().await, frame(0, b"key", ["only"])).await;
+    assert_eq!(job.read_both_ways("%s"), ["only"]);
 }
 
 #[tokio::test]

@@ -39,12 +39,15 @@ pub(super) struct Lane<W, M> {
     pub in_flight: Option<(u64, Cursor)>,
     /// The wire which that batch bears. It has none while it waits for a bookmark to name the next.
     pub wire: Option<W>,
+    /// The tick that the batch settles by being written.
+    pub settles: Tick,
     waiting: VecDeque<Batch<M>>,
 }
 
 impl<W, M: Default> Lane<W, M> {
     pub fn new(now: Time, status: Status, listing: Listing) -> Self {
-        Lane { status, listing, floor_at: now, written_at: now, in_flight: None, wire: None, waiting: VecDeque::new() }
+        let (in_flight, wire, settles, waiting) = Default::default();
+        Lane { status, listing, floor_at: now, written_at: now, in_flight, wire, settles, waiting }
     }
 
     /// The batch that takes the message which is `at` this place in the sink's output.

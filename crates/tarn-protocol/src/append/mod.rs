@@ -61,6 +61,12 @@ pub struct Appender<P, W, M> {
     /// How many frames it has been given, and under what frontier.
     given: u64,
     frontier: Tick,
+    /// The highest tick that it has been asked to settle, and the highest that a write has settled since (rule 14).
+    settling: Tick,
+    settled: Tick,
+    /// Whether no batch will soon settle that, so that a bookmark must. And what the last bookmark that was sent settles.
+    settles_by_bookmark: bool,
+    bookmark_settles: Tick,
     /// The lanes that were still busy when the last order began, and those that the order waits for.
     slow: Vec<P>,
     awaited: Vec<P>,
@@ -94,6 +100,10 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
             requests: VecDeque::new(),
             given: found.count,
             frontier: found.frontier,
+            settling: Tick::ZERO,
+            settled: Tick::ZERO,
+            settles_by_bookmark: false,
+            bookmark_settles: Tick::ZERO,
             slow: Vec::new(),
             awaited: Vec::new(),
             is_closing: false,
@@ -125,10 +135,16 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
         self.recorded
     }
 
+    /// See [`Event::Committed`](crate::worker::Event::Committed).
+    pub fn settled(&self) -> Tick {
+        self.settled
+    }
+
     /// Whether the last order has been carried out in all but slow partitions.
     pub fn is_done(&self) -> bool {
         let is_closed = !self.is_bookmarking && self.bookmark.listed.is_empty();
-        !self.awaited.iter().any(|id| self.lanes[id].is_busy()) && (is_closed || !self.is_closing)
+        let is_written = !self.awaited.iter().any(|id| self.lanes[id].is_busy());
+        is_written && self.settled == self.settling && (is_closed || !self.is_closing)
     }
 
     /// Whether this partition is in the bookmark, or on its way there.
@@ -140,6 +156,12 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
     pub fn begin_order(&mut self, frontier: Tick, least_wire: W) {
         (self.frontier, self.wire) = (self.frontier.max(frontier), self.wire.max(least_wire));
         self.slow = self.lanes_with(Lane::is_busy);
+    }
+
+    /// Has the order that has begun [settle](crate::worker::Commit::settles) a tick.
+    pub fn settle(&mut self, tick: Tick) {
+        assert!(tick <= self.frontier, "the store is given every tick that it settles");
+        self.settling = self.settling.max(tick);
     }
 
     /// Where the driver must put the message that is `at` this place in the output, unless its partition already has it.
@@ -174,6 +196,7 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
         (self.given, self.is_closing) = (count, closes);
         let busy = self.lanes_with(Lane::is_busy);
         let has_prompt = busy.iter().any(|id| !self.slow.contains(id));
+        self.settles_by_bookmark = !has_prompt && self.settling > self.settled.max(self.bookmark_settles);
         self.awaited = busy.iter().copied().filter(|id| !has_prompt || !self.slow.contains(id)).collect();
         let unlisted = Vec::from_iter(busy.iter().copied().filter(|id| !self.is_using(*id)));
         if !unlisted.is_empty() {
@@ -187,6 +210,7 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
     /// Takes the store's word that it has a partition's batch, and the offset after that if it has told it.
     pub fn on_written(&mut self, now: Time, partition: P, offset_after: Option<u64>) {
         self.lane(partition).on_written(now, offset_after);
+        self.settled = self.settled.max(self.lanes[&partition].settles);
         self.send(partition);
     }
 
@@ -231,7 +255,7 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
 
     /// Takes the store's word that it has the last bookmark.
     pub fn on_bookmarked(&mut self) {
-        self.is_bookmarking = false;
+        (self.is_bookmarking, self.settled) = (false, self.settled.max(self.bookmark_settles));
         (self.recorded, self.recorded_wire) = (self.bookmark.count, self.bookmark.wires.last().copied());
         let listing = self.lanes.values_mut().filter(|lane| lane.status == Status::Listing);
         listing.for_each(|lane| lane.status = Status::Listed);
@@ -247,7 +271,7 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
         let confirmed = self.confirmed();
         let written = self.unrecorded.iter().take_while(|(count, _)| *count <= confirmed);
         let holds_up_sink = written.map(|(_, size_bytes)| size_bytes).sum::<usize>() >= self.policy.unrecorded_bytes;
-        if self.is_closing || holds_up_sink || self.lanes.values().any(waits) {
+        if self.is_closing || self.settles_by_bookmark || holds_up_sink || self.lanes.values().any(waits) {
             self.write_bookmark(now);
         }
     }
@@ -269,12 +293,14 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
 
     /// Sends the lane's next batch, or the one in flight again if that has been waiting for a wire.
     fn send(&mut self, partition: P) {
-        let (wire, must_list) = (self.wire, self.keeps(Safeguard::ListFirst));
+        let (wire, settling, must_list) = (self.wire, self.settling, self.keeps(Safeguard::ListFirst));
         let has_wire = !self.is_rewiring && (self.recorded_wire == Some(wire) || !self.keeps(Safeguard::NameWireFirst));
         let lane = self.lane(partition);
         if has_wire && lane.wire.is_none() && lane.is_busy() && (lane.status == Status::Listed || !must_list) {
             lane.wire = Some(wire);
             let (batch, floor) = (lane.take_batch(), lane.listing.floor);
+            // One that is sent again may have landed before the frontier was known, so it settles no more than it did.
+            lane.settles = batch.as_ref().map_or(lane.settles, |batch| batch.frontier.min(settling));
             self.requests.push_back(Request::Append { partition, batch, floor, wire });
         }
     }
@@ -301,7 +327,9 @@ impl<P: Copy + Ord, W: Copy + Ord, M: Default> Appender<P, W, M> {
         let borne = self.lanes.values().filter_map(|lane| lane.wire);
         let wires = Vec::from_iter(BTreeSet::from_iter(borne.chain((!listed.is_empty()).then_some(self.wire))));
         let bookmark = Bookmark { count, frontier: self.frontier, listed, wires };
+        self.has_news |= std::mem::take(&mut self.settles_by_bookmark);
         if std::mem::take(&mut self.has_news) || bookmark != self.bookmark {
+            self.bookmark_settles = self.settling;
             self.unrecorded.retain(|(end, _)| *end > count);
             self.requests.push_back(Request::Bookmark(bookmark.clone()));
             (self.bookmark, self.is_bookmarking) = (bookmark, true);

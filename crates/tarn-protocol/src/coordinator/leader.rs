@@ -5,7 +5,7 @@ use super::finality::ticker::Ticker;
 use super::placement::{balance, drain, overwork, standbys};
 use super::{Action, Change, Coordinator};
 use crate::message::{Beat, Order};
-use crate::{Assignment, Config, Member, Placement, Progress, Record, Role, Tick, Time};
+use crate::{Assignment, Config, Member, Placement, Progress, Record, Role, Tick, Time, WorkerId};
 use std::sync::Arc;
 
 /// How long an assignment must have stood before tasks are moved for the sake of their measured work.
@@ -183,10 +183,23 @@ impl Coordinator {
         self.ticker.count_reports(now, &self.config, &self.contacts);
         if self.ticker.frontier > before {
             let waiting = self.reports().filter(|(_, report)| report.awaits_frontier).map(|(worker, _)| worker);
-            let told = waiting.chain(self.ticker.heads_to_hasten().iter().copied());
-            let sends: Vec<Action> = told.map(|worker| Action::Send(worker, self.last_beat(now))).collect();
-            self.actions.extend(sends);
+            self.repeat_beat(now, waiting.collect());
         }
+    }
+
+    /// In the same way, tells the workers whose calls wait as soon as a sink has `settled` more.
+    pub(crate) fn hasten_calls(&mut self, now: Time, settled: Tick) {
+        if settled > self.ticker.settling.settled {
+            self.ticker.settling.settled = settled;
+            let waiting = self.reports().filter(|(_, report)| report.standing.settling.awaited > Tick::ZERO);
+            self.repeat_beat(now, waiting.map(|(worker, _)| worker).collect());
+        }
+    }
+
+    fn repeat_beat(&mut self, now: Time, mut workers: Vec<WorkerId>) {
+        workers.extend(self.ticker.heads_to_hasten());
+        let sends = Vec::from_iter(workers.into_iter().map(|worker| Action::Send(worker, self.last_beat(now))));
+        self.actions.extend(sends);
     }
 
     fn last_beat(&self, now: Time) -> Order {
@@ -203,6 +216,7 @@ impl Coordinator {
             sent: self.ticker.clock.read(now),
             ends: self.ticker.clock.read(self.ticker.next_beat_at()),
             lag: self.ticker.lag,
+            settling: self.ticker.settling,
         })
     }
 }

@@ -14,9 +14,9 @@ pub trait Committing {
     /// Says that a commit will follow, and asks whether it could start at once. Its frames are chosen only then.
     fn prepare_commit(&mut self, primary: Role) -> bool;
 
-    /// Rule 4: tries, once, to commit frames with their new total `count` and the `frontier`.
+    /// Rule 4: tries, once, to commit.
     /// Ends in [`Event::Committed`](super::Event::Committed) or [`Event::CommitFailed`](super::Event::CommitFailed).
-    fn commit(&mut self, primary: Role, frames: Vec<Bytes>, count: u64, frontier: Tick);
+    fn commit(&mut self, primary: Role, commit: Commit);
 
     /// Whether a sink's writer has failed while it had nothing to commit. A [flush](Committing::flush_sink) would then fail.
     fn has_writer_failed(&mut self, primary: Role) -> bool;
@@ -29,4 +29,17 @@ pub trait Committing {
     /// little for those that it has not confirmed. If it `closes`, it records that it has written no others.
     /// Ends as a commit does, unless it returns false because the store takes each commit whole.
     fn flush_sink(&mut self, primary: Role, count: u64, closes: bool) -> bool;
+}
+
+/// What a sink gives its store at once.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    /// There may be none, if it `settles` anything.
+    pub frames: Vec<Bytes>,
+    /// How many frames the store has with these.
+    pub count: u64,
+    /// Is stored with them, and a rollback replays through it (rule 9).
+    pub frontier: Tick,
+    /// Rule 14: unless this is zero, the store must be written even if it needs none of the frames. It is not above `frontier`.
+    pub settles: Tick,
 }

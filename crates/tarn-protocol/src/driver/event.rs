@@ -53,8 +53,9 @@ pub enum Event {
     SinkOpened(Role, std::ops::Range<u64>, Tick),
     /// What the control store held at some moment after the sink asked.
     OwnerRead(Role, Record),
-    /// The sink's writer can take more, and the store has all of this many frames.
-    Committed(Role, u64),
+    /// The sink's writer can take more, and the store has all of this many frames. It has also confirmed a write that was sent
+    /// after the sink had asked it to [settle](super::Commit::settles) this tick.
+    Committed(Role, u64, Tick),
     /// The sink's commit was fenced, or its outcome is unknown.
     CommitFailed(Role),
 }

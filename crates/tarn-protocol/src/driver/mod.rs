@@ -12,7 +12,7 @@ mod scheduling;
 mod stepping;
 
 pub use checkpointing::Checkpointing;
-pub use committing::Committing;
+pub use committing::{Commit, Committing};
 pub use event::Event;
 pub use logging::Logging;
 pub use replication::{Changed, Replication};

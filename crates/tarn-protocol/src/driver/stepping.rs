@@ -1,6 +1,6 @@
 //! The [`Stepping`] part of a [`Driver`](super::Driver).
 
-use crate::{Reliance, Role, TaskId, Tick, Watermark, Watermarks};
+use crate::{Record, Reliance, Role, TaskId, Tick, Watermark, Watermarks};
 use bytes::Bytes;
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ pub trait Stepping {
     fn can_replay(&mut self, primary: Role, choices: &[u8]) -> bool;
 
     /// Replay is over, so services may be called.
-    fn go_live(&mut self, primary: Role);
+    fn go_live(&mut self, primary: Role, record: &Record);
 
     /// How many bytes of frames a live step could take now. One frame is given if this is not zero.
     fn room_bytes(&mut self, primary: Role) -> usize;
@@ -35,10 +35,12 @@ pub trait Stepping {
     /// Whether any of a started task's records wait for the answer to a lookup.
     fn awaits_answers(&mut self, primary: Role) -> bool;
 
-    /// Whether a started task has calls that it will make only once a complete cut has their steps.
-    fn calls_await_cut(&mut self, _primary: Role) -> bool {
-        false
-    }
+    /// Rule 14: says that the calls which may write, and have been asked for since it last said, wait until `tick` is settled.
+    /// Tells whether there are any.
+    fn hold_calls(&mut self, primary: Role, tick: Tick) -> bool;
+
+    /// Makes the calls that wait for `settled`, or for an earlier tick.
+    fn release_calls(&mut self, primary: Role, settled: Tick);
 
     /// Runs a step, live or replayed, on frames that are each named by their producer. An error stops the job.
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String>;
@@ -82,9 +84,7 @@ pub struct Offer<'a> {
     pub as_of: Option<Tick>,
     /// The tick that the step would have.
     pub tick: Tick,
-    /// The last complete cut, which holds every step of an earlier tick.
-    pub cut: Tick,
-    /// The same for checkpoints.
+    /// The last complete checkpoint, which holds every step of an earlier tick.
     pub checkpoint: Tick,
     /// If so it may read no input, and only frames and answers are a reason for it. Timers and watermarks are not.
     pub is_stopping: bool,

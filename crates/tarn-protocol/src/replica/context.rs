@@ -6,8 +6,8 @@ use crate::driver::Driver;
 use crate::lag::StampClock;
 use crate::message::{Body, Message, TaskMessage};
 use crate::{
-    Assignment, Config, Lag, Placement, Progress, Record, Role, Stamp, TaskId, Tick, Time, Topology, Watermarks,
-    WorkerId,
+    Assignment, Config, Lag, Placement, Progress, Record, Role, Settling, Stamp, TaskId, Tick, Time, Topology,
+    Watermarks, WorkerId,
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -29,6 +29,8 @@ pub(crate) struct Shared {
     /// The clock and the whole job's lag, which come with each tick.
     pub clock: StampClock,
     pub lag: Lag,
+    /// The whole job's, which comes with each tick too.
+    pub settling: Settling,
     /// What its disk has of checkpoints.
     pub local: Vec<crate::message::LocalCopies>,
     /// Whether its primaries' logs had used up their share of [`logs_bytes`](crate::Limits::logs_bytes) as this round began.

@@ -17,8 +17,8 @@ mod troubles;
 mod turns;
 
 pub use crate::driver::{
-    Changed, Checkpointing, Committing, Driver, Event, Logging, Offer, Replication, Scheduling, StepResult, Stepping,
-    Waits,
+    Changed, Checkpointing, Commit, Committing, Driver, Event, Logging, Offer, Replication, Scheduling, StepResult,
+    Stepping, Waits,
 };
 pub use crate::replica::{Activity, Backlog, Backpressure};
 pub use store_watch::StoreWatch;
@@ -75,7 +75,7 @@ impl Worker {
     /// A worker that has no roles and has read no assignment.
     pub fn new(me: WorkerId, config: Config, topology: Topology) -> Worker {
         let (record, heard, frontier) = (Record::default(), Tick::ZERO, Tick::ZERO);
-        let (watermarks, as_of, clock, lag, local, has_full_logs) = Default::default();
+        let (watermarks, as_of, clock, lag, settling, local, has_full_logs) = Default::default();
         Worker {
             shared: Shared {
                 me,
@@ -89,6 +89,7 @@ impl Worker {
                 as_of,
                 clock,
                 lag,
+                settling,
                 local,
                 has_full_logs,
             },
@@ -305,7 +306,7 @@ impl Worker {
             | Event::ReadAfterSeal(role, _)
             | Event::SinkOpened(role, ..)
             | Event::OwnerRead(role, _)
-            | Event::Committed(role, _)
+            | Event::Committed(role, ..)
             | Event::CommitFailed(role) => {
                 if let Some(primary) = roles.primary(role) {
                     primary.on_event(cx, event);
@@ -431,13 +432,13 @@ impl Worker {
     }
 
     fn standing(&self) -> ProgressReport {
-        let Shared { config, topology, record, heard, .. } = &self.shared;
+        let Shared { record, heard, .. } = &self.shared;
         let (cut_held, uploaded, rested) = (Tick::MAX, self.post.uploads.finished(record), Tick::MAX);
         let mut standing =
             ProgressReport { tick: *heard, cut_held, uploaded, rested, lag: self.lag, ..ProgressReport::default() };
         for role_state in self.roles.0.values() {
             match role_state {
-                RoleState::Primary(primary) => primary.lower(&mut standing, config, topology),
+                RoleState::Primary(primary) => primary.lower(&mut standing, &self.shared),
                 RoleState::Standby(_) => {}
                 _ => standing = standing.lower(ProgressReport::default()),
             }
@@ -446,7 +447,7 @@ impl Worker {
     }
 
     fn on_beat(&mut self, now: Time, driver: &mut dyn Driver, beat: Beat) {
-        let Shared { record, heard, frontier, watermarks, as_of, clock, lag, .. } = &mut self.shared;
+        let Shared { record, heard, frontier, watermarks, as_of, clock, lag, settling, .. } = &mut self.shared;
         // Rule 1. A later epoch's assignment is on its way, since the leader sees this worker's epoch in its reports.
         if (beat.tick.epoch, beat.leader) != (record.assignment.epoch, record.assignment.leader) {
             return;
@@ -454,6 +455,9 @@ impl Worker {
         self.tree.pass_down(driver, &beat);
         self.led_at = Some(now);
         clock.follow(now, beat.leader, beat.sent);
+        if beat.tick >= *heard {
+            settling.follow(beat.settling);
+        }
         if beat.tick > *heard {
             (*heard, *watermarks, *as_of, *lag) = (beat.tick, beat.watermarks, beat.as_of, beat.lag);
             self.ledger.tick_ends = beat.ends;

@@ -94,15 +94,15 @@ pub trait Asking {
     /// Replay is over: start the lookups that are still unanswered. Until now no service may be called.
     fn go_live(&mut self);
 
-    /// Says, before that, that a former primary may have made any of its calls in steps that were lost with it.
-    fn expect_repeated_calls(&mut self);
+    /// Says, before that, that its steps can be taken afresh, so that calls which may write must be held (rule 14). In a test
+    /// run and a backfill this is never called. If it `may_repeat_calls`, even those of new steps may have been made before.
+    fn expect_failures(&mut self, may_repeat_calls: bool);
 
-    /// Gives it the tick of its next step, and the last complete cut. A call whose id depends on what a step chose is made only
-    /// once a cut has that step. Where no step is ever taken afresh this is never called, and no call waits.
-    fn follow_cuts(&mut self, tick: tarn_protocol::Tick, cut: tarn_protocol::Tick);
+    /// See [`Stepping::hold_calls`](tarn_protocol::worker::Stepping::hold_calls).
+    fn hold_calls(&mut self, tick: tarn_protocol::Tick) -> bool;
 
-    /// Whether any call waits for that.
-    fn awaits_cut(&self) -> bool;
+    /// Makes the calls that are held until `settled`, or until an earlier tick.
+    fn release_calls(&mut self, settled: tarn_protocol::Tick);
 
     /// Whether it can take more records. False while too many wait for lookups, which pushes back.
     fn has_room(&self) -> bool;

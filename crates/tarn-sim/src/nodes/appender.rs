@@ -8,7 +8,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tarn_protocol::append::{self, Cursor, Policy, Request};
-use tarn_protocol::worker::Event;
+use tarn_protocol::worker::{Commit, Event};
 use tarn_protocol::{Epoch, Role, Tick};
 
 /// How often, in a thousand, a commit finds the lease ended, and refreshes the bookmark. Both are far more often than in life.
@@ -66,7 +66,7 @@ impl Appender {
     }
 
     /// Takes the last of `count` frames.
-    pub fn commit(&mut self, world: &mut World, frames: &[Bytes], count: u64, frontier: Tick) {
+    pub fn commit(&mut self, world: &mut World, Commit { frames, count, frontier, settles }: Commit) {
         if world.chance(LEASE_END_PERMILLE) {
             world.note(Moment::LeaseEnded, Some(self.sink.task));
             self.has_failed = true;
@@ -75,7 +75,8 @@ impl Appender {
         // In life a writer goes on to a higher wire each hour, whatever it has in flight.
         let least_wire = world.lowest_wire() + u64::from(world.chance(LEASE_END_PERMILLE));
         self.machine.begin_order(frontier, if world.chance(REFRESH_PERMILLE) { least_wire } else { 0 });
-        for (frame, bytes) in (count - frames.len() as u64..).zip(frames) {
+        self.machine.settle(settles);
+        for (frame, bytes) in (count - frames.len() as u64..).zip(&frames) {
             for (message, trail) in (0..).zip(job::decode::<Vec<Trail>>(bytes)) {
                 let (partition, room) = (trail[trail.len() - 1].link.key, world.rng.usize(1..=BATCH_MESSAGES_MAX));
                 match self.machine.batch_for(partition, Cursor { frame, message }, |batch| batch.len() < room) {
@@ -181,6 +182,6 @@ impl Appender {
         if self.machine.confirmed() < self.given {
             world.note(Moment::CommitPartial, Some(self.sink.task));
         }
-        Some(Event::Committed(self.sink, self.machine.confirmed()))
+        Some(Event::Committed(self.sink, self.machine.confirmed(), self.machine.settled()))
     }
 }

@@ -3,6 +3,7 @@
 use super::World;
 use super::partitions::Shelf;
 use crate::audit::Audit;
+use crate::job::Trail;
 use crate::{FailureKind, Fencing, Moment};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use tarn_protocol::{Epoch, Role, TaskId, Tick, uncommitted_in_part};
 pub(crate) struct Output {
     pub audit: Audit,
     pub transactions: Vec<Transaction>,
+    forgives_calls: bool,
     sinks: BTreeMap<TaskId, Sink>,
     /// In place of those, if there are no transactions.
     pub(super) shelves: BTreeMap<TaskId, Shelf>,
@@ -64,6 +66,10 @@ impl World {
             self.note(Moment::CommitFenced, Some(sink));
             return false;
         }
+        let last = self.output.transactions.iter().rfind(|transaction| transaction.sink == sink);
+        if self.setup.makes_calls && last.is_some_and(|last| last.frontier > frontier) {
+            self.fail(FailureKind::Wrong.because(format!("task {sink} takes back a tick that calls may rest on")));
+        }
         self.trace(2, format_args!("task {sink} commits up to {count} at {frontier}"));
         self.publish(Transaction { sink, frames, count, frontier });
         true
@@ -100,6 +106,24 @@ impl World {
             (0..*end).for_each(|offset| self.output.audit.expect(&self.setup.topology, task, offset));
         }
         kept.into_iter().for_each(|transaction| self.publish(transaction));
+    }
+
+    pub fn make_call(&mut self, trail: &Trail) {
+        self.traffic.calls += 1;
+        if !self.output.forgives_calls
+            && let Err(detail) = self.output.audit.see(&self.setup.topology, trail)
+        {
+            self.fail(FailureKind::Wrong.because(format!("in a call, {detail}")));
+        }
+    }
+
+    /// Has the audit look only at the output from now on. Calls rest on what stores have confirmed, and unlike a sink's count
+    /// they leave nothing behind by which a loss of that could be noticed.
+    pub fn forgive_calls(&mut self) {
+        if self.setup.makes_calls && !std::mem::replace(&mut self.output.forgives_calls, true) {
+            let kept = std::mem::take(&mut self.output.transactions);
+            self.audit_afresh(kept);
+        }
     }
 
     pub(super) fn publish(&mut self, transaction: Transaction) {

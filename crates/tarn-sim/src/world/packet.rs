@@ -99,9 +99,7 @@ pub(crate) enum Call {
     Commit {
         sink: Role,
         writer: u64,
-        frames: Vec<Bytes>,
-        count: u64,
-        frontier: Tick,
+        commit: tarn_protocol::worker::Commit,
     },
     /// These two go to an output store whose partitions advance alone.
     Opening(Opening),

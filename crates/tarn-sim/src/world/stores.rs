@@ -7,7 +7,7 @@ use crate::{Fencing, Moment};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Write;
-use tarn_protocol::worker::Event;
+use tarn_protocol::worker::{Commit, Event};
 use tarn_protocol::{Epoch, Record, Role, Safeguard, TaskId, Tick};
 
 const PAGE_ENTRIES_MAX: usize = 32;
@@ -147,12 +147,16 @@ impl World {
                 self.fence_others(caller, rollback, sinks, highest.max(frontier));
                 None
             }
-            Call::Commit { sink, writer, frames, count, frontier } => {
+            Call::Commit { sink, writer, commit: Commit { frames, count, frontier, settles } } => {
                 let committed = self.commit(sink.task, writer, frames, count, frontier);
                 if committed && caller.is_store() {
                     self.note(Moment::CommitUnknown, Some(sink.task));
                 }
-                Some(Reply::Event(if committed { Event::Committed(sink, count) } else { Event::CommitFailed(sink) }))
+                Some(Reply::Event(if committed {
+                    Event::Committed(sink, count, settles)
+                } else {
+                    Event::CommitFailed(sink)
+                }))
             }
             Call::Upload { primary, checkpoint, base, files, part } => {
                 if base >= *pruned || checkpoint <= *pruned {

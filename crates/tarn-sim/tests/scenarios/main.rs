@@ -2,6 +2,7 @@
 
 mod background;
 mod brokers;
+mod calls;
 mod checkpoints;
 mod corners;
 mod departures;

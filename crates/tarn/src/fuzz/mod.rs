@@ -30,6 +30,10 @@ impl Service for Echo {
     async fn call(&self, request: &usize, _: CallId) -> Result<String, crate::Error> {
         Ok(request.to_string())
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 impl Bench {

@@ -12,7 +12,7 @@ pub(crate) struct Ways {
     pub forks: BTreeSet<(usize, usize)>,
     /// The merges to which one record may come by both sides.
     reunions: BTreeSet<usize>,
-    /// Where a step that is taken afresh may give the same record another lineage: the job's code chooses there which record
+    /// Where a step that is taken afresh, as after going back to a savepoint, may give the same record another lineage: the job's code chooses there which record
     /// releases it, or its place among the results.
     choices: BTreeSet<usize>,
 }
@@ -26,7 +26,7 @@ impl<T: crate::Data, K> Stream<T, K> {
 }
 
 impl Graph {
-    /// Whether the records at `port` have the same lineages however often their steps are taken afresh.
+    /// Whether the records at `port` have the same lineages however often their messages are handled.
     pub fn has_fixed_lineages(&self, port: usize) -> bool {
         let (earlier, ways) = (self.ports.up_to(port), &self.ports.ways);
         earlier.is_disjoint(&ways.choices) && earlier.is_disjoint(&ways.reunions)

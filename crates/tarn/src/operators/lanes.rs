@@ -5,7 +5,7 @@
 use super::stamps::Stamp;
 use crate::fault::{Fault, Result};
 use crate::lineage::Lineage;
-use crate::service::Outcome;
+use crate::service::{CallId, Outcome};
 use crate::step::KeyBytes;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 
 /// Empty lanes keep room for this many records.
 const SPARE_PLACES_MAX: usize = 1024;
+const LISTED: &str = "a call is listed until it is settled";
 
 pub(super) struct Lanes<T, A> {
     places: Slab<Place<T, A>>,
@@ -48,6 +49,21 @@ pub(super) enum Progress<A> {
     /// Since this reading of the step's clock, and with a request that has this fingerprint.
     Asking(u64, u64),
     Done(Ending<A>),
+    /// The same as asking, but the call has this id from its author's name for it. Any other keeps the id of its lineage,
+    /// whatever code finds it in a savepoint.
+    AskingByName(u64, u64, Box<CallId>),
+}
+
+impl<A> Progress<A> {
+    /// The clock reading and the fingerprint, while its call is unanswered.
+    pub fn asked(&self) -> Option<(u64, u64)> {
+        match self {
+            Progress::Asking(since_us, request) | Progress::AskingByName(since_us, request, _) => {
+                Some((*since_us, *request))
+            }
+            Progress::Done(_) => None,
+        }
+    }
 }
 
 /// A call's outcome, or the panic of its service.
@@ -74,7 +90,7 @@ impl<T, A> Lanes<T, A> {
     #[inline]
     pub fn join(&mut self, key: &[u8], waiting: Waiting<T, A>) {
         let (place, key) = (self.places.vacant_key(), KeyBytes::from_slice(key));
-        if let Progress::Asking(..) = waiting.progress {
+        if waiting.progress.asked().is_some() {
             self.unanswered.insert(waiting.call, place);
         }
         let ahead = self.backs.insert(KeyBytes::from_slice(&key), place);
@@ -84,11 +100,9 @@ impl<T, A> Lanes<T, A> {
 
     /// The records whose calls are unanswered, earliest first, each with its key and the clock of the step that asked.
     pub fn unanswered(&self) -> impl ExactSizeIterator<Item = (&[u8], u64, &Waiting<T, A>)> {
-        self.unanswered.values().map(|place| match &self.places[*place] {
-            Place { key, waiting: waiting @ Waiting { progress: Progress::Asking(since_us, _), .. }, .. } => {
-                (&key[..], *since_us, waiting)
-            }
-            _ => unreachable!("a call is listed until it is settled"),
+        self.unanswered.values().map(|place| {
+            let Place { key, waiting, .. } = &self.places[*place];
+            (&key[..], waiting.progress.asked().expect(LISTED).0, waiting)
         })
     }
 
@@ -105,7 +119,7 @@ impl<T, A> Lanes<T, A> {
     pub fn call_before(&self, call: u64) -> Option<u64> {
         let own = &self.places[*self.unanswered.get(&call)?];
         let mut earlier = std::iter::successors(Some(own), |place| Some(&self.places[place.ahead?])).skip(1);
-        earlier.find(|place| matches!(place.waiting.progress, Progress::Asking(..))).map(|place| place.waiting.call)
+        earlier.find(|place| place.waiting.progress.asked().is_some()).map(|place| place.waiting.call)
     }
 
     /// Notes how a call ended, and gives `leave` the records that this frees, in order, with their key. Gives the clock of
@@ -120,10 +134,8 @@ impl<T, A> Lanes<T, A> {
             Fault::new("its log answers a call that it did not make; does a stage read a clock or a random source?")
         })?;
         let own = &mut self.places[front];
-        let Progress::Asking(since_us, request) = std::mem::replace(&mut own.waiting.progress, Progress::Done(ending))
-        else {
-            unreachable!("a call is listed until it is settled");
-        };
+        let progress = std::mem::replace(&mut own.waiting.progress, Progress::Done(ending));
+        let (since_us, request) = progress.asked().expect(LISTED);
         if own.ahead.is_some() {
             return Ok((since_us, Some(request)));
         }

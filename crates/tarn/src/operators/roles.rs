@@ -69,11 +69,11 @@ pub(crate) trait Reading {
 pub(crate) trait Calling {
     fn go_live(&mut self);
 
-    fn expect_repeated_calls(&mut self);
+    fn expect_failures(&mut self, may_repeat_calls: bool);
 
-    fn follow_cuts(&mut self, tick: Tick, cut: Tick);
+    fn hold_calls(&mut self, tick: Tick) -> bool;
 
-    fn awaits_cut(&self) -> bool;
+    fn release_calls(&mut self, settled: Tick);
 
     fn has_room(&self) -> bool;
 

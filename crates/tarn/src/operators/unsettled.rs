@@ -1,37 +1,36 @@
-//! The calls that wait until no failure can change their ids.
-//!
-//! The frontier is not enough for that: a rollback keeps only the steps that a sink has committed past, or that a complete cut
-//! has (rule 9). A cut has all the earlier steps of every task, and so all that chose a call's id.
+//! The calls that may write, while they wait until no rollback can take their steps afresh (rule 14).
 
 use std::collections::VecDeque;
 use tarn_protocol::Tick;
 
 pub(super) struct Unsettled<C> {
-    /// That of the step at hand. There is none in a test run or a backfill, where no step is ever taken afresh.
-    tick: Option<Tick>,
+    /// Those of the step at hand, whose tick it has yet to be told.
+    new: Vec<C>,
     /// Each with the tick of its step, which never falls.
-    calls: VecDeque<(Tick, C)>,
+    held: VecDeque<(Tick, C)>,
 }
 
 impl<C> Unsettled<C> {
     pub fn new() -> Self {
-        Unsettled { tick: None, calls: VecDeque::new() }
+        Unsettled { new: Vec::new(), held: VecDeque::new() }
     }
 
-    /// Gives the call back if it need not wait.
-    pub fn hold(&mut self, call: C) -> Option<C> {
-        let Some(tick) = self.tick else { return Some(call) };
-        self.calls.push_back((tick, call));
-        None
+    pub fn push(&mut self, call: C) {
+        self.new.push(call);
     }
 
-    /// Notes the tick of the next step, and gives the calls whose steps `cut` has.
-    pub fn settle(&mut self, tick: Tick, cut: Tick) -> impl Iterator<Item = C> {
-        self.tick = Some(tick);
-        std::iter::from_fn(move || self.calls.pop_front_if(|(tick, _)| *tick < cut).map(|(_, call)| call))
+    /// Ends a step, and tells whether it has made any call.
+    pub fn hold(&mut self, tick: Tick) -> bool {
+        let has_new = !self.new.is_empty();
+        self.held.extend(self.new.drain(..).map(|call| (tick, call)));
+        has_new
+    }
+
+    pub fn release(&mut self, settled: Tick) -> impl Iterator<Item = C> {
+        std::iter::from_fn(move || self.held.pop_front_if(|(tick, _)| *tick <= settled).map(|(_, call)| call))
     }
 
     pub fn count(&self) -> usize {
-        self.calls.len()
+        self.new.len() + self.held.len()
     }
 }

@@ -11,16 +11,16 @@ impl Asking for Task {
         self.schemas.iter_mut().for_each(Schemas::go_live);
     }
 
-    fn expect_repeated_calls(&mut self) {
-        self.lookups().for_each(|mut lookup| lookup.expect_repeated_calls());
+    fn expect_failures(&mut self, may_repeat_calls: bool) {
+        self.lookups().for_each(|mut lookup| lookup.expect_failures(may_repeat_calls));
     }
 
-    fn follow_cuts(&mut self, tick: Tick, cut: Tick) {
-        self.lookups().for_each(|mut lookup| lookup.follow_cuts(tick, cut));
+    fn hold_calls(&mut self, tick: Tick) -> bool {
+        self.lookups().fold(false, |has_any, mut lookup| lookup.hold_calls(tick) | has_any)
     }
 
-    fn awaits_cut(&self) -> bool {
-        self.lookups().any(|lookup| lookup.awaits_cut())
+    fn release_calls(&mut self, settled: Tick) {
+        self.lookups().for_each(|mut lookup| lookup.release_calls(settled));
     }
 
     fn has_room(&self) -> bool {

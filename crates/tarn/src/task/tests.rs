@@ -147,6 +147,10 @@ fn a_source_that_starts_afresh_gives_the_same_offset_another_lineage() {
         async fn call(&self, (): &(), _: crate::CallId) -> Result<(), crate::Error> {
             Ok(())
         }
+
+        fn only_reads(&self, _: &Self::Request) -> bool {
+            true
+        }
     }
 
     let frame = |(stream, origin)| {
@@ -169,6 +173,10 @@ fn a_request_counts_as_output_only_if_its_answer_has_to_wait() {
 
         async fn call(&self, _: &u8, _: crate::CallId) -> Result<(), crate::Error> {
             Ok(())
+        }
+
+        fn only_reads(&self, _: &Self::Request) -> bool {
+            true
         }
     }
 

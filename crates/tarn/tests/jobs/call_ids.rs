@@ -19,6 +19,11 @@ impl Service for Ids {
         self.0.lock().unwrap().insert(id);
         Ok(())
     }
+
+    /// Only such a call has a derived id after every kind of stage.
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 #[test]
@@ -145,20 +150,4 @@ fn no_two_records_of_a_random_job_share_an_id() -> Outcome {
         assert_eq!(ids.0.lock().unwrap().len(), run.written("out"), "seed {seed}");
     }
     Ok(())
-}
-
-mod known_issues {
-    use super::*;
-
-    /// record-205.
-    #[test]
-    #[should_panic(expected = "it has two ids")]
-    fn a_renamed_stage_changes_no_id_of_its_second_results() {
-        let ids = Ids::default();
-        for name in ["old", "new"] {
-            let way = |job: &Job| read(job, "in").flat_map(name, |it, _| [0, it]).filter("second", |it, _| *it > 0);
-            call(&ids, &[("in", 1)], way).unwrap();
-        }
-        assert_eq!(ids.0.lock().unwrap().len(), 1, "it has two ids");
-    }
 }

@@ -37,6 +37,10 @@ impl Service for Picky {
     async fn call(&self, number: &u64, _: CallId) -> Result<u64, tarn::Error> {
         Ok(unless(6, *number))
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 impl Encode<u64> for Picky {

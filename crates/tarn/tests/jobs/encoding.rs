@@ -242,6 +242,10 @@ fn an_answer_that_would_change_in_the_log_fails_the_job() -> Outcome {
         async fn call(&self, (): &(), _: tarn::CallId) -> Result<Name, tarn::Error> {
             Ok(Name("Quay".to_owned()))
         }
+
+        fn only_reads(&self, _: &Self::Request) -> bool {
+            true
+        }
     }
 
     let job = Job::new("test");

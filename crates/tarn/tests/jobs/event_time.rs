@@ -189,6 +189,10 @@ impl Service for Stalls {
     async fn call(&self, (): &(), _: CallId) -> Result<(), tarn::Error> {
         Ok(self.0.subscribe().wait_for(|is_open| *is_open).await.map(drop)?)
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 #[test]

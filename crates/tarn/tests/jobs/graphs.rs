@@ -187,6 +187,10 @@ impl Service for Nobody {
     async fn call(&self, (): &(), _: CallId) -> Result<(), tarn::Error> {
         Ok(())
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 #[test]

@@ -42,6 +42,10 @@ impl Service for Gate {
         self.released.subscribe().wait_for(|released| released.contains(request)).await?;
         Ok(self.attempts().len())
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 type Finished = (u64, tarn::Outcome<usize>);
@@ -268,6 +272,10 @@ fn large_answers_are_spread_over_steps_that_the_ledger_can_take() -> Outcome {
             *self.0.lock().unwrap() += 1;
             Ok("x".repeat(300_000))
         }
+
+        fn only_reads(&self, _: &Self::Request) -> bool {
+            true
+        }
     }
     let (job, calls) = (Job::new("test"), Arc::default());
     job.source("read", "in", Json)
@@ -297,6 +305,10 @@ fn an_answer_that_no_ledger_could_take_fails_its_record() -> Outcome {
 
         async fn call(&self, length: &usize, _: CallId) -> Result<String, tarn::Error> {
             Ok("x".repeat(*length))
+        }
+
+        fn only_reads(&self, _: &Self::Request) -> bool {
+            true
         }
     }
     let (job, lookup) = (Job::new("test"), Lookup::new(Verbose).timeout(Duration::from_secs(600)));

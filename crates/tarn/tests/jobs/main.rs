@@ -1,6 +1,7 @@
 //! Small jobs on the public API, run through cuts and crashes. Every crash demands the same state and output of its replay.
 
 mod call_ids;
+mod call_names;
 mod collections;
 mod counters;
 mod dead_letters;

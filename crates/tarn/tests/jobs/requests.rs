@@ -26,6 +26,10 @@ impl<R: Clone + IntoIterator<Item = u64> + Serialize + Send + Sync + 'static> Se
         self.answer_count.send_modify(|count| *count += 1);
         Ok(risks)
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 /// Asks about card 0, and then about the cards from 1 to 50. That answer comes first, and `fault` strikes while it waits.

@@ -240,6 +240,10 @@ impl Service for Gate {
     async fn call(&self, (): &(), _: CallId) -> Result<(), tarn::Error> {
         Ok(self.0.clone().wait_for(|is_open| *is_open).await.map(drop)?)
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 #[test]

@@ -155,15 +155,16 @@ impl Pump {
 
     fn report(&self) -> Report {
         let (is_done, confirmed) = (self.appender.is_done(), self.appender.confirmed());
-        Report { orders: self.orders, is_done, confirmed, spread: self.spread }
+        Report { orders: self.orders, is_done, confirmed, settled: self.appender.settled(), spread: self.spread }
     }
 
-    async fn take(&mut self, Order { frames, count, frontier, closes, lease }: Order) -> Result<()> {
+    async fn take(&mut self, Order { frames, count, frontier, settles, closes, lease }: Order) -> Result<()> {
         (self.to.lease, self.orders) = (lease, self.orders + 1);
         if !frames.is_empty() && self.to.kafka.is_wary(self.to.task) {
             Box::pin(self.set_refused_aside(&frames, count, frontier)).await?;
         }
         self.appender.begin_order(frontier, Wire::first_at(lease.now_ms()));
+        self.appender.settle(settles);
         for (number, frame) in numbered(&frames, count) {
             self.sort(number, frame)?;
             // A commit after an outage may be tens of megabytes.

@@ -47,6 +47,7 @@ pub(super) struct Order {
     pub frames: Vec<Bytes>,
     pub count: u64,
     pub frontier: Tick,
+    pub settles: Tick,
     pub closes: bool,
     pub lease: Lease,
 }
@@ -58,6 +59,7 @@ pub(super) struct Report {
     pub is_done: bool,
     /// How many frames every partition has.
     pub confirmed: u64,
+    pub settled: Tick,
     /// The most partitions of one stream that have been waited for at once, and that stream.
     pub spread: (u32, u16),
 }
@@ -111,7 +113,12 @@ impl AppendWriter {
 
 #[async_trait]
 impl Writer for AppendWriter {
-    async fn commit(&mut self, mut frames: &[Bytes], Position { count, frontier }: Position) -> Result<()> {
+    async fn commit(&mut self, frames: &[Bytes], position: Position) -> Result<()> {
+        self.commit_and_settle(frames, position, Tick::ZERO).await.map(drop)
+    }
+
+    async fn commit_and_settle(&mut self, mut frames: &[Bytes], position: Position, settles: Tick) -> Result<Tick> {
+        let Position { count, frontier } = position;
         loop {
             let (slice_bytes, given_at) = (self.pace.slice_bytes(self.last.spread.0 as usize), Instant::now());
             let (mut slice, mut size_bytes) = (Vec::new(), 0);
@@ -121,16 +128,19 @@ impl Writer for AppendWriter {
                 size_bytes += slice.push_mut(frame.clone()).len();
             }
             let count = count - frames.len() as u64;
-            self.give(Order { frames: slice, count, frontier, closes: false, lease: self.lease }).await?;
-            self.pace.record(size_bytes, given_at, Instant::now());
+            self.give(Order { frames: slice, count, frontier, settles, closes: false, lease: self.lease }).await?;
+            if size_bytes > 0 {
+                self.pace.record(size_bytes, given_at, Instant::now());
+            }
             if frames.is_empty() {
-                return Ok(());
+                return Ok(self.last.settled);
             }
         }
     }
 
     async fn flush(&mut self, count: u64, closes: bool) -> Result<()> {
-        self.give(Order { frames: Vec::new(), count, frontier: Tick::ZERO, closes, lease: self.lease }).await
+        let (frames, frontier, settles) = Default::default();
+        self.give(Order { frames, count, frontier, settles, closes, lease: self.lease }).await
     }
 
     fn partial(&self) -> Option<Range<u64>> {

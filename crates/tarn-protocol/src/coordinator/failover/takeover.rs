@@ -104,8 +104,8 @@ pub(crate) fn roll_back(next: &mut Assignment, progress: &mut Progress, topology
     (next.members, next.rollback) = (members, next.epoch);
     pairs::arrange(next, topology, &mut Load::of(next, topology, &TaskLoads::default()));
     // To go on from a stopping point undoes nothing.
-    let is_resumed = progress.phase == JobPhase::Stopped || is_first;
-    next.rollbacks += u64::from(progress.started && !is_resumed);
+    next.is_resumed = progress.phase == JobPhase::Stopped || is_first;
+    next.rollbacks += u64::from(progress.started && !next.is_resumed);
     let goes_on = progress.halt.is_none() && progress.phase.has_own_state();
     let last_cut = progress.least_target.max(progress.cut);
     progress.least_target = if goes_on && last_cut > progress.checkpoint { last_cut } else { Tick::ZERO };

@@ -7,7 +7,7 @@ use super::tick_interval::Pace;
 use crate::coordinator::reports::Contacts;
 use crate::lag::StampClock;
 use crate::message::ProgressReport;
-use crate::{Assignment, Config, JobPhase, Lag, Progress, Record, Tick, Time, Watermarks, WorkerId};
+use crate::{Assignment, Config, JobPhase, Lag, Progress, Record, Settling, Tick, Time, Watermarks, WorkerId};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -27,6 +27,7 @@ pub(crate) struct Ticker {
     pub clock: StampClock,
     /// The whole job's, when reports were last counted.
     pub lag: Lag,
+    pub settling: Settling,
     /// When it last [was late](Lag::is_late).
     late_at: Option<Time>,
     next_beat_at: Time,
@@ -119,6 +120,7 @@ impl Ticker {
         self.standing = self.runners.iter().map(standing).reduce(ProgressReport::lower).unwrap_or_default();
         // A task that has not reported may still have the oldest input, and the longest queue: its worker is the slowest to report.
         self.lag = if self.have_all_reported() { self.standing.lag } else { self.standing.lag.worse(self.lag) };
+        self.settling.follow(self.standing.settling);
         self.late_at = self.lag.is_late().then_some(now).or(self.late_at);
         if self.standing.tick.epoch == self.tick.epoch && self.standing.tick > self.frontier && !self.is_held {
             (self.frontier, self.awaited) = (self.standing.tick, WorkerId::default());

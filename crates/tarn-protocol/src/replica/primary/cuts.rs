@@ -22,7 +22,7 @@ pub(super) struct Cuts {
     snapshots: Vec<Tick>,
     /// The clock when it last sent changes ahead of their cut, until a later cut is complete.
     fed_early_at: Option<Tick>,
-    /// Whether the next would let a standby get on with joining or a call be made, and is too far off to be waited for.
+    /// Whether the next would let a standby get on with joining, and is too far off to be waited for.
     pub is_wanted: bool,
     /// The latest cut at which the job was stopping, and the task had nothing in flight.
     pub rested: Tick,
@@ -77,10 +77,9 @@ impl Primary {
         }
     }
 
-    /// Where cuts are frequent anyway, standbys that join one after another share them, and so do calls.
+    /// Where cuts are frequent anyway, standbys that join one after another share them.
     pub(super) fn review_joining(&mut self, cx: &mut Cx) {
-        self.cuts.is_wanted = cx.config().cut_interval > cx.config().silence
-            && (self.standbys.await_cut() || cx.driver.calls_await_cut(self.role));
+        self.cuts.is_wanted = cx.config().cut_interval > cx.config().silence && self.standbys.await_cut();
     }
 
     fn record_cut(&mut self, cx: &mut Cx, tick: Tick) -> Result<(), String> {

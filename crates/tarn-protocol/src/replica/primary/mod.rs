@@ -4,6 +4,7 @@
 //! that log, checks that nobody has seen more than the log explains, and only then makes decisions of its own.
 
 mod arrivals;
+mod calls;
 mod carry;
 mod cuts;
 mod debts;
@@ -30,7 +31,7 @@ use crate::driver::Event;
 use crate::log::{Fragments, Log, Steps};
 use crate::message::{Ack, Body, Frames, FromStandby};
 use crate::replica::{Backlog, Cx};
-use crate::{Epoch, LEDGER_LOSS, Role, Safeguard, TaskId, Tick, Time, TraceEvent, WorkerId};
+use crate::{Epoch, LEDGER_LOSS, Role, Safeguard, Settling, TaskId, Tick, Time, TraceEvent, WorkerId};
 use bytes::Bytes;
 use cuts::Cuts;
 use debts::{Debt, Debts};
@@ -73,8 +74,11 @@ pub(crate) struct Primary {
     standstill: Standstill,
     /// If a later task goes by event time.
     promises: Option<Promises>,
-    /// The last tick and the frontier as of its last poll, unless anything has happened to it since.
-    polled_at: Option<(Tick, Tick)>,
+    /// The tick of its last step that made a call which may write, and the tick through which calls have been released since.
+    last_call: Tick,
+    released: Tick,
+    /// What the leader had said by its last poll, unless anything has happened to it since.
+    polled_at: Option<(Tick, Tick, Settling)>,
 }
 
 enum Phase {
@@ -145,6 +149,8 @@ impl Primary {
             cuts: Cuts::default(),
             standstill: Standstill::default(),
             promises: cx.driver.has_watermarks(role.task).then(|| Promises::new(promised)),
+            last_call: Tick::ZERO,
+            released: Tick::ZERO,
             polled_at: None,
         }
     }
@@ -220,7 +226,7 @@ impl Primary {
     /// Takes a step or a few if it `has_turn`, and sends what is ready. Returns whether there is more to do at once, or else why the
     /// job must stop.
     pub fn poll(&mut self, cx: &mut Cx, has_turn: bool) -> Result<bool, String> {
-        let ticks = Some((cx.shared.heard, cx.shared.frontier));
+        let ticks = Some((cx.shared.heard, cx.shared.frontier, cx.shared.settling));
         if std::mem::replace(&mut self.polled_at, ticks) == ticks
             && !cx.driver.is_step_time()
             && self.awaits_only_news()
@@ -265,6 +271,7 @@ impl Primary {
                 false => promises.settle(self.offset, || self.offset),
             }
         }
+        self.release_calls(cx);
         self.debts.settle(cx);
         self.standbys.send_steps(cx, &self.log, self.shared_end(), &self.debts);
         let rule = carry::Rule::new(cx, self.role.task, &self.log, &self.standbys, self.gate(cx.config()));

@@ -4,14 +4,18 @@
 use super::{Phase, Primary};
 use crate::message::ProgressReport;
 use crate::replica::Shared;
-use crate::{Config, Finality, Safeguard, Tick, Topology};
+use crate::{Config, Finality, Safeguard, Settling, Tick};
 
 impl Primary {
     /// Makes what holds for some other primaries hold for this one too. Uploads outlive primaries, so the worker speaks for those.
-    pub fn lower(&self, standing: &mut ProgressReport, config: &Config, topology: &Topology) {
+    pub fn lower(&self, standing: &mut ProgressReport, shared: &Shared) {
+        let Shared { config, topology, .. } = shared;
         standing.tick = standing.tick.min(self.reportable_tick(config).unwrap_or_default());
         standing.cut_held = standing.cut_held.min(self.cuts.held_by(&self.standbys));
         standing.rested = standing.rested.min(self.cuts.rested);
+        let awaited = if self.last_call > shared.settling.settled { self.last_call } else { Tick::ZERO };
+        let settled = self.sink.as_ref().map_or(Tick::ZERO, |sink| sink.settled);
+        standing.settling = standing.settling.merge(Settling { awaited, settled });
         self.promises
             .iter()
             .for_each(|promises| standing.watermarks.add(topology, self.role.task, promises.to_report()));
@@ -49,9 +53,10 @@ impl Primary {
     }
 
     pub fn awaits_frontier(&self, shared: &Shared) -> bool {
-        let Shared { config, record, frontier, .. } = shared;
-        (config.finality == Finality::Global || frontier.epoch < record.assignment.rollback)
-            && self.sink.as_ref().is_some_and(|sink| sink.log().last_tick() > *frontier)
+        let Shared { config, record, frontier, settling, .. } = shared;
+        let Some(sink) = &self.sink else { return false };
+        let output_waits = config.finality == Finality::Global || frontier.epoch < record.assignment.rollback;
+        output_waits && sink.log().last_tick() > *frontier || sink.settles && settling.awaited > *frontier
     }
 
     /// Rule 4: how much of the log may have its output committed, wherever the frontier is.

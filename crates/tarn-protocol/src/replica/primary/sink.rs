@@ -10,10 +10,10 @@
 
 use super::sent_log::{Sent, SentLog};
 use crate::cut::Tail;
-use crate::driver::Event;
+use crate::driver::{Commit, Event};
 use crate::flow::take_bytes;
 use crate::replica::Cx;
-use crate::{JobPhase, LEDGER_LOSS, Role, Safeguard, Stamp, Tick, Time, TraceEvent};
+use crate::{JobPhase, LEDGER_LOSS, Role, Safeguard, Settling, Stamp, Tick, Time, TraceEvent};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -30,6 +30,12 @@ pub(super) struct Sink {
     inherited: Option<u64>,
     /// The tick that the store had with its count when it was last opened.
     pub stored_tick: Tick,
+    /// The highest tick that the store may have.
+    highest_tick: Tick,
+    /// Whether it commits the frontier for the sake of calls, and the last that it has (rule 14). One sink would do, but each
+    /// vertex has its own, so that no output waits for another's store.
+    pub settles: bool,
+    pub settled: Tick,
     has_committed: bool,
     /// Whether the driver was still preparing for a commit when it was last asked. No event tells of the end of that.
     pub is_preparing: bool,
@@ -80,6 +86,9 @@ impl Sink {
             found: None,
             inherited: None,
             stored_tick: Tick::ZERO,
+            highest_tick: Tick::ZERO,
+            settles: cx.shared.topology.locate(role.task).1 == 0,
+            settled: Tick::ZERO,
             has_committed: false,
             is_preparing: false,
         }
@@ -121,7 +130,7 @@ impl Sink {
     pub fn on_event(&mut self, cx: &mut Cx, event: Event) {
         self.phase = match (self.phase, event) {
             (Phase::Fencing, Event::SinkOpened(_, found, frontier)) => {
-                self.stored_tick = frontier;
+                (self.stored_tick, self.highest_tick) = (frontier, frontier);
                 let Range { start: confirmed, end: begun } = self.own_counts(cx, found, frontier);
                 let counts = Counts { confirmed, given: confirmed, begun, is_told: false, is_closed: false };
                 let is_due = self.found.is_none() || cx.config().keeps(Safeguard::OwnerRecheck);
@@ -134,7 +143,8 @@ impl Sink {
             }
             // The worker has followed the record that was read, so this role outlived it.
             (Phase::Checking(counts), Event::OwnerRead(..)) => self.find(counts),
-            (Phase::Committing(counts), Event::Committed(_, confirmed)) => {
+            (Phase::Committing(counts), Event::Committed(_, confirmed, settled)) => {
+                self.settled = self.settled.max(settled);
                 for made in take_before(&mut self.made, confirmed) {
                     cx.driver.note_commit(cx.now - made.at, made.origin.age_at(cx.stamp()));
                 }
@@ -193,8 +203,8 @@ impl Sink {
         if frontier.epoch < cx.assignment().rollback {
             return Ok(());
         }
-        let has_more = self.log.end() > counts.given;
-        self.is_preparing = has_more && !cx.driver.prepare_commit(self.role);
+        let (has_more, must_settle) = (self.log.end() > counts.given, self.must_settle(cx));
+        self.is_preparing = (has_more || must_settle) && !cx.driver.prepare_commit(self.role);
         if self.is_preparing {
             return Ok(());
         }
@@ -202,17 +212,28 @@ impl Sink {
         let is_ready = |sent: &&Sent| sent.tick <= frontier || sent.log_end <= safe_end && may_be_final(sent.tick);
         let ready = self.log.from(counts.given).take_while(is_ready).map(|sent| sent.payload.clone());
         let frames: Vec<Bytes> = take_bytes(ready, cx.config().limits.commit_bytes, Bytes::len).collect();
-        if frames.is_empty() {
+        if frames.is_empty() && !must_settle {
             self.flush(cx, counts, has_more);
-        } else {
-            let given = counts.given + frames.len() as u64;
-            let begun = counts.begun.max(given);
-            self.phase = Phase::Committing(Counts { given, begun, is_told: true, is_closed: false, ..counts });
-            // Rule 9: by rule 1, no step that led to these frames has a higher tick than the last of them.
-            let last = self.log.from(given - 1).next().filter(|_| cx.config().keeps(Safeguard::CommitTick));
-            cx.driver.commit(self.role, frames, given, last.map_or(frontier, |last| last.tick.max(frontier)));
+            return Ok(());
         }
+        let given = counts.given + frames.len() as u64;
+        let begun = counts.begun.max(given);
+        self.phase = Phase::Committing(Counts { given, begun, is_told: true, is_closed: false, ..counts });
+        // Rule 9: by rule 1, no step that led to these frames has a higher tick than the last of them.
+        let last = self.log.from(counts.given).take(frames.len()).last();
+        let last_tick = last.filter(|_| cx.config().keeps(Safeguard::CommitTick)).map_or(Tick::ZERO, |last| last.tick);
+        // A predecessor may have heard of a higher frontier than this worker has, and calls may have been made on that.
+        self.highest_tick = self.highest_tick.max(last_tick).max(frontier);
+        let settles = if cx.config().keeps(Safeguard::SettleFrontier) { frontier } else { self.highest_tick };
+        let settles = if must_settle { settles } else { Tick::ZERO };
+        cx.driver.commit(self.role, Commit { frames, count: given, frontier: self.highest_tick, settles });
         Ok(())
+    }
+
+    /// Whether calls wait, and a commit of the frontier would bring them nearer to being made.
+    fn must_settle(&self, cx: &Cx) -> bool {
+        let Settling { awaited, settled } = cx.shared.settling;
+        self.settles && settled.max(self.settled) < awaited.min(cx.shared.frontier)
     }
 
     /// Attends to a writer that has no new frames to commit.

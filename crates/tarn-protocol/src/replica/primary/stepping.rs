@@ -43,19 +43,9 @@ impl Primary {
         let watermark = watermarks.before(&cx.shared.topology, self.role.task);
         let (lone_frame, as_of) = (self.inputs.lone_frame(&inputs), cx.shared.as_of);
         let (has_frames, tick, checkpoint) = (!inputs.is_empty(), self.clock, cx.progress().checkpoint);
-        let (cut, frames_wait) = (cx.progress().cut, self.inputs.arrivals.are_waiting());
-        let offer = Offer {
-            has_frames,
-            frames_wait,
-            lone_frame,
-            watermark,
-            watermarks,
-            as_of,
-            tick,
-            cut,
-            checkpoint,
-            is_stopping,
-        };
+        let frames_wait = self.inputs.arrivals.are_waiting();
+        let offer =
+            Offer { has_frames, frames_wait, lone_frame, watermark, watermarks, as_of, tick, checkpoint, is_stopping };
         let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
         self.standstill.clear();
         let frames_origin = self.inputs.arrivals.origin_of_next(inputs.len());
@@ -68,6 +58,7 @@ impl Primary {
         assert!(!step.is_seal(), "a live step has decisions");
         self.finish_step(cx, &step, made, origin, guessed);
         self.log.push(step);
+        self.hold_calls(cx);
         Ok(room_bytes > 0 && self.inputs.arrivals.are_waiting())
     }
 

@@ -160,7 +160,8 @@ impl Primary {
         // Its input may have woken while it was down.
         self.promises.iter_mut().for_each(|promises| promises.wake());
         self.sink.iter_mut().for_each(|sink| sink.go_live());
-        cx.driver.go_live(self.role);
+        cx.driver.go_live(self.role, &cx.shared.record);
+        self.hold_calls(cx);
         cx.driver.mark(self.role.task, TraceEvent::WentLive);
     }
 }

@@ -2,10 +2,8 @@
 
 use super::WorkerDriver;
 use crate::worker::sink::Call;
-use bytes::Bytes;
-use tarn_connectors::Position;
-use tarn_protocol::worker::Committing;
-use tarn_protocol::{Role, Tick};
+use tarn_protocol::Role;
+use tarn_protocol::worker::{Commit, Committing};
 
 impl Committing for WorkerDriver {
     fn open_sink(&mut self, primary: Role) {
@@ -20,9 +18,9 @@ impl Committing for WorkerDriver {
         self.sink(primary).prepare()
     }
 
-    fn commit(&mut self, primary: Role, frames: Vec<Bytes>, count: u64, frontier: Tick) {
+    fn commit(&mut self, primary: Role, commit: Commit) {
         self.process.counters.commits.add(1);
-        self.sink(primary).call(Call::Commit(frames, Position { count, frontier }));
+        self.sink(primary).call(Call::Commit(commit));
     }
 
     fn has_writer_failed(&mut self, primary: Role) -> bool {

@@ -1,6 +1,7 @@
 //! Running a primary's stages, live or in a replay.
 
 use super::{NOT_STARTED, WorkerDriver};
+use crate::admission::import::is_unused_import;
 use crate::net::{FromWorker, Phase};
 use crate::worker::inbox::Note;
 use crate::worker::replica::{Replica, Startup};
@@ -9,7 +10,7 @@ use crate::worker::task::TaskRunner;
 use bytes::Bytes;
 use std::cell::RefCell;
 use tarn_protocol::worker::{Offer, StepResult, Stepping};
-use tarn_protocol::{Assignment, Reliance, Role, TaskId, Watermark};
+use tarn_protocol::{Assignment, Record, Reliance, Role, TaskId, Tick, Watermark};
 
 impl Stepping for WorkerDriver {
     fn start(&mut self, primary: Role, memo: Bytes) {
@@ -44,10 +45,8 @@ impl Stepping for WorkerDriver {
                 .is_some_and(|(running, state)| state.ready_bytes(1) > 0 && running.can_replay(choices))
     }
 
-    fn go_live(&mut self, primary: Role) {
-        // A stop waits for all calls. Only a failure, or the run that a savepoint is of, can have left one under way.
-        let Assignment { rollback, rollbacks, provenance, .. } = &*self.assignment;
-        let may_repeat_calls = primary.since != *rollback || *rollbacks > 0 || !provenance.imports.is_empty();
+    fn go_live(&mut self, primary: Role, record: &Record) {
+        let may_repeat_calls = may_repeat_calls(primary, record);
         let replica = self.replica(primary);
         (replica.is_catching_up, replica.ledger_pages) = (true, None);
         replica.startup.running_mut().into_iter().for_each(|running| running.go_live(may_repeat_calls));
@@ -79,8 +78,12 @@ impl Stepping for WorkerDriver {
         self.at_work(primary).is_none_or(|(running, _)| running.awaits_answers())
     }
 
-    fn calls_await_cut(&mut self, primary: Role) -> bool {
-        self.at_work(primary).is_some_and(|(running, _)| running.awaits_cut())
+    fn hold_calls(&mut self, primary: Role, tick: Tick) -> bool {
+        self.replica(primary).startup.running_mut().is_some_and(|running| running.asking().hold_calls(tick))
+    }
+
+    fn release_calls(&mut self, primary: Role, settled: Tick) {
+        self.replica(primary).startup.running_mut().into_iter().for_each(|it| it.asking().release_calls(settled));
     }
 
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String> {
@@ -122,4 +125,14 @@ impl Stepping for WorkerDriver {
     fn check_state(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> Result<(), String> {
         self.at_work(primary).ok_or(NOT_STARTED)?.0.check_state(logged, replayed)
     }
+}
+
+/// Whether a service may still be working on a call that one of this primary's live steps will make.
+///
+/// By rule 14 a failure leaves under way only calls of steps that are replayed. But an import or a waiver gives up steps
+/// whose calls were made. Those have ended once the job has been through a stop.
+fn may_repeat_calls(primary: Role, record: &Record) -> bool {
+    let Assignment { rollback, is_resumed, provenance, waivers, .. } = &*record.assignment;
+    let has_given_up_steps = !provenance.imports.is_empty() || !waivers.is_empty();
+    has_given_up_steps && (primary.since != *rollback || !is_resumed || is_unused_import(record))
 }

@@ -9,14 +9,13 @@ use crate::coordinator::check_inherited;
 use crate::job::Instance;
 use crate::retry::{self, Backoff};
 use crate::threads::BackgroundTask;
-use bytes::Bytes;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use tarn_connectors::{Error, Position, Writer};
-use tarn_protocol::Role;
 use tarn_protocol::message::Store;
-use tarn_protocol::worker::Event;
+use tarn_protocol::worker::{Commit, Event};
+use tarn_protocol::{Role, Tick};
 use tokio::sync::{mpsc, watch};
 
 /// Fewer appends than this for one commit of every sink are no load worth a warning.
@@ -26,7 +25,7 @@ pub(crate) enum Call {
     Open,
     ReadOwner,
     Prepare,
-    Commit(Vec<Bytes>, Position),
+    Commit(Commit),
     Flush { count: u64, closes: bool },
 }
 
@@ -157,15 +156,15 @@ impl Caller {
                 self.is_preparing.store(false, Ordering::Release);
                 Ok(None)
             }
-            Call::Commit(frames, position) => {
+            Call::Commit(Commit { frames, count, frontier, settles }) => {
                 // Opening again would take the control store, without which output must go on.
                 if self.writer().has_expired() && self.writer().renew().await.is_err() {
                     self.writer = None;
                     return Ok(Some(Event::CommitFailed(role)));
                 }
-                let outcome = self.writer().commit(&frames, position).await;
-                let event = self.conclude(outcome, position.count).await?;
-                if matches!(event, Event::Committed(_, confirmed) if confirmed == position.count) {
+                let outcome = self.writer().commit_and_settle(&frames, Position { count, frontier }, settles).await;
+                let event = self.conclude(outcome, count).await?;
+                if matches!(event, Event::Committed(_, confirmed, _) if confirmed == count) {
                     self.process.pending_metrics.lock().committed(role, frames);
                     self.warn_if_spread();
                     self.warning = self.writer().trouble().map(retry::warn_while_kept);
@@ -173,7 +172,7 @@ impl Caller {
                 Ok(Some(event))
             }
             Call::Flush { count, closes } => {
-                let outcome = self.writer().flush(count, closes).await;
+                let outcome = self.writer().flush(count, closes).await.map(|()| Tick::ZERO);
                 self.conclude(outcome, count).await.map(Some)
             }
         }
@@ -184,11 +183,11 @@ impl Caller {
     }
 
     /// What to tell the protocol of a call after which the writer has been given `count` frames.
-    async fn conclude(&mut self, outcome: tarn_connectors::Result<()>, count: u64) -> Result<Event, String> {
+    async fn conclude(&mut self, outcome: tarn_connectors::Result<Tick>, count: u64) -> Result<Event, String> {
         match outcome {
-            Ok(()) => {
+            Ok(settled) => {
                 self.backoff.reset();
-                Ok(Event::Committed(self.role, self.writer().partial().map_or(count, |partial| partial.start)))
+                Ok(Event::Committed(self.role, self.writer().partial().map_or(count, |partial| partial.start), settled))
             }
             Err(Error::Fatal(reason)) => Err(reason),
             Err(error) => {

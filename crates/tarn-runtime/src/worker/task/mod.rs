@@ -195,8 +195,6 @@ impl TaskRunner {
             source.iter_mut().for_each(|source| source.keep_read_mark(share));
         }
         stages.restore(&memo.stages, state).map_err(stop_job)?;
-        // Its first cut has all the steps that it inherits.
-        stages.follow_cuts(Tick::start_of(role.since), Tick::ZERO);
         state.end_step();
         let channels = vec![Vec::new(); job.topology.consumers(role.task).len()];
         let primaries = job.topology.task_count() as u32 / job.settings.workers;
@@ -257,9 +255,7 @@ impl TaskRunner {
     }
 
     pub fn go_live(&mut self, may_repeat_calls: bool) {
-        if may_repeat_calls {
-            self.stages.expect_repeated_calls();
-        }
+        self.stages.expect_failures(may_repeat_calls);
         self.is_live = true;
         self.precedence.go_live();
         self.source.iter_mut().for_each(|source| source.go_live(&self.stages.dormant_partitions()));
@@ -367,12 +363,11 @@ impl TaskRunner {
         self.stages.awaits_answers()
     }
 
-    pub fn awaits_cut(&self) -> bool {
-        self.stages.awaits_cut()
+    pub fn asking(&mut self) -> &mut dyn crate::program::Asking {
+        &mut *self.stages
     }
 
     pub fn choose(&mut self, offer: Offer) -> Option<Bytes> {
-        self.stages.follow_cuts(offer.tick, offer.cut);
         self.has_looked = false;
         let Offer { has_frames, frames_wait, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
         let hold =

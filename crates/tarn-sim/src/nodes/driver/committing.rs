@@ -2,9 +2,8 @@
 
 use super::SimDriver;
 use crate::world::Call;
-use bytes::Bytes;
-use tarn_protocol::worker::Committing;
-use tarn_protocol::{Role, Tick};
+use tarn_protocol::Role;
+use tarn_protocol::worker::{Commit, Committing};
 
 impl Committing for SimDriver<'_> {
     fn open_sink(&mut self, primary: Role) {
@@ -21,13 +20,13 @@ impl Committing for SimDriver<'_> {
         true
     }
 
-    fn commit(&mut self, sink: Role, frames: Vec<Bytes>, count: u64, frontier: Tick) {
-        self.check_split("a transaction", &frames, self.world.setup.config.limits.commit_bytes);
+    fn commit(&mut self, sink: Role, commit: Commit) {
+        self.check_split("a transaction", &commit.frames, self.world.setup.config.limits.commit_bytes);
         if let Some(appender) = self.replicas.get_mut(&sink).and_then(|replica| replica.appender.as_mut()) {
-            return appender.commit(self.world, &frames, count, frontier);
+            return appender.commit(self.world, commit);
         }
         let writer = self.replica(sink).writer.expect("a sink commits only once it is open");
-        self.world.call(self.me, Call::Commit { sink, writer, frames, count, frontier });
+        self.world.call(self.me, Call::Commit { sink, writer, commit });
     }
 
     fn has_writer_failed(&mut self, sink: Role) -> bool {

@@ -10,6 +10,7 @@ mod stepping;
 use super::appender::Appender;
 use super::files::{Files, Name};
 use super::node_of;
+use crate::calls::Calls;
 use crate::event_time::EventTime;
 use crate::job::{self, Rows, Stages};
 use crate::world::{Call, Cargo, Due, Node, Packet, Reply, World};
@@ -60,6 +61,14 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
+    fn calls(&mut self) -> Option<&mut Calls> {
+        self.stages.as_mut()?.calls.as_mut()
+    }
+
+    pub fn has_waiting_calls(&self) -> bool {
+        self.stages.iter().flat_map(|stages| &stages.calls).any(Calls::are_waiting)
+    }
+
     fn apply(&mut self, chunk: &[u8]) {
         job::apply(self.rows.as_mut().expect("changes are applied only once the rows are here"), chunk);
     }

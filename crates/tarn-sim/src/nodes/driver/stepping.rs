@@ -2,19 +2,21 @@
 
 use super::{FRAME_OVERHEAD_BYTES, ROOM_BYTES, Replica, SimDriver};
 use crate::FailureKind;
+use crate::calls::Calls;
 use crate::event_time::EventTime;
 use crate::job;
 use crate::job::Stages;
 use crate::operator::FIX;
 use bytes::Bytes;
 use tarn_protocol::worker::{Offer, StepResult, Stepping};
-use tarn_protocol::{Reliance, Role, TaskId, Watermark};
+use tarn_protocol::{Record, Reliance, Role, TaskId, Tick, Watermark};
 
 impl Stepping for SimDriver<'_> {
     fn start(&mut self, primary: Role, memo: Bytes) {
         let rows = self.replica(primary).rows.take().expect("a primary starts only once its state is here");
         let (event_time, own_memo) = self.world.setup.event_time.then(|| EventTime::start(&memo)).unzip();
-        let stages = Stages::start(&self.world.setup.topology, primary.task, rows, own_memo.unwrap_or(&memo));
+        let mut stages = Stages::start(&self.world.setup.topology, primary.task, rows, own_memo.unwrap_or(&memo));
+        stages.calls = self.world.setup.makes_calls.then(Calls::default);
         let replica = self.replica(primary);
         (replica.stages, replica.event_time) = (Some(stages), event_time);
     }
@@ -37,7 +39,7 @@ impl Stepping for SimDriver<'_> {
         !self.world.chance(self.world.setup.balk_permille)
     }
 
-    fn go_live(&mut self, primary: Role) {
+    fn go_live(&mut self, primary: Role, _: &Record) {
         self.replica(primary).is_live = true;
     }
 
@@ -66,8 +68,17 @@ impl Stepping for SimDriver<'_> {
         }
     }
 
-    fn awaits_answers(&mut self, _: Role) -> bool {
-        self.world.chance(self.world.setup.balk_permille / 8)
+    fn awaits_answers(&mut self, primary: Role) -> bool {
+        self.world.chance(self.world.setup.balk_permille / 8) || self.replica(primary).has_waiting_calls()
+    }
+
+    fn hold_calls(&mut self, primary: Role, tick: Tick) -> bool {
+        self.replica(primary).calls().is_some_and(|calls| calls.hold(tick))
+    }
+
+    fn release_calls(&mut self, primary: Role, settled: Tick) {
+        let calls = self.replica(primary).calls().expect("only a task that has held calls releases any");
+        calls.release(settled).iter().for_each(|trail| self.world.make_call(trail));
     }
 
     fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String> {
