@@ -101,8 +101,8 @@ class Job:
         that has had nothing new for `idle_after`. A record that would take the watermark further ahead of the clock than
         `ahead_at_most`, or else an hour, does not move it.
 
-        A record whose time would be the present in seconds or in milliseconds is a dead letter, or else stops the job,
-        unless the source's times began near zero, or `ahead_at_most` is `timedelta.max`.
+        A record whose time is a date in seconds or in milliseconds is a dead letter, or else stops the job, unless the
+        job has `made_up_times`, or `ahead_at_most` is `timedelta.max`.
         """
         name, format = self._note_source(name, stream, format, start)
         if time is None:
@@ -159,6 +159,15 @@ class Job:
         waits, keeps = (None if it is None else to_timedelta(it) for it in (deadline, remember))
         endpoint = name, id_field, _json.encode({} if fallback is None else fallback), waits, keeps, answered_by_streams
         return Stream(self, self._add(lambda job, _: job.serve(endpoint, format._reader(), format._writer())), request)
+
+    def made_up_times(self) -> None:
+        """Says that the job's event times are made up, as a test's or a simulation's are, and may be in early 1970.
+
+        Event times count microseconds. Without this call, a record whose time is a date from March 1973 to 2099 in seconds
+        or in milliseconds is a dead letter, or else stops the job. As microseconds, those times run from 100 seconds to 68
+        minutes, and from 28 hours to 47 days. Sources, `features` and backfills all go by this.
+        """
+        self._add(lambda job, _: job.made_up_times())
 
     def model(self, path: str | os.PathLike[str], load: Callable[[Path], T]) -> Model[T]:
         """Has each worker call `load(path)` as it starts. Processes whose files differ refuse each other."""

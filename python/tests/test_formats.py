@@ -312,8 +312,10 @@ def test_a_byte_order_mark_is_skipped_before_json_and_kept_in_bytes() -> None:
 
 
 def test_a_time_in_milliseconds_is_a_dead_letter_unless_times_are_made_up() -> None:
-    for ahead_at_most, letters in [(None, 1), (timedelta.max, 0)]:
+    for is_made_up, ahead_at_most, letters in [(False, None, 1), (False, timedelta.max, 0), (True, None, 0)]:
         job = tarn.Job("units", dead_letters="failed")
+        if is_made_up:
+            job.made_up_times()
         job.source("in", int, time=lambda it: it, ahead_at_most=ahead_at_most).sink("out")
         run = TestRun(job)
         run.send("in", int(run.now.timestamp() * 1000) - 1)

@@ -10,7 +10,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
-use tarn::backfill::mistaken_unit;
+use tarn::backfill::refusal_of_time;
 use tarn::backfill::wire::{
     Edge, Examined, Fields, KnownRow, Matching, Request, Source, SourceKind, TimeIn, Trial, entries,
 };
@@ -140,13 +140,14 @@ impl Feed {
 
     /// A live source finds these mistakes by its clock, which in a backfill follows the very times that are wrong.
     fn check_times(&self, now_us: u64) -> Result<()> {
-        let is_made_up = self.source.timing.is_none_or(|timing| timing.ahead_max_us > now_us);
-        let Some((first_us, _)) = self.next_key().filter(|_| !is_made_up) else { return Ok(()) };
+        let is_unbounded = self.source.timing.is_none_or(|timing| timing.ahead_max_us > now_us);
+        let Some((first_us, _)) = self.next_key().filter(|_| !is_unbounded) else { return Ok(()) };
         let stream = &self.source.stream;
-        if let Some(unit) = mistaken_unit(first_us, now_us) {
-            bail!(
-                "the times of stream {stream:?} start at {first_us}, which seems to count {unit}; the job must give microseconds"
-            );
+        // A stray row among real ones is left to the source, which refuses it as a live one does.
+        if self.source.timing.is_some_and(|timing| !timing.is_made_up)
+            && let Some(refusal) = refusal_of_time(&format!("the latest row of stream {stream:?}"), self.latest_us)
+        {
+            bail!(refusal);
         }
         ensure!(
             first_us <= self.latest_us,

@@ -207,6 +207,10 @@ impl Job {
         Ok(())
     }
 
+    fn made_up_times(&self) {
+        self.0.made_up_times();
+    }
+
     fn starting_offsets(&self, stage: &str, offsets: &str) -> PyResult<()> {
         offsets.parse().map(|offsets| self.0.starting_offsets(stage, offsets)).map_err(invalid)
     }

@@ -11,6 +11,7 @@ use crate::message_keys::{KeyEncoding, KeyForm};
 use crate::operators::broadcast::AnyReplica;
 use crate::operators::roles::Roles;
 use crate::operators::shuffle::Inlet;
+use crate::operators::time_unit::MadeUpTimes;
 use crate::outline::StageLinks;
 use crate::pipe::{AnyPipe, Pipe, Reader};
 use crate::ports::Ports;
@@ -52,6 +53,7 @@ pub(crate) struct Graph {
     pub asks_for_dead_letters: bool,
     pub key_encoding: Option<KeyEncoding>,
     pub load_order: LoadOrder,
+    pub made_up_times: MadeUpTimes,
     /// What was wrong with the description. Kept for later, so that describing a job needs no `?` after each stage.
     pub mistakes: Vec<String>,
     /// The job's arguments in which its processes may differ.
@@ -191,6 +193,14 @@ impl Graph {
     /// Whether a watermark reaches `vertex`.
     pub fn has_timed_source(&self, vertex: VertexId) -> bool {
         self.timed_sources().any(|source| self.reaches(source, vertex))
+    }
+
+    /// Whether the job has said that the times which reach `vertex` are made up: for all its stages, or at each timed
+    /// source that leads there.
+    pub fn has_made_up_times(&self, vertex: VertexId) -> bool {
+        let sources = self.timed_sources().filter(|source| self.reaches(*source, vertex));
+        let bounds = sources.filter_map(|source| self.vertices[source.0].watermarks);
+        self.made_up_times.are_declared() || bounds.map(Watermarks::is_unbounded).min().unwrap_or(false)
     }
 
     /// The timed sources whose records meet those of `source`, if that is timed, in a vertex that is `wanted`.

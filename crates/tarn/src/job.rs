@@ -127,6 +127,38 @@ impl Job {
         self.graph.borrow_mut().key_encoding = Some(encoding);
     }
 
+    /// Says that the job's event times are made up, as a test's or a simulation's are, and may be in early 1970.
+    ///
+    /// Event times count microseconds. Without this call, a record whose time is a date from March 1973 to 2099 in seconds or
+    /// in milliseconds is a dead letter, or else stops the job. As microseconds, those times run from 100 seconds to 68
+    /// minutes, and from 28 hours to 47 days. Timed sources, [`features`](Stream::features) and backfills all go by this.
+    ///
+    /// ```
+    /// # use tarn::{Job, Timed, Watermarks, format::Json, testing::TestRun};
+    /// # use std::time::Duration;
+    /// #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    /// struct Minute(u64);
+    ///
+    /// impl Timed for Minute {
+    ///     fn event_time_us(&self) -> u64 {
+    ///         self.0 * 60_000_000
+    ///     }
+    /// }
+    ///
+    /// let job = Job::new("simulation");
+    /// job.made_up_times();
+    /// job.timed_source::<Minute>("read", "in", Json, Watermarks::lagging(Duration::ZERO)).sink("out", Json);
+    ///
+    /// let mut run = TestRun::new(job, 1)?;
+    /// run.send("in", None, b"30");
+    /// run.step()?;
+    /// assert_eq!(run.take_text("out"), ["30"]);
+    /// # Ok::<(), tarn::Error>(())
+    /// ```
+    pub fn made_up_times(&self) {
+        self.graph.borrow().made_up_times.declare();
+    }
+
     fn add_source<T: Data>(
         &self,
         name: &str,
@@ -153,7 +185,7 @@ impl Job {
                 time_of: time_of.clone(),
                 lag_us: watermarks.map_or(0, |watermarks| micros(watermarks.lag)),
                 ahead_max_us: watermarks.map_or(0, |watermarks| micros(watermarks.ahead_max)),
-                early_times: Default::default(),
+                has_made_up_times: wiring.graph.has_made_up_times(wiring.setting.vertex),
                 partitions: None,
                 dormant: BTreeSet::new(),
                 boundary: None,

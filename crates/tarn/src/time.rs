@@ -28,8 +28,8 @@ impl<L: Timed, R: Timed> Timed for Either<L, R> {
 /// Each partition's watermark follows the latest time seen in it, and the lowest of them counts. So a partition that
 /// is far behind, or is held up by a failure, makes windows wait, and never makes its records late.
 ///
-/// A record from [the far future](Self::ahead_at_most) moves no watermark. One whose time would be the present in
-/// seconds or in milliseconds is a dead letter, or else stops the job, unless the source's times began near zero.
+/// A record from [the far future](Self::ahead_at_most) moves no watermark. One whose time is a date in seconds or in
+/// milliseconds is a dead letter, or else stops the job, unless the job has [made-up times](crate::Job::made_up_times).
 #[derive(Clone, Copy, Debug)]
 #[must_use]
 pub struct Watermarks {
@@ -57,10 +57,14 @@ impl Watermarks {
     ///
     /// A watermark never goes back, so one record with a mistaken time would make all later ones late. Therefore a record
     /// that would take it further ahead does not move it, and the status warns. The record itself goes on like any other,
-    /// and its window closes when its time comes. For a stream with made-up times, give `Duration::MAX`,
-    /// which also ends the check of their unit.
+    /// and its window closes when its time comes. For made-up times that run ahead of the clock, give `Duration::MAX`,
+    /// which also ends the check of this source's unit.
     pub fn ahead_at_most(self, ahead: Duration) -> Watermarks {
         Watermarks { ahead_max: ahead, ..self }
+    }
+
+    pub(crate) fn is_unbounded(self) -> bool {
+        micros(self.ahead_max) == MICROS_MAX
     }
 }
 

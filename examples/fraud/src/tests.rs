@@ -6,6 +6,7 @@ use tarn::testing::TestRun;
 
 fn job() -> Job {
     let job = Job::new("fraud");
+    job.made_up_times();
     write_features(
         job.timed_source("read-history", "history", Json, Watermarks::lagging(LAG)),
         job.timed_source("read-payments", "payments", Json, Watermarks::lagging(LAG)),

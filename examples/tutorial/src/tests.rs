@@ -6,14 +6,16 @@ fn a_repeated_ride_counts_once_whatever_fails() -> Result<(), tarn::Error> {
     for seed in 0..20 {
         let mut run = TestRun::with_faults(rides(None), 2, seed)?;
         for id in [1, 1, 2] {
-            let ride = format!(r#"{{"id": {id}, "bike": 7, "dock": "quay", "minutes": 300, "ended_at_s": 70}}"#);
+            let ride =
+                format!(r#"{{"id": {id}, "bike": 7, "dock": "quay", "minutes": 300, "ended_at_s": 1735732810}}"#);
             run.send("rides", None, ride.as_bytes());
             run.step()?;
         }
         run.end_input();
         run.step()?;
         assert_eq!(run.take_text("worn-bikes"), ["7"]);
-        assert_eq!(run.take_text("arrivals"), [r#"{"key":"quay","start_us":60000000,"end_us":120000000,"value":2}"#]);
+        let minute = r#"{"key":"quay","start_us":1735732800000000,"end_us":1735732860000000,"value":2}"#;
+        assert_eq!(run.take_text("arrivals"), [minute]);
     }
     Ok(())
 }
@@ -21,7 +23,7 @@ fn a_repeated_ride_counts_once_whatever_fails() -> Result<(), tarn::Error> {
 #[test]
 fn a_bike_goes_unbooked_if_the_workshop_is_away() -> Result<(), tarn::Error> {
     let mut run = TestRun::new(rides(Some(Http::new("http://127.0.0.1:1")?)), 2)?;
-    run.send("rides", None, br#"{"id": 1, "bike": 7, "dock": "quay", "minutes": 600, "ended_at_s": 70}"#);
+    run.send("rides", None, br#"{"id": 1, "bike": 7, "dock": "quay", "minutes": 600, "ended_at_s": 1735732810}"#);
     run.step_until(|run| run.written("bookings") > 0)?;
     assert_eq!(run.take_text("bookings"), ["[7,null]"]);
     Ok(())

@@ -26,9 +26,10 @@ use wire::Setup;
 /// The watermark of a backfill that has no live job after it, once its files have ended.
 pub const END_US: u64 = u64::MAX - 1;
 
-/// The name of the unit that an event time seems to count, unless that is microseconds.
-pub fn mistaken_unit(time: u64, now_us: u64) -> Option<&'static str> {
-    crate::operators::time_unit::mistaken_unit(time, now_us).map(|(name, _)| name)
+/// Why `holder` may not have this event time, if it counts seconds or milliseconds.
+pub fn refusal_of_time(holder: &str, time: u64) -> Option<String> {
+    use crate::operators::time_unit::{is_in_another_unit, refusal};
+    is_in_another_unit(time).then(|| refusal(holder, time))
 }
 
 /// What gives the offset of the zone with this name, in seconds, at an instant in nanoseconds.

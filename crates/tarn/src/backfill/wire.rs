@@ -57,6 +57,7 @@ pub enum SourceKind {
 pub struct Timing {
     pub lag_us: u64,
     pub ahead_max_us: u64,
+    pub is_made_up: bool,
     /// Whether a source of a later turn carries event time on from it.
     pub hands_over: bool,
 }

@@ -77,8 +77,12 @@ fn profile(graph: &Graph) -> Profile {
         };
         let met = graph.timed_sources_met(id, |_| true);
         let hands_over = met.iter().any(|other| graph.vertices[other.0].turn.number > vertex.turn.number);
-        let timing =
-            |it: crate::Watermarks| Timing { lag_us: micros(it.lag), ahead_max_us: micros(it.ahead_max), hands_over };
+        let timing = |it: crate::Watermarks| Timing {
+            lag_us: micros(it.lag),
+            ahead_max_us: micros(it.ahead_max),
+            is_made_up: graph.has_made_up_times(id),
+            hands_over,
+        };
         Some(Source {
             vertex: id,
             time_reader: graph.backfill.time_readers.get(&stage).cloned(),

@@ -44,6 +44,7 @@ mod sketches;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod unit_check;
 mod unseen;
 mod values;
 
@@ -55,9 +56,8 @@ pub use values::{FeatureValues, Featured};
 use crate::collections::chain::chain_name;
 use crate::context::{Timer, TimerContext};
 use crate::encoding::{Data, decode_element};
-use crate::fault::{Fault, Result};
+use crate::fault::Result;
 use crate::operators::stateful::TimerKind;
-use crate::operators::time_unit::{is_early, mistaken_unit};
 use crate::queryable::Inspection;
 use crate::stream::Stream;
 use crate::succession::{SESSIONS, WINDOWS};
@@ -72,6 +72,7 @@ pub(crate) use sketches::SKETCHES_NAME;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tarn_protocol::VertexId;
+use unit_check::UnitCheck;
 pub(crate) use unseen::Unseen;
 
 impl<T: Data, K: Data> Stream<T, K> {
@@ -97,12 +98,14 @@ impl<T: Data, K: Data> Stream<T, K> {
         // By the clock, a record that is still unread has no use for a history that is too old now.
         let timers = if features.goes_by_records() { TimerKind::ReadMark } else { TimerKind::Expiry };
         let follows_waits = features.goes_by_records() && self.may_wait_for_watermark();
+        let unit_check = UnitCheck::of(&self);
         let answered = self.process_with_timers_of(
             timers,
             name,
             move |record, history: &mut History, cx| {
                 // All of the job's code runs before the history changes, so a dead letter leaves nothing to undo.
                 let (time_us, cells) = features.extract(&record);
+                unit_check.apply(time_us, history).unwrap_or_else(|fault| fault.escape());
                 let answer = add_and_answer(&for_records, history, time_us, cells, cx);
                 Some(Featured { record, features: answer.unwrap_or_else(|fault| fault.escape()) })
             },
@@ -150,15 +153,6 @@ fn add_and_answer<K>(
 ) -> Result<FeatureValues> {
     // Workers' clocks differ, and a key's must not go back when its task moves.
     let now_us = cx.now_us().max(history.seen_us);
-    let has_made_up_times = history.oldest_us().is_some_and(|oldest_us| is_early(oldest_us.max(1)));
-    if let Some(time) = event_time_us.filter(|_| !has_made_up_times)
-        && let Some((unit, micros)) = mistaken_unit(time, now_us)
-    {
-        return Err(Fault::of_record(format!(
-            "a record has the time {time}, which is in 1970. It seems to count {unit}, and Tarn counts microseconds, so \
-             multiply it by {micros}. If its times are made up, start them at a real date"
-        )));
-    }
     history.seen_us = now_us;
     if history.timer_us <= now_us || history.is_idle {
         history.is_idle = false;

@@ -2,7 +2,7 @@
 
 use super::pacing::Pacing;
 use super::roles::Reading;
-use super::time_unit::{EarlyTimes, is_early};
+use super::time_unit::{EarlyTimes, is_early, is_in_another_unit, refusal};
 use super::{Bequest, Operator, Restore};
 use crate::backfill::boundary::Boundary;
 use crate::dead_letter;
@@ -14,7 +14,6 @@ use crate::fusion::Held;
 use crate::lineage::Lineage;
 use crate::pipe::{Pipe, Rank, Tag};
 use crate::step::Step;
-use crate::time::MICROS_MAX;
 use serde::{Serialize, Serializer};
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,9 +41,9 @@ pub(crate) struct Source<T, F> {
     pub time_of: Option<TimeOf<T>>,
     /// How far behind that the watermark is that the record gives its partition.
     pub lag_us: u64,
-    /// How far that watermark may be ahead of the step's clock, and still count. The largest bound stands for made-up times.
+    /// How far that watermark may be ahead of the step's clock, and still count.
     pub ahead_max_us: u64,
-    pub early_times: EarlyTimes,
+    pub has_made_up_times: bool,
     /// Each partition's watermark, once it is known which partitions the task has.
     pub partitions: Option<BTreeMap<u32, Watermark>>,
     /// The partitions that have had no message since they were idle. Unlike idleness, no new primary takes this back.
@@ -71,7 +70,7 @@ fn restored(partitions: BTreeMap<u32, StoredWatermark>) -> BTreeMap<u32, Waterma
     partitions.into_iter().map(|(partition, it)| (partition, watermark(it))).collect()
 }
 
-/// A memo of stored format 19 ends before the early times. Its job goes on with the times that it has had.
+/// A memo of stored format 19 ends before the early times.
 fn read_memo(bytes: &[u8]) -> Result<(Memo, EarlyTimes, Option<Boundary>)> {
     let ((partitions, has_started, dormant), rest): ((Option<_>, _, _), _) = postcard::take_from_bytes(bytes)?;
     let memo: Memo = (partitions.map(restored), has_started, dormant);
@@ -119,8 +118,9 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
             match if fetched.is_truncated { Err(too_large(fetched)) } else { self.format.decode(message) } {
                 Ok(record) => {
                     let event_us = self.time_of.as_ref().map(|time_of| time_of(&record));
-                    if let Some(event_us) = event_us.filter(|_| self.ahead_max_us < MICROS_MAX) {
-                        self.early_times.check(event_us, stream, fetched, step.input.clock_us)?;
+                    if let Some(event_us) = event_us.filter(|it| is_in_another_unit(*it) && !self.has_made_up_times) {
+                        let place = format!("offset {offset} of partition {partition} of stream \"{stream}\"");
+                        return Err(Fault::of_record(refusal(&place, event_us)));
                     }
                     if let (Some(event_us), Some(partitions)) = (event_us, &mut self.partitions) {
                         let watermark = partitions.entry(fetched.partition).or_default();
@@ -164,10 +164,9 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        let ((partitions, has_started, dormant), early_times, boundary) =
+        let ((partitions, has_started, dormant), _, boundary) =
             if from.memo.is_empty() { Default::default() } else { read_memo(from.memo)? };
-        (self.early_times, self.boundary) = (early_times, boundary);
-        (self.partitions, self.dormant) = (partitions, dormant);
+        (self.partitions, self.dormant, self.boundary) = (partitions, dormant, boundary);
         self.pacing.has_started |= has_started;
         Ok(())
     }
@@ -182,7 +181,10 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
         if let Some(boundary) = boundary {
             self.boundary = Some(boundary.inherit(state, self.boundary.take(), portion.parallelism)?);
         }
-        self.early_times = self.early_times.and(early_times);
+        if self.time_of.is_some() && !self.has_made_up_times {
+            let watermarks_us = Vec::from_iter(former.iter().flat_map(BTreeMap::values).map(|it| it.time_us));
+            early_times.check_heir(&self.stream, &watermarks_us, self.lag_us)?;
+        }
         for (partition, watermark) in former.into_iter().flatten() {
             if (self.time_of.is_some() || self.pacing.turn.is_awaited)
                 && partition % portion.parallelism == portion.index
@@ -196,10 +198,9 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        let early_times = self.early_times;
-        let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0 || early_times != EarlyTimes::None;
+        let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0;
         let memo: StoredMemo =
-            (self.partitions.as_ref().map(stored), self.pacing.has_started, self.dormant.clone(), early_times);
+            (self.partitions.as_ref().map(stored), self.pacing.has_started, self.dormant.clone(), EarlyTimes::Checked);
         Ok(match &mut self.boundary {
             Some(boundary) => [postcard::to_stdvec(&memo)?, boundary.cut(state)?].concat(),
             None if has_memo => postcard::to_stdvec(&memo)?,

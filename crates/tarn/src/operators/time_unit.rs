@@ -1,122 +1,113 @@
-//! Notices event times that count seconds or milliseconds, where Tarn counts microseconds.
+//! Refuses event times that count seconds or milliseconds, where Tarn counts microseconds.
 //!
-//! Such times fall in the first weeks of 1970, and so do the made-up times of tests and simulations. But those start near
-//! zero or at a round time, and grow by degrees. See `journal/event-time-units.md`.
+//! Such times fall in the first weeks of 1970, and so do the made-up times of tests and simulations. Nothing in the records
+//! tells the two apart, so a job says if its times are made up. See `journal/event-time-units.md`.
 
 use crate::fault::{Fault, Result};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use tarn_runtime::program::Fetched;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-const SECOND_US: u64 = 1_000_000;
-const HOUR_US: u64 = 3600 * SECOND_US;
-const DAY_US: u64 = 24 * HOUR_US;
-/// From 2002 to 2100. Made-up times may start at a power of ten, and that is a date in 2001.
-const PLAUSIBLE_US: Range<u64> = 1_009_843_200 * SECOND_US..4_102_444_800 * SECOND_US;
-/// An earlier date, before March 1973, is taken for a made-up time. A later one may be real, and so shows nothing.
-const REAL_FROM_US: u64 = 100_000_000 * SECOND_US;
-/// No plausible time in another unit is this large.
-const EARLY_MAX_US: u64 = PLAUSIBLE_US.end / 1000;
-const AHEAD_US: u64 = DAY_US;
+/// From March 1973 to the end of 2099. Smaller numbers, such as 0 and 1, often stand for no time at all.
+const DATES_IN_SECONDS: Range<u64> = 100_000_000..4_102_444_800;
+const DATES_IN_MILLISECONDS: Range<u64> = DATES_IN_SECONDS.start * 1000..DATES_IN_SECONDS.end * 1000;
 
-struct Unit {
-    name: &'static str,
-    micros: u64,
-    /// A made-up time is often a multiple of this, and a real one hardly ever.
-    round_us: u64,
+const ADVICE: &str = "If the job's times are made up, add job.made_up_times()";
+
+/// Whether a job has said that its times are made up. It may say so after it has described the stages that ask.
+#[derive(Clone, Default)]
+pub(crate) struct MadeUpTimes(Arc<AtomicBool>);
+
+impl MadeUpTimes {
+    pub fn declare(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    pub fn are_declared(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
 }
 
-const UNITS: [Unit; 2] = [
-    Unit { name: "seconds", micros: SECOND_US, round_us: SECOND_US },
-    Unit { name: "milliseconds", micros: 1000, round_us: HOUR_US },
-];
+/// Whether `time` is a date in seconds or in milliseconds.
+#[inline]
+pub(crate) fn is_in_another_unit(time: u64) -> bool {
+    time < DATES_IN_MILLISECONDS.end && (time >= DATES_IN_MILLISECONDS.start || DATES_IN_SECONDS.contains(&time))
+}
 
-/// Whether a task has read early times that make sense in no unit. A replay must refuse the same records, so this is in
-/// the source's memo.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Whether times that rise from `time_us` would be refused, now or later.
+pub(crate) fn is_early(time_us: u64) -> bool {
+    (1..DATES_IN_MILLISECONDS.end).contains(&time_us)
+}
+
+/// Why `holder`, such as "a record", may not have `time`, which [is in another unit](is_in_another_unit).
+#[cold]
+pub(crate) fn refusal(holder: &str, time: u64) -> String {
+    let (unit, micros) = if DATES_IN_SECONDS.contains(&time) { ("seconds", 1_000_000) } else { ("milliseconds", 1000) };
+    format!(
+        "{holder} has the event time {time}, which is in 1970. It seems to count {unit}, and Tarn counts microseconds, so \
+         multiply it by {micros}. {ADVICE}"
+    )
+}
+
+/// What a source's memo says of the early times that its task has let through.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) enum EarlyTimes {
-    #[default]
+    /// None that was taken for made up. Up to stored format 25, some in another unit passed all the same.
     None,
-    /// Two that differ, as stored format 23 noted it. Any time may follow.
+    /// Several that were taken for made up, as stored format 23 noted it.
     MadeUp,
     /// Only this one, which may stand for a missing time.
     One(u64),
-    /// Several, so its times are made up. This is the latest that is early.
+    /// Several that were taken for made up, as stored formats 24 and 25 noted it.
     UpTo(u64),
+    /// Only such as today's rule allows. Nothing else is written any more.
+    #[default]
+    Checked,
 }
 
 impl EarlyTimes {
-    pub fn and(self, other: EarlyTimes) -> EarlyTimes {
-        match (self, other) {
-            (EarlyTimes::None, only) | (only, EarlyTimes::None) => only,
-            _ if self == other => self,
-            (EarlyTimes::One(one) | EarlyTimes::UpTo(one), EarlyTimes::One(other) | EarlyTimes::UpTo(other)) => {
-                EarlyTimes::UpTo(one.max(other))
-            }
-            _ => EarlyTimes::MadeUp,
-        }
-    }
-
-    /// Refuses a record whose time, in another unit, is a date between 2002 and tomorrow.
-    #[inline]
-    pub fn check(&mut self, time_us: u64, stream: &str, fetched: &Fetched<'_>, clock_us: u64) -> Result<()> {
-        match is_early(time_us) && *self != EarlyTimes::MadeUp {
-            true => self.check_early(time_us, stream, fetched, clock_us),
-            false => Ok(()),
-        }
-    }
-
-    #[cold]
-    fn check_early(&mut self, time: u64, stream: &str, fetched: &Fetched<'_>, clock_us: u64) -> Result<()> {
-        let stamp_us = fetched.message.timestamp_ms.unwrap_or(0).saturating_mul(1000);
-        let is_mistake = |(_, micros): &(_, u64)| match *self {
-            // Made-up times may reach any date, but do not leap to the very day on which they are sent.
-            EarlyTimes::UpTo(latest) => {
-                latest < time / 2 && [clock_us, stamp_us].iter().any(|now_us| now_us.abs_diff(time * micros) < DAY_US)
-            }
-            _ => true,
+    /// Fails if a task that lived on early times would now begin to set its records aside, while its job seemed to run.
+    ///
+    /// `watermarks_us` are those of its partitions, which follow their times by `lag_us`.
+    pub fn check_heir(self, stream: &str, watermarks_us: &[u64], lag_us: u64) -> Result<()> {
+        let mut latest_us = watermarks_us.iter().filter(|it| **it > 0).map(|it| it.saturating_add(lag_us));
+        let has_early_times = match self {
+            EarlyTimes::Checked => false,
+            EarlyTimes::None | EarlyTimes::One(_) => latest_us.any(is_in_another_unit),
+            EarlyTimes::MadeUp | EarlyTimes::UpTo(_) => latest_us.min().is_none_or(is_early),
         };
-        let Some((unit, micros)) = mistaken_unit(time, clock_us.max(stamp_us)).filter(is_mistake) else {
-            if matches!(self, EarlyTimes::UpTo(_)) || looks_made_up(time) {
-                *self = self.and(EarlyTimes::One(time));
-            }
+        if !has_early_times {
             return Ok(());
-        };
-        Err(Fault::of_record(format!(
-            "offset {} of partition {} of stream \"{stream}\" has the event time {time}, which is in 1970. It seems to count \
-             {}, and Tarn counts microseconds, so multiply it by {}. If its times are made up, give the source the largest \
-             duration as ahead_at_most",
-            fetched.offset, fetched.partition, unit, micros
+        }
+        Err(Fault::new(format!(
+            "stream \"{stream}\" has had event times in the first weeks of 1970, and such times are now taken for seconds or \
+             milliseconds, and refused. {ADVICE}. If they are real, have the job give microseconds, and add that line for \
+             one start only"
         )))
     }
 }
 
-impl Unit {
-    /// A test of windows sends their bounds, and the times on either side of those.
-    fn is_round(&self, time: u64) -> bool {
-        (time + 1) % self.round_us <= 2
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upgrade_is_refused_only_if_the_source_is_still_in_1970() {
+        let (real, lag_us) = (1_800_000_000_000_000, 20_000_000);
+        let is_refused =
+            |memo: EarlyTimes, watermarks_us: &[u64]| memo.check_heir("in", watermarks_us, lag_us).is_err();
+        for made_up in [EarlyTimes::MadeUp, EarlyTimes::UpTo(7)] {
+            // With no partition, within its lag, in its first 100 seconds, between the two ranges, and in one partition.
+            for watermarks_us in [&[][..], &[0], &[5], &[18_000_000_000], &[real, 5]] {
+                assert!(is_refused(made_up, watermarks_us), "{watermarks_us:?}");
+            }
+            assert!(!is_refused(made_up, &[0, real]), "two stand-ins do not make a real job a simulation");
+        }
+        for unnoted in [EarlyTimes::None, EarlyTimes::One(1)] {
+            assert!(is_refused(unnoted, &[real, 946_684_800_000]) && is_refused(unnoted, &[90_000_000]));
+            assert!(!is_refused(unnoted, &[0, 1, 18_000_000_000, real]));
+        }
+        assert!(!is_refused(EarlyTimes::Checked, &[946_684_800_000]));
     }
-}
-
-/// Whether an early time is one that simulations start at, and that no real date is likely to be in another unit.
-fn looks_made_up(time: u64) -> bool {
-    let may_be_real =
-        |unit: &Unit| (REAL_FROM_US..PLAUSIBLE_US.start).contains(&(time * unit.micros)) && !unit.is_round(time);
-    let power = 10u64.pow(time.ilog10());
-    plausible_unit(time).is_none() && (!UNITS.iter().any(may_be_real) || time - power < power / 10_000)
-}
-
-fn plausible_unit(time: u64) -> Option<&'static Unit> {
-    UNITS.iter().find(|unit| PLAUSIBLE_US.contains(&time.saturating_mul(unit.micros)))
-}
-
-/// The name and the microseconds of another unit in which `time` is a date between 2002 and the day after `now_us`.
-pub(crate) fn mistaken_unit(time: u64, now_us: u64) -> Option<(&'static str, u64)> {
-    let unit = plausible_unit(time)?;
-    (!unit.is_round(time) && time * unit.micros < now_us.saturating_add(AHEAD_US)).then_some((unit.name, unit.micros))
-}
-
-/// Zero is not, since it often stands for no time at all.
-pub(crate) fn is_early(time_us: u64) -> bool {
-    (1..EARLY_MAX_US).contains(&time_us)
 }

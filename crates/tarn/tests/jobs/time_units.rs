@@ -1,18 +1,55 @@
-//! Event times that count seconds or milliseconds, and made-up ones that only look so.
+//! Event times that count seconds or milliseconds, and made-up ones that look the same.
 
 use crate::sorted::{Payment, at};
 use crate::{Outcome, send, take};
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
 use std::time::Duration;
-use tarn::format::{Json, RawMessage};
+use tarn::features::{Feature, Features};
+use tarn::format::Json;
 use tarn::testing::TestRun;
 use tarn::{DeadLetter, Job, Watermarks};
 
-const LAGGING: fn() -> Watermarks = || Watermarks::lagging(Duration::from_secs(7200));
+const DAY_S: u64 = 86_400;
+/// The days from 1974 to 2099, as counted from 1970.
+const DAYS: std::ops::Range<u64> = 1461..47_482;
+/// Among them are the start of 1970 in New York, and the times on either side of those that are refused.
+const OTHER_TIMES: [u64; 9] =
+    [0, 1, 5, 99_999_999, 4_102_444_800, 18_000_000_000, 99_999_999_999, 4_102_444_800_000, 1_500_000_000_000_000];
 
-fn job(watermarks: Watermarks) -> Job {
-    let job = Job::new("test");
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Reader {
+    Source,
+    Features,
+    Both,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Says {
+    Nothing,
+    MadeUp,
+    AheadWithoutBound,
+}
+
+/// Each record has a key of its own, unless `keys` is small.
+fn job(reader: Reader, says: Says, keys: u64) -> Job {
+    let (job, lagging) = (Job::new("test"), Watermarks::lagging(Duration::from_secs(7200)));
     job.dead_letters("failed");
-    job.timed_source::<Payment>("read", "in", Json, watermarks).sink("out", Json);
+    let watermarks = if says == Says::AheadWithoutBound { lagging.ahead_at_most(Duration::MAX) } else { lagging };
+    let payments = match reader {
+        Reader::Features => job.source::<Payment>("read", "in", Json),
+        _ => job.timed_source("read", "in", Json, watermarks),
+    };
+    let features = Features::over(["1h"]).time(|it: &Payment| it.at).with("n", Feature::count());
+    let by_time = payments.key_by(move |it| it.at % keys);
+    match reader {
+        Reader::Source => by_time.sink("out", Json),
+        _ => by_time.features("features", features).map("record", |it, _| it.record).sink("out", Json),
+    }
+    if says == Says::MadeUp {
+        job.made_up_times();
+    }
     job
 }
 
@@ -22,117 +59,80 @@ fn in_other_units(run: &TestRun) -> [Payment; 2] {
 }
 
 #[test]
-fn a_time_that_is_the_present_in_another_unit_is_a_dead_letter_that_names_the_unit() -> Outcome {
-    let mut run = TestRun::with_faults(job(LAGGING()), 1, 0)?;
-    let ([millis, seconds], right) = (in_other_units(&run), at(run.now_us()));
-    send(&mut run, "in", [at(0), millis, right, seconds]);
-    let old_ms = 1_500_000_000_123;
-    let value = serde_json::to_vec(&at(old_ms))?;
-    run.send_message("in", &RawMessage { value, timestamp_ms: Some(old_ms + 5), ..RawMessage::default() });
-    run.step()?;
-    assert_eq!(take::<Payment>(&mut run, "out"), [at(0), right]);
-    let letters = take::<DeadLetter>(&mut run, "failed");
-    assert_eq!(letters.len(), 3);
-    for (letter, unit) in letters.iter().zip(["count milliseconds", "count seconds", "count milliseconds"]) {
-        assert!(letter.reason.contains(unit), "{}", letter.reason);
+fn every_day_in_another_unit_is_refused_whatever_came_before_unless_times_are_made_up() -> Outcome {
+    let mut random = SmallRng::seed_from_u64(2);
+    let mut dates = Vec::new();
+    for (unit, per_second) in [("count seconds", 1), ("count milliseconds", 1000)] {
+        let mut date =
+            |day| day * DAY_S * per_second + random.random_range(0..2) * random.random_range(0..DAY_S * per_second);
+        dates.extend(DAYS.map(|day| (date(day), unit)));
+        dates.extend([100_000_000 * per_second, 4_102_444_800 * per_second - 1].map(|edge| (edge, unit)));
+    }
+    dates.shuffle(&mut random);
+    let cases = [
+        (Reader::Source, Says::Nothing),
+        (Reader::Features, Says::Nothing),
+        (Reader::Features, Says::MadeUp),
+        (Reader::Both, Says::MadeUp),
+        (Reader::Both, Says::AheadWithoutBound),
+    ];
+    for (reader, says) in cases {
+        let mut run = TestRun::new(job(reader, says, u64::MAX), 2)?;
+        let dates = &dates[..if reader == Reader::Source { dates.len() } else { 4000 }];
+        for (round, dates) in (0..).zip(dates.chunks(dates.len() / 4)) {
+            let others = Vec::from_iter(OTHER_TIMES.sample(&mut random, 5).copied());
+            send(&mut run, "in", others.iter().copied().chain(dates.iter().map(|it| it.0)).map(at));
+            run.step()?;
+            let mut passed = Vec::from_iter(take::<Payment>(&mut run, "out").iter().map(|it| it.at));
+            let refused = if says == Says::Nothing { dates } else { &[] };
+            let mut expected = Vec::from_iter(others.into_iter().chain(dates[refused.len()..].iter().map(|it| it.0)));
+            [&mut passed, &mut expected].into_iter().for_each(|times| times.sort());
+            assert!(passed == expected, "{reader:?} with {says:?} passed {} of {}", passed.len(), expected.len());
+            let letters = take::<DeadLetter>(&mut run, "failed");
+            assert!(letters.iter().all(|it| it.reason.ends_with("add job.made_up_times()")));
+            for unit in ["count seconds", "count milliseconds"] {
+                let count = letters.iter().filter(|it| it.reason.contains(unit)).count();
+                assert_eq!(count, refused.iter().filter(|it| it.1 == unit).count());
+            }
+            match round % 2 {
+                0 => run.crash()?,
+                _ => run = run.restart_as(job(reader, says, u64::MAX), 1 + round % 3)?,
+            }
+        }
     }
     Ok(())
 }
 
 #[test]
 fn made_up_times_that_began_near_zero_may_reach_any_value_even_after_a_crash_and_a_restart() -> Outcome {
-    let mut run = TestRun::new(job(LAGGING()), 1)?;
+    let mut run = TestRun::new(job(Reader::Source, Says::MadeUp, 1), 1)?;
     let times = in_other_units(&run);
-    send(&mut run, "in", [at(5), at(6), at(times[0].at / 4 * 3)]);
+    send(&mut run, "in", [at(5), at(6)]);
     run.step()?;
     run.cut()?;
     run.crash()?;
     send(&mut run, "in", times);
     run.step()?;
-    let mut run = run.restart_as(job(LAGGING()), 2)?;
+    let mut run = run.restart_as(job(Reader::Source, Says::MadeUp, 1), 2)?;
     send(&mut run, "in", times);
     run.step()?;
-    assert_eq!((run.written("out"), run.written("failed")), (7, 0));
+    assert_eq!((run.written("out"), run.written("failed")), (6, 0));
     Ok(())
 }
 
 #[test]
-fn one_time_that_stands_for_a_missing_one_ends_no_check_even_after_a_crash_and_a_restart() -> Outcome {
-    for sentinel in [1, 946_684_800].map(at) {
-        let mut run = TestRun::new(job(LAGGING()), 1)?;
-        let [millis, seconds] = in_other_units(&run);
-        send(&mut run, "in", [sentinel, millis]);
+fn features_stop_the_job_at_a_key_with_an_early_history_but_not_after_a_stand_in() -> Outcome {
+    let real = 1_500_000_000_000_000;
+    for (history, stops) in [(&[5, 6][..], true), (&[200_000_000], true), (&[0, 1, 1], false), (&[5, 6, real], false)] {
+        let mut run = TestRun::new(job(Reader::Features, Says::MadeUp, 1), 1)?;
+        send(&mut run, "in", history.iter().copied().map(at));
         run.step()?;
-        run.cut()?;
-        run.crash()?;
-        let mut run = run.restart_as(job(LAGGING()), 2)?;
-        send(&mut run, "in", [sentinel, seconds, sentinel, millis]);
-        run.step()?;
-        assert_eq!((run.written("out"), run.written("failed")), (3, 3));
+        let mut run = run.restart_as(job(Reader::Features, Says::Nothing, 1), 1)?;
+        send(&mut run, "in", [at(300_000_000)]);
+        match run.step() {
+            Err(error) => assert!(stops && error.to_string().contains("add job.made_up_times()"), "{error}"),
+            Ok(()) => assert!(!stops && run.written("failed") == 1, "{history:?}"),
+        }
     }
     Ok(())
-}
-
-#[test]
-fn round_times_and_those_that_are_declared_made_up_pass() -> Outcome {
-    let mut run = TestRun::new(job(LAGGING()), 1)?;
-    let times = in_other_units(&run);
-    let round = [times[0].at / 3_600_000_000 * 3_600_000_000, times[1].at / 1_000_000 * 1_000_000];
-    send(&mut run, "in", round.map(at));
-    let mut declared = TestRun::new(job(LAGGING().ahead_at_most(Duration::MAX)), 1)?;
-    send(&mut declared, "in", times);
-    for mut run in [run, declared] {
-        run.step()?;
-        assert_eq!((run.written("out"), run.written("failed")), (2, 0));
-    }
-    Ok(())
-}
-
-#[test]
-fn a_history_in_another_unit_is_dead_letters_whenever_it_is_sent() -> Outcome {
-    let mut run = TestRun::with_faults(job(LAGGING()), 1, 0)?;
-    send(&mut run, "in", [1_500_000_000_123, 1_700_000_000_000, 1_500_000_123, 1_104_537_600].map(at));
-    run.step()?;
-    assert_eq!((run.written("out"), run.written("failed")), (0, 4));
-    Ok(())
-}
-
-#[test]
-fn made_up_times_may_start_at_a_power_of_ten_or_beside_a_windows_bound() -> Outcome {
-    let (power, bound) = (10u64.pow(12), 30 * 60_000_000);
-    for times in [[power + 7, power + 9, power + 86_400_000_123], [bound - 1, bound, bound + 1]] {
-        let mut run = TestRun::new(job(LAGGING()), 1)?;
-        send(&mut run, "in", times.map(at));
-        run.step()?;
-        assert_eq!((run.written("out"), run.written("failed")), (3, 0));
-    }
-    Ok(())
-}
-
-#[test]
-fn neither_old_dates_nor_a_clock_that_was_not_set_end_the_check() -> Outcome {
-    for (first, failed) in [([315_964_800_000, 946_684_800_000], 3), ([315_964_800, 946_684_800], 3), ([5, 6], 2)] {
-        let mut run = TestRun::with_faults(job(LAGGING()), 1, 0)?;
-        let present = in_other_units(&run);
-        send(&mut run, "in", first.map(at));
-        let mut run = run.restart_as(job(LAGGING()), 1)?;
-        send(&mut run, "in", present.into_iter().chain([at(1_500_000_000_123)]));
-        run.step()?;
-        assert_eq!(run.written("failed"), failed, "{first:?}");
-    }
-    Ok(())
-}
-
-/// A simulation could send the very same records, so Tarn cannot refuse them.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "a time in the wrong unit passes")]
-    fn dates_before_2002_in_milliseconds_are_dead_letters() {
-        let mut run = TestRun::new(job(LAGGING()), 1).unwrap();
-        send(&mut run, "in", [at(315_964_800_000), at(946_684_800_000)]);
-        run.step().unwrap();
-        assert_eq!(run.written("failed"), 2, "a time in the wrong unit passes");
-    }
 }

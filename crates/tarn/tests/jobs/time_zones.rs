@@ -28,6 +28,7 @@ impl Timed for At {
 
 fn job(windows: Windows) -> Job {
     let job = Job::new("test");
+    job.made_up_times();
     let times = job.timed_source::<At>("read", "in", Json, Watermarks::lagging(Duration::ZERO)).parallelism(1);
     let (counts, late) = times.key_by(|_| ()).window("count", windows, |count: &mut u64, _| *count += 1);
     counts.sink("out", Json);
