@@ -82,7 +82,18 @@ impl<T: Data, K: Data> Stream<T, K> {
         both.note_keyed_values::<Option<V>>(name);
         both.graph.borrow_mut().editor(name).allow_value::<V>();
         let join = Arc::new(join);
-        both.add_stage(name, move |input, output, wiring| JoinTable::new(input, output, join.clone(), wiring))
+        both.forgetting_deletions()
+            .add_stage(name, move |input, output, wiring| JoinTable::new(input, output, join.clone(), wiring))
+    }
+
+    /// Has the read mark reach the stage that comes next, which forgets deletions by it. No sort need hold the mark back for
+    /// that, since after a stage with state the order of arrival decides.
+    fn forgetting_deletions(self) -> Self {
+        let mut graph = self.graph.borrow_mut();
+        let vertex = self.flow.place(&mut graph).port.vertex;
+        graph.forgetting.push(vertex);
+        drop(graph);
+        self
     }
 
     /// Like [`process`](Self::process), and also shows `on_record` the broadcast state.
@@ -131,6 +142,7 @@ impl<T: Data, K: Data> Stream<T, K> {
             .allow_value::<V>();
         let takes_copy = AtomicBool::new(false);
         self.meet(&broadcast.name, broadcast.changes)
+            .forgetting_deletions()
             .add_stage(&broadcast.name, |input, output, wiring| BroadcastState::new(input, output, wiring))
             .process(name, move |WithBroadcast { record, map }, state, cx| {
                 map.read(|map| match cx.is_trial() {

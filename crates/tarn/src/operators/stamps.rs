@@ -4,7 +4,8 @@
 //! timestamp wins. So the result does not depend on how the partitions raced, and all copies of broadcast state agree.
 //!
 //! For that each entry travels with a [`Stamp`], and each key keeps the winner's in a row. A deleted key keeps its stamp
-//! too, since an older value may yet come in another partition. Only the oldest of very many such stamps are forgotten.
+//! too, since an older value may yet come in another partition. Only the oldest of very many such stamps are forgotten, and
+//! only by the [read mark](tarn_protocol::Watermark::read_us), so never while an older value still waits in the input.
 
 use super::ENGINE_SLOT;
 use super::older_rows::MARK;
@@ -18,7 +19,7 @@ use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
 use tarn_state::{Row, State};
 
-/// How long a deletion is remembered at least, once it has been read. None is forgotten while the changelog is being loaded.
+/// A deletion is remembered until all that was written within this time of its reading has been read too. None is forgotten while the changelog is being loaded.
 const DELETION_KEPT_US: u64 = 3600 * 1_000_000;
 /// How many deletions a task remembers however old they are. Each takes a timer in memory.
 const DELETIONS_KEPT: u64 = 100_000;
@@ -110,8 +111,8 @@ pub(super) struct Winners {
     purge_count: u64,
     /// The [`loaded`](tarn_protocol::Watermark::loaded) from which on the changelog has been read to its end.
     loaded_at: u8,
-    /// As of the last step. It only asks for steps, so no memo has it.
-    is_loaded: bool,
+    /// How far the last step could forget. It only asks for steps, so no memo has it.
+    reached_us: u64,
 }
 
 /// Names the row of a key, for the stage with a slot.
@@ -135,7 +136,7 @@ fn read_memo(slot: u8, memo: &[u8]) -> Result<(u64, Timers)> {
 impl Winners {
     pub fn new(wiring: &Wiring<'_>, row_key: RowKey) -> Winners {
         let loaded_at = wiring.graph.last_turn(wiring.setting.vertex);
-        Winners { slot: 0, row_key, purges: Timers::default(), purge_count: 0, loaded_at, is_loaded: false }
+        Winners { slot: 0, row_key, purges: Timers::default(), purge_count: 0, loaded_at, reached_us: 0 }
     }
 
     /// Whether an entry wins its key, and so must be applied. If so, its stamp is kept.
@@ -159,17 +160,18 @@ impl Winners {
 
     /// Does this step's share of forgetting deletions.
     pub fn purge(&mut self, step: &mut Step<'_>, set_count: usize) -> Result<()> {
-        self.is_loaded = step.watermark.loaded >= self.loaded_at;
-        let (most, now_us) = (if self.is_loaded { step.timers_max(set_count) } else { 0 }, step.input.clock_us);
+        let is_loaded = step.watermark.loaded >= self.loaded_at;
+        self.reached_us = if is_loaded { step.watermark.read_us.min(step.input.clock_us) } else { 0 };
+        let (most, reached_us) = (step.timers_max(set_count), self.reached_us);
         let (mut due, state) = (Vec::new(), step.rows.unwatched());
         let excess = self.purge_count.saturating_sub(DELETIONS_KEPT) as usize;
-        self.purges.fire(state, now_us, most.min(excess), |key| due.push(key.to_vec()))?;
+        self.purges.fire(state, reached_us, most.min(excess), |key| due.push(key.to_vec()))?;
         self.purge_count -= due.len() as u64;
         for key in &due {
             let Some(winner) = self.read(self.slot, state, key)? else { continue };
             match winner.expires_us {
                 None => self.write(state, key, Some(Winner { has_timer: false, ..winner }))?,
-                Some(expires_us) if expires_us > now_us => {
+                Some(expires_us) if expires_us > reached_us => {
                     self.purges.set(expires_us, key);
                     self.purge_count += 1;
                 }
@@ -181,7 +183,7 @@ impl Winners {
     }
 
     pub fn next_timer_us(&self) -> Option<u64> {
-        self.purges.next_us().filter(|_| self.purge_count > DELETIONS_KEPT && (self.is_loaded || self.loaded_at == 0))
+        self.purges.next_us().filter(|due_us| self.purge_count > DELETIONS_KEPT && *due_us <= self.reached_us)
     }
 
     pub fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {

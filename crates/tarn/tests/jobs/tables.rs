@@ -80,6 +80,14 @@ fn assert_only_stamps_are_left(run: TestRun, job: fn() -> Job) -> Outcome {
     Ok(())
 }
 
+/// Sends a deletion to one partition of two, or a value that is older to the other.
+fn send_change(run: &mut TestRun, change: (u32, Option<u8>)) {
+    let partition = u32::from(change.1.is_some());
+    let key = (0..u8::MAX).find(|key| partition_of(&[*key], 2) == partition).map(|key| vec![key]);
+    let (value, timestamp_ms) = (serde_json::to_vec(&change).unwrap(), Some(2000 - u64::from(partition)));
+    run.send_message("changes", &RawMessage { key, value, timestamp_ms, ..RawMessage::default() });
+}
+
 /// Deletes the keys below `count`, and gives how many rows are left after an hour. Then an older value of each of `keys`
 /// comes in another partition, and it gives what those keys have.
 fn after_deletions(count: u32, keys: [u32; 2]) -> Result<(u64, Vec<Option<u8>>), tarn::Error> {
@@ -95,19 +103,13 @@ fn after_deletions(count: u32, keys: [u32; 2]) -> Result<(u64, Vec<Option<u8>>),
             .sink("out", Json);
         job
     };
-    let change = |run: &mut TestRun, change: (u32, Option<u8>)| {
-        let partition = u32::from(change.1.is_some());
-        let key = (0..u8::MAX).find(|key| partition_of(&[*key], 2) == partition).map(|key| vec![key]);
-        let (value, timestamp_ms) = (serde_json::to_vec(&change).unwrap(), Some(2000 - u64::from(partition)));
-        run.send_message("changes", &RawMessage { key, value, timestamp_ms, ..RawMessage::default() });
-    };
     let mut run = TestRun::new(job(), 1)?;
-    (0..count).for_each(|key| change(&mut run, (key, None)));
+    (0..count).for_each(|key| send_change(&mut run, (key, None)));
     let mut run = run.restart_as(job(), 1)?;
     run.advance(Duration::from_secs(3601));
     (0..3).try_for_each(|_| run.step())?;
     let rows = run.rows()?;
-    keys.into_iter().for_each(|key| change(&mut run, (key, Some(1))));
+    keys.into_iter().for_each(|key| send_change(&mut run, (key, Some(1))));
     run.step()?;
     send(&mut run, "in", keys);
     run.step()?;
@@ -123,7 +125,46 @@ fn the_last_deletions_are_remembered_however_old_they_are_and_no_others() -> Out
     Ok(())
 }
 
+#[test]
+fn no_deletion_is_forgotten_while_an_older_value_is_on_its_way() -> Outcome {
+    const COUNT: u32 = 100_500;
+    let (job, (opener, gate)) = (Job::new("test"), watch::channel(false));
+    let gate = Lookup::new(Gate(gate)).timeout(Duration::from_secs(86_400));
+    let changes = job.source::<(u32, Option<u8>)>("read-changes", "changes", Json).parallelism(2);
+    let table = changes.key_by(|change| change.1).lookup("gate", gate, |it| it.1.map(drop), |change, _| change);
+    let keys = job.source("read", "in", Json).key_by(|key: &u32| *key);
+    keys.join_table("join", table.clone(), |key, value| (key, value.copied()))
+        .process_with_broadcast("show", table.broadcast("all"), |(key, value), (): &mut (), all, _| {
+            Some((value, all.get(&key).copied()))
+        })
+        .sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    run.step()?;
+    let (mut random, mut shown) = (fastrand::Rng::with_seed(110), Vec::from_iter((0..20).map(|key| key * 25)));
+    shown.extend((0..20).map(|_| random.u32(..COUNT)));
+    (0..COUNT).for_each(|key| send_change(&mut run, (key, None)));
+    run.step()?;
+    // The older values are written within the hour, and are held up for much longer.
+    run.advance(Duration::from_secs(3000));
+    shown.iter().for_each(|key| send_change(&mut run, (*key, Some(1))));
+    run.step()?;
+    run.advance(Duration::from_secs(9000));
+    (0..3).try_for_each(|_| run.step())?;
+    let rows = run.rows()?;
+    opener.send(true)?;
+    // Once they have been dropped, the deletions beyond the last 100,000 are forgotten, in the table and the broadcast state.
+    let began = std::time::Instant::now();
+    while run.step().and_then(|()| run.rows())? + 900 > rows {
+        assert!(began.elapsed() < Duration::from_secs(60), "deletions were forgotten too soon, or never");
+    }
+    send(&mut run, "in", &shown);
+    run.step()?;
+    assert_eq!(take::<(Option<u8>, Option<u8>)>(&mut run, "out"), [(None, None); 40]);
+    Ok(())
+}
+
 mod known_issues {
+    /// known-110: the older value is written over an hour after the deletion was read.
     #[test]
     #[should_panic(expected = "a deleted key has come back")]
     fn a_deletion_is_remembered_after_any_number_of_others() {
