@@ -336,6 +336,8 @@ pub struct Legacy<'a> {
 /// What a task that goes by event time asks of the runtime, beside watermarks and [`Share`]s.
 #[derive(Clone, Copy)]
 pub struct EventTime {
+    /// Whether it is a source whose records move a watermark.
+    pub is_timed_source: bool,
     /// For a source, how long a partition must have had nothing to read in order to be idle, if it ever is.
     pub idle_after: Option<Duration>,
     /// For a source, whether others wait until it has been read to its end.

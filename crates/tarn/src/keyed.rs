@@ -66,7 +66,8 @@ impl<T: Data, K: Data> Stream<T, K> {
 
     /// Like [`process`](Self::process), but may set timers, for which `on_timer` is called with the key's state.
     ///
-    /// Timers go by the worker's clock, or by [the watermark](TimerContext::set_event_timer_at_us). They fire in the order in which they are due, and never early.
+    /// Timers go by the worker's clock, or by [the watermark](TimerContext::set_event_timer_at_us). A key's timers fire in the order in which they are due,
+    /// and never early. Those that are due by the clock fire before the key's next record, however many others are overdue.
     ///
     /// ```
     /// # use std::time::Duration;

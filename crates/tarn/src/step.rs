@@ -35,6 +35,8 @@ pub(crate) struct Step<'a> {
     pub watermark: Watermark,
     /// If later stages fire timers between the running operator's records: when the first of those timers is due.
     pub horizon_us: Option<u64>,
+    /// Whether no timer may fire, not even before a record of its key, since a table that an upgrade has added is not loaded.
+    pub timers_await_loading: bool,
     /// What a record's rank must be raised by as it leaves the round, so that it comes after those of earlier rounds.
     pub rank_offset: u64,
     /// That of the operator that is running, and those of all.

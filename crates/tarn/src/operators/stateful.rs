@@ -2,6 +2,7 @@
 
 mod circling;
 mod editing;
+mod overdue;
 mod recurring;
 
 use super::deadlines::Deadlines;
@@ -32,7 +33,7 @@ const UNTIMED: &str = "it has an event-time timer, but no watermark arrives; rea
 const NO_FUNCTION: &str = "it has timers that have yet to fire, but no function for them now; keep that function until they \
                            have fired, or have it do nothing if they are not wanted";
 
-/// How many timers may fire between two records of one key and instant. A step cannot end there, so it holds all they give.
+/// How many timers may fire between two records of one key and instant, or of one key before its record. A step cannot end there, so it holds all they give.
 const BETWEEN_PEERS_MAX: usize = 1 << 22;
 
 pub(crate) struct Stateful<U, K, S, F, G> {
@@ -43,6 +44,8 @@ pub(crate) struct Stateful<U, K, S, F, G> {
     due: Due,
     /// How many records it has had in this round.
     record_count: usize,
+    /// If this round has left timers by the clock overdue: the keys that have had theirs fired all the same.
+    caught_up: Option<HashSet<KeyBytes>>,
     /// If the job gave it a function for timers.
     timer_kind: Option<TimerKind>,
 }
@@ -50,7 +53,7 @@ pub(crate) struct Stateful<U, K, S, F, G> {
 /// When a stage's timers by the clock fire.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum TimerKind {
-    /// When they are due, and before any input that waits.
+    /// When they are due, and before any record of their key.
     Clock,
     /// The same, but they are only for forgetting, and give no records.
     Expiry,
@@ -115,7 +118,7 @@ impl<U, K, S: Data + Default, F, G> Stateful<U, K, S, F, G> {
             catalog,
             key,
         };
-        Stateful { output, functions, memory, due: Vec::new(), record_count: 0, timer_kind }
+        Stateful { output, functions, memory, due: Vec::new(), record_count: 0, caught_up: None, timer_kind }
     }
 }
 
@@ -228,12 +231,10 @@ impl<K, S: Data + Default> Memory<K, S> {
         let (state, keys, keeps_lineage) = (step.rows.unwatched(), &mut *step.keys, self.keeps_lineage);
         match (instant, &mut self.deadlines) {
             (Timer::ProcessingTime(due_us), deadlines) => {
-                self.timers.fire_with_times(state, due_us, limit, |Fired { time_us, key, .. }| {
-                    let tag = tag_of(key, keeps_lineage, |key| keys.add(key));
-                    let watermark_us = deadlines.as_ref().map_or(0, |it| it.watermark_of_key(keys.bytes(tag.key)));
-                    // One that gives no records keeps the date that it was given.
-                    let watermark_us = if self.timers_give_records { watermark_us } else { 0 };
-                    due.push(((tag, (instant, time_us.max(watermark_us))), ()));
+                let dating = deadlines.as_ref().filter(|_| self.timers_give_records);
+                self.timers.fire_with_times(state, due_us, limit, |timer| {
+                    let tag = tag_of(timer.key, keeps_lineage, |key| keys.add(key));
+                    due.push(((tag, dated(timer, keys.bytes(tag.key), dating)), ()));
                 })
             }
             (Timer::EventTime(due_us), deadlines) => {
@@ -306,6 +307,12 @@ impl<K, S: Data + Default> Memory<K, S> {
     }
 }
 
+/// A timer by the clock, of `key`. One that gives no records has no `deadlines` here, and keeps the date that it was given.
+#[inline]
+fn dated(timer: Fired<'_>, key: &[u8], deadlines: Option<&Deadlines>) -> Dated {
+    (Timer::ProcessingTime(timer.due_us), timer.time_us.max(deadlines.map_or(0, |it| it.watermark_of_key(key))))
+}
+
 #[inline]
 fn tag_of(timer: &[u8], has_lineage: bool, mention: impl FnOnce(&[u8]) -> KeyId) -> Tag {
     let (lineage, key) = Lineage::of_stored_timer(timer, has_lineage);
@@ -321,6 +328,9 @@ where
 {
     #[inline(always)]
     fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
+        if self.caught_up.is_some() {
+            self.fire_before_record(step, tag)?;
+        }
         let memory = &mut self.memory;
         self.record_count += 1;
         if step.wants_spot_check() {
@@ -396,6 +406,8 @@ where
             }
         }
         circling.put_back(&mut memory.timers);
+        let has_left_some = count >= most && memory.timers.next_us().is_some_and(|due_us| due_us <= until_us);
+        self.caught_up = (has_left_some && !step.timers_await_loading).then(HashSet::default);
         step.input.is_sampled = is_sampled;
         step.count_timers(count);
         Ok(())
@@ -433,6 +445,7 @@ where
         }
         let (memory, record_count) = (&mut self.memory, std::mem::take(&mut self.record_count));
         memory.behind.clear();
+        self.caught_up = None;
         // The step's watermark comes after its records.
         memory.deadlines.iter_mut().for_each(|deadlines| _ = deadlines.follow(step));
         let round_end_us = memory.deadlines.as_ref().and_then(|deadlines| deadlines.round_end_us(step));

@@ -181,6 +181,7 @@ impl Task {
             keeps_lineage: wiring.keeps_lineage(),
             dead_letters: graph.dead_letter_id(wiring.setting.vertex),
             event_time: wiring.follows_event_time().then_some(EventTime {
+                is_timed_source: vertex.watermarks.is_some(),
                 idle_after,
                 is_loaded_first: vertex.turn.is_awaited,
                 has_read_mark: wiring.follows_read_mark(),
@@ -291,6 +292,7 @@ impl Stages for Task {
             randoms: &mut self.randoms,
             watermark,
             horizon_us: None,
+            timers_await_loading: self.awaited_turn > 0,
             rank_offset: 0,
             station: &stations[0],
             stations,

@@ -18,6 +18,7 @@ mod lookups;
 mod messages;
 mod mistakes;
 mod outages;
+mod overdue;
 mod punctuality;
 mod registries;
 mod replays;

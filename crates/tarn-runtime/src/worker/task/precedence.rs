@@ -1,7 +1,8 @@
 //! Whether a task's next step is for its timers alone.
 //!
-//! A step fires only so many timers, so after a stall its records would pass those that fell due meanwhile. But on a worker
-//! whose rounds are all slow, some timer is always late, and input must still have its turn.
+//! A step fires only so many timers, and beyond those the overdue ones of its records' keys. So after a stall the timers come
+//! first, or else other keys' would be late, and one step might have to fire very many. But on a worker whose rounds are
+//! all slow, some timer is always late, and input must still have its turn.
 
 /// A timer that is later than this is fired in a step without records. Ordinary rounds are far shorter.
 const LATENESS_MAX_US: u64 = 100_000;
@@ -129,16 +130,5 @@ mod tests {
             !is_timers_turn
         };
         assert_eq!(Vec::from_iter((0..30).map(takes_input)), Vec::from_iter((0..30).map(|step| step > 10)));
-    }
-
-    mod known_issues {
-        use super::*;
-
-        /// record-303.
-        #[test]
-        #[should_panic(expected = "input passes them")]
-        fn timers_come_first_after_five_stalls_with_single_steps_between() {
-            assert!(!turns_between_stalls(5).contains(&true), "input passes them");
-        }
     }
 }

@@ -13,12 +13,14 @@
 //!
 //! Time is only an argument here, so the same structure follows a watermark for windows.
 
+mod overdue;
 mod removal;
 
 use super::ENGINE_SLOT;
 use crate::encoding::{put_field, take_field};
 use crate::fault::{Fault, Result};
 use crate::step::KeyBytes;
+use overdue::Overdue;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -121,6 +123,8 @@ pub(crate) struct Timers {
     changed_pages: BTreeSet<usize>,
     /// The pages that stored format 19 wrote, which merged no runs. Cuts read them in turn, so that theirs are merged too.
     unmerged_pages: Range<usize>,
+    /// Only while some keys' timers fire out of turn.
+    overdue: Option<Box<Overdue>>,
 }
 
 #[derive(Clone, Default)]
@@ -169,6 +173,9 @@ impl Timers {
         let turn = Turn { due_us, serial: self.counts.next_serial };
         self.counts.next_serial += 1;
         self.latest_us = self.latest_us.max(due_us);
+        if let Some(overdue) = &mut self.overdue {
+            overdue.add(turn, Fired { due_us, time_us, key });
+        }
         if due_us >= self.open_until_us {
             self.append(turn, time_us, key)
         } else {
@@ -185,11 +192,16 @@ impl Timers {
 
     /// The memory that it takes, beside its rows.
     pub fn size_bytes(&self) -> usize {
-        self.closed_bytes + self.open.bytes.capacity() + self.strays.capacity() * size_of::<Stray>()
+        let overdue_bytes = self.overdue.as_ref().map_or(0, |overdue| overdue.size_bytes());
+        overdue_bytes + self.closed_bytes + self.open.bytes.capacity() + self.strays.capacity() * size_of::<Stray>()
     }
 
     pub fn next_us(&self) -> Option<u64> {
-        self.next_turns().into_iter().chain([self.next_unread()]).flatten().min().map(|turn| turn.due_us)
+        self.next_turn().map(|turn| turn.due_us)
+    }
+
+    fn next_turn(&self) -> Option<Turn> {
+        self.next_turns().into_iter().chain([self.next_unread()]).flatten().min()
     }
 
     /// Removes the timers that are due by `now_us`, up to `limit` of them, and gives `fired` their keys in order.
@@ -202,8 +214,21 @@ impl Timers {
         &mut self,
         state: &mut State,
         now_us: u64,
-        mut limit: usize,
+        limit: usize,
         mut fired: impl FnMut(Fired<'_>),
+    ) -> Result<()> {
+        match self.overdue {
+            None => self.fire_in_turn(state, now_us, limit, |_, timer| fired(timer)),
+            Some(_) => self.fire_untaken(state, now_us, limit, &mut fired),
+        }
+    }
+
+    fn fire_in_turn(
+        &mut self,
+        state: &mut State,
+        now_us: u64,
+        mut limit: usize,
+        mut fired: impl FnMut(Turn, Fired<'_>),
     ) -> Result<()> {
         let last_due = Turn { due_us: now_us, serial: u64::MAX };
         while limit > 0 {
@@ -213,8 +238,8 @@ impl Timers {
             if open < stray.min(closed) {
                 self.open.fire_through(stray.min(closed), &mut limit, &mut fired);
             } else if stray < closed {
-                let Reverse((Turn { due_us, .. }, time_us, key)) = self.strays.pop().expect("it has the next turn");
-                fired(Fired { due_us, time_us, key: &key });
+                let Reverse((turn, time_us, key)) = self.strays.pop().expect("it has the next turn");
+                fired(turn, Fired { due_us: turn.due_us, time_us, key: &key });
                 limit -= 1;
             } else if let Some(mut run) = (closed < end).then(|| self.take_run(closed)).flatten() {
                 let next_closed = self.next_closed().map_or(end, |turn| turn.min(end));
@@ -316,6 +341,7 @@ impl Timers {
 
     /// Brings the rows up to date, and gives the stage's part of the memo.
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
+        self.drop_taken();
         for _ in 0..CUT_RUNS / PAGE_RUNS as usize {
             let first = self.unmerged_pages.next().and_then(|page| self.pages.get(page)?.unread);
             first.map_or(Ok(()), |first| self.read(first, state))?;
@@ -350,8 +376,7 @@ impl Timers {
                 break;
             }
             let run = self.take_run(turn).expect("a small run is a stored one");
-            let timers = std::iter::successors(run.peek(), |(.., rest)| Run::first_of(rest));
-            self.strays.extend(timers.map(|(turn, timer, _)| Reverse((turn, timer.time_us, timer.key.into()))));
+            self.strays.extend(run.unfired().map(|(turn, timer)| Reverse((turn, timer.time_us, timer.key.into()))));
             self.spent.extend(run.stored.map(|(number, _)| number));
             scattered_bytes += left_bytes;
         }
@@ -425,6 +450,10 @@ impl Run {
         Run::first_of(self.bytes.get(self.fired_bytes..)?)
     }
 
+    fn unfired(&self) -> impl Iterator<Item = (Turn, Fired<'_>)> {
+        std::iter::successors(self.peek(), |(.., rest)| Run::first_of(rest)).map(|(turn, timer, _)| (turn, timer))
+    }
+
     fn left_bytes(&self) -> usize {
         self.bytes.len() - self.fired_bytes
     }
@@ -443,9 +472,9 @@ impl Run {
         Some((turn, timer, rest))
     }
 
-    fn fire_through(&mut self, end: Turn, limit: &mut usize, fired: &mut impl FnMut(Fired<'_>)) {
-        while let Some((_, timer, rest)) = self.peek().filter(|(turn, ..)| *turn <= end && *limit > 0) {
-            fired(timer);
+    fn fire_through(&mut self, end: Turn, limit: &mut usize, fired: &mut impl FnMut(Turn, Fired<'_>)) {
+        while let Some((turn, timer, rest)) = self.peek().filter(|(turn, ..)| *turn <= end && *limit > 0) {
+            fired(turn, timer);
             self.fired_bytes = self.bytes.len() - rest.len();
             *limit -= 1;
         }

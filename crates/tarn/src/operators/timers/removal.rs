@@ -1,6 +1,6 @@
 //! Taking some keys' timers out, for an edit. Nothing finds a timer by its key, so this looks through them all.
 
-use super::{Run, Timers};
+use super::{Fired, Run, Timers, Turn};
 use crate::editing::Editing;
 use crate::fault::Result;
 use std::cmp::Reverse;
@@ -13,6 +13,8 @@ impl Timers {
     ///
     /// A run keeps the bytes of the timers that have fired, so one in which an unwanted timer has fired is replaced too.
     pub fn remove(&mut self, it: &mut Editing<'_>, unwanted: &dyn Fn(&[u8]) -> bool) -> Result<Vec<Vec<u8>>> {
+        self.drop_taken();
+        self.overdue = None;
         while let Some(first) = self.next_unread() {
             self.read(first, it.state)?;
             it.pause()?;
@@ -29,19 +31,23 @@ impl Timers {
             }
         }
         for turn in turns {
-            let old = self.take_run(turn).expect("it has just been seen");
-            let (mut left, mut bytes) = (&old.bytes[old.fired_bytes..], Vec::with_capacity(old.left_bytes()));
-            while let Some((_, timer, rest)) = Run::first_of(left) {
-                match unwanted(timer.key) {
-                    true => removed.push(timer.key.to_vec()),
-                    false => bytes.extend_from_slice(&left[..left.len() - rest.len()]),
-                }
-                left = rest;
-            }
-            self.spent.extend(old.stored.map(|(number, _)| number));
-            self.shelve(Run { bytes, ..Run::default() });
+            self.rewrite(turn, |_, timer| unwanted(timer.key).then(|| removed.push(timer.key.to_vec())).is_none());
         }
         Ok(removed)
+    }
+
+    /// Replaces the closed run that has this turn by one with only the timers that it `keeps`, and none that has fired.
+    pub(super) fn rewrite(&mut self, turn: Turn, mut keeps: impl FnMut(Turn, Fired<'_>) -> bool) {
+        let old = self.take_run(turn).expect("it has just been seen");
+        let (mut left, mut bytes) = (&old.bytes[old.fired_bytes..], Vec::with_capacity(old.left_bytes()));
+        while let Some((turn, timer, rest)) = Run::first_of(left) {
+            if keeps(turn, timer) {
+                bytes.extend_from_slice(&left[..left.len() - rest.len()]);
+            }
+            left = rest;
+        }
+        self.spent.extend(old.stored.map(|(number, _)| number));
+        self.shelve(Run { bytes, ..Run::default() });
     }
 
     /// The same where each timer is a key and nothing more.

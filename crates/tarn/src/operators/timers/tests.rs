@@ -90,6 +90,48 @@ fn merged_timers_fire_as_a_sorted_list_would_have_them_through_restores() {
 }
 
 #[test]
+fn timers_that_fire_out_of_turn_fire_once_and_leave_the_others_their_turns() {
+    for seed in 0..6 {
+        let (mut subject, mut random) = (Subject::new(), fastrand::Rng::with_seed(seed));
+        // A timer's date is its number, and that gives its key.
+        let keys = [3, 300, 30_000][seed as usize % 3];
+        let key_of = |number: u64| (number % keys).to_le_bytes();
+        for now_us in (0..600).map(|step| 100_000 + step * 1000 - step % 7 * 300) {
+            for _ in 0..if random.u8(..100) == 0 { 3000 } else { random.usize(..20) } {
+                let due_us = now_us - 2000 + if random.bool() { 5000 } else { random.u64(..50_000) };
+                subject.set_count += 1;
+                subject.timers.set_dated(due_us, subject.set_count, &key_of(subject.set_count));
+                subject.model.insert((due_us, subject.set_count));
+            }
+            let Subject { timers, model, state, set_count, .. } = &mut subject;
+            let (limit, count) = (random.choice([0, 8, 8, 8, 100, 400]).unwrap(), model.len());
+            let due_count = model.range(..(now_us + 1, 0)).count();
+            let in_turn = |it: Fired<'_>| assert_eq!(model.pop_first(), Some((it.due_us, it.time_us)));
+            assert!(timers.fire_with_times(state, now_us, limit, in_turn).is_ok());
+            assert_eq!(count - model.len(), limit.min(due_count));
+            for key in (0..random.usize(..4)).map(|_| key_of(set_count.saturating_sub(random.u64(..3000)))) {
+                let mut fired = Vec::new();
+                while let Some(due_us) = timers.next_of_key(state, (&key, false), 0, now_us).ok().unwrap() {
+                    assert!(timers.fire_of_key(state, &key, due_us, |it| fired.push((it.due_us, it.time_us))).is_ok());
+                }
+                assert_eq!(fired, Vec::from_iter(model.extract_if(..(now_us + 1, 0), |it| key_of(it.1) == key)));
+            }
+            assert_eq!(timers.next_us(), model.first().map(|(due_us, _)| *due_us));
+            if random.u8(..8) == 0 {
+                let (memo, _) = subject.cut();
+                if random.u8(..4) == 0 {
+                    subject.restore(&memo);
+                }
+            }
+        }
+        let Subject { timers, model, state, .. } = &mut subject;
+        let in_turn = |it: Fired<'_>| assert_eq!(model.pop_first(), Some((it.due_us, it.time_us)));
+        assert!(timers.fire_with_times(state, u64::MAX, usize::MAX, in_turn).is_ok() && timers.overdue.is_none());
+        subject.finish();
+    }
+}
+
+#[test]
 fn timers_of_stored_format_19_open_and_are_merged() {
     const RUNS: u32 = 20_000;
     let mut subject = Subject::new();
