@@ -10,7 +10,7 @@
 | A server compressed its answers, and all were refusals | No `Accept-Encoding` was sent | It is `identity` |
 | A service was asked about `b'4000'`, `Currency.EUR` and `None` | `Request` called `str` on everything | Bytes are decoded, an enum gives its value, and a parameter that is `None` is left out. Anything else with no text of its own fails its record |
 
-**What is left** are bare numbers, and empty answers to calls that write. A whole `12` and a `123` that was cut off are the same bytes, and so are "done" and a body that was lost. Only asking again can tell them apart.
+**What is left,** as a contract with a test that pins it, are bare numbers, and empty answers to calls that write. A whole `12` and a `123` that was cut off are the same bytes, and so are "done" and a body that was lost. Only asking again can tell them apart.
 That was tried for empty answers with a `Content-Type`, and it sent every such POST twice (fixes-603). A server that is so simple is unlikely to heed an `Idempotency-Key`, so the cure is worse. To refuse those answers would refuse all that such a server says.
 
 For reads it was built for numbers too, and the longer of two answers counted. That doubled the calls to any plain `http.server`: at a limit of 50 calls a second, 98 of 150 records timed out (fixes-902).

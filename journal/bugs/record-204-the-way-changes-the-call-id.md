@@ -7,7 +7,7 @@
 **Cause.** What a stage emits is known by the record at hand, and by its place among that record's results. A call left before the step that chose those was safe, and a step that is taken afresh may choose otherwise.
 No rule for naming records can end that, since Tarn cannot see that two results of a stage mean one payment.
 
-**Fix.** A call waits until a complete cut has its step, if a stage on its way can choose: one with the job's own state, a `flat_map`, a session window, or a merge of two copies of a stream.
+**First fix.** A call waits until a complete cut has its step, if a stage on its way can choose: one with the job's own state, a `flat_map`, a session window, or a merge of two copies of a stream.
 Where cuts are rarer than the silence, the task asks for one. A call that only reads does not wait: a GET, a Python function that takes no id, and whatever a service declares so.
 
 | option | why not |
@@ -20,6 +20,8 @@ None of those three was built.
 
 **Cost.** In a quiet job, 100 such calls left 125 ms after their steps at the median, and 230 ms at most, against 1 and 5 (one run each, on crowded cores). Such calls also stand still while cuts do, as when etcd is away.
 
-**What is left.** A job that has failed goes on from its last committed output, and not from its last cut, since a remedy must be free to choose the rest afresh. A call that was made after that output can then get another id. So can any after going back to a savepoint, if chance chooses otherwise.
+**What that left.** A job that has failed goes on from its last committed output, and not from its last cut. A call that was made after that output could then get another id. So could any after going back to a savepoint, if chance chose otherwise.
 
-**Tests.** `test_a_rollback_changes_no_key_of_a_call_whose_way_chance_chose`, in `python/tests/test_call_ids.py`. The next one there is expected to fail.
+**Fix.** The wait for a cut is gone. A write [waits for a sink's commit](../settled-calls.md), which a mend keeps too, and after such a stage it is [named by its author](../named-calls.md).
+
+**Tests.** `python/tests/test_call_ids.py`, `python/tests/test_charges.py` and `crates/tarn/tests/jobs/call_names.rs`.

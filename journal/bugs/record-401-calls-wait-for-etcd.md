@@ -1,4 +1,4 @@
-# record-401 and clients-407: without etcd, calls that may write are not made (open)
+# record-401 and clients-407: without etcd, calls that may write were not made
 
 **Found by** the check of clients' requests and the test of the connectors, both at 52b77b7e.
 
@@ -7,7 +7,7 @@ With a GET it gave all 12, and so did dd40b911 with the POST.
 
 **Cause.** Since [record-204](record-204-the-way-changes-the-call-id.md), such a call waits until a complete cut has its step, and a cut is complete only once etcd has stored it.
 
-**Why it is not fixed.** A call may leave once no rollback can take its step afresh. A rollback goes to the last cut, or to the furthest tick that a sink has committed. These ways out were thought through, and none was built.
+**Options.** A call may leave once no rollback can take its step afresh. A rollback goes to the last cut, or to the furthest tick that a sink has committed. These ways out were thought through.
 
 | option | why not |
 | --- | --- |
@@ -17,4 +17,6 @@ With a GET it gave all 12, and so did dd40b911 with the POST.
 | Note the frontier in the ledger, and roll back no further | Nothing fences the ledger. A replaced primary could note a later frontier after the leader had read it, and then call |
 | Time the calls out | The job would take a service for down that it never asked |
 
-**Test.** `test_a_call_that_may_write_is_made_while_etcd_is_away`, in `python/tests/test_outages.py`, is expected to fail. It also shows that a lookup with no id goes on.
+**Fix.** The third, which cost less than it had seemed to: [a write waits for a commit of the frontier](../settled-calls.md).
+
+**Test.** `test_a_call_that_may_write_is_made_while_etcd_is_away`, in `python/tests/test_outages.py`.

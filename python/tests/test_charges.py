@@ -1,10 +1,10 @@
 """On real processes and stores, the output shows just the charges that were made."""
 
-import json
 import os
 import random
 import signal
 from pathlib import Path
+from typing import Any
 
 import pytest
 import tarn
@@ -51,6 +51,10 @@ def begin_charge(job: Launcher, folder: Path, number: int) -> None:
     wait_for(lambda: any(call[0] == number for call in calls(folder)))
 
 
+def await_newcomer(job: Launcher, workers: list[Any]) -> None:
+    wait_for(lambda: {it["pid"] for it in job.status().get("workers", [])} - {it["pid"] for it in workers})
+
+
 def check(job: Launcher, folder: Path, count: int) -> None:
     """Every call about a payment had the one amount that the output shows, and one key of its own."""
     for number in range(1, count + 1):
@@ -70,8 +74,7 @@ def test_no_failure_changes_a_charge_that_has_been_made(tmp_path: Path, way: str
             begin_charge(job, tmp_path, number)
             for worker in workers if fault == "rollback" else [chance.choice(workers)]:
                 os.kill(worker["pid"], signal.SIGKILL)
-            killed = {it["pid"] for it in workers}
-            wait_for(lambda old=killed: {it["pid"] for it in job.status().get("workers", [])} - old)  # type: ignore[misc]
+            await_newcomer(job, workers)
         job.await_protection()
         begin_charge(job, tmp_path, 3)
         # No output has been committed, so only the calls keep the mended job from choosing afresh.
@@ -93,8 +96,8 @@ def test_a_mend_that_would_charge_another_amount_or_name_is_refused(tmp_path: Pa
     for old, new in ("id=lambda it: it[0]", "id=lambda it: it"), ("ask=lambda it: it", "ask=lambda it: (it[0], 5)"):
         with launch(tmp_path, NAMED.replace(old, new), *RARE_CUTS) as job:
             assert "replay" in wait_for(lambda: settled(job))
-    once = PADDED + "import functools\n@functools.cache\ndef first():\n    return int(open('calls').read().split()[1])\n"
-    once += "AMOUNT = first()\npay(padded.filter(lambda it: it[1] == AMOUNT), id=lambda it: it[0])"
+    [(_, amount, _)] = calls(tmp_path)
+    once = f"{PADDED}pay(padded.filter(lambda it: it[1] == {amount}), id=lambda it: it[0])"
     with launch(tmp_path, once, *RARE_CUTS) as job:
         check(job, tmp_path, 1)
 
@@ -151,7 +154,7 @@ def test_a_function_that_takes_the_key_needs_a_name_after_a_choice_unless_it_onl
 
 def test_names_are_compared_as_keys_are() -> None:
     with running(charges(id="number")) as run:
-        run.send("in", *({"number": json.loads(it)} for it in ["1", '"1"', "1.0", "null"]))
+        run.send("in", *({"number": it} for it in [1, "1", 1.0, None]))
         run.step_until("out", 4)
         assert len(set(run.take("out"))) == 4
         run.send("in", {"number": "1"})
