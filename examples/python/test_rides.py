@@ -26,7 +26,7 @@ def test_an_impossible_ride_wears_nothing(tarn_run: Callable[..., TestRun]) -> N
     run = tarn_run(rides)
     run.send("rides", Ride(1, 7, "quay", 9999, NOON), Ride(2, 7, "quay", 10, NOON))
     [letter] = run.take("failed")
-    assert letter["reason"].startswith("ValueError: the ride is impossibly long (rides.py, line 37)")
+    assert letter["reason"].startswith("ValueError: the ride is impossibly long (rides.py, line 43)")
     assert run.take("worn-bikes") == []
 
 

@@ -55,8 +55,14 @@ def await_newcomer(job: Launcher, workers: list[Any]) -> None:
     wait_for(lambda: {it["pid"] for it in job.status().get("workers", [])} - {it["pid"] for it in workers})
 
 
+def await_failure(job: Launcher, words: str) -> None:
+    """A mended job shows the last failure until it has begun."""
+    wait_for(lambda: words in settled(job))
+
+
 def check(job: Launcher, folder: Path, count: int) -> None:
     """Every call about a payment had the one amount that the output shows, and one key of its own."""
+    job.await_protection()
     for number in range(1, count + 1):
         (folder / f"answer-{number}").touch()
     assert sorted(job.values("out", count)) == sorted([number, amount] for number, amount, _ in calls(folder))
@@ -80,7 +86,7 @@ def test_no_failure_changes_a_charge_that_has_been_made(tmp_path: Path, way: str
         # No output has been committed, so only the calls keep the mended job from choosing afresh.
         (tmp_path / "broken").touch()
         (tmp_path / "answer-1").touch()
-        assert "ZeroDivisionError" in wait_for(lambda: settled(job))
+        await_failure(job, "ZeroDivisionError")
     (tmp_path / "broken").unlink()
     with launch(tmp_path, WAYS[way] + "\nMENDED = True", *flags, parallelism=2) as job:
         check(job, tmp_path, 3)
@@ -92,10 +98,10 @@ def test_a_mend_that_would_charge_another_amount_or_name_is_refused(tmp_path: Pa
         job.await_protection()
         begin_charge(job, tmp_path, 1)
         job.send("in", 1)
-        assert "a second record with one key has the id 1 within a day" in wait_for(lambda: settled(job))
+        await_failure(job, "a second record with one key has the id 1 within a day")
     for old, new in ("id=lambda it: it[0]", "id=lambda it: it"), ("ask=lambda it: it", "ask=lambda it: (it[0], 5)"):
         with launch(tmp_path, NAMED.replace(old, new), *RARE_CUTS) as job:
-            assert "replay" in wait_for(lambda: settled(job))
+            await_failure(job, "replay")
     [(_, amount, _)] = calls(tmp_path)
     once = f"{PADDED}pay(padded.filter(lambda it: it[1] == {amount}), id=lambda it: it[0])"
     with launch(tmp_path, once, *RARE_CUTS) as job:
@@ -114,7 +120,7 @@ def test_a_savepoint_keeps_the_names_and_each_waiting_calls_key(tmp_path: Path) 
     with launch(tmp_path, NAMED, "--dir", "third", "--from", "named", parallelism=3) as job:
         check(job, tmp_path, 2)
         job.send("in", 2)
-        assert "has the id 2 within a day" in wait_for(lambda: settled(job))
+        await_failure(job, "has the id 2 within a day")
 
 
 def test_a_job_that_has_stopped_at_a_post_without_a_name_goes_on_with_one(tmp_path: Path) -> None:
@@ -124,8 +130,9 @@ def test_a_job_that_has_stopped_at_a_post_without_a_name_goes_on_with_one(tmp_pa
         job.await_protection()
         job.tarn("checkpoint")
         job.send("in", 1)
-        assert "Add id=" in wait_for(lambda: settled(job))
+        await_failure(job, "Add id=")
     with launch(tmp_path, code.replace("attempts_max=1{}", "attempts_max=1, id=lambda it: it[0]")) as job:
+        job.await_protection()
         assert job.values("out", 1) == [1]
 
 

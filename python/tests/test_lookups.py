@@ -154,7 +154,7 @@ def test_a_post_that_is_answered_with_nothing_is_sent_once(tarn_run: Start, noth
 
 def test_a_number_with_no_length_is_whole_where_the_connection_ends(tarn_run: Start) -> None:
     """It has the same bytes as a longer one that was cut off, and to ask again would double every such call."""
-    assert answers_of_a_closing_server(tarn_run, [b"12", b"123"], 2) == [[12], [123]]
+    assert answers_of_a_closing_server(tarn_run, [b"12", b"123"], 2) == [12, 123]
 
 
 @pytest.mark.parametrize(

@@ -121,7 +121,7 @@ def loom(arguments):
     links.sink(named("links"))
     knots = links.map(lambda link: link.knot, name="strip").key_by(lambda link: f"asked-{link.draw % 211}").parallelism(5)
     finish = lambda link, outcome: (link, (None, None) if isinstance(outcome, tarn.Unanswered) else outcome)
-    one = knots.lookup(oracle, ask=lambda link: link.sum if link.draw % 16 == 1 else None, finish=finish, id="sum", name="ask", timeout=0.2).process(asked)
+    one = knots.lookup(oracle, ask=lambda link: link.sum if link.draw % 16 == 1 else None, finish=finish, id=lambda link: link.sum, name="ask", timeout=0.2).process(asked)
     other = links.key_by(lambda link: f"plain-{link.knot.draw % 4999}").parallelism(2).process(plain)
     one.sink(named("branches"))
     other.sink(named("branches"))

@@ -5,7 +5,7 @@
 //! the rest, so a record that is handled again never meets itself.
 
 use crate::collections::MapState;
-use crate::encoding::{Data, encode_checked_key};
+use crate::encoding::{Data, encode_checked_key, encode_key, needs_key_check};
 use crate::fault::{Fault, Result};
 use crate::service::CallId;
 use crate::stream::Stream;
@@ -16,8 +16,9 @@ use xxhash_rust::xxh3::xxh3_128;
 
 /// Services commonly keep an idempotency key for this long.
 const NAME_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);
+pub(crate) const MAP_NAME: &str = "tarn-ids";
 /// By the two halves of their hashes.
-const NAMES: MapState<(u64, u64), ()> = MapState::new("ids").time_to_live(NAME_MEMORY);
+const NAMES: MapState<(u64, u64), ()> = MapState::new(MAP_NAME).time_to_live(NAME_MEMORY);
 
 type NameOf<T> = Arc<dyn Fn(&T) -> Result<u128> + Send + Sync>;
 
@@ -113,8 +114,8 @@ impl<T: Data, K: Data> Stream<T, K> {
 }
 
 fn encoded<I: Data>(id: &I) -> Result<Vec<u8>> {
-    let mut name = Vec::new();
-    encode_checked_key(id, &mut name).map(|()| name)
+    let (mut name, encode) = (Vec::new(), if needs_key_check::<I>() { encode_checked_key } else { encode_key });
+    encode(id, &mut name).map(|()| name)
 }
 
 /// It is no dead letter, since a name that is too coarse would set aside every later charge.
