@@ -10,7 +10,8 @@ const TOKEN_KEY = "tarn-token";
 /** An answer other than 200. A spare coordinator's says where the leader is. */
 export class Refusal extends Error {
   constructor(status, { error, leader }) {
-    super(error ?? `the answer was ${status}`);
+    // The job's own words for a wrong token are about the command's flags.
+    super(status === 401 ? "this needs a valid token, which is the job's read token or its admin token" : (error ?? `the answer was ${status}`));
     this.leader = leader;
     this.wantsToken = [401, 403].includes(status);
   }

@@ -2,7 +2,8 @@
 // as they branch. Below it, the tasks of the chosen vertex.
 
 import { aside, byId, html, meter, places, show, table } from "./dom.js";
-import { counted, eventTime, short, sum, whole } from "./format.js";
+import { counted, duration, eventTime, short, sum, whole } from "./format.js";
+import { NOTABLE_LAG_MS, measuredVertices } from "./known.js";
 import { arrange, arrow, drawLayers } from "./layout.js";
 import { failedStage, keyName } from "./stages.js";
 
@@ -18,7 +19,8 @@ export function showGraph({ status, chosen }) {
   const { layers, paths } = arrange(nodesOf(status.vertices));
   const isDown = (layers.length - 2) * VERTEX_PIXELS + STREAMS_PIXELS > byId("graph").parentElement.clientWidth;
   const branches = status.vertices.map((vertex, id) => arrange(chainsOf(vertex, id)));
-  const draw = (node) => (node.vertex ? box(node, branches[node.index], status, chosen) : stream(node));
+  const measured = measuredVertices(status);
+  const draw = (node) => (node.vertex ? box(node, branches[node.index], measured[node.index], status, chosen) : stream(node));
   byId("vertices").className = isDown ? "down" : "across";
   byId("vertices").style.setProperty("--layers", layers.length);
   show(byId("vertices"), drawLayers(layers, draw));
@@ -34,15 +36,18 @@ export function showGraph({ status, chosen }) {
   show(byId("tasks"), chosen.vertex && tasks(status, Number(chosen.vertex), chosen.tasks === chosen.vertex));
 
   byId("bottleneck").className = status.bottleneck ? "notice warn" : "aside";
-  show(byId("bottleneck"), verdict(status));
+  show(byId("bottleneck"), verdict(status, measured));
 }
 
-function verdict({ bottleneck, state, vertices, error }) {
+function verdict({ bottleneck, state, vertices, error, lag_ms }, measured) {
   const hot = vertices[bottleneck?.vertex]?.hot_keys[0];
   const key = hot && hot.key !== null && [" The hottest key is ", keyName(hot), `, with ${hot.percent}% of the vertex's records.`];
   if (bottleneck) return [html("b", "Bottleneck: "), bottleneck.words, key];
   if (error) return "No task is running.";
-  return state === "running" ? "No bottleneck: nothing is held up, and every worker has time to spare." : "Not every task is live.";
+  if (state !== "running") return "Not every task is live.";
+  if (lag_ms === undefined || measured.includes(false)) return "It is not known yet whether anything is held up.";
+  if (lag_ms >= NOTABLE_LAG_MS) return `Input has waited ${duration(lag_ms)}, and no one task has been found to hold it up so far.`;
+  return "No bottleneck: nothing is held up, and every worker has time to spare.";
 }
 
 /** Input streams, vertices, and then outputs. A stream that several vertices read or write is drawn once. */
@@ -83,23 +88,24 @@ function chainsOf({ stages, stage_inputs }, vertex) {
   return chains;
 }
 
-function box({ id, index, vertex }, { layers }, status, chosen) {
+function box({ id, index, vertex }, { layers }, isMeasured, status, chosen) {
   const { parallelism, load, lag, queued, event_time, awaits_watermark } = vertex;
   const [failed, skew] = [failedStage(status), skewOf(tasksOf(status, index))];
   const deadLetters = sum(status.stages, (it) => (it.vertex === index && it.total?.dead_letters) || 0);
   const mark = vertex.stages.includes(failed) ? "broken" : status.bottleneck?.vertex === index && "limiting";
   const chain = ({ id, stages }) => html("span.stages", { id }, stages.map((stage) => html("span", { is: stage === failed && "failed" }, stage)));
   const fact = (name, value, kind) => html("span.gauge", name, html("span.fact", { is: kind }, value));
+  const gauge = (name, percent, kind) => (isMeasured ? html("span.gauge", name, meter(percent, kind)) : fact(name, "–"));
   const late = sum(event_time, (stage) => stage.late_records);
   const watermarkUs = Math.min(...event_time.map((stage) => stage.watermark_us ?? 0));
   return html(
     "button.vertex",
     { id, "data-vertex": index, "aria-pressed": chosen.vertex === String(index), is: mark },
     html("span", { is: layers.flat().length > 1 && "branches" }, drawLayers(layers, chain)),
-    html("b", short(load.records_per_second), html("small", " records/s")),
+    html("b", isMeasured ? short(load.records_per_second) : "–", html("small", " records/s")),
     fact("tasks", whole(parallelism)),
-    html("span.gauge", "busy", meter(load.busy_percent)),
-    html("span.gauge", "pushed back", meter(load.pushed_back_percent, "warn")),
+    gauge("busy", load.busy_percent),
+    gauge("pushed back", load.pushed_back_percent, "warn"),
     vertex.source && fact("lag", lag === null ? "–" : whole(lag)),
     queued > 0 && fact("queued", whole(queued)),
     awaits_watermark && event_time.length > 0 && fact("watermark", watermarkUs ? eventTime(watermarkUs).slice(-8) : "none yet"),

@@ -1,13 +1,26 @@
-// The history's three lists: checkpoints, errors and committed output.
+// The history's lists: checkpoints, errors, committed output and dead letters.
 
 import { aside, byId, html, show, table } from "./dom.js";
 import { bytes, duration, timeOfDay, whole } from "./format.js";
 
+/** The list that is being pointed at. On a touch screen `:hover` would stay after the finger has left. */
+let held = null;
+for (const list of [byId("output"), byId("letters")]) {
+  list.addEventListener("pointerenter", () => (held = list));
+  list.addEventListener("pointerleave", () => (held = null));
+}
+
 export function showLogs({ history, status }) {
   show(byId("checkpoints"), savepoint(status, history), checkpoints(history.checkpoints.toReversed(), status));
   show(byId("errors"), history.errors.length > 0 ? history.errors.toReversed().map(error) : aside("None has been logged."));
-  if (byId("output").matches(":hover")) return;
-  show(byId("output"), history.output.length > 0 ? history.output.toReversed().map(message) : aside("This leader has seen none yet."));
+  const letters = history.dead_letters ?? [];
+  byId("letters").parentElement.hidden = letters.length === 0 && !status.dead_letters;
+  showMessages(byId("output"), history.output);
+  showMessages(byId("letters"), letters);
+}
+
+function showMessages(list, all) {
+  if (list !== held) show(list, all.length > 0 ? all.toReversed().map(message) : aside("This leader has seen none yet."));
 }
 
 function savepoint({ savepoint }, { now_unix_ms }) {

@@ -9,13 +9,15 @@ import { showInput } from "./input.js";
 import { showLogs } from "./logs.js";
 import { showRecoveries } from "./recoveries.js";
 import { showStages } from "./stages.js";
-import { askForState, forgetAnswer, showStateForm } from "./state.js";
+import { askForState, forgetAnswer, forgetRefusal, showStateForm } from "./state.js";
 import { showNotices, showSummary } from "./summary.js";
 import { showWorkers } from "./workers.js";
 
 const INTERVAL_MS = 1000;
 /** A large job's status is a megabyte or more, and is asked for less often. */
 const INTERVAL_MS_PER_WORKER = 4;
+/** A hidden tab still shows its title. */
+const HIDDEN_INTERVAL_MS = 5000;
 const THEME_KEY = "tarn-theme";
 const PARTS = [showSummary, showGraph, showStages, showInput, showStateForm, showChart, showRecoveries, showWorkers, showLogs];
 
@@ -49,11 +51,16 @@ function draw() {
 async function refresh() {
   try {
     view.askedAtMs = Date.now();
-    const status = await get("status");
+    const answer = await get("status");
+    const isLed = answer.coordinators.some((it) => it.leader);
+    // The page says that its figures are as of the last leader's answer, and a launcher that has just started has none.
+    const { warnings, error, coordinators } = answer;
+    const status = isLed || !view.ledAtMs ? answer : { ...view.status, warnings, error, coordinators };
     const failures = (it) => it?.takeovers + it?.rollbacks;
     if (view.trouble || failures(status) !== failures(view.status)) view.killTrouble = null;
+    if (status.state === "running" && isLed && (view.stale || view.status?.state !== "running")) forgetRefusal();
     [view.status, view.trouble, view.askedAtMs, view.answeredAtMs] = [status, null, null, Date.now()];
-    if (status.coordinators.some((it) => it.leader)) view.ledAtMs = view.answeredAtMs;
+    if (isLed) view.ledAtMs = view.answeredAtMs;
     // Between two leaders the launcher has a status and no history.
     view.history = await get("history").catch(() => view.history);
     if (!view.status.workers.some((worker) => worker.name === view.chosen.worker)) delete view.chosen.worker;
@@ -108,7 +115,7 @@ addEventListener("resize", draw);
 setInterval(() => view.askedAtMs && !view.stale && draw(), INTERVAL_MS / 2);
 
 for (;;) {
-  if (!document.hidden) await refresh().catch(reportError);
-  const intervalMs = Math.max(INTERVAL_MS, INTERVAL_MS_PER_WORKER * (view.status?.workers.length ?? 0));
-  await new Promise((resolve) => setTimeout(resolve, intervalMs));
+  await refresh().catch(reportError);
+  const intervalMs = Math.max(document.hidden ? HIDDEN_INTERVAL_MS : INTERVAL_MS, INTERVAL_MS_PER_WORKER * (view.status?.workers.length ?? 0));
+  await new Promise((resolve) => setTimeout((document.onvisibilitychange = resolve), intervalMs));
 }

@@ -2,6 +2,7 @@
 
 import { aside, byId, html, meter, show, table } from "./dom.js";
 import { duration, share, whole } from "./format.js";
+import { measuredVertices } from "./known.js";
 
 const KEYS_SHOWN = 5;
 
@@ -22,7 +23,7 @@ export function showStages({ status }) {
 }
 
 function counts(status) {
-  const failed = failedStage(status);
+  const [failed, measured] = [failedStage(status), measuredVertices(status)];
   const figure = (field) => ({ total, last_minute: recent }) => [
     recent[field] > 0 && html("span.tag.warn", { title: "Of the records of the last minute" }, share(recent[field], recent.records)),
     total ? whole(total[field]) : "–",
@@ -31,7 +32,7 @@ function counts(status) {
   const counters = ({ total }) => Object.entries(total?.counters ?? {}).map(counter);
   const columns = {
     Stage: ({ stage }) => [stage, stage === failed && html("span.tag.bad", "failed")],
-    Busy: (it) => meter(it.busy_percent),
+    Busy: (it) => (measured[it.vertex] ? meter(it.busy_percent) : "–"),
     "#Dead letters": figure("dead_letters"),
     ...(status.vertices.some((vertex) => vertex.awaits_watermark) && { "#Late records": figure("late_records") }),
     ...(status.stages.some((it) => counters(it).length > 0) && { Counters: (it) => html("span.counters", counters(it)) }),
@@ -42,11 +43,11 @@ function counts(status) {
   return table(columns, status.stages.toSorted((a, b) => trouble(b) - trouble(a) || tenths(b) - tenths(a)));
 }
 
-export const keyName = ({ key }) => (key === null ? html("small", "not shown") : html("code.key", { title: key }, key || '""'));
+export const keyName = ({ key }) => (key === null ? html("small", "not shown") : html("code.key", { title: key }, key));
 
-function keys({ vertices }) {
+function keys({ vertices, state }) {
   const all = vertices.flatMap(({ hot_keys, stages }) => hot_keys.map((hot) => ({ ...hot, stage: stages[0] })));
-  if (all.length === 0) return aside("No key stands out.");
+  if (all.length === 0) return aside(state === "running" ? "No key stands out." : "Not every task is live.");
   const shown = all.sort((a, b) => b.percent - a.percent).slice(0, KEYS_SHOWN);
   const columns = {
     Key: keyName,

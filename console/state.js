@@ -13,6 +13,8 @@ export function showStateForm({ status: { vertices } }) {
 }
 
 export const forgetAnswer = () => show(byId("answer"));
+/** For when the job runs again, since that may have been the reason. */
+export const forgetRefusal = () => byId("answer").querySelector(".notice")?.remove();
 
 export async function askForState(event) {
   event.preventDefault();
@@ -21,11 +23,13 @@ export async function askForState(event) {
   try {
     const response = await post("state", JSON.stringify({ stage: stage.value, key: key.value }));
     const answer = JSON.parse(await response.text(), keepDigits);
-    const { state, truncated, cut, worker, role } = answer;
-    const whose = [html("b", answer.stage), " for ", html("code", JSON.stringify(answer.key))];
+    const { state, also, truncated, cut, worker, role } = answer;
+    const name = ({ key, type }) => [html("code", JSON.stringify(key)), type && ` (${type})`];
+    const whose = [html("b", answer.stage), " for ", name(answer)];
     show(
       byId("answer"),
       aside([whose, `, as of cut ${cut}, from the ${role} on ${worker} at ${timeOfDay(Date.now())}.`]),
+      also?.map((other) => aside(["The same text could be ", name(other), ", which has state too. Give text in quotes, or use tarn state --type."])),
       html("pre", indent(state)),
       state.value === null && aside("No value is stored: either the stage has never had this key, or its value is the default, such as 0."),
       truncated && aside("There may be more; see tarn state --limit."),

@@ -3,11 +3,11 @@
 import { BASE, Refusal } from "./api.js";
 import { bar, byId, html, places, show } from "./dom.js";
 import { bytes, counted, duration, short, sum, timeOfDay, whole } from "./format.js";
+import { NOTABLE_LAG_MS, isHeard, measuredVertices } from "./known.js";
 
 const TONES = { running: "good", failed: "bad", stopped: "calm", cancelled: "calm" };
 /** A latency older than this is no longer the present one. */
 const FRESH_MS = 5000;
-const NOTABLE_LAG_MS = 2000;
 const TASKS_SHOWN = 6;
 /** For this long a recovery is told of at the top of the page. */
 const NEWS_MS = 60_000;
@@ -36,16 +36,16 @@ function protection({ protected: isProtected, promotable, tolerate, job }) {
 
 const figure = (name, value, note, tone) => html("div.figure", { is: tone }, html("h2", name), html("b", value), html("small", note));
 
-function input({ vertices, workers }) {
-  const isUnheard = ({ vertex, role, load }) => vertices[vertex].source && role === "primary" && !load;
-  if (workers.some((worker) => worker.tasks.some(isUnheard))) return figure("Input", "–", "not every source is live");
+function input(status) {
+  const [{ vertices }, measured] = [status, measuredVertices(status)];
+  if (vertices.length === 0 || vertices.some(({ source }, index) => source && !measured[index])) return figure("Input", "–", "not every source is live");
   const rate = sum(vertices.filter((vertex) => vertex.source), (vertex) => vertex.load.records_per_second);
   return figure("Input", `${short(rate)}/s`, `records; ${counted(sum(vertices, (it) => it.parallelism), "task")}`);
 }
 
 function deadLetters({ dead_letters, stages }) {
   const recent = sum(stages, (it) => it.last_minute.dead_letters);
-  const note = `last minute: ${short(recent)}`;
+  const note = dead_letters === null && recent === 0 ? "not known yet" : `last minute: ${short(recent)}`;
   return figure("Dead letters", dead_letters === null ? "–" : short(dead_letters), note, recent > 0 && "warn");
 }
 
@@ -53,7 +53,8 @@ function lag({ vertices, lag_ms, error }) {
   if (error) return figure("Lag", "–", "nothing is being read");
   const sources = vertices.filter((vertex) => vertex.source);
   const total = sum(sources, (source) => source.lag ?? 0);
-  return figure("Lag", duration(lag_ms), total > 0 ? `about ${short(total)} records wait` : "of the oldest input", lag_ms >= NOTABLE_LAG_MS && "warn");
+  if (lag_ms === undefined) return figure("Lag", "–", "not known yet");
+  return figure("Lag", duration(lag_ms), total > 0 ? `${sources.some((it) => it.lag === null) ? "over" : "about"} ${short(total)} records wait` : "of the oldest input", lag_ms >= NOTABLE_LAG_MS && "warn");
 }
 
 function delay(_, { latencies, commit_delays, now_unix_ms }) {
@@ -63,9 +64,9 @@ function delay(_, { latencies, commit_delays, now_unix_ms }) {
 }
 
 function workers({ workers }) {
-  const busiest = Math.max(0, ...workers.map((worker) => worker.busy_percent));
+  const busiest = workers.some(isHeard) ? `; busiest ${Math.max(...workers.map((worker) => worker.busy_percent))}%` : "";
   const [hosts, zones] = ["host", "zone"].map((place) => new Set(workers.flatMap((worker) => worker[place] ?? [])).size);
-  return figure("Workers", whole(workers.length), `${counted(hosts, "host")}${zones ? `, ${counted(zones, "zone")}` : ""}; busiest ${busiest}%`);
+  return figure("Workers", whole(workers.length), `${counted(hosts, "host")}${zones ? `, ${counted(zones, "zone")}` : ""}${busiest}`);
 }
 
 function checkpoint({ last_checkpoint: last, checkpoints }, { now_unix_ms }) {

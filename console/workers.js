@@ -2,6 +2,7 @@
 
 import { aside, byId, html, meter, show, table } from "./dom.js";
 import { bytes, duration, whole } from "./format.js";
+import { isHeard } from "./known.js";
 
 const ROWS_MAX = 12;
 const ROWS_BESIDE_SQUARES = 5;
@@ -34,6 +35,7 @@ function square(worker, chosen) {
 }
 
 function rows(workers, chosen, onProbation) {
+  const size = (name) => ({ counters }) => (name in counters ? bytes(counters[name]) : "–");
   const columns = {
     Worker: ({ name, host, pid, leaving, silent_ms }) => [
       html("button.plain", { title: `process ${pid} on ${host}` }, name),
@@ -42,12 +44,12 @@ function rows(workers, chosen, onProbation) {
       silent_ms > 0 && html("span.tag.bad", `silent for ${duration(silent_ms)}`),
     ],
     ...(workers.some((worker) => worker.zone) && { Zone: (worker) => worker.zone ?? "–" }),
-    Busy: (worker) => meter(worker.busy_percent),
+    Busy: (worker) => (isHeard(worker) ? meter(worker.busy_percent) : "–"),
     "#Primaries": (worker) => countOf(worker, "primary"),
     "#Standbys": (worker) => [joining(countOf(worker, "joining")), countOf(worker, "standby")],
-    "#State in memory": ({ counters }) => bytes(counters.state_memory_bytes ?? 0),
-    "#On disk": ({ counters }) => bytes(counters.disk_used_bytes ?? 0),
-    "#Disk free": ({ counters }) => bytes(counters.disk_free_bytes ?? 0),
+    "#State in memory": size("state_memory_bytes"),
+    "#On disk": size("disk_used_bytes"),
+    "#Disk free": size("disk_free_bytes"),
   };
   return table(columns, workers, ({ name }) => ({ "data-worker": name, is: name === chosen.worker && "chosen" }));
 }

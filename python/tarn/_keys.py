@@ -106,7 +106,7 @@ class StoredKeys:
 
 def _fits(stored: Any, hint: Any) -> bool:
     """Whether the hint allows that type, as `float` does `int`, and any class its subclasses."""
-    cls, wanted = _class_of(stored) or object, _class_of(hint) or object
+    cls, wanted = class_of(stored) or object, class_of(hint) or object
     if cls is wanted is tuple and len(typing.get_args(stored)) == len(typing.get_args(hint)):
         pairs = zip(typing.get_args(stored), typing.get_args(hint), strict=True)
         return all(any(_fits(part, it) for it in _hints.members(of_part)) for part, of_part in pairs)
@@ -144,15 +144,15 @@ def _type_of(key: object) -> Any:
 
 
 def _is_vague(hint: Any) -> bool:
-    return hint is tuple or _class_of(hint) is None
+    return hint is tuple or class_of(hint) is None
 
 
-def _class_of(hint: Any) -> type | None:
+def class_of(hint: Any) -> type | None:
     """Gives nothing unless the hint tells what class its values have as keys."""
     if typing.get_origin(hint) is typing.Annotated:
-        return _class_of(typing.get_args(hint)[0])
+        return class_of(typing.get_args(hint)[0])
     if isinstance(hint, typing.NewType):
-        return _class_of(hint.__supertype__)
+        return class_of(hint.__supertype__)
     cls = typing.get_origin(hint) or hint
     if not isinstance(cls, type) or cls in (Any, object) or getattr(cls, "_is_protocol", False):
         return None
@@ -163,13 +163,13 @@ def _class_of(hint: Any) -> type | None:
 
 def _may_be_one_key(one: Any, other: Any) -> bool:
     """A whole key that is text, such as a member of a `StrEnum`, loses its class. A part of a key keeps it."""
-    return all(issubclass(_class_of(it) or object, str) for it in (one, other)) or _may_be_equal(one, other)
+    return all(issubclass(class_of(it) or object, str) for it in (one, other)) or _may_be_equal(one, other)
 
 
 def _may_be_equal(one: Any, other: Any) -> bool:
     if len(_hints.members(one)) > 1 or len(_hints.members(other)) > 1:
         return any(itertools.starmap(_may_be_equal, itertools.product(_hints.members(one), _hints.members(other))))
-    first, second = _class_of(one), _class_of(other)
+    first, second = class_of(one), class_of(other)
     if first is None or second is None or types.NoneType in (first, second):
         return True
     if first is second is tuple:

@@ -110,7 +110,7 @@ class Job:
         name: str,
         version: int,
         dead_letters: str | None,
-        parsers: tuple[Callable[[str, str], tuple[object, str]], Callable[[str, str | None, bool, str], object]],
+        parsers: tuple[object, Callable[[str, str | None, bool, str], object]],
         checks: tuple[Callable[[str, int, bytes], str | None], object],
         type_hints: Callable[[], str],
     ) -> None: ...

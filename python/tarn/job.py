@@ -2,11 +2,9 @@
 
 import argparse
 import asyncio
-import contextlib
 import functools
 import inspect
 import itertools
-import json
 import os
 import sys
 from collections.abc import Callable, Iterable, Mapping
@@ -14,9 +12,9 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal, NoReturn, TypeVar
 
-import msgspec
 from tarn import _ambient, _classes, _columns, _editing, _hints, _json, _keys, _native, _process, _sources, _vetting
 from tarn._initial import Initial, Migration
+from tarn._spelling import KeyReader
 from tarn._succession import Succession
 from tarn._time import Duration, Time, to_micros, to_timedelta
 from tarn.context import CONTEXT
@@ -274,7 +272,7 @@ class Job:
             raise _native.PlanError(f'job "{self.name}" cannot run: {"; and ".join(mistakes)}')
         hints = functools.partial(_columns.describe, self._key_types, self._value_types)
         succession = Succession(self.version, self._key_checks, self._value_checks, self._record_checks)
-        parsers, checks = (self._parse_key, self._parse_value), (self._check_default, succession)
+        parsers, checks = (KeyReader(self._key_types, self._key_checks), self._parse_value), (self._check_default, succession)
         job = _native.Job(self.name, self.version, self.dead_letters, parsers, checks, hints)
         made: list[Any] = []
         for call in self._calls:
@@ -320,23 +318,6 @@ class Job:
             if asyncio.iscoroutine(result := function()):
                 asyncio.run_coroutine_threadsafe(result, event_loop()).result()
         _classes.settle()
-
-    def _parse_key(self, stage: str, given: str) -> tuple[object, str]:
-        """A shell has only text. So unless the key is known to be text, text that is JSON is read as JSON."""
-        key, key_type = json.loads(given), self._key_types.get(stage, self._broadcast_types.get(stage, [Any])[0])
-        if isinstance(key, str) and key_type is not str:
-            with contextlib.suppress(ValueError):
-                key, given = json.loads(key), key
-        if key_type is bytes:
-            key = str(key).encode()
-        else:
-            key_type = tuple if key_type is Any and isinstance(key, list) else key_type
-            try:
-                # From the text, since a float may have fewer digits than a Decimal.
-                key = msgspec.json.decode(given, type=key_type)
-            except msgspec.DecodeError:
-                key = msgspec.convert(key, key_type)
-        return key, _json.shown(key)
 
     def _parse_value(self, stage: str, collection: str | None, is_map_key: bool, given: str) -> object:
         """See `Interpreter::parse_value`."""

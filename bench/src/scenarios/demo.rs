@@ -2,7 +2,7 @@
 
 use crate::run::{Options, Report, Run};
 use anyhow::{Context, Result};
-use std::io::{IsTerminal, stdin};
+use std::io::{IsTerminal, stderr, stdin};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -19,11 +19,15 @@ const VISIT_MAX: Duration = Duration::from_secs(120);
 pub fn run(mut options: Options) -> Result<Report> {
     (options.progress, options.warm_up) = (Duration::from_secs(1), Duration::from_secs(2));
     options.engine.extra_flags.push("--kill-button".into());
-    let is_attended = stdin().is_terminal() && options.seconds.is_none();
+    let is_attended = (stdin().is_terminal() || stderr().is_terminal()) && options.seconds.is_none();
     let half = options.duration_or(20) / 2;
     eprintln!("{INTRODUCTION}");
     let report = Run::conduct("demo", &options, |run| {
         run.say(format_args!("the console is at {}, with a button that kills a worker", run.engine.url));
+        match is_attended {
+            true => run.say("it stays up after the crash, so there is no hurry"),
+            false => run.say(format_args!("it goes in {} s; to keep it longer, run make demo ARGS='--seconds 300'", 2 * half.as_secs())),
+        }
         run.hold_for_visitor(after(half))?;
         let status = run.engine.await_well()?;
         let busiest = status.workers.iter().max_by_key(|worker| worker.primaries().count());
@@ -44,8 +48,10 @@ pub fn run(mut options: Options) -> Result<Report> {
 fn linger(run: &mut Run) -> Result<()> {
     let (url, seconds) = (&run.engine.url, VISIT_MAX.as_secs());
     run.say(format_args!("your turn, for up to {seconds} s: kill workers at {url}, and press Enter for the check"));
-    let (enter, is_late) = (thread::spawn(|| stdin().read_line(&mut String::new())), after(VISIT_MAX));
-    run.hold_for_visitor(|| enter.is_finished() || is_late())
+    // The end of an input that is no terminal is nobody's Enter.
+    let enter = stdin().is_terminal().then(|| thread::spawn(|| stdin().read_line(&mut String::new())));
+    let is_late = after(VISIT_MAX);
+    run.hold_for_visitor(|| enter.as_ref().is_some_and(|it| it.is_finished()) || is_late())
 }
 
 fn after(duration: Duration) -> impl Fn() -> bool {

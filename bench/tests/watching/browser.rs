@@ -96,6 +96,15 @@ impl Browser {
         self.command(&format!("{}/click", self.element(selector)?), json!({})).map(drop)
     }
 
+    /// As a finger does.
+    pub fn tap(&self, selector: &str) -> Result<()> {
+        let middle = "(it.scrollIntoView(), (({ x, y }) => ({ x: x + 20, y: y + 10 }))(it.getBoundingClientRect()))";
+        let point = self.evaluate(&format!("((it) => {middle})(document.querySelector({selector:?}))"))?;
+        self.devtools("Emulation.setTouchEmulationEnabled", json!({ "enabled": true }))?;
+        self.devtools("Input.dispatchTouchEvent", json!({ "type": "touchStart", "touchPoints": [point] }))?;
+        self.devtools("Input.dispatchTouchEvent", json!({ "type": "touchEnd", "touchPoints": [] })).map(drop)
+    }
+
     pub fn type_in(&self, selector: &str, text: &str) -> Result<()> {
         self.command(&format!("{}/value", self.element(selector)?), json!({ "text": text })).map(drop)
     }

@@ -172,6 +172,7 @@ fn a_reader_sees_a_locked_job_and_is_asked_for_the_admin_token_to_kill_a_worker(
     browser.await_text("#token", "needs a valid token")?;
     browser.click("#cancel")?;
     browser.await_text("#notices", "needs a valid token")?;
+    ensure!(!browser.text("#notices")?.contains("--token"), "a page is told of the command's flags");
     await_keys("not shown")?;
 
     press_kill()?;

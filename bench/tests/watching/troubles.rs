@@ -65,6 +65,7 @@ fn it_shows_dead_letters_counters_and_fallbacks_and_takes_no_name_for_markup() -
         ("#counts .counter", "first"),
         ("#endpoints", "/serve/visit"),
         ("#keys", "poison"),
+        ("#letters", "\"stage\":\"count\""),
     ])?;
     browser.photograph("dead-letters")?;
     browser.click("#kill")?;
@@ -112,5 +113,45 @@ fn old_figures_never_look_live() -> Result<()> {
     }
     drop(job);
     await_stale("unreachable")?;
+    ensure_sound(&browser)
+}
+
+#[test]
+fn what_is_not_known_is_not_drawn_as_zero_and_old_news_goes() -> Result<()> {
+    let job = Launcher::start("--workers=2 --silence=2s", &["totals"], &[])?;
+    let browser = Browser::start()?;
+    browser.prepare(include_str!("amend.js"))?;
+    browser.open(&job.url)?;
+    let amend = |statements: &str| browser.evaluate(&format!("void (window.amend = (status) => {{ {statements} }})"));
+    browser.await_text("#bottleneck", "No bottleneck")?;
+
+    amend("status.lag_ms = 83000")?;
+    browser.await_text("#bottleneck", "Input has waited 83 s")?;
+    // A launcher that has just started knows nothing, and that is not how the job last was.
+    amend("Object.assign(status, { vertices: [], workers: [], coordinators: [], lag_ms: undefined })")?;
+    browser.await_text("#notices", "as of")?;
+    ensure!(browser.text("#figures")?.contains("83 s") && browser.count(".vertex")? == 2);
+
+    amend("delete status.lag_ms; status.workers.forEach((it) => it.tasks.forEach((task) => delete task.load))")?;
+    browser.await_text("#bottleneck", "not known yet")?;
+    let figures = browser.text("#figures")? + &browser.text("#vertices")?;
+    ensure!(!["0 ms", "0/s", "0 records/s", "busy\n0%"].iter().any(|zero| figures.contains(zero)), "{figures}");
+    browser.photograph("unknown")?;
+
+    amend("status.state = 'failed'")?;
+    browser.await_text("#condition", "failed")?;
+    browser.type_in("#query input", "refused\n")?;
+    browser.await_text("#answer", "No answer")?;
+    amend("")?;
+    wait_for("the refusal to go", || Ok(browser.text("#answer")?.is_empty().then_some(())))?;
+
+    browser.tap("#output")?;
+    job.send("sales", [json!({"shop": "tapped", "cents": 1})])?;
+    browser.await_text("#output", "tapped")?;
+
+    browser.evaluate("void Object.defineProperty(document, 'hidden', { value: true })")?;
+    drop(job);
+    let title = || browser.evaluate("document.title");
+    wait_for("a hidden tab's title to change", || Ok(title()?.to_string().contains("unreachable").then_some(())))?;
     ensure_sound(&browser)
 }

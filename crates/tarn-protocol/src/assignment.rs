@@ -176,6 +176,8 @@ pub struct Progress {
     pub recounted: Epoch,
     /// The version for which its last stop was made, if that was part of an upgrade.
     pub heir: Option<Version>,
+    /// All input that had arrived before this was committed by the last cut, or soon after. It is [only shown](crate::Lag::guessed).
+    pub oldest_input: Option<crate::Stamp>,
 }
 
 impl Progress {

@@ -1,7 +1,8 @@
 //! How late the job is.
 //!
 //! Each frame carries its *origin*: when the oldest input behind it could first have been read. So a record's age does not
-//! start again at a shuffle. None of this is logged or stored, and no rule depends on it.
+//! start again at a shuffle. No rule depends on any of this, and none of it is logged. Only the job's oldest origin is
+//! stored, with each cut, so that a backlog keeps its age when every process has gone.
 
 use crate::{CoordinatorId, Time};
 use serde::{Deserialize, Serialize};
@@ -45,8 +46,11 @@ impl Stamp {
 pub struct Lag {
     /// The origin of the oldest input that is unread, in a frame, in a lookup or at a sink.
     pub oldest: Stamp,
-    /// A guess at the origin of the waiting frames that have none, since they come from a cut or an archive. It is only shown.
+    /// An earlier origin, of input from before the job last started, or of frames that have none since they come from a cut or an
+    /// archive. It is only shown: nothing is scheduled or evicted by the time for which a job was down.
     pub guessed: Option<Stamp>,
+    /// Whether some input has not been looked at since the job or a source started, so that nobody knows how late the job is.
+    pub is_unsure: bool,
     /// The longest that any input has now waited for one task's step. Unlike the time in a lookup or a commit, this is
     /// what more of the processor would shorten.
     pub queued_ms: u32,
@@ -56,7 +60,13 @@ impl Lag {
     /// That of two sets of primaries together.
     pub(crate) fn worse(self, other: Lag) -> Lag {
         let guessed = self.guessed.into_iter().chain(other.guessed).min();
-        Lag { oldest: self.oldest.min(other.oldest), guessed, queued_ms: self.queued_ms.max(other.queued_ms) }
+        let (queued_ms, is_unsure) = (self.queued_ms.max(other.queued_ms), self.is_unsure || other.is_unsure);
+        Lag { oldest: self.oldest.min(other.oldest), guessed, is_unsure, queued_ms }
+    }
+
+    /// What a new leader knows: that no input which waits is older than `floor`.
+    pub(crate) fn stored(floor: Option<Stamp>) -> Lag {
+        Lag { guessed: floor, is_unsure: true, ..Lag::default() }
     }
 
     /// The oldest origin, known or guessed.

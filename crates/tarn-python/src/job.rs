@@ -17,7 +17,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::thread::{self, ThreadId};
 use std::time::{Duration, UNIX_EPOCH};
-use tarn::interpreter::{Hints, Interpreter, KeyType, Occasion, Place, StateCheck, fail_job};
+use tarn::interpreter::{Hints, Interpreter, KeyType, Occasion, Place, Reading as KeyReading, StateCheck, fail_job};
 use tarn::{Endpoint, KeyEncoding, OAuthToken, Watermarks};
 use tarn_runtime::{Arguments, Command, REFUSED_EXIT_CODE};
 
@@ -33,8 +33,8 @@ struct CommandLine {
 struct CPython {
     /// The script's thread, and what gives another its context variables, such as the rounding of `decimal`.
     script: (ThreadId, Py<PyAny>),
-    /// Gives the key, and its JSON, for a stage's name and the JSON that an operator gave.
-    parse_key: Py<PyAny>,
+    /// A `tarn._spelling.KeyReader`.
+    key_reader: Py<PyAny>,
     /// Gives the value for a stage's name, a collection's label or `None`, whether it is a map's key, and its JSON.
     parse_value: Py<PyAny>,
     /// Gives the refusal of [`Interpreter::check_default`], if there is one.
@@ -55,13 +55,12 @@ impl Interpreter for CPython {
         });
     }
 
-    fn parse_key(&self, stage: &str, given: &RawValue) -> Result<(Vec<u8>, Box<RawValue>), String> {
-        let parse = |py: Python<'_>| -> PyResult<_> {
-            let (key, json): (Bound<'_, PyAny>, String) =
-                self.parse_key.bind(py).call1((stage, given.get()))?.extract()?;
-            Ok((keys::encode(&key)?, RawValue::from_string(json).map_err(invalid)?))
-        };
-        python(|py| parse(py).map_err(|error| error.to_string()))
+    fn read_key(&self, stage: &str, json: &str) -> Result<Vec<KeyReading>, String> {
+        python(|py| keys::read(self.key_reader.bind(py), stage, json).map_err(|error| error.value(py).to_string()))
+    }
+
+    fn has_text_keys(&self, stage: &str) -> bool {
+        python(|py| self.key_reader.call_method1(py, "are_text", (stage,))?.extract(py)).unwrap_or_default()
     }
 
     fn parse_value(&self, stage: &str, place: Place<'_>, given: &RawValue) -> Result<Vec<u8>, String> {
@@ -90,8 +89,8 @@ impl Interpreter for CPython {
         ]
     }
 
-    fn spell_key(&self, key: &[u8]) -> Option<String> {
-        keys::spell(key)
+    fn show_key(&self, key: &[u8]) -> Option<Box<RawValue>> {
+        keys::show(key)
     }
 
     fn message_key<'a>(&self, key: &'a [u8], encoding: KeyEncoding, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
@@ -148,11 +147,11 @@ impl Job {
     ) -> PyResult<Job> {
         Class::forget_ids();
         let job = tarn::Job::new(name);
-        let ((parse_key, parse_value), (check_default, succession)) = (parsers, checks);
+        let ((key_reader, parse_value), (check_default, succession)) = (parsers, checks);
         job.note_hints(python(|py| succession.getattr(py, "outlines")?.extract(py))?);
         let setter = python(|py| crate::helper(py, "tarn._process", "context_setter")?.call0().map(Bound::unbind))?;
         let script = (thread::current().id(), setter);
-        job.interpreter(CPython { script, parse_key, parse_value, check_default, succession, type_hints });
+        job.interpreter(CPython { script, key_reader, parse_value, check_default, succession, type_hints });
         job.version(version);
         dead_letters.into_iter().for_each(|stream| job.dead_letters(stream));
         Ok(Job(job))

@@ -3,6 +3,7 @@
 //! The leader sees an edit through (`coordinator/operations/edit.rs` and `purge.rs`), and each primary that it concerns makes it
 //! in a logged step (`worker/task/edits.rs`). What it does to rows only the [`Program`](crate::program::Program) knows.
 
+use crate::query::Reading;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use std::collections::BTreeSet;
@@ -19,6 +20,9 @@ pub struct SetRequest {
     pub stage: String,
     /// The key as JSON, or a string that holds that JSON.
     pub key: Box<RawValue>,
+    /// Which of the types that the key could have is meant, by the name that an answer has given it.
+    #[serde(default, rename = "type", skip_serializing_if = "Option::is_none")]
+    pub key_type: Option<String>,
     /// What the key is to have.
     pub value: Box<RawValue>,
     /// The name of the collection to set.
@@ -36,6 +40,9 @@ pub struct SetRequest {
 pub struct EraseRequest {
     /// Each as JSON, or a string that holds that JSON.
     pub keys: Vec<Box<RawValue>>,
+    /// Which of the types that the key could have is meant, by the name that an answer has given it.
+    #[serde(default, rename = "type", skip_serializing_if = "Option::is_none")]
+    pub key_type: Option<String>,
     /// The stages' names.
     pub stages: Vec<String>,
     /// In place of those: every stage whose keys are of a key's type.
@@ -77,10 +84,12 @@ pub struct Prepared {
     pub is_broadcast: bool,
     /// With the keys of all tasks.
     pub change: Change,
-    /// What it sets and to which value, as that was understood.
-    pub words: String,
-    /// For each key that it erases: its place in the request, its bytes in `change`, and how it was understood.
-    pub erased: Vec<(usize, Vec<u8>, String)>,
+    /// Whether the stage can be asked which keys have state.
+    pub is_queryable: bool,
+    /// Each key of the request that fits the stage: its place there, and its readings. `change` has them all.
+    pub given: Vec<(usize, Vec<Reading>)>,
+    /// What it sets, and to which value, as that was understood.
+    pub setting_words: (String, String),
 }
 
 /// Why a request is refused.

@@ -6,7 +6,7 @@ use crate::amendment::Amendment;
 use crate::clock::Reading;
 use crate::job::{Job, outline};
 use crate::release::Release;
-use crate::status::{Delays, Excerpt, Load, Progress, Queue, TaskPosition};
+use crate::status::{Delays, Load, Progress, Queue, TaskPosition};
 use anyhow::{Context, Result, anyhow, bail};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
@@ -205,7 +205,7 @@ pub(crate) struct Readings {
     /// The size of each part that it has uploaded, and its checkpoint.
     pub uploads: Vec<(Tick, u64)>,
     pub errors: Vec<String>,
-    pub output: Vec<Excerpt>,
+    pub output: Vec<(TaskId, crate::program::picks::Pick)>,
 }
 
 /// The phases of a new primary's recovery, each named for its end.

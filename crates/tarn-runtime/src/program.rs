@@ -4,16 +4,18 @@
 //! same call serves a live step and its replay, and the stages cannot tell which it is.
 
 mod figures;
+pub(crate) mod picks;
 mod stages;
 mod terms;
 
 pub use figures::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
+pub use picks::Picks;
 pub use stages::{Asking, Counting, Framing, Inheriting, Restoring, Stages, Timekeeping};
 pub use terms::{BROADCAST, DEFAULT_OF, Hints, Terms, default_in};
 
 use crate::edit::{EditError, EditRequest, Prepared};
 pub use crate::forebears::Forebear;
-use crate::query::{LocateError, Located, Query, RowReader, Shown};
+use crate::query::{GivenKey, LocateError, Located, Query, RowReader, Shown};
 use crate::shape::{Shape, unconfirmed};
 use crate::status::Outline;
 use futures::future::BoxFuture;
@@ -85,8 +87,8 @@ pub trait Program: Send + Sync {
     /// What the status says of a vertex beyond its plan.
     fn outline(&self, vertex: VertexId) -> Outline;
 
-    /// Finds a stage that has keyed state, and reads one of its keys from JSON.
-    fn locate(&self, stage: &str, key: &serde_json::value::RawValue) -> Result<Located, LocateError>;
+    /// Finds a stage that has keyed state, and the keys there that an operator may mean.
+    fn locate(&self, stage: &str, key: GivenKey<'_>) -> Result<Located, LocateError>;
 
     /// One of the stored keys with which records come to a vertex, as `tarn state` would be given it.
     fn spell_key(&self, vertex: VertexId, key: &[u8]) -> Option<String>;
@@ -372,7 +374,7 @@ impl Pace {
 /// How far a task has come in event time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct EventProgress {
-    /// For each stage, in the plan's order: the watermark of its output, and how many records it has found late.
+    /// For each stage, in the plan's order: the latest watermark that its output has had, and how many records it has found late.
     pub stages: Vec<(Watermark, u64)>,
     /// For a timed source, each partition's watermark.
     pub partitions: BTreeMap<u32, Watermark>,
@@ -470,6 +472,8 @@ pub struct StepOutput {
     pub spares: Vec<Vec<u8>>,
     /// Messages to commit, as [`Written::append`](tarn_connectors::Written::append) lays them out.
     pub sink: Vec<u8>,
+    /// Some of those, for the console.
+    pub picks: Picks,
     /// What the step's checksum takes beside those buffers, or in place of parts of them.
     pub stand_ins: tarn_protocol::StandIns,
     /// For each stage of the vertex, in the plan's order, a byte of a hash over a sample of what it emitted, or 0.

@@ -22,6 +22,9 @@ pub struct StateRequest {
     pub stage: String,
     /// The key as JSON, or a string that holds that JSON.
     pub key: Box<RawValue>,
+    /// Which of the types that the key could have is meant, by the name that an answer has given it.
+    #[serde(default, rename = "type", skip_serializing_if = "Option::is_none")]
+    pub key_type: Option<String>,
     /// How many elements of each collection, or windows, to show at most.
     pub limit: Option<u32>,
 }
@@ -32,6 +35,12 @@ pub(crate) struct StateAnswer {
     pub stage: String,
     /// As it was understood.
     pub key: Box<RawValue>,
+    /// Its type, if what was given could have been another key too.
+    #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
+    pub key_type: Option<String>,
+    /// Those other keys, as far as they have state.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub also: Vec<Reading>,
     pub state: Box<RawValue>,
     /// Whether there may be more than is shown.
     pub truncated: bool,
@@ -43,14 +52,38 @@ pub(crate) struct StateAnswer {
     pub role: crate::status::TaskRole,
 }
 
-/// A key that a stage may have state for.
+/// A key as an operator has given it.
+#[derive(Clone, Copy)]
+pub struct GivenKey<'a> {
+    /// See [`StateRequest::key`].
+    pub key: &'a RawValue,
+    /// See [`StateRequest::key_type`].
+    pub key_type: Option<&'a str>,
+}
+
+/// One of the keys that a [`GivenKey`] may stand for.
+#[derive(Clone, Debug, Serialize)]
+pub struct Reading {
+    /// As tasks encode it.
+    #[serde(skip)]
+    pub key: Vec<u8>,
+    /// As JSON.
+    #[serde(rename = "key")]
+    pub json: Box<RawValue>,
+    /// A name by which it is told from the others.
+    #[serde(rename = "type")]
+    pub key_type: String,
+    /// Whether the JSON or the job's types say that it is this. Any other counts only if it has state.
+    #[serde(skip)]
+    pub is_plain: bool,
+}
+
+/// Where a stage may have state for a [`GivenKey`].
 pub struct Located {
     /// The stage's vertex.
     pub vertex: VertexId,
-    /// The key as tasks encode it.
-    pub key: Vec<u8>,
-    /// The key as JSON.
-    pub json: Box<RawValue>,
+    /// There is at least one, and the usual one is the first.
+    pub readings: Vec<Reading>,
 }
 
 /// Why a request names no state.
@@ -65,15 +98,8 @@ pub enum LocateError {
         known: Vec<String>,
     },
     /// The key is of another type.
-    #[error("stage {stage:?} is keyed by {key_type}, which this key is not ({reason}); give the key as JSON")]
-    Key {
-        /// The stage's name.
-        stage: String,
-        /// The name of its keys' type.
-        key_type: &'static str,
-        /// What the parser said.
-        reason: String,
-    },
+    #[error("{0}")]
+    Key(String),
 }
 
 /// What is wanted of one task's state.
@@ -81,7 +107,7 @@ pub enum LocateError {
 pub struct Query {
     /// The stage's name.
     pub stage: String,
-    /// See [`Located::key`].
+    /// See [`Reading::key`].
     pub key: Vec<u8>,
     /// See [`StateRequest::limit`].
     pub limit: u32,
@@ -108,7 +134,14 @@ pub(crate) struct WorkerQuery {
     pub task: TaskId,
     /// The last cut that the leader knows to be complete. A worker that has been cut off must not answer from an older.
     pub least_cut: Tick,
-    pub query: Query,
+    pub question: Question,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Question {
+    Show(Query),
+    /// The answer's JSON lists whether the stage has state for each of the first keys, as many as there was time for.
+    WhichHaveState { stage: String, keys: Vec<Vec<u8>> },
 }
 
 /// A worker's answer, and the cut that it is as of.

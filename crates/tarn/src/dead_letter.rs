@@ -215,8 +215,8 @@ impl Step<'_> {
     #[cold]
     fn write_dead_letter(&mut self, key: KeyId, reason: &str, record: Rendered) -> Result<()> {
         let stream = self.dead_letters.expect("a record is kept at hand only for a dead letter");
-        let key = Some(self.keys.bytes(key)).filter(|key| !key.is_empty());
-        let key = key.and_then(|key| self.message_keys.of(key, self.input.key_encoding)).map(<[u8]>::to_vec);
+        let stored_key = Some(self.keys.bytes(key)).filter(|key| !key.is_empty());
+        let key = stored_key.and_then(|key| self.message_keys.of(key, self.input.key_encoding)).map(<[u8]>::to_vec);
         let needs_key = self.input.limits.get(usize::from(stream)).is_some_and(|limits| limits.needs_key);
         let mut part_bytes = RECORD_BYTES_MAX;
         loop {
@@ -237,6 +237,7 @@ impl Step<'_> {
                 None => {
                     let start = self.output.sink.len();
                     Written { stream, message }.append(&mut self.output.sink);
+                    self.output.picks.offer_dead_letter(Written { stream, message }, stored_key);
                     if let Some(hash) = stand_in {
                         let hash = fingerprint::of_value(&(message.key, hash));
                         self.output.stand_ins.replace(None, start..self.output.sink.len(), hash);

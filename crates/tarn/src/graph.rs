@@ -98,7 +98,7 @@ pub(crate) struct Vertex {
     /// That of the keys with which records come to it.
     pub key_form: KeyForm,
     /// If any come with keys, how people write those.
-    pub spell_key: Option<crate::queryable::SpellKey>,
+    pub spell_key: Option<crate::spelling::SpellKey>,
     pub has_unkeyed_input: bool,
     pub has_lookup: bool,
     /// Whether it has an endpoint's last stage.
@@ -430,7 +430,7 @@ impl Program for Graph {
         self.outline_of(vertex)
     }
 
-    fn locate(&self, stage: &str, key: &serde_json::value::RawValue) -> Result<Located, LocateError> {
+    fn locate(&self, stage: &str, key: tarn_runtime::query::GivenKey<'_>) -> Result<Located, LocateError> {
         self.locate_key(stage, key)
     }
 
@@ -445,8 +445,7 @@ impl Program for Graph {
     }
 
     fn spell_key(&self, vertex: VertexId, key: &[u8]) -> Option<String> {
-        let spell = self.vertices[vertex.0].spell_key?;
-        crate::fault::catch(|| Ok(self.interpreter.as_ref().map_or_else(|| spell(key), |it| it.spell_key(key)))).ok()?
+        crate::fault::catch(|| Ok(self.spell_key_of(vertex, key))).ok()?
     }
 
     fn show(&self, query: &Query, memo: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure> {

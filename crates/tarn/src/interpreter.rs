@@ -19,20 +19,24 @@ pub use crate::encoding::fingerprint::{fingerprint_dictionaries, is_fingerprinte
 pub use crate::encoding::is_sampling;
 pub use crate::task::key_types::{KeyType, Map, vet_map_key};
 pub use tarn_runtime::program::Hints;
+pub use tarn_runtime::query::Reading;
 
 /// The runtime of the language in which a job's stages are written.
 pub trait Interpreter: Send + Sync + 'static {
     /// Must call `work` once, on this thread. This is the place to take a lock that would cost too much for each record.
     fn enter(&self, occasion: Occasion, work: &mut dyn FnMut());
 
-    /// For `tarn state`: the bytes of the key that was given as JSON, and the key as it was understood.
-    fn parse_key(&self, stage: &str, given: &RawValue) -> Result<(Vec<u8>, Box<RawValue>), String>;
+    /// For `tarn state`: each key that the stage could have and whose JSON this is, the usual one first. It fails if there is none.
+    fn read_key(&self, stage: &str, json: &str) -> Result<Vec<Reading>, String>;
+
+    /// Whether all the stage's keys are declared to be text or bytes.
+    fn has_text_keys(&self, stage: &str) -> bool;
 
     /// For `tarn state set`: the bytes of a value that was given as JSON, which must be of the type that the stage has there.
     fn parse_value(&self, stage: &str, place: Place<'_>, given: &RawValue) -> Result<Vec<u8>, String>;
 
-    /// For the status: a stored key as a person would give it to `tarn state`.
-    fn spell_key(&self, key: &[u8]) -> Option<String>;
+    /// For the status: a stored key as JSON, if it has any.
+    fn show_key(&self, key: &[u8]) -> Option<Box<RawValue>>;
 
     /// What a message has for this key: the key itself, what this has put in `buffer`, or `None` for null.
     fn message_key<'a>(&self, key: &'a [u8], encoding: KeyEncoding, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]>;

@@ -89,6 +89,7 @@ mod rows;
 mod service;
 mod serving;
 mod sorted;
+mod spelling;
 mod spot_check;
 mod station;
 mod step;

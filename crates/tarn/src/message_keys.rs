@@ -7,7 +7,6 @@
 use crate::encoding::Data;
 use crate::graph::{Graph, Vertex};
 use crate::interpreter::Interpreter;
-use crate::queryable::SpellKey;
 use serde::de::value::Error as ProbeEnded;
 use serde::de::{self, DeserializeSeed, Deserializer, SeqAccess, Visitor};
 use std::any::type_name;
@@ -87,57 +86,23 @@ pub(crate) struct MessageKeys {
     /// For a job in another language, whose keys only that can read.
     interpreter: Option<Arc<dyn Interpreter>>,
     buffer: Vec<u8>,
-    spell: Option<SpellKey>,
-    /// That of the last key.
-    encoding: KeyEncoding,
-    /// An interpreter's keys have no one type, and eight bytes do not say which number they are. These are the last stored keys
-    /// that became eight bytes, without and with the sign bit.
-    numbers: [Vec<u8>; 2],
 }
 
 impl MessageKeys {
     pub fn new(vertex: &Vertex, graph: &Graph) -> MessageKeys {
-        let (form, spell, chosen) = (vertex.key_form.clone(), vertex.spell_key, graph.key_encoding);
-        let (buffer, encoding, numbers) = Default::default();
-        MessageKeys { form, chosen, interpreter: graph.interpreter.clone(), buffer, spell, encoding, numbers }
+        let (form, chosen) = (vertex.key_form.clone(), graph.key_encoding);
+        MessageKeys { form, chosen, interpreter: graph.interpreter.clone(), buffer: Vec::new() }
     }
 
     /// A message's key, or `None` for a null one.
     #[inline]
     pub fn of<'a>(&'a mut self, stored: &'a [u8], default: KeyEncoding) -> Option<&'a [u8]> {
-        self.encoding = self.chosen.unwrap_or(default);
-        match (&self.interpreter, self.encoding) {
-            (Some(interpreter), encoding) => {
-                interpreter.message_key(stored, encoding, &mut self.buffer).inspect(|key| {
-                    if let Some(word) = word_of(key, encoding).filter(|_| *key != stored) {
-                        stored.clone_into(&mut self.numbers[(word >> 63) as usize]);
-                    }
-                })
-            }
+        match (&self.interpreter, self.chosen.unwrap_or(default)) {
+            (Some(interpreter), encoding) => interpreter.message_key(stored, encoding, &mut self.buffer),
             (None, KeyEncoding::Kafka) => self.form.serialized(stored, &mut self.buffer),
             (None, KeyEncoding::LittleEndian) => Some(stored),
         }
     }
-
-    /// What [`of`](Self::of) has given, for people.
-    pub fn spell(&self, key: &[u8]) -> Option<String> {
-        let Some(interpreter) = &self.interpreter else {
-            let form = if self.encoding == KeyEncoding::Kafka { &self.form } else { &KeyForm::Same };
-            return self.spell?(&form.stored(key).ok()?);
-        };
-        let word = word_of(key, self.encoding)?;
-        let example = interpreter.spell_key(&self.numbers[(word >> 63) as usize])?;
-        Some(match example.parse::<i128>() {
-            Ok(0..) => word.to_string(),
-            Ok(_) => word.cast_signed().to_string(),
-            Err(_) => example.parse::<f64>().ok().map(|_| format!("{:?}", f64::from_bits(word)))?,
-        })
-    }
-}
-
-fn word_of(key: &[u8], encoding: KeyEncoding) -> Option<u64> {
-    let bytes = key.try_into().ok()?;
-    Some(if encoding == KeyEncoding::Kafka { u64::from_be_bytes(bytes) } else { u64::from_le_bytes(bytes) })
 }
 
 /// Notes what a type asks its deserializer for, through any newtypes and options.

@@ -4,18 +4,18 @@
 //! [`Inspection`], reads the key's rows through that, and adds fields to a JSON object. No operator is made for this.
 
 use crate::collections::chain;
-use crate::encoding::{Data, decode, decode_key, encode, encode_key};
+use crate::encoding::{Data, decode, encode};
 use crate::fault::{Fault, Result, blame};
 use crate::graph::Graph;
 use crate::migration::Migration;
+use crate::spelling::{KeyReader, spell_interpreted};
 use crate::stream::Stream;
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
-use std::any::{TypeId, type_name};
 use std::collections::BTreeMap;
 use tarn_protocol::VertexId;
 use tarn_runtime::program::Failure;
-use tarn_runtime::query::{LocateError, Located, Query, RowReader, Shown};
+use tarn_runtime::query::{GivenKey, LocateError, Located, Query, RowReader, Shown};
 
 /// State cannot list its rows, so a stage that has one for each stretch of time looks for this many at most.
 const PROBES_MAX: usize = 4096;
@@ -23,15 +23,11 @@ const PROBES_MAX: usize = 4096;
 /// One value as JSON. Unlike a `serde_json::Value`, it keeps the order of fields, and integers of any width.
 pub(crate) type Json = Box<RawValue>;
 
-/// A key as tasks encode it and as JSON, or why it is none.
-pub(crate) type ParsedKey = Result<(Vec<u8>, Json), String>;
-
 type Show = Box<dyn Fn(&mut Inspection<'_>) -> Result<()> + Send + Sync>;
 
 /// How one stage's state is shown.
 pub(crate) struct View {
-    key_type: &'static str,
-    parse_key: fn(&RawValue) -> ParsedKey,
+    keys: KeyReader,
     parts: Vec<Show>,
 }
 
@@ -137,35 +133,9 @@ impl<T: Data, K: Data> Stream<T, K> {
         stage: &str,
         show: impl Fn(&mut Inspection<'_>) -> Result<()> + Send + Sync + 'static,
     ) {
-        let new = || View { key_type: type_name::<K>(), parse_key: parse_key::<K>, parts: Vec::new() };
+        let new = || View { keys: KeyReader::of::<K>(), parts: Vec::new() };
         self.graph.borrow_mut().views.entry(stage.to_owned()).or_insert_with(new).parts.push(Box::new(show));
     }
-}
-
-/// A shell has only text. So a string that is no key itself is read as JSON, or for a key of bytes as those bytes.
-pub(crate) fn parse_key<K: Data>(given: &RawValue) -> ParsedKey {
-    let from_text = |text: String| match serde_json::from_str(&text) {
-        Err(_) if TypeId::of::<K>() == TypeId::of::<Vec<u8>>() => serde_json::from_value(text.into_bytes().into()),
-        parsed => parsed,
-    };
-    let key: K = serde_json::from_str(given.get())
-        .or_else(|error| serde_json::from_str(given.get()).map_or(Err(error), from_text))
-        .map_err(|error| error.to_string())?;
-    let mut bytes = Vec::new();
-    encode_key(&key, &mut bytes).map_err(|_| "it cannot be encoded")?;
-    Ok((bytes, json(&key)))
-}
-
-/// Gives a stored key as `tarn state` takes it.
-pub(crate) type SpellKey = fn(&[u8]) -> Option<String>;
-
-/// Text, and bytes that are text, are as they are. Any other key is JSON.
-pub(crate) fn spell_key<K: Data>(stored: &[u8]) -> Option<String> {
-    if let Some(text) = str::from_utf8(stored).ok().filter(|_| crate::encoding::is_plain_key::<K>()) {
-        return Some(text.to_owned());
-    }
-    let json = json(&decode_key::<K>(stored).ok()?);
-    Some(serde_json::from_str(json.get()).unwrap_or_else(|_| json.get().to_owned()))
 }
 
 impl Graph {
@@ -175,11 +145,16 @@ impl Graph {
         vertex.map(VertexId).zip(self.views.get(stage)).ok_or_else(unknown)
     }
 
-    pub(crate) fn locate_key(&self, stage: &str, key: &RawValue) -> Result<Located, LocateError> {
-        let (vertex, &View { key_type, parse_key, .. }) = self.find_view(stage)?;
-        let parsed = self.interpreter.as_ref().map_or_else(|| parse_key(key), |it| it.parse_key(stage, key));
-        let (key, json) = parsed.map_err(|reason| LocateError::Key { stage: stage.into(), key_type, reason })?;
-        Ok(Located { vertex, key, json })
+    pub(crate) fn locate_key(&self, stage: &str, key: GivenKey<'_>) -> Result<Located, LocateError> {
+        let (vertex, view) = self.find_view(stage)?;
+        Ok(Located { vertex, readings: view.keys.read(self.interpreter.as_deref(), stage, key).map_err(LocateError::Key)? })
+    }
+
+    pub(crate) fn spell_key_of(&self, vertex: VertexId, key: &[u8]) -> Option<String> {
+        let vertex = &self.vertices[vertex.0];
+        let spell = vertex.spell_key?;
+        let Some(interpreter) = &self.interpreter else { return spell(key) };
+        Some(spell_interpreted(&**interpreter, vertex.stages().find(|stage| self.views.contains_key(*stage)), key))
     }
 
     pub(crate) fn show_key(&self, query: &Query, memo: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure> {
@@ -201,21 +176,6 @@ impl Graph {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn understood<K: Data>(given: &str) -> Option<String> {
-        parse_key::<K>(&RawValue::from_string(given.into()).unwrap()).ok().map(|(_, json)| json.get().to_owned())
-    }
-
-    #[test]
-    fn a_key_is_json_or_a_string_that_holds_it() {
-        assert_eq!([understood::<u64>("7"), understood::<u64>(r#""7""#)], [Some("7".into()), Some("7".into())]);
-        assert_eq!(understood::<String>(r#""7""#).unwrap(), r#""7""#);
-        assert_eq!(understood::<(String, u8)>(r#""[\"a\", 1]""#).unwrap(), r#"["a",1]"#);
-        assert_eq!(understood::<Vec<u8>>(r#""ab""#).unwrap(), "[97,98]");
-        assert_eq!(understood::<u128>(&u128::MAX.to_string()).unwrap(), u128::MAX.to_string());
-        assert_eq!(understood::<()>(r#""null""#).unwrap(), "null");
-        assert_eq!(understood::<u64>(r#""seven""#), None);
-    }
 
     #[test]
     fn what_json_cannot_hold_is_shown_as_it_is_stored() {

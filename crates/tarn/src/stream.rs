@@ -136,7 +136,7 @@ impl<T: Data, K: 'static> Stream<T, K> {
             false => Arc::new(move |record, bytes| encode_key(&key_of(record), bytes)),
             true => Arc::new(move |record, bytes| encode_checked_key(&key_of(record), bytes)),
         };
-        let route = Route::NewKey(key_of, KeyForm::of::<J>(), crate::queryable::spell_key::<J>);
+        let route = Route::NewKey(key_of, KeyForm::of::<J>(), crate::spelling::spell_key::<J>);
         self.graph.borrow_mut().check_stored::<J>("the key after", &self.flow.feeds()[0].stage);
         let feeds = self.flow.feeds().into_iter().map(|feed| Feed { route: route.clone(), ..feed });
         Stream::new(&self.graph, feeds.collect())

@@ -151,7 +151,11 @@ impl Operator for Rows {
                 message.headers = Keyed { key, arrived_us, read_us: self.read_us }.encode(&mut headers);
                 stand_in.get_or_insert_with(|| xxh3_64(message.value));
             }
-            Written { stream: self.id, message }.append(&mut step.output.sink);
+            let written = Written { stream: self.id, message };
+            written.append(&mut step.output.sink);
+            if step.output.picks.wants_message() {
+                step.output.picks.add_message(written, None);
+            }
             if let Some(hash) = stand_in {
                 step.output.stand_ins.replace(None, start..step.output.sink.len(), hash);
             }

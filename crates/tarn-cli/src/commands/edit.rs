@@ -15,6 +15,9 @@ pub struct KeyForm {
     /// The key is a number, though the stage could have the same digits as text, as one that is keyed by an Id can
     #[arg(long)]
     number: bool,
+    /// Which key is meant, where the same text could be several: the name that a refusal or `tarn state` has given its type
+    #[arg(long = "type", value_name = "TYPE")]
+    pub key_type: Option<String>,
 }
 
 impl KeyForm {
@@ -69,14 +72,16 @@ pub struct Erase {
 }
 
 pub async fn set(
-    (stage, key, value): (String, Box<RawValue>, String),
+    (stage, key, value): (String, String, String),
+    form: KeyForm,
     Part { collection, window, timers }: Part,
     target: Target,
 ) -> Result<()> {
     let text = if value == "-" { io::read_to_string(io::stdin())? } else { value };
     let value = RawValue::from_string(text.trim_start_matches('\u{feff}').to_owned())
         .context(r#"the value is not JSON, in which text needs quotes, as in '"gold"'"#)?;
-    let request = SetRequest { stage, key, value, collection, window, timers };
+    let (key, key_type) = (form.to_json(&key)?, form.key_type);
+    let request = SetRequest { stage, key, key_type, value, collection, window, timers };
     see_through(&target, "/admin/state/set", &request).await
 }
 
@@ -88,7 +93,7 @@ pub async fn erase(
         keys.extend(read().with_context(|| format!("cannot read {}", path.display()))?);
     }
     let keys = keys.iter().map(|key| form.to_json(key)).collect::<Result<_, _>>()?;
-    see_through(&target, "/admin/erase", &EraseRequest { keys, stages, all_stages, state_only, wiped }).await?;
+    see_through(&target, "/admin/erase", &EraseRequest { keys, key_type: form.key_type, stages, all_stages, state_only, wiped }).await?;
     ensure!(
         state_only || !old_launcher::is_running(&target).await?,
         "but the folders of retired workers may still have the keys, since {}. Then erase them again",

@@ -55,15 +55,17 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
     status.warnings.iter().try_for_each(|warning| writeln!(out, "warning: {warning}"))?;
     let (takeovers, rollbacks) = (counted(status.takeovers, "takeover"), counted(status.rollbacks, "rollback"));
     writeln!(out, "{takeovers}, {rollbacks}, {}, epoch {}", counted(status.checkpoints, "checkpoint"), status.epoch)?;
-    if status.lag_ms > 0 {
-        writeln!(out, "the oldest input that is not committed has waited {:.2} s", status.lag_ms as f64 / 1e3)?;
+    match status.lag_ms {
+        Some(0) => {}
+        Some(ms) => writeln!(out, "the oldest input that is not committed has waited {:.2} s", ms as f64 / 1e3)?,
+        None => writeln!(out, "it is not known how long input has waited")?,
     }
     let [interval_ms, finality_ms] = [status.tick_interval_us, status.finality_us].map(|us| us.div_ceil(1000));
     writeln!(out, "a tick every {interval_ms} ms, final {finality_ms} ms after it ends\n")?;
 
     if !status.vertices.is_empty() {
-        for (id, vertex) in status.vertices.iter().enumerate() {
-            print_vertex(out, vertex)?;
+        for (id, (vertex, is_measured)) in status.vertices.iter().zip(status.measured_vertices()).enumerate() {
+            print_vertex(out, vertex, is_measured)?;
             status.stages.iter().filter(|stage| stage.vertex == id).try_for_each(|stage| print_stage(out, stage))?;
             print_hot_keys(out, &vertex.hot_keys)?;
         }
@@ -133,8 +135,9 @@ fn describe_disk(worker: &WorkerStatus) -> Option<String> {
     Some(format!("; primaries {primaries}, disk {used} used and {free} free"))
 }
 
-fn print_vertex(out: &mut impl Write, vertex: &VertexStatus) -> io::Result<()> {
-    write!(out, "{}: {} records/s", vertex.stages.join(", "), vertex.load.records_per_second)?;
+fn print_vertex(out: &mut impl Write, vertex: &VertexStatus, is_measured: bool) -> io::Result<()> {
+    let rate = if is_measured { format!("{} records/s", vertex.load.records_per_second) } else { "rate unknown".into() };
+    write!(out, "{}: {rate}", vertex.stages.join(", "))?;
     if vertex.queued > 0 {
         write!(out, ", about {} queued", vertex.queued)?;
     }

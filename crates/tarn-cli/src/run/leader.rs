@@ -155,6 +155,7 @@ impl Leader {
             workers,
             warnings,
             bottleneck: None,
+            lag_ms: None,
             progress,
             task_progress,
             ..latest

@@ -52,6 +52,7 @@ mod security;
 mod servers;
 mod serving;
 mod sinks;
+mod spelling;
 mod stalls;
 mod strikes;
 mod successors;

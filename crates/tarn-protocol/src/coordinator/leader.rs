@@ -66,7 +66,7 @@ impl Coordinator {
         progress.claimed = progress.claimed.max(self.failover.claimed).max(fenced.unwrap_or_default());
         if !progress.has_ended() {
             self.judge_uploads(now, &mut progress);
-            self.ticker.note_complete_cut(&mut progress);
+            self.ticker.note_complete_cut(now, &mut progress);
             self.steer(&mut progress);
         }
         let is_healthy = is_healthy && !progress.has_ended();

@@ -27,4 +27,6 @@ pub struct Waits {
     pub paused: Option<Duration>,
     /// A call that is unanswered.
     pub call: Option<Duration>,
+    /// Whether it is a source with a partition of which its store has said nothing yet.
+    pub is_unsure: bool,
 }

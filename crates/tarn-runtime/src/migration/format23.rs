@@ -95,7 +95,7 @@ impl From<Progress> for tarn_protocol::Progress {
             skips_verification: old.skips_verification,
             cancelled: old.cancelled,
             recounted: old.recounted,
-            heir: None,
+            ..Self::default()
         }
     }
 }

@@ -21,6 +21,7 @@ mod format20;
 mod format21;
 mod format23;
 mod format24;
+mod format25;
 mod tables;
 
 use crate::admission::import;
@@ -63,15 +64,15 @@ fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malfo
         20 => wire::decode::<format20::Assignment>(packed.assignment)?.into(),
         21 => wire::decode::<format21::Assignment<_>>(packed.assignment)?.convert(|(placement, _)| placement),
         22 | 23 => wire::decode::<format23::Assignment>(packed.assignment)?.into(),
-        24 => {
-            return Ok((
-                wire::decode::<format24::Assignment>(packed.assignment)?.into(),
-                wire::decode(packed.progress)?,
-            ));
-        }
-        _ => return Ok((wire::decode(packed.assignment)?, wire::decode(packed.progress)?)),
+        24 => wire::decode::<format24::Assignment>(packed.assignment)?.into(),
+        _ => wire::decode(packed.assignment)?,
     };
-    Ok((assignment, wire::decode::<format23::Progress>(packed.progress)?.into()))
+    let progress = match packed.format {
+        ..24 => wire::decode::<format23::Progress>(packed.progress)?.into(),
+        24 | 25 => wire::decode::<format25::Progress>(packed.progress)?.into(),
+        _ => wire::decode(packed.progress)?,
+    };
+    Ok((assignment, progress))
 }
 
 /// Refuses a [previewed](preview) record of an earlier format, unless its job has stopped.

@@ -24,6 +24,7 @@ const FILES: &[(&str, &str)] = files![
     "freshness.js",
     "graph.js",
     "input.js",
+    "known.js",
     "layout.js",
     "logs.js",
     "main.js",

@@ -132,9 +132,10 @@ impl Page {
     }
 
     fn delays(&mut self, status: &Status) {
-        let [lag, queued] = [status.lag_ms, status.queued_ms].map(|ms| ms as f64 / 1e3);
-        self.gauge("lag_seconds", "The age of the oldest input that is not yet committed.", lag);
-        self.gauge("queued_seconds", "The longest that any input has now waited for one task's step.", queued);
+        if let Some([lag, queued]) = status.lag_ms.map(|lag_ms| [lag_ms, status.queued_ms].map(|ms| ms as f64 / 1e3)) {
+            self.gauge("lag_seconds", "The age of the oldest input that is not yet committed.", lag);
+            self.gauge("queued_seconds", "The longest that any input has now waited for one task's step.", queued);
+        }
         self.histogram("latency_seconds", "The time from an input's arrival until its commit.", &status.latencies);
         self.histogram(
             "commit_delay_seconds",
@@ -196,14 +197,15 @@ impl Page {
             .iter()
             .for_each(|(task, index, load)| self.sample(&labels(task, index), ratio(load.pushed_back_percent)));
         self.begin("vertex_records_per_second", "gauge", "The records that the vertex's tasks take in.");
-        for vertex in &status.vertices {
+        let measured = status.vertices.iter().zip(status.measured_vertices()).filter(|(_, is_measured)| *is_measured);
+        for (vertex, _) in measured.clone() {
             self.sample(
                 &[("vertex", vertex.stages.first().map_or("", String::as_str))],
                 vertex.load.records_per_second,
             );
         }
         self.begin("vertex_queued_records", "gauge", "About how many records wait for its tasks that are behind.");
-        for vertex in &status.vertices {
+        for (vertex, _) in measured {
             vertex.stages.first().into_iter().for_each(|name| self.sample(&[("vertex", name)], vertex.queued));
         }
         self.begin("bottleneck", "gauge", "1 for the vertex that limits the job, if any does.");
@@ -237,8 +239,8 @@ impl Page {
         by_partition("partition_lag_records", "The offsets that the source has yet to read.", |it| {
             Some(it.lag? as f64)
         });
-        by_partition("partition_watermark_timestamp_seconds", "Its watermark, or 0 until it has had a record.", |it| {
-            it.watermark_us.map(seconds)
+        by_partition("partition_watermark_timestamp_seconds", "Its watermark, once it has had a record.", |it| {
+            it.watermark_us.filter(|time_us| *time_us > 0).map(seconds)
         });
     }
 
@@ -247,9 +249,11 @@ impl Page {
         self.begin(
             "watermark_timestamp_seconds",
             "gauge",
-            "The watermark of the stage's output, or 0 until it has one.",
+            "The watermark of the stage's output, once it has one.",
         );
-        stages().for_each(|it| self.sample(&[("stage", &it.stage)], seconds(it.watermark_us.unwrap_or(0))));
+        for (stage, time_us) in stages().filter_map(|it| Some((&it.stage, it.watermark_us?))) {
+            self.sample(&[("stage", stage)], seconds(time_us));
+        }
         self.begin("watermark_held_back", "gauge", "1 for the partition that holds back the vertex's watermark.");
         for vertex in &status.vertices {
             let Some((name, held_back_by)) = vertex.stages.first().zip(vertex.held_back_by.as_ref()) else { continue };

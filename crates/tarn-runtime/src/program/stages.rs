@@ -27,9 +27,6 @@ pub trait Stages: Restoring + Inheriting + Asking + Timekeeping + Framing + Coun
         keep_alive: &dyn Fn(),
     ) -> Result<Vec<bool>, Failure>;
 
-    /// The key of a message that it has lately written, as `tarn state` would be given it.
-    fn spell_message_key(&self, key: &[u8]) -> Option<String>;
-
     /// Whether its steps can read [`StepInput::secret`].
     fn uses_secret(&self) -> bool;
 }

@@ -40,15 +40,21 @@ impl Bottleneck {
         let is_overworked = |primary: &Primary| primary.worker.busy_percent >= BUSY_PERCENT_MIN;
         let effort = |primary: &Primary| (is_overworked(primary), primary.load.busy_percent);
         let pushed_back = primaries().filter(|primary| primary.load.pushed_back_percent >= PUSHED_BACK_PERCENT_MIN);
+        // Where several workers are full, more workers would relieve all but the one with a hot key.
+        let overworked = |busiest: Primary| {
+            let is_rival = |other: &Primary| other.task.vertex == busiest.task.vertex && is_overworked(other);
+            let hottest = primaries().filter(is_rival).find(|primary| primary.outsized_key(status).is_some());
+            hottest.unwrap_or(busiest).overworked(status)
+        };
         let Some(last) = pushed_back.max_by_key(Primary::nearness_to_cause) else {
-            return primaries().filter(is_overworked).max_by_key(effort).map(|primary| primary.overworked(status));
+            return primaries().filter(is_overworked).max_by_key(effort).map(overworked);
         };
         if let Some(waiting) = last.waiting() {
             return Some(waiting);
         }
         let consumes = |primary: &Primary| status.vertices[primary.task.vertex].upstreams.contains(&last.task.vertex);
         let consumer = primaries().filter(consumes).max_by_key(effort)?;
-        Some(if is_overworked(&consumer) { consumer.overworked(status) } else { consumer.starved(last) })
+        Some(if is_overworked(&consumer) { overworked(consumer) } else { consumer.starved(last) })
     }
 }
 
@@ -95,6 +101,13 @@ impl Primary<'_> {
         Some(self.blame(format!("waits for {what} {percent}% of the time, on {worker}. {remedy}.")))
     }
 
+    /// Its vertex's hottest key, if that is its own, and alone gives it far more than its share of the records.
+    fn outsized_key<'s>(&self, status: &'s Status) -> Option<&'s HotKey> {
+        let vertex = &status.vertices[self.task.vertex];
+        let is_outsized = |hot: &&HotKey| f64::from(hot.percent) * f64::from(vertex.parallelism) >= 100.0 * SKEW_MIN;
+        vertex.hot_keys.first().filter(|hot| hot.task == self.task.index).filter(is_outsized)
+    }
+
     fn overworked(&self, status: &Status) -> Bottleneck {
         let (vertex, WorkerStatus { name, busy_percent, .. }) = (&status.vertices[self.task.vertex], self.worker);
         let average = vertex.load.records_per_second as f64 / f64::from(vertex.parallelism);
@@ -103,7 +116,7 @@ impl Primary<'_> {
         let weight_percent = if skew >= SKEW_MIN { 100 } else { u32::from(self.load.busy_percent) };
         let is_to_blame =
             |hot: &&HotKey| hot.task == index && u32::from(hot.task_percent) * weight_percent >= 100 * HOT_PERCENT_MIN;
-        let remedy = match vertex.hot_keys.iter().find(is_to_blame) {
+        let remedy = match self.outsized_key(status).or(vertex.hot_keys.iter().find(is_to_blame)) {
             Some(HotKey { task_percent, .. }) => format!(
                 "One hot key has {task_percent}% of the records of its task {index}, and workers cannot share a key, so \
                  split the key or speed up the stage"

@@ -17,8 +17,10 @@ pub struct History {
     pub checkpoints: VecDeque<Checkpoint>,
     /// The warnings and errors in the logs of the workers and the leader.
     pub errors: VecDeque<LoggedError>,
-    /// A sample of the committed output.
+    /// A sample of the committed output, dead letters aside.
     pub output: VecDeque<Excerpt>,
+    /// A sample of those.
+    pub dead_letters: VecDeque<Excerpt>,
 }
 
 /// The times until output was committed, over one second.
@@ -65,7 +67,7 @@ pub struct Excerpt {
     pub at_unix_ms: u64,
     /// The stream that it is in.
     pub stream: String,
-    /// Its key.
+    /// Its record's key, as `tarn state` takes it, or else the key that its format has given it.
     pub key: Option<String>,
     /// Its value.
     pub value: String,

@@ -1,10 +1,16 @@
 //! The keys that most of a vertex's records have.
+//!
+//! A task knows each key's share of its own records. But one that cannot keep up takes in no more than the others, so its share
+//! of the vertex's records is measured where they are sent.
 
-use super::{Status, TaskCounts};
+use super::{Status, TaskCounts, TaskReport};
 use crate::program::Figure;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 const SHOWN_FOR_EACH_VERTEX: usize = 5;
+/// So that the reports of a wide job do not grow with the square of its width.
+const TASKS_NAMED_MAX: usize = 32;
 
 /// One of the commonest keys of a vertex. Its shares are estimated from a sample.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -20,20 +26,64 @@ pub struct HotKey {
     pub task_percent: u8,
 }
 
+/// How many bytes one worker has lately made for the tasks of one vertex, whether or not those have taken them.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Deliveries {
+    /// By index, for the tasks that get the most.
+    named: BTreeMap<u32, f32>,
+    /// The mean for each of the rest.
+    others: f32,
+}
+
+impl Deliveries {
+    /// `sizes` has each task's index and bytes.
+    pub fn of(mut sizes: Vec<(u32, f32)>) -> Deliveries {
+        sizes.sort_by(|one, other| other.1.total_cmp(&one.1));
+        let rest = sizes.split_off(sizes.len().min(TASKS_NAMED_MAX));
+        let others = rest.iter().map(|(_, bytes)| bytes).sum::<f32>() / rest.len().max(1) as f32;
+        Deliveries { named: sizes.into_iter().collect(), others }
+    }
+}
+
+/// For each of a vertex's tasks, in proportion, how many records have lately been sent to it.
+fn arrivals(tasks: &[TaskCounts<'_>], deliveries: &[&Deliveries]) -> Vec<f32> {
+    let mut sizes = vec![deliveries.iter().map(|it| it.others).sum::<f32>(); tasks.len()];
+    for Deliveries { named, others } in deliveries {
+        for (index, bytes) in named {
+            sizes.get_mut(*index as usize).into_iter().for_each(|sum| *sum += bytes - others);
+        }
+    }
+    let reports = || tasks.iter().map(|task| task.report);
+    if sizes.iter().all(|bytes| *bytes <= 0.0) {
+        // All that it has had was sent before the job last started.
+        return reports().map(|report| report.map_or(0, |it| it.recent.get(Figure::Records)) as f32).collect();
+    }
+    let known = Vec::from_iter(reports().filter_map(|report| report?.record_bytes));
+    let usual_bytes = if known.is_empty() { 1.0 } else { known.iter().sum::<f32>() / known.len() as f32 };
+    let records = |(bytes, report): (f32, Option<&TaskReport>)| bytes / report.and_then(|it| it.record_bytes).unwrap_or(usual_bytes);
+    sizes.into_iter().zip(reports()).map(records).collect()
+}
+
 impl Status {
-    /// `spell` is given a vertex and one of its stored keys.
-    pub(crate) fn add_hot_keys(&mut self, tasks: &[TaskCounts<'_>], spell: impl Fn(usize, &[u8]) -> Option<String>) {
+    /// `deliveries` has each worker's, by vertex. `spell` is given a vertex and one of its stored keys.
+    pub(crate) fn add_hot_keys<'a>(
+        &mut self,
+        tasks: &[TaskCounts<'_>],
+        deliveries: impl Iterator<Item = (&'a usize, &'a Deliveries)> + Clone,
+        spell: impl Fn(usize, &[u8]) -> Option<String>,
+    ) {
         for tasks in tasks.chunk_by(|one, next| one.vertex == next.vertex) {
-            // A task that cannot keep up takes in no more than the others, so the records that wait for it count too.
-            let (vertex, behind) = (tasks[0].vertex, tasks.iter().filter(|task| task.is_behind).count());
-            let queued = self.vertices[vertex].queued as f32 / behind as f32;
-            let taken = |task: &TaskCounts| task.report.map_or(0, |it| it.recent.get(Figure::Records)) as f32;
-            let arrivals = |task: &TaskCounts| taken(task) + if task.is_behind { queued } else { 0.0 };
-            let all = tasks.iter().map(arrivals).sum::<f32>().max(1.0);
+            let vertex = tasks[0].vertex;
+            let own = Vec::from_iter(deliveries.clone().filter_map(|(to, it)| (*to == vertex).then_some(it)));
+            let arrivals = arrivals(tasks, &own);
+            let all = arrivals.iter().sum::<f32>();
+            if all <= 0.0 {
+                continue;
+            }
             let keys =
                 tasks.iter().flat_map(|task| task.report.iter().flat_map(|it| &it.keys).map(move |key| (task, key)));
             let mut ranked =
-                Vec::from_iter(keys.map(|(task, key)| (key.share * arrivals(task) / all, task.index, key)));
+                Vec::from_iter(keys.map(|(task, key)| (key.share * arrivals[task.index as usize] / all, task.index, key)));
             ranked.sort_by(|one, other| other.0.total_cmp(&one.0));
             self.vertices[vertex].hot_keys =
                 Vec::from_iter(ranked.into_iter().take(SHOWN_FOR_EACH_VERTEX).map(|(share, task, it)| HotKey {
@@ -57,27 +107,27 @@ impl Status {
 mod tests {
     use super::*;
     use crate::program::{Figures, FrequentKey};
-    use crate::status::{TaskReport, VertexStatus};
+    use crate::status::VertexStatus;
 
+    /// Every task has taken in as many records, as when all are too slow. The hot key's records are twice as large.
     #[test]
-    fn a_keys_share_includes_the_records_that_wait_for_its_task() {
-        let reports = [("calm", 0.5), ("hot", 1.0)].map(|(key, share)| TaskReport {
-            recent: Figures::from_iter([(Figure::Records, 100)]),
-            keys: vec![FrequentKey { key: Some(key.into()), share }],
-            ..TaskReport::default()
-        });
-        let tasks = [(0, false), (1, true)].map(|(index, is_behind)| TaskCounts {
-            vertex: 0,
-            index,
-            report: Some(&reports[index as usize]),
-            total: None,
-            is_behind,
-        });
-        let mut status =
-            Status { vertices: vec![VertexStatus { queued: 300, ..Default::default() }], ..Status::default() };
-        status.add_hot_keys(&tasks, |_, key| String::from_utf8(key.into()).ok());
-        let hot =
-            |key: &str, percent, task, task_percent| HotKey { key: Some(key.into()), percent, task, task_percent };
-        assert_eq!(status.vertices[0].hot_keys, [hot("hot", 80.0, 1, 100), hot("calm", 10.0, 0, 50)]);
+    fn a_keys_share_is_of_the_records_that_are_sent_however_few_its_task_has_taken() {
+        for width in [2, 6, 1000] {
+            let report = |index| TaskReport {
+                recent: Figures::from_iter([(Figure::Records, 100)]),
+                keys: Vec::from_iter((index == 1).then(|| FrequentKey { key: Some("hot".into()), share: 1.0 })),
+                record_bytes: Some(if index == 1 { 20.0 } else { 10.0 }),
+                ..TaskReport::default()
+            };
+            let reports = Vec::from_iter((0..width).map(report));
+            let counts = |(report, index)| TaskCounts { vertex: 0, index, report: Some(report), total: None };
+            let sent = |index| (index, if index == 1 { 20.0 * 70.0 } else { 10.0 * 30.0 / (width - 1) as f32 });
+            let deliveries = [(); 3].map(|()| Deliveries::of((0..width).map(sent).collect()));
+            let mut status = Status { vertices: vec![VertexStatus::default()], ..Status::default() };
+            let tasks = Vec::from_iter(reports.iter().zip(0..).map(counts));
+            status.add_hot_keys(&tasks, deliveries.iter().map(|it| (&0, it)), |_, key| String::from_utf8(key.into()).ok());
+            let hot = HotKey { key: Some("hot".into()), percent: 70.0, task: 1, task_percent: 100 };
+            assert_eq!(status.vertices[0].hot_keys, [hot], "among {width} tasks");
+        }
     }
 }

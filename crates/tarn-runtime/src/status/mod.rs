@@ -17,8 +17,9 @@ pub use endpoints::EndpointStatus;
 pub use graph::{Load, Outline, Output, VertexStatus};
 pub use history::{Checkpoint, CommitDelay, Excerpt, History, LoggedError};
 pub use hot_keys::HotKey;
+pub(crate) use hot_keys::Deliveries;
 pub use positions::{PartitionName, PartitionStatus, StageTime};
-pub(crate) use positions::{PartitionPosition, QUIET_AFTER, TaskPosition, find_slowest_partitions, stalled_watermarks};
+pub(crate) use positions::{PartitionPosition, QUIET_AFTER, TaskPosition, find_slowest_partitions, keep_watermarks_up, stalled_watermarks};
 pub use progress::{Progress, TaskProgress, Work};
 pub(crate) use queues::{Queue, count_queued};
 pub use stages::{Counts, StageStatus};
@@ -99,7 +100,9 @@ pub struct Status {
     /// The same from when the oldest input behind that step could first have been read.
     pub latencies: Delays,
     /// The age of the oldest input that is not yet committed: unread, between stages, in a lookup or at a sink.
-    pub lag_ms: u64,
+    /// While it is not known it is left out, since earlier releases could not read a null.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lag_ms: Option<u64>,
     /// The longest that any input has now waited for one task's step. Background work gives way as this rises.
     pub queued_ms: u64,
     /// The present time between ticks, and so between commits. It rises above `tick-interval` when `finality_us` does.
@@ -124,6 +127,15 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether each task of a vertex has a primary that has said how hard it works. Until then its `load` is too low.
+    pub fn measured_vertices(&self) -> Vec<bool> {
+        let mut counts = vec![0; self.vertices.len()];
+        for task in self.workers.iter().flat_map(|worker| &worker.tasks).filter(|task| task.load.is_some()) {
+            counts.get_mut(task.vertex).into_iter().for_each(|count| *count += 1);
+        }
+        self.vertices.iter().zip(counts).map(|(vertex, count)| count >= vertex.parallelism).collect()
+    }
+
     fn find_troubles(&mut self) {
         let all = [
             ("dead letters", self.stages.iter().any(|stage| stage.last_minute.dead_letters > 0)),

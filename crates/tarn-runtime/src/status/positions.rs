@@ -55,7 +55,7 @@ pub struct PartitionStatus {
 pub struct StageTime {
     /// Its name.
     pub stage: String,
-    /// The watermark of its output in microseconds since 1970, if it has one yet.
+    /// The watermark of its output in microseconds since 1970, if it has one yet. It never goes back.
     pub watermark_us: Option<u64>,
     /// Whether all its input is idle.
     pub idle: bool,
@@ -147,6 +147,25 @@ fn feeders(vertices: &[VertexStatus], vertex: usize) -> Vec<Feeder<'_>> {
 
 fn slowest<'a, 'b>(feeders: &'a [Feeder<'b>]) -> Option<&'a Feeder<'b>> {
     feeders.iter().filter(|it| !it.partition.idle).min_by_key(|it| it.watermark_us)
+}
+
+/// A partition that wakes from idleness takes its source's watermark back, but not that of the stages which have gone on
+/// meanwhile. Only those keep theirs through a restart. So each stage has come as far as any that it feeds, unless none of its
+/// own partitions has.
+pub(crate) fn keep_watermarks_up(vertices: &mut [VertexStatus]) {
+    let mut fed_us = BTreeMap::<String, u64>::new();
+    for id in (0..vertices.len()).rev() {
+        let highest_us = feeders(vertices, id).iter().map(|it| it.watermark_us).max().unwrap_or(0);
+        let VertexStatus { event_time, outline, .. } = &mut vertices[id];
+        for StageTime { stage, watermark_us, .. } in event_time.iter_mut().rev() {
+            let passed_us = fed_us.get(stage).map(|time_us| highest_us.min(*time_us)).filter(|time_us| *time_us > 0);
+            *watermark_us = passed_us.max(*watermark_us);
+            for input in outline.stage_inputs.get(stage).into_iter().flatten() {
+                let of_input = fed_us.entry(input.clone()).or_default();
+                *of_input = watermark_us.unwrap_or(0).max(*of_input);
+            }
+        }
+    }
 }
 
 /// Sets each vertex's [`held_back_by`](VertexStatus::held_back_by).

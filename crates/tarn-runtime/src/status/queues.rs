@@ -28,10 +28,6 @@ impl Queue {
             (if is_behind { backlog.input_bytes as u64 } else { 0 }, backlog.unsent_bytes as u64);
         (input_bytes + unsent_bytes > 0).then_some(Queue { input_bytes, unsent_bytes, record_bytes })
     }
-
-    pub fn is_behind(&self) -> bool {
-        self.input_bytes > 0
-    }
 }
 
 /// Sets each vertex's `queued`, given its tasks' queues, and adds those to the lag of the sources that they came from.

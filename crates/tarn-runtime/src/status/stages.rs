@@ -1,6 +1,6 @@
 //! What each stage has counted, over all its tasks, and the warnings that follow from that.
 
-use super::Status;
+use super::{Deliveries, Status};
 use crate::program::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -19,6 +19,8 @@ pub(crate) struct StageReport {
     pub busy_percents: BTreeMap<String, u8>,
     /// Its live primaries.
     pub tasks: BTreeMap<TaskId, TaskReport>,
+    /// By the vertex that they are for.
+    pub deliveries: BTreeMap<usize, Deliveries>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -26,6 +28,8 @@ pub(crate) struct TaskReport {
     pub total: Arc<Figures>,
     pub recent: Figures,
     pub keys: Vec<FrequentKey>,
+    /// The mean size of the records that it has taken in, if it has any.
+    pub record_bytes: Option<f32>,
 }
 
 /// What the leader knows of one task.
@@ -36,8 +40,6 @@ pub(crate) struct TaskCounts<'a> {
     pub report: Option<&'a TaskReport>,
     /// Unless this leader has never had a report.
     pub total: Option<Arc<Figures>>,
-    /// Whether it has a part of its vertex's queued records.
-    pub is_behind: bool,
 }
 
 /// The furthest totals of each task that a status has shown.
@@ -207,7 +209,7 @@ mod tests {
 
     fn report(counts: &[(Figure, u64)]) -> TaskReport {
         let figures = Figures::from_iter(counts.iter().copied());
-        TaskReport { total: Arc::new(figures.clone()), recent: figures, keys: Vec::new() }
+        TaskReport { total: Arc::new(figures.clone()), recent: figures, ..TaskReport::default() }
     }
 
     /// Of a job with one vertex, and a task for each of `reports`.
@@ -217,7 +219,7 @@ mod tests {
             Status { vertices: vec![VertexStatus { stages, source, ..Default::default() }], ..Default::default() };
         let tasks = Vec::from_iter(reports.iter().zip(0..).map(|(report, index)| {
             let total = report.as_ref().map(|it| it.total.clone());
-            TaskCounts { vertex: 0, index, report: report.as_ref(), total, is_behind: false }
+            TaskCounts { vertex: 0, index, report: report.as_ref(), total }
         }));
         status.add_stages(&tasks, std::iter::empty(), None);
         status

@@ -60,3 +60,25 @@ fn a_backlog_keeps_its_age_through_a_takeover_and_under_a_new_leader() {
         Box::new(|sim| sim.crash(sim.primary(SOURCE)))
     });
 }
+
+#[test]
+fn a_backlog_keeps_its_age_when_every_process_restarts_and_is_not_shown_until_that_is_known() {
+    let mut sim = Sim::protected(chain(1));
+    let barrier = sim.hold(|packet| is_for(packet, Store::Output));
+    sim.run_for_millis(500);
+    sim.set_input_flowing(false);
+    let all = sim.living();
+    all.iter().for_each(|node| sim.crash(*node));
+    sim.lift(barrier);
+    sim.run_for_millis(60_000);
+    sim.take_traffic();
+    all.iter().for_each(|node| sim.restart(*node));
+    sim.run_until_next(Moment::TargetStored);
+    assert_eq!(sim.known_lag(), None);
+    sim.run_until_protected();
+    sim.run_for_millis(1000);
+    assert_eq!(sim.lag(), Duration::ZERO);
+    let longest = sim.take_traffic().whole_waits.into_iter().max().unwrap();
+    assert!((60..70).contains(&longest.as_secs()), "the longest wait is said to be {longest:?}");
+    sim.finish();
+}

@@ -5,7 +5,8 @@ use crate::encoding::{Data, decode, encode, encode_checked, encode_key};
 use crate::fault::{Fault, Result, blame};
 use crate::graph::Graph;
 use crate::interpreter::{Interpreter, Place};
-use crate::queryable::{Json, ParsedKey, json, parse_key};
+use crate::queryable::{Json, json};
+use crate::spelling::KeyReader;
 use crate::stored::label_of_collection;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -15,7 +16,7 @@ use std::fmt;
 use tarn_protocol::VertexId;
 use tarn_runtime::edit::{Change, EditError, EditRequest, EraseRequest, Prepared, SetRequest};
 use tarn_runtime::program::Failure;
-use tarn_runtime::query::LocateError;
+use tarn_runtime::query::{GivenKey, Reading};
 
 /// Something that can be set for a key.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,8 +32,7 @@ type Parse = Box<dyn Fn(&Parser<'_>) -> Result<(Setting, Json)> + Send + Sync>;
 
 /// How the requests for one stage are read.
 pub(crate) struct Editor {
-    key_type: &'static str,
-    parse_key: fn(&RawValue) -> ParsedKey,
+    keys: KeyReader,
     /// Encodes the key that an interpreter has read.
     adopt_key: fn(&[u8]) -> Result<Vec<u8>>,
     pub parts: BTreeMap<Part, Parse>,
@@ -51,7 +51,7 @@ impl Editor {
             let mut bytes = Vec::new();
             encode_key(&adopt::<K>(raw)?, &mut bytes).map(|()| bytes)
         };
-        Editor { key_type: type_name::<K>(), parse_key: parse_key::<K>, adopt_key, parts: BTreeMap::new() }
+        Editor { keys: KeyReader::of::<K>(), adopt_key, parts: BTreeMap::new() }
     }
 
     pub fn allow(
@@ -162,7 +162,7 @@ impl Graph {
     }
 
     fn prepare_setting(&self, request: &SetRequest) -> Result<Prepared, EditError> {
-        let SetRequest { stage, key, collection, window, timers, .. } = request;
+        let SetRequest { stage, key, key_type, collection, window, timers, .. } = request;
         let part = match (collection, window, timers) {
             (None, None, false) => Part::Value,
             (Some(name), None, false) => Part::Collection(name.clone()),
@@ -170,7 +170,8 @@ impl Graph {
             (None, None, true) => Part::Timers,
             _ => return Err(EditError::Invalid("give only one of a collection, a window and the timers".into())),
         };
-        let (parts, (key, shown_key)) = (&self.find_editor(stage)?.parts, self.read_key(stage, key)?);
+        let (parts, key) = (&self.find_editor(stage)?.parts, GivenKey { key, key_type: key_type.as_deref() });
+        let readings = self.read_key(stage, key)?;
         let parse = parts.get(&part).filter(|_| !self.remembers_requests(stage)).ok_or_else(|| {
             let known = Vec::from_iter(parts.keys().map(Part::to_string)).join(", ");
             EditError::Unknown(match known.is_empty() || self.remembers_requests(stage) {
@@ -187,12 +188,12 @@ impl Graph {
             EditError::Invalid(format!("this does not fit {part} of stage {stage:?}: {reason}"))
         })?;
         let start = window.map(|start_us| format!(" {start_us}")).unwrap_or_default();
-        let words = format!("{part}{start} of {shown_key} in {stage:?} to {value}");
-        Ok(self.prepared(stage, [key].into(), &Action::Set(setting), words))
+        let setting_words = (format!("{part}{start}"), value.to_string());
+        Ok(Prepared { setting_words, ..self.prepared(stage, vec![(0, readings)], &Action::Set(setting)) })
     }
 
     fn prepare_erasure(&self, request: &EraseRequest) -> Result<Vec<Prepared>, EditError> {
-        let EraseRequest { keys, stages, all_stages, .. } = request;
+        let EraseRequest { keys, key_type, stages, all_stages, .. } = request;
         if keys.is_empty() || stages.is_empty() != *all_stages {
             return Err(EditError::Invalid("give at least one key, and either some stages or all stages".into()));
         }
@@ -201,12 +202,9 @@ impl Graph {
         for (place, given) in keys.iter().enumerate() {
             let mut fits_any = false;
             for stage in &stages {
-                match self.read_key(stage, given) {
+                match self.read_key(stage, GivenKey { key: given, key_type: key_type.as_deref() }) {
                     Err(EditError::Invalid(_)) if *all_stages => continue,
-                    read => {
-                        let (key, shown) = read?;
-                        by_stage.entry(*stage).or_default().push((place, key, shown.to_string()));
-                    }
+                    read => by_stage.entry(*stage).or_default().push((place, read?)),
                 }
                 fits_any = true;
             }
@@ -215,11 +213,10 @@ impl Graph {
             }
         }
         let declared = self.declared_collections();
-        let prepare = |(stage, erased): (&String, Vec<(_, Vec<u8>, _)>)| {
+        let prepare = |(stage, given): (&String, _)| {
             let in_plan = self.succession.shapes.get(stage).into_iter().flat_map(BTreeMap::keys);
             let labels = in_plan.filter_map(|what| label_of_collection(what)).chain(declared.clone()).collect();
-            let keys = erased.iter().map(|(_, key, _)| key.clone()).collect();
-            Prepared { erased, ..self.prepared(stage, keys, &Action::Erase(labels), String::new()) }
+            self.prepared(stage, given, &Action::Erase(labels))
         };
         Ok(by_stage.into_iter().map(prepare).collect())
     }
@@ -230,7 +227,8 @@ impl Graph {
         hints["collections"].as_object().iter().flat_map(|it| it.keys()).map(|it| it.replacen('-', " ", 1)).collect()
     }
 
-    fn prepared(&self, stage: &str, keys: BTreeSet<Vec<u8>>, action: &Action, words: String) -> Prepared {
+    fn prepared(&self, stage: &str, given: Vec<(usize, Vec<Reading>)>, action: &Action) -> Prepared {
+        let keys = given.iter().flat_map(|(_, readings)| readings).map(|it| it.key.clone()).collect();
         let vertex = self.vertices.iter().position(|vertex| vertex.stages().any(|name| name == stage));
         let is_erasure = matches!(action, Action::Erase(_));
         let action = postcard::to_stdvec(action).expect("it holds only bytes and numbers");
@@ -238,8 +236,9 @@ impl Graph {
             vertex: VertexId(vertex.expect("each stage has a vertex")),
             is_broadcast: self.replicas.contains_key(stage),
             change: Change { stage: stage.to_owned(), keys, action, is_erasure },
-            words,
-            erased: Vec::new(),
+            is_queryable: self.views.contains_key(stage),
+            given,
+            setting_words: Default::default(),
         }
     }
 
@@ -255,22 +254,15 @@ impl Graph {
         })
     }
 
-    fn read_key(&self, stage: &str, given: &RawValue) -> Result<(Vec<u8>, Json), EditError> {
-        let &Editor { key_type, parse_key, adopt_key, .. } = self.find_editor(stage)?;
-        let parsed = match &self.interpreter {
-            _ if self.remembers_requests(stage) => parse_id(given),
-            None => parse_key(given),
-            Some(it) => it
-                .parse_key(stage, given)
-                .and_then(|(raw, shown)| Ok((blame(stage, || adopt_key(&raw)).map_err(reason_of)?, shown))),
+    fn read_key(&self, stage: &str, given: GivenKey<'_>) -> Result<Vec<Reading>, EditError> {
+        let &Editor { keys, adopt_key, .. } = self.find_editor(stage)?;
+        let adopt = |it: Reading| Ok(Reading { key: blame(stage, || adopt_key(&it.key)).map_err(reason_of)?, ..it });
+        let readings = match self.interpreter.as_deref() {
+            _ if self.remembers_requests(stage) => KeyReader::of_ids().read(None, stage, given),
+            None => keys.read(None, stage, given),
+            interpreter => keys.read(interpreter, stage, given).and_then(|all| all.into_iter().map(adopt).collect()),
         };
-        let refusal = |reason| match self.interpreter {
-            None => {
-                LocateError::Key { stage: stage.into(), key_type, reason: format!("{given}: {reason}") }.to_string()
-            }
-            Some(_) => format!("{given} is no key of stage {stage:?} ({reason}); give the key as JSON"),
-        };
-        parsed.map_err(|reason| EditError::Invalid(refusal(reason)))
+        readings.map_err(EditError::Invalid)
     }
 
     /// Whether it is one of the two stages in which an endpoint keeps its ids and answers.
@@ -278,11 +270,4 @@ impl Graph {
         let endpoint = stage.strip_suffix("-admit").or(stage.strip_suffix("-answer"));
         endpoint.is_some_and(|endpoint| self.served().iter().any(|served| served.name == endpoint))
     }
-}
-
-/// An endpoint's key is its request's id as JSON. Text that is no such JSON is taken for the id itself.
-fn parse_id(given: &RawValue) -> ParsedKey {
-    let inner = serde_json::from_str::<String>(given.get()).and_then(|text| serde_json::from_str(&text));
-    let id: crate::Id = inner.or_else(|_| serde_json::from_str(given.get())).map_err(|error| error.to_string())?;
-    Ok((id.to_string().into_bytes(), json(&id)))
 }

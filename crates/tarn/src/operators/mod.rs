@@ -135,6 +135,11 @@ pub(crate) trait Operator {
     fn next_event_timer_us(&self) -> Option<u64> {
         None
     }
+
+    /// For the status: what it goes by in event time, if it keeps that in its memo.
+    fn deadlines(&self) -> Option<&deadlines::Deadlines> {
+        None
+    }
 }
 
 /// What an operator does to records that come in the order of their event times.

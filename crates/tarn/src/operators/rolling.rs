@@ -293,6 +293,10 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
         Order::Sorts
     }
 
+    fn deadlines(&self) -> Option<&super::deadlines::Deadlines> {
+        Some(&self.sorter.deadlines)
+    }
+
     fn timer_bytes(&self) -> usize {
         self.sorter.deadlines.timers.size_bytes() + self.queues.purges.size_bytes()
     }

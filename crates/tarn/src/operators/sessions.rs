@@ -152,6 +152,10 @@ where
         Order::Ends
     }
 
+    fn deadlines(&self) -> Option<&Deadlines> {
+        Some(&self.deadlines)
+    }
+
     fn timer_bytes(&self) -> usize {
         self.deadlines.timers.size_bytes()
     }

@@ -43,7 +43,7 @@ pub(crate) enum Route<T> {
     /// That of the key which it has.
     SameKey,
     /// That of a new key.
-    NewKey(KeyOf<T>, KeyForm, crate::queryable::SpellKey),
+    NewKey(KeyOf<T>, KeyForm, crate::spelling::SpellKey),
     /// Every task.
     Broadcast,
 }

@@ -7,7 +7,7 @@ use crate::format::{Draft, Encode, RawMessage};
 use crate::fusion::{Held, Receiver};
 use crate::pipe::Tag;
 use crate::rank;
-use crate::step::Step;
+use crate::step::{KeyId, Step};
 use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
@@ -88,6 +88,9 @@ impl<T: Data, F: Encode<T>> Receiver<T> for Sink<T, F> {
                 return Err(unfit(&refusal));
             }
             let written = Written { stream: self.id, message };
+            if step.output.picks.wants_message() {
+                step.pick(self.keyed.then_some(tag.key), written);
+            }
             let stand_in =
                 has_unordered.then(|| stand_in(written, &|draft| self.format.encode(record, draft))).flatten();
             if self.has_siblings {
@@ -117,6 +120,14 @@ fn stand_in(real: Written<'_>, encode: &dyn Fn(&mut Draft) -> Result<(), crate::
 }
 
 impl Step<'_> {
+    /// Sets a message aside for the console. Its format may have replaced the record's `key`.
+    #[cold]
+    fn pick(&mut self, key: Option<KeyId>, written: Written<'_>) {
+        let stored = key.map(|key| self.keys.bytes(key));
+        let is_own = stored.is_some_and(|key| self.message_keys.of(key, self.input.key_encoding) == written.message.key);
+        self.output.picks.add_message(written, stored.filter(|_| is_own));
+    }
+
     #[inline(never)]
     fn keep_unranked(&mut self, tag: Tag, written: Written<'_>, stand_in: Option<u64>) {
         let (Unranked { bytes, messages }, place) = (&mut self.unranked, tag.rank.raised(self.rank_offset).place());

@@ -314,6 +314,10 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
         Order::Sorts
     }
 
+    fn deadlines(&self) -> Option<&Deadlines> {
+        Some(&self.sorter.deadlines)
+    }
+
     fn timer_bytes(&self) -> usize {
         self.sorter.deadlines.timers.size_bytes()
     }

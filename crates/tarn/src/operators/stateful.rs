@@ -522,6 +522,10 @@ where
         self.memory.deadlines.as_ref()?.timers.next_us()
     }
 
+    fn deadlines(&self) -> Option<&Deadlines> {
+        self.memory.deadlines.as_ref()
+    }
+
     fn timer_bytes(&self) -> usize {
         let by_watermark = self.memory.deadlines.as_ref().map_or(0, |deadlines| deadlines.timers.size_bytes());
         self.memory.timers.size_bytes() + self.memory.purges.timers.size_bytes() + by_watermark

@@ -160,6 +160,10 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
         Order::Ends
     }
 
+    fn deadlines(&self) -> Option<&Deadlines> {
+        Some(&self.deadlines)
+    }
+
     fn timer_bytes(&self) -> usize {
         self.deadlines.timers.size_bytes()
     }

@@ -103,6 +103,8 @@ struct Member {
     inflow: Option<Box<dyn Inflow>>,
     /// That of its output after the last step.
     watermark: Watermark,
+    /// The latest that this has been. It goes back when an idle input wakes, which opens no window again.
+    highest_us: u64,
     /// For a stage, its [`StepOutput::witnesses`] so far in this step.
     witness: u64,
 }
@@ -139,8 +141,8 @@ impl Task {
         let stages = wiring.setting.plan.vertices[wiring.setting.vertex.0].stages.clone();
         let (mut members, mut circuit, mut source, mut lookups) = (Vec::new(), Circuit::default(), None, Vec::new());
         let mut add = |label: Label, Roles { operator, inflow, reading, asking }, wiring: &mut Wiring<'_>| {
-            let (watermark, witness) = Default::default();
-            let member = Member { label, operator, inflow, watermark, witness };
+            let (watermark, highest_us, witness) = Default::default();
+            let member = Member { label, operator, inflow, watermark, highest_us, witness };
             circuit.add(&member, wiring);
             source = reading.or(source.take());
             lookups.extend(asking.map(|lookup| (members.len(), lookup)));
@@ -241,10 +243,6 @@ impl Member {
 }
 
 impl Stages for Task {
-    fn spell_message_key(&self, key: &[u8]) -> Option<String> {
-        crate::fault::catch(|| Ok(self.message_keys.spell(key))).ok()?
-    }
-
     fn uses_secret(&self) -> bool {
         self.interpreter.is_some()
     }
@@ -333,6 +331,7 @@ impl Stages for Task {
                 .witnesses
                 .extend_from_slice(&std::mem::take(&mut member.witness).to_le_bytes()[..self.witness_bytes]);
             output.kept.push(station.kept.take());
+            member.highest_us = member.highest_us.max(member.watermark.time_us);
         }
         output.witnesses.resize(output.witnesses.len().max(self.stage_count), 0);
         Ok(())

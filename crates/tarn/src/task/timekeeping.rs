@@ -1,6 +1,6 @@
 //! A task's timers and watermarks, as the runtime sees them.
 
-use super::Task;
+use super::{Member, Task};
 use std::collections::BTreeSet;
 use tarn_protocol::{Watermark, Watermarks};
 use tarn_runtime::program::{EventProgress, EventTime, Pace, Timekeeping};
@@ -20,8 +20,12 @@ impl Timekeeping for Task {
             .iter()
             .zip(&self.circuit.stations)
             .filter(|(member, _)| member.is_stage() && self.event_time.is_some());
+        let reached = |member: &Member| {
+            let stored_us = member.operator.borrow().deadlines().map_or(0, |deadlines| deadlines.passed_us());
+            Watermark { time_us: member.highest_us.max(stored_us), ..member.watermark }
+        };
         EventProgress {
-            stages: stages.map(|(member, station)| (member.watermark, station.counters.late_records.get())).collect(),
+            stages: stages.map(|(member, station)| (reached(member), station.counters.late_records.get())).collect(),
             partitions: self.source.as_ref().map(|source| source.borrow().partition_watermarks()).unwrap_or_default(),
         }
     }

@@ -65,6 +65,9 @@ impl Ticker {
             let was_seen = old.version > 0 && old.progress.uploading == progress.checkpoint;
             self.checkpoint_began_at = if was_seen { self.checkpoint_opened_at } else { now };
         }
+        if assignment.leader != old.assignment.leader || old.version == 0 {
+            self.lag = Lag::stored(progress.oldest_input);
+        }
         self.is_held = progress.none_final_from.is_some();
         let is_own = self.open_cut.take_if(|cut| *cut == progress.cut).is_some();
         if !is_own && ![Tick::ZERO, old.progress.uploading].contains(&progress.uploading) {
@@ -232,9 +235,10 @@ impl Ticker {
     }
 
     /// Rule 6: notes in `progress` the cut that has become complete.
-    pub fn note_complete_cut(&self, progress: &mut Progress) {
+    pub fn note_complete_cut(&self, now: Time, progress: &mut Progress) {
         if let Some(cut) = self.open_cut.filter(|cut| *cut <= self.frontier.min(self.standing.cut_held)) {
             progress.cut = cut;
+            progress.oldest_input = Some(self.lag.shown().min(self.clock.read(now)));
             if cut.is_checkpoint() {
                 progress.uploading = cut;
             }

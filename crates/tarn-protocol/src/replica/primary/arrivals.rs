@@ -99,9 +99,6 @@ impl Arrivals {
         self.in_order.frames.iter().take(count).filter_map(guess).min()
     }
 
-    pub fn oldest_origin(&self) -> Stamp {
-        self.origin_of_next(usize::MAX)
-    }
 
     /// A step's first frame, which is known to be here.
     pub fn next_of(&self, input: u32) -> &Bytes {

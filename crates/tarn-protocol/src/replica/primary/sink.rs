@@ -39,6 +39,8 @@ struct Made {
     number: u64,
     at: Time,
     origin: Stamp,
+    /// See [`Lag::guessed`](crate::Lag::guessed).
+    shown: Stamp,
 }
 
 #[derive(Clone, Copy)]
@@ -89,15 +91,16 @@ impl Sink {
         &self.log
     }
 
-    pub fn push(&mut self, now: Time, payload: Bytes, tick: Tick, log_end: u64, origin: Stamp) {
-        self.made.push_back(Made { number: self.log.end(), at: now, origin });
+    pub fn push(&mut self, now: Time, payload: Bytes, tick: Tick, log_end: u64, [origin, shown]: [Stamp; 2]) {
+        self.made.push_back(Made { number: self.log.end(), at: now, origin, shown });
         self.log.push(payload, tick, log_end, [origin, Stamp::NONE]);
     }
 
-    /// The earliest origin among the first frames that the store has yet to confirm. An outage leaves very many.
-    pub fn oldest_uncommitted(&self) -> Stamp {
+    /// The earliest origin among the first frames that the store has yet to confirm, and the one to show. An outage leaves very many.
+    pub fn oldest_uncommitted(&self) -> [Stamp; 2] {
         const FRAMES_SEEN: usize = 64;
-        self.made.iter().take(FRAMES_SEEN).map(|made| made.origin).min().unwrap_or_default()
+        let earliest = |[origin, shown]: [Stamp; 2], made: &Made| [origin.min(made.origin), shown.min(made.shown)];
+        self.made.iter().take(FRAMES_SEEN).fold([Stamp::NONE; 2], earliest)
     }
 
     pub fn has_found_count(&self) -> bool {
@@ -136,7 +139,7 @@ impl Sink {
             (Phase::Checking(counts), Event::OwnerRead(..)) => self.find(counts),
             (Phase::Committing(counts), Event::Committed(_, confirmed)) => {
                 for made in take_before(&mut self.made, confirmed) {
-                    cx.driver.note_commit(cx.now - made.at, made.origin.age_at(cx.stamp()));
+                    cx.driver.note_commit(cx.now - made.at, made.shown.age_at(cx.stamp()));
                 }
                 if confirmed > counts.confirmed && !std::mem::replace(&mut self.has_committed, true) {
                     cx.driver.mark(self.role.task, TraceEvent::FirstCommit);

@@ -58,15 +58,14 @@ impl Primary {
         };
         let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
         self.standstill.clear();
-        let frames_origin = self.inputs.arrivals.origin_of_next(inputs.len());
-        let guessed = self.inputs.arrivals.guess_origin_of_next(inputs.len(), self.origins.inherited);
+        let of_frames = self.origins_of_frames(inputs.len());
         let mut made = self.run(cx, &choices, &inputs)?;
-        let origin = self.origins.of_step(cx.stamp(), frames_origin, &made);
+        let origins = self.origins.of_step(cx.stamp(), of_frames, &made);
         let (checksum, witnesses) = (checksum(&mut made), made.witnesses[..].into());
         let (by, leaves_frame, kept) = (self.role.since, made.leaves_frame, made.kept[..].into());
         let step = Step { by, tick: self.clock, inputs, leaves_frame, choices, checksum, witnesses, kept };
         assert!(!step.is_seal(), "a live step has decisions");
-        self.finish_step(cx, &step, made, origin, guessed);
+        self.finish_step(cx, &step, made, origins);
         self.log.push(step);
         Ok(room_bytes > 0 && self.inputs.arrivals.are_waiting())
     }
@@ -89,7 +88,7 @@ impl Primary {
                 return Ok(true);
             };
             if step.is_seal() {
-                self.finish_step(cx, &step, StepResult::default(), Stamp::NONE, None);
+                self.finish_step(cx, &step, StepResult::default(), [Stamp::NONE; 2]);
                 continue;
             }
             if self.inputs.take_orphaned() {
@@ -112,7 +111,7 @@ impl Primary {
             }
             cx.driver.check_state(self.role, &step.kept, &made.kept)?;
             made_bytes += made.sink.len() + made.frames.iter().map(|(_, frame)| frame.len()).sum::<usize>();
-            self.finish_step(cx, &step, made, self.origins.inherited, None);
+            self.finish_step(cx, &step, made, self.origins.inherited());
             if let Phase::Replaying { stepped_at, .. } = &mut self.phase {
                 *stepped_at = cx.now;
             }
@@ -170,10 +169,10 @@ impl Primary {
         }
     }
 
-    fn finish_step(&mut self, cx: &mut Cx, step: &Step, made: StepResult, origin: Stamp, guessed: Option<Stamp>) {
+    fn finish_step(&mut self, cx: &mut Cx, step: &Step, made: StepResult, [origin, shown]: [Stamp; 2]) {
         (self.offset, self.by) = (self.offset + 1, step.by);
         // A guess travels apart from the origin, since tasks take turns by that.
-        let guessed = guessed.unwrap_or_default();
+        let guessed = if shown < origin { shown } else { Stamp::NONE };
         made.frames
             .into_iter()
             .for_each(|(channel, frame)| self.outputs.push(channel, frame, step.tick, self.offset, [origin, guessed]));
@@ -187,8 +186,7 @@ impl Primary {
         }
         if !made.sink.is_empty() {
             let (sink, mut rest) = (self.sink.as_mut().expect("only a sink makes output to commit"), made.sink);
-            let origin = origin.min(guessed);
-            let mut push = |frame| sink.push(cx.now, frame, step.tick, self.offset, origin);
+            let mut push = |frame| sink.push(cx.now, frame, step.tick, self.offset, [origin, shown]);
             made.sink_parts.into_iter().for_each(|size_bytes| push(rest.split_to(size_bytes)));
             push(rest);
         }

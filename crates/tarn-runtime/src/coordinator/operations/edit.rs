@@ -4,6 +4,7 @@
 //! the ticket is shown asks the tasks how far they have come, and goes on from there.
 
 use super::admin::{Outcome, done};
+use super::meaning;
 use crate::coordinator::{Note, Process, Reply};
 use crate::edit::{Change, Edit, EditError, EditId, EditRequest, EraseRequest, Errand, Prepared, Standing};
 use crate::net::{self, Purpose};
@@ -47,7 +48,7 @@ pub(super) struct Course {
 }
 
 /// Says how far the edit with the ticket in `query` has come, and sets it going if it is not.
-pub(crate) fn answer(process: &Arc<Process>, request: EditRequest, query: Option<&str>) -> Outcome {
+pub(crate) async fn answer(process: &Arc<Process>, request: EditRequest, query: Option<&str>) -> Outcome {
     let text = serde_json::to_vec(&request).expect("it came as JSON");
     if text.len() > REQUEST_BYTES_MAX {
         let why = format!("the edit has {} bytes, and may have {REQUEST_BYTES_MAX} at most; split it", text.len());
@@ -67,27 +68,40 @@ pub(crate) fn answer(process: &Arc<Process>, request: EditRequest, query: Option
         }
         let id = EditId { run: run_of(&record), cut: record.progress.cut, nonce: rand::random() };
         Course { process: process.clone(), id }.check_size(&prepared)?;
-        let path = if let EditRequest::Set(_) = request { "state/set" } else { "erase" };
-        let again = Some(format!("/admin/{path}?ticket={:x}_{}_{:x}", id.run, id.cut, id.nonce));
+        // The edit itself changes which keys have state, so the ticket says which reading it was found to mean.
+        let (path, reading) = match request {
+            EditRequest::Set(_) => ("state/set", meaning::of_setting(process, &prepared[0]).await?),
+            EditRequest::Erase(_) => {
+                for of_stage in &prepared {
+                    meaning::check_erasure(process, of_stage).await?;
+                }
+                ("erase", 0)
+            }
+        };
+        let again = Some(format!("/admin/{path}?ticket={:x}_{}_{:x}_{reading}", id.run, id.cut, id.nonce));
         return Ok(Answer { done: false, message: "the edit fits the job".into(), again });
     };
     let unknown = || (StatusCode::BAD_REQUEST, format!("{query:?} is not from an earlier answer; leave it out"));
-    let ticket = parse_ticket(query).ok_or_else(unknown)?;
+    let (ticket, reading) = parse_ticket(query).ok_or_else(unknown)?;
     // A ticket that is shown with another body must not be told that this one is done.
     let id = EditId { nonce: xxh3_64_with_seed(&text, ticket.nonce), ..ticket };
     let mut edits = process.edits.0.lock();
     if let Some(news) = edits.get(&id) {
         return news.clone();
     }
-    let prepared = prepare()?;
+    let mut prepared = prepare()?;
+    if let (EditRequest::Set(_), [Prepared { change, given, .. }]) = (&request, &mut prepared[..]) {
+        let meant = given[0].1.get(reading).ok_or_else(unknown)?.clone();
+        (change.keys, given[0].1) = ([meant.key.clone()].into(), vec![meant]);
+    }
     tokio::spawn(Course { process: process.clone(), id }.see_through(request, prepared));
     edits.entry(id).or_insert(super::admin::under_way("handing the edit to the tasks")).clone()
 }
 
-fn parse_ticket(query: &str) -> Option<EditId> {
-    let [run, cut, nonce] = Vec::from_iter(query.strip_prefix("ticket=")?.split('_'))[..] else { return None };
+fn parse_ticket(query: &str) -> Option<(EditId, usize)> {
+    let [run, cut, nonce, reading] = Vec::from_iter(query.strip_prefix("ticket=")?.split('_'))[..] else { return None };
     let [run, nonce] = [run, nonce].map(|digits| u64::from_str_radix(digits, 16).ok());
-    Some(EditId { run: run?, cut: Tick::parse(cut)?, nonce: nonce? })
+    Some((EditId { run: run?, cut: Tick::parse(cut)?, nonce: nonce? }, reading.parse().ok()?))
 }
 
 fn run_of(record: &Record) -> u64 {
@@ -106,12 +120,12 @@ fn in_doubt(why: &str) -> Refusal {
 /// Says what each stage had, and names the keys that none had, since those may be misspelt.
 fn describe_erasure(prepared: &[Prepared], found: &Found) -> String {
     let (mut by_outcome, mut given) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-    for Prepared { change: Change { stage, .. }, erased, .. } in prepared {
+    for Prepared { change: Change { stage, .. }, given: erased, .. } in prepared {
         let (of_stage, mut told) = (found.get(stage), BTreeMap::new());
-        for (place, key, shown) in erased {
-            let is_found = of_stage.is_some_and(|keys| keys.contains(key));
-            given.entry(place).or_insert((shown, false)).1 |= is_found;
-            told.extend((is_found || of_stage.is_none()).then_some((key, shown)));
+        for (place, readings) in erased {
+            let had = Vec::from_iter(readings.iter().filter(|it| of_stage.is_some_and(|keys| keys.contains(&it.key))));
+            given.entry(place).or_insert((&readings[0].json, false)).1 |= !had.is_empty();
+            told.extend(had.into_iter().chain(of_stage.is_none().then_some(&readings[0])).map(|it| (&it.key, &it.json)));
         }
         let only = told.values().next().filter(|_| told.len() == 1);
         let keys = only.map_or_else(|| format!("{} keys", told.len()), ToString::to_string);
@@ -160,7 +174,8 @@ impl Course {
         // No key and no value, since nothing erases a log.
         tracing::info!("an operator has edited the state of {:?}", Vec::from_iter(stages));
         let EditRequest::Erase(EraseRequest { state_only, wiped, .. }) = request else {
-            let Prepared { words, .. } = &prepared[0];
+            let Prepared { change: Change { stage, .. }, given, setting_words: (part, value), .. } = &prepared[0];
+            let words = format!("{part} of {} in {stage:?} to {value}", given[0].1[0].json);
             let closed = format!("nothing was changed: it cannot set {words}, since the key has no such window open");
             return if found.is_empty() {
                 Err((StatusCode::CONFLICT, closed))

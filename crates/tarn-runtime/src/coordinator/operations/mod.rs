@@ -4,6 +4,7 @@ pub(crate) mod admin;
 pub(crate) mod damage;
 pub(crate) mod edit;
 pub(crate) mod losses;
+mod meaning;
 mod purge;
 pub(crate) mod query;
 pub(crate) mod recover;

@@ -3,17 +3,19 @@
 use crate::coordinator::Process;
 use crate::net::{self, Purpose};
 use crate::query::{
-    IDLE_TIME_MAX, LIMIT_DEFAULT, LIMIT_MAX, LocateError, Query, StateAnswer, StateRequest, Unanswered, WorkerAnswer,
+    GivenKey, IDLE_TIME_MAX, LIMIT_DEFAULT, LIMIT_MAX, LocateError, Located, Query, Question, Reading, Shown, StateAnswer, StateRequest, Unanswered, WorkerAnswer,
     WorkerQuery,
 };
 use crate::status::TaskRole;
 use axum::http::StatusCode;
+use futures::future::try_join_all;
 use serde_json::value::RawValue;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::partition_of;
 use tarn_connectors::transport::Socket;
-use tarn_protocol::{Member, Record, TaskId, WorkerId};
+use tarn_protocol::{Member, Record, TaskId, Tick, VertexId, WorkerId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// Long enough for a takeover, and shorter than clients wait.
@@ -22,6 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const GREETING_PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_CONNECTIONS_MAX: usize = 256;
+const KEYS_ASKED_MAX: usize = 4096;
 
 type Refusal = (StatusCode, String);
 
@@ -72,19 +75,74 @@ async fn read_record(process: &Process) -> tarn_connectors::Result<Arc<Record>> 
 }
 
 pub(crate) async fn answer(process: &Process, request: StateRequest) -> Result<StateAnswer, Refusal> {
-    let (StateRequest { stage, key, limit }, job) = (request, &process.job);
+    let StateRequest { stage, key, key_type, limit } = request;
     let limit = limit.unwrap_or(LIMIT_DEFAULT);
     if limit > LIMIT_MAX {
         return Err((StatusCode::BAD_REQUEST, format!("the limit is {limit}, and may be {LIMIT_MAX} at most")));
     }
-    let located = job.program.locate(&stage, &key).map_err(|error| match error {
+    let located = process.job.program.locate(&stage, GivenKey { key: &key, key_type: key_type.as_deref() });
+    let Located { vertex, mut readings } = located.map_err(|error| match error {
         LocateError::Stage { .. } => (StatusCode::NOT_FOUND, error.to_string()),
-        LocateError::Key { .. } => (StatusCode::BAD_REQUEST, error.to_string()),
+        LocateError::Key(reason) => (StatusCode::BAD_REQUEST, reason),
     })?;
-    let index = partition_of(&located.key, job.plan.vertices[located.vertex.0].shape.parallelism);
-    let task = job.topology.tasks().find(|task| job.topology.locate(*task) == (located.vertex, index));
-    let (task, query) = (task.expect("each key has a task"), Query { stage: stage.clone(), key: located.key, limit });
+    let in_doubt = readings.len() > 1;
+    let found = keys_with_state(process, vertex, &stage, readings.iter().filter(|_| in_doubt)).await?;
+    readings.sort_by_key(|it| (!found.contains(&it.key), !found.contains(&it.key) && !it.is_plain));
+    let Reading { key, json, key_type, .. } = readings.remove(0);
+    readings.retain(|it| found.contains(&it.key));
+    let task = task_of(process, vertex, &key);
+    let Reply { shown, cut, worker, role } =
+        put(process, task, Question::Show(Query { stage: stage.clone(), key, limit })).await?;
+    Ok(StateAnswer {
+        stage,
+        key: json,
+        key_type: in_doubt.then_some(key_type),
+        also: readings,
+        state: RawValue::from_string(shown.json).map_err(failure)?,
+        truncated: shown.is_truncated,
+        cut: cut.to_string(),
+        task: process.job.topology.locate(task).1,
+        worker,
+        role,
+    })
+}
 
+/// Those of `readings` for which a queryable stage has anything to show.
+pub(super) async fn keys_with_state(
+    process: &Process,
+    vertex: VertexId,
+    stage: &str,
+    readings: impl IntoIterator<Item = &Reading>,
+) -> Result<BTreeSet<Vec<u8>>, Refusal> {
+    let mut by_task = BTreeMap::<_, Vec<_>>::new();
+    readings.into_iter().for_each(|it| by_task.entry(task_of(process, vertex, &it.key)).or_default().push(it.key.clone()));
+    let ask = async |(task, mut left): (TaskId, Vec<Vec<u8>>)| {
+        let mut found = Vec::new();
+        while !left.is_empty() {
+            let (stage, keys) = (stage.to_owned(), left[..left.len().min(KEYS_ASKED_MAX)].to_vec());
+            let reply = put(process, task, Question::WhichHaveState { stage, keys }).await?;
+            let have: Vec<bool> = serde_json::from_str(&reply.shown.json).map_err(failure)?;
+            found.extend(left.drain(..have.len().min(left.len())).zip(have).filter_map(|(key, has)| has.then_some(key)));
+        }
+        Ok::<_, Refusal>(found)
+    };
+    Ok(try_join_all(by_task.into_iter().map(&ask)).await?.into_iter().flatten().collect())
+}
+
+fn task_of(Process { job, .. }: &Process, vertex: VertexId, key: &[u8]) -> TaskId {
+    let index = partition_of(key, job.plan.vertices[vertex.0].shape.parallelism);
+    job.topology.tasks_of(vertex).nth(index as usize).expect("each key has a task")
+}
+
+/// A worker's answer, and who gave it.
+struct Reply {
+    shown: Shown,
+    cut: Tick,
+    worker: String,
+    role: TaskRole,
+}
+
+async fn put(process: &Process, task: TaskId, question: Question) -> Result<Reply, Refusal> {
     let (deadline, mut obstacle) = (Instant::now() + PATIENCE, String::new());
     for attempt in (0..).take_while(|_| Instant::now() < deadline) {
         // Only the control store knows whether another leader has shown a later cut by now.
@@ -107,20 +165,9 @@ pub(crate) async fn answer(process: &Process, request: StateRequest) -> Result<S
         obstacle = match holder(&record, task, attempt) {
             None => "the job is starting or rolling back".to_owned(),
             Some((member, role)) => {
-                let asked = WorkerQuery { task, least_cut: record.progress.cut, query: query.clone() };
+                let asked = WorkerQuery { task, least_cut: record.progress.cut, question: question.clone() };
                 match timeout_at(deadline, ask(process, member, asked)).await {
-                    Ok(Ok(Ok((shown, cut)))) => {
-                        return Ok(StateAnswer {
-                            stage,
-                            key: located.json,
-                            state: RawValue::from_string(shown.json).map_err(failure)?,
-                            truncated: shown.is_truncated,
-                            cut: cut.to_string(),
-                            task: index,
-                            worker: member.name.clone(),
-                            role,
-                        });
-                    }
+                    Ok(Ok(Ok((shown, cut)))) => return Ok(Reply { shown, cut, worker: member.name.clone(), role }),
                     Ok(Ok(Err(Unanswered::Failed(why)))) => return Err(failure(why)),
                     Ok(Ok(Err(why))) => format!("{} was asked, but {why}", member.name),
                     Err(_) if attempt > 0 => obstacle,

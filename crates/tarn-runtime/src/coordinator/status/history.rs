@@ -1,9 +1,11 @@
 //! The leader's memory of the recent past: commit delays, checkpoints, errors and output.
 
+use super::excerpts::{self, Heard};
 use crate::clock::Clock;
+use crate::job::Job;
 use crate::logs;
 use crate::net::Readings;
-use crate::status::{Checkpoint, CommitDelay, Delays, Excerpt, History, LoggedError};
+use crate::status::{Checkpoint, CommitDelay, Delays, History, LoggedError};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tarn_protocol::{Coordinator, Tick, Time};
@@ -12,11 +14,30 @@ const PERIOD: Duration = Duration::from_secs(1);
 const PERIODS_KEPT: usize = 300;
 const CHECKPOINTS_KEPT: usize = 20;
 const ERRORS_KEPT: usize = 50;
-const EXCERPTS_KEPT: usize = 50;
+const MESSAGES_KEPT: usize = 50;
+const DEAD_LETTERS_KEPT: usize = 20;
+
+/// A copy of the history, which HTTP's thread finishes.
+pub(crate) struct HistoryView {
+    history: History,
+    messages: VecDeque<Heard>,
+    dead_letters: VecDeque<Heard>,
+}
+
+impl HistoryView {
+    pub fn history(self, job: &Job) -> History {
+        let HistoryView { mut history, messages, dead_letters } = self;
+        history.errors.iter_mut().for_each(|error| job.program.reword(&mut error.message));
+        let [output, dead_letters] = [messages, dead_letters].map(|all| all.into_iter().map(|it| excerpts::of(job, it)).collect());
+        History { output, dead_letters, ..history }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct RecentHistory {
     history: History,
+    messages: VecDeque<Heard>,
+    dead_letters: VecDeque<Heard>,
     /// The cut of each of the history's checkpoints, and when it was opened.
     cuts: VecDeque<(Tick, Time)>,
     period_began_at: Time,
@@ -39,8 +60,12 @@ impl RecentHistory {
             }
         }
         readings.errors.drain(..).for_each(|message| self.note_error(clock, worker, message));
-        for excerpt in readings.output.drain(..) {
-            push(&mut self.history.output, Excerpt { at_unix_ms: clock.unix_us() / 1000, ..excerpt }, EXCERPTS_KEPT);
+        for (task, pick) in readings.output.drain(..) {
+            let (list, kept) = match pick.is_dead_letter {
+                true => (&mut self.dead_letters, DEAD_LETTERS_KEPT),
+                false => (&mut self.messages, MESSAGES_KEPT),
+            };
+            push(list, (clock.unix_us() / 1000, task, pick), kept);
         }
     }
 
@@ -63,8 +88,9 @@ impl RecentHistory {
         }
     }
 
-    pub fn history(&self, clock: &Clock) -> History {
-        History { now_unix_ms: clock.unix_us() / 1000, ..self.history.clone() }
+    pub fn history(&self, clock: &Clock) -> HistoryView {
+        let history = History { now_unix_ms: clock.unix_us() / 1000, ..self.history.clone() };
+        HistoryView { history, messages: self.messages.clone(), dead_letters: self.dead_letters.clone() }
     }
 
     pub fn last_complete_checkpoint(&self) -> Option<Checkpoint> {

@@ -110,9 +110,7 @@ async fn status(
 }
 
 async fn history(State(process): State<Arc<Process>>) -> Result<Json<History>, Spare> {
-    let mut history = ask(&process, Note::History).await?;
-    history.errors.iter_mut().for_each(|error| process.job.program.reword(&mut error.message));
-    Ok(Json(history))
+    Ok(Json(ask(&process, Note::History).await?.history(&process.job)))
 }
 
 /// A POST, so that it needs the admin token, and so that keys stay out of URLs and the logs of proxies.
@@ -179,7 +177,7 @@ async fn edit<T: serde::de::DeserializeOwned>(
 ) -> Result<Response, Spare> {
     ask(&process, Note::Leads).await?;
     Ok(match serde_json::from_slice(tarn_connectors::without_byte_order_mark(&body)).map(request) {
-        Ok(request) => respond(edit::answer(&process, request, query.as_deref())),
+        Ok(request) => respond(edit::answer(&process, request, query.as_deref()).await),
         Err(error) => problem(StatusCode::BAD_REQUEST, format!("the body does not describe an edit: {error}")),
     })
 }

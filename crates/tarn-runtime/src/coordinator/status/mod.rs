@@ -1,5 +1,6 @@
 //! What the leader shows of the job, and the HTTP that serves it.
 
+mod excerpts;
 pub(crate) mod history;
 pub(crate) mod http;
 pub(crate) mod timeline;

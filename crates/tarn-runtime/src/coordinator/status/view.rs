@@ -7,7 +7,7 @@ use crate::program::PlannedVertex;
 use crate::retry;
 use crate::status::{
     Bottleneck, CoordinatorStatus, JobState, Progress, Status, TaskCounts, TaskProgress, TaskRole, TaskStatus,
-    VertexStatus, WaiverStatus, WorkerStatus, count_queued, find_slowest_partitions, stalled_watermarks,
+    VertexStatus, WaiverStatus, WorkerStatus, count_queued, find_slowest_partitions, keep_watermarks_up, stalled_watermarks,
 };
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -58,7 +58,7 @@ impl CoordinatorLoop {
             last_checkpoint: self.recent.last_complete_checkpoint(),
             commit_delays: self.recent.all_delays.clone(),
             latencies: self.recent.all_latencies.clone(),
-            lag_ms: self.coordinator.lag(self.process.clock.now()).as_millis() as u64,
+            lag_ms: self.coordinator.lag(self.process.clock.now()).map(|lag| lag.as_millis() as u64),
             queued_ms: self.coordinator.queued().as_millis() as u64,
             tick_interval_us: self.coordinator.tick_interval().as_micros() as u64,
             finality_us: self.coordinator.finality().as_micros() as u64,
@@ -162,6 +162,8 @@ impl View {
             coordinators: coordinators(process),
             ..std::mem::take(&mut self.outline)
         };
+        // Only its store can say that a source has nothing to read.
+        status.lag_ms.take_if(|ms| *ms == 0 && status.vertices.iter().any(|it| it.source.is_some() && it.lag.is_none()));
         self.add_counts(process, &mut status);
         status.error.iter_mut().chain(&mut status.warnings).for_each(|words| process.job.program.reword(words));
         Status { bottleneck: Bottleneck::of(&status).filter(|_| is_running), ..status }
@@ -173,21 +175,19 @@ impl View {
             let ((vertex, index), measures) =
                 (process.job.topology.locate(task), self.measures.get(&placement.primary));
             let report = measures.and_then(|it| it.stages.tasks.get(&task));
-            let queue = measures.and_then(|it| it.readings.queues.iter().find(|(own, _)| *own == task));
-            let is_behind = queue.is_some_and(|(_, queue)| queue.is_behind());
             TaskCounts {
                 vertex: vertex.0,
                 index,
                 report,
                 total: shown.advance(assignment.reshaped, task, report),
-                is_behind,
             }
         }));
         drop(shown);
         // If the job has dead letters, theirs is its last output.
         let dead_letter_stream = process.job.plan.outputs.last();
         status.add_stages(&tasks, self.measures.values().flat_map(|it| &it.stages.busy_percents), dead_letter_stream);
-        status.add_hot_keys(&tasks, |vertex, key| process.job.program.spell_key(VertexId(vertex), key));
+        let deliveries = self.measures.values().flat_map(|it| &it.stages.deliveries);
+        status.add_hot_keys(&tasks, deliveries, |vertex, key| process.job.program.spell_key(VertexId(vertex), key));
         status.add_endpoints(process.job.program.endpoints());
     }
 
@@ -216,6 +216,7 @@ impl View {
             let ends = vertex.source.as_ref().and_then(|stream| ends.get(stream));
             vertex.add_positions(&positions, ends.map_or(&[], Vec::as_slice));
         }
+        keep_watermarks_up(vertices);
         find_slowest_partitions(vertices);
     }
 

@@ -9,9 +9,8 @@ use crate::net::Readings;
 use crate::status::{Delays, Load, Queue, Work};
 use crate::worker::Process;
 use crate::worker::replica::Replica;
-use crate::worker::sink::samples;
-use bytes::Bytes;
-use std::collections::{BTreeMap, VecDeque};
+use crate::worker::sink::samples::Samples;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -22,14 +21,13 @@ use tarn_state::Transfer;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// Loads are averaged over about this long.
 const SMOOTHING: Duration = Duration::from_secs(1);
-const FRAMES_KEPT: usize = 8;
 
 /// What the worker's other threads leave for the next readings.
 #[derive(Default)]
 pub(crate) struct PendingMetrics {
     transfers: Vec<(TaskId, Work, Weak<Transfer>)>,
     uploads: Vec<(Tick, u64)>,
-    committed: VecDeque<(Role, Bytes)>,
+    pub samples: Samples,
 }
 
 impl PendingMetrics {
@@ -42,11 +40,6 @@ impl PendingMetrics {
 
     pub fn uploaded(&mut self, checkpoint: Tick, size_bytes: u64) {
         self.uploads.push((checkpoint, size_bytes));
-    }
-
-    pub fn committed(&mut self, sink: Role, frames: Vec<Bytes>) {
-        self.committed.extend(frames.into_iter().map(|frame| (sink, frame)));
-        self.committed.drain(..self.committed.len().saturating_sub(FRAMES_KEPT));
     }
 
     /// What each has done, and its total.
@@ -152,9 +145,8 @@ impl Gauges {
         });
         let mut pending_metrics = process.pending_metrics.lock();
         let (transfers, uploads) = (pending_metrics.progress(), std::mem::take(&mut pending_metrics.uploads));
-        let committed = std::mem::take(&mut pending_metrics.committed);
+        let output = pending_metrics.samples.take(worker.record().assignment.members.len(), |it| replicas.contains_key(it));
         drop(pending_metrics);
-        let spell_key = |sink: &Role, key: &[u8]| replicas.get(sink)?.startup.running()?.spell_message_key(key);
         Readings {
             busy_percent: percent(self.busy),
             tasks: tasks.collect(),
@@ -165,7 +157,7 @@ impl Gauges {
             latencies: std::mem::take(&mut self.latencies),
             uploads,
             errors: logs::take_errors(),
-            output: samples::of(&committed, &process.job.plan, worker.record().assignment.members.len(), spell_key),
+            output,
         }
     }
 }

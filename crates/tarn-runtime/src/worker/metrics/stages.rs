@@ -1,14 +1,14 @@
 //! What a worker tells the leader of its stages: their counts, their share of its time, and their commonest keys.
 
 use crate::program::{Figures, FrequentKey, StageMarker};
-use crate::status::{RECENT, StageReport, TaskReport};
+use crate::status::{Deliveries, RECENT, StageReport, TaskReport};
 use crate::worker::Process;
 use crate::worker::replica::Replica;
 use crate::worker::task::TaskRunner;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tarn_protocol::Role;
+use tarn_protocol::{Role, TaskId};
 
 /// A worker waits this long between reports for each worker of the job. So the leader gets at most 250 a second,
 /// however large the job is.
@@ -19,9 +19,15 @@ const MARK_INTERVAL: Duration = Duration::from_secs(5);
 const RANKING_INTERVAL: Duration = Duration::from_secs(1);
 /// A stage's share of the time is averaged over about this long, which is some 400 samples.
 const SMOOTHING: Duration = Duration::from_secs(3);
+/// What has been made for a task counts for less by a factor of e after this long. A sample of keys goes back about as far.
+const DELIVERY_MEMORY: Duration = Duration::from_secs(15);
 
 pub(crate) struct StageGauges {
     reported_at: Instant,
+    /// How long it has measured.
+    age: Duration,
+    /// The bytes that this worker has lately made for each task.
+    delivered: BTreeMap<TaskId, f32>,
     busy: BTreeMap<StageMarker, f64>,
     tasks: BTreeMap<Role, TaskPast>,
 }
@@ -31,19 +37,25 @@ struct TaskPast {
     marks: VecDeque<(Instant, Figures)>,
     keys: Vec<FrequentKey>,
     ranked_at: Instant,
+    /// Its [`TaskRunner::made_bytes`] at the last report.
+    made_bytes: Vec<u64>,
 }
 
 impl StageGauges {
     pub fn start() -> StageGauges {
-        StageGauges { reported_at: Instant::now(), busy: BTreeMap::new(), tasks: BTreeMap::new() }
+        let (age, delivered, busy, tasks) = Default::default();
+        StageGauges { reported_at: Instant::now(), age, delivered, busy, tasks }
     }
 
     /// The next report, if one is due.
     pub fn read(&mut self, process: &Process, replicas: &BTreeMap<Role, Replica>, workers: u32) -> Option<StageReport> {
         let now = Instant::now();
         let period = Some(now - self.reported_at).filter(|period| *period > INTERVAL_FOR_EACH_WORKER * workers)?;
-        self.reported_at = now;
-        let weight = period.div_duration_f64(SMOOTHING).min(1.0);
+        (self.reported_at, self.age) = (now, self.age + period);
+        // An average that began at zero would show too little for seconds after each start.
+        let weight = period.div_duration_f64(self.age.min(SMOOTHING)).min(1.0);
+        let (topology, kept) = (&process.job.topology, (-period.div_duration_f32(DELIVERY_MEMORY)).exp());
+        self.delivered.values_mut().for_each(|bytes| *bytes *= kept);
         self.busy.values_mut().for_each(|share| *share *= 1.0 - weight);
         for (stage, time) in std::mem::take(&mut *process.activity.stage_times.lock()) {
             *self.busy.entry(stage).or_default() += weight * time.div_duration_f64(period).min(1.0);
@@ -58,19 +70,33 @@ impl StageGauges {
             if now - past.ranked_at >= RANKING_INTERVAL {
                 (past.keys, past.ranked_at) = (running.counting().frequent_keys(process.clock.unix_us()), now);
             }
-            let total = running.counting().figures();
+            if past.made_bytes != running.made_bytes {
+                let before = past.made_bytes.iter().chain(std::iter::repeat(&0));
+                for ((made, before), consumer) in running.made_bytes.iter().zip(before).zip(topology.consumers(role.task)) {
+                    *self.delivered.entry(consumer).or_default() += (made - before) as f32;
+                }
+                past.made_bytes.clone_from(&running.made_bytes);
+            }
+            let (total, keys) = (running.counting().figures(), past.keys.clone());
+            let record_bytes = (running.records > 0).then(|| running.taken_bytes as f32 / running.records as f32);
             (
                 role.task,
-                TaskReport { recent: past.recent(now, &total), total: Arc::new(total), keys: past.keys.clone() },
+                TaskReport { recent: past.recent(now, &total), total: Arc::new(total), keys, record_bytes },
             )
         };
-        Some(StageReport { busy_percents: busy_percents.collect(), tasks: live.map(report).collect() })
+        let (tasks, mut by_vertex) = (live.map(report).collect(), BTreeMap::<_, Vec<_>>::new());
+        for (task, bytes) in &self.delivered {
+            let (vertex, index) = topology.locate(*task);
+            by_vertex.entry(vertex.0).or_default().push((index, *bytes));
+        }
+        let deliveries = by_vertex.into_iter().map(|(vertex, sizes)| (vertex, Deliveries::of(sizes))).collect();
+        Some(StageReport { busy_percents: busy_percents.collect(), tasks, deliveries })
     }
 }
 
 impl TaskPast {
     fn new(now: Instant, first: Figures) -> TaskPast {
-        TaskPast { marks: [(now, first)].into(), keys: Vec::new(), ranked_at: now }
+        TaskPast { marks: [(now, first)].into(), keys: Vec::new(), ranked_at: now, made_bytes: Vec::new() }
     }
 
     /// The part of `total` that is [`RECENT`].

@@ -7,7 +7,7 @@
 use super::Replica;
 use crate::net;
 use crate::program::Failure;
-use crate::query::{IDLE_TIME_MAX, Query, RowReader, Shown, Unanswered, WorkerAnswer, WorkerQuery};
+use crate::query::{IDLE_TIME_MAX, Query, Question, RowReader, Shown, Unanswered, WorkerAnswer, WorkerQuery};
 use crate::threads::die;
 use crate::worker::Process;
 use crate::worker::inbox::Note;
@@ -131,7 +131,7 @@ pub(crate) async fn serve(process: Arc<Process>, mut stream: Socket) -> anyhow::
     Ok(())
 }
 
-async fn answer(process: Arc<Process>, WorkerQuery { task, least_cut, query }: WorkerQuery) -> WorkerAnswer {
+async fn answer(process: Arc<Process>, WorkerQuery { task, least_cut, question }: WorkerQuery) -> WorkerAnswer {
     let borrow = async {
         let (turn, (reply, lent)) = (TURNS.acquire().await.ok()?, oneshot::channel());
         process.inbox.offer(Note::Borrow(Borrower { task, least_cut, reply }));
@@ -139,7 +139,7 @@ async fn answer(process: Arc<Process>, WorkerQuery { task, least_cut, query }: W
     };
     let (turn, (borrowed, as_of)) = timeout(READY_PATIENCE, borrow).await.ok().flatten().ok_or(Unanswered::NotReady)?;
     let reading = tokio::task::spawn_blocking(move || {
-        let shown = borrowed.show(&process, &query);
+        let shown = borrowed.answer(&process, question);
         process.inbox.wake();
         drop(turn);
         shown
@@ -149,9 +149,13 @@ async fn answer(process: Arc<Process>, WorkerQuery { task, least_cut, query }: W
 }
 
 impl Borrowed {
-    fn show(mut self, process: &Process, query: &Query) -> Result<Shown, Unanswered> {
+    fn answer(mut self, process: &Process, question: Question) -> Result<Shown, Unanswered> {
         let memo: TaskMeta = postcard::from_bytes(&self.memo).map_err(|error| Unanswered::Failed(error.to_string()))?;
-        match process.job.program.show(query, &memo.stages, &mut self) {
+        let shown = match question {
+            Question::Show(query) => process.job.program.show(&query, &memo.stages, &mut self),
+            Question::WhichHaveState { stage, keys } => self.find_state(process, &memo.stages, &stage, keys),
+        };
+        match shown {
             Ok(shown) if shown.json.len() <= ANSWER_BYTES_MAX => Ok(shown),
             Ok(shown) => Err(Unanswered::Failed(format!(
                 "this key's state is {} bytes as JSON, and at most {ANSWER_BYTES_MAX} can be shown; ask with a lower limit",
@@ -160,6 +164,37 @@ impl Borrowed {
             Err(Failure::State(tarn_state::Error::Abandoned)) => Err(Unanswered::Interrupted),
             Err(failure) => Err(Unanswered::Failed(failure.to_string())),
         }
+    }
+
+    /// A key has state if showing it would read any row.
+    fn find_state(&mut self, process: &Process, memo: &[u8], stage: &str, keys: Vec<Vec<u8>>) -> Result<Shown, Failure> {
+        let (began_at, mut found) = (Instant::now(), Vec::new());
+        for key in keys {
+            let mut rows = Glance { rows: self, has_found: false };
+            let shown = process.job.program.show(&Query { stage: stage.to_owned(), key, limit: 1 }, memo, &mut rows);
+            // A stage that cannot show a key must not keep it from being erased.
+            if let Err(failure @ Failure::State(_)) = shown {
+                return Err(failure);
+            }
+            found.push(rows.has_found);
+            if began_at.elapsed() >= LOAN_TIME_MAX / 4 {
+                break;
+            }
+        }
+        Ok(Shown { json: serde_json::Value::from(found).to_string(), is_truncated: false })
+    }
+}
+
+/// Notes whether there is any row, and gives none, so that nothing is decoded.
+struct Glance<'a> {
+    rows: &'a mut Borrowed,
+    has_found: bool,
+}
+
+impl RowReader for Glance<'_> {
+    fn get(&mut self, key: &[u8], slot: u8) -> tarn_state::Result<Option<Vec<u8>>> {
+        self.has_found = self.has_found || self.rows.get(key, slot)?.is_some();
+        Ok(None)
     }
 }
 

@@ -65,7 +65,12 @@ impl Sink {
         let work = async move {
             while let Some(call) = caller.next_call(&mut receiver).await {
                 match caller.make_watched(call).await {
-                    Ok(Some(event)) => caller.process.inbox.done(event),
+                    Ok(Some(event)) => {
+                        if let Event::Committed(_, confirmed, ..) = event {
+                            caller.process.pending_metrics.lock().samples.confirm(role, confirmed);
+                        }
+                        caller.process.inbox.done(event)
+                    }
                     Ok(None) => caller.process.inbox.wake(),
                     Err(reason) => caller.process.inbox.post(Note::Halt(role, reason)),
                 }
@@ -163,10 +168,10 @@ impl Caller {
                     self.writer = None;
                     return Ok(Some(Event::CommitFailed(role)));
                 }
+                self.process.pending_metrics.lock().samples.given(role, &frames, position.count);
                 let outcome = self.writer().commit(&frames, position).await;
                 let event = self.conclude(outcome, position.count).await?;
                 if matches!(event, Event::Committed(_, confirmed) if confirmed == position.count) {
-                    self.process.pending_metrics.lock().committed(role, frames);
                     self.warn_if_spread();
                     self.warning = self.writer().trouble().map(retry::warn_while_kept);
                 }

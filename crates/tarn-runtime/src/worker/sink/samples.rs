@@ -1,67 +1,96 @@
-//! A few committed messages, for the console. Sinks pick them, so it needs no reader of its own for each kind of store.
+//! A few committed messages, for the console. Steps [pick](crate::program::picks) them, so it needs no reader of its own for
+//! each kind of store, and they wait here until that store has confirmed them.
 
-use crate::program::Plan;
-use crate::status::Excerpt;
+use crate::program::picks::Pick;
 use bytes::Bytes;
 use std::collections::VecDeque;
-use tarn_connectors::Written;
-use tarn_protocol::Role;
+use tarn_protocol::{Role, TaskId};
 
-/// How many all of a job's workers pick together, for each of their readings.
-const PICKED_BY_JOB: usize = 16;
-const SHOWN_BYTES_MAX: usize = 2048;
+/// How many of each kind all of a job's workers send together, for each of their readings.
+const SENT_BY_JOB: usize = 16;
+/// While the store is away, no more steps' picks than this are kept.
+const UNCONFIRMED_MAX: usize = 256;
 
-/// This worker's share, from the latest of `frames`, oldest first.
-pub(crate) fn of(
-    frames: &VecDeque<(Role, Bytes)>,
-    plan: &Plan,
-    workers: usize,
-    spell_key: impl Fn(&Role, &[u8]) -> Option<String>,
-) -> Vec<Excerpt> {
-    let workers = workers.max(1);
-    let share = (PICKED_BY_JOB + rand::random_range(0..workers)) / workers;
-    let mut picked = Vec::new();
-    for (sink, mut frame) in frames.iter().rev().map(|(sink, frame)| (sink, &frame[..])) {
-        let messages = std::iter::from_fn(|| Written::take(&mut frame)).take(share - picked.len());
-        let excerpts = messages.map(|Written { stream, message }| Excerpt {
-            at_unix_ms: 0,
-            stream: plan.destination(stream).unwrap_or_default().to_owned(),
-            key: message.key.map(|key| text_of(key, |key| spell_key(sink, key))),
-            value: text_of(message.value, as_words),
-        });
-        picked.splice(..0, excerpts);
+#[derive(Default)]
+pub(crate) struct Samples {
+    /// Oldest first.
+    unconfirmed: VecDeque<Step>,
+    /// Messages, and apart from them dead letters, which would otherwise be lost among those.
+    confirmed: [VecDeque<(TaskId, Pick)>; 2],
+}
+
+struct Step {
+    sink: Role,
+    /// The count of frames at which its output is committed. Until the store has been given that, it is known by the address of
+    /// its last byte, which nothing else can have while this is held.
+    count: Result<u64, Bytes>,
+    picks: Vec<Pick>,
+}
+
+impl Samples {
+    /// Takes the picks from a step's `output`.
+    pub fn made(&mut self, sink: Role, output: &Bytes, picks: Vec<Pick>) {
+        if self.unconfirmed.len() < UNCONFIRMED_MAX {
+            self.unconfirmed.push_back(Step { sink, count: Err(output.slice(output.len() - 1..)), picks });
+        }
     }
-    picked
-}
 
-fn as_words(bytes: &[u8]) -> Option<String> {
-    let (words, []) = bytes.as_chunks() else { return None };
-    Some(Vec::from_iter(words.iter().map(|word| u64::from_le_bytes(*word).to_string())).join(" "))
-}
+    /// The store is being given `frames`, and will then have `count`.
+    pub fn given(&mut self, sink: Role, frames: &[Bytes], count: u64) {
+        let mut is_given = false;
+        // Frames are given in order, so one that has been read back from a disk goes with the next.
+        for step in self.unconfirmed.iter_mut().rev().filter(|step| step.sink == sink) {
+            let Err(last) = &step.count else { break };
+            is_given = is_given || frames.iter().any(|frame| frame.as_ptr_range().contains(&last.as_ptr()));
+            if is_given {
+                step.count = Ok(count);
+            }
+        }
+    }
 
-/// Text as it is, and other bytes as `spell` has them, or else in hexadecimal.
-fn text_of(bytes: &[u8], spell: impl Fn(&[u8]) -> Option<String>) -> String {
-    let shown = &bytes[..bytes.len().min(SHOWN_BYTES_MAX)];
-    let (is_cut, text) = (shown.len() < bytes.len(), shown.utf8_chunks().next().map_or("", |chunk| chunk.valid()));
-    let split_character_bytes = if is_cut { 3 } else { 0 };
-    let is_unprintable = |character: char| character.is_control() && !character.is_ascii_whitespace();
-    let text = if text.len() + split_character_bytes >= shown.len() && !text.contains(is_unprintable) {
-        text.to_owned()
-    } else {
-        spell(shown).unwrap_or_else(|| shown.iter().map(|byte| format!("{byte:02x}")).collect())
-    };
-    if is_cut { text + "…" } else { text }
+    /// The store has confirmed this many frames.
+    pub fn confirm(&mut self, sink: Role, count: u64) {
+        self.unconfirmed.retain_mut(|step| {
+            let is_confirmed = step.sink == sink && step.count.as_ref().is_ok_and(|own| *own <= count);
+            for pick in step.picks.extract_if(.., |_| is_confirmed) {
+                let of_kind = &mut self.confirmed[usize::from(pick.is_dead_letter)];
+                of_kind.drain(..of_kind.len().saturating_sub(SENT_BY_JOB - 1));
+                of_kind.push_back((sink.task, pick));
+            }
+            !is_confirmed
+        });
+    }
+
+    /// This worker's share for one reading, oldest first. It forgets what the sinks that it no longer `runs` had left to commit.
+    pub fn take(&mut self, workers: usize, runs: impl Fn(&Role) -> bool) -> Vec<(TaskId, Pick)> {
+        self.unconfirmed.retain(|step| runs(&step.sink));
+        let workers = workers.max(1);
+        let share = (SENT_BY_JOB + rand::random_range(0..workers)) / workers;
+        self.confirmed.iter_mut().flat_map(|of_kind| of_kind.drain(..share.min(of_kind.len()))).collect()
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::program::picks::Start;
+    use tarn_protocol::Epoch;
 
     #[test]
-    fn text_words_and_other_bytes_are_each_shown_in_their_own_way() {
-        assert_eq!(text_of(br#"{"shop":"quay"}"#, as_words), r#"{"shop":"quay"}"#);
-        assert_eq!(text_of([7u64, 500].map(u64::to_le_bytes).as_flattened(), as_words), "7 500");
-        assert_eq!(text_of(&[0, 1, 255], as_words), "0001ff");
-        assert_eq!(text_of("€".repeat(1000).as_bytes(), as_words), "€".repeat(682) + "…");
+    fn nothing_is_shown_before_the_store_has_confirmed_it() {
+        let (mut samples, sink) = (Samples::default(), Role { task: TaskId(0), since: Epoch(1) });
+        let frames = [0, 1].map(|_| Bytes::from(b"the same bytes".to_vec()));
+        for (stream, frame) in (0..).zip(&frames) {
+            let pick = Pick { stream, is_dead_letter: false, stored_key: None, key: None, value: Start::of(frame) };
+            samples.made(sink, frame, vec![pick]);
+        }
+        let mut shown_after = |frames: &[Bytes], given, confirmed| {
+            samples.given(sink, frames, given);
+            samples.confirm(sink, confirmed);
+            Vec::from_iter(samples.take(1, |_| true).into_iter().map(|(_, pick)| pick.stream))
+        };
+        assert!(shown_after(&frames[..1], 1, 0).is_empty());
+        assert_eq!(shown_after(&[], 1, 1), [0]);
+        assert_eq!(shown_after(&frames[1..], 2, 2), [1]);
     }
 }

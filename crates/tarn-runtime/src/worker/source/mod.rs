@@ -119,6 +119,8 @@ struct Partition {
     feed: Feed,
     /// Whether an earlier primary found it idle, and nothing has been read since. Then the count need not start again.
     was_idle: bool,
+    /// Whether its store has given this primary messages, or said that it has none.
+    is_seen: bool,
     /// Where it ended when this primary first looked.
     end: Arc<OnceLock<u64>>,
     finding_end: Option<BackgroundTask>,
@@ -282,10 +284,12 @@ impl Source {
 
     /// The ages of its oldest unread messages.
     pub fn waits(&mut self) -> Waits {
-        let mut waits = Waits::default();
+        let mut waits = Waits { is_unsure: !self.has_found && self.partitions.is_empty(), ..Waits::default() };
         for (number, partition) in &mut self.partitions {
             // A source that is pushed back takes in no batches otherwise.
             while partition.unread().next().is_none() && partition.receive() {}
+            partition.is_seen |= partition.feed.quiet.has_lasted(Duration::ZERO) || partition.feed.quiet.is_held_by_transaction();
+            waits.is_unsure |= !partition.is_seen;
             let oldest = if self.pace.allows(*number) { &mut waits.unread } else { &mut waits.paused };
             *oldest = partition.unread_age(&self.origin).max(*oldest);
         }
@@ -532,6 +536,7 @@ impl Partition {
             fetched_end: position.offset,
             feed,
             was_idle: false,
+            is_seen: false,
             end: Arc::default(),
             finding_end: None,
         }
@@ -582,7 +587,7 @@ impl Partition {
 
     fn receive(&mut self) -> bool {
         let Ok((batch, receipt)) = self.feed.fetched.try_recv() else { return false };
-        self.fetched_end = self.fetched_end.max(batch.end());
+        (self.fetched_end, self.is_seen) = (self.fetched_end.max(batch.end()), true);
         self.batches.push_back((batch, receipt));
         true
     }

@@ -115,6 +115,7 @@ pub(crate) struct TaskMeta {
 
 pub(crate) struct TaskRunner {
     process: Arc<Process>,
+    role: Role,
     vertex: VertexId,
     stages: Box<dyn Stages>,
     source: Option<Source>,
@@ -149,6 +150,8 @@ pub(crate) struct TaskRunner {
     /// How many records its steps have taken in, and their size.
     pub records: u64,
     pub taken_bytes: u64,
+    /// The size of all that they have made for each consumer.
+    pub made_bytes: Vec<u64>,
     /// What its stages had counted by the cut that it started from.
     pub first_figures: Figures,
     replaying: Duration,
@@ -208,6 +211,7 @@ impl TaskRunner {
             limits: LoggedLimits::new(planned.shape.sink),
             key_encoding: KeyEncoding::of_first_format(instance.first_format),
             process: process.clone(),
+            role,
             vertex,
             timing: stages.event_time().map(|event_time| (event_time, Timing::default())),
             last_watermark: LastWatermark::default(),
@@ -215,6 +219,7 @@ impl TaskRunner {
             stages,
             source,
             began: memo.began,
+            made_bytes: vec![0; channels.len()],
             output: StepOutput { channels, ..StepOutput::default() },
             clock_us: memo.clock_us,
             seed: memo.seed,
@@ -346,10 +351,6 @@ impl TaskRunner {
     /// What keeps a source from reading any of its partitions.
     pub fn backpressure(&self) -> Option<Backpressure> {
         if self.stages.has_queued_calls() { Some(Backpressure::Lookups) } else { self.source.as_ref()?.backpressure() }
-    }
-
-    pub fn spell_message_key(&self, key: &[u8]) -> Option<String> {
-        self.stages.spell_message_key(key)
     }
 
     /// See [`Source::take_checkpoint_request`].
@@ -560,6 +561,7 @@ impl TaskRunner {
             key_encoding: self.key_encoding,
             keep_alive: Some(&keep_alive),
         };
+        self.output.picks.begin_step(self.is_live.then_some(started));
         let outcome = self.stages.run(input, state, &mut self.output);
         StageMarker::leave();
         outcome.map_err(stop_job)?;
@@ -594,7 +596,11 @@ impl TaskRunner {
         }
         self.warn_of_far_future(started);
         self.check_frame_sizes()?;
-        Ok(StepResult { leaves_frame: part_bytes.is_some(), message_age, answer_age, ..self.take_output() })
+        let made = self.take_output();
+        if let Some(picks) = self.output.picks.take() {
+            self.process.pending_metrics.lock().samples.made(self.role, &made.sink, picks);
+        }
+        Ok(StepResult { leaves_frame: part_bytes.is_some(), message_age, answer_age, ..made })
     }
 
     fn warn_of_far_future(&mut self, now: Instant) {
@@ -632,6 +638,7 @@ impl TaskRunner {
         written.sort_unstable();
         let take = |channel: usize| {
             let frame = take_frame(&mut channels[channel]);
+            self.made_bytes[channel] += frame.len() as u64;
             if (1..COPIED_BYTES_MAX).contains(&channels[channel].capacity()) {
                 spares.push(std::mem::take(&mut channels[channel]));
             }

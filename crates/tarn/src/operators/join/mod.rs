@@ -266,6 +266,10 @@ impl<L: Data + Timed, R: Data + Timed> Operator for IntervalJoin<L, R> {
         Ok(older_rows::write_memo(self.buckets.older_until_us, &self.buckets.deadlines.cut(state)?))
     }
 
+    fn deadlines(&self) -> Option<&Deadlines> {
+        Some(&self.buckets.deadlines)
+    }
+
     fn timer_bytes(&self) -> usize {
         self.buckets.deadlines.timers.size_bytes()
     }

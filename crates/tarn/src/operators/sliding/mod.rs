@@ -305,6 +305,10 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
         Order::Ends
     }
 
+    fn deadlines(&self) -> Option<&super::deadlines::Deadlines> {
+        Some(&self.store.deadlines)
+    }
+
     fn timer_bytes(&self) -> usize {
         self.store.deadlines.timers.size_bytes()
     }

@@ -1,0 +1,174 @@
+"""Keys as JSON, and all the keys that some JSON could be. See `spelling.rs` in the engine.
+
+A key has the type that it was made with, whatever the hints say, and JSON has few types: a `UUID` is text there, and a tuple a
+list. So this gives every key that a stage could have with that JSON, and the leader looks which of them have state.
+"""
+
+import contextlib
+import dataclasses
+import enum
+import functools
+import itertools
+import json
+import math
+import types
+import typing
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from datetime import date, datetime, time, timedelta
+from decimal import Decimal
+from typing import Any, NamedTuple
+from uuid import UUID
+
+import msgspec
+from tarn import _classes, _hints, _json, _keys, _layouts
+
+# JSON has these as text.
+WRITTEN_AS_TEXT = (bytes, UUID, Decimal, datetime, date, time, timedelta)
+NOT_FINITE = ("NaN", "Infinity", "-Infinity")
+# Each part of a key that has no hint multiplies its readings.
+READINGS_MAX = 4096
+
+# A float has fewer digits than a `Decimal` may need.
+_load = functools.partial(json.loads, parse_float=Decimal)
+_dump = msgspec.json.Encoder(decimal_format="number").encode
+
+
+class Reading(NamedTuple):
+    """See `Reading` in `query.rs`."""
+
+    key: Any
+    is_plain: bool
+
+
+def shown(key: object) -> str:
+    """Bytes are their text, or else a list of numbers, as in a Rust job."""
+    if type(key) is bytes:
+        text = key.decode(errors="surrogateescape")
+        return _json.shown(text if text.isprintable() else list(key))
+    return _json.shown(key)
+
+
+class KeyReader:
+    """Reads the keys of a job's stages."""
+
+    def __init__(self, key_types: Mapping[str, Any], stored: Mapping[str, _keys.StoredKeys]) -> None:
+        self._key_types, self._stored = key_types, stored
+
+    def are_text(self, stage: str) -> bool:
+        return all(issubclass(_keys.class_of(it) or object, str | bytes) for it in self._hints_of(stage))
+
+    def read(self, stage: str, given: str) -> list[tuple[object, str, str, bool]]:
+        """Each key with its JSON, the name of its type and whether it is plain. The order is the same in every process."""
+        plain, hints = _load(given), self._hints_of(stage)
+        readings = [it for hint in hints for it in self._read_whole(plain, hint)]
+        if plain is None and any(map(_keys.class_of, hints)):
+            # A function may give `None` though its hint does not say so.
+            readings.append(Reading(None, False))
+        if not readings:
+            raise ValueError(f"its keys are of type {_hints.describe(_hints.union(hints))}")
+        readings.sort(key=lambda it: not it.is_plain)
+        return [(key, shown(key), _type_name(key), is_plain) for key, is_plain in readings]
+
+    def _hints_of(self, stage: str) -> list[Any]:
+        own = _hints.members(self._key_types.get(stage, Any))
+        of_origins = self._stored[stage].hints if stage in self._stored else []
+        return [*of_origins, *(it for it in own if it is types.NoneType)] if of_origins else own
+
+    def _read_whole(self, plain: Any, hint: Any) -> Iterator[Reading]:
+        cls = _keys.class_of(hint)
+        if cls in (None, bytes) and isinstance(plain, str | list):
+            with contextlib.suppress(TypeError, ValueError):
+                yield Reading(plain.encode() if isinstance(plain, str) else bytes(plain), cls is bytes)
+        yield from (it for it in self._read(plain, hint) if type(it.key) is not bytes)
+
+    def _read(self, plain: Any, hint: Any) -> list[Reading]:
+        readings = []
+        for member in _hints.members(_unwrapped(hint)):
+            cls = types.NoneType if member is None else _keys.class_of(member)
+            if cls is None:
+                readings += self._undeclared(plain, object)
+                continue
+            readings += self._declared(plain, cls, _unwrapped(member))
+            # What any type checker would pass for that class.
+            others = self._undeclared(plain, int if cls is float else cls)
+            readings += [Reading(it.key, False) for it in others if type(it.key) is not cls]
+        return readings
+
+    def _declared(self, plain: Any, cls: type, hint: Any) -> list[Reading]:
+        arguments = typing.get_args(hint)
+        if cls in (tuple, list) and isinstance(plain, list):
+            is_fixed = cls is tuple and bool(arguments) and ... not in arguments
+            return self._combine(plain, arguments if is_fixed else [(*arguments, Any)[0]] * len(plain), cls)
+        if cls is float and plain in NOT_FINITE:
+            return [Reading(float(plain), True)]
+        if (fields := _fields_of(cls)) and (layout := _layouts.of(cls)) and (build := layout.build):
+            # msgspec could not read every union, and would call `__post_init__` again.
+            hints = [_hints.field_type(cls, name) for name in layout.fields]
+            if isinstance(plain, dict) and plain.keys() == set(fields) and not issubclass(cls, tuple):
+                return self._combine([plain[it] for it in fields], hints, lambda parts: build(*parts))
+            if isinstance(plain, list) and len(plain) == len(fields) and issubclass(cls, tuple):
+                return self._combine(plain, hints, lambda parts: build(*parts))
+        try:
+            return [Reading(msgspec.json.decode(_dump(plain), type=hint), True)]
+        except Exception:
+            # A class of the job's may raise anything at what is not one of its objects.
+            return []
+
+    def _undeclared(self, plain: Any, base: type) -> list[Reading]:
+        """Those that are of the class `base`."""
+        readings = []
+        if isinstance(plain, list):
+            kinds = [cls for cls in (tuple, list) if issubclass(cls, base)]
+            of_kinds = ((cls, it) for cls in kinds for it in self._declared(plain, cls, cls))
+            readings += [Reading(it.key, it.is_plain and cls is tuple) for cls, it in of_kinds]
+        elif isinstance(plain, dict):
+            if issubclass(dict, base):
+                parts = [*plain.values()]
+                readings += self._combine(parts, [Any] * len(parts), lambda it: dict(zip(plain, it, strict=True)))
+        elif isinstance(own := float(plain) if isinstance(plain, Decimal) else plain, base):
+            readings.append(Reading(own, True))
+        if isinstance(plain, str):
+            classes = [it for it in (*WRITTEN_AS_TEXT, float) if issubclass(it, base)]
+            readings += [Reading(it.key, False) for cls in classes for it in self._declared(plain, cls, cls)]
+        for cls in self._classes:
+            if issubclass(cls, base) and (issubclass(cls, enum.Enum) or isinstance(plain, list | dict)):
+                # msgspec would pass over fields that the class lacks.
+                exact = (it.key for it in self._declared(plain, cls, cls) if _load(_json.shown(it.key)) == plain)
+                readings += [Reading(key, False) for key in exact]
+        return readings
+
+    def _combine(self, parts: Sequence[Any], hints: Sequence[Any], make: Callable[[Any], object]) -> list[Reading]:
+        if len(parts) != len(hints):
+            return []
+        choices = list(map(self._read, parts, hints))
+        if math.prod(map(len, choices)) > READINGS_MAX:
+            raise ValueError("its parts could be of too many types; give the function of key_by a type hint")
+        return [
+            Reading(make([it.key for it in choice]), all(it.is_plain for it in choice))
+            for choice in itertools.product(*choices)
+        ]
+
+    @functools.cached_property
+    def _classes(self) -> list[type]:
+        return sorted(_classes.of_job(), key=lambda cls: cls.__qualname__)
+
+
+def _unwrapped(hint: Any) -> Any:
+    if typing.get_origin(hint) is typing.Annotated:
+        return _unwrapped(typing.get_args(hint)[0])
+    return _unwrapped(hint.__supertype__) if isinstance(hint, typing.NewType) else hint
+
+
+def _fields_of(cls: Any) -> tuple[str, ...]:
+    """By their names in JSON."""
+    if issubclass(cls, enum.Enum):
+        return ()
+    if dataclasses.is_dataclass(cls):
+        return tuple(it.name for it in dataclasses.fields(cls))
+    return tuple(getattr(cls, "__struct_encode_fields__", getattr(cls, "_fields", ())))
+
+
+def _type_name(key: Any) -> str:
+    parts = key.values() if type(key) is dict else key if type(key) is list else _keys.parts_of(key)
+    names = ", ".join(map(_type_name, parts))
+    return type(key).__name__ + (f"[{names}]" if names else "")

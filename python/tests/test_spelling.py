@@ -1,0 +1,67 @@
+"""Keys are shown as they are, and whatever is shown can be looked up, set and erased."""
+
+import json
+import runpy
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+import pytest
+from support import EXAMPLES, JOBS, Launcher, wait_for
+
+FLAGS = ["--disk-reserve", "1MiB", "--partitions", "1", "--parallelism", "1"]
+
+
+def ask(job: Launcher, path: str, body: object = None) -> Any:
+    data = None if body is None else json.dumps(body).encode()
+    with urllib.request.urlopen(f"{job.variables['TARN_URL']}{path}", data) as answer:
+        return json.load(answer)
+
+
+def test_random_keys_of_every_type_are_shown_as_they_are_and_are_found_as_they_are_shown(tmp_path: Path) -> None:
+    script = runpy.run_path(str(JOBS / "spelt.py"))
+    cases, hints = script["CASES"], script["HINTS"]
+    shown: dict[tuple[str, int], str] = {}
+
+    def has_seen_all() -> bool:
+        shown.update({(it["stream"], int(it["value"])): it["key"] for it in ask(job, "/history")["output"]})
+        unseen = [place for place in range(len(cases)) if not {("loose", place), ("typed", place)} <= shown.keys()]
+        job.send("in", *unseen[:8])
+        return not unseen
+
+    with Launcher(tmp_path, JOBS / "spelt.py", flags=FLAGS) as job:
+        job.await_protection()
+        wait_for(has_seen_all)
+        job.tarn("checkpoint")
+        by_stage: dict[str, list[str]] = {}
+        for (stream, place), text in shown.items():
+            hint, key, as_json = cases[place]
+            stage = stream if stream == "loose" else f"typed-{hints.index(hint)}"
+            assert text == json.loads(as_json) or repr(json.loads(text)) == repr(json.loads(as_json)), (stage, key)
+            answer = ask(job, "/state", {"stage": stage, "key": text})
+            assert answer["state"]["value"] == {"place": place}, (stage, key, text, answer)
+            by_stage.setdefault(stage, []).append(text)
+
+        # Digits and `null` are there both as text and as JSON, and text both with quotes and without.
+        with pytest.raises(AssertionError, match="has state for both"):
+            job.tarn("erase", "--all-stages", *(f"--key={it}" for it in by_stage["loose"]))
+        clear = [it for it in by_stage["loose"] if "also" not in ask(job, "/state", {"stage": "loose", "key": it})]
+        said = job.tarn("erase", "--stages=loose", "--state-only", *(f"--key={it}" for it in clear))
+        assert f"erased {len(clear)} keys" in said and len(clear) >= len(cases) - 4
+        assert all(ask(job, "/state", {"stage": "loose", "key": it})["state"]["value"] is None for it in clear)
+
+
+def test_a_card_that_may_be_text_or_a_number_is_found_and_erased_by_its_digits(tmp_path: Path) -> None:
+    def count() -> Any:
+        return json.loads(job.tarn("state", "card", "4000"))["state"]["features"]["count_30d"]
+
+    with Launcher(tmp_path, EXAMPLES / "authorise.py", flags=FLAGS) as job:
+        job.await_protection()
+        payment = {"id": "1", "card": "4000", "terminal": "quay", "cents": 250}
+        wait_for(lambda: "count_30d" in ask(job, "/serve/authorise", payment))
+        wait_for(count)
+        with pytest.raises(AssertionError, match=r"its keys are of type str \| int"):
+            job.tarn("state", "card", "1.5", "--number")
+        said = job.tarn("erase", "--key=4000", "--key=1", "--all-stages", "--state-only")
+        assert 'erased "4000" from ["card"]' in said and 'erased "1" from ["authorise-admit"' in said
+        assert count() == 0
