@@ -52,7 +52,7 @@ The jumps lengthen with the rate, so a task makes some dozens of picks a second 
 Workers send stored bytes, and the leader's HTTP thread spells the few that are shown. So no Python runs on a worker for this.
 
 The advice had changed because skew was measured by records processed. A saturated task processes no more than the others, so its skew fades just as it matters.
-Now a key is blamed by its share of its own task times that task's share of the worker. Its share of the vertex counts queued records too.
+Now a key is blamed by its share of its own task times that task's share of the worker. Its share of the vertex is [measured where the records are sent](bugs/console-21-figures-that-were-wrong.md).
 
 The busy stage needed no hook in the stages. They already leave a marker for the watchdog, which already wakes 32 times in each silence.
 

@@ -25,12 +25,29 @@ lookup, which no processor would shorten. A job with a slower service, or a flee
 | A frame's tick, as turns used | It starts again at each shuffle. In an earlier trial no task seemed more than 2.7 s behind while a payment waited 7.5 s |
 | **The leader's clock, sent with each tick (kept)** | It is wrong by the quickest tick's journey. A frame's short form grows by a byte or two |
 
-Each frame carries its *origin*, the arrival of the oldest input behind it. Nothing of this is logged or stored, so it cannot make a replay differ. What a takeover loses is
+Each frame carries its *origin*, the arrival of the oldest input behind it. Nothing of this is logged, so it cannot make a replay differ. What a takeover loses is
 replaced by the job's oldest origin at that moment, which every worker has from the last tick. So a backlog keeps its age when its source moves.
 
 Nobody sees a message arrive in Kafka. It came after its partition was last read to the end and before it was fetched, and its timestamp is believed only within those bounds.
 
 A report is sent whenever it changes, and a lag changes all the time. So a worker measures it only when it has a new tick to report anyway, or once in a sweep.
+
+## Across a restart
+
+At 519d9e4a a backlog of 96 s was shown as 0 ms after a restart or an upgrade, and `tarn_lag_seconds` fell with it, so an alert cleared (console-21). A takeover inherits the job's oldest origin from the last tick,
+and after a restart nobody had one.
+
+| option | why not, or what it costs |
+| --- | --- |
+| Believe the timestamps of unread messages | They may be event times, and it does nothing for frames between two stages |
+| Store each frame's origin in its cut | Exact, but it changes every cut's tail and archive for a figure that is only shown |
+| Store the oldest origin in each task's memo | A reshaping would have to carry it, and the leader would not know it until a task ran |
+| **Store the job's oldest origin in the control record, with each cut (kept)** | Six bytes in a write that is made anyway. All restored frames count as old as the oldest, so the lag is too high while they drain, if they came over a long time |
+
+The stored origin goes only into what is shown. Evictions and turns go by a second set of dates, to which nothing is older than the last start: otherwise an hour's outage would make every stall look cheap beside its replay.
+That guess used to reach the evictions by way of a sink's uncommitted frames, and no longer does.
+
+The stored origin is only a floor: a job that was idle when it stopped has no backlog of that age. So the lag is *unknown* until every task has reported and every partition's store has answered. The status leaves the field out, because an earlier launcher cannot read a null there.
 
 ## Oldest first
 

@@ -26,7 +26,10 @@ pub fn run(mut options: Options) -> Result<Report> {
         run.say(format_args!("the console is at {}, with a button that kills a worker", run.engine.url));
         match is_attended {
             true => run.say("it stays up after the crash, so there is no hurry"),
-            false => run.say(format_args!("it goes in {} s; to keep it longer, run make demo ARGS='--seconds 300'", 2 * half.as_secs())),
+            false => run.say(format_args!(
+                "it goes in {} s; to keep it longer, run make demo ARGS='--seconds 300'",
+                2 * half.as_secs()
+            )),
         }
         run.hold_for_visitor(after(half))?;
         let status = run.engine.await_well()?;

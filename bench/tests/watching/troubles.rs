@@ -1,5 +1,6 @@
 //! What the console shows of a job that is skewed, sets records aside, or stands still.
 
+use crate::browser::Browser;
 use crate::console::ensure_sound;
 use crate::launcher::Launcher;
 use anyhow::{Context, Result, ensure};

@@ -177,7 +177,7 @@ pub struct Progress {
     /// The version for which its last stop was made, if that was part of an upgrade.
     pub heir: Option<Version>,
     /// All input that had arrived before this was committed by the last cut, or soon after. It is [only shown](crate::Lag::guessed).
-    pub oldest_input: Option<crate::Stamp>,
+    pub oldest_input: crate::Stamp,
 }
 
 impl Progress {

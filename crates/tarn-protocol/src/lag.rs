@@ -65,8 +65,8 @@ impl Lag {
     }
 
     /// What a new leader knows: that no input which waits is older than `floor`.
-    pub(crate) fn stored(floor: Option<Stamp>) -> Lag {
-        Lag { guessed: floor, is_unsure: true, ..Lag::default() }
+    pub(crate) fn stored(floor: Stamp) -> Lag {
+        Lag { guessed: Some(floor), is_unsure: true, ..Lag::default() }
     }
 
     /// The oldest origin, known or guessed.

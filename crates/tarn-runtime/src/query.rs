@@ -141,7 +141,10 @@ pub(crate) struct WorkerQuery {
 pub(crate) enum Question {
     Show(Query),
     /// The answer's JSON lists whether the stage has state for each of the first keys, as many as there was time for.
-    WhichHaveState { stage: String, keys: Vec<Vec<u8>> },
+    WhichHaveState {
+        stage: String,
+        keys: Vec<Vec<u8>>,
+    },
 }
 
 /// A worker's answer, and the cut that it is as of.

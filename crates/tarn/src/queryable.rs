@@ -147,7 +147,10 @@ impl Graph {
 
     pub(crate) fn locate_key(&self, stage: &str, key: GivenKey<'_>) -> Result<Located, LocateError> {
         let (vertex, view) = self.find_view(stage)?;
-        Ok(Located { vertex, readings: view.keys.read(self.interpreter.as_deref(), stage, key).map_err(LocateError::Key)? })
+        Ok(Located {
+            vertex,
+            readings: view.keys.read(self.interpreter.as_deref(), stage, key).map_err(LocateError::Key)?,
+        })
     }
 
     pub(crate) fn spell_key_of(&self, vertex: VertexId, key: &[u8]) -> Option<String> {

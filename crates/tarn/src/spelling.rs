@@ -54,19 +54,31 @@ impl KeyReader {
     }
 
     /// The keys of `stage` that an operator may mean. An interpreter's stages have one Rust type, so it reads theirs.
-    pub fn read(self, interpreter: Option<&dyn Interpreter>, stage: &str, GivenKey { key, key_type }: GivenKey<'_>) -> Readings {
+    pub fn read(
+        self,
+        interpreter: Option<&dyn Interpreter>,
+        stage: &str,
+        GivenKey { key, key_type }: GivenKey<'_>,
+    ) -> Readings {
         let mut all = match interpreter {
             Some(it) => interpreted(it, stage, key)
                 .map_err(|reason| format!("{key} is no key of stage {stage:?} ({reason}); give the key as JSON"))?,
             None => (self.read)(key).map_err(|reason| {
-                format!("stage {stage:?} is keyed by {}, which this key is not ({key}: {reason}); give the key as JSON", self.type_name)
+                format!(
+                    "stage {stage:?} is keyed by {}, which this key is not ({key}: {reason}); give the key as JSON",
+                    self.type_name
+                )
             })?,
         };
         let Some(wanted) = key_type else { return Ok(all) };
         let types = Vec::from_iter(all.iter().map(|it| &it.key_type[..])).join(" or ");
         all.retain(|it| it.key_type == wanted);
         all.iter_mut().for_each(|it| it.is_plain = wanted != STORED);
-        if all.is_empty() { Err(format!("in stage {stage:?}, {key} is of type {types}, and not {wanted}")) } else { Ok(all) }
+        if all.is_empty() {
+            Err(format!("in stage {stage:?}, {key} is of type {types}, and not {wanted}"))
+        } else {
+            Ok(all)
+        }
     }
 }
 

@@ -93,7 +93,12 @@ pub async fn erase(
         keys.extend(read().with_context(|| format!("cannot read {}", path.display()))?);
     }
     let keys = keys.iter().map(|key| form.to_json(key)).collect::<Result<_, _>>()?;
-    see_through(&target, "/admin/erase", &EraseRequest { keys, key_type: form.key_type, stages, all_stages, state_only, wiped }).await?;
+    see_through(
+        &target,
+        "/admin/erase",
+        &EraseRequest { keys, key_type: form.key_type, stages, all_stages, state_only, wiped },
+    )
+    .await?;
     ensure!(
         state_only || !old_launcher::is_running(&target).await?,
         "but the folders of retired workers may still have the keys, since {}. Then erase them again",

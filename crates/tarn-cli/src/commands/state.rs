@@ -45,7 +45,12 @@ pub async fn run(Options { stage, key, third, value, form, part, limit, target }
             "give `tarn state STAGE KEY` to show a key's state, or `tarn state set STAGE KEY VALUE` to correct it"
         ),
     }
-    let body = serde_json::to_vec(&StateRequest { stage, key: form.to_json(&key)?, key_type: form.key_type, limit: Some(limit) })?;
+    let body = serde_json::to_vec(&StateRequest {
+        stage,
+        key: form.to_json(&key)?,
+        key_type: form.key_type,
+        limit: Some(limit),
+    })?;
     let answer: Box<RawValue> = target.client()?.tell_leader(Method::POST, &target.url, "/state", body.into()).await?;
     Ok(writeln!(io::stdout(), "{answer}")?)
 }

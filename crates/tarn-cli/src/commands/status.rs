@@ -136,7 +136,8 @@ fn describe_disk(worker: &WorkerStatus) -> Option<String> {
 }
 
 fn print_vertex(out: &mut impl Write, vertex: &VertexStatus, is_measured: bool) -> io::Result<()> {
-    let rate = if is_measured { format!("{} records/s", vertex.load.records_per_second) } else { "rate unknown".into() };
+    let rate =
+        if is_measured { format!("{} records/s", vertex.load.records_per_second) } else { "rate unknown".into() };
     write!(out, "{}: {rate}", vertex.stages.join(", "))?;
     if vertex.queued > 0 {
         write!(out, ", about {} queued", vertex.queued)?;

@@ -65,7 +65,8 @@ impl Site {
             }
             let history: Value = serde_json::from_slice(&self.launcher.request("GET /history", &[], b"").1).ok()?;
             for message in history["output"].as_array()? {
-                shown.insert(message["value"].as_str()?.parse().ok()?, message["key"].as_str().unwrap_or("").to_owned());
+                shown
+                    .insert(message["value"].as_str()?.parse().ok()?, message["key"].as_str().unwrap_or("").to_owned());
             }
             (shown.len() == keys.len()).then_some(())
         });

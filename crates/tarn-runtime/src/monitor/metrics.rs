@@ -246,11 +246,7 @@ impl Page {
 
     fn event_time(&mut self, status: &Status) {
         let stages = || status.vertices.iter().flat_map(|vertex| &vertex.event_time);
-        self.begin(
-            "watermark_timestamp_seconds",
-            "gauge",
-            "The watermark of the stage's output, once it has one.",
-        );
+        self.begin("watermark_timestamp_seconds", "gauge", "The watermark of the stage's output, once it has one.");
         for (stage, time_us) in stages().filter_map(|it| Some((&it.stage, it.watermark_us?))) {
             self.sample(&[("stage", stage)], seconds(time_us));
         }

@@ -13,7 +13,7 @@ const PERIOD: Duration = Duration::from_millis(250);
 const SHOWN_BYTES_MAX: usize = 2048;
 
 /// One task's. None is picked unless the runtime asks for them.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Picks {
     /// How many more are wanted in this period.
     messages: u8,

@@ -60,7 +60,9 @@ fn arrivals(tasks: &[TaskCounts<'_>], deliveries: &[&Deliveries]) -> Vec<f32> {
     }
     let known = Vec::from_iter(reports().filter_map(|report| report?.record_bytes));
     let usual_bytes = if known.is_empty() { 1.0 } else { known.iter().sum::<f32>() / known.len() as f32 };
-    let records = |(bytes, report): (f32, Option<&TaskReport>)| bytes / report.and_then(|it| it.record_bytes).unwrap_or(usual_bytes);
+    let records = |(bytes, report): (f32, Option<&TaskReport>)| {
+        bytes / report.and_then(|it| it.record_bytes).unwrap_or(usual_bytes)
+    };
     sizes.into_iter().zip(reports()).map(records).collect()
 }
 
@@ -82,8 +84,9 @@ impl Status {
             }
             let keys =
                 tasks.iter().flat_map(|task| task.report.iter().flat_map(|it| &it.keys).map(move |key| (task, key)));
-            let mut ranked =
-                Vec::from_iter(keys.map(|(task, key)| (key.share * arrivals[task.index as usize] / all, task.index, key)));
+            let mut ranked = Vec::from_iter(
+                keys.map(|(task, key)| (key.share * arrivals[task.index as usize] / all, task.index, key)),
+            );
             ranked.sort_by(|one, other| other.0.total_cmp(&one.0));
             self.vertices[vertex].hot_keys =
                 Vec::from_iter(ranked.into_iter().take(SHOWN_FOR_EACH_VERTEX).map(|(share, task, it)| HotKey {
@@ -125,7 +128,9 @@ mod tests {
             let deliveries = [(); 3].map(|()| Deliveries::of((0..width).map(sent).collect()));
             let mut status = Status { vertices: vec![VertexStatus::default()], ..Status::default() };
             let tasks = Vec::from_iter(reports.iter().zip(0..).map(counts));
-            status.add_hot_keys(&tasks, deliveries.iter().map(|it| (&0, it)), |_, key| String::from_utf8(key.into()).ok());
+            status.add_hot_keys(&tasks, deliveries.iter().map(|it| (&0, it)), |_, key| {
+                String::from_utf8(key.into()).ok()
+            });
             let hot = HotKey { key: Some("hot".into()), percent: 70.0, task: 1, task_percent: 100 };
             assert_eq!(status.vertices[0].hot_keys, [hot], "among {width} tasks");
         }

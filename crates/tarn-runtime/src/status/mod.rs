@@ -16,10 +16,12 @@ pub use delays::Delays;
 pub use endpoints::EndpointStatus;
 pub use graph::{Load, Outline, Output, VertexStatus};
 pub use history::{Checkpoint, CommitDelay, Excerpt, History, LoggedError};
-pub use hot_keys::HotKey;
 pub(crate) use hot_keys::Deliveries;
+pub use hot_keys::HotKey;
 pub use positions::{PartitionName, PartitionStatus, StageTime};
-pub(crate) use positions::{PartitionPosition, QUIET_AFTER, TaskPosition, find_slowest_partitions, keep_watermarks_up, stalled_watermarks};
+pub(crate) use positions::{
+    PartitionPosition, QUIET_AFTER, TaskPosition, find_slowest_partitions, keep_watermarks_up, stalled_watermarks,
+};
 pub use progress::{Progress, TaskProgress, Work};
 pub(crate) use queues::{Queue, count_queued};
 pub use stages::{Counts, StageStatus};

@@ -124,7 +124,8 @@ impl Step<'_> {
     #[cold]
     fn pick(&mut self, key: Option<KeyId>, written: Written<'_>) {
         let stored = key.map(|key| self.keys.bytes(key));
-        let is_own = stored.is_some_and(|key| self.message_keys.of(key, self.input.key_encoding) == written.message.key);
+        let is_own =
+            stored.is_some_and(|key| self.message_keys.of(key, self.input.key_encoding) == written.message.key);
         self.output.picks.add_message(written, stored.filter(|_| is_own));
     }
 

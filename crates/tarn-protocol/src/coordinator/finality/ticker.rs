@@ -238,7 +238,7 @@ impl Ticker {
     pub fn note_complete_cut(&self, now: Time, progress: &mut Progress) {
         if let Some(cut) = self.open_cut.filter(|cut| *cut <= self.frontier.min(self.standing.cut_held)) {
             progress.cut = cut;
-            progress.oldest_input = Some(self.lag.shown().min(self.clock.read(now)));
+            progress.oldest_input = self.lag.shown().min(self.clock.read(now));
             if cut.is_checkpoint() {
                 progress.uploading = cut;
             }

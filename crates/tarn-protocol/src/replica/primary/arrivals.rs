@@ -99,7 +99,6 @@ impl Arrivals {
         self.in_order.frames.iter().take(count).filter_map(guess).min()
     }
 
-
     /// A step's first frame, which is known to be here.
     pub fn next_of(&self, input: u32) -> &Bytes {
         &self.by_input.get(input as usize).unwrap_or(&self.in_order).frames[0].payload

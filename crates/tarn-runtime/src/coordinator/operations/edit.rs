@@ -125,7 +125,9 @@ fn describe_erasure(prepared: &[Prepared], found: &Found) -> String {
         for (place, readings) in erased {
             let had = Vec::from_iter(readings.iter().filter(|it| of_stage.is_some_and(|keys| keys.contains(&it.key))));
             given.entry(place).or_insert((&readings[0].json, false)).1 |= !had.is_empty();
-            told.extend(had.into_iter().chain(of_stage.is_none().then_some(&readings[0])).map(|it| (&it.key, &it.json)));
+            told.extend(
+                had.into_iter().chain(of_stage.is_none().then_some(&readings[0])).map(|it| (&it.key, &it.json)),
+            );
         }
         let only = told.values().next().filter(|_| told.len() == 1);
         let keys = only.map_or_else(|| format!("{} keys", told.len()), ToString::to_string);

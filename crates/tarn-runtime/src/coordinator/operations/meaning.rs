@@ -40,5 +40,8 @@ async fn find(process: &Process, prepared: &Prepared) -> Result<BTreeSet<Vec<u8>
 fn ask<'a>(prepared: &Prepared, has: &str, readings: impl Iterator<Item = &'a Reading>) -> Refusal {
     let choices = readings.map(|Reading { json, key_type, .. }| format!("{json} (--type '{key_type}')"));
     let (stage, choices) = (&prepared.change.stage, Vec::from_iter(choices).join(" and "));
-    (StatusCode::BAD_REQUEST, format!("stage {stage:?} {has} {choices}, so nothing was changed; add the flag of the key that you mean"))
+    (
+        StatusCode::BAD_REQUEST,
+        format!("stage {stage:?} {has} {choices}, so nothing was changed; add the flag of the key that you mean"),
+    )
 }

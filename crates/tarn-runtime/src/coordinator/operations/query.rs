@@ -3,8 +3,8 @@
 use crate::coordinator::Process;
 use crate::net::{self, Purpose};
 use crate::query::{
-    GivenKey, IDLE_TIME_MAX, LIMIT_DEFAULT, LIMIT_MAX, LocateError, Located, Query, Question, Reading, Shown, StateAnswer, StateRequest, Unanswered, WorkerAnswer,
-    WorkerQuery,
+    GivenKey, IDLE_TIME_MAX, LIMIT_DEFAULT, LIMIT_MAX, LocateError, Located, Query, Question, Reading, Shown,
+    StateAnswer, StateRequest, Unanswered, WorkerAnswer, WorkerQuery,
 };
 use crate::status::TaskRole;
 use axum::http::StatusCode;
@@ -115,14 +115,17 @@ pub(super) async fn keys_with_state(
     readings: impl IntoIterator<Item = &Reading>,
 ) -> Result<BTreeSet<Vec<u8>>, Refusal> {
     let mut by_task = BTreeMap::<_, Vec<_>>::new();
-    readings.into_iter().for_each(|it| by_task.entry(task_of(process, vertex, &it.key)).or_default().push(it.key.clone()));
+    readings
+        .into_iter()
+        .for_each(|it| by_task.entry(task_of(process, vertex, &it.key)).or_default().push(it.key.clone()));
     let ask = async |(task, mut left): (TaskId, Vec<Vec<u8>>)| {
         let mut found = Vec::new();
         while !left.is_empty() {
             let (stage, keys) = (stage.to_owned(), left[..left.len().min(KEYS_ASKED_MAX)].to_vec());
             let reply = put(process, task, Question::WhichHaveState { stage, keys }).await?;
             let have: Vec<bool> = serde_json::from_str(&reply.shown.json).map_err(failure)?;
-            found.extend(left.drain(..have.len().min(left.len())).zip(have).filter_map(|(key, has)| has.then_some(key)));
+            found
+                .extend(left.drain(..have.len().min(left.len())).zip(have).filter_map(|(key, has)| has.then_some(key)));
         }
         Ok::<_, Refusal>(found)
     };

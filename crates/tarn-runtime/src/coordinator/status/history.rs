@@ -28,7 +28,8 @@ impl HistoryView {
     pub fn history(self, job: &Job) -> History {
         let HistoryView { mut history, messages, dead_letters } = self;
         history.errors.iter_mut().for_each(|error| job.program.reword(&mut error.message));
-        let [output, dead_letters] = [messages, dead_letters].map(|all| all.into_iter().map(|it| excerpts::of(job, it)).collect());
+        let [output, dead_letters] =
+            [messages, dead_letters].map(|all| all.into_iter().map(|it| excerpts::of(job, it)).collect());
         History { output, dead_letters, ..history }
     }
 }

@@ -7,7 +7,8 @@ use crate::program::PlannedVertex;
 use crate::retry;
 use crate::status::{
     Bottleneck, CoordinatorStatus, JobState, Progress, Status, TaskCounts, TaskProgress, TaskRole, TaskStatus,
-    VertexStatus, WaiverStatus, WorkerStatus, count_queued, find_slowest_partitions, keep_watermarks_up, stalled_watermarks,
+    VertexStatus, WaiverStatus, WorkerStatus, count_queued, find_slowest_partitions, keep_watermarks_up,
+    stalled_watermarks,
 };
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -163,7 +164,9 @@ impl View {
             ..std::mem::take(&mut self.outline)
         };
         // Only its store can say that a source has nothing to read.
-        status.lag_ms.take_if(|ms| *ms == 0 && status.vertices.iter().any(|it| it.source.is_some() && it.lag.is_none()));
+        status
+            .lag_ms
+            .take_if(|ms| *ms == 0 && status.vertices.iter().any(|it| it.source.is_some() && it.lag.is_none()));
         self.add_counts(process, &mut status);
         status.error.iter_mut().chain(&mut status.warnings).for_each(|words| process.job.program.reword(words));
         Status { bottleneck: Bottleneck::of(&status).filter(|_| is_running), ..status }
@@ -175,12 +178,7 @@ impl View {
             let ((vertex, index), measures) =
                 (process.job.topology.locate(task), self.measures.get(&placement.primary));
             let report = measures.and_then(|it| it.stages.tasks.get(&task));
-            TaskCounts {
-                vertex: vertex.0,
-                index,
-                report,
-                total: shown.advance(assignment.reshaped, task, report),
-            }
+            TaskCounts { vertex: vertex.0, index, report, total: shown.advance(assignment.reshaped, task, report) }
         }));
         drop(shown);
         // If the job has dead letters, theirs is its last output.

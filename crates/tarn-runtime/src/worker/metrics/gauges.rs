@@ -145,7 +145,8 @@ impl Gauges {
         });
         let mut pending_metrics = process.pending_metrics.lock();
         let (transfers, uploads) = (pending_metrics.progress(), std::mem::take(&mut pending_metrics.uploads));
-        let output = pending_metrics.samples.take(worker.record().assignment.members.len(), |it| replicas.contains_key(it));
+        let output =
+            pending_metrics.samples.take(worker.record().assignment.members.len(), |it| replicas.contains_key(it));
         drop(pending_metrics);
         Readings {
             busy_percent: percent(self.busy),

@@ -72,17 +72,16 @@ impl StageGauges {
             }
             if past.made_bytes != running.made_bytes {
                 let before = past.made_bytes.iter().chain(std::iter::repeat(&0));
-                for ((made, before), consumer) in running.made_bytes.iter().zip(before).zip(topology.consumers(role.task)) {
+                for ((made, before), consumer) in
+                    running.made_bytes.iter().zip(before).zip(topology.consumers(role.task))
+                {
                     *self.delivered.entry(consumer).or_default() += (made - before) as f32;
                 }
                 past.made_bytes.clone_from(&running.made_bytes);
             }
             let (total, keys) = (running.counting().figures(), past.keys.clone());
             let record_bytes = (running.records > 0).then(|| running.taken_bytes as f32 / running.records as f32);
-            (
-                role.task,
-                TaskReport { recent: past.recent(now, &total), total: Arc::new(total), keys, record_bytes },
-            )
+            (role.task, TaskReport { recent: past.recent(now, &total), total: Arc::new(total), keys, record_bytes })
         };
         let (tasks, mut by_vertex) = (live.map(report).collect(), BTreeMap::<_, Vec<_>>::new());
         for (task, bytes) in &self.delivered {

@@ -167,7 +167,13 @@ impl Borrowed {
     }
 
     /// A key has state if showing it would read any row.
-    fn find_state(&mut self, process: &Process, memo: &[u8], stage: &str, keys: Vec<Vec<u8>>) -> Result<Shown, Failure> {
+    fn find_state(
+        &mut self,
+        process: &Process,
+        memo: &[u8],
+        stage: &str,
+        keys: Vec<Vec<u8>>,
+    ) -> Result<Shown, Failure> {
         let (began_at, mut found) = (Instant::now(), Vec::new());
         for key in keys {
             let mut rows = Glance { rows: self, has_found: false };

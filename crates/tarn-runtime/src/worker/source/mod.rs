@@ -288,7 +288,8 @@ impl Source {
         for (number, partition) in &mut self.partitions {
             // A source that is pushed back takes in no batches otherwise.
             while partition.unread().next().is_none() && partition.receive() {}
-            partition.is_seen |= partition.feed.quiet.has_lasted(Duration::ZERO) || partition.feed.quiet.is_held_by_transaction();
+            partition.is_seen |=
+                partition.feed.quiet.has_lasted(Duration::ZERO) || partition.feed.quiet.is_held_by_transaction();
             waits.is_unsure |= !partition.is_seen;
             let oldest = if self.pace.allows(*number) { &mut waits.unread } else { &mut waits.paused };
             *oldest = partition.unread_age(&self.origin).max(*oldest);

@@ -51,7 +51,11 @@ impl LongWaits {
         if turn >= *number {
             self.watched = None;
         } else if step.input.clock_us >= *long_at_us && warning.is_none() {
-            let spell = || self.interpreter.as_ref().map_or_else(|| self.spell_key?(key), |it| Some(spell_interpreted(&**it, Some(step.stage()), key)));
+            let spell = || {
+                self.interpreter
+                    .as_ref()
+                    .map_or_else(|| self.spell_key?(key), |it| Some(spell_interpreted(&**it, Some(step.stage()), key)))
+            };
             let key = catch(|| Ok(spell())).ok().flatten().map_or("a key".to_owned(), |key| format!("key {key}"));
             *warning = Some(tarn_runtime::warn_while_kept(format!(
                 "has kept number {number} of {key} waiting in stage \"{}\" for over {} s, since it is the turn of number \
