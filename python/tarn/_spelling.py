@@ -66,7 +66,8 @@ class KeyReader:
             readings.append(Reading(None, False))
         if not readings:
             raise ValueError(f"its keys are of type {_hints.describe(_hints.union(hints))}")
-        readings.sort(key=lambda it: not it.is_plain)
+        # Where the hint is `float`, 3 is still how an integer is shown, and 3.0 how a float is.
+        readings.sort(key=lambda it: (type(it.key) is not int, not it.is_plain))
         return [(key, shown(key), _type_name(key), is_plain) for key, is_plain in readings]
 
     def _hints_of(self, stage: str) -> list[Any]:

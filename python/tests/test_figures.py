@@ -2,7 +2,6 @@
 
 import json
 import random
-import shutil
 import time
 import urllib.request
 from collections.abc import Iterator
@@ -125,7 +124,7 @@ def test_a_backlog_keeps_its_age_and_nobody_is_said_to_have_died_of_a_restart(
         wait_for(lambda: job.status().get("lag_ms", 0) > 2500)
         job.tarn("checkpoint")
         if event == "upgrade":
-            job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--", "python", str(shutil.copy(JOB, tmp_path)))
+            job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--parallelism", "2")
             wait_for(lag_is_right)
         job.process.terminate()
         job.process.wait()

@@ -151,10 +151,14 @@ fn slowest<'a, 'b>(feeders: &'a [Feeder<'b>]) -> Option<&'a Feeder<'b>> {
 
 /// A partition that wakes from idleness takes its source's watermark back, but not that of the stages which have gone on
 /// meanwhile. Only those keep theirs through a restart. So each stage has come as far as any that it feeds, unless none of its
-/// own partitions has.
+/// own partitions has. And while one of those is recovering, that is not known.
 pub(crate) fn keep_watermarks_up(vertices: &mut [VertexStatus]) {
-    let mut fed_us = BTreeMap::<String, u64>::new();
+    let (mut fed_us, mut unknown) = (BTreeMap::<String, u64>::new(), BTreeSet::new());
     for id in (0..vertices.len()).rev() {
+        if unknown.contains(&id) || vertices[id].outline.awaits_watermark && vertices[id].event_time.is_empty() {
+            vertices[id].event_time.clear();
+            unknown.extend(vertices[id].upstreams.iter().copied());
+        }
         let highest_us = feeders(vertices, id).iter().map(|it| it.watermark_us).max().unwrap_or(0);
         let VertexStatus { event_time, outline, .. } = &mut vertices[id];
         for StageTime { stage, watermark_us, .. } in event_time.iter_mut().rev() {
