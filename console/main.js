@@ -56,13 +56,13 @@ async function refresh() {
     // The page says that its figures are as of the last leader's answer, and a launcher that has just started has none.
     const { warnings, error, coordinators } = answer;
     const status = isLed || !view.ledAtMs ? answer : { ...view.status, warnings, error, coordinators };
+    // Between two leaders the launcher has a status and no history.
+    view.history = await get("history").catch(() => view.history);
     const failures = (it) => it?.takeovers + it?.rollbacks;
     if (view.trouble || failures(status) !== failures(view.status)) view.killTrouble = null;
     if (status.state === "running" && isLed && (view.stale || view.status?.state !== "running")) forgetRefusal();
     [view.status, view.trouble, view.askedAtMs, view.answeredAtMs] = [status, null, null, Date.now()];
     if (isLed) view.ledAtMs = view.answeredAtMs;
-    // Between two leaders the launcher has a status and no history.
-    view.history = await get("history").catch(() => view.history);
     if (!view.status.workers.some((worker) => worker.name === view.chosen.worker)) delete view.chosen.worker;
   } catch (error) {
     view.trouble = error;

@@ -29,8 +29,12 @@ NOT_FINITE = ("NaN", "Infinity", "-Infinity")
 READINGS_MAX = 4096
 
 # A float has fewer digits than a `Decimal` may need.
-_load = functools.partial(json.loads, parse_float=Decimal)
+_load = json.JSONDecoder(parse_float=Decimal).decode
 _dump = msgspec.json.Encoder(decimal_format="number").encode
+
+
+# One part of a hint: the class that it names, unless it is vague, and that part itself.
+Member = tuple[type | None, Any]
 
 
 class Reading(NamedTuple):
@@ -42,9 +46,11 @@ class Reading(NamedTuple):
 
 def shown(key: object) -> str:
     """Bytes are their text, or else a list of numbers, as in a Rust job."""
+    if type(key) in (int, str):
+        return _dump(key).decode()
     if type(key) is bytes:
         text = key.decode(errors="surrogateescape")
-        return _json.shown(text if text.isprintable() else list(key))
+        return shown(text if text.isprintable() else list(key))
     return _json.shown(key)
 
 
@@ -53,56 +59,65 @@ class KeyReader:
 
     def __init__(self, key_types: Mapping[str, Any], stored: Mapping[str, _keys.StoredKeys]) -> None:
         self._key_types, self._stored = key_types, stored
+        # An erasure may have a hundred thousand keys.
+        self._hints_of = functools.cache(self._find_hints)
+        self._classes_for = functools.cache(self._find_classes)
 
     def are_text(self, stage: str) -> bool:
-        return all(issubclass(_keys.class_of(it) or object, str | bytes) for it in self._hints_of(stage))
+        return all(cls and issubclass(cls, (str, bytes)) for cls, _ in self._hints_of(stage))
 
     def read(self, stage: str, given: str) -> list[tuple[object, str, str, bool]]:
         """Each key with its JSON, the name of its type and whether it is plain. The order is the same in every process."""
         plain, hints = _load(given), self._hints_of(stage)
-        readings = [it for hint in hints for it in self._read_whole(plain, hint)]
-        if plain is None and any(map(_keys.class_of, hints)):
-            # A function may give `None` though its hint does not say so.
-            readings.append(Reading(None, False))
+        readings = [it for cls, hint in hints for it in self._read_whole(plain, cls, hint)]
+        if plain is None or type(plain) is int or (isinstance(plain, str) and plain.isdecimal()):
+            # Nothing holds a function to its hint. It may give `None`, or an id as a number where the hint has text.
+            readings.append(Reading(plain, False))
         if not readings:
-            raise ValueError(f"its keys are of type {_hints.describe(_hints.union(hints))}")
+            raise ValueError(f"its keys are of type {_hints.describe(_hints.union(it for _, it in hints))}")
         # Where the hint is `float`, 3 is still how an integer is shown, and 3.0 how a float is.
         readings.sort(key=lambda it: (type(it.key) is not int, not it.is_plain))
         return [(key, shown(key), _type_name(key), is_plain) for key, is_plain in readings]
 
-    def _hints_of(self, stage: str) -> list[Any]:
+    def _find_hints(self, stage: str) -> list[Member]:
         own = _hints.members(self._key_types.get(stage, Any))
         of_origins = self._stored[stage].hints if stage in self._stored else []
-        return [*of_origins, *(it for it in own if it is types.NoneType)] if of_origins else own
+        hints = [*of_origins, *(it for it in own if it is types.NoneType)] if of_origins else own
+        return [member for hint in hints for member in _members(hint)]
 
-    def _read_whole(self, plain: Any, hint: Any) -> Iterator[Reading]:
-        cls = _keys.class_of(hint)
+    def _find_classes(self, base: type, kind: type) -> list[type]:
+        """The job's classes within `base` whose JSON may be of that kind."""
+        fitting = (cls for cls in _classes.of_job() if kind in (list, dict) or issubclass(cls, enum.Enum))
+        return sorted((cls for cls in fitting if issubclass(cls, base)), key=lambda cls: cls.__qualname__)
+
+    def _read_whole(self, plain: Any, cls: type | None, hint: Any) -> Iterator[Reading]:
         if cls in (None, bytes) and isinstance(plain, str | list):
             with contextlib.suppress(TypeError, ValueError):
                 yield Reading(plain.encode() if isinstance(plain, str) else bytes(plain), cls is bytes)
-        yield from (it for it in self._read(plain, hint) if type(it.key) is not bytes)
+        yield from (it for it in self._read(plain, cls, hint) if type(it.key) is not bytes)
 
-    def _read(self, plain: Any, hint: Any) -> list[Reading]:
-        readings = []
-        for member in _hints.members(_unwrapped(hint)):
-            cls = types.NoneType if member is None else _keys.class_of(member)
-            if cls is None:
-                readings += self._undeclared(plain, object)
-                continue
-            readings += self._declared(plain, cls, _unwrapped(member))
-            # What any type checker would pass for that class.
-            others = self._undeclared(plain, int if cls is float else cls)
-            readings += [Reading(it.key, False) for it in others if type(it.key) is not cls]
-        return readings
+    def _read(self, plain: Any, cls: type | None, hint: Any) -> list[Reading]:
+        if cls is None:
+            return self._undeclared(plain, object)
+        # What any type checker would pass for that class.
+        others = (it.key for it in self._undeclared(plain, int if cls is float else cls) if type(it.key) is not cls)
+        return self._declared(plain, cls, hint) + [Reading(key, False) for key in others]
 
     def _declared(self, plain: Any, cls: type, hint: Any) -> list[Reading]:
-        arguments = typing.get_args(hint)
+        if type(plain) is cls in (int, str):
+            return [Reading(plain, True)]
         if cls in (tuple, list) and isinstance(plain, list):
+            arguments = typing.get_args(hint)
             is_fixed = cls is tuple and bool(arguments) and ... not in arguments
             return self._combine(plain, arguments if is_fixed else [(*arguments, Any)[0]] * len(plain), cls)
         if cls is float and plain in NOT_FINITE:
             return [Reading(float(plain), True)]
-        if (fields := _fields_of(cls)) and (layout := _layouts.of(cls)) and (build := layout.build):
+        if (
+            isinstance(plain, (list, dict))
+            and (fields := _fields_of(cls))
+            and (layout := _layouts.of(cls))
+            and (build := layout.build)
+        ):
             # msgspec could not read every union, and would call `__post_init__` again.
             hints = [_hints.field_type(cls, name) for name in layout.fields]
             if isinstance(plain, dict) and plain.keys() == set(fields) and not issubclass(cls, tuple):
@@ -129,19 +144,21 @@ class KeyReader:
         elif isinstance(own := float(plain) if isinstance(plain, Decimal) else plain, base):
             readings.append(Reading(own, True))
         if isinstance(plain, str):
-            classes = [it for it in (*WRITTEN_AS_TEXT, float) if issubclass(it, base)]
+            classes = (*WRITTEN_AS_TEXT, float) if base is object else (datetime,) if base is date else ()
             readings += [Reading(it.key, False) for cls in classes for it in self._declared(plain, cls, cls)]
-        for cls in self._classes:
-            if issubclass(cls, base) and (issubclass(cls, enum.Enum) or isinstance(plain, list | dict)):
-                # msgspec would pass over fields that the class lacks.
-                exact = (it.key for it in self._declared(plain, cls, cls) if _load(_json.shown(it.key)) == plain)
-                readings += [Reading(key, False) for key in exact]
+        for cls in self._classes_for(base, type(plain)):
+            # msgspec would pass over fields that the class lacks.
+            exact = (it.key for it in self._declared(plain, cls, cls) if _load(_json.shown(it.key)) == plain)
+            readings += [Reading(key, False) for key in exact]
         return readings
 
     def _combine(self, parts: Sequence[Any], hints: Sequence[Any], make: Callable[[Any], object]) -> list[Reading]:
         if len(parts) != len(hints):
             return []
-        choices = list(map(self._read, parts, hints))
+        choices = [
+            [it for member in _members(hint) for it in self._read(part, *member)]
+            for part, hint in zip(parts, hints, strict=True)
+        ]
         if math.prod(map(len, choices)) > READINGS_MAX:
             raise ValueError("its parts could be of too many types; give the function of key_by a type hint")
         return [
@@ -149,15 +166,14 @@ class KeyReader:
             for choice in itertools.product(*choices)
         ]
 
-    @functools.cached_property
-    def _classes(self) -> list[type]:
-        return sorted(_classes.of_job(), key=lambda cls: cls.__qualname__)
 
-
-def _unwrapped(hint: Any) -> Any:
+def _members(hint: Any) -> list[Member]:
     if typing.get_origin(hint) is typing.Annotated:
-        return _unwrapped(typing.get_args(hint)[0])
-    return _unwrapped(hint.__supertype__) if isinstance(hint, typing.NewType) else hint
+        return _members(typing.get_args(hint)[0])
+    if isinstance(hint, typing.NewType):
+        return _members(hint.__supertype__)
+    parts = _hints.members(types.NoneType if hint is None else hint)
+    return [it for part in parts for it in _members(part)] if len(parts) > 1 else [(_keys.class_of(parts[0]), parts[0])]
 
 
 def _fields_of(cls: Any) -> tuple[str, ...]:
@@ -170,6 +186,8 @@ def _fields_of(cls: Any) -> tuple[str, ...]:
 
 
 def _type_name(key: Any) -> str:
+    if type(key) in (int, str, bytes):
+        return type(key).__name__
     parts = key.values() if type(key) is dict else key if type(key) is list else _keys.parts_of(key)
     names = ", ".join(map(_type_name, parts))
     return type(key).__name__ + (f"[{names}]" if names else "")

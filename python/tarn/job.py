@@ -281,7 +281,10 @@ class Job:
             raise _native.PlanError(f'job "{self.name}" cannot run: {"; and ".join(mistakes)}')
         hints = functools.partial(_columns.describe, self._key_types, self._value_types)
         succession = Succession(self.version, self._key_checks, self._value_checks, self._record_checks)
-        parsers, checks = (KeyReader(self._key_types, self._key_checks), self._parse_value), (self._check_default, succession)
+        parsers, checks = (
+            (KeyReader(self._key_types, self._key_checks), self._parse_value),
+            (self._check_default, succession),
+        )
         job = _native.Job(self.name, self.version, self.dead_letters, parsers, checks, hints)
         made: list[Any] = []
         for call in self._calls:

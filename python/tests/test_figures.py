@@ -15,8 +15,8 @@ JOB = JOBS / "watched.py"
 FLAGS = ["--disk-reserve", "1MiB", "--partitions", "1", "--parallelism", "1"]
 
 
-@pytest.fixture
-def job(tmp_path: Path) -> Iterator[Launcher]:
+@pytest.fixture(name="job")
+def watched(tmp_path: Path) -> Iterator[Launcher]:
     with Launcher(tmp_path, JOB, flags=FLAGS) as launcher:
         launcher.await_protection()
         yield launcher
@@ -66,7 +66,9 @@ def test_a_hot_key_has_its_share_of_what_is_sent_though_every_task_is_behind(tmp
         status = job.status()
         [vertex] = [it for it in status["vertices"] if it["stages"] == ["crawl"]]
         is_blamed = "One hot key" in str(status["bottleneck"])
-        return is_blamed and next((it for it in vertex["hot_keys"] if it["key"] == "0" and 60 <= it["percent"] <= 80), None)
+        return is_blamed and next(
+            (it for it in vertex["hot_keys"] if it["key"] == "0" and 60 <= it["percent"] <= 80), None
+        )
 
     chance = random.Random(25)
     with Launcher(tmp_path, JOBS / "skewed.py", flags=["--disk-reserve", "1MiB", "--parallelism", "6"]) as job:

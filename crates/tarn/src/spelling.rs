@@ -101,6 +101,8 @@ fn readings(given: &RawValue, all_are_text: bool, from_json: &dyn Fn(&str) -> Re
             std::mem::swap(&mut as_json, &mut as_text);
         }
         as_text.iter_mut().for_each(|it| it.is_plain = false);
+    } else if !as_json.iter().any(|it| it.is_plain) {
+        std::mem::swap(&mut as_json, &mut as_text);
     }
     let mut all: Vec<Reading> = Vec::new();
     for reading in as_json.into_iter().chain(as_text) {

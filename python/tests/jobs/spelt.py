@@ -44,6 +44,8 @@ def draw(chance: random.Random) -> Iterator[tuple[Any, Any, str]]:
         (float, -float(small)),
         (float, -small),
         (bool, True),
+        # The hint is wrong.
+        (str, small),
         (str, f"größe {small}"),
         (str, f'"{small}"'),
         (str | int | None, int(digits)),

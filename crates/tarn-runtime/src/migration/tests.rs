@@ -5,9 +5,10 @@ use tarn_fuzz::Fuzz;
 fn saved(format: u32, plan: &str, progress: &Progress) -> Stored {
     let assignment = wire::encode(&([0u8; 4], plan, [0u8; 20]));
     let assignment = [b"tarn", &wire::encode(&format)[..], &assignment].concat().into();
+    let later_fields = postcard::to_stdvec(&(&progress.heir, progress.oldest_input)).unwrap();
     let progress = postcard::to_stdvec(progress).unwrap();
-    let without_heir = progress.strip_suffix(&[0]).unwrap();
-    Stored { version: 1, assignment, progress: crate::fuzz::packet(without_heir).into() }
+    let earlier_fields = progress.strip_suffix(&later_fields[..]).unwrap();
+    Stored { version: 1, assignment, progress: crate::fuzz::packet(earlier_fields).into() }
 }
 
 #[test]

@@ -54,14 +54,16 @@ fn arrivals(tasks: &[TaskCounts<'_>], deliveries: &[&Deliveries]) -> Vec<f32> {
         }
     }
     let reports = || tasks.iter().map(|task| task.report);
-    if sizes.iter().all(|bytes| *bytes <= 0.0) {
-        // All that it has had was sent before the job last started.
-        return reports().map(|report| report.map_or(0, |it| it.recent.get(Figure::Records)) as f32).collect();
+    // If all that it has had was sent before the job last started, that is what it has taken in and what still waits.
+    let is_inherited = sizes.iter().all(|bytes| *bytes <= 0.0);
+    if is_inherited {
+        sizes = tasks.iter().map(|task| task.queued_bytes as f32).collect();
     }
     let known = Vec::from_iter(reports().filter_map(|report| report?.record_bytes));
     let usual_bytes = if known.is_empty() { 1.0 } else { known.iter().sum::<f32>() / known.len() as f32 };
     let records = |(bytes, report): (f32, Option<&TaskReport>)| {
-        bytes / report.and_then(|it| it.record_bytes).unwrap_or(usual_bytes)
+        let taken = report.filter(|_| is_inherited).map_or(0, |it| it.recent.get(Figure::Records));
+        taken as f32 + bytes / report.and_then(|it| it.record_bytes).unwrap_or(usual_bytes)
     };
     sizes.into_iter().zip(reports()).map(records).collect()
 }
@@ -123,7 +125,8 @@ mod tests {
                 ..TaskReport::default()
             };
             let reports = Vec::from_iter((0..width).map(report));
-            let counts = |(report, index)| TaskCounts { vertex: 0, index, report: Some(report), total: None };
+            let counts =
+                |(report, index)| TaskCounts { vertex: 0, index, report: Some(report), total: None, queued_bytes: 0 };
             let sent = |index| (index, if index == 1 { 20.0 * 70.0 } else { 10.0 * 30.0 / (width - 1) as f32 });
             let deliveries = [(); 3].map(|()| Deliveries::of((0..width).map(sent).collect()));
             let mut status = Status { vertices: vec![VertexStatus::default()], ..Status::default() };

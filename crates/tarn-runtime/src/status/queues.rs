@@ -15,7 +15,7 @@ const COUNTED_AFTER: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Queue {
     /// Zero unless the first has waited for long.
-    input_bytes: u64,
+    pub input_bytes: u64,
     unsent_bytes: u64,
     record_bytes: u64,
 }

@@ -40,6 +40,8 @@ pub(crate) struct TaskCounts<'a> {
     pub report: Option<&'a TaskReport>,
     /// Unless this leader has never had a report.
     pub total: Option<Arc<Figures>>,
+    /// The size of the frames that wait for it, if it is behind.
+    pub queued_bytes: u64,
 }
 
 /// The furthest totals of each task that a status has shown.
@@ -219,7 +221,7 @@ mod tests {
             Status { vertices: vec![VertexStatus { stages, source, ..Default::default() }], ..Default::default() };
         let tasks = Vec::from_iter(reports.iter().zip(0..).map(|(report, index)| {
             let total = report.as_ref().map(|it| it.total.clone());
-            TaskCounts { vertex: 0, index, report: report.as_ref(), total }
+            TaskCounts { vertex: 0, index, report: report.as_ref(), total, queued_bytes: 0 }
         }));
         status.add_stages(&tasks, std::iter::empty(), None);
         status

@@ -178,7 +178,14 @@ impl View {
             let ((vertex, index), measures) =
                 (process.job.topology.locate(task), self.measures.get(&placement.primary));
             let report = measures.and_then(|it| it.stages.tasks.get(&task));
-            TaskCounts { vertex: vertex.0, index, report, total: shown.advance(assignment.reshaped, task, report) }
+            let queue = measures.and_then(|it| it.readings.queues.iter().find(|(own, _)| *own == task));
+            TaskCounts {
+                queued_bytes: queue.map_or(0, |(_, queue)| queue.input_bytes),
+                vertex: vertex.0,
+                index,
+                report,
+                total: shown.advance(assignment.reshaped, task, report),
+            }
         }));
         drop(shown);
         // If the job has dead letters, theirs is its last output.
