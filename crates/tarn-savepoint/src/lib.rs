@@ -12,6 +12,7 @@ mod export;
 mod import;
 mod listing;
 mod manifest;
+mod marks;
 mod place;
 mod store;
 #[cfg(test)]

@@ -1,19 +1,12 @@
 //! Which of a user's files a path means, for an import or a backfill.
 
+use crate::marks;
 use crate::place::Place;
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-/// Each kind of table whose folder has files that are no part of it: the subfolder that marks it, and how a name in that ends.
-const TABLES: [(&str, &str, &[&str]); 4] = [
-    ("a Delta table", "_delta_log", &[""]),
-    ("a Hudi table", ".hoodie", &[""]),
-    ("an Iceberg table", "metadata", &[".metadata.json", ".metadata.json.gz", "-m0.avro", "version-hint.text"]),
-    ("the output of a Spark stream", "_spark_metadata", &[""]),
-];
-const MARKS_LISTED_MAX: usize = 100;
 /// A longer number in a name is a date or a time, and sorts as text.
 const COUNTER_DIGITS: usize = 6;
 const AS_A_SHELL: glob::MatchOptions =
@@ -44,11 +37,10 @@ pub fn find_files(url: &str, spare: &Path) -> Result<Listing> {
     tarn_state::check_address(url)?;
     let (mut listing, mut checked) = (Listing { files: Vec::new(), passed_over: BTreeSet::new() }, BTreeSet::new());
     for (name, path, is_in_folder) in matches_of(url, spare)? {
-        let is_local = path.parent() != spare.parent();
-        let address = if is_local { path.canonicalize()?.display().to_string() } else { name.clone() };
-        let folders = address.rmatch_indices('/').map(|(end, _)| &address[..end]);
-        for folder in folders.take_while(|it| !it.ends_with('/') && checked.insert(it.to_string())) {
-            refuse_table(folder, is_local, url)?;
+        let address = if is_in_bucket(url) { name.clone() } else { path.canonicalize()?.display().to_string() };
+        // On a disk each file may be reached through links of its own.
+        for folder in folders_above(&address).take_while(|it| !is_in_bucket(url) && checked.insert(it.to_string())) {
+            marks::look_on_disk(folder, url)?;
         }
         let is_unasked = |it: &&str| is_hidden(it) && !url.split('/').any(|own| own == *it);
         match name.rsplit('/').skip(usize::from(!is_in_folder)).filter(is_unasked).last() {
@@ -70,6 +62,15 @@ pub fn find_files(url: &str, spare: &Path) -> Result<Listing> {
     Ok(listing)
 }
 
+fn is_in_bucket(url: &str) -> bool {
+    url.split_once("://").is_some_and(|(scheme, _)| scheme != "file")
+}
+
+/// From the nearest on.
+fn folders_above(address: &str) -> impl Iterator<Item = &str> {
+    address.rmatch_indices('/').map(|(end, _)| &address[..end])
+}
+
 /// Spark and its kin keep their own notes under such names.
 fn is_hidden(name: &str) -> bool {
     name.starts_with('_') && !name.contains('=')
@@ -77,17 +78,23 @@ fn is_hidden(name: &str) -> bool {
 
 /// Each file's name and path, and whether only its folder was named.
 fn matches_of(url: &str, spare: &Path) -> Result<Vec<(String, PathBuf, bool)>> {
-    let (folder, pattern) = match url.find(['*', '?']) {
-        Some(at) => url[..at].rfind('/').map_or((".", url), |slash| (&url[..=slash], &url[slash + 1..])),
-        None if let Some(path) = Place::new(url)?.localize("", spare.into())? => {
-            return Ok(vec![(url.into(), path, false)]);
-        }
-        None => (url, ""),
-    };
+    let split = |at: usize| url[..at].rfind('/').map_or((".", url), |slash| (&url[..=slash], &url[slash + 1..]));
+    let (folder, pattern) = url.find(['*', '?']).map_or((url, ""), split);
+    // A bucket is looked at before any download, since credentials may not outlast those.
+    if is_in_bucket(url) {
+        let depth = Place::new(folder)?.depth();
+        folders_above(folder.trim_end_matches('/')).take(depth).try_for_each(|it| marks::look_in_bucket(it, url))?;
+    }
+    if pattern.is_empty()
+        && let Some(path) = Place::new(url)?.localize("", spare.into())?
+    {
+        return Ok(vec![(url.into(), path, false)]);
+    }
     let (place, pattern) =
         (Place::new(folder)?, glob::Pattern::new(pattern).with_context(|| format!("{url} is no pattern"))?);
     let (fits, mut names) = (|name: &str| pattern.matches_with(name, AS_A_SHELL), Vec::new());
-    for name in place.list(usize::MAX)?.into_iter().chain(broken_links(folder)) {
+    let all = BTreeSet::from_iter(place.list(usize::MAX)?.into_iter().chain(broken_links(folder)));
+    for name in all.iter().cloned() {
         let splits = name.match_indices('/').map(|(at, _)| (&name[..at], &name[at + 1..]));
         if fits(&name) {
             names.push((name, false));
@@ -106,6 +113,8 @@ fn matches_of(url: &str, spare: &Path) -> Result<Vec<(String, PathBuf, bool)>> {
             names.push((name, true));
         }
     }
+    let folders = BTreeSet::from_iter(names.iter().flat_map(|(name, _)| folders_above(name).chain([""])));
+    folders.into_iter().try_for_each(|folder| marks::look_in_listing(&place, &all, folder, url))?;
     sort(&mut names);
     let localize = |(number, (name, is_in_folder)): (usize, &(String, bool))| {
         let path = place.localize(name, spare.with_extension(number.to_string()))?;
@@ -145,27 +154,4 @@ fn broken_links(folder: &str) -> impl Iterator<Item = String> {
     errors.filter(|error| error.io_error().is_some()).filter_map(move |error| {
         Some(error.path().filter(|path| path.is_symlink())?.strip_prefix(folder).ok()?.to_str()?.to_owned())
     })
-}
-
-/// A folder above the files may be closed to the user, and is then no table of theirs.
-fn refuse_table(folder: &str, is_local: bool, url: &str) -> Result<()> {
-    // A partition is no table, and in a bucket each look is a request.
-    if !is_local && folder.rsplit('/').take(1).any(|name| name.contains('=')) {
-        return Ok(());
-    }
-    for (kind, mark, endings) in TABLES {
-        let mark = format!("{folder}/{mark}");
-        if is_local && !Path::new(&mark).is_dir() {
-            continue;
-        }
-        let mut names = Place::new(&mark).and_then(|place| place.list(MARKS_LISTED_MAX)).unwrap_or_default();
-        // On a disk a folder may be empty.
-        names.extend(is_local.then(String::new));
-        ensure!(
-            !names.iter().any(|name| endings.iter().any(|ending| name.ends_with(ending))),
-            "{url} has files of {kind}, as {mark} shows, and some of those may be unfinished or out of date; export its \
-             rows to another folder"
-        );
-    }
-    Ok(())
 }

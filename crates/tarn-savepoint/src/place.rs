@@ -37,6 +37,11 @@ impl Place {
         if name.is_empty() { self.url.clone() } else { format!("{}/{name}", self.url) }
     }
 
+    /// How many folders are above it, the root of its bucket among them.
+    pub(crate) fn depth(&self) -> usize {
+        self.root.parts().count()
+    }
+
     fn call<T>(&self, request: impl Future<Output = T>) -> T {
         #[cfg(test)]
         crate::export::races::await_turn();
