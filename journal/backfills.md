@@ -59,7 +59,8 @@ A time with no zone is refused until `--time-zone` is given. pandas and DuckDB w
 | End the backfill a lag before the last row | It loses those rows if the stream begins where the files end |
 | Remember every row | State grows with the files |
 | Remember the latest rows by a hash, and go by time before those | [It loses old records that no file has, and counts rounded rows twice](bugs/boundary-old-and-rounded-rows.md) |
-| **Remember the latest rows by two hashes, and set aside a record that is older or matches only one** | Large files need `--until` if the stream repeats them. [Equal records in two partitions](bugs/boundary-twins-equal-records-in-two-partitions.md) can share a row |
+| Remember the latest rows by two hashes, guess the id from a sample, and go by text where there is none | [Equal records in two partitions](bugs/boundary-twins-equal-records-in-two-partitions.md) can share a row, and a row with other text counts twice |
+| **The same hashes, but [the user declares](declared-boundary.md) an id, `--until` or no overlap** | One more flag, unless a field is called `id`. Large files need `--until` if the stream repeats them |
 
 The hash is of the decoded record, so it does not matter that the file is Parquet and the stream Avro. If the lake has other values than the messages, only `--until` can divide the two.
 The hashes are rows of the source's state, so cuts, rescaling and later savepoints carry them with no new mechanism.

@@ -12,6 +12,8 @@ It becomes a dead letter or stops the job, unless `--until` has vouched for it. 
 **Turned down.** By reasoning: knowing every row, since each task needs all the hashes and a rescale copies them from each old task to each new one; and a Bloom filter, which would skip some new records in silence.
 
 **Cost.** Each task of the source keeps 12 bytes a row, up to 48 MiB, where it kept 2 MiB. At a parallelism of 2, the savepoint of 300,000 rows grew from 4.4 to 7.2 MB, and that of 4.3 million rows is 97 MB.
-A stream that reaches back over more rows than are known now needs `--until` or `--start-at`. A row with no id and other text than its record is still counted twice.
+A stream that reaches back over more rows than are known now needs `--until` or `--start-at`.
+
+**What remains is a contract.** What is known of the rows is bounded, and a rounded row looks like an update. Either record is set aside and never guessed, and `--until` settles both. Rows with no id [now need a declaration](../declared-boundary.md).
 
 **Test.** `crates/tarn/src/backfill/boundary/tests.rs`, and `test_each_record_is_counted_once_or_is_set_aside_if_its_row_was_rounded`, which exports random records with DuckDB and pandas.

@@ -6,14 +6,15 @@
 
 **Cause.** A file does not say which partition a row was in, so each task has all the rows.
 
-**Fix.** A record that equals a row is set aside if it has no id, the source has several tasks, its message's key is none of its fields, and `--until` has not vouched for it. A job without dead letters stops. The backfill says so before it reads its rows.
+**Fix.** [The boundary is declared](../declared-boundary.md). No record is taken for a row without an id or `--until`. That also ends "other text", in which a row with no id whose text differed from its record's counted twice.
 
-**Wrong guess.** At first that took a sign that equal records occur, such as equal rows or whole seconds, and a time within the lag of the files' end. Twins that showed neither were still lost.
+**Wrong guesses.** At first a record that equalled a row was set aside only after a sign that equal records occur, such as equal rows or whole seconds. Twins that showed none were still lost.
+Then it was set aside unless the source had one task, or the message's key was one of its fields. That set aside the whole overlap of any stream with no id and no key.
 
 **Turned down.** By reasoning: no rule within one task can be right, since a task sees the same input whether or not another reads a twin. A cure needs a shuffle by the record's hash, and so another plan for every job that may start from a backfill.
 Having one task read all partitions would bound the job by one core. Matching the whole stream before the job starts would miss what is sent afterwards. Claiming each row in the control store would make steps wait for that store. None of these was built.
 A row with no id whose text differs from its record's looks exactly like another record, so no rule can find it.
 
-**Cost.** Such a job gets dead letters, or stops, for records that were rightly skipped. That includes any stream with no id and no key, even with exact times or with one partition. `--until` avoids it, and so does a parallelism of 1.
+**Cost.** A stream with no id needs `--until` or `--no-overlap`.
 
-**Test.** `equal_records_that_different_tasks_may_read_are_set_aside`, and `test_one_row_does_not_stand_for_two_equal_records`.
+**Tests.** `test_one_row_does_not_stand_for_two_equal_records`, and `test_each_record_with_no_id_is_counted_once_or_is_set_aside_under_until`.

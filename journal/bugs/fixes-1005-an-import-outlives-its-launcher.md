@@ -6,4 +6,8 @@
 
 **Cause.** Its input is `/dev/null`, so it does not notice that the launcher has gone, and goes on trying the launcher's store.
 
-**Still open.** No fix was tried, and there is no test yet.
+**Fix.** The process ends when its standard output has no reader. Its input cannot show that, since it carries the operator's consent.
+
+**Not chosen.** A signal at the parent's death. It follows the thread that forked, needs `unsafe`, and would not reach a job that a wrapper script has started.
+
+**Test.** `test_an_import_ends_with_its_launcher`.

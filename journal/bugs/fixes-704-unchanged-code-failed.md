@@ -13,8 +13,9 @@ The digest is the upper half of the logic, which the record already keeps for th
 
 **Wrong guess.** At first the imported libraries were found among the modules' variables, which missed a cached function or a constant (fixes-1002, found by a test of this fix at 12dd8b33). They are now read from the import statements.
 
-**Still open.** Earlier releases do not say which code made their savepoints. At the same version it is taken to be this code, as the steps for a new release require. So code that changes a key's type in that very step goes unseen, as it did under dd40b911 (fixes-1001, from the same test).
-No rule can serve both: a stored `7` and a first key `"guest"` look just like a stored `7` and a first key `"7"`, but for their values, and a conversion may change those too. To doubt such state would fail unchanged scripts again.
+**fixes-1001.** Stored format 23 and earlier do not say which code made their state. At the same version it was taken to be this code, so code that changed a key's type in that very step went unseen, and its state was lost.
+No rule can serve both: a stored `7` and a first key `"guest"` look just like a stored `7` and a first key `"7"`, but for their values, and a conversion may change those too.
+A loss outranks a stop, so unknown code is now other code. An unchanged script with unhinted keys of several types must declare them before it takes on such state. Keys of one type go on as before.
 
 **Cost and limits.** A library that only another library imports, or whose distribution has another name than its package, does not count. Keys from `--import` are always doubted. In tests, `restart_as` takes only the very same job or function for the same code.
 A Python job that runs on an unreleased build of stored format 24 or 25 must be stopped for this build, since the two compute a successor's logic differently.

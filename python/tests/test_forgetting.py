@@ -39,7 +39,7 @@ def history(folder: Path, *times_us: int) -> duckdb.DuckDBPyRelation:
     """What a backfill saves of three payments of card 1, and one of another card at each of the times."""
     rows = [(1, THEN_US + it * 400_000) for it in range(3)] + [(2, it) for it in times_us]
     (folder / "in.jsonl").write_text("".join(json.dumps({"card": card, "at_us": at}) + "\n" for card, at in rows))
-    assert backfill(f"--input payments={folder}/in.jsonl --save {folder}/warm", JOB) is None
+    assert backfill(f"--input payments={folder}/in.jsonl --save {folder}/warm --no-overlap payments", JOB) is None
     return duckdb.connect().sql(f"SELECT * EXCLUDE (_exact) FROM '{folder}/warm/card/values/*.parquet'")
 
 

@@ -1,5 +1,6 @@
 """An import skips no input unasked, leaves nothing that an erasure misses, and blocks no way out."""
 
+import contextlib
 import re
 import shutil
 import subprocess
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import pandas as pd
 import pytest
-from known_issues import expect, known_issue, launch, script, settled, stop
+from known_issues import launch, script, settled, stop
 from support import PATIENCE_S, PROGRAMS, SERVERS, Launcher, server, wait_for
 
 CODE = """
@@ -22,6 +23,8 @@ cards = job.source("in", tarn.Text()).key_by(lambda it: it)
 cards.process(count).sink("out")
 cards.process(count, name="again").sink("other")
 """
+# No stored count fits this hint, so the job fails to take on any.
+BROKEN = CODE.replace("count: int", "count: str")
 # As in a deployment, its workers and coordinators have that setting.
 ROLLED_OUT = """
 import os
@@ -80,6 +83,30 @@ def test_latest_stays_where_it_was_when_a_failed_import_is_made_again(tmp_path: 
         assert job.values("out", 1) == [2]
 
 
+@pytest.mark.parametrize("has_grown", [False, True])
+@pytest.mark.parametrize("count", [5, 6])
+def test_latest_stays_only_for_the_same_rows(tmp_path: Path, monday: str, count: int, has_grown: bool) -> None:
+    def start(count: int, place: str, code: str = CODE) -> Launcher:
+        pd.DataFrame({"key": ["a"], "count": [count]}).to_parquet(tmp_path / "rows.parquet")
+        return launch(tmp_path, code, monday, "--import=count=rows.parquet", f"--start-at={place}")
+
+    with start(5, "latest", BROKEN) as job:
+        assert "is now str" in settled(job)
+        job.send("in", *["a"] * has_grown)
+    if is_in_doubt := count != 5 and has_grown:
+        with start(count, "latest") as job:
+            assert "--start-at in=previous" in settled(job)
+    with start(count, "previous" if is_in_doubt else "latest") as job:
+        job.await_protection()
+        job.send("in", "a")
+        assert job.values("out", 1 + has_grown) == [count + 1, count + 2][: 1 + has_grown]
+
+
+def test_previous_needs_an_import_that_has_failed(tmp_path: Path, monday: str) -> None:
+    with launch(tmp_path, CODE, monday, "--start-at=previous") as job:
+        assert 'stream "in" has had none' in settled(job)
+
+
 def test_each_share_may_have_all_of_a_savepoint_and_only_its_own_keys_of_a_file(tmp_path: Path, monday: str) -> None:
     with server("etcd", tmp_path / "etcd", 29810) as etcd, server("kafka", tmp_path / "kafka", 29820) as kafka:
         flags = [monday, "--import=count=own.parquet", "--import-shares=2", "--start-at=latest"]
@@ -103,40 +130,69 @@ def produce(kafka: str, card: str) -> None:
     subprocess.run(["kcat", "-P", "-b", kafka, "-t", "in", "-p", "0"], input=card, text=True, check=True)
 
 
-@pytest.mark.parametrize(
-    ("began_as_shadow", "shadow", "port"),
-    [
-        (False, "trial", 29830),
-        (True, "trial", 30830),
-        pytest.param(True, "cards", 30840, marks=known_issue("fixes-1003")),
-    ],
-)
-def test_a_job_must_catch_up_with_its_shadow_before_it_takes_that_state(
-    tmp_path: Path, began_as_shadow: bool, shadow: str, port: int
-) -> None:
+def test_a_job_is_asked_about_a_gap_just_if_the_savepoint_is_ahead_and_wrote_other_outputs(tmp_path: Path) -> None:
+    """The live job "eu" began as a shadow of "cards", and its own shadow is called "cards" too."""
+
     def save_at(count: int, name: str, *flags: str) -> None:
-        with launch(tmp_path, CODE, *flags) as job:
+        with launch(tmp_path, CODE, store, *flags) as job:
             job.await_protection()
             wait_for(lambda: f'"count":{count}' in job.tarn("state", "count", "a"))
             job.tarn("savepoint", "--stop", str(tmp_path / name))
 
-    with server("kafka", tmp_path / "kafka", port) as kafka:
-        store = f"--kafka={kafka}"
-        live = [store, *["--job-name=eu", "--stream=out=e", "--stream=other=f"] * began_as_shadow]
+    def refusal(savepoint: str, *flags: str, code: str = CODE) -> str:
+        with launch(tmp_path, code, store, *live, f"--from={savepoint}", *flags) as job:
+            return settled(job)
+
+    with server("kafka", tmp_path / "kafka", 29830) as kafka:
+        store, original = f"--kafka={kafka}", "--dir=original"
+        live = "--job-name=eu", "--stream=out=e", "--stream=other=f"
+        trial = "--job-name=cards", "--dir=shadow", "--stream=out=c", "--stream=other=d"
         create_input(kafka)
         produce(kafka, "a")
-        if began_as_shadow:
-            save_at(1, "sunday", store, "--dir=a")
-        save_at(1, "monday", *live, *["--from=sunday"] * began_as_shadow)
+        save_at(1, "original-1", original)
+        save_at(1, "own-1", *live, "--from=original-1")
         produce(kafka, "a")
-        save_at(
-            2, "trial", store, "--from=monday", f"--job-name={shadow}", "--dir=b", "--stream=out=c", "--stream=other=d"
-        )
-        with launch(tmp_path, CODE, *live, "--from=trial", "--yes") as job:
-            refusal = settled(job)
-            expect("MISSING" in refusal or refusal, True, symptom="")
-        save_at(2, "tuesday", *live)
-        save_at(2, "wednesday", *live, "--from=trial", "--yes")
+        save_at(2, "original-2", original)
+        save_at(2, "shadow-2", *trial, "--from=own-1")
+        for savepoint in "original-2", "shadow-2":
+            assert "add --allow-gap" in refusal(savepoint, "--yes")
+        save_at(2, "own-2", *live)
+
+        # Going back fails, and leaves the job behind again. But its own later savepoint has written the output.
+        assert "is now str" in refusal("own-1", "--yes", code=BROKEN)
+        assert "MISSING" in refusal("shadow-2", "--yes")
+        produce(kafka, "a")
+        save_at(3, "caught-up", *live, "--from=own-2")
+        save_at(3, "own-3", *live, "--from=shadow-2", "--yes")
+        save_at(3, "refreshed", *trial, "--from=own-3", "--yes", "--allow-gap")
+
+
+def test_a_namesake_in_another_folder_has_written_other_streams_of_the_same_names(tmp_path: Path, monday: str) -> None:
+    live = "--dir=first", "--checkpoints=store"
+    with launch(tmp_path, CODE, monday) as job:
+        pay(job, "a", "d", "a")
+        job.tarn("savepoint", "--stop", str(tmp_path / "trial"))
+    # The live job's input gets that message too, while the job has failed and cannot read it.
+    with launch(tmp_path, BROKEN, *live, monday, "--yes") as job:
+        assert "is now str" in settled(job)
+        job.send("in", "a")
+    with launch(tmp_path, CODE, *live, "--from=trial", "--start-at=saved", "--yes") as job:
+        assert "MISSING" in settled(job)
+
+
+def test_an_import_ends_with_its_launcher(tmp_path: Path) -> None:
+    # It stands for a `tarn` command that takes long, and notes the process that has started it.
+    (slow := tmp_path / "slow").write_text("#!/bin/sh\necho $PPID $$ > pids\nexec /bin/cat > /dev/null\n")
+    slow.chmod(0o700)
+    with launch(tmp_path, CODE, "--from=monday", f"--tarn-command={slow}", "--yes"):
+        pids = wait_for(lambda: (tmp_path / "pids").exists() and (tmp_path / "pids").read_text().split() or None)
+
+    def is_alive(pid: str) -> bool:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return bool(Path(f"/proc/{pid}/cmdline").read_bytes())
+        return False
+
+    wait_for(lambda: not any(map(is_alive, pids)))
 
 
 def test_processes_that_keep_their_rollout_recover_a_record_from_before_it(tmp_path: Path) -> None:

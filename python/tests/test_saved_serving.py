@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues import expect, known_issue, settled
+from known_issues import settled
 from support import JOBS, PROGRAMS, Launcher, wait_for
 
 FIXTURES = Path(__file__).parent / "saved_serving"
@@ -83,17 +83,27 @@ def test_a_yes_does_not_go_back_to_a_savepoint_that_an_earlier_release_may_have_
         assert settled(launcher) == ""
 
 
-@known_issue("fixes-1001")
 @pytest.mark.parametrize("folder", [FIXTURES / "23.tar.xz"], indirect=True)
-def test_other_code_at_the_same_version_is_held_against_an_earlier_releases_keys(folder: Path) -> None:
+@pytest.mark.parametrize("flags", ["", "--from savepoint --yes"])
+@pytest.mark.parametrize(("key", "right"), [("(it.card,)", []), ("it.card", [5])])
+def test_other_code_at_the_same_version_is_held_against_an_earlier_releases_keys(
+    folder: Path, flags: str, key: str, right: list[int]
+) -> None:
     changed = folder / JOB.name
-    changed.write_text(JOB.read_text().replace('lag=60).key_by("card")', "lag=60).key_by(lambda it: (it.card,))"))
-    with start(folder, 1, "--from", "savepoint", "--yes", job=changed) as launcher:
+    changed.write_text(JOB.read_text().replace('lag=60).key_by("card")', f"lag=60).key_by(lambda it: {key})"))
+    with start(folder, 1, *flags.split(), job=changed) as launcher:
         launcher.await_protection()
         launcher.send("payments", payment(SAVED_AT))
         wait_for(lambda: launcher.status().get("error") or len(launcher.lines("scores", SAVED_AT)) > SAVED_AT)
-        counts = [it["count_9000d"] for it in launcher.values("scores", SAVED_AT) if it["id"] == SAVED_AT]
-        expect(counts, [], symptom=[1])
+        assert [it["count_9000d"] for it in launcher.values("scores", SAVED_AT) if it["id"] == SAVED_AT] == right
+
+
+@pytest.mark.parametrize("folder", [FIXTURES / "23.tar.xz"], indirect=True)
+def test_the_question_says_that_an_earlier_releases_savepoint_cannot_show_lost_output(folder: Path) -> None:
+    assert "output_ends" not in (folder / "savepoint/manifest.json").read_text()
+    with start(folder, 1, "--from", "savepoint", "--yes") as launcher:
+        launcher.await_protection()
+        assert "CANNOT CHECK that the outputs" in launcher.log.read_text().split("Type yes")[0]
 
 
 def test_a_saved_backfill_skips_just_what_it_has_counted(folder: Path) -> None:

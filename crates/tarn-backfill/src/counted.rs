@@ -1,7 +1,7 @@
 //! What the live job is told of one source's rows, so that it does not count them again.
 
 use std::collections::VecDeque;
-use tarn::backfill::wire::{Edge, Examined, KnownRow, Matching, Twins};
+use tarn::backfill::wire::{Edge, Examined, KnownRow, Matching};
 
 /// Each task of the live source keeps twelve bytes for each.
 pub(crate) const KNOWN_ROWS_MAX: u64 = 1 << 22;
@@ -46,8 +46,8 @@ impl Counted {
             // The record of a forgotten row may be later than that row by what was rounded off.
             edge.known_from_us = edge.known_from_us.checked_next_multiple_of(matching.unit_us).unwrap_or(u64::MAX);
         }
-        // Any other name, such as `card_id`, may be that of something which has more records to come.
-        matching.ignores_time = matching.id_field.as_ref().is_some_and(|it| it.eq_ignore_ascii_case("id")) && {
+        // Under `--until`, or among requests, an id may come again in other rows.
+        matching.ignores_time = matching.id_field.is_some() && {
             let mut hashes = Vec::from_iter(self.known.iter().map(|row| (row.likeness, row.identity)));
             hashes.sort_unstable();
             hashes.windows(2).all(|pair| pair[0].0 != pair[1].0 || pair[0] == pair[1])
@@ -55,7 +55,6 @@ impl Counted {
         let known_row = |it: &Examined| matching.known_row(it.time_us, it.identity, it.likeness);
         let mut rows = Vec::from_iter(self.known.iter().map(known_row));
         rows.sort_unstable();
-        matching.twins = if matching.id_field.is_none() { Twins::Possible } else { Twins::Unlikely };
         (edge, matching, rows)
     }
 }

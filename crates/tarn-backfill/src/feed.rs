@@ -1,6 +1,7 @@
 //! One source's rows: checked by the job, sorted, and then given out in order.
 
 use crate::counted::{Counted, KNOWN_ROWS_MAX};
+use crate::ids::Ids;
 use crate::input::{Chunk, Chunks, InputFile, message_columns};
 use crate::sort::{Merge, Run, SortKey, Unsorted};
 use crate::spool::Spool;
@@ -15,9 +16,6 @@ use tarn::backfill::wire::{
     Edge, Examined, Fields, KnownRow, Matching, Request, Source, SourceKind, TimeIn, Trial, entries,
 };
 
-/// How many rows are searched for a field that tells them apart.
-const SAMPLE_ROWS: u64 = 4096;
-const SAMPLE_BYTES_MAX: usize = 4 << 20;
 /// For a source that is not timed, as a timed one has it by default.
 const AHEAD_MAX_US: u64 = 3600 * 1_000_000;
 
@@ -42,7 +40,7 @@ struct Loading<'a> {
     spool: &'a Spool,
     has_times: bool,
     future_us: u64,
-    id_field: Option<&'a str>,
+    ids: Option<Ids>,
     progress: &'a dyn Progress,
     found: Mutex<Found>,
 }
@@ -70,7 +68,7 @@ impl Feed {
         let has_times = source.timing.is_some() || time.is_some() && source.kind != SourceKind::Table;
         let future_us = now_us + source.timing.map_or(AHEAD_MAX_US, |timing| timing.ahead_max_us);
         let may_run_ahead = source.timing.is_some_and(|timing| timing.ahead_max_us > now_us);
-        let has_boundary = order.save.is_some() && has_times && source.kind != SourceKind::Table;
+        let has_boundary = order.has_boundary(source);
         ensure!(
             !has_boundary || may_run_ahead || order.until_us.is_none_or(|until_us| until_us <= now_us),
             "--until is in the future, so the live job would skip every record until then; give a time before which the \
@@ -81,19 +79,10 @@ impl Feed {
         }
         let first = &workers.all[0];
         let message_columns = message_columns(files, &|row| try_row(source, order, first, row))?;
-        let id_field = match source.kind {
-            SourceKind::Requests => Some("id".to_owned()),
-            _ if has_boundary => find_id(source, Chunks::new(files, &message_columns, None), order, first)?,
-            _ => None,
-        };
-        if has_boundary && id_field.is_none() && order.until_us.is_none() {
-            progress.note(&format!(
-                "the rows of stream {:?} have no id. Unless each message's key is one of its fields, a live job with several \
-                 tasks cannot take a record that equals a row. If the stream has any, give --until a time before which the \
-                 files have every record",
-                source.stream
-            ));
-        }
+        let first_row_has =
+            |field: &str| has_id(source, Chunks::new(files, &message_columns, None), order, first, field);
+        let ids = if has_boundary { Ids::declared(source, order, first_row_has)? } else { None };
+        let id_field = ids.as_ref().map(|ids| ids.field.clone());
         let loading = Loading {
             source,
             order,
@@ -101,7 +90,7 @@ impl Feed {
             spool: &spool,
             has_times,
             future_us,
-            id_field: id_field.as_deref(),
+            ids,
             progress,
             found: Mutex::default(),
         };
@@ -178,17 +167,21 @@ fn try_row(source: &Source, order: &Order, worker: &Worker, row: &[u8]) -> Resul
     worker.ask(&Request::Try { source: source.stage.clone(), time, row })
 }
 
-/// The field that tells the first rows apart. A mistake in those is left for the reading of all rows to report.
-fn find_id(source: &Source, mut chunks: Chunks<'_>, order: &Order, worker: &Worker) -> Result<Option<String>> {
-    let (mut rows, time, try_row) =
-        (Vec::new(), order.time_of(source), |row: &[u8]| try_row(source, order, worker, row));
-    let is_wanted = |chunk: &Chunk<'_>| chunk.rows_before < SAMPLE_ROWS;
-    while let Some(chunk) =
-        chunks.next(&try_row).ok().flatten().filter(|it| is_wanted(it) && rows.len() < SAMPLE_BYTES_MAX)
-    {
-        rows.extend_from_slice(&chunk.rows);
+/// Whether the first row gives its record this field. A mistake in that row is left for the reading of all rows to report.
+fn has_id(
+    source: &Source,
+    mut chunks: Chunks<'_>,
+    order: &Order,
+    worker: &Worker,
+    field: &str,
+) -> Result<Option<bool>> {
+    while let Ok(Some(chunk)) = chunks.next(&|row| try_row(source, order, worker, row)) {
+        if let Some((_, row)) = entries(&chunk.rows).next() {
+            let (time, row) = (order.time_of(source), Bytes::copy_from_slice(row));
+            return worker.ask(&Request::HasId { source: source.stage.clone(), time, row, field: field.into() });
+        }
     }
-    worker.ask(&Request::FindId { source: source.stage.clone(), time, rows: rows.into() })
+    Ok(None)
 }
 
 impl Loading<'_> {
@@ -245,10 +238,11 @@ impl Loading<'_> {
 
     fn examine(&self, chunk: &Chunk<'_>, worker: &Worker, unsorted: &mut Unsorted) -> Result<()> {
         let (source, time) = (self.source.stage.clone(), self.order.time_of(self.source));
-        let id_field = self.id_field.map(String::from);
+        let id_field = self.ids.as_ref().map(|ids| ids.field.clone());
         let answer: Result<(Vec<Examined>, Fields), (usize, String)> =
             worker.ask(&Request::Examine { source, time, id_field, rows: chunk.rows.clone() })?;
-        let (examined, fields) = answer.map_err(|(index, reason)| {
+        let check = |found: (Vec<Examined>, _)| self.ids.iter().try_for_each(|ids| ids.check(&found.0)).map(|()| found);
+        let (examined, fields) = answer.and_then(check).map_err(|(index, reason)| {
             anyhow!("{}{} {reason}", chunk.place_of(index), if reason.starts_with("field ") { "," } else { ":" })
         })?;
         let (mut row_count, mut latest_us) = (0, 0);

@@ -11,6 +11,7 @@
 
 mod counted;
 mod feed;
+mod ids;
 mod input;
 mod order;
 mod output;

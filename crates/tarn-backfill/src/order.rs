@@ -20,6 +20,10 @@ pub struct Order {
     pub times: Vec<(String, String)>,
     /// Streams, and the columns with their keys.
     pub keys: Vec<(String, String)>,
+    /// Streams, and the fields that tell their records apart.
+    pub ids: Vec<(String, String)>,
+    /// The streams in which the live job will read no record that the files have.
+    pub without_overlap: Vec<String>,
     /// Lookups and their answers.
     pub stubs: Vec<(String, String)>,
     /// That of the times that name none.
@@ -67,6 +71,9 @@ impl Order {
             .try_for_each(|input| check_names("--input", std::slice::from_ref(input), "input", &streams))?;
         check_names("--time", &self.times, "input", &streams)?;
         check_names("--key", &self.keys, "input", &streams)?;
+        check_names("--id", &self.ids, "input", &streams)?;
+        let without_overlap = Vec::from_iter(self.without_overlap.iter().map(|it| (it.clone(), String::new())));
+        check_names("--no-overlap", &without_overlap, "input", &streams)?;
         check_names("--stub", &self.stubs, "lookup", &Vec::from_iter(job.lookups.iter().map(String::as_str)))?;
         for source @ Source { stream, .. } in &job.sources {
             let has_column = find(&self.times, stream).is_some();
@@ -74,6 +81,7 @@ impl Order {
                 !has_column || source.timing.is_none(),
                 "the job's code gives the times of stream {stream:?}, so leave out --time for it"
             );
+            self.check_id(source)?;
             if !self.reads(source) {
                 progress.note(&format!("stream {stream:?} has no --input, and counts as empty"));
             } else if source.timing.is_none() && !has_column && source.kind != SourceKind::Table {
@@ -93,12 +101,36 @@ impl Order {
         Ok(())
     }
 
+    /// Refuses an `--id` that the live job would not go by.
+    fn check_id(&self, source @ Source { stream, .. }: &Source) -> Result<()> {
+        let why = match source.kind {
+            _ if find(&self.ids, stream).is_none() => return Ok(()),
+            SourceKind::Table => "only fills a table; its keys are given by --key".into(),
+            SourceKind::Requests => "is an endpoint's, and goes by the id in the job's code; leave out --id".into(),
+            _ if self.without_overlap.contains(stream) => "has --no-overlap too; leave one of those out".into(),
+            _ if self.save.is_some() && !self.has_boundary(source) => {
+                format!("has no times, which the live job needs too; give --time {stream}=FIELD")
+            }
+            _ => return Ok(()),
+        };
+        bail!("--id names stream {stream:?}, which {why}")
+    }
+
+    /// Whether the live job is to skip the records of `source` that the backfill has counted.
+    pub(crate) fn has_boundary(&self, source: &Source) -> bool {
+        let has_times = source.timing.is_some() || find(&self.times, &source.stream).is_some();
+        self.save.is_some()
+            && has_times
+            && source.kind != SourceKind::Table
+            && !self.without_overlap.contains(&source.stream)
+    }
+
     pub(crate) fn reads(&self, source: &Source) -> bool {
         find(&self.inputs, &source.stream).is_some()
     }
 
     pub(crate) fn time_of(&self, source: &Source) -> Option<TimeIn> {
-        let needs_boundary = self.save.is_some() && source.kind == SourceKind::Events;
+        let needs_boundary = self.has_boundary(source) && source.kind == SourceKind::Events;
         find(&self.times, &source.stream).map(str::to_owned).map(if needs_boundary {
             TimeIn::Field
         } else {

@@ -50,7 +50,8 @@ pub(crate) fn save(
     let Origin { inputs, plan, .. } = &mut checkpoint.origin;
     for feed @ Feed { source, .. } in feeds {
         if is_continued(&feed) {
-            let backfill = Some(if feed.has_times { Backfilled::WithBoundary } else { Backfilled::WithoutTimes });
+            let backfill =
+                Some(if order.has_boundary(source) { Backfilled::WithBoundary } else { Backfilled::WithoutBoundary });
             inputs.insert(source.stage.clone(), Input { backfill, ..Input::default() });
         } else {
             // To the live job this is a new source, which starts where the job's code says.

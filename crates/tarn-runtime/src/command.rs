@@ -8,6 +8,7 @@ use crate::refusal::{Refusal, exit_code};
 use crate::settings::{Given, Settings, Start};
 use crate::{Arguments, coordinator, gateway, logs, record_recovery, threads, worker};
 use anyhow::{Context, Result};
+use rustix::event::{PollFd, PollFlags};
 use rustix::fs::Mode;
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
@@ -148,6 +149,7 @@ fn check(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
 }
 
 fn import_state(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
+    threads::spawn("stdout", exit_with_stdout).context("cannot start a thread")?;
     let ask = |warning: &str| {
         eprint!("{warning}\n\nThis cannot be undone. Type yes to go on: ");
         let reply = io::stdin().lines().next().and_then(Result::ok).unwrap_or_default();
@@ -183,5 +185,12 @@ fn prepare(given: &Given, is_gateway: bool) -> Result<Settings> {
 /// The launcher holds the other end of standard input, and the kernel closes it however the launcher ends.
 fn exit_with_stdin() {
     let _ = io::copy(&mut io::stdin(), &mut io::sink());
+    threads::die("the launcher is gone");
+}
+
+/// The same for a process whose input is the operator's. A pipe that has no reader is reported unasked. Unlike a signal at
+/// the parent's death, that also reaches a job which a script has started.
+fn exit_with_stdout() {
+    while rustix::event::poll(&mut [PollFd::new(&io::stdout(), PollFlags::empty())], None).is_err() {}
     threads::die("the launcher is gone");
 }

@@ -39,6 +39,12 @@ impl OutputEnds {
         Ok(OutputEnds(all))
     }
 
+    /// Whether these are the ends of the very topic that now has this name.
+    pub(crate) async fn has_topic(&self, Stores { kafka, .. }: &Stores, stream: &str) -> Result<bool> {
+        let Some((kafka, end)) = kafka.as_ref().zip(self.0.get(stream)) else { return Ok(false) };
+        Ok(end.topic_id.is_some() && kafka.topic_id(stream).await? == end.topic_id)
+    }
+
     /// Whether the stream has lost some of what it had. A topic that its owner has deleted has lost nothing.
     pub(crate) async fn is_lacking(&self, Stores { input, kafka, .. }: &Stores, stream: &str) -> Result<bool> {
         let Some(StreamEnd { topic_id, partitions }) = self.0.get(stream) else { return Ok(false) };

@@ -105,6 +105,9 @@ pub struct FixedStart {
     /// The stream, if they are its ends at that time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub latest_of: Option<String>,
+    /// With those, all that was imported. The ends say how far these rows have read, and nothing of any others.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rows: Option<Rows>,
 }
 
 /// How far a source, or one of its tasks, has read.
@@ -130,8 +133,9 @@ pub struct Input {
 pub enum Backfilled {
     /// It skips them, so it may read its stream from the start.
     WithBoundary,
-    /// Nothing does, since they have no times. The operator must say where the stream goes on.
-    WithoutTimes,
+    /// Nothing does, since they have no times or are said not to come again. The operator must say where the stream goes on.
+    #[serde(rename = "without_times")]
+    WithoutBoundary,
 }
 
 /// What a job that is about to start asks of the command.
@@ -194,7 +198,7 @@ impl ImportShare {
 }
 
 /// Stands for some rows of an import, in any order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rows {
     /// How many there are.
     pub count: u64,
@@ -212,6 +216,14 @@ impl Rows {
 impl std::ops::AddAssign for Rows {
     fn add_assign(&mut self, more: Rows) {
         *self = Rows { count: self.count + more.count, checksum: self.checksum.wrapping_add(more.checksum) };
+    }
+}
+
+impl std::iter::Sum for Rows {
+    fn sum<I: Iterator<Item = Rows>>(parts: I) -> Rows {
+        let mut all = Rows::default();
+        parts.for_each(|part| all += part);
+        all
     }
 }
 

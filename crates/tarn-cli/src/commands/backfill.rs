@@ -48,6 +48,12 @@ pub struct Options {
     /// Take only the rows before this time, and have the live job take only the records from then on
     #[arg(long, value_name = "TIME", value_parser = parse_time_us)]
     until: Option<u64>,
+    /// With --save, the field that tells a stream's records apart, if that is not `id`
+    #[arg(long = "id", value_name = "STREAM=FIELD", value_parser = parse_pair)]
+    ids: Vec<(String, String)>,
+    /// With --save, says that the live job will read no record of this stream that the files have
+    #[arg(long = "no-overlap", value_name = "STREAM")]
+    without_overlap: Vec<String>,
     /// How outputs are written
     #[arg(long, value_name = "FORMAT", default_value = "parquet", value_parser = ["parquet", "jsonl"])]
     format: String,
@@ -91,6 +97,8 @@ pub fn run(options: Options) -> Result<()> {
         save: options.save,
         times: options.times,
         keys: options.keys,
+        ids: options.ids,
+        without_overlap: options.without_overlap,
         stubs: options.stubs,
         zone: options.time_zone,
         null: options.null,

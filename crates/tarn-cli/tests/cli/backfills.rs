@@ -168,10 +168,11 @@ fn the_live_job_counts_each_record_once_through_kills_a_rescale_and_a_savepoint(
 #[test]
 fn a_stream_may_begin_where_the_files_end_or_at_a_chosen_time() {
     // That time is the 600th payment's.
-    for (flags, in_files, first_sent) in [("", 602, 602), ("--until 2023-11-15T00:40:00Z", 800, 300)] {
+    let ways = [("", 602, 602), ("--no-overlap payments", 602, 602), ("--until 2023-11-15T00:40:00Z", 800, 300)];
+    for (flags, in_files, first_sent) in ways {
         let (site, dir) = (Site::with((0..in_files).map(payment)), TempDir::new().unwrap());
         outcome(&mut site.backfill(&format!("{ALL} --save warm {flags}")), "").unwrap();
-        assert_eq!(site.rows("counts").len(), if flags.is_empty() { 602 } else { 600 });
+        assert_eq!(site.rows("counts").len(), if flags.contains("--until") { 600 } else { 602 });
         let launcher = site.live(&dir, "--from warm");
         // Some payments from before the chosen time come after later ones.
         let ids =
@@ -257,6 +258,10 @@ fn mistakes_are_refused_by_name_and_no_file_is_replaced() {
         ("--stub risk=high", "--stub risk=high is no answer"),
         ("--stub danger=1", "\"danger\", which is no lookup"),
         ("--save warm --until 2200-01-01T00:00:00Z", "--until is in the future"),
+        ("--save warm --id payments=number", "--id names the field `number`"),
+        ("--save warm --id limits=key", "only fills a table"),
+        ("--save warm --id payments=id --no-overlap payments", "has --no-overlap too"),
+        ("--no-overlap payment", "\"payment\", which is no input"),
         ("--time-zone Mars", "Mars is no time zone"),
     ] {
         assert_refused(

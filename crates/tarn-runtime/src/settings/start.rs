@@ -20,7 +20,7 @@ pub struct Start {
     #[arg(id = "start_import_shares", long = "import-shares", value_name = "COUNT")]
     pub import_shares: Option<NonZeroU32>,
 
-    /// With --from, where to read input that is not the savepoint's: earliest, latest, a time, group:NAME or saved
+    /// With --from, where to read input that is not the savepoint's: earliest, latest, a time, group:NAME, saved or previous
     #[arg(id = "start_inputs_at", long = "start-at", value_name = "[STREAM=]WHERE")]
     #[arg(value_parser = start_at, value_delimiter = '\n')]
     pub start_at: Vec<(Option<String>, StartAt)>,
@@ -28,6 +28,12 @@ pub struct Start {
     /// Consents to repeat output by going back to a savepoint; the job's refusal gives the id
     #[arg(id = "start_go_back", long = "go-back", value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
     pub go_back: Option<String>,
+
+    /// Consents to start from a savepoint that has read further than this job, whose output for that input is then missing
+    #[arg(id = "start_allow_gap", long = "allow-gap", value_name = "BOOL", action = clap::ArgAction::Set)]
+    #[arg(num_args = 0..=1, require_equals = true, default_value = "false", default_missing_value = "true")]
+    #[arg(value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true, hide_default_value = true)]
+    pub allow_gap: bool,
 
     /// Go back to replaced code, or from a higher Job::version that has not migrated, discarded or added any state
     #[arg(id = "start_downgrade", long = "downgrade", value_name = "BOOL", action = clap::ArgAction::Set)]
@@ -54,13 +60,16 @@ pub struct Start {
 pub enum StartAt {
     /// At the savepoint's offsets, even in the embedded log of another folder.
     Saved,
+    /// Where `latest` was for the import before this one, which the job failed to take on.
+    Previous,
     /// As a new source would.
     Afresh(StartingOffsets),
 }
 
 impl Start {
     /// The flags that a job's own arguments may have too. In that job's binary, Tarn's then have `tarn-` in front.
-    pub const YIELDING_FLAGS: [&str; 7] = ["downgrade", "from", "import", "start-at", "go-back", "job-name", "stream"];
+    pub const YIELDING_FLAGS: [&str; 8] =
+        ["downgrade", "from", "import", "start-at", "go-back", "allow-gap", "job-name", "stream"];
 
     /// Whether the job is to start with any state.
     pub fn has_state(&self) -> bool {
@@ -93,5 +102,10 @@ pub fn pair(text: &str) -> Result<(String, String), String> {
 
 fn start_at(text: &str) -> Result<(Option<String>, StartAt), String> {
     let (stream, place) = text.split_once('=').map_or((None, text), |(stream, place)| (Some(stream.into()), place));
-    Ok((stream, if place == "saved" { StartAt::Saved } else { StartAt::Afresh(place.parse()?) }))
+    let start = match place {
+        "saved" => StartAt::Saved,
+        "previous" => StartAt::Previous,
+        _ => StartAt::Afresh(place.parse()?),
+    };
+    Ok((stream, start))
 }

@@ -1,6 +1,6 @@
 //! Checks one source's rows against the job's type before the job runs, and finds their times and hashes.
 
-use super::identity::{Hashed, Shown, id_field_of};
+use super::identity::{Hashed, Shown};
 use super::wire::{self, Columns, Examined, Fields, TimeIn, Trial};
 use crate::Error;
 use crate::fault::{Fault, catch};
@@ -35,9 +35,11 @@ impl<'a> Examiner<'a> {
         Ok(Trial { is_record, seeks_value, takes_value })
     }
 
-    pub fn id_field(&self, rows: &[u8], time: Option<&TimeIn>) -> Option<String> {
-        let read = |row| self.read(Row::new(&wire::cell_of(row).ok()?, &self.conventions), time).ok();
-        id_field_of(wire::entries(rows).filter_map(|(_, row)| read(row)))
+    /// Whether the row gives its record this field. A default that differs each time, such as a new UUID, is no id.
+    pub fn has_id(&self, row: &[u8], time: Option<&TimeIn>, field: &str) -> Option<bool> {
+        let cell = wire::cell_of(row).ok()?;
+        let id = || Some(self.read(Row::new(&cell, &self.conventions), time).ok()?.0.hashed(Some(field)).likeness);
+        Some(id()? != 0 && id() == id())
     }
 
     /// An error has the index of the first row that does not fit.
@@ -54,7 +56,7 @@ impl<'a> Examiner<'a> {
             let (shown, time_us) = self.read(row, time).map_err(|reason| with_empty_cell(reason, row))?;
             let hashed = shown.hashed(id_field);
             self.refuse_guesses(&cell, &hashed)?;
-            fields.add_row(&hashed.names, &hashed.paths);
+            fields.add_paths(&hashed.paths);
             Ok(Examined { time_us, identity: hashed.identity, likeness: hashed.likeness })
         };
         let all = wire::entries(rows).enumerate().map(|(index, (_, row))| examine(row).map_err(|why| (index, why)));

@@ -9,12 +9,10 @@ use crate::encoding::{Data, fingerprint};
 use crate::format::Decode;
 use crate::format::row::{Cell, Conventions, Misfit, Row};
 use jiff::tz::Offset;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
 const ENVELOPE: [&str; 6] = ["key", "value", "headers", "timestamp_ms", "partition", "offset"];
-/// Among fewer records, a field such as an amount may have no value twice by chance.
-const ID_PROOF_MIN: usize = 100;
 
 /// A record as JSON.
 pub(crate) struct Shown {
@@ -73,19 +71,6 @@ impl Shown {
         self.read(|record| matches!(record.cell, Cell::Fields(_)) && record.column(field).is_none())
     }
 
-    /// Whether a message's `key` is one of its fields, so that equal records are in one partition.
-    pub fn has_value(&self, key: &[u8]) -> bool {
-        let is_key = |field: Row<'_>| match field.cell {
-            Cell::Text(text) => [text.as_bytes(), format!("\"{text}\"").as_bytes()].contains(&key),
-            Cell::Number(digits) => {
-                let is_packed = |number: i128| key.len() >= 4 && number.to_be_bytes().ends_with(key);
-                digits.as_bytes() == key || digits.parse().is_ok_and(is_packed)
-            }
-            _ => false,
-        };
-        self.read(|record| record.fields().any(is_key))
-    }
-
     /// For a row of the files.
     pub fn hashed(&self, id_field: Option<&str>) -> Hashed {
         self.hash(id_field, None)
@@ -125,24 +110,6 @@ impl Shown {
     }
 }
 
-/// The field that tells these records apart, if one does. Each comes with its time.
-pub(crate) fn id_field_of(sample: impl Iterator<Item = (Shown, u64)>) -> Option<String> {
-    let (mut identities, mut values) = (BTreeSet::new(), BTreeMap::<String, (usize, BTreeSet<u64>)>::new());
-    for (shown, time_us) in sample.filter(|(shown, _)| identities.insert(shown.hashed(None).identity)) {
-        let is_time =
-            |field: Row<'_>| !is_named_like_id(field.name()) && field.any_time_us().is_ok_and(|it| it == time_us);
-        shown.read(|record| {
-            for (place, field) in record.fields().enumerate().filter(|(_, it)| is_exact(*it) && !is_time(*it)) {
-                values.entry(field.name().into()).or_insert((place, [].into())).1.insert(whole_identity_of(field));
-            }
-        });
-    }
-    let count = identities.len();
-    values.retain(|name, (_, all)| all.len() == count && (count >= ID_PROOF_MIN || is_named_like_id(name)));
-    let rank = |name: &str| (!name.eq_ignore_ascii_case("id"), !is_named_like_id(name));
-    values.into_iter().min_by_key(|(name, (place, _))| (rank(name), *place)).map(|(name, _)| name)
-}
-
 fn is_named_like_id(name: &str) -> bool {
     let last_word = name.rsplit(['_', '-', ' ']).next().unwrap_or(name);
     ["id", "uuid"].iter().any(|word| last_word.eq_ignore_ascii_case(word))
@@ -173,15 +140,6 @@ fn is_label(value: Row<'_>) -> bool {
             let is_code = text.len() > AMOUNT_DIGITS_MAX || text.len() > 1 && text.starts_with('0');
             text.parse::<f64>().is_err() || is_code && !text.contains('.')
         }
-        _ => false,
-    }
-}
-
-/// Whether it is an integer, or text that no export would round.
-fn is_exact(value: Row<'_>) -> bool {
-    match value.cell {
-        Cell::Number(digits) => digits.parse::<i128>().is_ok(),
-        Cell::Text(text) => value.time().is_none() && !is_decimal(text),
         _ => false,
     }
 }
@@ -273,17 +231,5 @@ mod tests {
                 .identity
         };
         assert_eq!(identity(), identity());
-    }
-
-    #[test]
-    fn an_id_is_known_by_its_name_or_else_by_many_records() {
-        let id_of = |count, json: &str| {
-            let time_us = |n: u64| 1_700_000_000_000_000 + n;
-            let record = |n: u64| json.replace('N', &n.to_string()).replace('T', &time_us(n).to_string());
-            id_field_of((0..count).map(|n| (shown(&record(n)), time_us(n))))
-        };
-        assert_eq!(id_of(2, r#"{"cents":N,"shop_id":1,"orderId":"oN"}"#).unwrap(), "orderId");
-        let unnamed = r#"{"at":T,"rate":N.5,"card":1,"number":N}"#;
-        assert_eq!([id_of(99, unnamed), id_of(100, unnamed)], [None, Some("number".into())]);
     }
 }

@@ -69,8 +69,8 @@ pub enum Request {
     Bind { source: String, time: Option<TimeIn>, columns: Columns, row: Bytes },
     /// The answer is a [`Trial`].
     Try { source: String, time: Option<TimeIn>, row: Bytes },
-    /// The answer is the field that tells these rows' records apart, if one does.
-    FindId { source: String, time: Option<TimeIn>, rows: Bytes },
+    /// The answer is whether the row gives its record this field, or `None` if it is no record.
+    HasId { source: String, time: Option<TimeIn>, row: Bytes, field: String },
     /// The answer is each row's [`Examined`] and their [`Fields`], or else the index of the first that does not fit and the reason.
     Examine { source: String, time: Option<TimeIn>, id_field: Option<String>, rows: Bytes },
     /// The answer is a [`Made`] for each.
@@ -125,6 +125,7 @@ pub struct Trial {
 pub struct Examined {
     pub time_us: u64,
     pub identity: u64,
+    /// With an id field it is the hash of that, or 0 if the record has none.
     pub likeness: u64,
 }
 
@@ -155,21 +156,21 @@ pub struct Matching {
     pub ragged_from_us: u64,
     /// Every row's time is a multiple of this, so an export may have rounded it. See also [`Self::FOR_REQUESTS`].
     pub unit_us: u64,
+    /// Without one, only [`Edge::until_us`] lets a record be skipped.
     pub id_field: Option<String>,
     /// Whether a record resembles the row with its id whatever their times.
     pub ignores_time: bool,
     pub fields: Fields,
+    /// It is stored, but no longer read.
     pub twins: Twins,
 }
 
-/// Whether two records of a stream can be equal.
-#[derive(Clone, Copy, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
+/// Whether two records of a stream could be equal, as stored formats 24 and 25 judged it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub enum Twins {
-    /// They have ids.
     #[default]
     Unlikely,
     Possible,
-    /// Only stored formats 24 and 25 have this: the files had some.
     Seen,
 }
 
@@ -178,8 +179,8 @@ pub enum Twins {
 pub struct Fields {
     /// The paths at which any has a value.
     paths: BTreeSet<u64>,
-    /// The names that all have, if there are any rows.
-    pub(super) in_all: Option<Vec<u64>>,
+    /// Stored formats 24 and 25 had the names that all have. They are no longer read.
+    in_all: Option<Vec<u64>>,
 }
 
 /// A row that has been counted: eight bytes for its likeness and its time, and four for its identity.
@@ -201,15 +202,11 @@ impl Matching {
 }
 
 impl Fields {
-    pub fn add(&mut self, Fields { paths, in_all }: Fields) {
-        in_all.into_iter().for_each(|names| self.add_row(&names, &paths));
+    pub fn add(&mut self, more: Fields) {
+        self.add_paths(&more.paths);
     }
 
-    pub(super) fn add_row<'a>(&mut self, names: &[u64], paths: impl IntoIterator<Item = &'a u64>) {
-        let in_all = self.in_all.get_or_insert_with(|| names[..names.len().min(PATHS_MAX)].to_vec());
-        if in_all != names {
-            in_all.retain(|name| names.contains(name));
-        }
+    pub(super) fn add_paths<'a>(&mut self, paths: impl IntoIterator<Item = &'a u64>) {
         for path in paths {
             if self.paths.len() <= PATHS_MAX {
                 self.paths.insert(*path);

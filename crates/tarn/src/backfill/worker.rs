@@ -142,8 +142,8 @@ impl<'a> Worker<'a> {
             Request::Try { source, time, row } => {
                 answer(link, self.examine(&source, |it| it.try_row(&row, time.as_ref())));
             }
-            Request::FindId { source, time, rows } => {
-                answer(link, Ok(self.examine(&source, |it| it.id_field(&rows, time.as_ref()))));
+            Request::HasId { source, time, row, field } => {
+                answer(link, Ok(self.examine(&source, |it| it.has_id(&row, time.as_ref(), &field))));
             }
             Request::Examine { source, time, id_field, rows } => {
                 answer(link, Ok(self.examine(&source, |it| it.examine(&rows, time.as_ref(), id_field.as_deref()))));

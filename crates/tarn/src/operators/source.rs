@@ -180,7 +180,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     fn inherit(&mut self, Bequest { memo, portion, state, .. }: Bequest<'_>) -> Result<()> {
         let ((former, had_started, dormant), early_times, boundary) = read_memo(memo)?;
         if let Some(boundary) = boundary {
-            self.boundary = Some(boundary.inherit(state, self.boundary.take(), portion.parallelism)?);
+            self.boundary = Some(boundary.inherit(state, self.boundary.take())?);
         }
         self.early_times = self.early_times.and(early_times);
         for (partition, watermark) in former.into_iter().flatten() {

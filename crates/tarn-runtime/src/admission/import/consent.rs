@@ -1,4 +1,4 @@
-//! The operator's consent to an import that repeats output. It is for one act on one run.
+//! The operator's consent to an import that repeats output, or leaves some out. It is for one act on one run.
 //!
 //! `--from`, `--yes` and `--go-back` all stay in deployments. While the record is there, it shows that they have been
 //! carried out. Once it is lost, the same words look like a move to a new control store, and must not consent to that.
@@ -15,7 +15,10 @@ use anyhow::{Result, bail, ensure};
 use tarn_protocol::{Epoch, Record, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Refuses a `takeover` that the operator has not consented to.
+/// The stored format since which a savepoint says how far its job's outputs went.
+const NOTES_OUTPUT_SINCE: u32 = 24;
+
+/// Refuses a `takeover`, or a gap in the output, that the operator has not consented to.
 pub(super) async fn require(
     job: &Job,
     record: &Record,
@@ -24,7 +27,6 @@ pub(super) async fn require(
     takeover: &Takeover,
     ask: Ask<'_>,
 ) -> Result<()> {
-    let Some(warning) = takeover.warning(job) else { return Ok(()) };
     let retired = if let Takeover::Retiring(run, counts_from) = takeover {
         origin.map(|it| (it, run, *counts_from))
     } else {
@@ -35,25 +37,37 @@ pub(super) async fn require(
     if job.settings.start.go_back.as_ref() == Some(&id) {
         return Ok(());
     }
+    let mut warning = takeover.warning(job);
     // Only the run that the savepoint was taken of has the positions to compare.
     if let Some(origin) = origin.filter(|it| retired.is_some() || it.instance == record.assignment.instance)
-        && let Some(loss) = find_loss(job, origin, retired.is_some()).await?
+        && let Some(warning) = &mut warning
     {
-        bail!(
-            "{loss} that were committed before the savepoint, and the job would not write them again. \
-             Start from an older savepoint, or restore a newer backup. {warning} Nothing has been changed. To consent to \
-             both, start the job with --go-back {id}"
-        );
+        if let Some(loss) = find_loss(job, origin, retired.is_some()).await? {
+            bail!(
+                "{loss} that were committed before the savepoint, and the job would not write them again. \
+                 Start from an older savepoint, or restore a newer backup. {warning} Nothing has been changed. To consent \
+                 to both, start the job with --go-back {id}"
+            );
+        }
+        if origin.stored_format < NOTES_OUTPUT_SINCE {
+            warning.push_str(
+                " An earlier release took this savepoint, so Tarn CANNOT CHECK that the outputs still have what was \
+                 written before it. If a store has been restored from a backup, check that yourself.",
+            );
+        }
     }
-    if let Some(origin) = origin.filter(|_| retired.is_none())
+    // This holds after an import that has failed too, though there is then no state to give up.
+    if let Some(origin) = origin.filter(|_| !job.settings.start.allow_gap)
         && let Some(gap) = find_gap(job, record, origin, afresh).await?
     {
         bail!(
             "{gap}, so this job's output for the input between those may be MISSING for good. Let this job catch up and \
-             stop it, and then start it from the savepoint. {warning} Nothing has been changed. To consent to both, start \
-             the job with --go-back {id}"
+             stop it, and then start it from the savepoint. {}Nothing has been changed. If that output is not needed, as \
+             when a shadow is refreshed, add --allow-gap. Or consent to all this once, with --go-back {id}",
+            warning.map(|warning| warning + " ").unwrap_or_default()
         );
     }
+    let Some(warning) = warning else { return Ok(()) };
     if let Some((origin, run, counts_from)) = retired
         && may_have_started_so(job, origin, run, counts_from).await
     {

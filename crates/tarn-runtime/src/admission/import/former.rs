@@ -4,7 +4,7 @@
 //! one task's files as they are. The savepoint's own vertices follow, with their watermarks, positions and other small things.
 
 use super::starts::{self, Afresh};
-use super::{IMPORT_OF, is_unused_import, sources};
+use super::{IMPORT_OF, has_never_run, sources};
 use crate::job::{Instance, Job, outline};
 use crate::program::{Plan, PlannedVertex};
 use crate::refusal::Refusal;
@@ -87,7 +87,7 @@ pub(super) async fn make_up(
         _ => false,
     };
     let may_be_other_log = instance.stores.kafka.is_none() && !keeps_log;
-    let is_log_new = may_be_other_log && (!record.progress.started || has_never_run(record));
+    let is_log_new = may_be_other_log && has_never_run(record);
     let mut without_places = plan.clone();
     without_places.state.retain(|stage, _| own_sources.clone().all(|(source, _)| source != stage));
     let with_state = heirs_of(&without_places)?;
@@ -117,9 +117,10 @@ pub(super) async fn make_up(
                 news.push(format!("stream {stream:?} is new in this folder, and is read from its start"))
             }
             _ if saved.backfill.is_some() => bail!(
-                "the backfill knew no times of the records of stream {stream:?}, so Tarn cannot tell which of its messages \
-                 have been counted. Nothing has been changed. Run the backfill again with --time {stream}=FIELD, or say \
-                 where the files end, with --start-at {stream}=earliest, latest, a time or group:NAME"
+                "the backfill had --no-overlap for stream {stream:?}, or knew no times of its records, so Tarn cannot tell \
+                 which of its messages have been counted. Nothing has been changed. Say where the files end, with \
+                 --start-at {stream}=earliest, latest, a time or group:NAME. Or run the backfill again, without that flag \
+                 or with --time {stream}=FIELD"
             ),
             // Only the original's control store knows where it was to begin. The code may say `latest`, which has moved.
             _ if saved.partitions.is_empty() => bail!(
@@ -159,10 +160,6 @@ pub(super) async fn make_up(
         vertex.ok_or_else(|| anyhow!("the savepoint has no source {stage:?}"))?.source = Some(stream.clone());
     }
     Ok(Former { plan, heirs, afresh, news })
-}
-
-fn has_never_run(record: &Record) -> bool {
-    is_unused_import(record) && record.progress.checkpoints == 0
 }
 
 /// Why a source could not go on in `stream` from the `saved` positions, if it could not.

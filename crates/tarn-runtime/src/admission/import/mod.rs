@@ -123,7 +123,7 @@ impl Draft {
         let provenance = provenance_after(job, record, origin.as_ref())?;
         shadow::vet_outputs(job, record, provenance.shadow.as_ref())?;
         // They are looked up again once the state is written, which may take hours.
-        starts::fix(&instance, record, &former.afresh, origin.as_ref()).await?;
+        starts::fix(job, &instance, record, &former.afresh, origin.as_ref(), None).await?;
         let saved_in = origin.as_ref().map(|it| it.checkpoint.epoch).unwrap_or_default();
         Ok(Draft { origin, instance, former, provenance, epoch: record.assignment.epoch.max(saved_in).next() })
     }
@@ -184,11 +184,11 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
     let takeover = outputs::vet(job, &draft.instance, record, draft.origin.as_ref()).await?;
     consent::require(job, record, draft.origin.as_ref(), &draft.former.afresh, &takeover, ask).await?;
 
-    let tick = match start.import_shares {
+    let (tick, rows) = match start.import_shares {
         Some(count) => shares::await_all(job, record, &draft, count.get()).await?,
         None => {
             let tick = draft.tick(rand::random());
-            draft.write(job, tick, ImportShare::WHOLE).await.map(|_| tick)?
+            (tick, draft.write(job, tick, ImportShare::WHOLE).await?.into_iter().sum())
         }
     };
     let Draft {
@@ -198,7 +198,7 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
         provenance,
         epoch,
     } = draft;
-    former.starts = starts::fix(&instance, record, &afresh, origin.as_ref()).await?;
+    former.starts = starts::fix(job, &instance, record, &afresh, origin.as_ref(), Some(rows)).await?;
     persist("migrate the job", || migration::prepare_to_replace(job, record)).await.map_err(Refusal)?;
     takeover.carry_out(job, &instance, origin.as_ref()).await?;
 
@@ -252,6 +252,10 @@ pub(crate) fn is_import(plan: &Plan) -> bool {
 /// Whether the job has taken no step since an import, so that another may replace that unasked.
 pub(crate) fn is_unused_import(record: &Record) -> bool {
     imported_sources(record).is_some()
+}
+
+fn has_never_run(record: &Record) -> bool {
+    !record.progress.started || is_unused_import(record) && record.progress.checkpoints == 0
 }
 
 /// Whether the settings ask for no import that is still to be made.

@@ -1,7 +1,7 @@
 //! Whose outputs a job that starts from a savepoint would write, and what it takes to make them its own.
 
 use super::starts::Afresh;
-use super::{is_unused_import, read_record, sources};
+use super::{has_never_run, is_unused_import, read_record, sources};
 use crate::admission::upgrade::list_processes;
 use crate::admission::{STANDSTILL_SILENCES, find_survivor};
 use crate::coordinator::{offsets_in, sort, sound_part};
@@ -99,20 +99,23 @@ pub(super) async fn find_loss(job: &Job, origin: &Origin, is_moving: bool) -> Re
     Ok(None)
 }
 
-/// Names some input that another job's savepoint has read, and for which the job in `record` may have written no output.
+/// Names some input that the savepoint has read, and for which the job in `record` may have written no output.
+///
+/// No job's name decides that, since nothing tells a shadow from a live job that began as one.
 pub(super) async fn find_gap(job: &Job, record: &Record, origin: &Origin, afresh: &[Afresh]) -> Result<Option<String>> {
-    let wrote_all = job.plan.outputs.iter().all(|stream| origin.plan.outputs.contains(stream))
-        && job.plan.tables().all(|(_, own)| origin.plan.tables().any(|(_, table)| table.name == own.name));
-    // A shadow is refreshed from its original as a matter of course. But a live job may have begun as a shadow.
-    let mut originals =
-        record.assignment.provenance.shadow.iter().flat_map(|it| it.streams.values().chain(it.tables.values()));
-    if wrote_all || origin.plan.name == job.plan.name || originals.any(|name| *name == origin.plan.name) {
+    if has_never_run(record) || wrote_all(job, record, origin).await? {
         return Ok(None);
     }
     let (instance, former) = (job.instance_of(&record.assignment)?, plan_of(record.job_of_checkpoint())?);
-    for (vertex, source) in former.vertices.iter().enumerate() {
+    for source in &job.plan.vertices {
         let Some((stream, stage)) = source.source.as_ref().zip(source.stages.first()) else { continue };
         let Some(saved) = origin.inputs.get(stage).filter(|_| afresh.iter().all(|it| it.stage != *stage)) else {
+            continue;
+        };
+        // The savepoint's code may have renamed the source.
+        let Some(vertex) = (former.vertices.iter().position(|it| it.source.is_some() && it.stages[0] == *stage))
+            .or_else(|| former.vertices.iter().position(|it| it.source.as_ref() == Some(stream)))
+        else {
             continue;
         };
         let mut own = BTreeMap::new();
@@ -134,6 +137,23 @@ pub(super) async fn find_gap(job: &Job, record: &Record, origin: &Origin, afresh
         }
     }
     Ok(None)
+}
+
+/// Whether the run that the savepoint was taken of is known to have written each of this job's streams and tables.
+async fn wrote_all(job: &Job, record: &Record, origin: &Origin) -> Result<bool> {
+    if origin.instance == record.assignment.instance {
+        return Ok(job.plan.outputs.iter().all(|stream| origin.plan.outputs.contains(stream))
+            && job.plan.tables().all(|(_, own)| origin.plan.tables().any(|(_, table)| table.name == own.name)));
+    }
+    // Another run may have had the same names in another folder, or on other servers. Only a topic has an id.
+    let stores = job.stores(record.assignment.instance, Epoch::default())?;
+    for stream in &job.plan.outputs {
+        let look = || origin.output_ends.has_topic(&stores, stream);
+        if !persist("look at the job's outputs", look).await.map_err(Refusal)? {
+            return Ok(false);
+        }
+    }
+    Ok(job.plan.tables().next().is_none())
 }
 
 impl Takeover {

@@ -131,14 +131,14 @@ async fn check_still_awaited(job: &Job, record: &Record, number: u32) -> Result<
     Ok(())
 }
 
-/// Waits until every share has been written. Gives their stopping point.
-pub(super) async fn await_all(job: &Job, record: &Record, draft: &Draft, count: u32) -> Result<Tick> {
+/// Waits until every share has been written. Gives their stopping point, and the rows in it.
+pub(super) async fn await_all(job: &Job, record: &Record, draft: &Draft, count: u32) -> Result<(Tick, Rows)> {
     let attempt = Attempt::join(job, record, draft, count).await?;
-    accept(&attempt.receipts, job.settings.silence).await.map(|()| attempt.tick)
+    accept(&attempt.receipts, job.settings.silence).await.map(|rows| (attempt.tick, rows))
 }
 
-/// Waits until all the receipts are there at once, and checks them.
-async fn accept(receipts: &[Receipt], poll_interval: Duration) -> Result<()> {
+/// Waits until all the receipts are there at once, and checks them. Gives the rows that their shares have imported.
+async fn accept(receipts: &[Receipt], poll_interval: Duration) -> Result<Rows> {
     let mut rows = Vec::new();
     while let Some(receipt) = receipts.get(rows.len()) {
         let (number, found) = (rows.len(), receipt.read().await?);
@@ -160,7 +160,8 @@ async fn accept(receipts: &[Receipt], poll_interval: Duration) -> Result<()> {
             receipt.withdraw().await?;
         }
     }
-    outcome
+    let imported = rows.iter().enumerate().flat_map(|(share, found)| found.iter().skip(share).step_by(rows.len()));
+    outcome.map(|()| imported.copied().sum())
 }
 
 /// `rows[reader][owner]` are the owner's rows that were in the reader's files. A reader skips the rows of other shares, so if
@@ -219,7 +220,7 @@ pub(super) mod tests {
         let early = tokio::time::timeout(interval * 30, accept(&receipts, interval)).await;
         assert!(early.is_err(), "the job would start with three of the second share's seven rows");
         receipts[1].write(&rows([0, 7])).await.unwrap();
-        accept(&receipts, interval).await.unwrap();
+        assert_eq!(accept(&receipts, interval).await.unwrap(), Rows { count: 12, checksum: 12 });
     }
 
     #[tokio::test]

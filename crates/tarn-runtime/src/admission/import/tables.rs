@@ -91,6 +91,7 @@ fn read_whole<'a>(job: &'a Job, source: &str) -> Option<&'a str> {
     let stream = job.plan.vertices.iter().find(|vertex| vertex.stages[0] == source)?.source.as_deref()?;
     let start = match job.settings.start.start_of(stream) {
         Some(StartAt::Afresh(start)) => start.clone(),
+        Some(StartAt::Previous) => StartingOffsets::Latest,
         _ => job.program.starting_offsets(source),
     };
     let is_named = job.settings.start.start_at.iter().any(|(name, _)| name.as_deref() == Some(stream));

@@ -1,9 +1,9 @@
 //! The boundary between a backfill's files and the stream that the live job reads.
 //!
 //! The stream may repeat any part of the files, or none, and files end raggedly: amid the records of one time, or before
-//! some late ones had come. So no single time divides the two. A source keeps the [hashes](super::identity) of the files'
-//! rows. It skips a record that equals a row, counts one that resembles none, and fails on any other, since either guess
-//! could be wrong.
+//! some late ones had come. So the user declares what divides the two: an id, or a time before which the files have every
+//! record. A source keeps the [hashes](super::identity) of the files' rows. It skips a record that either declaration shows
+//! to have a row, counts one that is shown to have none, and fails on any other, since either guess could be wrong.
 //!
 //! Every task of the source has all the hashes, since a file does not say which partition a row was in.
 
@@ -12,7 +12,7 @@ mod known_rows;
 mod tests;
 
 use super::identity::{Hashed, Shown};
-use super::wire::{Edge, KnownRow, Matching, Twins};
+use super::wire::{Edge, KnownRow, Matching};
 use crate::encoding::Data;
 use crate::fault::{Fault, Result};
 use crate::format::Decode;
@@ -30,13 +30,12 @@ use tarn_state::State;
 const COPYING_US: u64 = 24 * 3600 * 1_000_000;
 /// Some are to be expected at a ragged end.
 const UNMATCHED_WARNED_AT: u64 = 100;
+const NO_ID: &str = "it has no id, and its time is among the files'";
 
 pub(crate) struct Boundary {
     memo: Memo,
     /// A backfill of stored format 23 has none, and knows only its rows' identities.
     matching: Option<Matching>,
-    /// Whether the source has other tasks.
-    is_shared: bool,
     conventions: Conventions,
     rows: KnownRows,
     /// How many records this primary has looked for in vain.
@@ -50,18 +49,18 @@ struct Memo {
     passed: BTreeMap<u32, bool>,
 }
 
-/// What follows the [`Memo`] since stored format 24: the matching, whether the source is shared, and the count of rows.
+/// What follows the [`Memo`] since stored format 24: the matching, a flag that is no longer read, and the count of rows.
 type Sequel = (Option<Matching>, bool, u64);
 
 impl Boundary {
     pub fn new(edge: Edge, matching: Matching, rows: &[KnownRow]) -> Boundary {
-        Boundary::of(Memo { edge, passed: BTreeMap::new() }, Some(matching), false, KnownRows::new(rows))
+        Boundary::of(Memo { edge, passed: BTreeMap::new() }, Some(matching), KnownRows::new(rows))
     }
 
-    fn of(memo: Memo, matching: Option<Matching>, is_shared: bool, rows: KnownRows) -> Boundary {
+    fn of(memo: Memo, matching: Option<Matching>, rows: KnownRows) -> Boundary {
         let zone = memo.edge.zone.as_ref().and_then(|name| Zone::named(name).rules);
         let conventions = Conventions { zone, key_columns: Vec::new() };
-        Boundary { memo, matching, is_shared, conventions, rows, unmatched_count: 0 }
+        Boundary { memo, matching, conventions, rows, unmatched_count: 0 }
     }
 
     /// `memo` is what [`cut`](Self::cut) gave, or is empty if the source has no boundary.
@@ -71,10 +70,10 @@ impl Boundary {
         }
         let (memo, rest) = postcard::take_from_bytes(memo)?;
         if rest.is_empty() {
-            return Ok(Some(Boundary::of(memo, None, false, KnownRows::of_format_23())));
+            return Ok(Some(Boundary::of(memo, None, KnownRows::of_format_23())));
         }
-        let (matching, is_shared, count): Sequel = postcard::from_bytes(rest)?;
-        Ok(Some(Boundary::of(memo, matching, is_shared, KnownRows::stored(count as usize))))
+        let (matching, _, count): Sequel = postcard::from_bytes(rest)?;
+        Ok(Some(Boundary::of(memo, matching, KnownRows::stored(count as usize))))
     }
 
     /// Gives true once all is loaded.
@@ -83,12 +82,12 @@ impl Boundary {
     }
 
     /// Takes on a former task's boundary. If it is one of several, what any of them has skipped stays skipped.
-    pub fn inherit(mut self, state: &mut State, earlier: Option<Boundary>, parallelism: u32) -> Result<Boundary> {
+    pub fn inherit(mut self, state: &mut State, earlier: Option<Boundary>) -> Result<Boundary> {
         let (passed, rows) = earlier.map(|it| (it.memo.passed, it.rows)).unzip();
         for (partition, has_passed) in passed.into_iter().flatten() {
             *self.memo.passed.entry(partition).or_default() |= has_passed;
         }
-        Ok(Boundary { rows: self.rows.inherit(state, rows)?, is_shared: parallelism > 1, ..self })
+        Ok(Boundary { rows: self.rows.inherit(state, rows)?, ..self })
     }
 
     /// Whether the backfill has counted this record, or else a fault of the record if that cannot be known.
@@ -140,41 +139,37 @@ impl Boundary {
 
         // A backfill of stored format 23 promised the same for the rows that it had not hashed.
         let is_vouched_for = time_us < edge.until_us || matching.is_none() && time_us < edge.known_from_us;
-        if is_vouched_for && is_backlog {
+        let (first_us, unit_us) = matching.map_or((0, 1), |it| (it.first_us, it.unit_us));
+        // An export may have rounded its time up to `--until`, and the backfill has then left its row out.
+        let may_be_left_out = !is_request
+            && time_us >= edge.known_from_us
+            && time_us.checked_next_multiple_of(unit_us).is_none_or(|rounded_us| rounded_us >= edge.until_us);
+        if is_vouched_for && is_backlog && !may_be_left_out {
             return Ok(true);
         }
-        let (first_us, unit_us) = matching.map_or((0, 1), |it| (it.first_us, it.unit_us));
         let is_near = |from_us: u64, to_us: u64| {
             time_us.saturating_add(unit_us) > from_us && time_us < to_us.saturating_add(unit_us)
         };
+        let hashed = LazyCell::new(|| matching.map(|it| shown.hashed_as(it)));
+        let lacks_id =
+            || matching.is_some_and(|it| it.id_field.is_none() || hashed.as_ref().is_some_and(|it| it.likeness == 0));
         if is_near(edge.known_from_us.max(first_us), edge.last_us) {
-            let (found, has_all_fields) = match matching {
-                Some(matching) => find(&self.rows, &shown.hashed_as(matching), time_us, matching),
-                None => (self.rows.find(KnownRow::of_format_23(shown.identity_in_format_23())), true),
+            let found = match matching.zip(hashed.as_ref()) {
+                Some((matching, hashed)) => find(&self.rows, hashed, time_us, matching),
+                None => self.rows.find(KnownRow::of_format_23(shown.identity_in_format_23())),
             };
             match found {
                 // Its row stands for all its retries too.
                 Found::Equal(_) if is_request => return Ok(true),
+                Found::Equal(_) | Found::Alike if !is_vouched_for && lacks_id() => return Err(NO_ID.into()),
                 Found::Equal(place) => {
                     self.rows.spend(place);
-                    // Whatever its time, since the files may lack one that came late.
-                    let may_have_twin = matching.is_some_and(|it| it.twins >= Twins::Possible);
-                    let is_keyed = || fetched.message.key.is_some_and(|key| shown.has_value(key));
-                    if may_have_twin && self.is_shared && !is_vouched_for && !is_keyed() {
-                        return Err("it equals a row, but has no id, and an equal record that another task reads \
-                                    could be that row"
-                            .into());
-                    }
                     return Ok(true);
                 }
                 Found::Alike if is_vouched_for => return Ok(true),
                 Found::Alike => {
-                    let id = matching.and_then(|it| it.id_field.as_ref());
-                    let same = id.map_or("time and text".into(), |name| format!("`{name}`"));
-                    return Err(format!("a row has the same {same}, but other values, as if one had been rounded"));
-                }
-                Found::Nothing if !has_all_fields && is_near(first_us, edge.end_us) => {
-                    return Err("it lacks a field that every row had, as if that had been dropped or renamed".into());
+                    let id = matching.and_then(|it| it.id_field.as_deref()).unwrap_or("id");
+                    return Err(format!("a row has the same `{id}`, but other values, as if one had been rounded"));
                 }
                 Found::Spent | Found::Nothing => {}
             }
@@ -183,8 +178,15 @@ impl Boundary {
             let from = StartingOffsets::Timestamp(edge.known_from_us.div_ceil(1000));
             return Err(format!("the savepoint knows only the rows from {from} on"));
         }
-        if is_vouched_for && !has_passed && matching.is_none_or(|it| it.id_field.is_none()) {
-            return Err("it is from before --until, but resembles no row, and was sent after the backfill".into());
+        // Without an id, a row whose text was changed on its way to the file looks like another record's.
+        let may_have_row = is_near(first_us, edge.end_us) || is_vouched_for && time_us >= first_us;
+        if may_have_row && lacks_id() || matching.is_none() && is_vouched_for && !has_passed {
+            return Err(match (is_vouched_for, is_backlog) {
+                (false, _) => NO_ID,
+                (true, false) => "it is from before --until, but resembles no row, and was sent after the backfill",
+                (true, true) => "it is from just before --until, but resembles no row, and the rows' times are rounded",
+            }
+            .into());
         }
         self.count(time_us, fetched, is_first);
         Ok(false)
@@ -213,22 +215,22 @@ impl Boundary {
 
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         let count = self.rows.cut(state)? as u64;
-        Ok(postcard::to_stdvec(&(&self.memo, &self.matching, self.is_shared, count))?)
+        Ok(postcard::to_stdvec(&(&self.memo, &self.matching, false, count))?)
     }
 }
 
-/// Looks for the record's row, and tells whether the record has each field that every row had.
-fn find(rows: &KnownRows, hashed: &Hashed, time_us: u64, matching: &Matching) -> (Found, bool) {
+/// Looks for the record's row.
+fn find(rows: &KnownRows, hashed: &Hashed, time_us: u64, matching: &Matching) -> Found {
     let [below, above] = [time_us, time_us.saturating_add(matching.unit_us - 1)]
         .map(|time_us| matching.known_row(time_us, hashed.identity, hashed.likeness));
-    let found = match rows.find(below) {
+    match rows.find(below) {
         // An export may have rounded the time up.
         Found::Nothing if above != below => rows.find(above),
         found => found,
-    };
-    let has_id = matching.id_field.is_some() && hashed.likeness != 0;
-    (found, has_id || matching.fields.in_all.iter().flatten().all(|name| hashed.names.contains(name)))
+    }
 }
 
+#[cfg(test)]
+use super::wire::Twins;
 #[cfg(test)]
 tarn_fuzz::golden!(Stored, golden_boundary: Twins, Memo, Sequel);

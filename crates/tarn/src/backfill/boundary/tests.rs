@@ -1,5 +1,4 @@
 use super::*;
-use crate::backfill::identity::id_field_of;
 use crate::format::Json;
 use crate::operators::ENGINE_SLOT;
 use serde_json::{Value, json};
@@ -18,7 +17,15 @@ enum Fate {
 use Fate::*;
 
 fn payment(at: u64, cents: u64) -> Value {
-    json!({"at": at, "cents": cents})
+    json!({"id": at, "at": at, "cents": cents})
+}
+
+fn sale(at: u64, card: &str, cents: u64) -> Value {
+    json!({"at": at, "card": card, "cents": cents})
+}
+
+fn until(until_us: u64) -> Edge {
+    Edge { until_us, ..edge() }
 }
 
 fn time_of(record: &Value) -> u64 {
@@ -31,10 +38,11 @@ fn edge() -> Edge {
 
 fn boundary_of(rows: &[Value], edge: Edge, matching: Matching) -> Boundary {
     let shown = || rows.iter().map(|row| (Shown::of(&Json, row, None), time_of(row)));
-    let mut matching = Matching { id_field: id_field_of(shown()), unit_us: matching.unit_us.max(1), ..matching };
+    let id_field = rows[0].get("id").map(|_| "id".to_owned());
+    let mut matching = Matching { id_field, unit_us: matching.unit_us.max(1), ..matching };
     let mut known = Vec::from_iter(shown().map(|(shown, time_us)| {
         let hashed = shown.hashed(matching.id_field.as_deref());
-        matching.fields.add_row(&hashed.names, &hashed.paths);
+        matching.fields.add_paths(&hashed.paths);
         matching.known_row(time_us, hashed.identity, hashed.likeness)
     }));
     known.sort();
@@ -75,7 +83,7 @@ fn restored(memo: &[u8]) -> Boundary {
 #[test]
 fn a_record_whose_row_was_rounded_is_set_aside() {
     assert_eq!(fate(&mut boundary(), payment(100, 2), BEFORE_MS), SetAside);
-    let mut task = boundary_of(&[payment(100, 1)], Edge { until_us: 101, ..edge() }, Matching::default());
+    let mut task = boundary_of(&[payment(100, 1)], until(101), Matching::default());
     assert_eq!([BEFORE_MS, AFTER_MS].map(|sent_ms| fate(&mut task, payment(100, 2), sent_ms)), [Skipped, Skipped]);
 }
 
@@ -116,6 +124,7 @@ fn an_old_row_that_is_sent_after_the_backfill_and_after_a_new_record_is_skipped(
     assert_eq!([101, 10].map(|at| fate(&mut task, payment(at, 1), AFTER_MS)), [Counted, Skipped]);
 }
 
+/// What is known of the rows is bounded. Whether a forgotten row was this record's cannot be told, and is never guessed.
 #[test]
 fn a_record_from_before_the_known_rows_is_set_aside_unless_the_user_has_vouched_for_it() {
     for (until_us, expected) in [(0, [SetAside, SetAside]), (101, [Skipped, SetAside])] {
@@ -129,11 +138,13 @@ fn a_record_from_before_the_known_rows_is_set_aside_unless_the_user_has_vouched_
 }
 
 #[test]
-fn a_new_field_makes_no_difference_and_a_lost_one_is_noticed() {
-    let task = || boundary_of(&[json!({"at": 100, "card": "a", "shop": {"name": "b"}})], edge(), Matching::default());
-    let gained = json!({"at": 100, "card": "a", "channel": "web", "shop": {"name": "b", "is_open": true}});
-    let renamed = json!({"at": 100, "pan": "a", "shop": {"name": "b"}});
-    assert_eq!([gained, renamed].map(|record| fate(&mut task(), record, BEFORE_MS)), [Skipped, SetAside]);
+fn a_new_field_makes_no_difference_and_a_lost_id_is_noticed() {
+    let task = || boundary_of(&[json!({"at": 100, "id": "a", "shop": {"name": "b"}})], edge(), Matching::default());
+    let gained = json!({"at": 100, "id": "a", "channel": "web", "shop": {"name": "b", "is_open": true}});
+    let renamed = json!({"at": 100, "number": "a", "shop": {"name": "b"}});
+    let emptied = json!({"at": 100, "id": null, "shop": {"name": "b"}});
+    let fates = [gained, renamed, emptied].map(|record| fate(&mut task(), record, BEFORE_MS));
+    assert_eq!(fates, [Skipped, SetAside, SetAside]);
 }
 
 #[test]
@@ -146,25 +157,34 @@ fn a_request_is_skipped_with_its_retries_unless_a_caller_waits_for_it() {
     assert_eq!(fates, [Skipped, Skipped, SetAside, Counted, Counted]);
 }
 
-/// What two tasks make of two equal records, of which the files have one.
-fn fates_of_twins(twins: Twins, key: &[u8]) -> [Fate; 2] {
-    let record = json!({"at": 100, "card": "a"});
-    [(); 2].map(|()| {
-        let task = boundary_of(
-            std::slice::from_ref(&record),
-            edge(),
-            Matching { twins, ragged_from_us: 101, ..Matching::default() },
-        );
-        fate_of(&mut Boundary { is_shared: true, ..task }, &record, Message::new(Some(key), b""))
-    })
+#[test]
+fn with_neither_an_id_nor_until_every_record_among_the_rows_is_set_aside() {
+    let rows = [sale(10, "a", 1), sale(100, "a", 1)];
+    let mut task = boundary_of(&rows, edge(), Matching { first_us: 10, ..Matching::default() });
+    let fates = [(9, "a"), (10, "a"), (10, "A"), (50, "b"), (100, "a"), (101, "a")]
+        .map(|(at, card)| fate(&mut task, sale(at, card, 1), BEFORE_MS));
+    assert_eq!(fates, [Counted, SetAside, SetAside, SetAside, SetAside, Counted]);
 }
 
 #[test]
-fn equal_records_that_different_tasks_may_read_are_set_aside() {
-    assert_eq!(fates_of_twins(Twins::Possible, b"other"), [SetAside, SetAside]);
-    assert_eq!(fates_of_twins(Twins::Seen, b"other"), [SetAside, SetAside]);
-    // With that key, no other task would have read one.
-    assert_eq!(fates_of_twins(Twins::Seen, b"a")[0], Skipped);
+fn under_until_a_late_record_with_other_text_is_set_aside_however_far_its_partition_has_come() {
+    let rows = [sale(10, "a", 1), sale(100, "a", 1)];
+    let mut task = boundary_of(&rows, until(101), Matching { first_us: 10, ..Matching::default() });
+    // The time 0 is a stand-in, which no row can have had.
+    let fates =
+        [(101, "a"), (10, "A"), (100, "a"), (0, "a")].map(|(at, it)| fate(&mut task, sale(at, it, 1), AFTER_MS));
+    assert_eq!(fates, [Counted, SetAside, Skipped, Counted]);
+}
+
+#[test]
+fn a_record_whose_row_was_rounded_up_to_until_is_not_lost() {
+    let matching = || Matching { unit_us: 10, ..Matching::default() };
+    let mut task = boundary_of(&[json!({"id": 1, "at": 100})], until(110), matching());
+    let fates = [(1, 104), (2, 106)].map(|(id, at)| fate(&mut task, json!({"id": id, "at": at}), BEFORE_MS));
+    assert_eq!(fates, [Skipped, Counted]);
+    let mut task = boundary_of(&[sale(100, "a", 1)], until(110), matching());
+    let fates = [(96, "A"), (104, "a"), (106, "b")].map(|(at, card)| fate(&mut task, sale(at, card, 1), BEFORE_MS));
+    assert_eq!(fates, [Skipped, Skipped, SetAside]);
 }
 
 #[test]
@@ -175,7 +195,7 @@ fn what_any_former_task_has_skipped_stays_skipped() {
     for (number, state) in [&mut one, &mut other].into_iter().enumerate() {
         let mut task = boundary_of(&rows, edge(), Matching::default());
         rows.iter().skip(number).step_by(3).for_each(|row| assert_eq!(fate(&mut task, row.clone(), 0), Skipped));
-        heir = restored(&task.cut(state).ok().unwrap()).inherit(state, heir, 1).ok();
+        heir = restored(&task.cut(state).ok().unwrap()).inherit(state, heir).ok();
     }
     let mut task = restored(&heir.unwrap().cut(&mut own).ok().unwrap());
     while !task.load_slice(&mut own).ok().unwrap() {}
@@ -203,52 +223,11 @@ fn a_boundary_of_stored_format_23_goes_on() {
     for (state, count) in [(&mut one, 1), (&mut other, 2)] {
         let bucket = state.resolve_one(&[&b"\xffcounted"[..], &((identity % 4096) as u16).to_be_bytes()].concat());
         state.set(bucket.unwrap(), ENGINE_SLOT, &identity.to_le_bytes().repeat(count));
-        heir = restored(&memo).inherit(state, heir, 2).ok();
+        heir = restored(&memo).inherit(state, heir).ok();
     }
     let mut task = restored(&heir.unwrap().cut(&mut one).ok().unwrap());
     while !task.load_slice(&mut one).ok().unwrap() {}
     let fetched = Fetched { partition: 0, offset: 0, message: Message::new(None, b""), is_truncated: false };
     let skipped = [100, 100, 20].map(|time_us| task.skips(&Json, &row, Some(time_us), &fetched).ok());
     assert_eq!(skipped, [true, false, true].map(Some));
-}
-
-mod known_issues {
-    use super::*;
-
-    /// The files of [`boundary`], with more rows than can be known.
-    fn forgetful() -> Boundary {
-        boundary_of(&[payment(100, 1)], Edge { known_from_us: 50, ..edge() }, Matching::default())
-    }
-
-    /// A wrong fate fails in other words than one that is left open.
-    fn assert_fate(found: Fate, right: Fate) {
-        assert_ne!(found, SetAside, "it is in doubt");
-        assert_eq!(found, right);
-    }
-
-    #[test]
-    #[should_panic(expected = "it is in doubt")]
-    fn a_record_whose_row_was_rounded_is_skipped() {
-        assert_fate(fate(&mut forgetful(), payment(100, 2), BEFORE_MS), Skipped);
-    }
-
-    #[test]
-    #[should_panic(expected = "it is in doubt")]
-    fn an_old_record_that_no_file_has_is_counted() {
-        assert_fate(fate(&mut forgetful(), payment(20, 1), BEFORE_MS), Counted);
-    }
-
-    #[test]
-    #[should_panic(expected = "it is in doubt")]
-    fn an_old_record_that_is_the_first_to_be_sent_after_the_backfill_is_counted() {
-        assert_fate(fate(&mut forgetful(), payment(20, 1), AFTER_MS), Counted);
-    }
-
-    #[test]
-    #[should_panic(expected = "it is in doubt")]
-    fn an_old_row_that_is_sent_after_the_backfill_and_after_a_new_record_is_skipped() {
-        let mut task = forgetful();
-        assert_eq!(fate(&mut task, payment(101, 1), AFTER_MS), Counted);
-        assert_fate(fate(&mut task, payment(10, 1), AFTER_MS), Skipped);
-    }
 }

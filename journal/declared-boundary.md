@@ -1,0 +1,37 @@
+# A backfill's boundary is declared
+
+## The problem
+
+At 519d9e4a a backfill guessed which field was the id, from the names and values of its first 4,096 rows. With no id it went by each record's time and text.
+Two faults were left, and no rule within one task could end either. A row whose text had changed on export looked like another record, and counted twice.
+A row stood for two equal records in two partitions, and the patch for that set sound records aside unless the message's key happened to equal a field.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Fold case and trim text before hashing | One more guess. A masked card or a mapped code still counts twice, and every stored hash would change |
+| Shuffle by the record's hash, so that one task sees all twins | Another plan for every job that may start from a backfill. It does nothing for other text |
+| **Ask: an id, `--until`, or `--no-overlap`** | Chosen. It costs one flag where no field is called `id` |
+| Under a declared id, skip a record whatever its values | It would end the doubt about rounded rows. But files with one row for each order pass every check, and a later update of an order would be dropped in silence. Such a record is still set aside |
+| Let an id repeat, and go by id and time | A sensor's `id` is no record's id, and twins would be lost again. Two different rows with one id refuse the backfill, unless it has `--until` |
+| For an old boundary with no id and no `--until`, still skip equal records at a parallelism of 1 | It is right, but keeps code that no new savepoint needs. Every record among such rows is set aside, and the backfill must be run again |
+
+No hash and no stored layout has changed. `Twins`, the flag for a shared source and the names that all rows had are still written, and are not read.
+The hash of a record's text stays, since under `--until` it is what shows that a record which was sent late resembles a row.
+
+The ids are checked as the rows are read, before the job runs and calls any service. The check keeps the first 4,194,304 ids, and compares every row with those.
+If an id repeats only among later rows, the live job goes by id and time.
+
+## Wrong guesses
+
+- That `--until` is exact. An export that rounds times to the nearest second gives a record from 0.3 s before `--until` a row at that very time. The backfill left the row out, and the live job skipped the record.
+  Records in that last unit of time are now looked up. With an id they are counted. With none they are set aside, unless they resemble a row of the second before, which is what a truncating export leaves.
+  To set those aside too would stop every busy stream with no id whose export truncates, with no remedy. So the declaration says that the rows have times before `--until`.
+- That a field called `id` comes from the files. With a default such as a new UUID and no such column, every row has an id of its own, and none matches. The first row is now decoded twice.
+- That any record from before `--until` which resembles no row is in doubt. One with the stand-in time 0 would then stop the job at any later date. No row can be older than the first.
+
+## Tests
+
+`test_backfill_boundary.py` exports random records through eight writers, of which three change times, amounts or case. It sends them with no keys, with twins, under each declaration, at a parallelism of 1 and 3.
+`test_saved_starts.py` goes on from boundaries that 519d9e4a made with a guessed id, with `--until`, and with neither.
