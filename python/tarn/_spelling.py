@@ -85,9 +85,9 @@ class KeyReader:
         hints = [*of_origins, *(it for it in own if it is types.NoneType)] if of_origins else own
         return [member for hint in hints for member in _members(hint)]
 
-    def _find_classes(self, base: type, kind: type) -> list[type]:
-        """The job's classes within `base` whose JSON may be of that kind."""
-        fitting = (cls for cls in _classes.of_job() if kind in (list, dict) or issubclass(cls, enum.Enum))
+    def _find_classes(self, base: type, has_parts: bool) -> list[type]:
+        """The job's classes within `base` whose JSON may be a list or an object, or else one that is neither."""
+        fitting = (cls for cls in _classes.of_job() if has_parts or issubclass(cls, enum.Enum))
         return sorted((cls for cls in fitting if issubclass(cls, base)), key=lambda cls: cls.__qualname__)
 
     def _read_whole(self, plain: Any, cls: type | None, hint: Any) -> Iterator[Reading]:
@@ -146,7 +146,7 @@ class KeyReader:
         if isinstance(plain, str):
             classes = (*WRITTEN_AS_TEXT, float) if base is object else (datetime,) if base is date else ()
             readings += [Reading(it.key, False) for cls in classes for it in self._declared(plain, cls, cls)]
-        for cls in self._classes_for(base, type(plain)):
+        for cls in self._classes_for(base, isinstance(plain, (list, dict))):
             # msgspec would pass over fields that the class lacks.
             exact = (it.key for it in self._declared(plain, cls, cls) if _load(_json.shown(it.key)) == plain)
             readings += [Reading(key, False) for key in exact]
