@@ -90,6 +90,7 @@ mod rows;
 mod service;
 mod serving;
 mod sorted;
+mod spelling;
 mod spot_check;
 mod station;
 mod step;

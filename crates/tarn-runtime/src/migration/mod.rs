@@ -69,7 +69,8 @@ fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malfo
         _ => wire::decode(packed.assignment)?,
     };
     let progress = match packed.format {
-        ..=23 => wire::decode::<format23::Progress>(packed.progress)?.into(),
+        ..24 => wire::decode::<format23::Progress>(packed.progress)?.into(),
+        24 | 25 => wire::decode::<format25::Progress>(packed.progress)?.into(),
         _ => wire::decode(packed.progress)?,
     };
     Ok((assignment, progress))

@@ -15,7 +15,7 @@ const COUNTED_AFTER: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Queue {
     /// Zero unless the first has waited for long.
-    input_bytes: u64,
+    pub input_bytes: u64,
     unsent_bytes: u64,
     record_bytes: u64,
 }
@@ -27,10 +27,6 @@ impl Queue {
         let (input_bytes, unsent_bytes) =
             (if is_behind { backlog.input_bytes as u64 } else { 0 }, backlog.unsent_bytes as u64);
         (input_bytes + unsent_bytes > 0).then_some(Queue { input_bytes, unsent_bytes, record_bytes })
-    }
-
-    pub fn is_behind(&self) -> bool {
-        self.input_bytes > 0
     }
 }
 

@@ -179,7 +179,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     fn inherit(&mut self, Bequest { memo, portion, state, .. }: Bequest<'_>) -> Result<()> {
         let ((former, had_started, dormant), early_times, boundary) = read_memo(memo)?;
         if let Some(boundary) = boundary {
-            self.boundary = Some(boundary.inherit(state, self.boundary.take(), portion.parallelism)?);
+            self.boundary = Some(boundary.inherit(state, self.boundary.take())?);
         }
         if self.time_of.is_some() && !self.has_made_up_times {
             let watermarks_us = Vec::from_iter(former.iter().flat_map(BTreeMap::values).map(|it| it.time_us));
