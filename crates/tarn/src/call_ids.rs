@@ -102,7 +102,7 @@ impl<T: Data, K: Data> Stream<T, K> {
                 let (hash, mut names) = (xxh3_128(&name), cx.map(NAMES));
                 let halves = ((hash >> 64) as u64, hash as u64);
                 if names.get(&halves).is_some() {
-                    let spelled = interpreter.as_ref().and_then(|it| it.spell_key(&name));
+                    let spelled = interpreter.as_ref().and_then(|it| Some(it.show_key(&name)?.to_string()));
                     return Err(second_record(&spelled.unwrap_or_else(|| crate::dead_letter::shown(&id).text)));
                 }
                 names.insert(&halves, &());
