@@ -125,7 +125,12 @@ class Job:
         watermarks: tuple[timedelta, timedelta | None, timedelta | None],
     ) -> object: ...
     def serve(
-        self, endpoint: tuple[str, str, bytes, timedelta | None, timedelta | None, bool], reader: Format, writer: Format
+        self,
+        endpoint: tuple[str, str, bytes, timedelta | None, timedelta | None, bool],
+        order: tuple[str | None, bool],
+        id_type: str | None,
+        reader: Format,
+        writer: Format,
     ) -> object: ...
     def key_encoding(self, name: str) -> None: ...
     def starting_offsets(self, stage: str, offsets: str) -> None: ...

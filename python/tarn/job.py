@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, Literal, NoReturn, TypeVar
 
 import msgspec
-from tarn import _ambient, _classes, _columns, _editing, _hints, _json, _keys, _native, _process, _sources, _vetting
+from tarn import _ambient, _classes, _columns, _editing, _endpoints, _hints, _json, _keys, _native, _process, _sources, _vetting
 from tarn._initial import Initial, Migration
 from tarn._succession import Succession
 from tarn._time import Duration, Time, to_micros, to_timedelta
@@ -71,6 +71,7 @@ class Job:
         self._default_versions: dict[str, int] = {}
         self._migrations: list[tuple[str, Migration]] = []
         self._formats: dict[tuple[str, str], Format[Any]] = {}
+        self._orders = _endpoints.Orders()
         self._models: list[Model[object]] = []
         self._services: list[AsyncService] = []
         self._on_start: list[Callable[[], Any]] = []
@@ -138,12 +139,18 @@ class Job:
         remember: Duration | None = None,
         id_field: str = "id",
         answered_by_streams: bool = False,
+        order_by: str | None = None,
+        unordered: bool = False,
     ) -> Stream[T]:
         """Serves `POST /serve/NAME`, and gives the requests. End their stream with `reply(name)`.
 
         A request is a JSON object whose `id_field` is a string or a number. One that does not fit the type `request` is
         refused, and never gets here. Each id comes through the stream once, and for the time `remember` (10 minutes)
-        every retry gets the same answer.
+        after it or its last retry, every retry gets the same answer.
+
+        Requests come to their first keyed stage in the order in which they were stored. After `key_by("card")` that is
+        each card's order. Where the key is a function or follows a `map`, all requests keep theirs, in one partition and
+        one task. To spread those, give `order_by` the field of their JSON that decides the key, or say `unordered`.
 
         A caller who has no committed answer by the `deadline` (1 s) gets the fields of `fallback`, with the id and
         `"fallback": true`. No caller may stop the job, so unless it has `dead_letters`, the stages that requests reach
@@ -152,13 +159,25 @@ class Job:
         An answer that comes of another source's record is a dead letter, since its id may equal a request's by chance.
         With `answered_by_streams` it answers that request, as when a request waits for a confirmation from a stream.
         """
+        if unordered and order_by is not None:
+            raise _native.PlanError(f'endpoint "{name}" has both order_by and unordered; take one of them out')
         format = self._formats["read", f"{name}-requests"] = Json(request)
-        self._names.update(f"{name}-{stage}" for stage in ("read", "admit", "dispatch", "answer"))
+        self._names.update(f"{name}-{stage}" for stage in ("read", "number", "admit", "dispatch", "reorder", "answer"))
         self._key_types |= {f"{name}-admit": str, f"{name}-answer": str}
         self._function(f"{name}-read", format.decode)
         waits, keeps = (None if it is None else to_timedelta(it) for it in (deadline, remember))
         endpoint = name, id_field, _json.encode({} if fallback is None else fallback), waits, keeps, answered_by_streams
-        return Stream(self, self._add(lambda job, _: job.serve(endpoint, format._reader(), format._writer())), request)
+        id_hint = _endpoints.id_hint(request, id_field)
+        if id_type := _endpoints.rewriting_type(id_hint):
+            self._key_checks[f"{name}-admit"] = _endpoints.StoredIds(name, id_hint)
+
+        def serve(job: _native.Job, _: object) -> object:
+            order = (order_by, not unordered) if unordered or order_by is not None else self._orders.of(name, request)
+            return job.serve(endpoint, order, id_type, format._reader(), format._writer())
+
+        index = self._add(serve)
+        self._orders.note_endpoint(name, index)
+        return Stream(self, index, request)
 
     def model(self, path: str | os.PathLike[str], load: Callable[[Path], T]) -> Model[T]:
         """Has each worker call `load(path)` as it starts. Processes whose files differ refuse each other."""

@@ -96,6 +96,15 @@ def test_other_code_at_the_same_version_is_held_against_an_earlier_releases_keys
         expect(counts, [], symptom=[1])
 
 
+@pytest.mark.parametrize("folder", [FIXTURES / "25.tar.xz"], indirect=True)
+def test_an_earlier_releases_ids_stand_under_a_type_that_rewrites_none_of_them(folder: Path) -> None:
+    changed = folder / JOB.name
+    changed.write_text(JOB.read_text().replace("    id: str\n", "    id: str | float\n"))
+    with start(folder, 2, job=changed) as launcher:
+        launcher.await_protection()
+        assert_answers(launcher, ALL)
+
+
 def test_a_saved_backfill_skips_just_what_it_has_counted(folder: Path) -> None:
     with start(folder, 3, "--dir", "live", "--from", "backfill") as launcher:
         launcher.await_protection()

@@ -17,7 +17,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::thread::{self, ThreadId};
 use std::time::{Duration, UNIX_EPOCH};
-use tarn::interpreter::{Hints, Interpreter, KeyType, Occasion, Place, StateCheck, fail_job};
+use tarn::interpreter::{Hints, IdType, Interpreter, KeyType, Occasion, Place, StateCheck, fail_job};
 use tarn::{Endpoint, KeyEncoding, OAuthToken, Watermarks};
 use tarn_runtime::{Arguments, Command, REFUSED_EXIT_CODE};
 
@@ -182,10 +182,12 @@ impl Job {
     }
 
     /// `endpoint` has the name, the id's field, the fallback's JSON, the deadline, the time to remember, and whether
-    /// streams may answer.
+    /// streams may answer. `order` has the field by which requests keep theirs, and whether they keep any.
     fn serve(
         &self,
         endpoint: (String, String, Vec<u8>, Option<Duration>, Option<Duration>, bool),
+        order: (Option<String>, bool),
+        id_type: Option<String>,
         reader: &Format,
         writer: &Format,
     ) -> PyResult<Stream> {
@@ -195,7 +197,12 @@ impl Job {
             Endpoint::new(&name).id_field(&id_field).fallback(fallback).answered_by_streams(answered_by_streams);
         let endpoint = deadline.into_iter().fold(endpoint, Endpoint::deadline);
         let endpoint = remember.into_iter().fold(endpoint, Endpoint::remember);
-        Ok(self.0.serve_with(endpoint, Reading(reader.clone(), None), Writing(writer.clone())).into())
+        let endpoint = match order {
+            (Some(field), _) => endpoint.order_by(&field),
+            (None, true) => endpoint,
+            (None, false) => endpoint.unordered(),
+        };
+        Ok(self.0.serve_with(endpoint, IdType(id_type), Reading(reader.clone(), None), Writing(writer.clone())).into())
     }
 
     fn key_encoding(&self, name: &str) -> PyResult<()> {

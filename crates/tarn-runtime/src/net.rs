@@ -3,7 +3,7 @@
 use crate::admission::upgrade::Successor;
 use crate::admission::{Identity, Store};
 use crate::amendment::Amendment;
-use crate::clock::Reading;
+use crate::clock::{Moved, Reading};
 use crate::job::{Job, outline};
 use crate::release::Release;
 use crate::status::{Delays, Excerpt, Load, Progress, Queue, TaskPosition};
@@ -120,6 +120,8 @@ pub(crate) enum ToWorker {
     /// The coordinator's clock, now and then, and before any order that follows a new choice of time.
     Clock(Reading),
     HoldInput(InputHold),
+    /// Follows each [`Clock`](ToWorker::Clock) once the job's time has been moved.
+    TimeMoved(Moved),
 }
 
 /// Has tasks take steps only for frames, so that none is in flight at the checkpoint that a savepoint is made of.
@@ -172,8 +174,8 @@ pub(crate) enum FromWorker {
     WantsCheckpoint(Tick),
     /// Its machine's clock has been set by this many microseconds, before the job has a time.
     ClockJumped(i64),
-    /// What its machine's own clock reads, in microseconds since 1970.
-    MachineTime(u64),
+    /// What its machine's own clock reads, in microseconds since 1970, and what it knows of moves of the job's time.
+    MachineTime(u64, Option<Moved>),
     /// This worker is about to end, and a stage is to blame.
     Lost {
         stage: String,

@@ -17,6 +17,7 @@ use tarn_runtime::program::DEFAULT_OF;
 
 pub use crate::encoding::fingerprint::{fingerprint_dictionaries, is_fingerprinter};
 pub use crate::encoding::is_sampling;
+pub use crate::serving::IdType;
 pub use crate::task::key_types::{KeyType, Map, vet_map_key};
 pub use tarn_runtime::program::Hints;
 

@@ -523,51 +523,261 @@ fn a_timer_that_sets_itself_again_answers_no_later_request_that_went_to_another_
     Ok(())
 }
 
+#[test]
+fn each_of_several_recurring_timers_may_answer_the_id_that_began_them_once_more() {
+    (2..5).for_each(|timers| (0..timers).for_each(|answering| expect_an_answer_once_more(timers, answering)));
+}
+
+#[test]
+fn a_caller_that_goes_on_retrying_is_scored_once_and_answered_however_long_a_stage_keeps_its_request() -> Outcome {
+    for seed in 0..8 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let delay = random.u32(15..200) * REMEMBER;
+        let (mut run, mut waited) = (TestRun::with_faults(dawdling(REMEMBER, delay), 2, seed)?, Duration::ZERO);
+        while visit(&mut run, 1, 2).is_fallback {
+            assert!(waited < delay, "seed {seed}: it is never answered");
+            // Up to the whole time for which an id is kept where stages can wait.
+            let pause = if random.bool() { random.u32(1..60) } else { random.u32(60..600) } * SECOND;
+            for _ in 0..4 {
+                run.advance(pause / 4);
+                run.step()?;
+            }
+            waited += pause;
+            if random.u8(..10) == 0 {
+                run = run.restart_as(dawdling(REMEMBER, delay), random.u32(1..4))?;
+            }
+        }
+        for _ in 0..30 {
+            run.advance(10 * REMEMBER);
+            run.step()?;
+        }
+        assert_eq!((run.written("scored"), run.rows()? < 20), (1, true), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_retry_keeps_the_answer_for_as_long_as_the_id() -> Outcome {
+    // The last retry comes at each phase of the minute, and the next at any time after it.
+    for (last_seconds, pause_seconds) in
+        (55..200).step_by(29).flat_map(|it| (0..330).step_by(11).map(move |at| (it, at)))
+    {
+        let mut run = TestRun::new(visits(), 2)?;
+        let first = visit(&mut run, 1, 2);
+        for seconds in [last_seconds / 2, last_seconds / 2] {
+            pass(&mut run, seconds * SECOND)?;
+            assert_eq!(visit(&mut run, 1, 2), first);
+        }
+        pass(&mut run, pause_seconds * SECOND)?;
+        let next = visit(&mut run, 1, 2);
+        assert!(next == first || pause_seconds > 115 && next.body["count"] == 2, "{pause_seconds}: {next:?}");
+    }
+    Ok(())
+}
+
+/// Lists the ids of each page in the order in which they reach its state. Page 0 fails before that.
+fn listing(endpoint: Endpoint) -> Job {
+    let job = Job::new("visits");
+    let listed = job
+        .serve::<Visit>(endpoint)
+        .try_map("open", |visit, _| if visit.page > 0 { Ok(visit) } else { Err("it has no page".into()) })
+        .key_by(|visit| visit.page)
+        .map_with_state("list", |visit, ids: &mut Vec<Id>, _| {
+            ids.push(visit.id.clone());
+            json!({"id": visit.id, "page": visit.page, "ids": ids})
+        });
+    listed.clone().sink("lists", Json);
+    listed.reply("visit");
+    job
+}
+
+#[test]
+fn each_key_gets_its_requests_in_the_order_of_the_store_among_retries_and_refusals() -> Outcome {
+    for seed in 0..16 {
+        let (mut random, is_by_page) = (fastrand::Rng::with_seed(seed), seed % 2 == 1);
+        let job = || listing(if is_by_page { Endpoint::new("visit").order_by("page") } else { Endpoint::new("visit") });
+        let (mut run, mut pages) = (TestRun::with_faults(job(), random.u32(2..6), seed)?, Vec::new());
+        let send = |run: &mut TestRun, page: u8, body: serde_json::Value, timestamp_ms| {
+            let request = Message::new(is_by_page.then_some(&[page]), body.to_string().as_bytes()).into();
+            run.send_message("visit-requests", &RawMessage { timestamp_ms, ..request });
+        };
+        // Only a task that has forgotten something finds a request stale.
+        visit(&mut run, "stale", 0);
+        pass(&mut run, 4 * REMEMBER)?;
+        for _ in 0..400 {
+            let (id, page) = (pages.len(), random.u8(..5));
+            let (old_id, old_page) = random.choice(pages.iter().copied().enumerate()).unwrap_or((id, page));
+            match random.u8(..40) {
+                0..=3 if id > 0 => send(&mut run, old_page, json!({"id": old_id, "page": old_page}), None),
+                4 if id > 0 => send(&mut run, old_page, json!({"id": old_id, "page": old_page, "other": 1}), None),
+                5 => send(&mut run, page, json!({"id": id, "page": "mistyped"}), None),
+                6 => send(&mut run, page, json!({"id": "stale", "page": page}), Some(1)),
+                7 => send(&mut run, page, json!("no request"), None),
+                8..=14 => run.step_unevenly()?,
+                15 => run.advance(random.u32(..3) * SECOND),
+                16 => run.cut().map(drop)?,
+                17 => run.crash()?,
+                18 if random.u8(..3) == 0 => run = run.restart_as(job(), random.u32(1..6))?,
+                _ => {
+                    pages.push(page);
+                    send(&mut run, page, json!({"id": id, "page": page}), None);
+                }
+            }
+        }
+        run.step()?;
+        let lists = run.take_text("lists").into_iter().map(|it| it.parse::<serde_json::Value>().unwrap());
+        let last_lists = BTreeMap::from_iter(lists.map(|it| (it["page"].to_string(), it["ids"].clone())));
+        for page in 1..5 {
+            let ids = Vec::from_iter((0..pages.len()).filter(|id| pages[*id] == page));
+            assert_eq!(last_lists[&page.to_string()], json!(ids), "seed {seed}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_id_with_another_key_is_refused_and_the_order_may_change_in_an_upgrade() -> Outcome {
+    let endpoint = || Endpoint::new("visit");
+    let mut run = TestRun::with_faults(listing(endpoint().unordered()), 3, 8)?;
+    let first = visit(&mut run, 0, 1);
+    for (id, next) in (1..).zip([endpoint().order_by("page"), endpoint(), endpoint().unordered()]) {
+        run = run.restart_as(listing(next), 3)?;
+        assert!((2..9).all(|page| visit(&mut run, 0, page).status == 409));
+        assert_eq!(visit(&mut run, 0, 1), first);
+        assert_eq!(visit(&mut run, id, 1).body["ids"], json!(Vec::from_iter(0..=id)));
+    }
+    Ok(())
+}
+
+#[test]
+fn only_requests_whose_order_counts_share_a_partition() {
+    use tarn_runtime::gateway::messages::Order;
+    let order_of = |job: Job| job.build().unwrap().endpoints().remove(0).order;
+    let stateless = Job::new("echo");
+    stateless.serve::<Visit>(Endpoint::new("visit")).map("same", |visit, _| visit).reply("visit");
+    assert_eq!([order_of(stateless), order_of(visits())], [Order::None, Order::Whole]);
+}
+
+#[test]
+fn a_request_that_is_lost_after_it_got_its_number_holds_up_no_other_for_good() -> Outcome {
+    /// Each decoding from bytes adds 1, and 101 cannot be encoded.
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Brittle {
+        id: u8,
+        #[serde(serialize_with = "write", deserialize_with = "read")]
+        wear: u8,
+    }
+    fn write<S: serde::Serializer>(wear: &u8, to: S) -> Result<S::Ok, S::Error> {
+        if *wear == 101 { Err(serde::ser::Error::custom("worn out")) } else { wear.serialize(to) }
+    }
+    fn read<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u8, D::Error> {
+        let is_json = from.is_human_readable();
+        u8::deserialize(from).map(|wear| wear + u8::from(wear == 100 && !is_json))
+    }
+    let job = Job::new("visits");
+    job.serve::<Brittle>(Endpoint::new("visit")).key_by(|_| ()).reply("visit");
+    let mut run = TestRun::new(job, 2)?;
+    for (id, wear) in [(1, 100), (2, 0)] {
+        run.request("visit", json!({"id": id, "wear": wear}).to_string())?;
+    }
+    pass(&mut run, 10 * SECOND)?;
+    assert_eq!((run.take_text("visit-replies"), reasons(&mut run).len()), (vec![r#"{"id":2,"wear":0}"#.into()], 1));
+    Ok(())
+}
+
+/// Counts requests whose id is an `I`.
+fn with_id<I: tarn::Data>() -> Job {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Counted<I> {
+        #[serde(default)]
+        count: u8,
+        id: I,
+    }
+    let job = Job::new("visits");
+    job.serve::<Counted<I>>(Endpoint::new("visit"))
+        .key_by(|_| ())
+        .map_with_state("count", |it, count: &mut u8, _| {
+            *count += 1;
+            Counted { count: *count, ..it }
+        })
+        .reply("visit");
+    job
+}
+
+#[test]
+fn an_upgrade_may_change_the_type_of_the_id_unless_either_rewrites_it() -> Outcome {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Wrapped<I>(I);
+    let (text, number) = (json!("ABCDEF00-0000-0000-0000-000000000000"), json!(7));
+    let types: [(fn() -> Job, _, _); 8] = [
+        (with_id::<String>, "as sent", &text),
+        (with_id::<Id>, "as sent", &text),
+        (with_id::<Wrapped<Option<String>>>, "as sent", &text),
+        (with_id::<u64>, "as sent", &number),
+        (with_id::<i32>, "as sent", &number),
+        (with_id::<uuid::Uuid>, "UUID", &text),
+        (with_id::<Wrapped<uuid::Uuid>>, "UUID", &text),
+        (with_id::<f64>, "float", &number),
+    ];
+    for ((old, old_kind, id), (new, new_kind, _)) in types.iter().flat_map(|old| types.iter().map(move |it| (old, it)))
+    {
+        let (mut run, body) = (TestRun::new(old(), 2)?, json!({"id": id}).to_string());
+        let first = run.request("visit", &body)?;
+        match run.restart_as(new(), 3) {
+            Ok(mut run) => assert_eq!((run.request("visit", &body)?, old_kind), (first, new_kind)),
+            Err(error) => assert!(old_kind != new_kind && error.to_string().contains("convert it in a map"), "{error}"),
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_plan_without_the_type_of_the_id_goes_by_the_layout_of_its_requests_or_asks() {
+    let verdict = |old: Job, new: Job| {
+        let mut plan = old.build().unwrap().plan(1);
+        plan.shapes.get_mut("visit-admit").unwrap().remove("the id").unwrap();
+        new.build().unwrap().heirs(&plan).err().unwrap_or_default()
+    };
+    let (text, uuid) = (with_id::<String>, with_id::<uuid::Uuid>);
+    assert_eq!([verdict(text(), text()), verdict(uuid(), uuid())], ["", ""]);
+    assert!(verdict(uuid(), text()).contains("was Uuid"));
+    assert!(verdict(text(), uuid()).contains("job.confirm_layouts(1)"));
+    let confirmed = uuid();
+    confirmed.version(1);
+    confirmed.confirm_layouts(1);
+    assert_eq!(verdict(text(), confirmed), "");
+}
+
+/// The job's code has named that id, and Tarn cannot tell a second answer from a first one.
+#[test]
+fn an_answer_that_another_request_releases_goes_to_the_request_that_has_its_id_then() -> Outcome {
+    let job = Job::new("visits");
+    job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER))
+        .filter("open", |visit, _| visit.page > 0)
+        .key_by(|_| ())
+        .map_with_state("repeat", |visit, first: &mut Option<Visit>, _| first.get_or_insert(visit).clone())
+        .reply("visit");
+    let mut run = TestRun::new(job, 1)?;
+    let first = visit(&mut run, 1, 5);
+    assert_eq!(visit(&mut run, 1, 0).status, 409);
+    pass(&mut run, 4 * REMEMBER)?;
+    assert!([(1, 0), (2, 6)].into_iter().all(|(id, page)| visit(&mut run, id, page).is_fallback));
+    assert_eq!(visit(&mut run, 1, 0), first);
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
     /// record-203.
     #[test]
     #[should_panic(expected = "it is scored again")]
-    fn a_request_that_a_stage_keeps_for_a_quarter_of_an_hour_is_scored_once() {
+    fn a_request_that_a_stage_keeps_while_its_caller_is_silent_for_a_quarter_of_an_hour_is_scored_once() {
         let mut run = TestRun::new(dawdling(REMEMBER, 15 * REMEMBER), 1).unwrap();
         for _ in 0..2 {
             visit(&mut run, 1, 2);
             pass(&mut run, 15 * REMEMBER).unwrap();
         }
         assert_eq!(run.written("scored"), 1, "it is scored again");
-    }
-
-    /// record-211.
-    #[test]
-    #[should_panic(expected = "it gets only the fallback")]
-    fn either_of_two_recurring_timers_may_answer_the_id_that_began_them_once_more() {
-        (0..2).for_each(|answering| expect_an_answer_once_more(2, answering));
-    }
-
-    /// record-207.
-    #[test]
-    #[should_panic(expected = "out of order")]
-    fn requests_that_wait_in_the_store_keep_their_order() {
-        let mut run = TestRun::new(visits(), 3).unwrap();
-        let sent_us = run.now_us();
-        (1..=10).for_each(|id| send_at(&mut run, sent_us, id));
-        assert!((1..=10).all(|id| visit(&mut run, id, 2).body["count"] == id), "out of order");
-    }
-
-    #[test]
-    #[should_panic(expected = "it has the first one's answer")]
-    fn a_second_answer_that_another_request_releases_goes_to_no_later_request() {
-        let job = Job::new("visits");
-        job.serve::<Visit>(Endpoint::new("visit").remember(REMEMBER))
-            .filter("open", |visit, _| visit.page > 0)
-            .key_by(|_| ())
-            .map_with_state("repeat", |visit, first: &mut Option<Visit>, _| first.get_or_insert(visit).clone())
-            .reply("visit");
-        let mut run = TestRun::new(job, 1).unwrap();
-        visit(&mut run, 1, 5);
-        pass(&mut run, 4 * REMEMBER).unwrap();
-        [(1, 0), (2, 6)].into_iter().for_each(|(id, page)| drop(visit(&mut run, id, page)));
-        assert!(visit(&mut run, 1, 0).is_fallback, "it has the first one's answer");
     }
 }

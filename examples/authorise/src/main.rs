@@ -36,6 +36,7 @@ fn decide(Featured { record: payment, features }: Featured<Payment>) -> Answer {
 fn authorise() -> Job {
     let job = Job::new("authorise");
     let endpoint = Endpoint::new("authorise")
+        .order_by("card")
         .deadline(Duration::from_millis(100))
         .fallback(serde_json::json!({"decision": "approve"}));
     let features = Features::over(["1h", "1d", "30d"])

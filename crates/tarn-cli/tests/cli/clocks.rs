@@ -122,15 +122,46 @@ fn the_job_s_time_moves_no_further_than_the_brokers_have_come() {
     assert!(said.len() == 3 && said.contains(&"rang 30".into()), "{said:?}");
 }
 
+fn set_clocks(dir: &TempDir, offset: &str) {
+    fs::write(dir.path().join("draft"), offset).unwrap();
+    fs::rename(dir.path().join("draft"), dir.path().join("offset")).unwrap();
+}
+
 #[test]
-fn a_job_whose_time_is_left_ahead_by_a_clock_that_was_wrong_says_so() {
+fn a_job_fails_once_the_clocks_that_moved_its_time_have_gone_back_and_a_restart_mends_it() {
     let dir = TempDir::new().unwrap();
     let (launcher, jump) = an_hour_behind(&dir, "");
+    let said = |launcher: &Launcher| outcome(&mut launcher.tarn("tail alarms --no-follow"), "").unwrap();
+    let set_alarm = |launcher: &Launcher, minutes: u32| {
+        outcome(&mut launcher.tarn("send minutes"), &format!("{{\"key\": \"k\", \"value\": {minutes}}}\n")).unwrap();
+    };
+    set_alarm(&launcher, 90);
+    eventually("it is set", || said(&launcher).contains("set 90").then_some(()));
     jump();
-    let logs = || ["coordinator-1.log", "coordinator-2.log"].map(|log| fs::read_to_string(dir.path().join(log)));
-    eventually("the time moves", || logs().into_iter().flatten().find(|log| log.contains("moves forward")));
-    fs::write(dir.path().join("draft"), "-1h").unwrap();
-    fs::rename(dir.path().join("draft"), dir.path().join("offset")).unwrap();
+    eventually("the time moves", || said(&launcher).contains("rang 90").then_some(()));
+    // The next leader did not make the move.
+    let status = launcher.status();
+    let leader = status["coordinators"].as_array().unwrap().iter().find(|it| it["leader"] == true).unwrap();
+    set_clocks(&dir, "-1h");
+    signal(leader["pid"].as_u64().unwrap() as u32, Signal::KILL);
+    let error = launcher.await_state("failed")["error"].to_string();
+    assert!(error.contains("have since gone back") && error.contains("End all the job's processes"), "{error}");
+    set_alarm(&launcher, 0);
+    launcher.kill();
+
+    let (launcher, _) = an_hour_behind(&dir, "");
+    eventually("it goes on", || said(&launcher).contains("rang 0").then_some(()));
+    assert_eq!(said(&launcher).lines().count(), 4);
+}
+
+#[test]
+fn clocks_that_only_fall_behind_give_a_warning() {
+    let dir = TempDir::new().unwrap();
+    let (launcher, _) = an_hour_behind(&dir, "");
+    set_clocks(&dir, "-3h");
     let warnings = || launcher.status()["warnings"].to_string();
     eventually("it says so", || warnings().contains("ahead of most hosts' clocks").then_some(()));
+    outcome(&mut launcher.tarn("send minutes"), "{\"key\": \"k\", \"value\": 0}\n").unwrap();
+    launcher.await_output("alarms", |said| said.len() == 2);
+    assert_eq!(launcher.status()["state"], "running");
 }

@@ -118,6 +118,26 @@ fn retries_get_one_answer_through_other_gateways_a_fallback_an_upgrade_and_a_res
 }
 
 #[test]
+fn requests_that_two_gateways_stored_for_a_paused_job_keep_their_order() {
+    let dir = TempDir::new().unwrap();
+    let launcher = launch(&dir, "--parallelism 3 --partitions 3");
+    let gateway = Gateway::beside(&dir, "");
+    let urls = [&launcher.url, &gateway.url];
+    urls.iter().zip(100..).for_each(|(url, id)| drop(visit_with(url, &[], id, "elsewhere")));
+    let pids = launcher.pids();
+
+    strikes::pause(&pids);
+    for (id, url) in (1..=12).zip(urls.iter().cycle()) {
+        let body = json!({"id": id, "page": "home"}).to_string();
+        let curl = ["--silent", "--include", "-H", "Tarn-Deadline: 20ms", "-d", &body, &format!("{url}/serve/visit")];
+        let head = || String::from_utf8(Command::new("curl").args(curl).output().unwrap().stdout).unwrap();
+        eventually("it is stored", || head().contains("tarn-fallback: stored").then_some(()));
+    }
+    pids.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    (1..=12).for_each(|id| assert_eq!(visit(&gateway.url, id)["count"], id));
+}
+
+#[test]
 fn a_gateway_needs_tokens_and_encryption_and_the_serve_token_only_serves() {
     let (dir, [admin, read, serve]) = (TempDir::new().unwrap(), ["a", "r", "s"].map(|letter| letter.repeat(16)));
     let off_loopback = |flags: &str, remedy: &str| {

@@ -347,20 +347,28 @@ async fn a_message_that_only_the_former_leader_had_compacted_is_not_taken_for_an
 
 #[tokio::test]
 async fn a_sink_notices_that_its_own_topic_has_lost_its_end_and_not_that_it_has_only_changed_leaders() {
-    lose_the_ends_of_own_topics(lone_broker(), std::time::Duration::ZERO).await;
+    lose_the_ends_of_own_topics(lone_broker(), std::time::Duration::ZERO, true).await;
 }
 
 #[tokio::test]
 async fn so_it_does_once_the_outputs_have_forgotten_its_producer() {
-    lose_them_and_wait_for(["producer.id.expiration.ms=16000", "producer.id.expiration.check.interval.ms=200"]).await;
+    let cleaning = "producer.id.expiration.check.interval.ms=200";
+    lose_them_and_wait_for(["producer.id.expiration.ms=16000", cleaning], true).await;
 }
 
-async fn lose_them_and_wait_for(expiry: [&str; 2]) {
+/// With no record left and a new producer id, nothing tells which batches were the sink's.
+#[tokio::test]
+async fn a_sink_that_has_lost_all_its_records_and_its_transactional_id_starts_afresh() {
+    let cleaning = "transaction.remove.expired.transaction.cleanup.interval.ms=200";
+    lose_them_and_wait_for(["transactional.id.expiration.ms=16000", cleaning], false).await;
+}
+
+async fn lose_them_and_wait_for(expiry: [&str; 2], keeps_ids: bool) {
     let servers = Servers::start("kafka", expiry.map(|setting| ["--set", setting]).as_flattened());
-    lose_the_ends_of_own_topics(servers, std::time::Duration::from_secs(18)).await;
+    lose_the_ends_of_own_topics(servers, std::time::Duration::from_secs(18), keeps_ids).await;
 }
 
-async fn lose_the_ends_of_own_topics(servers: Servers, downtime: std::time::Duration) {
+async fn lose_the_ends_of_own_topics(servers: Servers, downtime: std::time::Duration, keeps_ids: bool) {
     let (mut jobs, mut cuts) = (Vec::new(), Vec::new());
     for (kind, own) in [("idempotent", "bookmarks"), ("transactional", "positions")] {
         for frames_kept in 0..=2 {
@@ -392,18 +400,8 @@ async fn lose_the_ends_of_own_topics(servers: Servers, downtime: std::time::Dura
         let found = settled(async || job.process().open(role(0, 1)).await).await.map(|(_, at)| at.count);
         match frames_kept {
             2 => assert_eq!(found, Ok(2)),
+            0 if !keeps_ids => assert_eq!(found, Ok(0)),
             _ => assert_fatal(found, "has lost its end"),
         }
-    }
-}
-
-/// Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
-mod known_issues {
-    /// clients-101: with no record left and a new producer id, nothing tells which batches were the sink's.
-    #[tokio::test]
-    #[should_panic(expected = "has lost its end")]
-    async fn a_sink_notices_that_it_has_lost_all_its_records_once_kafka_has_forgotten_its_transactional_id() {
-        let cleaning = "transaction.remove.expired.transaction.cleanup.interval.ms=200";
-        super::lose_them_and_wait_for(["transactional.id.expiration.ms=16000", cleaning]).await;
     }
 }

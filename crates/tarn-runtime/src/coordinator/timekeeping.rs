@@ -1,6 +1,7 @@
 //! The leader moves the job's time forward when most hosts, and the brokers if there are any, have left it behind.
 //!
 //! No process can tell a pause of all the job's virtual machines from a jump of all their clocks, so both move the time.
+//! But if those clocks then go back, the job knows that its time is wrong. Since that never moves back, the job fails.
 
 use super::Process;
 use crate::clock::{AGREEMENT_US, Lead};
@@ -40,7 +41,11 @@ pub(super) async fn keep_up(process: Arc<Process>, instance: Instance) {
         sleep(INTERVAL).await;
         let [hosts_lead_us, job_lead_us] = count(&process).unwrap_or_default();
         let Some(hosts_lead_us) = hosts_lead_us else {
-            _warning = job_lead_us.filter(|lead_us| *lead_us > WARNED_LEAD_US).map(|lead_us| {
+            let job_lead_us = job_lead_us.filter(|lead_us| *lead_us > WARNED_LEAD_US);
+            if let Some(lead_us) = job_lead_us.filter(|lead_us| process.clock.owes_to_moves(*lead_us)) {
+                fail_unless_brokers_agree(&process, &instance, lead_us).await;
+            }
+            _warning = job_lead_us.map(|lead_us| {
                 warn_while_kept(format!(
                     "the job's time is {} s ahead of most hosts' clocks, and never moves back, so stages read that time, and \
                      timers may have fired early. If the clocks are right, end all the job's processes and start it again",
@@ -50,10 +55,7 @@ pub(super) async fn keep_up(process: Arc<Process>, instance: Instance) {
             continue;
         };
         let asked_us = process.clock.unix_us();
-        let brokers_us = match &instance.stores.kafka {
-            Some(kafka) => timeout(PATIENCE, kafka.unix_us()).await.ok().and_then(Result::ok),
-            None => Some(u64::MAX),
-        };
+        let brokers_us = brokers_us(&instance, u64::MAX).await;
         let (Some(brokers_us), now_us) = (brokers_us, process.clock.unix_us()) else { continue };
         let reached_us = brokers_us.min(now_us + hosts_lead_us);
         if reached_us > now_us + AGREEMENT_US {
@@ -66,6 +68,29 @@ pub(super) async fn keep_up(process: Arc<Process>, instance: Instance) {
                 hosts_lead_us / 1_000_000
             )));
         }
+    }
+}
+
+/// The hosts have taken back `lead_us` of the time's moves. Where the brokers had a say in those, they must have too.
+async fn fail_unless_brokers_agree(process: &Process, instance: &Instance, lead_us: u64) {
+    let asked_us = process.clock.unix_us();
+    if brokers_us(instance, 0).await.is_some_and(|brokers_us| brokers_us.saturating_add(WARNED_LEAD_US) < asked_us) {
+        process.wrong_time.get_or_init(|| {
+            format!(
+                "the job's time followed most hosts' clocks forward, and those have since gone back by {} s. Stages would \
+                 read a time that is so far ahead, and timers may have fired early. End all the job's processes, since an \
+                 upgrade would keep that time, and start it again",
+                lead_us / 1_000_000
+            )
+        });
+    }
+}
+
+/// Gives nothing if they do not answer, and `otherwise_us` if there are none.
+async fn brokers_us(instance: &Instance, otherwise_us: u64) -> Option<u64> {
+    match &instance.stores.kafka {
+        Some(kafka) => timeout(PATIENCE, kafka.unix_us()).await.ok()?.ok(),
+        None => Some(otherwise_us),
     }
 }
 

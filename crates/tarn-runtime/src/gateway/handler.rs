@@ -75,7 +75,7 @@ async fn answer(served: &Served, line: &Line, head: &Parts, body: Body) -> Resul
     let received = crate::http::body::receive(body, REQUEST_BYTES_MAX, &line.room, OVERHEAD_BYTES).await;
     let (body, room) = received.map_err(|refusal| Refusal(refusal.0, refusal.1))?;
     let deadline = head.headers.get(DEADLINE_HEADER).map_or(Ok(served.deadline), parse_deadline)?;
-    let identity = Identity::of(&body, &served.id_field).map_err(Refusal::invalid)?;
+    let identity = Identity::of(&body, &served.id_field, &served.order).map_err(Refusal::invalid)?;
     let (id, request) = (identity.id.clone(), Request { identity, body, _room: room });
     // One caller's short deadline must not make the job look overloaded to the rest.
     let mut call = line.call(request, deadline.max(served.deadline), callers_max).map_err(Refusal::overloaded)?;

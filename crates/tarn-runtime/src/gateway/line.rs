@@ -226,7 +226,7 @@ impl Shared {
             let messages = Vec::from_iter(requests.iter().zip(&headers).map(|((request, sent_us), headers)| Message {
                 timestamp_ms: Some(sent_us / 1000),
                 headers: Headers::from_encoded(headers),
-                ..Message::new(Some(request.identity.id.as_bytes()), &request.body)
+                ..Message::new(Some(request.identity.key.as_bytes()), &request.body)
             }));
             match persist("append requests", || self.exchange.send(&self.requests, &messages)).await {
                 Ok(()) => are_stored.store(true, Relaxed),

@@ -22,6 +22,8 @@ pub const SENT_HEADER: &str = "tarn-sent";
 pub const MADE_HEADER: &str = "tarn-made";
 
 const ID_BYTES_MAX: usize = 1024;
+/// The message key of the requests that no field tells apart.
+const SHARED_KEY: &str = "all";
 const DEPTH_MAX: usize = 64;
 /// From here on, a float stands for several whole numbers.
 const EXACT_FLOAT_MAX: f64 = (1u64 << 53) as f64;
@@ -44,6 +46,41 @@ impl From<Digest> for u128 {
     }
 }
 
+/// Which of an endpoint's requests reach the job's stages in the order in which they were stored.
+///
+/// Those that do have one message key, and so one partition.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// No two.
+    #[default]
+    None,
+    /// Those that have the same value in this field.
+    By(String),
+    /// All.
+    Whole,
+}
+
+impl Order {
+    /// Requests that share a key without need only keep an order that nobody has asked for. So the spellings that a type may
+    /// read as one value have one key, as do `7` and `7.0`, or a UUID in either case and with or without its dashes.
+    fn key_among(&self, fields: &Fields<'_>, id: &str) -> String {
+        let value = match self {
+            Order::None => return id.to_owned(),
+            Order::By(field) => field_among(fields, field).and_then(|json| serde_json::from_str(json).ok()),
+            Order::Whole => None,
+        };
+        let mut key = match value {
+            Some(Value::String(text)) => text,
+            Some(Value::Number(number)) => number.as_f64().unwrap_or_default().to_string(),
+            _ => SHARED_KEY.to_owned(),
+        };
+        key.make_ascii_lowercase();
+        key.retain(|letter| letter != '-');
+        key.truncate(key.floor_char_boundary(ID_BYTES_MAX));
+        if key.is_empty() { SHARED_KEY.to_owned() } else { key }
+    }
+}
+
 /// What tells a request from all others.
 #[derive(Debug, PartialEq)]
 pub struct Identity {
@@ -51,23 +88,33 @@ pub struct Identity {
     pub id: String,
     /// Of its whole body.
     pub digest: Digest,
+    /// What it shares with the requests among which it keeps its [order](Order).
+    pub key: String,
 }
 
 impl Identity {
     /// Reads a request's body, or tells its sender what is wrong with it.
-    pub fn of(body: &[u8], id_field: &str) -> Result<Identity, String> {
+    pub fn of(body: &[u8], id_field: &str, order: &Order) -> Result<Identity, String> {
         let fields = fields_of(without_byte_order_mark(body))?;
         let (id, mut canonical) = (id_among(&fields, id_field)?, Vec::with_capacity(2 * body.len()));
         put_fields(&fields, DEPTH_MAX, &mut canonical).map_err(|error| format!("the body cannot be read: {error}"))?;
         let hash = digest(&SHA256, &canonical);
         let half = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
-        Ok(Identity { id, digest: u128::from_be_bytes(*half).into() })
+        Ok(Identity { key: order.key_among(&fields, &id), id, digest: u128::from_be_bytes(*half).into() })
     }
 }
 
 /// The JSON of the id in a JSON object.
 pub fn id_in(object: &[u8], id_field: &str) -> Result<String, String> {
     id_among(&fields_of(object)?, id_field)
+}
+
+/// The same, and the object's [key](Identity::key).
+pub fn id_and_key_in(object: &[u8], id_field: &str, order: &Order) -> Result<(String, String), String> {
+    let fields = fields_of(object)?;
+    let id = id_among(&fields, id_field)?;
+    let key = order.key_among(&fields, &id);
+    Ok((id, key))
 }
 
 /// The JSON of an id, in one form for all ways to write it.
@@ -97,10 +144,14 @@ fn fields_of(json: &[u8]) -> Result<Fields<'_>, String> {
     })
 }
 
+fn field_among<'a>(fields: &Fields<'a>, field: &str) -> Option<&'a str> {
+    fields.iter().find(|(name, _)| name.0 == field).map(|(_, value)| value.get())
+}
+
 fn id_among(fields: &Fields<'_>, id_field: &str) -> Result<String, String> {
     let missing = || format!("missing field `{id_field}`, which must have the request's id, as a string or a number");
-    let (_, id) = fields.iter().find(|(name, _)| name.0 == id_field).ok_or_else(missing)?;
-    let id = serde_json::from_str(id.get()).map_err(|error| error.to_string());
+    let id =
+        serde_json::from_str(field_among(fields, id_field).ok_or_else(missing)?).map_err(|error| error.to_string());
     id.and_then(|id| id_json(&id)).map_err(|why| format!("field `{id_field}`: {why}"))
 }
 
@@ -239,7 +290,21 @@ mod tests {
     use tarn_fuzz::Fuzz;
 
     fn identity(body: &str) -> Result<Identity, String> {
-        Identity::of(body.as_bytes(), "id")
+        Identity::of(body.as_bytes(), "id", &Order::By("card".into()))
+    }
+
+    #[test]
+    fn the_spellings_of_one_value_have_one_key() {
+        let groups = [
+            &[r#""ab-cd""#, r#""ABCD""#, r#""\u0061bcd""#][..],
+            &["7", "7.0", "7e0", r#""7""#],
+            &["8"],
+            &["null", r#""""#, "[1]", r#"{"a":1}"#, r#""\ud800""#],
+        ];
+        let key_of = |value: &&str| identity(&format!(r#"{{"id":1,"card":{value}}}"#)).unwrap().key;
+        let keys = groups.map(|values| Vec::from_iter(values.iter().map(key_of)));
+        assert!(keys.iter().zip(["abcd", "7", "8", SHARED_KEY]).all(|(keys, key)| keys.iter().all(|it| it == key)));
+        assert_eq!(identity(r#"{"id":1}"#).unwrap().key, SHARED_KEY);
     }
 
     #[test]
@@ -284,7 +349,7 @@ mod tests {
     fn fuzz_requests_and_labels() {
         Fuzz::new("requests")
             .examples([r#"{"id":"a\n","b":[1.5,{"c":null}]}"#])
-            .run(|it| Identity::of(it, "id").is_ok());
+            .run(|it| Identity::of(it, "id", &Order::By("b".into())).is_ok());
         Fuzz::new("labels of replies").examples(["0123abcd answered job"]).run(|it| Label::parse(it).is_some());
         Fuzz::new("what gateways have missed").examples(["12 0"]).run(|it| Missed::parse(it).is_some());
     }

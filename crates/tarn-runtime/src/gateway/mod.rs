@@ -44,6 +44,9 @@ pub struct Served {
     pub replies: String,
     /// The field of a request, and of its answer, that has the id.
     pub id_field: String,
+    /// Which requests go to one partition.
+    #[serde(default)]
+    pub order: messages::Order,
     /// How long a caller waits for the answer.
     pub deadline: Duration,
     /// What the caller gets after that.

@@ -298,7 +298,7 @@ impl<K, S: Data + Default> Memory<K, S> {
                 self.new_timers.clear();
             }
             if self.may_answer(tag) && !self.new_timers.is_empty() {
-                recurring::note_timer(step, self.slot, tag)?;
+                recurring::note_timers(step, self.slot, tag, self.salt, self.new_timers.len())?;
             }
             let own = step.station;
             output.emit_all(step, tag, records, |step| self.close(step, tag, time_us)).map(|()| step.enter(own))

@@ -5,6 +5,7 @@ use crate::time::micros;
 use serde::Serialize;
 use serde_json::{Map, Value};
 use std::time::Duration;
+use tarn_runtime::gateway::messages::Order;
 use tarn_runtime::gateway::{DEADLINE_MAX, Served};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub struct Endpoint {
     name: String,
     id_field: String,
+    order: Order,
     deadline: Duration,
     /// Unless it is no JSON object.
     fallback: Option<Map<String, Value>>,
@@ -27,6 +29,7 @@ impl Endpoint {
         Endpoint {
             name: name.to_owned(),
             id_field: "id".to_owned(),
+            order: Order::Whole,
             deadline: Duration::from_secs(1),
             fallback: Some(Map::new()),
             remember: Duration::from_mins(10),
@@ -44,7 +47,7 @@ impl Endpoint {
         Endpoint { fallback: serde_json::to_value(fallback).and_then(serde_json::from_value).ok(), ..self }
     }
 
-    /// For how long after a request a retry gets the same answer: ten minutes by default. Answers are state for that long.
+    /// For how long after a request or its last retry a retry gets the same answer: ten minutes by default. Answers are state for that long.
     pub fn remember(self, remember: Duration) -> Endpoint {
         Endpoint { remember, ..self }
     }
@@ -52,6 +55,19 @@ impl Endpoint {
     /// The field of a request, and of its answer, that has the id. By default it is `id`.
     pub fn id_field(self, field: &str) -> Endpoint {
         Endpoint { id_field: field.to_owned(), ..self }
+    }
+
+    /// Keeps the order only among the requests that have the same value in this field of their JSON, such as a card's.
+    ///
+    /// By default all requests come to the job's keyed stages in the order in which they were stored. They then share one
+    /// partition, and one task runs the stages before the first `key_by`. This spreads that work.
+    pub fn order_by(self, field: &str) -> Endpoint {
+        Endpoint { order: Order::By(field.to_owned()), ..self }
+    }
+
+    /// Lets requests that are under way together come to the job's stages in any order, which saves a shuffle.
+    pub fn unordered(self) -> Endpoint {
+        Endpoint { order: Order::None, ..self }
     }
 
     /// Whether what the job makes of another source's record may answer the request that has its id, as when a request
@@ -86,8 +102,9 @@ impl Endpoint {
     }
 
     pub(super) fn into_served(self) -> Served {
-        let Endpoint { name, id_field, deadline, fallback, .. } = self;
+        let Endpoint { name, id_field, order, deadline, fallback, .. } = self;
         let (requests, replies) = (format!("{name}-requests"), format!("{name}-replies"));
-        Served { name, requests, replies, id_field, deadline, fallback: fallback.unwrap_or_default(), is_shadow: false }
+        let fallback = fallback.unwrap_or_default();
+        Served { name, requests, replies, id_field, order, deadline, fallback, is_shadow: false }
     }
 }

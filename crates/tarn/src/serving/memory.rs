@@ -10,7 +10,11 @@
 //! `remember` counts from a request's scoring, of which the first stage hears nothing. So an id has two timers. The first fires
 //! a minute after the admission or, after an outage, once the job runs again. The second is dated with that moment, and counts
 //! from it by whatever settings the job has when it fires.
+//!
+//! A retry replaces the second timer by one that is dated a minute ahead. So an id is kept for as long as its caller asks,
+//! whatever keeps its request waiting, and costs at most one timer a minute.
 
+use super::turns::{Passed, Turn};
 use crate::interpreter::fail_record;
 use crate::lineage::Cause;
 use crate::{Either, Timer, TimerContext};
@@ -28,6 +32,8 @@ const SCORING_US: u64 = TRANSIT_US / 2;
 const SKEW_US: u64 = 1_000_000;
 /// How much longer a request is kept that a stage may have kept waiting, and one that is still unanswered.
 const OVERDUE_US: u64 = 600_000_000 - TRANSIT_US;
+/// How much longer the last stage keeps an id than the first. If it forgot first, retries would renew an id that has no answer.
+const OUTLIVING_US: u64 = SCORING_US;
 /// An id that is used again and again would otherwise gather the late answers of all its requests.
 const EARLY_ANSWERS_MAX: usize = 8;
 
@@ -50,6 +56,7 @@ pub struct Request<T> {
     pub sent_us: u64,
     /// What its gateway says of earlier callers.
     pub missed: Option<Missed>,
+    pub turn: Turn,
     /// Or why the body is no `T`.
     pub record: Result<T, String>,
 }
@@ -66,6 +73,8 @@ pub enum Event {
     /// This request has gone to the job's stages.
     Admitted(Seen),
     Retried(Digest),
+    /// The same, and the first stage keeps its id for longer.
+    Renewed(Digest),
     Refused(Reply),
     /// From the job's stages, as JSON.
     Answer(String),
@@ -125,7 +134,7 @@ struct Early {
 #[serde(rename_all = "snake_case")]
 pub enum Decision<T> {
     Letter(Letter),
-    Admitted(T),
+    Passed(Passed<T>),
     /// It may be the retry of a request that has been forgotten.
     Stale(T),
 }
@@ -133,7 +142,8 @@ pub enum Decision<T> {
 impl Rules {
     pub fn admit<T>(
         self,
-        Request { id, digest, sent_us, record, .. }: Request<T>,
+        may_wait: bool,
+        Request { id, digest, sent_us, turn, record, .. }: Request<T>,
         state: &mut Admission,
         cx: Cx,
     ) -> impl Iterator<Item = Decision<T>> + use<T> {
@@ -142,28 +152,45 @@ impl Rules {
         // The same body is a retry for as long as its id is kept, since its stamp may be wrong.
         let earlier =
             state.request.filter(|earlier| earlier.digest == digest || sent_us.min(cx.now_us()) <= earlier.until_us);
-        let (event, decision) = match (earlier, record) {
+        let (kept_us, mut stale) = (self.kept_us(may_wait), None);
+        let (event, record) = match (earlier, record) {
             // Even if this version of the job could not read it.
-            (Some(earlier), _) if earlier.digest == digest => (Event::Retried(digest), None),
+            (Some(earlier), _) if earlier.digest == digest => {
+                if earlier.is_first_timer(state.forget_at_us) || state.forget_at_us >= cx.now_us() + kept_us {
+                    (Event::Retried(digest), None)
+                } else {
+                    renew(kept_us, &mut state.forget_at_us, cx);
+                    (Event::Renewed(digest), None)
+                }
+            }
             (_, Err(why)) => (refusal(Verdict::Invalid, error_json(&why)), None),
             (Some(_), Ok(_)) => (refusal(Verdict::Conflict, conflict(&id)), None),
             (None, Ok(record)) if sent_us.saturating_add(TRANSIT_US) <= cx.progress.fired_us.min(cx.now_us()) => {
-                (refusal(Verdict::Stale, error_json(STALE_REASON)), Some(Decision::Stale(record)))
+                stale = Some(Decision::Stale(record));
+                (refusal(Verdict::Stale, error_json(STALE_REASON)), None)
             }
             (None, Ok(record)) => {
                 let seen = *state.request.insert(Seen { digest, until_us: cx.now_us() + self.remember_us });
                 keep_until(cx.now_us() + SCORING_US, &mut state.forget_at_us, cx);
                 cx.cause = self.cause_of(&id, seen);
-                (Event::Admitted(seen), Some(Decision::Admitted(record)))
+                (Event::Admitted(seen), Some(record))
             }
         };
-        std::iter::once(Decision::Letter(Letter { id, event })).chain(decision)
+        // The ids of lookups' calls come of a record's place here, so an admitted one must stay the second.
+        let passed = Passed::of(turn, &id, record).map(Decision::Passed);
+        std::iter::once(Decision::Letter(Letter { id, event })).chain(passed).chain(stale)
     }
 
-    pub fn answer(self, Letter { id, event }: Letter, state: &mut Outcome, cx: Cx) -> Option<Reply> {
+    pub fn answer(self, may_wait: bool, Letter { id, event }: Letter, state: &mut Outcome, cx: Cx) -> Option<Reply> {
         let verdict = match event {
             Event::Refused(reply) => return Some(reply),
             Event::Retried(digest) => (state.request?.digest == digest).then_some(Verdict::Repeated)?,
+            Event::Renewed(digest) => {
+                state.request.filter(|request| request.digest == digest)?;
+                state.is_overdue = false;
+                renew(self.kept_us(may_wait) + OUTLIVING_US, &mut state.forget_at_us, cx);
+                Verdict::Repeated
+            }
             Event::Admitted(request) => {
                 self.note_admission(&id, request, state, cx);
                 Verdict::Answered
@@ -238,6 +265,18 @@ impl Rules {
     }
 }
 
+impl Seen {
+    /// The timers of stored formats up to 23 count as first ones too.
+    fn is_first_timer(self, due_us: u64) -> bool {
+        due_us < self.least_us()
+    }
+
+    /// Until when it is kept, whatever the settings have become.
+    fn least_us(self) -> u64 {
+        self.until_us + TRANSIT_US
+    }
+}
+
 impl Outcome {
     /// Stored formats up to 23 had one bare answer here. No letter is on its way in a stopped job, so that is for nobody.
     fn early(&self) -> Vec<Early> {
@@ -250,10 +289,10 @@ impl Outcome {
     }
 }
 
-pub fn dispatch<T>(decision: Decision<T>) -> Either<Letter, T> {
+pub fn dispatch<T>(decision: Decision<T>) -> Either<Letter, Passed<T>> {
     match decision {
         Decision::Letter(letter) => Either::Left(letter),
-        Decision::Admitted(record) => Either::Right(record),
+        Decision::Passed(passed) => Either::Right(passed),
         Decision::Stale(_) => fail_record(STALE_REASON.to_owned()),
     }
 }
@@ -266,7 +305,7 @@ pub fn forget_request<T>(kept_us: u64, state: &mut Admission, cx: Cx) -> Option<
 }
 
 pub fn forget_answer(kept_us: u64, state: &mut Outcome, cx: Cx) -> Option<Reply> {
-    if is_time_to_forget(kept_us, state.request, &mut state.forget_at_us, cx) {
+    if is_time_to_forget(kept_us + OUTLIVING_US, state.request, &mut state.forget_at_us, cx) {
         if state.request.is_some() && (state.answer.is_none() || state.is_ambiguous) && !state.is_overdue {
             state.is_overdue = true;
             keep_until(cx.now_us() + OVERDUE_US, &mut state.forget_at_us, cx);
@@ -292,16 +331,21 @@ fn keep_until(time_us: u64, forget_at_us: &mut u64, cx: Cx) {
     }
 }
 
+fn renew(kept_us: u64, forget_at_us: &mut u64, cx: Cx) {
+    let date_us = cx.now_us() + SCORING_US;
+    keep_until(date_us + kept_us, forget_at_us, cx);
+    cx.time_us = date_us;
+}
+
 fn is_time_to_forget(kept_us: u64, request: Option<Seen>, forget_at_us: &mut u64, cx: Cx) -> bool {
     if cx.timer() != Some(Timer::ProcessingTime(*forget_at_us)) {
         return false;
     }
-    let Some(least_us) = request.map(|it| it.until_us + TRANSIT_US) else { return true };
-    // The timers of stored formats up to 23 count as first ones too.
-    if *forget_at_us < least_us {
+    let Some(request) = request else { return true };
+    if request.is_first_timer(*forget_at_us) {
         cx.time_us = cx.now_us();
     }
-    let due_us = least_us.max(cx.time_us.saturating_add(kept_us));
+    let due_us = request.least_us().max(cx.time_us.saturating_add(kept_us));
     let is_due = due_us <= *forget_at_us;
     if !is_due {
         keep_until(due_us, forget_at_us, cx);

@@ -1,19 +1,24 @@
 //! Request and reply: the stages that [`Job::serve`] and [`Stream::reply`] put around a job's own.
 //!
 //! ```text
-//! NAME-requests ─► read ══ by id ══► admit ─► the job's stages ══ by id ══► answer ─► NAME-replies
-//!                                      ╚═══════ who has asked ═══════════════╝
+//! NAME-requests ─► read ─► number ══ by id ══► admit ══► reorder ─► the job's stages ══ by id ══► answer ─► NAME-replies
+//!                                                ╚════════════════ who has asked ═══════════════════╝
 //! ```
 //!
-//! They are ordinary stages, so what they remember survives whatever state survives.
+//! They are ordinary stages, so what they remember survives whatever state survives. An endpoint that is unordered has
+//! neither `number` nor `reorder`.
 
 mod endpoint;
 mod id;
+mod id_type;
 mod memory;
+mod turns;
 mod wire;
 
 pub use endpoint::Endpoint;
 pub use id::Id;
+pub use id_type::IdType;
+pub(crate) use id_type::NotedId;
 
 use crate::encoding::{Data, has_hash_map};
 use crate::flow::Feed;
@@ -24,21 +29,37 @@ use crate::operators::shuffle::Route;
 use crate::operators::stateful::TimerKind;
 use crate::{Job, Stream};
 use memory::{Event, Letter, Rules};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use tarn_protocol::VertexId;
 use tarn_runtime::gateway::Served;
-use tarn_runtime::gateway::messages::Missed;
+use tarn_runtime::gateway::messages::{Missed, Order};
+use turns::Passed;
 use wire::{ExplainedJson, Replies, Requests};
 
 /// An endpoint of a job that is being described.
 pub(crate) struct Serving {
     served: Served,
     rules: Rules,
-    /// Whether a stage may keep its requests waiting, which is known only once every `reply` has been described.
-    may_wait: Arc<AtomicBool>,
+    settled: Settled,
+    /// The one in which the job's own stages get its requests.
+    vertex: VertexId,
     /// What goes to its last stage, until that is added: from its first stage, and from each call of `reply`.
     feeds: Vec<Feed<Letter>>,
+}
+
+/// What is known of an endpoint only once the whole job has been described.
+#[derive(Clone, Default)]
+struct Settled(Arc<OnceLock<(Order, bool)>>);
+
+impl Settled {
+    fn order(&self) -> &Order {
+        &self.0.get().expect("the job is built").0
+    }
+
+    /// Whether a stage may keep its requests waiting.
+    fn may_wait(&self) -> bool {
+        self.0.get().expect("the job is built").1
+    }
 }
 
 impl Job {
@@ -46,6 +67,7 @@ impl Job {
     ///
     /// A request is a JSON object with an [id](Id). Each id comes through the stream once, however often it is sent, and
     /// every caller gets the same answer once that is committed. A request that is no `T` is refused, and never gets here.
+    /// Requests come to the first keyed stage in the [order](Endpoint::order_by) in which they were stored.
     ///
     /// No caller may stop the job. So unless it has [dead letters](Self::dead_letters), the stages that requests reach
     /// write theirs to `JOB-failed`.
@@ -82,7 +104,8 @@ impl Job {
     /// # Ok::<(), tarn::Error>(())
     /// ```
     pub fn serve<T: Data>(&self, endpoint: Endpoint) -> Stream<T> {
-        self.serve_with(endpoint, ExplainedJson, Json)
+        let id_type = IdType::in_request::<T>(&endpoint.clone().into_served().id_field);
+        self.serve_with(endpoint, id_type, ExplainedJson, Json)
     }
 
     /// [`serve`](Self::serve) for another language, whose records `reading` makes of JSON and `writing` turns back.
@@ -90,16 +113,17 @@ impl Job {
     pub fn serve_with<T: Data>(
         &self,
         endpoint: Endpoint,
+        id_type: IdType,
         reading: impl Decode<T>,
         writing: impl Encode<T>,
     ) -> Stream<T> {
         self.graph.borrow_mut().mistakes.extend(endpoint.mistakes());
-        let (rules, served) = (endpoint.rules(), endpoint.into_served());
-        let (name, id_field) = (&served.name, served.id_field.clone());
-        let may_wait = Arc::<AtomicBool>::default();
-        let for_timers = may_wait.clone();
-        let (letters, requests) = self
-            .source(&format!("{name}-read"), &served.requests, Requests { id_field, reading, writing })
+        let (rules, served, settled) = (endpoint.rules(), endpoint.into_served(), Settled::default());
+        let (name, id_field, is_ordered) = (&served.name, served.id_field.clone(), served.order != Order::None);
+        let (for_requests, for_timers, reordering) = (settled.clone(), settled.clone(), format!("{name}-reorder"));
+        let format = Requests { id_field, settled: settled.clone(), reading, writing };
+        let read = self.source(&format!("{name}-read"), &served.requests, format);
+        let decisions = if is_ordered { turns::number(read, &format!("{name}-number"), &reordering) } else { read }
             .key_by(|request| request.id.clone())
             .process_with_timers_of(
                 TimerKind::ReadMark,
@@ -111,14 +135,22 @@ impl Job {
                             .zip([fallbacks, overloaded])
                             .for_each(|(name, count)| cx.count_by(name, count));
                     }
-                    rules.admit(request, seen, cx)
+                    rules.admit(for_requests.may_wait(), request, seen, cx)
                 },
-                move |seen, cx| memory::forget_request(rules.kept_us(for_timers.load(Relaxed)), seen, cx),
-            )
-            .split(&format!("{name}-dispatch"), |decision, _| memory::dispatch(decision));
+                move |seen, cx| memory::forget_request(rules.kept_us(for_timers.may_wait()), seen, cx),
+            );
+        let dispatching = format!("{name}-dispatch");
+        let (letters, requests) = if is_ordered {
+            let (letters, passed) = decisions.split(&dispatching, |decision, _| memory::dispatch(decision));
+            (letters, turns::reorder(passed, &reordering))
+        } else {
+            decisions.split(&dispatching, |decision, _| memory::dispatch(decision).map_right(Passed::into_record))
+        };
         let graph = &mut *self.graph.borrow_mut();
         graph.dead_letters.get_or_insert(format!("{}-failed", graph.name));
-        graph.endpoints.push(Serving { served, rules, may_wait, feeds: letters.flow.feeds() });
+        id_type.note(&served, &mut graph.succession);
+        let (vertex, feeds) = (requests.flow.feeds()[0].port.vertex, letters.flow.feeds());
+        graph.endpoints.push(Serving { served, rules, settled, vertex, feeds });
         let unkeyed = requests.flow.feeds().into_iter().map(|feed| Feed { route: Route::Forward, ..feed });
         Stream::new(&self.graph, unkeyed.collect())
     }
@@ -126,10 +158,12 @@ impl Job {
     /// Adds the last stage of each endpoint that lacks it. That must wait until every `reply` has been described.
     pub(crate) fn close_endpoints(&self) {
         let count = self.graph.borrow().endpoints.len();
+        (0..count).for_each(|index| self.graph.borrow_mut().settle_endpoint(index));
         for index in 0..count {
             let mut graph = self.graph.borrow_mut();
             let serving = &mut graph.endpoints[index];
-            let (feeds, rules) = (std::mem::take(&mut serving.feeds), serving.rules);
+            let (feeds, rules, may_wait) =
+                (std::mem::take(&mut serving.feeds), serving.rules, serving.settled.may_wait());
             let Served { name, replies, .. } = serving.served.clone();
             match feeds.len() {
                 0 => continue,
@@ -138,15 +172,12 @@ impl Job {
                     .push(format!("nothing answers endpoint {name:?}, so end a stream with reply({name:?})")),
                 _ => {}
             }
-            let may_wait =
-                feeds.iter().any(|feed| !graph.ports.up_to(feed.port.number).is_disjoint(&graph.ports.waiting));
-            graph.endpoints[index].may_wait.store(may_wait, Relaxed);
             drop(graph);
             let answered =
                 Stream::<Letter>::new(&self.graph, feeds).key_by(|letter| letter.id.clone()).process_with_timers_of(
                     TimerKind::ReadMark,
                     &format!("{name}-answer"),
-                    move |letter, kept, cx| rules.answer(letter, kept, cx),
+                    move |letter, kept, cx| rules.answer(may_wait, letter, kept, cx),
                     move |kept, cx| memory::forget_answer(rules.kept_us(may_wait), kept, cx),
                 );
             let vertex = answered.flow.feeds()[0].port.vertex;
@@ -189,6 +220,15 @@ impl<T: Data, K: 'static> Stream<T, K> {
 }
 
 impl Graph {
+    /// Call it before any endpoint has its last stage. Only the first call counts.
+    fn settle_endpoint(&mut self, index: usize) {
+        let Serving { served, settled, vertex, feeds, .. } = &self.endpoints[index];
+        let may_wait = feeds.iter().any(|feed| !self.ports.up_to(feed.port.number).is_disjoint(&self.ports.waiting));
+        // Stages that have no key keep no state, so requests that never leave those may be spread by their ids.
+        let order = if self.onward_from(*vertex).count() > 1 { served.order.clone() } else { Order::None };
+        self.endpoints[index].served.order = settled.0.get_or_init(|| (order, may_wait)).0.clone();
+    }
+
     /// Whether the requests of any endpoint reach `vertex`.
     pub fn gets_requests(&self, vertex: VertexId) -> bool {
         self.sources().any(|source| self.reads_requests(source) && self.reaches(source, vertex))

@@ -29,7 +29,7 @@ impl TestRun {
         let reply = |verdict: Verdict, body: &[u8]| {
             Ok(Response { status: verdict.status(), body: serde_json::from_slice(body)?, is_fallback: false })
         };
-        let Identity { id, digest } = match Identity::of(body.as_ref(), &served.id_field) {
+        let Identity { id, digest, key } = match Identity::of(body.as_ref(), &served.id_field, &served.order) {
             Ok(identity) => identity,
             Err(why) => return reply(Verdict::Invalid, error_json(&why).as_bytes()),
         };
@@ -38,7 +38,7 @@ impl TestRun {
             Label::parse(header.value.as_ref()?).filter(|label| label.digest == digest).map(|label| label.verdict)
         };
         let earlier_count = self.written(&served.replies);
-        self.send(&served.requests, Some(id.as_bytes()), body.as_ref());
+        self.send(&served.requests, Some(key.as_bytes()), body.as_ref());
         let has_lookup = self.plan.vertices.iter().any(|vertex| vertex.has_lookup);
         // Only the time between steps counts, since a step with faults may take long.
         let mut patience = if has_lookup { served.deadline } else { Duration::ZERO };

@@ -363,7 +363,7 @@ async fn send_heartbeats(process: &Process, outbox: &Outbox, to: CoordinatorId, 
             [
                 FromWorker::Counters(process.counters.by_name()),
                 FromWorker::Warnings(process.warnings()),
-                FromWorker::MachineTime(process.clock.machine_us()),
+                FromWorker::MachineTime(process.clock.machine_us(), process.clock.moved()),
             ]
         });
         line.send(|| {
