@@ -112,7 +112,7 @@ def by_declaration() -> tarn.Job:
     return listing(card_of, order_by="card")
 
 
-@pytest.mark.parametrize(("seed", "job"), enumerate([by_field, by_function, by_declaration]))
+@pytest.mark.parametrize(("seed", "job"), [(0, by_field), (1, by_function), (2, by_declaration)])
 def test_each_card_gets_its_requests_in_the_order_of_the_store(
     tarn_run: Start, seed: int, job: Callable[[], tarn.Job]
 ) -> None:

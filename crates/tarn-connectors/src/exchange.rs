@@ -13,6 +13,14 @@ pub trait Exchange: Send + Sync {
     /// been appended. Even after a success, any may have been appended twice.
     async fn send(&self, stream: &str, messages: &[Message<'_>]) -> Result<()>;
 
+    /// The same, but each message goes to the partition of the group that comes with it.
+    ///
+    /// A store that never compacts may make that its key.
+    async fn send_grouped(&self, stream: &str, messages: &[(&[u8], Message<'_>)]) -> Result<()> {
+        let keyed = Vec::from_iter(messages.iter().map(|(group, message)| Message { key: Some(group), ..*message }));
+        self.send(stream, &keyed).await
+    }
+
     /// For each partition, an offset from which a reader gets all that is committed from now on.
     async fn latest_offsets(&self, stream: &str) -> Result<Vec<u64>>;
 

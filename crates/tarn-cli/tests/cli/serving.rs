@@ -121,7 +121,18 @@ fn retries_get_one_answer_through_other_gateways_a_fallback_an_upgrade_and_a_res
 fn requests_that_two_gateways_stored_for_a_paused_job_keep_their_order() {
     let dir = TempDir::new().unwrap();
     let launcher = launch(&dir, "--parallelism 3 --partitions 3");
-    let gateway = Gateway::beside(&dir, "");
+    expect_order_through_a_pause(&launcher, &Gateway::beside(&dir, ""));
+}
+
+#[test]
+fn so_they_do_on_kafka() {
+    let (kafka, dir) = (Broker::with_topic("visit-requests", 3), TempDir::new().unwrap());
+    let on_kafka = format!("--kafka {}", kafka.0.endpoints);
+    expect_order_through_a_pause(&launch(&dir, &format!("{on_kafka} --parallelism 3")), &Gateway::start(&on_kafka));
+}
+
+fn expect_order_through_a_pause(launcher: &Launcher, gateway: &Gateway) {
+    launcher.await_state("running");
     let urls = [&launcher.url, &gateway.url];
     urls.iter().zip(100..).for_each(|(url, id)| drop(visit_with(url, &[], id, "elsewhere")));
     let pids = launcher.pids();

@@ -13,11 +13,16 @@ impl Exchange for Kafka {
     }
 
     async fn send(&self, stream: &str, messages: &[Message<'_>]) -> Result<()> {
+        self.send_grouped(stream, &Vec::from_iter(messages.iter().map(|it| (it.key.unwrap_or_default(), *it)))).await
+    }
+
+    /// Each keeps its own key, or compaction would leave one message of each group.
+    async fn send_grouped(&self, stream: &str, messages: &[(&[u8], Message<'_>)]) -> Result<()> {
         let topic = [Topic::named(stream)];
         let partitions = self.client.known_partitions(&topic[0]).await?;
         let mut outbox = self.client.outbox(&topic);
-        for message in messages {
-            outbox.push(0, partition_of(message.key.unwrap_or_default(), partitions), *message);
+        for (group, message) in messages {
+            outbox.push(0, partition_of(group, partitions), *message);
         }
         self.client.append(outbox).await.map(drop)
     }

@@ -223,12 +223,12 @@ impl Shared {
                 }
                 headers
             }));
-            let messages = Vec::from_iter(requests.iter().zip(&headers).map(|((request, sent_us), headers)| Message {
-                timestamp_ms: Some(sent_us / 1000),
-                headers: Headers::from_encoded(headers),
-                ..Message::new(Some(request.identity.key.as_bytes()), &request.body)
+            let messages = Vec::from_iter(requests.iter().zip(&headers).map(|((request, sent_us), headers)| {
+                let Identity { id, key, .. } = &request.identity;
+                let (timestamp_ms, headers) = (Some(sent_us / 1000), Headers::from_encoded(headers));
+                (key.as_bytes(), Message { timestamp_ms, headers, ..Message::new(Some(id.as_bytes()), &request.body) })
             }));
-            match persist("append requests", || self.exchange.send(&self.requests, &messages)).await {
+            match persist("append requests", || self.exchange.send_grouped(&self.requests, &messages)).await {
                 Ok(()) => are_stored.store(true, Relaxed),
                 Err(why) => {
                     tracing::error!("{} requests cannot be appended, and get the fallback: {why}", messages.len())

@@ -22,7 +22,7 @@ pub const SENT_HEADER: &str = "tarn-sent";
 pub const MADE_HEADER: &str = "tarn-made";
 
 const ID_BYTES_MAX: usize = 1024;
-/// The message key of the requests that no field tells apart.
+/// The key of the requests that no field tells apart.
 const SHARED_KEY: &str = "all";
 const DEPTH_MAX: usize = 64;
 /// From here on, a float stands for several whole numbers.
@@ -48,7 +48,7 @@ impl From<Digest> for u128 {
 
 /// Which of an endpoint's requests reach the job's stages in the order in which they were stored.
 ///
-/// Those that do have one message key, and so one partition.
+/// Those that do have one [key](Identity::key), and so one partition.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Order {
     /// No two.

@@ -172,7 +172,8 @@ impl<T: Data> Receiver<Passed<T>> for Reordering<T> {
 
 impl<T: Data> Reordering<T> {
     fn release(&mut self, step: &mut Step<'_>) -> Result<()> {
-        self.arrivals.sort_by_key(|(ticket, _)| ticket.number);
+        // A backfill gives each source task a stretch of the rows, so those go in turn.
+        self.arrivals.sort_by_key(|(ticket, _)| (ticket.source_task, ticket.number));
         for (Ticket { source_task, number, given_us }, admitted) in self.arrivals.drain(..) {
             let line = self.lines.entry(source_task).or_default();
             if number <= line.next {
