@@ -1,9 +1,9 @@
 """What the description of a job shows of its endpoints: which requests must keep their order, and how ids are written."""
 
-import dataclasses
 import json
 import typing
 from collections.abc import Iterable
+from dataclasses import MISSING
 from typing import Any, NamedTuple
 
 import msgspec
@@ -117,19 +117,13 @@ def _fields(request: Any, wanted: str) -> dict[str, Field]:
             it.name: Field(it.encode_name, it.type, not it.required and it.default is not None)
             for it in msgspec.structs.fields(request)
         }
-    optional = set()
-    if dataclasses.is_dataclass(cls):
-        for it in dataclasses.fields(cls):
-            if it.default not in (None, dataclasses.MISSING) or it.default_factory is not dataclasses.MISSING:
-                optional.add(it.name)
-    # The defaults of any other class are not known.
-    is_known = dataclasses.is_dataclass(cls) or _hints.is_typed_dict(cls)
-    return {wanted: Field(wanted, hint, wanted in optional or not is_known) for hint in _hint_in(cls, wanted)}
-
-
-def _hint_in(cls: type, name: str) -> list[Any]:
-    is_declared = any(name in getattr(base, "__annotations__", ()) for base in cls.__mro__)
-    return [_hints.field_type(cls, name)] if is_declared else []
+    if not any(wanted in getattr(base, "__annotations__", ()) for base in cls.__mro__):
+        return {}
+    # The defaults of any other kind of class are not known.
+    has_default = not _hints.is_typed_dict(cls)
+    if field := getattr(cls, "__dataclass_fields__", {}).get(wanted):
+        has_default = field.default not in (None, MISSING) or field.default_factory is not MISSING
+    return {wanted: Field(wanted, _hints.field_type(cls, wanted), has_default)}
 
 
 def _kinds(hint: Any) -> list[inspect.Type]:

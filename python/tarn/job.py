@@ -15,7 +15,20 @@ from pathlib import Path
 from typing import Any, Literal, NoReturn, TypeVar
 
 import msgspec
-from tarn import _ambient, _classes, _columns, _editing, _endpoints, _hints, _json, _keys, _native, _process, _sources, _vetting
+from tarn import (
+    _ambient,
+    _classes,
+    _columns,
+    _editing,
+    _endpoints,
+    _hints,
+    _json,
+    _keys,
+    _native,
+    _process,
+    _sources,
+    _vetting,
+)
 from tarn._initial import Initial, Migration
 from tarn._succession import Succession
 from tarn._time import Duration, Time, to_micros, to_timedelta

@@ -143,8 +143,9 @@ def count(id: object, till: Till) -> dict[str, object]:
 
 
 def shop(id_type: Any) -> tarn.Job:
-    job, request = tarn.Job("shop"), TypedDict("request", {"id": id_type})
-    job.serve("pay", request).map(lambda it: it["id"]).key_by(lambda _: 0).process(count).reply("pay")
+    job = tarn.Job("shop")
+    request: type[Any] = msgspec.defstruct("request", [("id", id_type)])
+    job.serve("pay", request).map(lambda it: it.id).key_by(lambda _: 0).process(count).reply("pay")
     return job
 
 
