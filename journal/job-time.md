@@ -24,6 +24,8 @@ A pause cannot be told from every clock being set forward alike, so that now mov
 - It also took the brokers' time from the ledger's acknowledgements. An idle job writes nothing, and the client counts on from the last answer with a clock that the pause
   stopped too. So the leader asks, by a message that is no task's, and only once the hosts have agreed.
 
+**If the clocks go back** after a move, [the job fails](bugs/known-116-a-clock-that-was-ahead.md).
+
 **Cost.** The stored count of workers' deaths belongs to one choice of time, so a leader that dies just after a move forgets it.
 
-**Tests.** `clock/lead.rs` for the vote, and the last two in `crates/tarn-cli/tests/cli/clocks.rs`, which set every process's clock. No test pauses a virtual machine.
+**Tests.** `clock/lead.rs` for the vote, and the last four in `crates/tarn-cli/tests/cli/clocks.rs`, which set every process's clock. No test pauses a virtual machine.

@@ -13,11 +13,11 @@ A partition forgets a producer after a day. So if the ledger shows that the last
 
 **Cost.** Such an open needs a leader for every output partition. A job that has been down for a day reads its output since the checkpoint.
 
-**Still open** on a lone Kafka 3 broker, whose leader epoch does not change. Checking at every open of a topic with one replica was built and undone: a takeover then waited for a silent remote tier, and a sink whose positions had been given up was refused.
+**By contract,** Kafka must keep what it has confirmed, and this check is only a help. It misses a loss on a lone Kafka 3 broker, whose leader epoch does not change. Checking at every open of a topic with one replica was built and undone: a takeover then waited for a silent remote tier, and a sink whose positions had been given up was refused.
 
-It is also open if the topic has lost *all* of a sink's records, and Kafka has forgotten its transactional id, after a week by default. The sink then has a new producer id, and nothing tells which batches were its own.
+It also misses one if the topic has lost *all* of a sink's records, and Kafka has forgotten its transactional id, after a week by default. The sink then has a new producer id, and nothing tells which batches were its own.
 
 **Why that cannot be told.** Several sinks and jobs may write one topic. Take a sink that has lost all its records, and one that has never committed, beside another job whose id Kafka has forgotten too. Both find an empty partition of their own, and batches of an unknown producer in the output.
 Only a name in each batch could part them. The default sink's header has none, and a transactional sink adds nothing to its messages.
 
-**Test.** `a_sink_notices_that_its_own_topic_has_lost_its_end_...` in `tarn-connectors/tests/kafka/losses.rs`.
+**Test.** `a_sink_notices_that_its_own_topic_has_lost_its_end_...` in `tarn-connectors/tests/kafka/losses.rs`. `a_sink_that_has_lost_all_its_records_and_its_transactional_id_starts_afresh` pins the limit.

@@ -24,8 +24,8 @@
 | Rows were compared by their keys' JSON, so `1` and `1.0` were two, and so were a UUID in two cases and an instant in two zones | The server spells each key, unless it is plain text or digits. That takes one more query for each commit |
 | A writer that gets no records tells no mark, and was taken to be less than a day behind. After an outage of a day it is not | A writer goes by that only once its connection is ten minutes old |
 
-**What is left.** Keys that are equal though the server stores them differently count as two: intervals, numbers inside `jsonb` or an array, and text under a nondeterministic collation.
+**By contract,** a race may go unseen. Records with different keys have no order, so either last row is that of a run without failures, and the check is only a help. Keys that are equal though the server stores them differently count as two: intervals, numbers inside `jsonb` or an array, and text under a nondeterministic collation.
 The server's own hashes would tell, but that of a `bigint` has 32 bits, and each collision would fail a sound job.
 A writer may also stay over a day behind another that runs. To keep notes for it would keep them for good wherever a writer has no keys at all.
 
-**Tests.** `writers_of_a_keyed_stream_may_not_race_for_a_row` and those after it in `tarn-connectors/tests/postgres/one_by_one.rs`, and the last two in `python/tests/test_postgres.py`.
+**Tests.** `writers_of_a_keyed_stream_may_not_race_for_a_row` and those after it in `tarn-connectors/tests/postgres/one_by_one.rs`, the test in `races.rs`, and the last two in `python/tests/test_postgres.py`.

@@ -1,4 +1,4 @@
-# known-116: a clock that was ahead for ten seconds leaves the job ahead (open)
+# known-116: a clock that was ahead for ten seconds left the job ahead
 
 **Found by** the test of the manual's caveats at dd40b911.
 
@@ -8,6 +8,11 @@
 
 **No rule can tell the two apart.** In both, the system clock jumps and no other clock does. Whatever time the job waits, a wrong clock may last longer. Never following would leave every job behind whose virtual machine has slept, which is far more common.
 
-**Done.** The status now warns while the job's time is over five seconds ahead of most hosts. Moving it back by itself was not chosen, since stages are promised that it never does.
+**Fix.** Once the clock is right again, the job does know. If most hosts have been over five seconds behind its time for ten seconds, and by no more than it was moved, it fails, and names the restart. With Kafka the brokers must be behind too.
+Clocks that fall behind a time that was never moved, or further than it was, give only a warning, since they are the ones in doubt. Moving the time back by itself was not chosen, since stages are promised that it never does.
 
-**Test.** `a_job_whose_time_is_left_ahead_by_a_clock_that_was_wrong_says_so`, in `crates/tarn-cli/tests/cli/clocks.rs`, shows both the bug and the warning.
+The sum of the moves passes between leader and workers, so a new leader knows it. It could not go in the clock's reading, which every release must read.
+
+**By contract,** the job follows the wrong clock while that lasts and for ten seconds more, so timers can fire early. The sum does not pass through `tarn upgrade`, so after one there is only the warning.
+
+**Tests.** The last two in `crates/tarn-cli/tests/cli/clocks.rs`, and the last in `crates/tarn-runtime/src/clock/tests.rs`.

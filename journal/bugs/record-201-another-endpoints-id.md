@@ -11,7 +11,7 @@
 - A joined pair had its left record's. With the request on the right, its answer was a dead letter. A pair now comes of a request if either record does.
 - A timer lost its cause in a savepoint, so its answer was matched by id alone. Savepoints now have it.
 
-**What is left.** An answer that a stage keeps in its own state, and that another request releases, has only its id. If that id has been forgotten and used again, a second answer to the old request looks exactly like the first answer to the new one, so no rule can tell them apart.
+**By contract.** An answer that a stage keeps in its own state, and that another request releases, has only its id. If that id has been forgotten and used again, a second answer to the old request looks exactly like the first answer to the new one, so no rule can tell them apart. The job has named that id, so the request that has it gets the answer. `an_answer_that_another_request_releases_goes_to_the_request_that_has_its_id_then` pins that.
 
 **Cost.** None.
 

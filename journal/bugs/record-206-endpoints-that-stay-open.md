@@ -1,30 +1,35 @@
-# record-206 and record-207: two bugs of endpoints (open)
+# record-206 and record-207: a new type of id, and the order of requests
 
-**Found by** the check of clients' requests at 0ad24a04. The cures below were worked through by reading the code, and none was built.
+**Found by** the check of clients' requests at 0ad24a04.
 
 ## record-206
 
-An upgrade made the id a `UUID`, and retries with capitals were scored again. Ids are remembered as the job's type writes them, since answers have them in that form.
+**Showed.** An upgrade made the id a `UUID`, and retries with capitals were scored again.
 
-| cure | what it would break |
+**Cause.** Ids are remembered as the job's type writes them, since answers have them in that form.
+
+**Fix.** The plan has the id's type. Text, integers and `Id` count as one, and any other change is refused while the job runs on. Rust finds the type by offering the request only that field, and noting which type asks for its value. A shape would not do: a `Decimal` and a time have that of text.
+
+A plan of stored format 25 or earlier lacks the type. A review proposed to refuse every such upgrade to a type that rewrites ids, until the user confirms the old one. That would stop each unchanged job with UUIDs, so facts come first:
+
+| language | what is done |
+| --- | --- |
+| Python | Each remembered id is held against the new type, and the upgrade fails only if one would be written otherwise |
+| Rust | The old plan has the layout of the requests, which tells a UUID and a float from text. Where that leaves it open, as from a savepoint, a type that rewrites ids needs `confirm_layouts` |
+
+| turned down | what it would break |
 | --- | --- |
 | Remember every id that looks like a UUID in one spelling | The ids that jobs have now would be lost once, unless they moved between tasks. `tarn erase` and `tarn state` would miss an id as its caller writes it |
 | Admit by the id as it was sent | Two spellings of one UUID would both be scored, and share one answer |
-| Refuse that upgrade | It is sound for callers who write UUIDs in the usual form, and the only way past would be another URL |
 
-Refusing only where a remembered id would change does not work either. From `UUID` to text, state has only the usual spelling, and says nothing of how callers write.
+**What it cannot see.** Code of the job's own that rewrites an id, as it cannot see a changed function for keys. And a change from `UUID` to text in the very upgrade that leaves format 25, in Python or from a savepoint. State then has only the usual spelling, as has that of most jobs with text.
 
-Its test is in `python/tests/test_known_issues_endpoints.py`.
+**Tests.** `an_upgrade_may_change_the_type_of_the_id_unless_either_rewrites_it` tries each pair of eight types, in `crates/tarn/tests/serving.rs` and in `python/tests/test_endpoint_order.py`.
 
 ## record-207
 
-Ten payments of one card, each sent once the last was `stored`, were scored in another order. Requests are partitioned and admitted by id, since a gateway does not know the job's keys.
+Ten payments of one card, each sent once the last was `stored`, were scored in another order. [Requests now keep their order](../order-of-requests.md).
 
-| cure | what it would break |
-| --- | --- |
-| Sort requests by their stamps | Each would wait for the read mark, which moves twice a second. Two gateways' stamps do not show their order anyway |
-| One partition, and one task that admits | An endpoint could not grow beyond one core |
+This page once turned down one partition, because an endpoint could then not grow beyond one core. That took for granted that one task must also admit.
 
-Two requests that went through two gateways into two partitions leave the same bytes in the store in either order, but for stamps from two clocks. So only one partition could keep their order.
-
-Its test is in `known_issues` of `crates/tarn/tests/serving.rs`.
+**Tests.** `each_key_gets_its_requests_in_the_order_of_the_store_among_retries_and_refusals` in `crates/tarn/tests/serving.rs`, and `requests_that_two_gateways_stored_for_a_paused_job_keep_their_order` in `crates/tarn-cli/tests/cli/serving.rs`.

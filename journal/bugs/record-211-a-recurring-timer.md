@@ -10,8 +10,10 @@
 
 **Not chosen.** Doing so for every timer that a timer sets. One that repeats an old answer would give it to a later request that never came near it.
 
-**What is left.** If one request began two such timers, only the first to fire is freed. The later request then gets the fallback if the other has its answer. A cure needs a count in the stored entry.
+**Several timers.** If one request began two such timers, only the first to fire was freed. The entry now lists each timer by its lineage. An entry of stored format 25 stands for any one.
+
+The cure was first thought to be a count. But a timer that the request has set itself has the same cause, and is not counted. As it fired it would take another's place, and two timers would again count as one.
 
 **Cost.** In a stage with timers, each request and each of its timers looks for one more row. A key has rows for that only while such a timer runs.
 
-**Tests.** The two named `a_timer_that_sets_itself_again_…`, in `crates/tarn/tests/serving.rs`. What is left has an expected failure there.
+**Tests.** The two named `a_timer_that_sets_itself_again_…`, in `crates/tarn/tests/serving.rs`. So is `each_of_several_recurring_timers_may_answer_the_id_that_began_them_once_more`.

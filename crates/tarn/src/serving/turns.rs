@@ -151,12 +151,15 @@ struct Admitted<T> {
     record: T,
 }
 
+/// A record that must wait is encoded once, so that no cut changes how it comes back.
+type Encoded = Admitted<Vec<u8>>;
+
 /// No more can wait here than the channels let one task that admits fall behind the others.
 #[derive(Default, Serialize, Deserialize)]
 struct Line {
     next: u64,
-    /// By number, each with when that was given. A record is encoded once, so that no cut changes how it comes back.
-    waiting: BTreeMap<u64, (u64, Option<Admitted<Vec<u8>>>)>,
+    /// By number, each with when that was given.
+    waiting: BTreeMap<u64, (u64, Option<Encoded>)>,
 }
 
 impl<T: Data> Receiver<Passed<T>> for Reordering<T> {
@@ -224,7 +227,7 @@ impl<T: Data> Admitted<T> {
         output.emit(step, tag, &mut Held::new(self.record))
     }
 
-    fn encode(self, step: &mut Step<'_>, keeper: &Keeper<T>) -> Result<Admitted<Vec<u8>>> {
+    fn encode(self, step: &mut Step<'_>, keeper: &Keeper<T>) -> Result<Encoded> {
         let mut record = Vec::new();
         step.rows.note_kept(self.id.as_bytes(), keeper.encode(&self.record, &mut record)?);
         Ok(Admitted { lineage: self.lineage, id: self.id, record })
@@ -237,3 +240,6 @@ fn restore<M: DeserializeOwned>(own: &mut M, memo: &[u8]) -> Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_turns: Line; u64 = crate::lineage::HAS_CAUSE);
