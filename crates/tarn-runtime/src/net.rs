@@ -120,7 +120,7 @@ pub(crate) enum ToWorker {
     /// The coordinator's clock, now and then, and before any order that follows a new choice of time.
     Clock(Reading),
     HoldInput(InputHold),
-    /// Follows each [`Clock`](ToWorker::Clock) once the job's time has been moved.
+    /// Comes before each [`Clock`](ToWorker::Clock) once the job's time has been moved.
     TimeMoved(Moved),
 }
 

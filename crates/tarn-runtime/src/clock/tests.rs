@@ -177,14 +177,14 @@ fn a_newcomer_takes_the_time_from_its_quickest_exchange() {
 }
 
 #[test]
-fn a_process_hears_only_of_moves_of_the_time_that_it_has() {
+fn a_process_goes_only_by_the_moves_of_the_time_that_it_has() {
     let (leader, worker) = (running(RIGHT), Clock::on(RIGHT));
     pass(SECOND_US);
     let stranger = running(AHEAD);
     assert!(!leader.owes_to_moves(SECOND_US));
     (1..=2).for_each(|hours| leader.advance_to(true_us() + hours * HOUR_US));
-    connect(&worker, &leader);
     [&worker, &stranger].into_iter().for_each(|clock| clock.hear_of(leader.moved().unwrap()));
+    connect(&worker, &leader);
     assert_eq!([1, 2, 3].map(|hours| worker.owes_to_moves(hours * HOUR_US)), [true, true, false]);
     assert!(stranger.moved().is_none());
 }

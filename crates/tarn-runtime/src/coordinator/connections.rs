@@ -179,10 +179,10 @@ async fn attend(process: &Arc<Process>, number: u64, tcp: TcpStream, ticket: Tic
             };
             if told_at.elapsed() >= READING_INTERVAL || told_choice != process.clock.chosen_at_us() {
                 (told_at, told_choice) = (Instant::now(), process.clock.chosen_at_us());
-                net::write(&mut writer, &ToWorker::Clock(process.clock.reading())).await?;
                 if let Some(moved) = process.clock.moved() {
                     net::write(&mut writer, &ToWorker::TimeMoved(moved)).await?;
                 }
+                net::write(&mut writer, &ToWorker::Clock(process.clock.reading())).await?;
             }
             if let Some(packet) = packet {
                 net::send(&mut writer, &packet).await?;
