@@ -11,6 +11,7 @@ use crate::message_keys::{KeyEncoding, KeyForm};
 use crate::operators::broadcast::AnyReplica;
 use crate::operators::roles::Roles;
 use crate::operators::shuffle::Inlet;
+use crate::operators::time_unit::MadeUpTimes;
 use crate::outline::StageLinks;
 use crate::pipe::{AnyPipe, Pipe, Reader};
 use crate::ports::Ports;
@@ -52,6 +53,7 @@ pub(crate) struct Graph {
     pub asks_for_dead_letters: bool,
     pub key_encoding: Option<KeyEncoding>,
     pub load_order: LoadOrder,
+    pub made_up_times: MadeUpTimes,
     /// What was wrong with the description. Kept for later, so that describing a job needs no `?` after each stage.
     pub mistakes: Vec<String>,
     /// The job's arguments in which its processes may differ.
@@ -98,7 +100,7 @@ pub(crate) struct Vertex {
     /// That of the keys with which records come to it.
     pub key_form: KeyForm,
     /// If any come with keys, how people write those.
-    pub spell_key: Option<crate::queryable::SpellKey>,
+    pub spell_key: Option<crate::spelling::SpellKey>,
     pub has_unkeyed_input: bool,
     pub has_lookup: bool,
     /// Whether it has an endpoint's last stage.
@@ -191,6 +193,14 @@ impl Graph {
     /// Whether a watermark reaches `vertex`.
     pub fn has_timed_source(&self, vertex: VertexId) -> bool {
         self.timed_sources().any(|source| self.reaches(source, vertex))
+    }
+
+    /// Whether the job has said that the times which reach `vertex` are made up: for all its stages, or at each timed
+    /// source that leads there.
+    pub fn has_made_up_times(&self, vertex: VertexId) -> bool {
+        let sources = self.timed_sources().filter(|source| self.reaches(*source, vertex));
+        let bounds = sources.filter_map(|source| self.vertices[source.0].watermarks);
+        self.made_up_times.are_declared() || bounds.map(Watermarks::is_unbounded).min().unwrap_or(false)
     }
 
     /// The timed sources whose records meet those of `source`, if that is timed, in a vertex that is `wanted`.
@@ -430,7 +440,7 @@ impl Program for Graph {
         self.outline_of(vertex)
     }
 
-    fn locate(&self, stage: &str, key: &serde_json::value::RawValue) -> Result<Located, LocateError> {
+    fn locate(&self, stage: &str, key: tarn_runtime::query::GivenKey<'_>) -> Result<Located, LocateError> {
         self.locate_key(stage, key)
     }
 
@@ -445,8 +455,7 @@ impl Program for Graph {
     }
 
     fn spell_key(&self, vertex: VertexId, key: &[u8]) -> Option<String> {
-        let spell = self.vertices[vertex.0].spell_key?;
-        crate::fault::catch(|| Ok(self.interpreter.as_ref().map_or_else(|| spell(key), |it| it.spell_key(key)))).ok()?
+        crate::fault::catch(|| Ok(self.spell_key_of(vertex, key))).ok()?
     }
 
     fn show(&self, query: &Query, memo: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure> {

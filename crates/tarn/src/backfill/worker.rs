@@ -77,8 +77,12 @@ fn profile(graph: &Graph) -> Profile {
         };
         let met = graph.timed_sources_met(id, |_| true);
         let hands_over = met.iter().any(|other| graph.vertices[other.0].turn.number > vertex.turn.number);
-        let timing =
-            |it: crate::Watermarks| Timing { lag_us: micros(it.lag), ahead_max_us: micros(it.ahead_max), hands_over };
+        let timing = |it: crate::Watermarks| Timing {
+            lag_us: micros(it.lag),
+            ahead_max_us: micros(it.ahead_max),
+            is_made_up: graph.has_made_up_times(id),
+            hands_over,
+        };
         Some(Source {
             vertex: id,
             time_reader: graph.backfill.time_readers.get(&stage).cloned(),
@@ -142,8 +146,8 @@ impl<'a> Worker<'a> {
             Request::Try { source, time, row } => {
                 answer(link, self.examine(&source, |it| it.try_row(&row, time.as_ref())));
             }
-            Request::FindId { source, time, rows } => {
-                answer(link, Ok(self.examine(&source, |it| it.id_field(&rows, time.as_ref()))));
+            Request::HasId { source, time, row, field } => {
+                answer(link, Ok(self.examine(&source, |it| it.has_id(&row, time.as_ref(), &field))));
             }
             Request::Examine { source, time, id_field, rows } => {
                 answer(link, Ok(self.examine(&source, |it| it.examine(&rows, time.as_ref(), id_field.as_deref()))));
