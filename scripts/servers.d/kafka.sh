@@ -4,6 +4,7 @@
 # Later releases can break a transaction apart; see docs/kafka.md.
 kafka_version=${TARN_KAFKA_VERSION:-4.2.0}
 kafka_jars=$home/kafka-$kafka_version
+kafka_classes=$kafka_jars.jsa
 
 kafka_default_port() { echo 19092; }
 
@@ -15,6 +16,31 @@ kafka_install() {
     mvn -B -q -f "$scripts/servers.d/pom.xml" -Dkafka.version="$kafka_version" \
         dependency:copy-dependencies -DexcludeArtifactIds=slf4j-reload4j -DoutputDirectory="$kafka_jars.partial"
     mv "$kafka_jars.partial" "$kafka_jars"
+}
+
+# Loading and verifying classes is much of what a broker or a tool costs a test. This notes the classes that they use,
+# and has Java keep those in an archive. Java ignores one that does not fit its version or the jars.
+kafka_classes_install() {
+    if [ -f "$kafka_classes" ]; then return; fi
+    kafka_install
+    echo "servers: archiving Kafka's classes"
+    kind=kafka members=(1)
+    parse_options --dir "$(mktemp -d)" --port 28990 --heap 256m
+    trap 'end_with KILL; rm -rf "$dir"' EXIT
+    export JDK_JAVA_OPTIONS="-XX:DumpLoadedClassList=$dir/%p.list"
+    mkdir "$(folder 1)"
+    (cd "$(folder 1)" && touch log && kafka_launch 1)
+    await_ready 1
+    broker=(--bootstrap-server "$(endpoint 1)" --topic words)
+    kafka_tool "$(kafka_tool_class TopicCommand)" "${broker[@]}" --create
+    kafka_tool "$(kafka_tool_class ConfigCommand)" "${broker[@]}" --alter --add-config retention.ms=60000
+    end_with TERM
+    unset JDK_JAVA_OPTIONS
+    # Each list numbers its classes, and the numbers would clash.
+    sed 's/ id: .*//' "$dir"/*.list | awk '!seen[$0]++' > "$dir/classes"
+    java -Xshare:dump -XX:-UsePerfData -XX:SharedClassListFile="$dir/classes" \
+        -XX:SharedArchiveFile="$kafka_classes.partial" -cp "$kafka_jars/*" > /dev/null
+    mv "$kafka_classes.partial" "$kafka_classes"
 }
 
 # Tests use it as a client that is independent of Tarn's.
@@ -31,8 +57,11 @@ kafka_tool_class() {
 }
 
 # Java names its file of counters after its pid, which a JVM in another namespace may have too. So it keeps none.
+kafka_java=(java -XX:-UsePerfData)
+if [ -f "$kafka_classes" ]; then kafka_java+=("-XX:SharedArchiveFile=$kafka_classes" '-Xlog:cds*=off'); fi
+
 kafka_tool() {
-    java -XX:TieredStopAtLevel=1 -XX:-UsePerfData -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp "$kafka_jars/*${plugins:-}" "$@"
+    "${kafka_java[@]}" -XX:TieredStopAtLevel=1 -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp "$kafka_jars/*${plugins:-}" "$@"
 }
 
 kafka_properties() {
@@ -106,7 +135,7 @@ kafka_launch() {
         # The tool does not sync, and a broker whose power is cut before the kernel does will never start again.
         sync data data/*
     fi
-    launch java "-Xmx$heap" -XX:-UsePerfData -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -cp "$kafka_jars/*$plugins" \
+    launch "${kafka_java[@]}" "-Xmx$heap" -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -cp "$kafka_jars/*$plugins" \
         -Dorg.slf4j.simpleLogger.showDateTime=true -Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS \
         -Dorg.slf4j.simpleLogger.defaultLogLevel=warn -Dorg.slf4j.simpleLogger.log.kafka.server.KafkaRaftServer=info \
         kafka.Kafka server.properties
