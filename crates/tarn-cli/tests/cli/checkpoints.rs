@@ -11,6 +11,7 @@ const SPILLING_PAGES: usize = 4000;
 const FLAGS: &str = "--parallelism 2 --checkpoint-interval 1h --memory 128MiB";
 /// Flipping these bits, anywhere, leaves a CRC-32C as it was.
 const POLYNOMIAL: u128 = 0x1_05ec_76f1;
+const BAD_BLOCK: &str = "matches its checksums, but cannot be opened: the file is damaged: the block";
 
 fn command(dir: &TempDir, flags: &str) -> Command {
     tarn_run_job(dir.path(), &format!("{FLAGS} {flags}"), &example("template"), "")
@@ -259,14 +260,14 @@ fn a_checkpoint_that_matches_its_checksums_but_cannot_be_opened_fails_the_job_by
     assert_only_one_task_starts_afresh(&dir, launcher);
 }
 
-#[test]
-fn a_bad_block_that_its_files_checksum_vouches_for_fails_the_job_by_name() {
+/// A job that has just met a bad block in task 2's files, which match their checksums.
+fn meet_a_bad_block(pages: usize) -> (TempDir, Launcher) {
     // With so many pages, and so little memory, the rows stay on disk.
     let (dir, flags) =
         (TempDir::new().unwrap(), FLAGS.replace("128MiB", "16MiB") + " --workers 1 --tolerate 0 --silence 2s");
     let start = || Launcher::start_as(&dir, &mut tarn_run_job(dir.path(), &flags, &example("template"), ""));
     let launcher = start();
-    launcher.visit(SPILLING_PAGES);
+    launcher.visit(pages);
     launcher.end("stop");
     fs::remove_dir_all(dir.path().join("worker-1")).unwrap();
     for path in objects(&dir, "files", 2) {
@@ -279,10 +280,38 @@ fn a_bad_block_that_its_files_checksum_vouches_for_fails_the_job_by_name() {
     }
 
     let launcher = start();
-    launcher.send_visits(SPILLING_PAGES);
-    let said = launcher.recover_from("matches its checksums, but cannot be opened: the file is damaged: the block");
+    launcher.send_visits(pages);
+    (dir, launcher)
+}
+
+#[test]
+fn a_bad_block_that_its_files_checksum_vouches_for_fails_the_job_by_name() {
+    let (_dir, launcher) = meet_a_bad_block(SPILLING_PAGES);
+    let said = launcher.recover_from(BAD_BLOCK);
     assert!(said.contains("task 2 (") && !said.contains("task 3 ("), "{said}");
     launcher.await_state("running");
+}
+
+#[test]
+fn its_task_is_given_up_also_by_a_worker_that_has_never_met_the_block() {
+    // Rows that fit in memory are all read as they are opened, and these never fit.
+    const PAGES: usize = 3 * SPILLING_PAGES;
+    let (dir, launcher) = meet_a_bad_block(PAGES);
+    let worker = launcher.await_state("failed")["workers"][0]["pid"].as_u64().unwrap() as u32;
+    // As when the worker that has noticed it is replaced, or has tidied up and is then restarted.
+    signal(worker, Signal::STOP);
+    let _ = fs::remove_file(dir.path().join("worker-1/state/suspect"));
+    signal(worker, Signal::KILL);
+    launcher.recover_from(BAD_BLOCK);
+    launcher.await_state("running");
+    // Each page has been visited twice, but task 2 has given up the first visits to its own.
+    let counts = eventually("every page is counted again", || {
+        let status = launcher.status();
+        assert_ne!(status["state"], "failed", "{}", status["error"]);
+        let output = outcome(&mut launcher.tarn("tail counts --no-follow"), "").unwrap();
+        (output.lines().count() >= 2 * PAGES).then(|| latest_counts(&output))
+    });
+    assert!(counts.keys().eq(&[1, 2]), "{counts:?}");
 }
 
 #[test]

@@ -50,8 +50,9 @@ pub(crate) async fn restore(
             let (state, stages) = of_lost().await?;
             return Ok((state, Some(salvage::part_anew(&process, &instance, id, &repairs, stages).await?)));
         }
-        match open(&process, &instance, id, &transfer).await {
-            Err(_) if repairs.lost_states.contains(&id.task) => {
+        let may_be_given_up = repairs.lost_states.contains(&id.task);
+        match open(&process, &instance, id, &transfer, may_be_given_up).await {
+            Err(_) if may_be_given_up => {
                 let part = read_part(&process, &instance, id).await?;
                 let (state, stages) = of_lost().await?;
                 Ok((state, Some(salvage::part_without_state(id.task, &part, stages)?)))
@@ -107,7 +108,7 @@ pub(crate) async fn load(
     transfer: &Transfer,
 ) -> Result<(State, Bytes), String> {
     let (part, snapshot) = locate(process, instance, id, transfer).await?;
-    fetch_and_open(process, id, &part, &snapshot, transfer).await
+    fetch_and_open(process, id, &part, &snapshot, transfer, false).await
 }
 
 pub(crate) async fn read_part(process: &Process, instance: &Instance, id: SnapshotId) -> Result<Bytes, String> {
@@ -140,11 +141,15 @@ async fn locate(
 }
 
 /// A task's own state as of a checkpoint, and its part.
+///
+/// One that `is_suspect` has every row read first. A state that starts cold would otherwise take its bad blocks into the
+/// waiver's checkpoint, and fail the job again.
 async fn open(
     process: &Arc<Process>,
     instance: &Instance,
     id: SnapshotId,
     transfer: &Transfer,
+    is_suspect: bool,
 ) -> Result<(State, Bytes), String> {
     let (part, snapshot) = locate(process, instance, id, transfer).await?;
     let keep = || {
@@ -152,7 +157,7 @@ async fn open(
         off_the_loop(process, move || drop(local.keep(id, true, &snapshot)))
     };
     keep().await;
-    let opened = fetch_and_open(process, id, &part, &snapshot, transfer).await?;
+    let opened = fetch_and_open(process, id, &part, &snapshot, transfer, is_suspect).await?;
     // Only now may it be whole.
     keep().await;
     Ok(opened)
@@ -165,6 +170,7 @@ async fn fetch_and_open(
     part: &StoredPart,
     snapshot: &Snapshot,
     transfer: &Transfer,
+    is_suspect: bool,
 ) -> Result<(State, Bytes), String> {
     let meta = download(process, id, "read a checkpoint", || part.meta()).await?;
     let (_tally, mut is_local) = (Tally(process, transfer), true);
@@ -177,7 +183,7 @@ async fn fetch_and_open(
             is_local = false;
             download(process, id, "download a checkpoint", || part.fetch(snapshot.view().missing(), transfer)).await?;
         }
-        if let Some(state) = open_snapshot(process, id, snapshot.clone()).await? {
+        if let Some(state) = open_snapshot(process, id, snapshot.clone(), is_suspect).await? {
             process.counters.restored_locally.add(is_local.into());
             return Ok((state, meta));
         }
@@ -185,12 +191,17 @@ async fn fetch_and_open(
 }
 
 /// Gives `None` if files have proved damaged, and are missing again.
-async fn open_snapshot(process: &Arc<Process>, id: SnapshotId, snapshot: Snapshot) -> Result<Option<State>, String> {
+async fn open_snapshot(
+    process: &Arc<Process>,
+    id: SnapshotId,
+    snapshot: Snapshot,
+    is_suspect: bool,
+) -> Result<Option<State>, String> {
     let (local, pool) = (process.local.clone(), process.pool.clone());
     let opened = off_the_loop(process, move || {
         local.open(&snapshot, || {
             let mut rows = snapshot.view().scan();
-            while local.was_marked && rows.next_row()?.is_some() {}
+            while (is_suspect || local.was_marked) && rows.next_row()?.is_some() {}
             State::open_promptly(&pool, &snapshot)
         })
     });
