@@ -13,10 +13,6 @@ use tarn_bench::run::Run;
 /// As WebDriver writes that key.
 const ESCAPE: char = '\u{e00c}';
 
-/// Has the job's error end as it does when something has been lost.
-const OFFER_RECOVERY: &str = "void (Response.prototype.json = async function () { \
-    return JSON.parse((await this.text()).replace('every process', 'every process. Or run `tarn recover`')); })";
-
 fn visit(run: &Run, preparation: &str) -> Result<Browser> {
     let browser = Browser::start()?;
     browser.prepare(preparation)?;
@@ -238,9 +234,6 @@ fn it_draws_branches_names_an_empty_partition_and_shows_state_and_waivers() -> R
     browser.click(".vertex.broken")?;
     browser.await_text("#tasks", "stopped")?;
     browser.photograph("failed")?;
-    browser.evaluate(OFFER_RECOVERY)?;
-    browser.await_text("#notices", "tarn recover")?;
-    ensure!(browser.text(".command")? == format!("tarn recover --url {}", job.url), "the command cannot be pasted");
     fs::remove_file(&marker)?;
     job.tarn(&["recover", "--yes"], "")?;
     browser.await_text(".waivers", "Not exactly once")?;
@@ -248,5 +241,9 @@ fn it_draws_branches_names_an_empty_partition_and_shows_state_and_waivers() -> R
     browser.click(".waivers button")?;
     browser.await_text(".waivers", "the marker is there")?;
     browser.photograph("waivers")?;
+
+    job.lose_all_state()?;
+    browser.await_text("#notices", "tarn recover")?;
+    ensure!(browser.text(".command")? == format!("tarn recover --url {}", job.url), "the command cannot be pasted");
     ensure_sound(&browser)
 }

@@ -18,7 +18,7 @@ pub const ADMIN: &str = "the-token-that-does-anything";
 pub struct Launcher {
     pub url: String,
     _processes: Group,
-    _dir: TempDir,
+    dir: TempDir,
     _turn: MutexGuard<'static, ()>,
 }
 
@@ -31,7 +31,7 @@ impl Launcher {
         command.arg("--").arg(binaries().join(job[0])).args(&job[1..]).envs(variables.iter().copied());
         let _processes = Group::spawn(command.env("TARN_DISK_RESERVE", "1MiB").stdout(Stdio::null()))?;
         let url = wait_for("its address", || Ok(fs::read_to_string(dir.path().join("url")).ok()))?;
-        Ok(Launcher { url: url.trim().to_owned(), _processes, _dir: dir, _turn })
+        Ok(Launcher { url: url.trim().to_owned(), _processes, dir, _turn })
     }
 
     pub fn visit(&self) -> Result<Browser> {
@@ -54,6 +54,17 @@ impl Launcher {
     pub fn send(&self, stream: &str, values: impl IntoIterator<Item = Value>) -> Result<()> {
         let line = |(key, value)| format!("{{\"key\": {key}, \"value\": {value}}}\n");
         self.tarn(&["send", stream], &values.into_iter().enumerate().map(line).collect::<String>()).map(drop)
+    }
+
+    /// Takes a checkpoint, removes its parts, and kills every worker.
+    pub fn lose_all_state(&self) -> Result<()> {
+        self.tarn(&["checkpoint"], "")?;
+        let workers = self.status()?["workers"].take();
+        let pids = Vec::from_iter(workers.as_array().into_iter().flatten().map(|worker| worker["pid"].to_string()));
+        // While they are paused, no other checkpoint can come.
+        let script = r#"kill -STOP "$@" && rm -r checkpoints/*/*/parts/* && kill -KILL "$@""#;
+        ensure!(Command::new("sh").args(["-c", script, "sh"]).args(pids).current_dir(&self.dir).status()?.success());
+        Ok(())
     }
 
     pub fn status(&self) -> Result<Value> {
