@@ -14,7 +14,7 @@ MEASURED = LOGS / "times.txt"
 WHOLE_SUITE = "-"
 UNKNOWN_S = 10.0
 # Shorter shards end closer together, but each starts its own servers and ends with idle cores.
-SHARD_CORE_S = {4: 500, 8: 2000}
+SHARD_CORE_S = {4: 500, 8: 2200}
 
 TIMES = {(suite, test): float(s) for suite, test, s in map(str.split, RECORDED.read_text().splitlines())}
 
@@ -83,9 +83,9 @@ class Suite:
 
 
 def longest_first(suites: list[Suite]) -> list[Step]:
-    """Wide shards count for more, since later they would wait for cores to come free together."""
+    """Wide shards go before the others, since later they would wait for cores to come free together."""
     shards = [shard for suite in suites for shard in suite.shards]
-    return [step for step, seconds in sorted(shards, key=lambda shard: -shard[1] * shard[0].cores)]
+    return [step for step, seconds in sorted(shards, key=lambda shard: (-shard[0].cores, -shard[1]))]
 
 
 def record_times(suites: list[Suite]) -> None:

@@ -77,16 +77,24 @@ class Run:
     def finish(self, exit_code: int, processor_s: float) -> str:
         """Prints the step's closing lines, or its whole log if it has failed. Gives its row for the table."""
         step, self.process.returncode = self.step, exit_code
-        shutil.rmtree(self.scratch, ignore_errors=True)
         step.has_passed, step.seconds = not exit_code, time.monotonic() - self.began
         row = f"{'FAILED' if exit_code else 'ok':7}{step.name:38}{step.seconds:4.0f} s"
         row += f" on {len(self.cores or CORES):2} cores, {processor_s:4.0f} s of processor time"
         log = DURATION.sub("", CARGO_MESSAGE.sub("", step.output()))
         print(row, *([log, f"exit code {exit_code}"] if exit_code else CLOSING_LINE.findall(log)), sep="\n", flush=True)
         if exit_code:
-            FAILURES.mkdir(exist_ok=True)
-            (FAILURES / f"{time.strftime('%Y%m%d-%H%M%S')}-{step.log.name}").write_text(log)
+            self.keep_logs(log)
+        shutil.rmtree(self.scratch, ignore_errors=True)
         return row
+
+    def keep_logs(self, log: str) -> None:
+        """Keeps the step's own, and those that its processes have left, such as the workers of a fault case."""
+        folder = FAILURES / f"{time.strftime('%Y%m%d-%H%M%S')}-{self.step.log.stem}"
+        folder.mkdir(parents=True, exist_ok=True)
+        (folder / self.step.log.name).write_text(log)
+        # Stores name their data so too, with a number.
+        find = ["find", ".", "-type", "f", "-name", "*log", "!", "-name", "0*", "-size", "-16M"]
+        subprocess.run([*find, "-exec", "cp", "--parents", "--target-directory", folder, "{}", "+"], cwd=self.scratch)
 
 
 @dataclass

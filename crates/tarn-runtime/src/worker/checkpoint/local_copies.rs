@@ -274,6 +274,26 @@ mod tests {
         pending.ready().now_or_never().unwrap().unwrap()
     }
 
+    /// A restore opens the stored list in the worker's folder, keeps it, and downloads whatever is then missing.
+    #[test]
+    fn a_copy_that_another_history_left_is_not_taken_for_the_checkpoint_of_the_same_tick() {
+        let (dir, id) = (tempfile::tempdir().unwrap(), SnapshotId::default());
+        // They stand for a process that was killed, and so released nothing.
+        let former = LocalCopies::find(dir.path().join("worker"));
+        let left = snapshot_in(&former.folder);
+        former.keep_durably(id, true, &left);
+
+        let local = LocalCopies::find(dir.path().join("worker"));
+        let is_here = |stored: &Snapshot| {
+            let snapshot = Snapshot::open(&local.folder, &stored.list()).unwrap();
+            local.keep(id, true, &snapshot);
+            assert_eq!(local.latest(id.task).unwrap().list(), stored.list());
+            (snapshot.view().missing().is_empty(), !local.whole().is_empty())
+        };
+        assert_eq!(is_here(&left), (true, true));
+        assert_eq!(is_here(&snapshot_in(&Folder::new(dir.path().join("store")))), (false, false));
+    }
+
     #[test]
     fn a_former_standbys_files_give_way_only_to_a_restore_that_lacks_room() {
         let dir = tempfile::tempdir().unwrap();
