@@ -548,3 +548,28 @@ So some tests are still weaker than at 72ae7e51: the drills, the three of `troub
 - `cli/saved`: the stored formats [take turns](bugs/ci-401-saved-jobs-stalled-the-disk.md), with the same assertions and limits.
 - `test_imports.py`, `…catch_up_with_its_shadow…`: a third case is expected to fail (fixes-1003). The assertion goes through `expect`, and asks the same.
 - `cli/resuming.rs`, `input_that_kafka_has_compacted_…`: it takes either of the two refusals that compaction can cause, depending on how the visits fell into steps. Its later assertions are the same.
+
+## Made strict again
+
+A review of 519d9e4a listed the tests that were weaker than at 72ae7e51 or dd40b911. These are the changes, by their author's account.
+
+| test | what it demands now |
+| --- | --- |
+| The drills, `waits.rs`, `corners.rs`, `links.rs`, `health/tests.rs` | Every old demand that [known-133](bugs/known-133-an-eviction-spends-the-tolerance.md) breaks is an expected failure: five more in `waits.rs`, with those of `corners.rs` and the drill `cold_backlog`, one more in `false_alarms.rs`, and ten rows of the health table in one test. The drills' demands have fixed lengths, and are no longer drawn |
+| `troubles.rs`, three tests | 24 brief leaders, which is the most that the rule of 74 s allows: all three fail with 25. With 40 the job must roll back exactly once. That 40 cost no rollback was given up on purpose, for [a stall](bugs/restless-leaders.md) |
+| `a_call_that_has_waited_for_its_turn_…` | The call must time out after one timeout, and before two. The timeout is 6 s, as it was at dd40b911, so that a stall does not use up the margin |
+| `input_that_kafka_has_compacted_…` | Its visits come in one batch, and it takes one refusal only. `so_does_a_step_whose_last_message_…` splits them, and demands the other. `await_failure` is told which advice to expect |
+| `assert_only_stamps_are_left` | Rows other than timers' are counted exactly, before any rescale and after two. The timers' rows depend on where the cuts fell, and keep their bound |
+| `local-recovery`, `power-all-in-place` | As many standbys must return as there were, exactly. Each also restarts with its input paused, when no more than 32 KiB may be sent. **That is not the old 0:** every standby is now sent the list of its task's files, which came to 10,999 bytes. The first form demanded 0, and was wrong for that reason |
+| `downloads`, in the fault suite | An empty checkpoint counts as a download only for a task that has none of the four stages which keep rows for good |
+| `it_draws_branches_…` | The offer of `tarn recover` comes of a real loss, that of the checkpoint and of every worker. Nothing is injected |
+| `a_copy_that_another_history_left_…` | It is back, in `local_copies.rs`: a new process takes the copy that it finds for its own list, and not for another list of the same tick |
+
+These are still weaker:
+
+| test | why |
+| --- | --- |
+| The fault case `zombie` | Unchanged, and no attempt was run. By reading, the write that a cut holds has steps that the standbys have too. The next is sent only once that one is answered, by when the zombie may have heard of its takeover |
+| The simulator's whole copies | Unchanged. A simulated task has 18 rows or so, which all change within seconds, so under the trail's limit of a quarter every copy would be whole. The model first needs many rows that never change. `pause-and-count` and `copies.rs` count the bytes of real copies |
+| Seed 370,032 | Unchanged. One seed in a million showed its bug, and each change of the protocol draws the runs anew. `a_rollback_forgets_a_frontier_that_no_reader_saw` holds the case |
+| `heaps.rs` | Its design has gone. It tested the trimming of glibc's heaps, which RocksDB used, and no job keeps its state there now. The campaign's check of P32 has the 12 MiB, for whole workers, but `make test` does not run it |

@@ -1,7 +1,7 @@
 //! Cases in which a rollback should find its checkpoint on the workers' own disks.
 
 use super::RUN_UP;
-use crate::rig::{Status, Worker};
+use crate::rig::{Status, Task, Worker};
 use crate::run::{FaultReport, Options, Report, Run};
 use anyhow::{Result, ensure};
 use std::fs::{self, File};
@@ -13,6 +13,8 @@ use std::time::{Duration, SystemTime};
 const DOWNLOADS: &str = "is not all on this disk";
 /// And for each that has nothing to download.
 const IS_EMPTY: &str = "has no files";
+/// Those of Kestrel's stages that never let go of a key's row.
+const KEEPING_STAGES: [&str; 4] = ["velocity", "merchant", "terminal", "score"];
 /// Where in its folder it keeps the files of its states, and the lists of its local copies.
 const FILES: &str = "state/files";
 const LISTS: &str = "state/lists";
@@ -50,6 +52,7 @@ fn await_counted_copies(run: &Run) -> Result<(Status, u64)> {
 pub fn recovery(name: &str, options: Options) -> Result<Report> {
     let mut report = Run::conduct(name, &spilling(options), |run| {
         restart_in_place(run)?;
+        restart_at_rest(run)?;
 
         let (before, files) = FilesHeld::await_copies(run)?;
         let parallelism = before.primaries().map(|(_, task)| task.index + 1).max().unwrap_or(1);
@@ -94,6 +97,23 @@ pub fn restart_in_place(run: &mut Run) -> Result<()> {
     expect_nothing_moved(run, &before, &files)
 }
 
+/// The same with the input paused, when no copy has anything to catch up with.
+pub fn restart_at_rest(run: &mut Run) -> Result<()> {
+    run.set_rate(0);
+    run.catch_up()?;
+    run.hold(LAST_TIMERS)?;
+    let before = run.engine.watch().counter("copied_bytes");
+    restart_in_place(run)?;
+    let sent = run.engine.watch().counter("copied_bytes") - before;
+    run.set_rate(run.options.rate());
+    ensure!(sent <= LISTS_BYTES_MAX, "{sent} bytes were sent, though nothing had changed");
+    Ok(())
+}
+
+/// Twice as long as a terminal's burst lasts.
+const LAST_TIMERS: Duration = Duration::from_secs(2);
+/// Every standby is sent the list of its task's files, to see that it has them. Those come to about a third of this.
+const LISTS_BYTES_MAX: u64 = 32 << 10;
 /// What a record may add to its task's files. A card's row is forty times as large.
 const CHANGED_BYTES_PER_RECORD: u64 = 50;
 
@@ -130,7 +150,7 @@ impl FilesHeld {
         let sent = run.engine.watch().counter("copied_bytes") - self.copied_bytes;
         let records = records_so_far(run) - self.records;
         let account = format!("{sent} bytes were sent, after {records} records");
-        ensure!(sent <= copies * records * CHANGED_BYTES_PER_RECORD, "{account}");
+        ensure!(sent <= (copies * records * CHANGED_BYTES_PER_RECORD).max(LISTS_BYTES_MAX), "{account}");
         run.note(account);
         Ok(())
     }
@@ -148,7 +168,7 @@ fn expect_nothing_moved(run: &mut Run, before: &Status, files: &FilesHeld) -> Re
     let primaries = before.primaries().count() as u64;
     let standbys = before.workers.iter().map(|worker| worker.tasks.len() as u64).sum::<u64>() - primaries;
     ensure!(
-        (restores, downloaded) == (primaries, 0) && returns >= standbys,
+        (restores, returns, downloaded) == (primaries, standbys, 0),
         "{restores} of {primaries} primaries and {returns} of {standbys} standbys came from local disks, and {downloaded} \
          bytes were downloaded"
     );
@@ -206,8 +226,9 @@ pub fn downloads(run: &Run, status: &Status) -> Vec<usize> {
     tasks.sort_by_key(|task| (task.vertex, task.index));
     let with_rows = tasks.iter().enumerate().filter(|(_, task)| task.size_bytes > 0);
     let count = |id, words| run.engine.count_in_logs(&format!("task {id}'s checkpoint {words}"));
-    // A task whose rows come and go may have had none at the checkpoint.
-    with_rows.map(|(id, _)| count(id, DOWNLOADS) + count(id, IS_EMPTY)).collect()
+    // Any other task's rows come and go, so it may have had none at the checkpoint.
+    let keeps_rows = |task: &Task| task.stages.iter().any(|stage| KEEPING_STAGES.contains(&stage.as_str()));
+    with_rows.map(|(id, task)| count(id, DOWNLOADS) + if keeps_rows(task) { 0 } else { count(id, IS_EMPTY) }).collect()
 }
 
 fn inflict(damage: Damage, folder: &Path) -> Result<()> {

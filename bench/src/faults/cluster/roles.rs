@@ -152,7 +152,10 @@ pub fn power_all(name: &str, options: Options) -> Result<Report> {
 }
 
 pub fn power_all_in_place(name: &str, options: Options) -> Result<Report> {
-    conduct(name, local::spilling(options), &[], |run, _| (0..2).try_for_each(|_| local::restart_in_place(run)))
+    conduct(name, local::spilling(options), &[], |run, _| {
+        (0..2).try_for_each(|_| local::restart_in_place(run))?;
+        local::restart_at_rest(run)
+    })
 }
 
 /// What `make test` sees of the cases above.
