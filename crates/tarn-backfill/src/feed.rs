@@ -67,7 +67,11 @@ impl Feed {
         progress: &dyn Progress,
     ) -> Result<Feed> {
         let (spool, time) = (Spool::new()?, order.time_of(source));
-        let has_times = source.timing.is_some() || time.is_some() && source.kind != SourceKind::Table;
+        let is_timed = |it: &Source| it.timing.is_some() || order.time_of(it).is_some();
+        // A table's times can be held against those of the records only if those have any.
+        let is_in_time = |it: &Source| is_timed(it) || it.kind == SourceKind::Table || !order.reads(it);
+        let has_times =
+            is_timed(source) && (source.kind != SourceKind::Table || workers.profile.sources.iter().all(is_in_time));
         let future_us = now_us + source.timing.map_or(AHEAD_MAX_US, |timing| timing.ahead_max_us);
         let may_run_ahead = source.timing.is_some_and(|timing| timing.ahead_max_us > now_us);
         let has_boundary = order.save.is_some() && has_times && source.kind != SourceKind::Table;

@@ -8,7 +8,7 @@ use crate::{Order, Progress};
 use anyhow::Result;
 use std::collections::VecDeque;
 use tarn::backfill::END_US;
-use tarn::backfill::wire::Moment;
+use tarn::backfill::wire::{Moment, SourceKind};
 use tarn_protocol::Watermark;
 
 const ROUND_ROWS_MAX: u64 = 16_384;
@@ -24,6 +24,10 @@ struct Replay<'a> {
     moment: Moment,
     /// The time of the rows of that moment, which unlike the clock may go back when another source's turn comes.
     moment_us: u64,
+    /// Whether those rows are changes to tables. They share no moment with records, which would leave their order open.
+    moment_has_changes: bool,
+    /// The latest time of any row that is not a table's.
+    records_end_us: u64,
     /// The latest time of any row so far, but for those from the far future.
     reached_us: u64,
     /// The read mark, and then the clock at each later row.
@@ -41,13 +45,18 @@ pub(crate) fn run(
 ) -> Result<Option<u64>> {
     progress.begin("running the job", feeds.iter().map(|feed| feed.row_count).sum());
     let firsts = feeds.iter().filter(|feed| feed.has_times).filter_map(Feed::next_key);
-    let moment = Moment { clock_us: firsts.fold(now_us, |first_us, (time_us, _)| first_us.min(time_us)), serial: 0 };
+    let clock_us = firsts.fold(now_us, |first_us, (time_us, _)| first_us.min(time_us));
+    let moment = Moment { clock_us, ..Moment::default() };
+    let records = feeds.iter().filter(|feed| feed.source.kind != SourceKind::Table);
+    let records_end_us = records.map(|feed| feed.latest_us).max().unwrap_or(0);
     let mut replay = Replay {
         feeds,
         order,
         now_us,
         moment,
         moment_us: 0,
+        moment_has_changes: false,
+        records_end_us,
         reached_us: 0,
         marks_us: [0; MISTAKEN_ROWS_MAX + 1].into(),
     };
@@ -74,10 +83,16 @@ pub(crate) fn run(
     Ok((order.save.is_some() && !all.is_idle).then_some(all.time_us))
 }
 
+/// Whether it is a table that only `--time` gives times. Live, that is loaded first. Here it changes as it did then.
+fn is_timed_table(feed: &Feed) -> bool {
+    feed.has_times && feed.source.kind == SourceKind::Table
+}
+
 impl Replay<'_> {
-    /// The lowest turn of any source that has rows left.
+    /// The lowest turn of any source that has rows left. A table that has times goes along with every turn.
     fn turn(&self) -> Option<u8> {
-        self.feeds.iter().filter(|feed| feed.next_key().is_some()).map(|feed| feed.source.turn).min()
+        let turn_of = |feed: &Feed| if is_timed_table(feed) { Watermark::ALL_LOADED } else { feed.source.turn };
+        self.feeds.iter().filter(|feed| feed.next_key().is_some()).map(turn_of).min()
     }
 
     /// Gives each source's rows, and how many they are together.
@@ -85,19 +100,29 @@ impl Replay<'_> {
         let mut rows = Vec::from_iter(self.feeds.iter().map(|_| SourceRows::default()));
         let (mut count, mut size_bytes, mut end_us) = (0, 0, None);
         while count < ROUND_ROWS_MAX && size_bytes < ROUND_BYTES_MAX {
-            let in_turn = self.feeds.iter().enumerate().filter(|(_, feed)| feed.source.turn == turn);
-            let Some(((time_us, _), index)) =
-                in_turn.filter_map(|(index, feed)| feed.next_key().zip(Some(index))).min()
-            else {
-                break;
+            let in_turn =
+                self.feeds.iter().enumerate().filter(|(_, feed)| feed.source.turn == turn || is_timed_table(feed));
+            // A change holds from its own time on.
+            let place = |(index, feed): (usize, &Feed)| {
+                feed.next_key()
+                    .map(|(time_us, rest)| (time_us, feed.has_times && !feed.source.has_changes, rest, index))
             };
-            if self.feeds[index].has_times {
+            let Some((time_us, .., index)) = in_turn.filter_map(place).min() else { break };
+            let feed = &self.feeds[index];
+            // It must not run ahead of the sources of the next turn.
+            if is_timed_table(feed) && self.turn() != Some(turn) {
+                break;
+            }
+            if feed.has_times {
+                // Event time goes no further than the records, from where the live job takes it on.
+                let latest_us = if is_timed_table(feed) { self.records_end_us } else { feed.latest_us };
+                let time_us = if is_timed_table(feed) { time_us.min(latest_us + 1) } else { time_us };
                 if time_us >= *end_us.get_or_insert(time_us.saturating_add(self.order.watermark_step_us.max(1))) {
                     break;
                 }
-                let time_us = time_us.min(self.feeds[index].latest_us);
-                self.reached_us = self.reached_us.max(time_us);
-                self.move_clock(time_us);
+                self.reached_us = self.reached_us.max(time_us.min(latest_us));
+                let has_changes = feed.source.has_changes;
+                self.move_clock(time_us.min(if has_changes { self.reached_us + 1 } else { latest_us }), has_changes);
             }
             let row = self.feeds[index].pop()?;
             rows[index].push(self.moment, &row);
@@ -106,11 +131,12 @@ impl Replay<'_> {
         Ok((rows, count))
     }
 
-    fn move_clock(&mut self, time_us: u64) {
+    fn move_clock(&mut self, time_us: u64, has_changes: bool) {
         let time_us = time_us.next_multiple_of(self.order.clock_step_us.max(1));
-        if std::mem::replace(&mut self.moment_us, time_us) != time_us {
-            let Moment { clock_us, serial } = self.moment;
-            self.moment = Moment { clock_us: clock_us.max(time_us.min(self.now_us)), serial: serial + 1 };
+        if (self.moment_us, self.moment_has_changes) != (time_us, has_changes) {
+            (self.moment_us, self.moment_has_changes) = (time_us, has_changes);
+            self.moment.clock_us = self.moment.clock_us.max(time_us.min(self.now_us));
+            self.moment.serial += 1;
         }
         self.marks_us.pop_front();
         self.marks_us.push_back(self.moment.clock_us);

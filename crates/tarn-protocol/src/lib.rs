@@ -72,5 +72,5 @@ pub use waiver::{
     CutBack, LEDGER_LOSS, Repairs, STORE_LOSS, Waiver, emptied_part, frames_between, part_between, part_with_memo,
     uncommitted_in_part, unrestorable, unrestorable_task,
 };
-pub use watermark::{Reliance, Watermark, Watermarks};
+pub use watermark::{Backlog, Reliance, Watermark, Watermarks, with_backlog};
 pub use worker::Worker;

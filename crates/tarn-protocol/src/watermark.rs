@@ -17,12 +17,58 @@ pub struct Watermark {
     /// The *read mark*: the stream has passed on all that its sources' stores had at this time of the job's clock. It is
     /// 0 unless a later stage needs to know that a record is no longer on its way. It goes back when a source moves.
     pub read_us: u64,
+    /// It concerns only the way between tasks, so it is left out where a stage stores a watermark. See [`with_backlog`].
+    #[serde(skip)]
+    pub backlog: Backlog,
+}
+
+/// How far a stream has come in a backlog that is merged by time. The default is that of one which takes no part in any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// The stream has passed on the backlog's records before this time.
+    pub unread_us: u64,
+    /// Whether any of its partitions is behind, or any of its tasks waits for a merge, so that all sources must take part.
+    pub is_behind: bool,
+}
+
+impl Backlog {
+    /// The highest [`unread_us`](Self::unread_us) of a merge that goes on.
+    pub const ALL_READ_US: u64 = u64::MAX - 1;
+
+    /// That of a stream which has passed on all that it had, and leaves the merge or is never waited for.
+    pub const NONE: Backlog = Backlog { unread_us: u64::MAX, is_behind: false };
+
+    /// Whether later tasks may be holding records until it moves.
+    pub fn is_under_way(self) -> bool {
+        (1..=Backlog::ALL_READ_US).contains(&self.unread_us)
+    }
+}
+
+/// Encodes a whole [`Watermark`], for `#[serde(with)]`.
+pub mod with_backlog {
+    use super::Watermark;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    /// Writes the backlog after the rest.
+    pub fn serialize<S: Serializer>(watermark: &Watermark, serializer: S) -> Result<S::Ok, S::Error> {
+        (watermark, watermark.backlog).serialize(serializer)
+    }
+
+    /// Reads what [`serialize`] wrote.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Watermark, D::Error> {
+        Deserialize::deserialize(deserializer).map(|(watermark, backlog)| Watermark { backlog, ..watermark })
+    }
 }
 
 impl Watermark {
     /// That of a stream which nothing ever waits for.
-    pub const ABSENT: Watermark =
-        Watermark { time_us: 0, is_idle: true, loaded: Watermark::ALL_LOADED, read_us: u64::MAX };
+    pub const ABSENT: Watermark = Watermark {
+        time_us: 0,
+        is_idle: true,
+        loaded: Watermark::ALL_LOADED,
+        read_us: u64::MAX,
+        backlog: Backlog::NONE,
+    };
 
     /// Higher than any source's turn.
     pub const ALL_LOADED: u8 = u8::MAX;
@@ -36,7 +82,7 @@ impl Watermark {
 
     /// That of a stream which is not idle.
     pub fn at(time_us: u64) -> Watermark {
-        Watermark { time_us, is_idle: false, loaded: 0, read_us: 0 }
+        Watermark { time_us, ..Watermark::default() }
     }
 
     /// That of two streams together. If both are idle, neither waits for the other.
@@ -65,6 +111,10 @@ impl Watermark {
             is_idle: self.is_idle && other.is_idle,
             loaded: self.loaded.min(other.loaded),
             read_us: self.read_us.min(other.read_us),
+            backlog: Backlog {
+                unread_us: self.backlog.unread_us.min(other.backlog.unread_us),
+                is_behind: self.backlog.is_behind || other.backlog.is_behind,
+            },
         }
     }
 }
@@ -86,6 +136,7 @@ pub struct Watermarks(Vec<Entry>);
 struct Entry {
     vertex: VertexId,
     is_source: bool,
+    #[serde(with = "with_backlog")]
     watermark: Watermark,
 }
 

@@ -342,6 +342,24 @@ pub struct EventTime {
     pub is_loaded_first: bool,
     /// Whether one of its stages, or a later one, goes by the [read mark](Watermark::read_us).
     pub has_read_mark: bool,
+    /// Whether one of its stages, or a later one, wants a backlog [merged by time](tarn_protocol::Backlog).
+    pub merges_backlogs: bool,
+}
+
+/// Input that has waited this long is a backlog, and no longer live.
+pub const BEHIND_AFTER: Duration = Duration::from_secs(1);
+
+/// What is unread in one of a source task's partitions.
+#[derive(Clone, Copy)]
+pub struct Unread {
+    /// Its number.
+    pub partition: u32,
+    /// Whether its oldest unread message has waited for [`BEHIND_AFTER`].
+    pub has_waited: bool,
+    /// Whether the next step leaves anything that can be read, or may do so.
+    pub has_more: bool,
+    /// Whether its store has yet to answer.
+    pub is_unknown: bool,
 }
 
 /// What a source may read.

@@ -167,6 +167,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         }
         let changes = Flow::new(in_one_order(graph, feeds)).place_in(graph, records.port.vertex);
         graph.ports.changelogs.insert(changes.port.number);
+        graph.ports.joins.push((records.port.vertex, records.port.number, changes.port.number));
         if shares_no_source && graph.ports.carries_changelog(changes.port.number) {
             graph.ports.mirrors.insert(stage.to_owned(), graph.succession.changelogs[stage].clone());
         }

@@ -123,6 +123,7 @@ pub struct TimerContext<'a, K> {
     pub(crate) new_timers: &'a mut Vec<Timer>,
     pub(crate) fired: Option<Timer>,
     pub(crate) progress: TimerProgress,
+    pub(crate) forgotten: &'a mut crate::features::Forgotten,
     /// That of the records that this call gives.
     pub(crate) cause: Cause,
     /// Their event time, where records have none of their own. The timers that this call sets keep it.

@@ -49,7 +49,11 @@ impl<T: Data> Flow<T> {
     #[inline(never)]
     pub fn place_in(&self, graph: &mut Graph, vertex: VertexId) -> Feed<T> {
         let arrived: Vec<Feed<T>> = self.0.take().into_iter().map(|feed| feed.move_to(graph, vertex)).collect();
-        let joined = arrived.into_iter().reduce(|left, right| left.merge(graph, right, identity, identity));
+        let joined = arrived.into_iter().reduce(|left, right| {
+            let both = left.merge(graph, right, identity, identity);
+            graph.ports.unchanged.insert(both.port.number);
+            both
+        });
         let joined = joined.expect("a stream has a feed");
         self.0.replace(vec![joined.clone()]);
         joined
@@ -82,6 +86,7 @@ impl<T: Data> Feed<T> {
         graph.links.pass(&self, arrival.port);
         graph.paths.pass(&self, arrival.port);
         graph.ports.link(&self, arrival.port);
+        graph.ports.unchanged.insert(arrival.port.number);
         let Feed { port: departure, route, stage } = self;
         match &route {
             Route::NewKey(_, form, spell) => {

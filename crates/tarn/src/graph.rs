@@ -109,6 +109,10 @@ pub(crate) struct Vertex {
     pub reads_watermark: bool,
     /// Whether it has one that holds each record until the watermark passes it.
     pub sorts: bool,
+    /// Whether it has `features` that go by their records' times, for which [backlogs](crate::backlog) are merged.
+    pub wants_order: bool,
+    /// For a source whose records come to those unchanged, their times there.
+    pub later_time_of: Option<crate::backlog::AnyTimeOf>,
     /// For a source, once the job is built.
     pub turn: Turn,
     pub edges_in: Vec<Edge>,
@@ -389,6 +393,7 @@ impl Program for Graph {
 
     fn has_watermarks(&self, vertex: VertexId) -> bool {
         !self.load_order.is_empty()
+            || self.vertices[vertex.0].wants_order
             || self.onward_from(vertex).skip(1).any(|later| later.reads_watermark)
             || self.mark_readers().any(|reader| reader != vertex && self.reaches(vertex, reader))
     }

@@ -158,6 +158,7 @@ impl Job {
                 dormant: BTreeSet::new(),
                 boundary: None,
                 pacing: Pacing::new(wiring),
+                backlog: crate::backlog::reading::BacklogReader::new(wiring),
             })
         });
         (self.stream_at(records, name), self.stream_at(rejects, name))

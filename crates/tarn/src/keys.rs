@@ -99,6 +99,11 @@ impl Keys {
         self.add(key)
     }
 
+    /// The event time that it was [mentioned with](Self::add_timed), if any.
+    pub fn time_us(&self, key: KeyId) -> Option<u64> {
+        self.times_us.get(key.index()).copied().filter(|time_us| *time_us > 0)
+    }
+
     /// Whether any mention has an event time.
     pub fn has_times(&self) -> bool {
         !self.times_us.is_empty()

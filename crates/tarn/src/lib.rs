@@ -44,6 +44,7 @@
 
 #[doc(hidden)]
 pub mod backfill;
+mod backlog;
 mod batched;
 mod branches;
 mod changelog;

@@ -25,6 +25,12 @@ pub(crate) struct Ports {
     pub processed: BTreeSet<usize>,
     /// Those that a stage writes in which a record may wait for minutes: for a service, a timer or its turn.
     pub waiting: BTreeSet<usize>,
+    /// Those that get the records of earlier ports as they are: after a shuffle, a union or a filter.
+    pub unchanged: BTreeSet<usize>,
+    /// Those that a stage writes which holds each record until the watermark has passed it.
+    pub after_watermark: BTreeMap<usize, VertexId>,
+    /// For each stage that takes a changelog: its vertex, the port of its records and that of its changes.
+    pub joins: Vec<(VertexId, usize, usize)>,
     pub ways: Ways,
     /// See [`Program::mirrors`](tarn_runtime::program::Program::mirrors).
     pub mirrors: BTreeMap<String, Vec<String>>,
@@ -52,6 +58,11 @@ impl Ports {
     /// A source's ports have none.
     pub fn links_into(&self, port: usize) -> impl Iterator<Item = &Link> {
         self.links.iter().filter(move |link| link.to == port)
+    }
+
+    /// Whether the records at `port` may differ from those that they come of.
+    pub fn may_change_records(&self, port: usize) -> bool {
+        !self.unchanged.contains(&port) && self.links_into(port).next().is_some()
     }
 
     /// `port`, and each from which records come to it.

@@ -70,9 +70,11 @@ impl<T: Data, K: 'static> Stream<T, K> {
     /// Keeps the records for which `keep` is true.
     pub fn filter(self, name: &str, keep: impl Fn(&T, &mut Context<K>) -> bool + Send + Sync + 'static) -> Self {
         let keep = Arc::new(keep);
-        self.add_stage(name, move |input, output, _| {
+        let kept = self.add_stage(name, move |input, output, _| {
             Roles::receiver(input, Filter { output, keep: keep.clone(), key: PhantomData })
-        })
+        });
+        kept.graph.borrow_mut().ports.unchanged.insert(kept.flow.feeds()[0].port.number);
+        kept
     }
 
     /// Turns each record into any number of others, given as an `Option`, a `Vec` or any iterator.

@@ -311,8 +311,12 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         self.graph.borrow_mut().note_state(name, kept);
         self.graph.borrow_mut().note_type::<Either<T, R>>(name, WAITING);
         self.show_state(name, move |it| join::show::<T, R>(it, micros(before), micros(after)));
-        self.merge(other)
-            .add_timed_stage(name, None, move |pipes, _| IntervalJoin::new(pipes, micros(before), micros(after)))
+        let (pairs, late) = self
+            .merge(other)
+            .add_timed_stage(name, None, move |pipes, _| IntervalJoin::new(pipes, micros(before), micros(after)));
+        // Unlike the other stages that go by the watermark, it keeps no result waiting.
+        pairs.graph.borrow_mut().ports.after_watermark.remove(&pairs.flow.feeds()[0].port.number);
+        (pairs, late)
     }
 
     pub(crate) fn add_timed_stage<U: Data, O: Into<Roles>>(
@@ -331,6 +335,8 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         drop(graph);
         let (results, late) = self.add_forked_stage(name, recipe);
         results.note_diversion(&late);
+        let (port, graph) = (results.flow.feeds()[0].port, results.graph.clone());
+        graph.borrow_mut().ports.after_watermark.insert(port.number, port.vertex);
         (results.in_new_order(), late.in_new_order())
     }
 }

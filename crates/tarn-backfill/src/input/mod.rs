@@ -233,7 +233,7 @@ impl Rows<'_> {
 
     fn push(&mut self, place: u64, row: Cell<'_>) -> Result<()> {
         self.encode(row)?;
-        put_entry(Moment { clock_us: 0, serial: place }, &self.encoded, &mut self.entries);
+        put_entry(Moment { serial: place, ..Moment::default() }, &self.encoded, &mut self.entries);
         self.count += 1;
         Ok(())
     }

@@ -86,7 +86,8 @@ pub struct Offer<'a> {
     pub cut: Tick,
     /// The same for checkpoints.
     pub checkpoint: Tick,
-    /// If so it may read no input, and only frames and answers are a reason for it. Timers and watermarks are not.
+    /// If so it may read no input, and only frames and answers are a reason for it. Timers and watermarks are not,
+    /// unless [`Stepping::awaits_answers`] says that the task is not at rest.
     pub is_stopping: bool,
 }
 

@@ -160,6 +160,16 @@ pub trait Timekeeping {
     /// answer only guides decisions, so a replay does not ask.
     fn pace(&mut self, all: &Watermarks) -> Pace;
 
+    /// For a source that [merges backlogs](EventTime::merges_backlogs): what its next step is to be told, given all its
+    /// partitions. It is asked after [`pace`](Timekeeping::pace), and the answer is a decision.
+    fn backlog(&mut self, unread: &[super::Unread], clock_us: u64) -> tarn_protocol::Backlog;
+
+    /// Whether it holds records of a backlog, or later tasks may be holding some for it. It is not at rest meanwhile.
+    fn is_merging(&self) -> bool;
+
+    /// Whether a step would let any of those go on. It should take no more frames until they have.
+    fn has_due_records(&self) -> bool;
+
     /// The memory that its timers take, beside their rows in state.
     fn timer_bytes(&self) -> usize;
 

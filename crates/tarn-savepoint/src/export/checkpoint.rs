@@ -39,7 +39,7 @@ impl Checkpoint {
                 "cannot read the job's checkpoints at {checkpoints}; if they have another URL here, give --checkpoints"
             )
         })?;
-        let has_frames_in_flight = frames_in_flight(&topology, &parts).map_err(|why| anyhow!(why))? > 0;
+        let mut has_frames_in_flight = frames_in_flight(&topology, &parts).map_err(|why| anyhow!(why))? > 0;
         let (mut memos, mut uncommitted, mut awaits_answers) = (Vec::new(), Vec::new(), false);
         for (task, part) in topology.tasks().zip(&parts) {
             let SavedTask { input, clock_us, memo } = SavedTask::of_part(part)?;
@@ -50,6 +50,7 @@ impl Checkpoint {
                 all.partitions.extend(input.partitions);
             }
             origin.clock_us = origin.clock_us.max(clock_us);
+            has_frames_in_flight |= tarn::stored::holds_backlog(&memo)?;
             awaits_answers |= tarn::stored::note_waiting_lookups(&mut origin.plan, &memo)?;
             let frames = uncommitted_in_part(&topology, task, part).map_err(|why| anyhow!(why))?;
             let table = origin.plan.vertices[topology.locate(task).0.0].table.as_ref().filter(|_| frames.end > 0);

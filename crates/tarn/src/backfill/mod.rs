@@ -7,6 +7,7 @@ pub(crate) mod boundary;
 mod examiner;
 mod formats;
 mod identity;
+mod tables;
 mod task;
 pub mod wire;
 mod worker;

@@ -2,13 +2,14 @@
 
 use super::END_US;
 use super::boundary::Boundary;
+use super::tables::Changes;
 use super::wire::{Made, Moment, Work, entries, put_entry};
 use crate::graph::Graph;
 use crate::task::Task;
 use anyhow::Result;
 use std::time::Duration;
 use tarn_connectors::Message;
-use tarn_protocol::{TaskId, VertexId, Watermark};
+use tarn_protocol::{Backlog, TaskId, VertexId, Watermark};
 use tarn_runtime::program::{Asking, Fetched, Restoring, Stages, StepInput, StepOutput, TaskSetting, Timekeeping};
 use tarn_runtime::savepoint::SavedTask;
 use tarn_state::State;
@@ -29,6 +30,7 @@ pub(super) struct BackfillTask {
     sink: Vec<u8>,
     moment: Moment,
     watermark: Watermark,
+    changes: Changes,
     seeds: fastrand::Rng,
     secret: [u8; 32],
     partition: u32,
@@ -39,6 +41,7 @@ pub(super) struct BackfillTask {
 impl BackfillTask {
     pub fn new(graph: &Graph, setting: TaskSetting, consumers: Vec<TaskId>, mut state: State) -> Result<BackfillTask> {
         let (is_source, partition) = (setting.plan.vertices[setting.vertex.0].source.is_some(), setting.index);
+        let changes = Changes::new(graph, setting.vertex);
         let mut stages = graph.task(setting);
         stages.restore(&[], &mut state)?;
         state.end_step();
@@ -54,6 +57,7 @@ impl BackfillTask {
             sink: Vec::new(),
             moment: Moment::default(),
             watermark: Watermark::default(),
+            changes,
             seeds: fastrand::Rng::new(),
             secret: rand::random(),
             partition,
@@ -71,7 +75,11 @@ impl BackfillTask {
         let of_each = inputs.iter().flat_map(|(from, bytes)| entries(bytes).map(|(moment, it)| (moment, (*from, it))));
         let (mut all, mut frames, mut messages) = (Vec::from_iter(of_each), Vec::new(), Vec::new());
         all.sort_by_key(|(moment, _)| *moment);
+        all.retain(|(moment, (from, frame))| !self.changes.keeps(*moment, *from, frame));
         for together in all.chunk_by(|one, next| one.0 == next.0) {
+            if !self.changes.follow_own_stage {
+                self.apply_changes(together[0].0.event_us)?;
+            }
             self.advance_to(together[0].0)?;
             self.await_answers(|stages| stages.has_room())?;
             let inputs = together.iter().map(|(_, input)| *input);
@@ -83,21 +91,51 @@ impl BackfillTask {
             self.step(&messages, &frames)?;
         }
         self.advance_to(*end)?;
+        self.pass_instants(watermark.time_us)?;
         if std::mem::replace(&mut self.watermark, *watermark) != *watermark && self.stages.event_time().is_some() {
             self.step(&[], &[])?;
         }
         // After the last row, the clock runs on until every timer that is set has fired.
-        let last = if watermark.time_us == END_US { Moment { clock_us: END_US, serial: 0 } } else { *end };
+        let last = if watermark.time_us == END_US { Moment { clock_us: END_US, ..Moment::default() } } else { *end };
         while self.stages.awaits_answers() || self.due_by(last).is_some() {
             self.await_answers(|stages| !stages.awaits_answers())?;
             self.fire_until(last)?;
         }
+        self.moment.event_us = 0;
         let frames = self.consumers.iter().zip(&mut self.frames).filter(|(_, entries)| !entries.is_empty());
         Ok(Made {
             frames: frames.map(|(consumer, entries)| (*consumer, std::mem::take(entries).into())).collect(),
             sink: std::mem::take(&mut self.sink).into(),
             watermark: self.stages.watermark(),
         })
+    }
+
+    /// Moves the watermark towards `until_us`, and stops for each change that waits and, if need be, for each timer.
+    fn pass_instants(&mut self, until_us: u64) -> Result<()> {
+        // At the very end, a timer that always sets another would never let it arrive.
+        let has_instants = self.changes.gives_instants && until_us < END_US;
+        loop {
+            let timer_us = has_instants.then(|| self.stages.event_timer_after(self.watermark.time_us)).flatten();
+            let next_us = timer_us.into_iter().chain(self.changes.next_us()).min();
+            let Some(time_us) = next_us.filter(|next_us| *next_us <= until_us) else { return Ok(()) };
+            if time_us > self.watermark.time_us && (has_instants || self.changes.follow_own_stage) {
+                self.moment.event_us = if has_instants { time_us - 1 } else { self.moment.event_us };
+                self.watermark = Watermark { time_us, is_idle: false, ..self.watermark };
+                self.await_answers(|stages| stages.has_room())?;
+                self.step(&[], &[])?;
+                self.fire_until(self.moment)?;
+            }
+            self.apply_changes(time_us)?;
+        }
+    }
+
+    /// Those that have waited, through `time_us`.
+    fn apply_changes(&mut self, time_us: u64) -> Result<()> {
+        while let Some((from, frame)) = self.changes.take_through(time_us) {
+            self.await_answers(|stages| !stages.awaits_answers())?;
+            self.step(&[], &[(from, &frame)])?;
+        }
+        Ok(())
     }
 
     fn message_of<'a>(&mut self, row: &'a [u8]) -> Fetched<'a> {
@@ -120,7 +158,7 @@ impl BackfillTask {
     fn fire_until(&mut self, moment: Moment) -> Result<()> {
         while let Some(clock_us) = self.due_by(moment) {
             self.await_answers(|stages| stages.has_room())?;
-            self.moment = self.moment.max(Moment { clock_us, serial: 0 });
+            self.moment = self.moment.max(Moment { clock_us, ..Moment::default() });
             self.step(&[], &[])?;
         }
         Ok(())
@@ -154,7 +192,8 @@ impl BackfillTask {
             answers: &self.stages.take_answers(),
             messages,
             frames,
-            watermark: self.watermark,
+            // Its records are in order already.
+            watermark: Watermark { backlog: Backlog::NONE, ..self.watermark },
             ..StepInput::default()
         };
         self.stages.run(input, &mut self.state, &mut self.output)?;
@@ -180,6 +219,7 @@ impl BackfillTask {
     }
 
     pub fn save(mut self, boundary: Option<Boundary>) -> Result<(State, SavedTask)> {
+        self.apply_changes(u64::MAX)?;
         boundary.into_iter().for_each(|boundary| self.stages.set_boundary(boundary));
         let memo = self.stages.cut(&mut self.state)?.into();
         Ok((self.state, SavedTask { memo, clock_us: self.moment.clock_us, ..SavedTask::default() }))

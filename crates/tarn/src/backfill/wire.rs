@@ -42,6 +42,8 @@ pub struct Source {
     pub time_reader: Option<String>,
     /// Whether a later stage goes by the [read mark](Watermark::read_us).
     pub has_read_mark: bool,
+    /// Whether its rows are only changes to a table or to broadcast state. They may be timed, unlike a [`SourceKind::Table`]'s.
+    pub has_changes: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -244,6 +246,8 @@ pub struct Moment {
     pub clock_us: u64,
     /// Keeps moments apart while the clock stands still.
     pub serial: u64,
+    /// For what a move of the watermark has released at a round's last moment: its event time, if a later task needs that.
+    pub event_us: u64,
 }
 
 /// One task's share of a round.
@@ -268,15 +272,16 @@ pub struct Made {
 }
 
 pub fn put_entry(moment: Moment, bytes: &[u8], entries: &mut Vec<u8>) {
-    entries
-        .extend_from_slice([moment.clock_us, moment.serial, bytes.len() as u64].map(u64::to_le_bytes).as_flattened());
+    entries.extend_from_slice(
+        [moment.clock_us, moment.serial, moment.event_us, bytes.len() as u64].map(u64::to_le_bytes).as_flattened(),
+    );
     entries.extend_from_slice(bytes);
 }
 
 pub fn entries(mut rest: &[u8]) -> impl Iterator<Item = (Moment, &[u8])> {
     std::iter::from_fn(move || {
         let mut word = || Some(u64::from_le_bytes(rest.split_off(..size_of::<u64>())?.try_into().ok()?));
-        let (moment, length) = (Moment { clock_us: word()?, serial: word()? }, word()?);
+        let (moment, length) = (Moment { clock_us: word()?, serial: word()?, event_us: word()? }, word()?);
         Some((moment, rest.split_off(..length as usize)?))
     })
 }

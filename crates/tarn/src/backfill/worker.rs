@@ -81,6 +81,7 @@ fn profile(graph: &Graph) -> Profile {
             |it: crate::Watermarks| Timing { lag_us: micros(it.lag), ahead_max_us: micros(it.ahead_max), hands_over };
         Some(Source {
             vertex: id,
+            has_changes: graph.succession.changelogs.values().any(|sources| sources.contains(&stage)),
             time_reader: graph.backfill.time_readers.get(&stage).cloned(),
             stage,
             stream,

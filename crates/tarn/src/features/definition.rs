@@ -165,6 +165,8 @@ impl<T> Features<T> {
     }
 
     /// Goes by the records' own times, in microseconds since 1970. The input needs no watermark.
+    ///
+    /// A backlog is merged by time on its way to the stage, so its records get the features that they would have had live.
     pub fn time(self, time_us_of: impl Fn(&T) -> u64 + Send + Sync + 'static) -> Self {
         Features { time: Time::Event(Box::new(time_us_of)), ..self }
     }
@@ -188,7 +190,7 @@ impl<T> Features<T> {
     /// otherwise no longer.
     ///
     /// A record that is further behind its key's newest still counts for the others, but gets `None` for each range that
-    /// has lost records. An idle key is kept for this much longer too.
+    /// may have lost records. An idle key is kept for this much longer too.
     pub fn lag(self, lag: Duration) -> Self {
         Features { lag: Some(lag), ..self }
     }
@@ -221,6 +223,11 @@ impl<T> Features<T> {
         matches!(self.time, Time::Event(_))
     }
 
+    /// The record's own time, if the stage goes by that.
+    pub(super) fn time_us(&self, record: &T) -> Option<u64> {
+        if let Time::Event(time_us_of) = &self.time { Some(time_us_of(record)) } else { None }
+    }
+
     pub(super) fn has_time(&self) -> bool {
         !matches!(self.time, Time::NotChosen)
     }
@@ -242,7 +249,6 @@ impl<T> Features<T> {
             true => (it.cell_of)(record),
             false => Cell::Empty,
         };
-        let time_us = if let Time::Event(time_us_of) = &self.time { Some(time_us_of(record)) } else { None };
-        (time_us, self.features.iter().map(cell).collect())
+        (self.time_us(record), self.features.iter().map(cell).collect())
     }
 }

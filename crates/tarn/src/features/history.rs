@@ -290,6 +290,24 @@ impl History {
     }
 }
 
+#[cfg(test)]
+impl History {
+    /// That of a count called `n`, with `count` records that are `gap_us` apart up to `now_us`, and `each` in a bucket.
+    pub fn of_even_counts(now_us: u64, count: u64, gap_us: u64, each: u64) -> History {
+        let bucket = |index: u64| {
+            let last_us = now_us - index * each * gap_us;
+            Bucket { first_us: last_us - (each - 1) * gap_us, last_us, cells: vec![Cell::Integer(each as i64)] }
+        };
+        let features = vec![Heading { name: "n".into(), meaning: None, unions: Vec::new() }];
+        History {
+            seen_us: now_us,
+            features,
+            buckets: (0..count / each).rev().map(bucket).collect(),
+            ..History::default()
+        }
+    }
+}
+
 impl Heading {
     /// The answer for the `sample` of a range, by way of the range's union if the sample has sketches.
     fn estimate(

@@ -36,6 +36,7 @@
 
 mod cell;
 mod definition;
+mod forgotten;
 mod history;
 mod imports;
 mod number;
@@ -63,6 +64,7 @@ use crate::stream::Stream;
 use crate::succession::{SESSIONS, WINDOWS};
 use crate::time::MICROS_MAX;
 use cell::Cell;
+pub(crate) use forgotten::Forgotten;
 use history::History;
 #[doc(hidden)]
 pub use imports::ImportedFeatures;
@@ -82,8 +84,11 @@ impl<T: Data, K: Data> Stream<T, K> {
         if self.has_event_time() && !features.has_time() {
             mistakes.push("the input has event time, so choose with Features::time or Features::by_arrival".into());
         }
+        let features = Arc::new(features);
         if features.goes_by_records() {
+            let timed = features.clone();
             self.note_time_reader(name);
+            self.merge_backlogs(move |record| timed.time_us(record));
         }
         let mut graph = self.graph.borrow_mut();
         graph.mistakes.extend(mistakes.iter().map(|mistake| format!("in stage \"{name}\" {mistake}")));
@@ -96,7 +101,8 @@ impl<T: Data, K: Data> Stream<T, K> {
         let (for_records, for_timers) = (schema.clone(), schema.clone());
         // By the clock, a record that is still unread has no use for a history that is too old now.
         let timers = if features.goes_by_records() { TimerKind::ReadMark } else { TimerKind::Expiry };
-        let follows_waits = features.goes_by_records() && self.may_wait_for_watermark();
+        let is_timed = features.goes_by_records();
+        let follows_waits = is_timed && self.may_wait_for_watermark();
         let answered = self.process_with_timers_of(
             timers,
             name,
@@ -107,7 +113,7 @@ impl<T: Data, K: Data> Stream<T, K> {
                 Some(Featured { record, features: answer.unwrap_or_else(|fault| fault.escape()) })
             },
             move |history, cx| {
-                expire_if_idle(&for_timers, follows_waits, history, cx);
+                expire_if_idle(&for_timers, is_timed, follows_waits, history, cx);
                 None
             },
         );
@@ -166,7 +172,13 @@ fn add_and_answer<K>(
     }
     let time_us = event_time_us.unwrap_or(now_us).min(MICROS_MAX);
     history.add(schema, time_us, cells, &mut **cx)?;
-    history.answer(schema, time_us, &mut **cx)
+    let mut answer = history.answer(schema, time_us, &mut **cx)?;
+    if let Some(through_us) = cx.forgotten.through_us(cx.context.context.key, time_us) {
+        let ranges = schema.columns.iter().flat_map(|column| &column.ranges);
+        let lacking = ranges.filter(|(range_us, _)| time_us.saturating_sub(*range_us) <= through_us);
+        lacking.for_each(|(_, place)| answer.values[*place] = None);
+    }
+    Ok(answer)
 }
 
 fn set_timer<K>(history: &mut History, due_us: u64, cx: &mut TimerContext<K>) {
@@ -176,7 +188,13 @@ fn set_timer<K>(history: &mut History, due_us: u64, cx: &mut TimerContext<K>) {
 
 /// A key is first found idle, and forgotten only the schema's lag later. After an outage or a backfill, its
 /// producers may have a backlog of their own, which no read mark knows of.
-fn expire_if_idle<K>(schema: &Schema, follows_waits: bool, history: &mut History, cx: &mut TimerContext<K>) {
+fn expire_if_idle<K>(
+    schema: &Schema,
+    is_timed: bool,
+    follows_waits: bool,
+    history: &mut History,
+    cx: &mut TimerContext<K>,
+) {
     if cx.timer() != Some(Timer::ProcessingTime(history.timer_us)) {
         return;
     }
@@ -190,6 +208,10 @@ fn expire_if_idle<K>(schema: &Schema, follows_waits: bool, history: &mut History
     } else if follows_waits && may_be_awaited(schema, history, cx.watermark_us()) {
         set_timer(history, cx.now_us().saturating_add(schema.idle_us()), cx);
     } else {
+        if let Some(newest_us) = history.newest_us().filter(|_| is_timed) {
+            // A date in the future must not withhold the answers of punctual records.
+            cx.forgotten.add(cx.context.context.key, newest_us.min(history.seen_us), schema.longest_us);
+        }
         cx.map(SKETCHES).clear();
         *history = History::default();
     }

@@ -191,14 +191,23 @@ fn a_late_record_counts_a_bucket_that_was_merged_by_a_coarser_rule() {
     assert!((540..=601).contains(&count), "{count}");
 }
 
-mod known_issues {
-    /// admin-201.
-    #[test]
-    #[should_panic(expected = "dated later")]
-    fn a_late_record_counts_only_the_earlier_part_of_such_a_bucket() {
-        let count = super::late_count_in_coarse_buckets();
-        assert!(count <= 571, "it counts records that are dated later: {count}");
+/// A bucket cannot be split again. So the end of a range is off, either way, by no more than the precision that the job had
+/// when the bucket was merged allowed: that share of the shortest range.
+#[test]
+fn the_end_of_a_range_in_such_a_bucket_is_within_the_precision_that_it_was_merged_by() {
+    const GAP_US: u64 = 10 * SECOND_US;
+    const ERROR_US: u64 = 86_400 * SECOND_US / 20;
+    let (mut too_high, mut too_low) = (0, 0);
+    for late in (5..3000).step_by(37) {
+        // Stored format 23 merged buckets of up to twice that error, right up to the present.
+        let mut key = Key::counting_days(0.05);
+        key.history = History::of_even_counts(START_US, 3 * 864, GAP_US, 2 * ERROR_US / GAP_US);
+        let count = key.add((START_US - late * GAP_US / 2, None)).integer("n_1d").unwrap();
+        let error = count - 1 - i128::from(3 * 864 - late.div_ceil(2) + 1);
+        assert!(error.unsigned_abs() <= u128::from(ERROR_US / GAP_US) + 1, "{error} records at {late}");
+        (too_high, too_low) = (too_high + i32::from(error > 0), too_low + i32::from(error < 0));
     }
+    assert!(too_high > 0 && too_low > 0);
 }
 
 #[test]

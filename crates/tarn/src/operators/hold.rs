@@ -18,7 +18,7 @@ impl Hold {
     /// The watermark after the stage, given the one before it at the end of a step.
     pub fn pass(&mut self, watermark: Watermark, oldest_unanswered: Option<u64>, next_call: u64) -> Watermark {
         // While records wait here, the stream is not idle.
-        let awake = Watermark { is_idle: false, ..watermark };
+        let awake = Watermark { is_idle: false, backlog: Default::default(), ..watermark };
         let Some(oldest_unanswered) = oldest_unanswered else {
             *self = Hold { passed: awake, waiting: VecDeque::new() };
             return watermark;

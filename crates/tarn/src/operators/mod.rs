@@ -131,7 +131,7 @@ pub(crate) trait Operator {
         Order::Keeps
     }
 
-    /// If it [fires](Order::Fires) timers by the watermark, when the first is due.
+    /// If it gives records as the watermark moves, when the first of its timers for that is due.
     fn next_event_timer_us(&self) -> Option<u64> {
         None
     }

@@ -9,7 +9,7 @@ use tarn_runtime::program::Pace;
 
 /// How many records an aligned task may have read beyond the watermark, shared equally among its partitions. Each costs
 /// a timer in memory. A bound in event time would suit only one rate of records, and so would need a setting.
-const AHEAD_RECORDS_MAX: usize = 1 << 17;
+pub(crate) const AHEAD_RECORDS_MAX: usize = 1 << 17;
 const BATCH_RECORDS_MAX: usize = 1024;
 
 pub(crate) struct Pacing {
@@ -32,7 +32,7 @@ pub(crate) struct Pacing {
 
 /// What has been read from a partition, and the watermark has not yet reached.
 #[derive(Default)]
-struct Lead {
+pub(crate) struct Lead {
     /// For each batch, the median of the watermarks that its records would make, and their number. By the median, a few
     /// records from the far future do not stop a partition, and a few from long ago do not let it race.
     batches: BinaryHeap<Reverse<(u64, usize)>>,
@@ -77,12 +77,13 @@ impl Pacing {
     /// A record has been read that would give its partition this watermark.
     pub fn count(&mut self, partition: u32, watermark_us: u64) {
         if !self.group.is_empty() {
-            let lead = self.leads.entry(partition).or_default();
-            lead.latest.push(watermark_us);
-            if lead.latest.len() == BATCH_RECORDS_MAX {
-                lead.close_batch();
-            }
+            self.leads.entry(partition).or_default().count(watermark_us);
         }
+    }
+
+    /// Whether other partitions may be paused until one with this watermark has been read further.
+    pub fn waits_for(&self, watermark: &Watermark) -> bool {
+        !self.group.is_empty() && !watermark.is_idle && watermark.time_us <= self.group_us
     }
 
     pub fn pace(&mut self, all: &Watermarks, partitions: &BTreeMap<u32, Watermark>) -> Pace {
@@ -109,6 +110,17 @@ impl Pacing {
 }
 
 impl Lead {
+    pub fn count(&mut self, time_us: u64) {
+        self.latest.push(time_us);
+        if self.latest.len() == BATCH_RECORDS_MAX {
+            self.close_batch();
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.count + self.latest.len()
+    }
+
     fn close_batch(&mut self) {
         let count = self.latest.len();
         if count > 0 {
@@ -118,7 +130,7 @@ impl Lead {
         }
     }
 
-    fn beyond(&mut self, watermark_us: u64) -> usize {
+    pub fn beyond(&mut self, watermark_us: u64) -> usize {
         self.close_batch();
         while let Some(&Reverse((_, count))) = self.batches.peek().filter(|batch| batch.0.0 <= watermark_us) {
             self.batches.pop();

@@ -10,8 +10,8 @@ use crate::step::Step;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use tarn_protocol::{Tick, Watermark, Watermarks};
-use tarn_runtime::program::Pace;
+use tarn_protocol::{Backlog, Tick, Watermark, Watermarks};
+use tarn_runtime::program::{Pace, Unread};
 
 /// An operator, which each of its roles refers to.
 pub(crate) type Shared<O> = Rc<RefCell<O>>;
@@ -60,6 +60,8 @@ pub(crate) trait Reading {
     fn dormant_partitions(&self) -> BTreeSet<u32>;
 
     fn pace(&mut self, all: &Watermarks) -> Pace;
+
+    fn backlog(&mut self, unread: &[Unread], clock_us: u64) -> Backlog;
 
     /// At the end of a backfill.
     fn set_boundary(&mut self, boundary: Boundary);

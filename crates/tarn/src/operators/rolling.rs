@@ -297,6 +297,10 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
         self.sorter.deadlines.timers.size_bytes() + self.queues.purges.size_bytes()
     }
 
+    fn next_event_timer_us(&self) -> Option<u64> {
+        self.sorter.deadlines.timers.next_us()
+    }
+
     fn next_timer_us(&self) -> Option<u64> {
         let owes_purge = self.queues.purges.next_us().is_some_and(|due_us| due_us <= self.sorter.deadlines.passed_us());
         self.sorter.deadlines.next_timer_us().or(owes_purge.then_some(0))

@@ -156,6 +156,10 @@ where
         self.deadlines.timers.size_bytes()
     }
 
+    fn next_event_timer_us(&self) -> Option<u64> {
+        self.deadlines.timers.next_us()
+    }
+
     fn next_timer_us(&self) -> Option<u64> {
         self.deadlines.next_timer_us()
     }

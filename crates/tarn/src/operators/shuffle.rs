@@ -2,11 +2,14 @@
 //!
 //! A frame is a run of `key, record`, each after its length. Only where several edges join the same two vertices does
 //! each also have `edge, rank` in front, from which the receiver restores the order that they had across edges.
-//! And only on the way to a lookup or a reply does each have its lineage behind. On the way to a table or to broadcast state, a
+//! And only on the way to a lookup or a reply does each have its lineage behind, and on the way to `features` its [`Place`].
+//! On the way to a table or to broadcast state, a
 //! record starts with its [stamp](super::stamps). A [`Notice`] is laid out as a record whose key is [`NO_KEY`].
 
 use super::Operator;
 use super::stamps::Stamper;
+use crate::backlog::Place;
+use crate::backlog::lanes::Lanes;
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
     Data, afresh, decode_into, decode_or_escape, encode_checked, encode_measured, is_doubtful, measure, put_field,
@@ -87,6 +90,8 @@ struct Channels {
     first: usize,
     /// That of the record at hand, encoded, if records have one.
     stamp: Vec<u8>,
+    /// The same.
+    place: Option<Place>,
 }
 
 impl Channels {
@@ -109,6 +114,7 @@ impl Channels {
         if self.sends_lineage {
             (if self.sends_cause { tag.lineage } else { tag.lineage.with_cause(Cause::UNKNOWN) }).put(frame);
         }
+        self.place.into_iter().for_each(|place| place.put(frame));
         if measure.may_have_unordered
             && let print = fingerprint::of(record, Tolerance::Sent)
             && print.has_unordered
@@ -135,6 +141,7 @@ impl Channels {
         if self.sends_lineage {
             Lineage::default().put(frame);
         }
+        self.place.into_iter().for_each(|_| Place::default().put(frame));
         Ok(())
     }
 }
@@ -154,6 +161,7 @@ impl<T: Data> Exit<T> {
                     && !wiring.graph.reads_requests(from),
                 first: earlier.map(|vertex| vertex.shape.parallelism as usize).sum(),
                 stamp: Vec::new(),
+                place: wiring.graph.has_lanes(to).then(Place::default),
             },
             consumers: planned[to.0].shape.parallelism,
             own_index: wiring.setting.index,
@@ -207,6 +215,9 @@ impl<T: Data> Receiver<T> for Exit<T> {
             if let Some(stamper) = &self.stamper {
                 stamper.encode(step, tag, &mut self.channels.stamp)?;
             }
+            if let Some(place) = &mut self.channels.place {
+                *place = Place::of(step, tag, self.own_index);
+            }
             let lineage = if self.channels.sends_lineage {
                 tag.lineage.leaving(|| step.keys.bytes(tag.key))
             } else {
@@ -230,14 +241,14 @@ impl<T: Data> Receiver<T> for Exit<T> {
 
 /// The receiving end of an edge.
 pub(crate) trait Inlet {
-    /// Decodes and emits the records that came over it in this step.
-    fn emit_arrivals(&self, step: &mut Step<'_>, arrivals: &[Arrival]) -> Result<()>;
+    /// Decodes and emits the records that came over it in this step, in its frames or among those that were `released`.
+    fn emit_arrivals(&self, step: &mut Step<'_>, arrivals: &[Arrival], released: &[u8]) -> Result<()>;
 }
 
 impl<T: Data> Inlet for Rc<Pipe<T>> {
-    fn emit_arrivals(&self, step: &mut Step<'_>, arrivals: &[Arrival]) -> Result<()> {
+    fn emit_arrivals(&self, step: &mut Step<'_>, arrivals: &[Arrival], released: &[u8]) -> Result<()> {
         for Arrival { tag, frame, span } in arrivals {
-            let bytes = &step.input.frames[*frame].1[span.clone()];
+            let bytes = &step.input.frames.get(*frame).map_or(released, |(_, frame)| frame)[span.clone()];
             let mut record = Held(None);
             decode_into(bytes, &mut record.0)?;
             self.emit_decoded(step, *tag, &mut record, Some(&|| decode_or_escape(bytes).ok()))?;
@@ -249,7 +260,7 @@ impl<T: Data> Inlet for Rc<Pipe<T>> {
 /// A record of the step that has not been decoded yet.
 pub(crate) struct Arrival {
     tag: Tag,
-    /// Which of the step's frames it is in, and where.
+    /// Which of the step's frames it is in, and where. The records that the lanes have released count as one more.
     frame: usize,
     span: Range<usize>,
 }
@@ -266,6 +277,9 @@ pub(crate) struct Entry {
     stamped: Vec<bool>,
     /// For each inlet, whether every task gets its records.
     shared: Vec<bool>,
+    /// If its records have places.
+    pub lanes: Option<Lanes>,
+    released: Vec<u8>,
 }
 
 /// One record of a frame.
@@ -274,15 +288,16 @@ struct Packed<'a> {
     record: &'a [u8],
     lineage: Lineage,
     is_notice: bool,
+    place: Place,
 }
 
 impl Packed<'_> {
-    /// Adds it to `arrivals`, as the step's next record. It is a part of the step's frame with the number `frame`.
+    /// Adds it to `arrivals`, as the step's next record. It is a part of `bytes`, the step's frame with the number `frame`.
     #[inline(always)]
     fn arrive(
         mut self,
         step: &mut Step<'_>,
-        frame: usize,
+        (frame, bytes): (usize, &[u8]),
         is_stamped: bool,
         arrivals: &mut Vec<Arrival>,
     ) -> Option<()> {
@@ -295,7 +310,7 @@ impl Packed<'_> {
         if is_stamped {
             step.stamps.take(tag.key, &mut self.record)?;
         }
-        let start = self.record.as_ptr().addr() - step.input.frames[frame].1.as_ptr().addr();
+        let start = self.record.as_ptr().addr() - bytes.as_ptr().addr();
         arrivals.push(Arrival { tag, frame, span: start..start + self.record.len() });
         Some(())
     }
@@ -303,8 +318,10 @@ impl Packed<'_> {
 
 impl Entry {
     pub fn new(wiring: &mut Wiring<'_>) -> Entry {
-        let (inlets, edges, arrivals, stamped, shared) = Default::default();
-        let mut entry = Entry { inlets, edges, arrivals, gets_lineage: wiring.keeps_lineage(), stamped, shared };
+        let (inlets, edges, arrivals, stamped, shared, released) = Default::default();
+        let lanes = wiring.graph.has_lanes(wiring.setting.vertex).then(Lanes::default);
+        let mut entry =
+            Entry { inlets, edges, arrivals, gets_lineage: wiring.keeps_lineage(), stamped, shared, lanes, released };
         for edge in &wiring.graph.vertices[wiring.setting.vertex.0].edges_in {
             entry.edges.entry(edge.from).or_default().push(entry.inlets.len());
             entry.stamped.push(wiring.graph.ports.carries_changelog(edge.port));
@@ -318,27 +335,51 @@ impl Entry {
     /// Finds the step's records and mentions all their keys, before any operator has begun, so that their rows can be
     /// found together.
     pub fn unpack_frames(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let mut arrivals = std::mem::take(&mut self.arrivals);
+        let (mut arrivals, mut lanes) = (std::mem::take(&mut self.arrivals), self.lanes.as_mut().map(std::mem::take));
         for number in 0..step.input.frames.len() {
-            match self.unpack(step, number, &mut arrivals) {
+            match self.unpack(step, number, &mut arrivals, lanes.as_mut()) {
                 Some(true) => {}
                 Some(false) => return Err(rank::order_lost()),
                 None => return Err(unreadable()),
             }
         }
-        self.arrivals = arrivals;
+        if let Some(lanes) = &mut lanes {
+            self.released.clear();
+            lanes.release(step, |step, waiting| {
+                let ((key, record), start) = (waiting.key_and_record(), self.released.len());
+                self.released.extend_from_slice(record);
+                let (record, lineage, place) = (&self.released[start..], waiting.lineage, Place::default());
+                let (frame, inlet) = ((step.input.frames.len(), &self.released[..]), waiting.inlet);
+                let packed = Packed { key, record, lineage, is_notice: false, place };
+                packed.arrive(step, frame, self.stamped[inlet], &mut arrivals[inlet]).ok_or_else(unreadable)
+            })?;
+        }
+        (self.arrivals, self.lanes) = (arrivals, lanes);
         Ok(())
     }
 
     /// Adds each record of a frame to its inlet's arrivals, ranked in the order in which they were made.
     /// Gives whether that order is known.
-    fn unpack(&self, step: &mut Step<'_>, number: usize, arrivals: &mut [Vec<Arrival>]) -> Option<bool> {
-        let (from, mut frame) = step.input.frames[number];
-        load(frame);
-        let (inlets, frame) = (self.edges.get(&from)?, &mut frame);
+    fn unpack(
+        &self,
+        step: &mut Step<'_>,
+        number: usize,
+        arrivals: &mut [Vec<Arrival>],
+        mut lanes: Option<&mut Lanes>,
+    ) -> Option<bool> {
+        let (from, whole) = step.input.frames[number];
+        load(whole);
+        let (inlets, frame) = (self.edges.get(&from)?, &mut { whole });
+        let mut holds = |step: &Step<'_>, inlet, it: &Packed<'_>| {
+            let lanes = lanes.as_mut().filter(|lanes| !it.is_notice && lanes.must_hold(from, it.place));
+            lanes.map(|lanes| lanes.hold(step, (from, it.place), inlet, (it.key, it.record, it.lineage))).is_some()
+        };
         if let [inlet] = inlets[..] {
             while !frame.is_empty() {
-                self.take(frame)?.arrive(step, number, self.stamped[inlet], &mut arrivals[inlet])?;
+                let packed = self.take(frame)?;
+                if self.lanes.is_none() || !holds(step, inlet, &packed) {
+                    packed.arrive(step, (number, whole), self.stamped[inlet], &mut arrivals[inlet])?;
+                }
             }
             return Some(true);
         }
@@ -351,9 +392,11 @@ impl Entry {
         let is_ordered = records.is_sorted_by(|(place, inlet, _), (next_place, next_inlet, _)| {
             !rank::is_spent(*place) || place != next_place || inlet == next_inlet
         });
-        records.into_iter().try_for_each(|(_, inlet, packed)| {
-            packed.arrive(step, number, self.stamped[inlet], &mut arrivals[inlet])
-        })?;
+        for (_, inlet, packed) in records {
+            if !holds(step, inlet, &packed) {
+                packed.arrive(step, (number, whole), self.stamped[inlet], &mut arrivals[inlet])?;
+            }
+        }
         Some(is_ordered)
     }
 
@@ -370,10 +413,13 @@ impl Entry {
 
     #[inline(always)]
     fn take<'a>(&self, frame: &mut &'a [u8]) -> Option<Packed<'a>> {
-        let (is_notice, lineage) = (frame.starts_with(NO_KEY), Lineage::default());
-        let mut packed = Packed { key: take_field(frame)?, record: take_field(frame)?, lineage, is_notice };
+        let (is_notice, lineage, place) = (frame.starts_with(NO_KEY), Lineage::default(), Place::default());
+        let mut packed = Packed { key: take_field(frame)?, record: take_field(frame)?, lineage, is_notice, place };
         if self.gets_lineage {
             packed.lineage = Lineage::take(frame)?;
+        }
+        if self.lanes.is_some() {
+            packed.place = Place::take(frame)?;
         }
         Some(packed)
     }
@@ -429,7 +475,7 @@ impl Operator for Entry {
         let own = step.station;
         for (inlet, arrivals) in self.inlets.iter().zip(&mut self.arrivals) {
             // A record that cannot even be decoded would make no dead letter.
-            catch(|| inlet.emit_arrivals(step, arrivals))
+            catch(|| inlet.emit_arrivals(step, arrivals, &self.released))
                 .map_err(|fault| if std::ptr::eq(step.station, own) { fault } else { step.stop_at(fault) })?;
             arrivals.clear();
         }

@@ -318,6 +318,10 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
         self.sorter.deadlines.timers.size_bytes()
     }
 
+    fn next_event_timer_us(&self) -> Option<u64> {
+        self.sorter.deadlines.timers.next_us()
+    }
+
     fn next_timer_us(&self) -> Option<u64> {
         self.sorter.deadlines.next_timer_us()
     }

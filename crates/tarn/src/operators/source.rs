@@ -5,6 +5,7 @@ use super::roles::Reading;
 use super::time_unit::{EarlyTimes, is_early};
 use super::{Bequest, Operator, Restore};
 use crate::backfill::boundary::Boundary;
+use crate::backlog::reading::BacklogReader;
 use crate::dead_letter;
 use crate::dead_letter::SHOWN_BYTES_MAX;
 use crate::encoding::Data;
@@ -22,8 +23,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::MESSAGE_BYTES_MAX;
 use tarn_connectors::local::packed;
-use tarn_protocol::{Watermark, Watermarks};
-use tarn_runtime::program::{Fetched, Pace, Share};
+use tarn_protocol::{Backlog, Watermark, Watermarks};
+use tarn_runtime::program::{Fetched, Pace, Share, Unread};
 use tarn_state::State;
 
 /// How much of a bad message an error shows.
@@ -50,6 +51,7 @@ pub(crate) struct Source<T, F> {
     /// The partitions that have had no message since they were idle. Unlike idleness, no new primary takes this back.
     pub dormant: BTreeSet<u32>,
     pub pacing: Pacing,
+    pub backlog: Option<BacklogReader>,
     /// If the job has started from a backfill.
     pub boundary: Option<Boundary>,
 }
@@ -67,7 +69,7 @@ fn stored(partitions: &BTreeMap<u32, Watermark>) -> BTreeMap<u32, StoredWatermar
 }
 
 fn restored(partitions: BTreeMap<u32, StoredWatermark>) -> BTreeMap<u32, Watermark> {
-    let watermark = |(time_us, is_idle, loaded)| Watermark { time_us, is_idle, loaded, read_us: 0 };
+    let watermark = |(time_us, is_idle, loaded)| Watermark { time_us, is_idle, loaded, ..Watermark::default() };
     partitions.into_iter().map(|(partition, it)| (partition, watermark(it))).collect()
 }
 
@@ -121,6 +123,10 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                     let event_us = self.time_of.as_ref().map(|time_of| time_of(&record));
                     if let Some(event_us) = event_us.filter(|_| self.ahead_max_us < MICROS_MAX) {
                         self.early_times.check(event_us, stream, fetched, step.input.clock_us)?;
+                    }
+                    if let Some((backlog, index)) = self.backlog.as_mut().zip(tag.rank.input()) {
+                        let before = self.partitions.as_ref().and_then(|partitions| partitions.get(&partition));
+                        backlog.note(step, index, &record, event_us, before.map_or(0, |it| it.time_us));
                     }
                     if let (Some(event_us), Some(partitions)) = (event_us, &mut self.partitions) {
                         let watermark = partitions.entry(fetched.partition).or_default();
@@ -222,7 +228,19 @@ impl<T, F> Reading for Source<T, F> {
     }
 
     fn pace(&mut self, all: &Watermarks) -> Pace {
-        self.pacing.pace(all, self.partitions.as_ref().unwrap_or(&BTreeMap::new()))
+        let none = BTreeMap::new();
+        let partitions = self.partitions.as_ref().unwrap_or(&none);
+        let (mut pace, ahead) = (self.pacing.pace(all, partitions), self.backlog.as_mut().map(|it| it.pace(all)));
+        if let Pace::Reading { paused } = &mut pace {
+            // Or else a sort and the merge could each pause the partition that the other waits for.
+            let can_wait = |partition: &u32| partitions.get(partition).is_none_or(|it| !self.pacing.waits_for(it));
+            paused.extend(ahead.into_iter().flatten().filter(can_wait));
+        }
+        pace
+    }
+
+    fn backlog(&mut self, unread: &[Unread], clock_us: u64) -> Backlog {
+        self.backlog.as_mut().map(|it| it.backlog(unread, clock_us)).unwrap_or_default()
     }
 }
 

@@ -13,6 +13,7 @@ use crate::context::{Context, StateContext, Timer, TimerContext, TimerProgress};
 use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, afresh, decode, fingerprint};
 use crate::fault::{Fault, Result};
+use crate::features::Forgotten;
 use crate::fusion::{Held, Receiver};
 use crate::graph::Wiring;
 use crate::lineage::Lineage;
@@ -65,7 +66,7 @@ type Due = Vec<((Tag, Dated), ())>;
 type Dated = (Timer, u64);
 
 /// Its timers by the clock, its purges, its watermark and timers by that, and the shapes of its collections.
-/// [`TimerProgress::fired_us`] follows, unless that is 0.
+/// [`TimerProgress::fired_us`] follows, unless that is 0, and then what it has [`Forgotten`], if anything.
 pub(crate) type Memo<'a> = (&'a [u8], &'a [u8], &'a [u8], Vec<catalog::Entry>);
 
 /// All that the stage keeps.
@@ -76,6 +77,7 @@ struct Memory<K, S> {
     values: Values<S>,
     timers: Timers,
     progress: TimerProgress,
+    forgotten: Forgotten,
     /// If a timed source leads here.
     deadlines: Option<Deadlines>,
     /// Whether each of those has its lineage in front of its key.
@@ -106,6 +108,7 @@ impl<U, K, S: Data + Default, F, G> Stateful<U, K, S, F, G> {
             values,
             timers,
             progress,
+            forgotten: Forgotten::default(),
             deadlines,
             keeps_lineage,
             timers_give_records: timer_kind == Some(TimerKind::Clock),
@@ -155,7 +158,8 @@ impl<K, S: Data + Default> Memory<K, S> {
         let context = StateContext { context, store, watermark_us };
         let (progress, cause) = (self.progress, tag.lineage.cause());
         let (fired, time_us) = (fired.map(|it| it.0), fired.map_or(0, |it| it.1));
-        Ok((value, TimerContext { context, new_timers: &mut self.new_timers, fired, progress, cause, time_us }))
+        let (new_timers, forgotten) = (&mut self.new_timers, &mut self.forgotten);
+        Ok((value, TimerContext { context, new_timers, fired, progress, forgotten, cause, time_us }))
     }
 
     #[inline(always)]
@@ -210,12 +214,15 @@ impl<K, S: Data + Default> Memory<K, S> {
         let (slot, stored) = (self.slot, self.values.encoded(&step.rows, step.keys.resolved(tag.key))?);
         let (watermark_us, progress, cause) = (self.watermark_us(step, tag), self.progress, tag.lineage.cause());
         let (fired, time_us) = (fired.map(|it| it.0), fired.map_or(0, |it| it.1));
+        let forgotten = self.forgotten.clone();
         step.spot_check(tag.key, move |sandbox| {
+            let forgotten = &mut forgotten.clone();
             let (mut value, mut purges, mut new_timers) = (decode(&stored)?, Purges::default(), Vec::new());
             let (context, rows) = sandbox.context_and_rows();
             let context =
                 StateContext { context, store: Store { rows, slot, purges: &mut purges, catalog: None }, watermark_us };
-            let mut cx = TimerContext { context, new_timers: &mut new_timers, fired, progress, cause, time_us };
+            let mut cx =
+                TimerContext { context, new_timers: &mut new_timers, fired, progress, forgotten, cause, time_us };
             let records = call(&mut value, &mut cx)?;
             sandbox.emit(records);
             sandbox.store(&(value, new_timers));
@@ -457,9 +464,9 @@ where
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let (slot, memory) = (from.slots.claim(from.stage)?, &mut self.memory);
-        let ((timers, purges, deadlines, shapes), fired_us) =
+        let ((timers, purges, deadlines, shapes), fired_us, forgotten) =
             if from.memo.is_empty() { Default::default() } else { read_memo(from.memo)? };
-        (memory.salt, memory.progress.fired_us) = (salt_of(from.stage), fired_us);
+        (memory.salt, memory.progress.fired_us, memory.forgotten) = (salt_of(from.stage), fired_us, forgotten);
         (memory.slot, memory.values) =
             (slot, Values::migrating(Migration::of(from.stage, from.slots, from.succession))?);
         memory.catalog = Catalog::new(from.succession);
@@ -477,10 +484,11 @@ where
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
         let Bequest { memo, state, former_slot, slot, had_lineage, former_portion, portion } = from;
-        let ((timers, purges, deadlines, shapes), fired_us) = read_memo(memo)?;
+        let ((timers, purges, deadlines, shapes), fired_us, forgotten) = read_memo(memo)?;
         let (memory, mut count) = (&mut self.memory, 0);
         memory.catalog.absorb(shapes)?;
         memory.progress.fired_us = memory.progress.fired_us.max(fired_us);
+        memory.forgotten.absorb(forgotten);
         let mut adopt = |due_us, timer: &[u8]| {
             count += 1;
             let (lineage, key) = Lineage::of_stored_timer(timer, had_lineage);
@@ -510,7 +518,8 @@ where
         Ok(match fired_us {
             0 if timers == Default::default() && shapes.is_empty() => Vec::new(),
             0 => postcard::to_stdvec(&(timers, shapes))?,
-            _ => postcard::to_stdvec(&(timers, shapes, fired_us))?,
+            _ if self.memory.forgotten == Forgotten::default() => postcard::to_stdvec(&(timers, shapes, fired_us))?,
+            _ => postcard::to_stdvec(&(timers, shapes, fired_us, &self.memory.forgotten))?,
         })
     }
 
@@ -538,9 +547,10 @@ where
     }
 }
 
-fn read_memo(bytes: &[u8]) -> Result<(Memo<'_>, u64)> {
+fn read_memo(bytes: &[u8]) -> Result<(Memo<'_>, u64, Forgotten)> {
     let (memo, rest) = postcard::take_from_bytes(bytes)?;
-    Ok((memo, if rest.is_empty() { 0 } else { postcard::from_bytes(rest)? }))
+    let (fired_us, rest) = if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest)? };
+    Ok((memo, fired_us, if rest.is_empty() { Forgotten::default() } else { postcard::from_bytes(rest)? }))
 }
 
 /// Shows the key's value, which is null while it is the default.

@@ -164,6 +164,10 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
         self.deadlines.timers.size_bytes()
     }
 
+    fn next_event_timer_us(&self) -> Option<u64> {
+        self.deadlines.timers.next_us()
+    }
+
     fn next_timer_us(&self) -> Option<u64> {
         self.deadlines.next_timer_us()
     }

@@ -234,6 +234,11 @@ pub fn note_waiting_lookups(plan: &mut Plan, memo: &[u8]) -> anyhow::Result<bool
     Ok(!parts.is_empty())
 }
 
+/// Whether the task with this memo holds records of a backlog, which are still in flight.
+pub fn holds_backlog(memo: &[u8]) -> anyhow::Result<bool> {
+    Ok(postcard::from_bytes::<Memo>(memo)?.parts.contains_key(crate::backlog::lanes::MEMO_PART))
+}
+
 /// A vertex, and each that its records may reach.
 fn onward_from(plan: &Plan, from: VertexId) -> impl Iterator<Item = &PlannedVertex> {
     let mut reached = BTreeSet::from([from]);

@@ -18,6 +18,7 @@ pub(crate) use mirror::Replicas;
 pub(crate) use slots::Slots;
 
 use crate::backfill::boundary::Boundary;
+use crate::backlog::lanes::{self, Lanes};
 use crate::fault::{Result, blame, catch};
 use crate::format::Schemas;
 use crate::fusion::Inflow;
@@ -44,7 +45,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::StreamId;
-use tarn_protocol::{VertexId, Watermark};
+use tarn_protocol::{Backlog, VertexId, Watermark};
 use tarn_runtime::edit::Change;
 use tarn_runtime::program::{
     BroadcastCache, Counting, EventTime, Failure, Figures, Framing, Program, Restoring, StageMarker, Stages, StepInput,
@@ -82,6 +83,8 @@ pub(crate) struct Task {
     event_time: Option<EventTime>,
     /// That of its output, if a later vertex waits for it.
     watermark: Option<Watermark>,
+    /// Whether it has a stage that holds each record until the watermark passes it.
+    sorts: bool,
     /// How many records it has taken in since the job was reshaped.
     records: u64,
     /// If they come with keys.
@@ -184,8 +187,10 @@ impl Task {
                 idle_after,
                 is_loaded_first: vertex.turn.is_awaited,
                 has_read_mark: wiring.follows_read_mark(),
+                merges_backlogs: graph.leads_to_features(wiring.setting.vertex),
             }),
             watermark: is_awaited.then(Watermark::default),
+            sorts: vertex.sorts,
             records: 0,
             key_sample: vertex.spell_key.map(|_| KeySample::new(salt, vertex.has_unkeyed_input)),
             key_types: RefCell::default(),
@@ -201,12 +206,21 @@ impl Task {
         self.source.as_ref().expect("only a source has a boundary").borrow_mut().set_boundary(boundary);
     }
 
+    /// When the first of its event-time timers is due that a watermark of `time_us` does not reach.
+    pub fn event_timer_after(&self, time_us: u64) -> Option<u64> {
+        self.operators().filter_map(|it| it.next_event_timer_us()).filter(|due_us| *due_us > time_us).min()
+    }
+
     fn operators(&self) -> impl Iterator<Item = Ref<'_, dyn Operator>> {
         self.members.iter().map(|member| member.operator.borrow())
     }
 
     fn lookups(&self) -> impl Iterator<Item = RefMut<'_, dyn Calling + 'static>> {
         self.lookups.iter().map(|(_, lookup)| lookup.borrow_mut())
+    }
+
+    fn lanes(&self) -> Option<RefMut<'_, Lanes>> {
+        RefMut::filter_map(self.entry.as_ref()?.borrow_mut(), |entry| entry.lanes.as_mut()).ok()
     }
 
     fn with_schemas(&mut self, work: impl FnOnce(&mut Schemas) -> Result<()>) -> Result<(), Failure> {
@@ -299,6 +313,7 @@ impl Stages for Task {
             made_up_lineage,
             notices: Default::default(),
             stamps: Default::default(),
+            moments: Default::default(),
             unranked: Default::default(),
         };
         let key_types = self.key_types.get_mut();
@@ -325,9 +340,15 @@ impl Stages for Task {
             key_types.watching_maps(|| self.circuit.run(&mut self.members, &mut step))
         });
         outcome.map_err(|fault| fault.in_stage(step.stage()))?;
+        let backlog = step.input.watermark.backlog;
         self.records += output.records;
         self.watermark =
             self.watermark.and_then(|_| self.members.iter().map(|member| member.watermark).reduce(Watermark::lower));
+        if let Some(watermark) = &mut self.watermark {
+            // A sort gives its records later than it takes them.
+            let sorted_us = if self.sorts && backlog.is_under_way() { watermark.time_us.max(1) } else { u64::MAX };
+            watermark.backlog = Backlog { unread_us: backlog.unread_us.min(sorted_us), ..backlog };
+        }
         for (member, station) in self.members.iter_mut().zip(stations).filter(|(member, _)| member.is_stage()) {
             output
                 .witnesses
@@ -346,6 +367,9 @@ impl Restoring for Task {
             _ => blame(self.first_stage(), || read_memo(memo))?,
         };
         self.key_types.replace(key_types);
+        if let Some((mut lanes, memo)) = self.lanes().and_then(|lanes| Some((lanes, parts.remove(lanes::MEMO_PART)?))) {
+            *lanes = blame(self.first_stage(), || Lanes::restore(&memo, state))?;
+        }
         let succession = &self.succession;
         for (stage, mut operator) in Member::stages(&mut self.members) {
             let memo = parts.remove(stage).unwrap_or_default();
@@ -391,6 +415,8 @@ impl Restoring for Task {
         let default = |stage: &str| Some((stage.to_owned(), self.succession.defaults.get(stage)?.description.clone()));
         memo.defaults.extend(self.stage_names().filter_map(default));
         memo.figures = self.figures();
+        let held = blame(self.first_stage(), || self.lanes().map_or(Ok(Vec::new()), |mut lanes| lanes.cut(state)))?;
+        memo.parts.extend((!held.is_empty()).then(|| (lanes::MEMO_PART.to_owned(), held.into())));
         for (stage, mut operator) in Member::stages(&mut self.members) {
             let part = blame(stage, || operator.cut(state))?;
             if !part.is_empty() {

@@ -2,8 +2,8 @@
 
 use super::Task;
 use std::collections::BTreeSet;
-use tarn_protocol::{Watermark, Watermarks};
-use tarn_runtime::program::{EventProgress, EventTime, Pace, Timekeeping};
+use tarn_protocol::{Backlog, Watermark, Watermarks};
+use tarn_runtime::program::{Asking, EventProgress, EventTime, Pace, Timekeeping, Unread};
 
 impl Timekeeping for Task {
     fn event_time(&self) -> Option<EventTime> {
@@ -33,6 +33,18 @@ impl Timekeeping for Task {
     fn pace(&mut self, all: &Watermarks) -> Pace {
         self.next_timer_us.take();
         self.source.as_ref().map(|source| source.borrow_mut().pace(all)).unwrap_or_default()
+    }
+
+    fn backlog(&mut self, unread: &[Unread], clock_us: u64) -> Backlog {
+        self.source.as_ref().map(|source| source.borrow_mut().backlog(unread, clock_us)).unwrap_or_default()
+    }
+
+    fn is_merging(&self) -> bool {
+        self.lanes().is_some_and(|it| !it.is_empty()) || self.watermark.is_some_and(|it| it.backlog.is_under_way())
+    }
+
+    fn has_due_records(&self) -> bool {
+        self.lanes().is_some_and(|it| it.has_due()) && self.has_room()
     }
 
     fn timer_bytes(&self) -> usize {

@@ -12,6 +12,7 @@ pub(super) struct Inbox {
     pub messages: Vec<(u64, Vec<u8>)>,
     pub frames: Vec<(VertexId, Vec<u8>)>,
     pub share: Option<Share>,
+    #[serde(with = "tarn_protocol::with_backlog")]
     pub watermark: Watermark,
     /// Whether its timers wait for a table.
     pub awaits_loading: bool,

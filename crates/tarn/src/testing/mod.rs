@@ -290,6 +290,7 @@ impl TestRun {
         inbox.watermark = news.unwrap_or_default();
         if inbox.share.is_some() {
             inbox.watermark.read_us = if event_time.has_read_mark && held.is_empty() { self.clock_us } else { 0 };
+            inbox.watermark.backlog = tarn_protocol::Backlog::NONE;
         }
         held
     }

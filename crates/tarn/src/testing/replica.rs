@@ -9,8 +9,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::local::packed;
-use tarn_protocol::{TaskId, Watermark, Watermarks};
-use tarn_runtime::program::{Fetched, Legacy, Pace, Plan, Program, Share, Stages, StepInput, StepOutput, TaskSetting};
+use tarn_protocol::{Backlog, TaskId, Watermark, Watermarks};
+use tarn_runtime::program::{
+    Fetched, Legacy, Pace, Plan, Program, Share, Stages, StepInput, StepOutput, TaskSetting, Unread,
+};
 use tarn_state::{Pool, State};
 
 /// What a step made: frames for consumers, and messages for sinks.
@@ -171,7 +173,7 @@ impl Replicated {
         let answers = stages.take_answers();
         self.is_waiting_again &= stages.awaits_answers() && answers.is_empty();
         let timer_is_due = !awaits_loading && stages.next_timer_us().is_some_and(|due_us| due_us <= clock_us);
-        if !inbox.has_records() && !has_news && answers.is_empty() && !timer_is_due {
+        if !inbox.has_records() && !has_news && answers.is_empty() && !timer_is_due && !stages.has_due_records() {
             return Ok(None);
         }
         let step = Logged { clock_us, seed, answers, inbox };
@@ -195,6 +197,10 @@ impl Replicated {
 
     pub fn pace(&mut self, all: &Watermarks) -> Pace {
         self.primary.stages.pace(all)
+    }
+
+    pub fn backlog(&mut self, unread: Unread, clock_us: u64) -> Backlog {
+        self.primary.stages.backlog(&[unread], clock_us)
     }
 
     pub fn rows(&self) -> u64 {

@@ -11,7 +11,7 @@ impl TestRun {
         let program = job.build()?;
         let heirs = program.heirs(&self.plan)?;
         self.step_until(|run| {
-            let is_waiting = run.tasks.iter().any(|task| task.stages().awaits_answers());
+            let is_waiting = run.tasks.iter().any(|task| task.stages().awaits_answers() || task.stages().is_merging());
             !is_waiting && !run.inboxes.iter().any(|inbox| inbox.has_records())
         })?;
         self.cut()?;

@@ -2,8 +2,10 @@
 
 use super::TestRun;
 use crate::Error;
+use crate::time::micros;
 use rand_xoshiro::rand_core::RngCore;
 use tarn_protocol::{Watermark, Watermarks};
+use tarn_runtime::program::{BEHIND_AFTER, Unread};
 
 impl TestRun {
     /// Has some tasks take some of their input, as the run's seed decides. Each is told the watermarks of the last call, so
@@ -22,6 +24,14 @@ impl TestRun {
             inbox.frames.sort_by_key(|(from, _)| draw >> (from.0 % 64) & 1);
             let messages = inbox.messages.split_off(inbox.messages.len().min(most));
             let frames = inbox.frames.split_off(inbox.frames.len().min(most));
+            if let Some(share) = inbox.share {
+                let partition = &self.partitions[id.index()];
+                let has_more = !held.is_empty() || !messages.is_empty();
+                let is_old = self.clock_us >= partition.written_at_us + micros(BEHIND_AFTER);
+                let has_waited = is_old && (has_more || inbox.has_records());
+                let unread = Unread { partition: share.partition, has_waited, has_more, is_unknown: false };
+                inbox.watermark.backlog = self.tasks[id.index()].backlog(unread, self.clock_us);
+            }
             written.extend(self.step_task(id)?);
             self.inboxes[id.index()].messages.extend(held.into_iter().chain(messages));
             self.inboxes[id.index()].frames.extend(frames);

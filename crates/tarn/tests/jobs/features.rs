@@ -319,20 +319,62 @@ fn a_key_is_kept_while_its_punctual_record_waits_in_a_window() -> Outcome {
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "it was answered without its history")]
-    fn a_record_that_comes_after_its_key_was_removed_as_idle_gets_no_value_that_lacks_history() {
-        let features = Features::over(["1h"]).time(|it: &Payment| it.1.unwrap() as u64).with("n", Feature::count());
-        let mut run = TestRun::new(job(features), 1).unwrap();
-        let then_us = run.now_us() as i64;
-        pay(&mut run, [then_us]);
-        for _ in 0..3 {
-            run.advance(30 * HOUR);
-            run.step().unwrap();
+/// Keys come and go, records are up to 200 hours late, and the job is rescaled. No key has enough records to be merged.
+#[test]
+fn a_record_that_comes_after_its_key_was_removed_as_idle_gets_no_value_that_lacks_history() -> Outcome {
+    const HOUR_US: i64 = HOUR.as_micros() as i64;
+    let described = || {
+        job(Features::over(["1h", "9h"])
+            .time(|it: &Payment| it.1.unwrap() as u64)
+            .lag(2 * HOUR)
+            .with("n", Feature::count()))
+    };
+    let (mut withheld, mut answered_late) = (0, 0);
+    for seed in 0..6 {
+        let (mut rng, mut counted) = (fastrand::Rng::with_seed(seed), Vec::<(u8, i64)>::new());
+        let mut run = TestRun::with_faults(described(), 2, seed)?;
+        for _ in 0..150 {
+            run.advance(2 * HOUR);
+            run.step()?;
+            if rng.u8(..30) == 0 {
+                run = run.restart_as(described(), rng.u32(1..4))?;
+            }
+            let punctual = (rng.u8(..40), run.now_us() as i64 - rng.i64(0..2 * HOUR_US));
+            let old =
+                rng.choice(&counted).map(|(card, at_us)| (card + 100 * u8::from(card < &40 && rng.bool()), *at_us));
+            let (card, at_us) = old.filter(|_| rng.u8(..3) == 0).unwrap_or(punctual);
+            send(&mut run, "in", [(card, at_us)]);
+            run.step()?;
+            counted.push((card, at_us));
+            let (answer, is_late) = (take::<Value>(&mut run, "out").remove(0), (card, at_us) != punctual);
+            for hours in [1, 9] {
+                let within =
+                    counted.iter().filter(|it| it.0 == card && (at_us - hours * HOUR_US..=at_us).contains(&it.1));
+                let (count, value) = (within.count(), &answer[format!("n_{hours}h")]);
+                assert!(*value == count || is_late && value.is_null(), "seed {seed}: {value} for {count}");
+                withheld += i32::from(value.is_null());
+                answered_late += i32::from(card >= 100 && *value == count);
+            }
         }
-        assert!(pay(&mut run, [then_us])["n_1h"] != 1, "it was answered without its history");
     }
+    assert!(withheld > 0 && answered_late > 0);
+    Ok(())
+}
+
+#[test]
+fn what_was_removed_as_idle_costs_a_longer_range_no_punctual_answer() -> Outcome {
+    let counting =
+        |range| job(Features::over([range]).time(|it: &Payment| it.1.unwrap() as u64).with("n", Feature::count()));
+    let mut run = TestRun::new(counting("1h"), 1)?;
+    let then_us = run.now_us() as i64;
+    pay(&mut run, [then_us]);
+    for _ in 0..3 {
+        run.advance(30 * HOUR);
+        run.step()?;
+    }
+    let mut run = run.restart_as(counting("30d"), 2)?;
+    let now_us = run.now_us() as i64;
+    assert_eq!(pay(&mut run, [now_us]), json!({"n_30d": 1}));
+    assert_eq!(pay(&mut run, [then_us]), json!({"n_30d": null}));
+    Ok(())
 }

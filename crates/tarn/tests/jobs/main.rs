@@ -1,5 +1,6 @@
 //! Small jobs on the public API, run through cuts and crashes. Every crash demands the same state and output of its replay.
 
+mod backlogs;
 mod call_ids;
 mod collections;
 mod counters;

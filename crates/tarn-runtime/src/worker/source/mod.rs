@@ -2,6 +2,7 @@
 //! unless the step has [logged the messages](logged_input) too.
 
 mod age;
+mod backlog;
 pub(crate) mod checkpoint_wait;
 pub(crate) mod delay;
 mod growth;
@@ -19,6 +20,7 @@ use crate::retry::{Backoff, persist};
 use crate::status::{PartitionPosition, QUIET_AFTER};
 use crate::threads::BackgroundTask;
 use age::{EndWatch, Window};
+use backlog::Rest;
 use checkpoint_wait::{CheckpointWait, LoadGuard};
 use idleness::Quiet;
 use logged_input::{CompactionWatch, InputLogging, LoggedRead};
@@ -122,6 +124,8 @@ struct Partition {
     /// Where it ended when this primary first looked.
     end: Arc<OnceLock<u64>>,
     finding_end: Option<BackgroundTask>,
+    /// Since when it has had nothing to read, though its store may have more.
+    starved_since: Option<std::time::Instant>,
 }
 
 /// What comes with a fetched batch.
@@ -135,6 +139,7 @@ struct Feed {
     fetched: mpsc::Receiver<(Batch, Receipt)>,
     account: Arc<Account>,
     quiet: Quiet,
+    rest: Arc<Rest>,
     /// Nothing is fetched until this is set.
     is_wanted: Arc<SetOnce<()>>,
     /// Why what follows the last batch that was fetched cannot be read.
@@ -534,6 +539,7 @@ impl Partition {
             was_idle: false,
             end: Arc::default(),
             finding_end: None,
+            starved_since: None,
         }
     }
 
@@ -635,12 +641,14 @@ impl Feed {
         let ((sender, fetched), quiet) = (mpsc::channel(4), Quiet::default());
         let (account, is_wanted) = (origin.process.read_ahead.open_account(), Arc::new(SetOnce::new()));
         let (start, damage) = (is_wanted.clone(), Arc::new(OnceLock::new()));
-        let fetching = origin.clone().fetch(number, from, sender, quiet.clone(), account.clone(), damage.clone());
+        let rest = Arc::<Rest>::default();
+        let fetching =
+            origin.clone().fetch(number, from, (sender, rest.clone()), quiet.clone(), account.clone(), damage.clone());
         let fetching = BackgroundTask::start(&origin.process.stores, async move {
             start.wait().await;
             fetching.await
         });
-        Feed { fetched, account, quiet, is_wanted, damage, _fetching: fetching }
+        Feed { fetched, account, quiet, rest, is_wanted, damage, _fetching: fetching }
     }
 
     fn want(&self) {
@@ -660,7 +668,7 @@ impl Origin {
         self,
         partition: u32,
         (offset, landmark): (u64, Arc<Mutex<Landmark>>),
-        batches: mpsc::Sender<(Batch, Receipt)>,
+        (batches, rest): (mpsc::Sender<(Batch, Receipt)>, Arc<Rest>),
         quiet: Quiet,
         account: Arc<Account>,
         damage: Arc<OnceLock<String>>,
@@ -686,12 +694,14 @@ impl Origin {
             match (quiet.poll(&mut *reader).await, next_loan.take()) {
                 (Ok(None), _) => {
                     note_answer(reader.is_behind());
+                    rest.note(reader.is_behind());
                     account.end_urge()
                 }
                 (Ok(Some(batch)), loan) => {
                     let size_bytes = batch.size_bytes();
                     // Not every store says whether it has more, but one that fills a batch probably has.
-                    let window = note_answer(reader.is_behind() || size_bytes >= account.fetch_bytes() / 2);
+                    let has_more = reader.is_behind() || size_bytes >= account.fetch_bytes() / 2;
+                    let window = note_answer(has_more);
                     let charge = account.admit(size_bytes, loan);
                     // A loan that was held while a partition is quiet would keep the others waiting.
                     let expected_bytes = if charge.is_none() || reader.is_behind() { size_bytes } else { 0 };
@@ -704,6 +714,7 @@ impl Origin {
                         at.offset = batch.end();
                         at.landmark.pass(&batch, batch.len());
                         let Ok(()) = batches.send((batch, Receipt { window, _charge: charge })).await else { return };
+                        rest.note(has_more);
                         account.end_urge();
                     } else {
                         drop(batch);

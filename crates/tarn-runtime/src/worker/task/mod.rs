@@ -38,7 +38,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::{Limits, Written};
 use tarn_protocol::worker::{Backpressure, Changed, Offer, StepResult, Waits};
-use tarn_protocol::{Reliance, Repairs, Role, TaskId, Tick, VertexId, Watermark};
+use tarn_protocol::{Backlog, Reliance, Repairs, Role, TaskId, Tick, VertexId, Watermark};
 use tarn_state::State;
 use timing::{LastWatermark, Timing};
 use xxhash_rust::xxh3::xxh3_64;
@@ -272,7 +272,11 @@ impl TaskRunner {
     }
 
     pub fn room_bytes(&self) -> usize {
-        if self.has_room() && !self.must_fire_first() { self.budget.bytes(Instant::now()) } else { 0 }
+        if self.has_room() && !self.stages.has_due_records() && !self.must_fire_first() {
+            self.budget.bytes(Instant::now())
+        } else {
+            0
+        }
     }
 
     /// Whether its stages can take more records.
@@ -364,7 +368,7 @@ impl TaskRunner {
     }
 
     pub fn awaits_answers(&self) -> bool {
-        self.stages.awaits_answers()
+        self.stages.awaits_answers() || self.stages.is_merging()
     }
 
     pub fn awaits_cut(&self) -> bool {
@@ -381,7 +385,9 @@ impl TaskRunner {
         self.precedence.is_stopping = is_stopping;
         self.awaits_loading = watermarks.loaded().unwrap_or(0) < self.stages.awaited_turn();
         let is_timers_turn = !has_frames && self.must_fire_first();
-        let is_for_frames = has_frames || frames_wait && is_timers_turn && self.has_room();
+        // The records that a merge holds are in flight as frames are.
+        let ends_merge = is_stopping && self.stages.is_merging();
+        let is_for_frames = has_frames || ends_merge || frames_wait && is_timers_turn && self.has_room();
         if hold.is_some_and(|(hold, _)| !hold.takes_answers) && !is_for_frames && self.has_room() {
             return None;
         }
@@ -402,11 +408,17 @@ impl TaskRunner {
         let clock_us =
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);
+        let watermark = self.with_backlog(watermark, &reads, clock_us, ends_merge);
         let (timing, is_news) = self.choose_timing(watermark, as_of, &reads).unzip();
         let now = Instant::now();
         self.has_looked = true;
         let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(now));
-        let has_work = has_frames || releases || is_news == Some(true) || !reads.is_empty() || timer_due;
+        let has_work = has_frames
+            || releases
+            || self.stages.has_due_records()
+            || is_news == Some(true)
+            || !reads.is_empty()
+            || timer_due;
         if !has_work && !self.stages.has_answers() && !self.edits.want_step() {
             return None;
         }
@@ -443,6 +455,28 @@ impl TaskRunner {
             encoded = encoded.and_then(|encoded| postcard::to_extend(&timing, encoded));
         }
         Some(encoded.expect("choices can always be encoded").into_boxed_slice().into())
+    }
+
+    /// Gives the step's watermark its part in the merge of a backlog. To end that, sources count as read to their ends.
+    fn with_backlog(
+        &mut self,
+        heard: Option<Watermark>,
+        reads: &[Read],
+        clock_us: u64,
+        ends_merge: bool,
+    ) -> Option<Watermark> {
+        let Some((_, told)) = self.timing.as_ref().filter(|(it, _)| it.merges_backlogs || ends_merge) else {
+            return heard;
+        };
+        let watermark = heard.unwrap_or(told.watermark);
+        let backlog = match &mut self.source {
+            Some(_) if ends_merge => Backlog::NONE,
+            Some(source) => self.stages.backlog(&source.unread(reads), clock_us),
+            // A source that takes no part is at rest, and will say nothing more.
+            None if ends_merge && !watermark.backlog.is_under_way() => Backlog::NONE,
+            None => watermark.backlog,
+        };
+        Some(Watermark { backlog, ..watermark })
     }
 
     /// Also says whether anything has changed, which is reason enough for a step.

@@ -7,6 +7,7 @@ use tarn_protocol::{Tick, Watermark};
 /// More decisions, which may follow the others in a task that goes by event time.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Timing {
+    #[serde(with = "tarn_protocol::with_backlog")]
     pub watermark: Watermark,
     pub shares: Option<Vec<Share>>,
     /// See [`Reliance::as_of`](tarn_protocol::Reliance::as_of).

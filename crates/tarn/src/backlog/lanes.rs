@@ -1,0 +1,209 @@
+//! The records of a backlog that one task holds back, still encoded, and the order in which it lets them go.
+//!
+//! They are in flight as much as a frame is. A cut stores them, no watermark passes them, and a job does not stop, nor
+//! give a savepoint, until they have gone on. So no other code or parallelism ever sees them.
+
+use super::{Moment, NEIGHBOURS, Place, median_us};
+use crate::fault::{Fault, Result};
+use crate::lineage::Lineage;
+use crate::operators::ENGINE_SLOT;
+use crate::step::Step;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use tarn_protocol::{Backlog, VertexId, Watermark};
+use tarn_state::{Row, State};
+
+/// The name of its part of a task's memo, which no stage can have.
+pub(crate) const MEMO_PART: &str = "";
+/// The sources keep far fewer ahead. Beyond this, the earliest go on without waiting.
+const HELD_BYTES_MAX: usize = 128 << 20;
+const PAGE_RECORDS_MAX: usize = 1024;
+/// How many go on in a step that may fire no timer, and so has no measure of what it can afford.
+const UNMEASURED_RECORDS: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Lanes {
+    /// One that is empty remains until a cut has cleared its pages.
+    lanes: BTreeMap<(VertexId, u32), Lane>,
+    size_bytes: usize,
+    next_page: u64,
+    /// Whether a step would let any go.
+    has_due: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Lane {
+    #[serde(skip)]
+    records: VecDeque<Waiting>,
+    /// The rows that have its oldest records, each with how many. Later ones are in memory alone until the next cut.
+    pages: VecDeque<(u64, usize)>,
+    /// How many have gone on, counted from the start of the first page.
+    gone: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Waiting {
+    pub inlet: usize,
+    pub lineage: Lineage,
+    key_bytes: usize,
+    /// Its key, and then the record.
+    bytes: Bytes,
+    moment: Moment,
+    /// The [`loaded`](Watermark::loaded) and the read mark that came before it.
+    marks: (u8, u64),
+}
+
+impl Waiting {
+    pub fn key_and_record(&self) -> (&[u8], &[u8]) {
+        self.bytes.split_at(self.key_bytes)
+    }
+
+    fn size_bytes(&self) -> usize {
+        size_of::<Waiting>() + self.bytes.len()
+    }
+}
+
+impl Lane {
+    /// When its first record is due. That is its moment, unless most of those behind it are earlier: a record from the
+    /// future must not hold them up. Those next to it show a few such records, and those all along the lane a long run.
+    fn next_us(&self) -> Option<u64> {
+        let (first_us, count) = (self.records.front()?.moment.time_us, self.records.len());
+        let time_at = |index: usize| self.records[index].moment.time_us;
+        if [1, NEIGHBOURS / 2, count / 2].into_iter().all(|index| first_us <= time_at(index.min(count - 1))) {
+            return Some(first_us);
+        }
+        let medians = [1, count.div_ceil(NEIGHBOURS)].map(|stride| median_us((1..count).step_by(stride).map(time_at)));
+        medians.into_iter().flatten().chain([first_us]).min()
+    }
+}
+
+impl Lanes {
+    pub fn is_empty(&self) -> bool {
+        self.size_bytes == 0
+    }
+
+    pub fn has_due(&self) -> bool {
+        self.has_due
+    }
+
+    /// Whether a record that has come from a task of `from` must be [held](Self::hold).
+    #[inline]
+    pub fn must_hold(&self, from: VertexId, place: Place) -> bool {
+        place.moment.time_us > 0 || self.lanes.get(&(from, place.lane)).is_some_and(|lane| !lane.records.is_empty())
+    }
+
+    pub fn hold(
+        &mut self,
+        step: &Step<'_>,
+        (from, Place { lane, mut moment }): (VertexId, Place),
+        inlet: usize,
+        (key, record, lineage): (&[u8], &[u8], Lineage),
+    ) {
+        // A step is told a watermark only once earlier steps have taken all the frames before it.
+        let Watermark { time_us, loaded, read_us, .. } = step.input.watermark;
+        moment.watermark_us = moment.watermark_us.max(time_us);
+        let bytes = [key, record].concat().into();
+        let waiting = Waiting { inlet, lineage, key_bytes: key.len(), bytes, moment, marks: (loaded, read_us) };
+        self.size_bytes += waiting.size_bytes();
+        self.lanes.entry((from, lane)).or_default().records.push_back(waiting);
+    }
+
+    /// Gives `go_on` the records that are due, earliest first, as the step's next inputs. Then it keeps the step's watermark
+    /// behind the rest.
+    pub fn release(
+        &mut self,
+        step: &mut Step<'_>,
+        mut go_on: impl FnMut(&mut Step<'_>, Waiting) -> Result<()>,
+    ) -> Result<()> {
+        let backlog = step.input.watermark.backlog;
+        let mut lanes = Vec::from_iter(self.lanes.values_mut());
+        let next = |(index, lane): (usize, &&mut Lane)| Some(Reverse((lane.next_us()?, index)));
+        let mut heads = BinaryHeap::from_iter(lanes.iter().enumerate().filter_map(next));
+        let earliest_us = |heads: &BinaryHeap<Reverse<(u64, usize)>>| {
+            heads.peek().map_or(backlog.unread_us, |Reverse((next_us, _))| backlog.unread_us.min((*next_us).max(1)))
+        };
+        step.moments.reached_us = Some(earliest_us(&heads)).filter(|it| *it < Backlog::ALL_READ_US).unwrap_or(0);
+        let mut count = 0;
+        let most = Some(step.timers_max(0)).filter(|most| *most > 0).unwrap_or(UNMEASURED_RECORDS);
+        self.has_due = false;
+        while let Some(&Reverse((next_us, index))) = heads.peek()
+            && (next_us <= backlog.unread_us || self.size_bytes > HELD_BYTES_MAX)
+        {
+            if count == most {
+                self.has_due = true;
+                break;
+            }
+            let lane = &mut *lanes[index];
+            let waiting = lane.records.pop_front().expect("a head has a record");
+            (lane.gone, count, self.size_bytes) = (lane.gone + 1, count + 1, self.size_bytes - waiting.size_bytes());
+            heads.pop();
+            heads.extend(lane.next_us().map(|next_us| Reverse((next_us, index))));
+            step.moments.set(step.output.records as usize, Moment { time_us: next_us, watermark_us: 0 });
+            go_on(step, waiting)?;
+        }
+        step.count_timers(count);
+        // A source that takes no part may have missed that another was behind, and would never say how far it has come.
+        // Nor may the sources leave while it has records to let go.
+        let is_behind = backlog.is_behind || self.has_due || backlog.unread_us == 0 && !heads.is_empty();
+        let mut watermark =
+            Watermark { backlog: Backlog { unread_us: earliest_us(&heads), is_behind }, ..step.input.watermark };
+        for Waiting { moment, marks: (loaded, read_us), .. } in lanes.iter().filter_map(|lane| lane.records.front()) {
+            let before = Watermark {
+                time_us: moment.watermark_us,
+                is_idle: false,
+                loaded: *loaded,
+                read_us: *read_us,
+                ..watermark
+            };
+            watermark = watermark.lower(before);
+        }
+        step.input.watermark = watermark;
+        Ok(())
+    }
+
+    /// Gives its part of the memo, which is empty if it holds nothing.
+    pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
+        for Lane { records, pages, gone } in self.lanes.values_mut() {
+            while let Some((page, count)) = pages.pop_front_if(|(_, count)| *count <= *gone) {
+                let row = row_of(page, state)?;
+                state.clear(row, ENGINE_SLOT);
+                *gone -= count;
+            }
+            *gone = if pages.is_empty() { 0 } else { *gone };
+            let stored = pages.iter().map(|(_, count)| count).sum::<usize>() - *gone;
+            for new in records.make_contiguous()[stored..].chunks(PAGE_RECORDS_MAX) {
+                let row = row_of(self.next_page, state)?;
+                state.set(row, ENGINE_SLOT, &postcard::to_stdvec(new)?);
+                pages.push_back((self.next_page, new.len()));
+                self.next_page += 1;
+            }
+        }
+        self.lanes.retain(|_, lane| !lane.records.is_empty());
+        Ok(if self.lanes.is_empty() { Vec::new() } else { postcard::to_stdvec(&(self.next_page, &self.lanes))? })
+    }
+
+    pub fn restore(memo: &[u8], state: &mut State) -> Result<Lanes> {
+        let (next_page, mut lanes): (u64, BTreeMap<_, Lane>) = postcard::from_bytes(memo)?;
+        let missing = || Fault::new("some of the records that it holds from a backlog are missing");
+        for Lane { records, pages, gone } in lanes.values_mut() {
+            for (page, _) in pages {
+                let row = row_of(*page, state)?;
+                records.extend(postcard::from_bytes::<Vec<Waiting>>(state.get(row, ENGINE_SLOT).ok_or_else(missing)?)?);
+            }
+            records.drain(..records.len().min(*gone));
+        }
+        let size_bytes = lanes.values().flat_map(|lane| &lane.records).map(Waiting::size_bytes).sum();
+        Ok(Lanes { lanes, size_bytes, next_page, has_due: true })
+    }
+}
+
+fn row_of(page: u64, state: &mut State) -> Result<Row> {
+    let mut rows = Vec::new();
+    state.resolve(&[&[b"\xffbacklog", &page.to_be_bytes()[..]].concat()], &mut rows)?;
+    Ok(rows[0])
+}
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_lanes: Lane, Waiting; u64 = crate::lineage::HAS_CAUSE);

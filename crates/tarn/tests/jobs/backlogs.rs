@@ -1,0 +1,137 @@
+//! Features from a backlog, against a plain query. Each seed has its own parallelism, skew, mistaken times and crashes.
+
+use crate::{Outcome, take};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tarn::features::{Feature, Featured, Features};
+use tarn::format::Json;
+use tarn::testing::TestRun;
+use tarn::{Job, Timed, Watermarks, Windows};
+
+const COUNT: u64 = 1500;
+const MINUTE_US: u64 = 60_000_000;
+const RANGE_US: u64 = 1440 * MINUTE_US;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Payment {
+    id: u64,
+    /// The key of its message.
+    till: u8,
+    card: u8,
+    shop: u8,
+    at_us: u64,
+}
+
+impl Timed for Payment {
+    fn event_time_us(&self) -> u64 {
+        self.at_us
+    }
+}
+
+fn counted<T: 'static>(time_us_of: fn(&T) -> u64) -> Features<T> {
+    Features::over(["1d"]).time(time_us_of).lag(Duration::from_secs(86_400 * 9999)).with("n", Feature::count())
+}
+
+/// Neither key is the input's, and few enough records have each that its answers are exact.
+fn job(is_timed: bool) -> Job {
+    let job = Job::new("payments");
+    let read = |name| match is_timed {
+        true => job.timed_source::<Payment>(name, name, Json, Watermarks::lagging(Duration::ZERO)),
+        false => job.source(name, name, Json),
+    };
+    let cards = read("here").union(read("abroad")).key_by(|it| it.card);
+    if is_timed {
+        cards
+            .clone()
+            .window("days", Windows::tumbling(Duration::from_secs(86_400)), |n: &mut u8, _| *n += 1)
+            .1
+            .sink("late", Json);
+    }
+    let shops = cards.features("card", counted(|it: &Payment| it.at_us)).key_by(|it| it.record.shop);
+    let answers = shops.features("shop", counted(|it: &Featured<Payment>| it.record.at_us));
+    answers
+        .map("show", |it, _| (it.record.record, [it.record.features, it.features].map(|it| it.integer("n_1d"))))
+        .sink("out", Json);
+    job
+}
+
+#[test]
+fn a_backlog_gets_the_features_that_it_would_have_had_live() -> Outcome {
+    for seed in 0..12 {
+        let (mut rng, is_timed) = (fastrand::Rng::with_seed(seed), seed % 3 > 0);
+        let mut run = TestRun::with_faults(job(is_timed), rng.u32(1..6), seed)?;
+        let (now_us, tills, mut payments) = (run.now_us(), rng.u8(1..9), Vec::new());
+        for id in 0..COUNT {
+            let till = rng.u8(..tills).min(rng.u8(..tills)).min(rng.u8(..tills));
+            let mut it = Payment {
+                id,
+                till,
+                card: rng.u8(..100),
+                shop: rng.u8(..100),
+                at_us: now_us - (COUNT - id) * 19 * MINUTE_US,
+            };
+            // A record with a mistaken time has keys of its own.
+            if seed % 2 == 1 && rng.u8(..50) == 0 {
+                (it.card, it.shop, it.at_us) = (200, 200, [now_us * 2, now_us / 2 + id][rng.usize(..2)]);
+            }
+            run.send(if till % 4 == 3 { "abroad" } else { "here" }, Some(&[till]), &serde_json::to_vec(&it)?);
+            payments.push(it);
+        }
+        run.advance(Duration::from_secs(2));
+        let mut steps = 0;
+        while run.written("out") < payments.len() {
+            run.step_unevenly()?;
+            match rng.u8(..30) {
+                0 => run.crash()?,
+                1..4 => drop(run.cut()?),
+                _ => run.advance(Duration::from_millis(10)),
+            }
+            steps += 1;
+            assert!(steps < 2000, "seed {seed}: the merge has stalled");
+        }
+
+        let (mut last_ids, mut wrong) = (BTreeMap::new(), 0);
+        for (it, counts) in take::<(Payment, [Option<usize>; 2])>(&mut run, "out") {
+            assert!(
+                last_ids.insert((it.till, it.card, it.shop), it.id) < Some(it.id),
+                "seed {seed}: a key has lost its order"
+            );
+            let within = || payments.iter().filter(|other| (it.at_us - RANGE_US..=it.at_us).contains(&other.at_us));
+            let queried = [
+                within().filter(|other| other.card == it.card).count(),
+                within().filter(|other| other.shop == it.shop).count(),
+            ];
+            wrong += usize::from(it.card < 200 && counts != queried.map(Some));
+        }
+        assert_eq!(wrong, 0, "seed {seed}");
+        let late = if is_timed { take::<Payment>(&mut run, "late") } else { Vec::new() };
+        assert!(late.iter().all(|it| it.card == 200), "seed {seed}: the watermark has passed a record that was held");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_live_record_waits_for_no_other_partition_and_a_merge_leaves_no_rows() -> Outcome {
+    let mut run = TestRun::new(job(true), 4)?;
+    let pay = |run: &mut TestRun, till: u8| {
+        let payment = Payment { id: 0, till, card: 1, shop: 1, at_us: run.now_us() };
+        run.send("here", Some(&[till]), &serde_json::to_vec(&payment).unwrap());
+    };
+    pay(&mut run, 0);
+    run.step()?;
+    let rows = run.rows()?;
+    (0..20).for_each(|till| pay(&mut run, till));
+    run.advance(Duration::from_secs(2));
+    for _ in 0..300 {
+        run.step_unevenly()?;
+        run.cut()?;
+        run.advance(Duration::from_millis(10));
+    }
+    assert_eq!(run.written("out"), 21);
+    assert!(run.rows()? <= rows, "{} rows for {rows}", run.rows()?);
+    pay(&mut run, 0);
+    run.step()?;
+    assert_eq!(run.written("out"), 22);
+    Ok(())
+}
