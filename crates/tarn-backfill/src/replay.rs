@@ -114,9 +114,10 @@ impl Replay<'_> {
                 break;
             }
             if feed.has_times {
-                // Event time goes no further than the records, from where the live job takes it on.
-                let latest_us = if is_timed_table(feed) { self.records_end_us } else { feed.latest_us };
-                let time_us = if is_timed_table(feed) { time_us.min(latest_us + 1) } else { time_us };
+                // A live job takes event time on from where the records end, however far their tables go.
+                let stops_short = is_timed_table(feed) && self.order.save.is_some();
+                let latest_us = if stops_short { self.records_end_us } else { feed.latest_us };
+                let time_us = if stops_short { time_us.min(latest_us + 1) } else { time_us };
                 if time_us >= *end_us.get_or_insert(time_us.saturating_add(self.order.watermark_step_us.max(1))) {
                     break;
                 }
