@@ -12,4 +12,6 @@
 
 **Cost.** Such a bucket cannot be split, so the answer has dd40b911's error until it has aged: here about 584.
 
-**Test.** `a_late_record_counts_a_bucket_that_was_merged_by_a_coarser_rule`, in `crates/tarn/src/features/tests.rs`.
+**What remains is a contract.** The records were merged within the `precision` that the job had chosen, and their times are gone. The answer is as good as it was before the upgrade, and the error passes as those buckets age.
+
+**Tests.** `a_late_record_counts_a_bucket_that_was_merged_by_a_coarser_rule` and `the_end_of_a_range_in_such_a_bucket_is_within_the_precision_that_it_was_merged_by`, in `crates/tarn/src/features/tests.rs`.

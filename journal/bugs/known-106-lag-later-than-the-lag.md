@@ -10,11 +10,15 @@
 
 **Not chosen.** Failing the record was tried. It stopped a job without dead letters that read two sources side by side in a backlog, and it takes the record out of later answers.
 
-**Still open** for a key that was removed as idle, also while its record waited in a `reorder`. To tell it from a new key takes something for each key that was ever removed, and that is not bounded.
-The stage could keep only the newest time that it has removed, and withhold from every new key whose range reaches back to that. But the history of a new customer would then get `None` throughout, though nothing was lost.
+**Keys that were removed as idle** stayed open at first, since with bounded state some key that was removed looks like one that never came. The answer to that is to say "unknown". A removal raises one of 1,024 cells, chosen by the key's hash,
+to the key's newest time. A record whose range reaches its cell's time gets `None`. No record within `lag` can, since a key goes only after its longest range and `lag` more.
 
-[The argument for deletions](known-110-deleted-key-returns.md) holds here too: with bounded state, some key that was removed looks like one that never came.
+- The time is capped by when the key was last seen, or one record from the future would withhold everyone's answers.
+- The cells are in the stage's memo, and not in rows. So they pass through savepoints and imports with no new table, and merge by their maxima at a rescale. Each cut carries up to 7 kB more.
+- A rule by the cells alone would fail after an upgrade from `1h` to `30d`: every punctual record would reach what had been removed, and get `None` for a month. So the stage also keeps the latest time at which a range *that it had then* lacks anything.
+  That is the only number that an ordinary record is compared with.
+- In a job with many keys all cells soon come close to the newest removal, and then any record that is later than `lag` may get `None`. More cells would only put that off.
 
-**Cost.** A sparse key keeps up to 16 more buckets. Code that compares a count fails on the `None`. What earlier releases dropped, and a key that was removed as idle, leave no trace.
+**Cost.** A sparse key keeps up to 16 more buckets. Code that compares a count fails on the `None`. What dd40b911 dropped, and the keys that 519d9e4a or an earlier release removed, have left no trace.
 
-**Test.** `answers_to_late_and_future_records_are_those_of_a_plain_query`, in `crates/tarn/tests/jobs/features.rs`.
+**Tests.** `answers_to_late_and_future_records_are_those_of_a_plain_query`, `a_record_that_comes_after_its_key_was_removed_as_idle_gets_no_value_that_lacks_history` and `what_was_removed_as_idle_costs_a_longer_range_no_punctual_answer`, in `crates/tarn/tests/jobs/features.rs`.

@@ -66,16 +66,17 @@ impl Waiting {
 }
 
 impl Lane {
-    /// When its first record is due. That is its moment, unless most of those behind it are earlier: a record from the
-    /// future must not hold them up. Those next to it show a few such records, and those all along the lane a long run.
+    /// When its first record is due. That is its moment, unless most of the lane is earlier. Then it seems to be from the
+    /// future, and is due with the first record that does not. Its neighbours show up a few such, and the whole lane a long run.
     fn next_us(&self) -> Option<u64> {
         let (first_us, count) = (self.records.front()?.moment.time_us, self.records.len());
-        let time_at = |index: usize| self.records[index].moment.time_us;
-        if [1, NEIGHBOURS / 2, count / 2].into_iter().all(|index| first_us <= time_at(index.min(count - 1))) {
+        let times_us = |stride| self.records.iter().step_by(stride).map(|it| it.moment.time_us).filter(|it| *it > 0);
+        let is_no_earlier = |index: usize| first_us <= self.records[index.min(count - 1)].moment.time_us;
+        if [1, NEIGHBOURS / 2, count / 2].into_iter().all(is_no_earlier) {
             return Some(first_us);
         }
-        let medians = [1, count.div_ceil(NEIGHBOURS)].map(|stride| median_us((1..count).step_by(stride).map(time_at)));
-        medians.into_iter().flatten().chain([first_us]).min()
+        let usual_us = [1, count.div_ceil(NEIGHBOURS)].into_iter().filter_map(|it| median_us(times_us(it))).min();
+        usual_us.and_then(|usual_us| times_us(1).find(|it| *it <= usual_us)).or(Some(first_us))
     }
 }
 
@@ -102,7 +103,11 @@ impl Lanes {
         (key, record, lineage): (&[u8], &[u8], Lineage),
     ) {
         // A step is told a watermark only once earlier steps have taken all the frames before it.
-        let Watermark { time_us, loaded, read_us, .. } = step.input.watermark;
+        let Watermark { time_us, loaded, read_us, backlog, .. } = step.input.watermark;
+        // So one that is earlier is late. It waits only for its lane, and says nothing of its neighbours.
+        if moment.time_us < backlog.unread_us && backlog.unread_us < Backlog::ALL_READ_US {
+            moment.time_us = 0;
+        }
         moment.watermark_us = moment.watermark_us.max(time_us);
         let bytes = [key, record].concat().into();
         let waiting = Waiting { inlet, lineage, key_bytes: key.len(), bytes, moment, marks: (loaded, read_us) };

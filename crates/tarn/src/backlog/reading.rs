@@ -39,9 +39,29 @@ pub(crate) struct BacklogReader {
 struct Progress {
     times: Times,
     is_behind: bool,
+    /// A time that it had come to, and the clock then.
+    anchor: Option<(u64, u64)>,
+    written_until_us: u64,
     lead: Lead,
     /// How many of its records the merge has passed lately.
     passed: f64,
+}
+
+impl Progress {
+    /// Whether history is still being sent to it: its messages are new, and their times outrun the clock. Then more is
+    /// about to come, even if it has been read to its end.
+    fn is_being_written(&mut self, has_waited: bool, clock_us: u64) -> bool {
+        let reached_us = self.times.reached_us();
+        let outruns = self.anchor.is_none_or(|(time_us, then_us)| {
+            reached_us.saturating_sub(time_us) > clock_us.saturating_sub(then_us) + BEHIND_AFTER_US
+        });
+        if reached_us > 1 && (outruns || !self.is_behind && self.anchor.is_some_and(|it| it.0 != reached_us)) {
+            self.anchor = Some((reached_us, clock_us));
+            self.written_until_us = if self.is_behind { clock_us + BEHIND_AFTER_US } else { 0 };
+        }
+        self.written_until_us = if has_waited { 0 } else { self.written_until_us };
+        clock_us < self.written_until_us
+    }
 }
 
 /// Those of one partition's records.
@@ -71,7 +91,7 @@ impl Times {
 
     /// The time that it has come to. While that is unknown, any record may be later.
     fn reached_us(&self) -> u64 {
-        median_us(self.recent_us.iter().copied()).unwrap_or(1)
+        median_us(self.recent_us.iter().copied()).filter(|_| self.recent_us.len() == NEIGHBOURS).unwrap_or(1)
     }
 
     /// Whether they show a backlog, however lately they were written. Times that are only out of order do not.
@@ -164,6 +184,7 @@ impl BacklogReader {
             let mut progress = former.remove(&partition).unwrap_or_default();
             progress.passed *= decay;
             progress.is_behind |= has_waited || has_more && progress.times.show_backlog();
+            let has_more = progress.is_being_written(has_waited, clock_us) || has_more;
             own.is_behind |= progress.is_behind;
             if is_unknown || has_more && progress.is_behind {
                 own.unread_us = own.unread_us.min(progress.times.reached_us());
