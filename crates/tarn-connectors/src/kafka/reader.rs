@@ -7,7 +7,7 @@ use crate::landmark::Witness;
 use crate::{Batch, Error, InputPosition, Landmark, Reader, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +28,8 @@ pub struct KafkaReader {
     place: Place,
     /// Kept here so that a call to `next` that is dropped costs neither the fetch nor its connection.
     fetching: Option<BoxFuture<'static, Result<Answer>>>,
+    /// Finds whether the partition only seems quiet. Other brokers may be slow to say, so fetches go on beside it.
+    doubting: Option<BoxFuture<'static, Result<Verdict>>>,
     fetched_at: Option<Instant>,
     /// Whether the last fetch brought all that there was.
     is_caught_up: bool,
@@ -50,8 +52,16 @@ pub struct KafkaReader {
 struct Answer {
     fetched: Fetched,
     is_proven: bool,
-    /// Whether it has nothing only because the partition waits for its replicas, if that was asked.
-    is_stalled: Option<bool>,
+    /// That of the leader that was asked, if quiet must be confirmed.
+    epoch: i32,
+}
+
+/// Why a partition's leader has nothing new.
+enum Verdict {
+    /// Nothing has been written. With this is whether the replicas have been looked at too.
+    Quiet { is_confirmed: bool },
+    /// It has been replaced, or waits for its replicas.
+    Stalled,
 }
 
 impl KafkaReader {
@@ -64,6 +74,7 @@ impl KafkaReader {
             partition: None,
             place: Place { offset: from.offset, leader_epoch: from.landmark.leader_epoch },
             fetching: None,
+            doubting: None,
             fetched_at: None,
             is_caught_up: false,
             has_open_transaction: false,
@@ -92,7 +103,7 @@ impl KafkaReader {
 
     fn start_fetch(&self, partition: Partition) -> BoxFuture<'static, Result<Answer>> {
         let (client, place, landmark, fetched_at) = (self.client.clone(), self.place, self.landmark, self.fetched_at);
-        let (confirm_every, confirmed_at) = (self.confirm_every, self.confirmed_at);
+        let confirm_every = self.confirm_every;
         let (bytes_max, is_caught_up, is_proven) = (self.batch_bytes as i32, self.is_caught_up, self.is_proven);
         Box::pin(async move {
             let epoch = match confirm_every {
@@ -109,18 +120,53 @@ impl KafkaReader {
                 return Err(Error::Fatal(partition.truncated(place.offset, lost_from)));
             }
             drop(turn);
-            let seems_quiet = is_caught_up && fetched.is_caught_up && !has_news && !fetched.has_open_transaction;
-            let is_deposed =
-                seems_quiet && confirm_every.is_some() && Box::pin(client.has_leader_after(&partition, epoch)).await?;
-            let is_stalled = match confirm_every.filter(|every| confirmed_at.is_none_or(|at| at.elapsed() >= *every)) {
-                _ if is_deposed => Some(true),
-                Some(age) if seems_quiet => {
-                    Some(Box::pin(client.awaits_replicas(&partition, place.offset, age)).await?)
-                }
-                _ => has_news.then_some(false),
-            };
-            Ok(Answer { fetched, is_proven: has_news || is_proven && !was_away, is_stalled })
+            Ok(Answer { fetched, is_proven: has_news || is_proven && !was_away, epoch })
         })
+    }
+
+    fn start_doubt(&self, partition: Partition, epoch: i32, every: Duration) -> BoxFuture<'static, Result<Verdict>> {
+        let (client, offset) = (self.client.clone(), self.place.offset);
+        let is_due = self.confirmed_at.is_none_or(|at| at.elapsed() >= every);
+        Box::pin(async move {
+            let is_stalled = client.has_leader_after(&partition, epoch).await?
+                || is_due && client.awaits_replicas(&partition, offset, every).await?;
+            Ok(if is_stalled { Verdict::Stalled } else { Verdict::Quiet { is_confirmed: is_due } })
+        })
+    }
+
+    /// Takes in a fetch's outcome, and says whether that alone shows that there is nothing more.
+    fn take_answer(&mut self, partition: &Partition, answer: Result<Answer>) -> Result<bool> {
+        // Only a reader that had caught up gave the broker time to come up with something.
+        let (has_waited, doubting) = (self.is_caught_up, self.doubting.take());
+        self.is_caught_up = answer.as_ref().is_ok_and(|answer| answer.fetched.is_caught_up);
+        let Answer { fetched, is_proven, epoch } = answer?;
+        self.place.leader_epoch.take_if(|_| fetched.is_epoch_gone);
+        self.has_open_transaction = fetched.has_open_transaction;
+        (self.backlog, self.fetched_at, self.is_proven) = (Backlog::new(fetched), Some(Instant::now()), is_proven);
+        if !self.backlog.batches.is_empty() {
+            (self.confirmed_at, self.stalled_at) = (self.fetched_at, None);
+        }
+        let has_nothing = has_waited && self.is_caught_up && self.backlog.batches.is_empty();
+        if let Some(every) = self.confirm_every.filter(|_| has_nothing && !self.has_open_transaction) {
+            self.doubting = doubting.or_else(|| Some(self.start_doubt(partition.clone(), epoch, every)));
+        }
+        Ok(has_nothing && self.doubting.is_none())
+    }
+
+    /// Says whether the partition is quiet. A stall that lasts is an error.
+    fn take_verdict(&mut self, partition: &Partition, verdict: Verdict) -> Result<bool> {
+        match verdict {
+            Verdict::Quiet { is_confirmed: true } => {
+                (self.confirmed_at, self.stalled_at) = (Some(Instant::now()), None)
+            }
+            Verdict::Quiet { is_confirmed: false } => {}
+            Verdict::Stalled if self.stalled_at.get_or_insert_with(Instant::now).elapsed() < REPLICATION_TIME_MAX => {
+                return Ok(false);
+            }
+            Verdict::Stalled => return Err(Error::Unavailable(format!("{partition} is waiting for its replicas"))),
+        }
+        // A verdict that was long in coming says nothing of a leader that has fallen silent meanwhile.
+        Ok(self.fetched_at.is_some_and(|at| at.elapsed() < RESTART_MIN))
     }
 }
 
@@ -130,24 +176,18 @@ impl Reader for KafkaReader {
         let partition = self.partition().await?;
         while self.backlog.batches.is_empty() {
             let fetching = self.fetching.take().unwrap_or_else(|| self.start_fetch(partition.clone()));
-            let fetched = self.fetching.insert(fetching).await;
-            self.fetching = None;
-            // Only a reader that had caught up gave the broker time to come up with something.
-            let has_waited = self.is_caught_up;
-            self.is_caught_up = fetched.as_ref().is_ok_and(|answer| answer.fetched.is_caught_up);
-            let Answer { fetched, is_proven, is_stalled } = fetched?;
-            self.place.leader_epoch.take_if(|_| fetched.is_epoch_gone);
-            self.has_open_transaction = fetched.has_open_transaction;
-            (self.backlog, self.fetched_at, self.is_proven) = (Backlog::new(fetched), Some(Instant::now()), is_proven);
-            match is_stalled {
-                Some(true) if self.stalled_at.get_or_insert_with(Instant::now).elapsed() < REPLICATION_TIME_MAX => {
-                    continue;
+            let is_quiet = tokio::select! {
+                biased;
+                answer = self.fetching.insert(fetching) => {
+                    self.fetching = None;
+                    self.take_answer(&partition, answer)?
                 }
-                Some(true) => return Err(Error::Unavailable(format!("{partition} is waiting for its replicas"))),
-                Some(false) => (self.confirmed_at, self.stalled_at) = (self.fetched_at, None),
-                None => {}
-            }
-            if has_waited && self.is_caught_up && self.backlog.batches.is_empty() {
+                Some(verdict) = OptionFuture::from(self.doubting.as_mut()) => {
+                    self.doubting = None;
+                    self.take_verdict(&partition, verdict?)?
+                }
+            };
+            if is_quiet {
                 return Ok(None);
             }
         }

@@ -6,6 +6,7 @@ use kafka_protocol::messages::{ApiKey, MetadataResponse};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 use tarn_connectors::{Input, Reader};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -29,9 +30,12 @@ async fn serve(mut client: TcpStream, fronts: [SocketAddr; 2], is_replaced: Arc<
     }
 }
 
-/// A reader that confirms quiet, of a cluster in which so many of the two brokers are up, and the switch of [`serve`].
-async fn reader_with(brokers_up: usize) -> (Box<dyn Reader>, Arc<AtomicBool>) {
+/// A topic and a reader that confirms its quiet, in a cluster in which so many of the two brokers are up, and the switch of
+/// [`serve`].
+async fn reader_with(brokers_up: usize) -> (Job, String, Box<dyn Reader>, Arc<AtomicBool>) {
     let (job, broker) = (Job::new().await, SHARED.endpoints.parse::<SocketAddr>().unwrap());
+    let topic = format!("{}-input", job.identity.name);
+    job.outsider.create_topic(&topic, 1, &[]);
     job.claim().await;
     let listen = async || TcpListener::bind((broker.ip(), 0)).await.unwrap();
     let (listeners, is_replaced) = ([listen().await, listen().await], Arc::new(AtomicBool::new(false)));
@@ -43,29 +47,29 @@ async fn reader_with(brokers_up: usize) -> (Box<dyn Reader>, Arc<AtomicBool>) {
             }
         });
     }
-    let mut reader = Job { brokers: fronts[0].to_string(), ..job.clone() }.process().read(job.output(0), 0, 0);
-    reader.confirm_quiet(std::time::Duration::from_secs(600));
-    (reader, is_replaced)
+    let mut reader = Job { brokers: fronts[0].to_string(), ..job.clone() }.process().read(&topic, 0, 0);
+    reader.confirm_quiet(Duration::from_secs(600));
+    (job, topic, reader, is_replaced)
 }
 
 #[tokio::test]
 async fn a_leader_whose_successor_is_known_elsewhere_makes_no_partition_quiet() {
-    let (mut reader, is_replaced) = reader_with(2).await;
+    let (_job, _, mut reader, is_replaced) = reader_with(2).await;
     assert!(reader.poll().await.unwrap().is_none());
     is_replaced.store(true, SeqCst);
     // What the second broker has said stands for a moment.
-    tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+    tokio::time::sleep(Duration::from_millis(250)).await;
     assert!(reader.poll().await.is_err(), "no broker leads in that epoch");
 }
 
-/// Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
-mod known_issues {
-    /// brokers-9: it fetches nothing more until its question to the other broker has been given up.
-    #[tokio::test]
-    #[should_panic(expected = "the reader is held up")]
-    async fn a_quiet_partition_is_still_fetched_while_every_other_broker_is_down() {
-        let (mut reader, _) = super::reader_with(1).await;
-        let answer = tokio::time::timeout(std::time::Duration::from_secs(5), reader.poll()).await;
-        assert!(answer.is_ok(), "the reader is held up");
+#[tokio::test]
+async fn a_quiet_partition_is_still_fetched_and_is_not_idle_while_every_other_broker_is_down() {
+    let (job, topic, mut reader, _) = reader_with(1).await;
+    for round in 0..2 {
+        let answer = tokio::time::timeout(Duration::from_millis(1500), reader.poll()).await;
+        assert!(answer.is_err(), "with no second opinion, it has answered {answer:?}");
+        job.outsider.produce(&topic, &[format!("key:{round}")], &[]);
+        // A reader that waited for the other broker would give that question up first, with an error.
+        assert_eq!(reader.poll().await.map(|batch| batch.map(|it| it.len())), Ok(Some(1)));
     }
 }
