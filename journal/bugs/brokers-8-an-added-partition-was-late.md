@@ -12,8 +12,8 @@
 
 **Cost.** A small request after each fetch, at most every 10 ms for each broker and topic, and its round trip in latency. That was not measured. A task with no busy partition holds no watermark back. So at each addition the others pause until the job's consumer group has an offset for the new partition, for a minute at most, and then 1.5 s more. Without the right to that group only the 1.5 s are left. A task that has just started is not idle until it has looked for its partitions.
 
-**What is left** is known only from reading: a task with no partition may be idle for a moment before it has found a new one, if the job was down at the addition, or may not use its group.
-A fix was built, and undone because no test failed without it. It kept a task from being idle until it had begun every partition that it had listed, and had the others wait a `silence` longer without the group.
+**What was left** is known only from reading: a task with no partition could be idle for a moment before it has found a new one, if the job was down at the addition, or may not use its group.
+A first fix was built, and undone because no test failed without it. It kept a task from being idle until it had begun every partition that it had listed, and had the others wait a `silence` longer without the group.
 
 | tried on the code without that fix | outcome |
 | --- | --- |
@@ -22,5 +22,8 @@ A fix was built, and undone because no test failed without it. It kept a task fr
 | The group has a member and so takes no offsets, and the task is paused for four seconds | Nothing is late |
 
 So a replay of an idle step would have to win a race, and no test has brought that about.
+
+**That race is now closed** where [idleness is reported](record-301-a-held-source-stayed-idle.md). A timed source, with or without `idle_after`, is not idle until it has looked for its partitions, nor from when it has found one until a step has begun it (`worker/source/found.rs`).
+Its unit test goes through each of those states. There is still no test of the race itself. A job that may not use its group still gives a task only the 1.5 s in which to find its partition and report that.
 
 **Test.** `test_the_watermark_waits_for_an_added_partition` and the next, in `python/tests/test_kafka_changes.py`.

@@ -11,9 +11,15 @@
 **Two more ways** to be kept from stepping were found by the same check at 52b77b7e. A source that waited for its turn behind slow stages had up to 360 late records (record-402), and so it was with one that stood still for a trade while etcd was away (record-403).
 Now a standstill counts too.
 
-**record-402 is open.** A wait of 200 ms for a turn was made to count, and that ended it. But on workers that were 90% busy with a slow stage, some source then always lacked a turn, and 0 to 8 windows closed in 40 s, against 108 (fixes-801). So it was undone.
-A cure to try is to doubt a source only once its reader has fetched something.
+**record-402.** At first a wait of 200 ms for a turn was made to count, and that ended it. But on workers that were 90% busy with a slow stage, some source then always lacked a turn, and 0 to 8 windows closed in 40 s, against 108 (fixes-801). So it was undone.
+Now a source's readers are asked each time that its worker reports it, whether or not it has a turn. It is not idle if any partition that its last step found idle would not be found so now.
+A quiet source has nothing unread, so windows go on closing. This only takes idleness back and is not logged, so no replay changes.
+
+The first plan was to ask whether *any* partition has something unread. But a history that has handed event time on counts as idle while it goes on, and so does a source that is not timed. Either would then have held the live source's watermark back whenever it had a record.
+Asking for unread batches alone would also miss a batch that waits for its count of partitions, or was dropped for want of memory, and a store that has fallen silent.
+
+A record can still be late if the watermark passes it before its worker has fetched it, or has ended the step that it is in. `idle_after` says so.
 
 **Cost.** Windows wait meanwhile, even if the partition is still quiet.
 
-**Tests** are in `python/tests/test_idleness.py`. record-402 and record-403 have none.
+**Tests** are in `python/tests/test_idleness.py`. record-403 has none.

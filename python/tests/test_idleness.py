@@ -1,4 +1,4 @@
-"""A source that cannot look at its partitions does not count as idle."""
+"""A source that cannot look at its partitions, or has input that waits for its turn, does not count as idle."""
 
 import os
 import shutil
@@ -55,3 +55,58 @@ def test_a_partition_that_wakes_while_its_disk_is_full_is_waited_for(tmp_path: P
         time.sleep(3)
         filler.unlink()
         assert job.values("out", 2) == [1, 2]
+
+
+CROWDED = """
+import functools, os, time
+job = tarn.Job("counts")
+def read(name: str):
+    return job.source(name, int, time=lambda it: it * 10**6, lag=0, idle_after=0.2, name=name).key_by(lambda _: 0)
+both = functools.reduce(lambda all, number: all.union(read(f"quiet-{number}")), range(6), read("busy"))
+windows, late = both.window(10, lambda n, _: n + 1, initial=int, name="count")
+windows.map(lambda it: it.value).sink("out")
+late.map(lambda _: "late").sink("late")
+
+def begin(pid, state: None, cx):
+    if pid == os.getpid():
+        cx.set_timer(0)
+
+def dawdle(state, cx):
+    time.sleep(0.1)
+    print(f"{cx.key} has had a turn", flush=True)
+    cx.set_timer(0)
+
+pids = job.source("slow", int)
+for number in range(48):
+    name = f"slow-{number:02}"
+    pids.key_by(functools.partial(lambda name, _: name, name)).process(begin, on_timer=dawdle, name=name).sink("none")
+"""
+
+
+def test_a_source_that_waits_behind_slow_stages_is_idle_only_while_it_has_nothing_unread(tmp_path: Path) -> None:
+    start = 1_700_000_000
+
+    def turns(stage: str) -> int:
+        logs = tmp_path.glob("tarn-data/worker-*.log")
+        return sum(log.read_text().count(f"{stage} has had a turn") for log in logs)
+
+    def await_turn(stage: str) -> None:
+        before = turns(stage)
+        wait_for(lambda: turns(stage) > before)
+
+    with launch(tmp_path, CROWDED, "--tolerate", "0") as job:
+        wait_for(lambda: job.status().get("state") == "running")
+        stages = {it["pid"]: {task["stages"][0] for task in it["tasks"]} for it in job.status()["workers"]}
+        apart = [(pid, name) for pid, own in stages.items() for name in own if not own & {"busy", "count"}]
+        pid, quiet = min(it for it in apart if it[1].startswith("quiet"))
+        slow = sorted(it for it in stages[pid] if it.startswith("slow-"))
+        job.send("slow", pid)
+        job.send("busy", start)
+        for number in (1, 2):
+            await_turn(slow[0])
+            job.send(quiet, start + 10 * number - 1)
+            # Its worker has rounds in which to see the record, but the source's turn comes only after all slow stages'.
+            for _ in range(3):
+                await_turn("")
+            job.send("busy", start + 10 * number)
+            assert job.values("out", number) == [2] * number

@@ -49,8 +49,8 @@ pub trait Stepping {
     /// The watermark of a started task's output as of its last step, if it [has any](Stepping::has_watermarks).
     fn watermark(&mut self, primary: Role) -> Watermark;
 
-    /// Whether the task is a source whose idle partitions may have had records since it last looked, because it could take no
-    /// step. It `is_held` if the protocol lets it take none now.
+    /// Whether the task is a source whose idle partitions may have had records since its last step, or that may have a
+    /// partition which no step has begun. It `is_held` if the protocol lets it take no step now.
     fn may_have_woken(&mut self, _primary: Role, _is_held: bool) -> bool {
         false
     }

@@ -4,6 +4,7 @@
 mod age;
 pub(crate) mod checkpoint_wait;
 pub(crate) mod delay;
+mod found;
 mod growth;
 pub(crate) mod idleness;
 pub(crate) mod logged_input;
@@ -20,6 +21,7 @@ use crate::status::{PartitionPosition, QUIET_AFTER};
 use crate::threads::BackgroundTask;
 use age::{EndWatch, Window};
 use checkpoint_wait::{CheckpointWait, LoadGuard};
+use found::Found;
 use idleness::Quiet;
 use logged_input::{CompactionWatch, InputLogging, LoggedRead};
 use parking_lot::Mutex;
@@ -69,9 +71,7 @@ type Offsets = BTreeMap<u32, u64>;
 pub(crate) struct Source {
     origin: Origin,
     partitions: BTreeMap<u32, Partition>,
-    /// Partitions that have been found together, each with its first offset, and whether any such list has come.
-    found: mpsc::Receiver<Vec<(u32, u64)>>,
-    has_found: bool,
+    found: Found,
     /// Those that were found while it waited for its turn. It takes no place in them yet, which retention might pass.
     awaited: Offsets,
     /// Looks up again where they start.
@@ -180,8 +180,7 @@ impl Source {
             _watching: BackgroundTask::start(&process.stores, watching),
             logging: InputLogging::new(origin.compaction.clone()),
             origin,
-            found,
-            has_found: false,
+            found: Found::new(found),
             awaited: Offsets::new(),
             refind: Box::new(refind),
             refinding: None,
@@ -270,7 +269,7 @@ impl Source {
         let awaited =
             self.awaited.iter().map(|(number, at)| (*number, PartitionPosition { offset: *at, ..Default::default() }));
         let all = awaited.chain(self.partitions.iter().map(|(number, partition)| (*number, of(partition))));
-        (self.has_found || !self.partitions.is_empty()).then(|| all.collect())
+        (self.found.is_known() || !self.partitions.is_empty()).then(|| all.collect())
     }
 
     pub fn is_behind(&self) -> bool {
@@ -313,14 +312,11 @@ impl Source {
     pub fn choose(&mut self, mut budget_bytes: usize) -> Vec<Read> {
         let _ = self.origin.is_needed.set(());
         let (mut reads, is_waiting) = (Vec::new(), matches!(self.pace, Pace::Waiting(_)));
-        while let Ok(found) = self.found.try_recv() {
-            // Where a partition starts is a decision too, so it is logged at once.
-            let new = found.into_iter().filter(|(partition, _)| !self.partitions.contains_key(partition));
-            match is_waiting {
-                true => self.awaited.extend(new),
-                false => reads.extend(new.map(|(partition, start)| Read { partition, start, length: 0 })),
-            }
-            self.has_found = true;
+        // Where a partition starts is a decision too, so it is logged at once.
+        let new = self.found.take().filter(|(partition, _)| !self.partitions.contains_key(partition));
+        match is_waiting {
+            true => self.awaited.extend(new),
+            false => reads.extend(new.map(|(partition, start)| Read { partition, start, length: 0 })),
         }
         reads.iter().for_each(|read| _ = self.awaited.remove(&read.partition));
         if !is_waiting && !self.awaited.is_empty() && self.refinding.is_none() {
@@ -387,7 +383,7 @@ impl Source {
             partition: *number,
             // It may have a partition that was added while it was away.
             is_idle: idle_after
-                .filter(|_| self.has_found)
+                .filter(|_| self.found.is_known())
                 .is_some_and(|time| partition.has_waited(if partition.was_idle { Duration::ZERO } else { time })),
             is_at_end: partition.end.get().is_some_and(|end| {
                 let read = reads.iter().find(|read| read.partition == *number);
@@ -398,7 +394,15 @@ impl Source {
         let new = new.map(|read| read.partition).chain(self.awaited.keys().copied());
         let new = new.map(|partition| Share { partition, is_idle: false, is_at_end: false });
         // It is not loaded while it may have partitions that it has not found.
-        (self.has_found || !self.partitions.is_empty() && !self.finds_ends).then(|| known.chain(new).collect())
+        (self.found.is_known() || !self.partitions.is_empty() && !self.finds_ends).then(|| known.chain(new).collect())
+    }
+
+    /// Whether a step would now wait for a partition for which the stages, that were last `told` so, do not.
+    ///
+    /// A partition that they do wait for is no news, even if it has handed event time on and so counts as idle.
+    pub fn has_news(&mut self, told: &[Share]) -> bool {
+        let is_quiet = |number| self.partitions.get(&number).is_some_and(|it| it.has_waited(Duration::ZERO));
+        self.found.may_have_more() || told.iter().any(|share| share.is_idle && !is_quiet(share.partition))
     }
 
     /// What the step that has just chosen `reads` must log of them, unless their offsets are enough.

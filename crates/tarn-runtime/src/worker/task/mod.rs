@@ -310,9 +310,13 @@ impl TaskRunner {
         self.stages.watermark().map(|actual| self.delay.as_ref().map_or(actual, |delay| delay.apply(actual)))
     }
 
+    /// Whether it is a timed source that must not be reported as idle, whatever its last step said. Its readers go on while
+    /// it waits for its turn, so they are asked each time.
     pub fn may_have_woken(&mut self, is_held: bool) -> bool {
         self.has_looked &= !is_held;
-        !self.has_looked && self.timing.as_ref().is_some_and(|(event_time, _)| event_time.idle_after.is_some())
+        let (Some(source), Some((event_time, told))) = (&mut self.source, &self.timing) else { return false };
+        let is_blind = !self.has_looked && event_time.idle_after.is_some();
+        event_time.is_timed_source && (is_blind || source.has_news(told.shares.as_deref().unwrap_or_default()))
     }
 
     pub fn counting(&self) -> &dyn Counting {
@@ -378,8 +382,9 @@ impl TaskRunner {
         let hold =
             self.process.input_hold.lock().filter(|(hold, at)| offer.tick <= hold.last && at.elapsed() < hold.time);
         let is_stopping = is_stopping || hold.is_some();
-        self.precedence.is_stopping = is_stopping;
         self.awaits_loading = watermarks.loaded().unwrap_or(0) < self.stages.awaited_turn();
+        let has_input = is_stopping && (has_frames || frames_wait || self.stages.has_answers());
+        self.precedence.note_offer(is_stopping, has_input, self.firable_us());
         let is_timers_turn = !has_frames && self.must_fire_first();
         let is_for_frames = has_frames || frames_wait && is_timers_turn && self.has_room();
         if hold.is_some_and(|(hold, _)| !hold.takes_answers) && !is_for_frames && self.has_room() {
@@ -398,7 +403,7 @@ impl TaskRunner {
         if let Some(source) = self.source.as_ref().filter(|_| self.stages.screens_messages()) {
             source.screen(&mut reads, |message| self.stages.can_decode(message));
         }
-        let now_us = self.process.clock.unix_us();
+        let now_us = if self.precedence.holds_clock { self.clock_us } else { self.process.clock.unix_us() };
         let clock_us =
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);

@@ -12,7 +12,10 @@ const STALLS_MAX: u8 = 4;
 
 #[derive(Default)]
 pub(super) struct Precedence {
-    pub is_stopping: bool,
+    is_stopping: bool,
+    /// In a stop, input that has waited and must still pass timers goes by the last step's clock, until there is no more. Each
+    /// step fires its own keys' timers up to its clock, so with timers that cannot keep up, each would be longer than the last.
+    pub holds_clock: bool,
     /// In a stop, input waits only for the timers that were due when it began to. Others may never run out.
     awaited_until_us: Option<u64>,
     /// The rest is of the last step.
@@ -27,6 +30,14 @@ pub(super) struct Precedence {
 }
 
 impl Precedence {
+    /// Called whenever a live task may choose a step. `due_us` is that of its first timer.
+    pub fn note_offer(&mut self, is_stopping: bool, has_input: bool, due_us: Option<u64>) {
+        let has_waited = self.awaited_until_us.zip(due_us).is_some_and(|(until_us, due_us)| due_us > until_us);
+        let must_pass = has_waited && self.left_timers && due_us.is_some_and(|due_us| due_us <= self.clock_us);
+        (self.is_stopping, self.holds_clock) =
+            (is_stopping, is_stopping && has_input && (self.holds_clock || must_pass));
+    }
+
     /// Called before each live step.
     pub fn note_choice(&mut self, clock_us: u64, is_timers_turn: bool) {
         self.awaited_until_us =
@@ -52,7 +63,7 @@ impl Precedence {
             true => now_us.saturating_sub(due_us) >= LATENESS_MAX_US,
             false => self.wait_us(due_us, now_us) >= self.usual_wait_max_us(),
         };
-        let is_awaited = self.awaited_until_us.is_none_or(|until_us| due_us <= until_us);
+        let is_awaited = !self.holds_clock && self.awaited_until_us.is_none_or(|until_us| due_us <= until_us);
         is_awaited && (is_late || self.left_timers && due_us <= self.clock_us.min(now_us))
     }
 
@@ -117,6 +128,24 @@ mod tests {
     #[test]
     fn stalls_without_end_starve_no_input() {
         assert_eq!(turns_between_stalls(100).into_iter().filter(|it| *it).count(), 20);
+    }
+
+    #[test]
+    fn the_clock_stands_only_while_input_that_has_waited_in_a_stop_goes_on_coming() {
+        let (mut precedence, mut clock_us) = (Precedence::default(), 0);
+        let mut is_held = |step: u64, is_stopping, has_input| {
+            let (due_us, now_us) = (step * SECOND_US, (step + 3) * SECOND_US);
+            precedence.note_offer(is_stopping, has_input, Some(due_us));
+            let is_timers_turn = precedence.is_timers_turn(due_us, now_us);
+            clock_us = if precedence.holds_clock { clock_us } else { now_us };
+            precedence.note_choice(clock_us, is_timers_turn);
+            precedence.note_step(clock_us, Some(due_us), !is_timers_turn, due_us < clock_us);
+            assert!(!(precedence.holds_clock && is_timers_turn));
+            precedence.holds_clock
+        };
+        assert!((0..10).all(|step| !is_held(step, false, true)) && (10..14).all(|step| !is_held(step, true, true)));
+        assert!((14..30).all(|step| is_held(step, true, true)), "though the timers of that clock run out");
+        assert!(!is_held(30, true, false) && !is_held(31, true, true));
     }
 
     #[test]
