@@ -10,24 +10,39 @@ made-up times of tests and simulations pass through both. `30 * MINUTE` is 1.8e9
 | option | the wrong unit | made-up times |
 | --- | --- | --- |
 | Warn of any early time | The wrong windows still come out | Every such job warns |
-| Refuse any time before some year | Refused | Every such job stops, until it opts out |
 | Guess the unit and convert | Right, if the guess is | Silently changed |
 | Refuse unless the partition's watermark is in 1970 already | Refused, until one round time slips through and moves the watermark | A lag keeps the watermark at zero, so the guard stays on |
-| **Refuse on a coincidence, unless the times began elsewhere** | Refused for recent data, and a warning for old data | Pass |
+| Refuse on a coincidence, unless the times began elsewhere. Shipped in stored formats 20 to 25 | Passed for dates before 2002, for round times, and after two stand-ins | Mostly passed |
+| Refuse every time from 10⁸ to the 48th day, unless the job says so | Refused | One line. But the start of 1970 in New York, a real stand-in, would stop a job |
+| **The same in two ranges, one for each unit** | Refused for every date from March 1973 to 2099 | One line |
 
-Only the last was built. The other rows are reasoning, and the fourth was the first design.
+The fourth row was [patched three times](bugs/inputs-2-times-in-the-wrong-unit.md), and grew to 122 lines about round numbers, powers of ten and leaps. It could not be finished, since a
+simulation and a history from 2000 in milliseconds can have the same code and the same input. So the job says which it is: `job.made_up_times()`.
 
-**The rule** is in `operators/time_unit.rs`.
+**The rule** is in `operators/time_unit.rs`. It looks at one number and keeps no state, so a replay repeats it, and sources, features and backfills share it.
+`ahead_at_most` with the largest duration still exempts its source, as the manual had promised. It now also exempts the features that only such sources feed.
 
-- A time is refused if, read as seconds or milliseconds, it is within the 30 days before the step's clock or the message's timestamp, or the day after.
-  That is 2.7 seconds and 45 minutes of the made-up scale. The record is a dead letter, or stops the job, as an undecodable one does.
-- A time that is any other date from 2001 to 2100 in those units gets a warning. An old data set looks so, but so does a simulation that starts on day 15.
-- A whole second in the first range, or a whole hour in the second, passes. Real data with one record a day hits that once in 125.
-- Once a task has read two different early times that are in neither range, its times are made up, and nothing more is checked. Zero does not count, since it often
-  stands for no time. That is kept at the end of the source's memo, so a replay refuses the same records.
-- `ahead_at_most` with the largest duration, which the documents already gave for made-up times, turns the check off.
+A backfill used to be refused as a whole if its *first* row seemed to have another unit. With the wider rule one stand-in, such as 2000 in seconds, would have done that, with no way out.
+So it is refused if its *latest* row has such a time, and any other such row is left to the source, as in a live job.
 
-**What it misses.** Old data in the wrong unit that is sent anew got only the warning, and [is now refused too](bugs/inputs-2-times-in-the-wrong-unit.md). Two different sentinel times turn a task's check off, as [one did at first](bugs/inputs-2-times-in-the-wrong-unit.md). A job that was
-stopped in stored format 19 with its watermark in 1970 counts as made up, so that no upgrade starts to refuse its input.
+## Upgrades
 
-**The cost** for an ordinary time is two comparisons. It was not measured.
+A running simulation that is upgraded without the line would set every record aside, and still say that it runs.
+
+| option | outcome |
+| --- | --- |
+| Exempt a task whose watermark is in a refused range | Misses a simulation in its first 100 s or within its lag, and a task with no partition. It spares the jobs whose unit is wrong, for good |
+| Refuse the upgrade if the memo notes made-up times | Misses a job whose times all passed as old dates or as round, since its memo notes nothing. Refuses a real job that once had two stand-ins |
+| **Refuse it if the memo notes made-up times and the source has not left 1970, or if its latest time is in a refused range** | Chosen |
+
+New memos have a tag of their own, so no later upgrade or rescale is judged so.
+
+Features after a source that is not timed have no memo to go by. There the job stops at the first refused record of a key whose history is early, where any other would be a dead letter.
+The first plan was to stop for *any* early history. But then a stand-in followed by a time in milliseconds would stop a job that has dead letters, and a caller of an endpoint could do that at will.
+So one repeated small time is no history, and a stage that requests reach never stops.
+
+**Wrong guess.** Up to 38 files of tests were expected to need the line. Nearly all keep to their first 100 seconds, or use real dates. But the Rust tutorial did need a change: its third ride ended at second 200. It now has real times.
+
+**What it misses.** Dates from 1970 to February 1973 in another unit. The first row of a simulation that is new passes, and its records fail from its 100th second on.
+
+**The cost** for an ordinary time is one comparison. It was not measured.

@@ -19,8 +19,8 @@ The range starts in 2002 because 10⁹ and 10¹², which people do choose as a m
 **Two dates before 2002** then still ended the check. Now only times that no date since 1973 is likely to be count as made up, and even they do not excuse a leap to the present.
 The memo keeps the latest made-up time for that. A simulation that starts at an odd time after its first 100 seconds must now say that its times are made up, before it reaches such a date.
 
-**Still open.** Dates before 2002 themselves pass. Refusing them would stop most tests, whose times are in the first quarter of an hour or the first eleven days. Only a source that declares its unit would end this.
+**Dates before 2002** themselves still passed, and no rule on the records can end that. 946,684,800,123 is the first second of 2000 in milliseconds, and the eleventh day of a simulation in microseconds.
 
-No rule on the records can. 946,684,800,123 is the first second of 2000 in milliseconds, and the eleventh day of a simulation in microseconds, which dd40b911 runs and its manual allows. Both jobs have the same code and the same input.
+**Fix.** All of the above is deleted. Every date from March 1973 to 2099 in either unit is refused, unless the job says that its times are made up. [The decision](../event-time-units.md) has the options.
 
-**Tests** are in `crates/tarn/tests/jobs/time_units.rs`, with one that is expected to fail.
+**Tests** are in `crates/tarn/tests/jobs/time_units.rs`, and those of upgrades in `operators/time_unit.rs`.

@@ -12,7 +12,7 @@
 A step for answers fired no timers, and one for frames only eight, which is the budget after a lull.
 Now frames and answers wait for late timers in a stop or a savepoint too, and answers do so at any time. A wait of a second counts as a stall even if the step before followed one.
 
-**What is left.** Each of these keeps something else from never ending.
+**Three ways were left,** and each kept something else from never ending.
 
 | a record passes timers | or else |
 | --- | --- |
@@ -20,6 +20,8 @@ Now frames and answers wait for late timers in a stop or a savepoint too, and an
 | That fell due after it began to wait in a stop, in a task whose timers never run out | A job that has too many timers could not be stopped and rescaled |
 | After five stalls in a row with single steps between them, or after two of under a second | A worker whose rounds are all slow would take no input. To fire all that are due in that step would leave its length and its frames unbounded |
 
+**All three have ended,** since no choice of steps has to keep that order any more. A stage [fires the overdue timers of a record's own key](../overdue-timers.md) before it takes the record. The rules above now only keep other keys' timers punctual, and steps short.
+
 **Cost.** After a stall, records wait for the overdue timers. So does a stop or a savepoint, if records are on their way to such a task. Where every round takes over a second, input has each fifth one.
 
-**Tests** are in `crates/tarn-runtime/src/worker/task/precedence.rs` and `python/tests/test_stopping_timers.py`.
+**Tests** are in `crates/tarn/tests/jobs/overdue.rs`, `crates/tarn-runtime/src/worker/task/precedence.rs` and `python/tests/test_stopping_timers.py`.

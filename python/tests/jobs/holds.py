@@ -37,8 +37,16 @@ def release(state: Hold) -> None:
     state.until = 0.0
 
 
+def remind(number: int, _: None, cx: tarn.Context) -> int:
+    cx.set_timer(HOLD_S)
+    return number
+
+
 job = tarn.Job("holds")
 numbers = job.source("in", int).key_by(card_of)
+if os.environ.get("SHAPE") == "timer-first":
+    # Such a timer could make another call, so an answer fires no timers but those of its own key.
+    numbers = numbers.process(remind, on_timer=lambda _: None)
 checked = numbers.lookup(check, ask=lambda it: it if it >= CARDS else None, finish=lambda it, _: it)
 if os.environ.get("SHAPE") == "frame":
     checked = checked.key_by(card_of)

@@ -407,6 +407,9 @@ where
         }
         circling.put_back(&mut memory.timers);
         let has_left_some = count >= most && memory.timers.next_us().is_some_and(|due_us| due_us <= until_us);
+        if !has_left_some {
+            memory.timers.drop_index();
+        }
         self.caught_up = (has_left_some && !step.timers_await_loading).then(HashSet::default);
         step.input.is_sampled = is_sampled;
         step.count_timers(count);

@@ -174,7 +174,7 @@ impl Timers {
         self.counts.next_serial += 1;
         self.latest_us = self.latest_us.max(due_us);
         if let Some(overdue) = &mut self.overdue {
-            overdue.add(turn, Fired { due_us, time_us, key });
+            overdue.add(turn, time_us, key);
         }
         if due_us >= self.open_until_us {
             self.append(turn, time_us, key)
@@ -294,12 +294,7 @@ impl Timers {
 
     #[inline]
     fn append(&mut self, turn: Turn, time_us: u64, key: &[u8]) {
-        self.open.bytes.extend_from_slice(&turn.due_us.to_le_bytes());
-        self.open.bytes.extend_from_slice(&turn.serial.to_le_bytes());
-        if time_us > 0 {
-            self.open.bytes.extend(DATED.iter().chain(&time_us.to_le_bytes()));
-        }
-        put_field(key, &mut self.open.bytes);
+        self.open.push(turn, time_us, key);
         self.open_until_us = turn.due_us;
         if self.open.bytes.len() >= RUN_BYTES {
             self.close();
@@ -356,7 +351,7 @@ impl Timers {
         self.give_back_numbers(state)?;
         if self.counts.runs == 0 {
             // Serials only order the timers that exist together, so with none left they may start again.
-            (self.counts, self.unmerged_pages) = Default::default();
+            (self.counts, self.unmerged_pages, self.overdue) = Default::default();
             return Ok(Vec::new());
         }
         let firsts = Vec::from_iter(self.pages.iter().map(|page| page.first));
@@ -444,6 +439,16 @@ impl Timers {
 }
 
 impl Run {
+    #[inline(always)]
+    fn push(&mut self, turn: Turn, time_us: u64, key: &[u8]) {
+        self.bytes.extend_from_slice(&turn.due_us.to_le_bytes());
+        self.bytes.extend_from_slice(&turn.serial.to_le_bytes());
+        if time_us > 0 {
+            self.bytes.extend(DATED.iter().chain(&time_us.to_le_bytes()));
+        }
+        put_field(key, &mut self.bytes);
+    }
+
     /// The next timer with its turn, and the bytes after it.
     #[inline]
     fn peek(&self) -> Option<(Turn, Fired<'_>, &[u8])> {

@@ -1,7 +1,7 @@
 //! Firing one key's overdue timers out of turn, when a record of that key cannot wait for all the others.
 //!
 //! Nothing finds a timer by its key, so the first such record has the overdue timers copied into an index. That lasts until
-//! they have all fired. A timer that is *taken* from it stays in its run, and is skipped there, until the next cut.
+//! a step leaves none overdue. A timer that is *taken* from it stays in its run, and is skipped there, until the next cut.
 //!
 //! The index is only a cache: which timers fire, and when, does not depend on when it was made. See `journal/overdue-timers.md`.
 
@@ -15,16 +15,26 @@ use std::ops::RangeInclusive;
 use tarn_state::State;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// To follow the clock, an index must look through all overdue timers again. So it reaches as far ahead of the clock as it
-/// is old, up to this.
-const AHEAD_MAX_US: u64 = 1_000_000;
+/// An index is made anew when the clock outruns it. So that this is rare, it reaches ahead by this many times the age of the first.
+const REACH_FACTOR: u64 = 8;
 
+#[derive(Default)]
 pub(super) struct Overdue {
     /// Whether each timer has its lineage in front of its key.
     has_lineage: bool,
-    made_us: u64,
+    /// When the first of this series of indices was made.
+    since_us: u64,
+    /// It has the timers that are due by then.
     until_us: u64,
-    /// Each timer that is due by then and has yet to fire, after the hash of its key.
+    /// Those that there were when it was made, in no order. They never change, so a timer that fires in turn costs little.
+    copies: Run,
+    /// Where each of the copies starts, after the hash of its key. It is sorted.
+    places: Vec<(u64, usize)>,
+    /// The copies up to this turn have fired.
+    fired_through: Option<Turn>,
+    /// The hashes that have been asked for. Their copies no longer count.
+    opened: HashSet<u64>,
+    /// The timers with those hashes that have yet to fire, and all that have been set since it was made.
     by_key: BTreeSet<(u64, Stray)>,
     /// The serials of those that have been taken and are still in their runs. None of them has the next turn.
     taken: HashSet<u64>,
@@ -40,10 +50,34 @@ impl Overdue {
     }
 
     #[cold]
-    pub fn add(&mut self, turn: Turn, timer: Fired<'_>) {
+    #[inline(never)]
+    pub fn add(&mut self, turn: Turn, time_us: u64, key: &[u8]) {
         if turn.due_us <= self.until_us {
-            self.by_key.insert(self.entry(turn, timer));
+            self.by_key.insert(self.entry(turn, Fired { due_us: turn.due_us, time_us, key }));
         }
+    }
+
+    fn open(&mut self, key: &[u8]) {
+        let hash = xxh3_64(key);
+        if !self.opened.insert(hash) {
+            return;
+        }
+        let onward = &self.places[self.places.partition_point(|place| place.0 < hash)..];
+        for (_, start) in onward.iter().take_while(|place| place.0 == hash) {
+            let (turn, timer, _) = Run::first_of(&self.copies.bytes[*start..]).expect("a timer was copied there");
+            if Some(turn) > self.fired_through {
+                self.by_key.insert((hash, (turn, timer.time_us, timer.key.into())));
+            }
+        }
+    }
+
+    /// Notes that a timer's turn has come, and says whether it has yet to fire.
+    fn pass(&mut self, turn: Turn, timer: Fired<'_>) -> bool {
+        self.fired_through = self.fired_through.max(Some(turn));
+        if !self.by_key.is_empty() {
+            self.by_key.remove(&self.entry(turn, timer));
+        }
+        !self.taken.remove(&turn.serial)
     }
 
     fn timers_of(&self, key: &[u8], due_us: RangeInclusive<u64>) -> impl Iterator<Item = &(u64, Stray)> {
@@ -54,7 +88,8 @@ impl Overdue {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.by_key.len() * size_of::<(u64, Stray)>() + self.taken.capacity() * size_of::<u64>()
+        let words = 2 * self.places.capacity() + self.opened.capacity() + self.taken.capacity();
+        self.copies.bytes.capacity() + words * size_of::<u64>() + self.by_key.len() * size_of::<(u64, Stray)>()
     }
 }
 
@@ -73,8 +108,9 @@ impl Timers {
         if self.overdue.as_ref().is_none_or(|overdue| overdue.until_us < now_us) {
             self.index_overdue(state, has_lineage, now_us)?;
         }
-        let first = self.overdue.as_ref().and_then(|overdue| overdue.timers_of(key, from_us..=now_us).next());
-        Ok(first.map(|(_, (turn, ..))| turn.due_us))
+        let overdue = self.overdue.as_mut().expect("it has been made");
+        overdue.open(key);
+        Ok(overdue.timers_of(key, from_us..=now_us).next().map(|(_, (turn, ..))| turn.due_us))
     }
 
     /// Removes `key`'s timers for the instant that [`next_of_key`](Self::next_of_key) has just given, and gives them in order.
@@ -95,33 +131,36 @@ impl Timers {
         self.skip_taken(state)
     }
 
-    /// Makes the index, or extends it, so that it has all timers that are due by `now_us`.
+    /// Makes an index that has all timers which are due by `now_us`.
     fn index_overdue(&mut self, state: &mut State, has_lineage: bool, now_us: u64) -> Result<()> {
-        let from_us = self.overdue.as_ref().map_or(0, |overdue| overdue.until_us + 1);
-        let mut overdue = self.overdue.take().unwrap_or_else(|| {
-            let (by_key, taken) = Default::default();
-            Box::new(Overdue { has_lineage, made_us: now_us, until_us: now_us, by_key, taken })
-        });
-        let until_us = now_us.saturating_add((now_us - overdue.made_us).min(AHEAD_MAX_US));
+        let since_us = self.overdue.as_ref().map_or(now_us, |overdue| overdue.since_us);
+        let until_us = now_us.saturating_add((now_us - since_us).saturating_mul(REACH_FACTOR));
+        self.drop_index();
         while let Some(first) = self.next_unread().filter(|turn| turn.due_us <= until_us) {
             self.read(first, state)?;
         }
         let runs = self.runs_due_by(until_us).map(|(_, run)| run).chain([&self.open]);
         let in_runs = runs.flat_map(|run| run.unfired().take_while(|(turn, _)| turn.due_us <= until_us));
-        let strays = self
-            .strays
-            .iter()
-            .map(|Reverse((turn, time_us, key))| (*turn, Fired { due_us: turn.due_us, time_us: *time_us, key }));
-        let new = in_runs.chain(strays).filter(|(turn, _)| (from_us..=until_us).contains(&turn.due_us));
-        let new = BTreeSet::from_iter(new.map(|(turn, timer)| overdue.entry(turn, timer)));
-        if overdue.by_key.is_empty() {
-            overdue.by_key = new
-        } else {
-            overdue.by_key.extend(new)
-        }
-        overdue.until_us = until_us;
-        self.overdue = Some(overdue);
+        let strays = self.strays.iter().filter(|Reverse((turn, ..))| turn.due_us <= until_us);
+        let strays =
+            strays.map(|Reverse((turn, time_us, key))| (*turn, Fired { due_us: turn.due_us, time_us: *time_us, key }));
+        let mut overdue = Overdue { has_lineage, since_us, until_us, ..Overdue::default() };
+        in_runs.chain(strays).for_each(|(turn, timer)| {
+            overdue.places.push((xxh3_64(overdue.key_of(timer.key)), overdue.copies.bytes.len()));
+            overdue.copies.push(turn, timer.time_us, timer.key);
+        });
+        overdue.places.sort_unstable_by_key(|place| place.0);
+        self.overdue = Some(Box::new(overdue));
         Ok(())
+    }
+
+    /// Frees the index, if there is one.
+    #[inline]
+    pub fn drop_index(&mut self) {
+        if self.overdue.is_some() {
+            self.drop_taken();
+            self.overdue = None;
+        }
     }
 
     /// The closed runs that have a timer which is due by `until_us`, each with its turn.
@@ -142,8 +181,7 @@ impl Timers {
         let mut overdue = self.overdue.take().expect("there is an index");
         while limit > 0 && self.next_us().is_some_and(|due_us| due_us <= now_us) {
             self.fire_in_turn(state, now_us, limit, |turn, timer| {
-                if !overdue.taken.remove(&turn.serial) {
-                    overdue.by_key.remove(&overdue.entry(turn, timer));
+                if overdue.pass(turn, timer) {
                     fired(timer);
                     limit -= 1;
                 }
@@ -153,15 +191,12 @@ impl Timers {
         self.skip_taken(state)
     }
 
-    /// Moves on to a timer that has not been taken, and drops an index that has none left.
+    /// Moves on to a timer that has not been taken.
     fn skip_taken(&mut self, state: &mut State) -> Result<()> {
         while let Some(next) = self.next_turn()
             && self.overdue.as_mut().is_some_and(|overdue| overdue.taken.remove(&next.serial))
         {
             self.fire_in_turn(state, next.due_us, 1, |_, _| {})?;
-        }
-        if let Some(spent) = self.overdue.take_if(|overdue| overdue.by_key.is_empty()) {
-            assert!(spent.taken.is_empty(), "a timer that was taken is due before any that the index never had");
         }
         Ok(())
     }

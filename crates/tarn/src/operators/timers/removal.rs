@@ -13,8 +13,7 @@ impl Timers {
     ///
     /// A run keeps the bytes of the timers that have fired, so one in which an unwanted timer has fired is replaced too.
     pub fn remove(&mut self, it: &mut Editing<'_>, unwanted: &dyn Fn(&[u8]) -> bool) -> Result<Vec<Vec<u8>>> {
-        self.drop_taken();
-        self.overdue = None;
+        self.drop_index();
         while let Some(first) = self.next_unread() {
             self.read(first, it.state)?;
             it.pause()?;

@@ -126,7 +126,7 @@ fn timers_that_fire_out_of_turn_fire_once_and_leave_the_others_their_turns() {
         }
         let Subject { timers, model, state, .. } = &mut subject;
         let in_turn = |it: Fired<'_>| assert_eq!(model.pop_first(), Some((it.due_us, it.time_us)));
-        assert!(timers.fire_with_times(state, u64::MAX, usize::MAX, in_turn).is_ok() && timers.overdue.is_none());
+        assert!(timers.fire_with_times(state, u64::MAX, usize::MAX, in_turn).is_ok() && model.is_empty());
         subject.finish();
     }
 }

@@ -1,0 +1,46 @@
+# A key's overdue timers, before its record
+
+**The problem.** A step fires only so many timers, so that it stays short. Its records then [passed the rest](bugs/record-303-records-passed-overdue-timers.md), and saw state that a timer should have cleared.
+Steps for timers alone made that rare. But three cases were left, in each of which the timers could not all come first without starving input, or a stop.
+
+| option | outcome |
+| --- | --- |
+| Call a timer a lower bound, as Flink does | The answer depends on the load, and each job must compare due times by hand |
+| More rules for the choice of a step | Tried three times. Some input must pass *some* timers, or it never has a turn |
+| Fire all that are due in a step with records | The step's length and its frames have no bound |
+| **Fire the overdue timers of the records' own keys** | Chosen. A record can only see its own key's state, so no others matter |
+
+The stage notes at the start of a step whether it has run out of room with timers still due (`operators/stateful/overdue.rs`). Only then does each record look for its key's. That goes by the step's logged clock and limit, so a replay repeats it.
+What such a timer gives has the record's place in the step. If the record then becomes a dead letter, the timer's work stands.
+
+A key's chain is followed to the step's clock. Over 4,194,304 timers stop the job, as between sorted records. A timer that keeps setting others in the past is left after 64 of them, and one with no delay after one, as in any step.
+No timer fires while a table that an upgrade has added is loading, since its output would meet an empty table.
+
+## Finding a key's timers
+
+Timers are stored in the order of their times, and nothing finds one by its key.
+
+| option | cost |
+| --- | --- |
+| Keep every timer in an index by key | Paid by every timer of every job. Not built |
+| Scan the overdue timers in each step that has records | Where one stage's timers feed another's, every step of a backlog has records, so the whole is quadratic. Not built |
+| Copy the overdue timers into an ordered set, at the first record that needs it | With a million overdue: 360 to 580 ms for that step, and 2.5 to 2.9 µs a timer until all have fired |
+| **Copy them as bytes, sort their keys' hashes, and put only the keys that are asked for into the set** | 61 to 106 ms, and 0.8 to 1.0 µs. With 10,000 overdue: 0.7 to 1.1 ms, and 0.16 to 0.28 µs |
+
+Those are CPU times of the timers alone, with a stand-in for the state, on a crowded machine. They are for the worst case, in which each step of 1,024 timers also has 100 records. After an ordinary stall timers have their own steps, and no index is made.
+A timer that is taken out of turn stays in its run and is skipped there, and the next cut rewrites the runs that have any. So nothing that is stored has changed.
+
+**An ordinary step** pays one test for each record, and one for each timer that is set. Setting and firing a timer took 194 instructions against 212 before, if called from a function that is not inlined, as in the engine. Called from a loop it took 186 against 162.
+Both differences come of what the compiler chose to inline. No whole job was timed.
+
+## The clock in a stop
+
+The first version made a stop endless. Fifty keys had timers at a fixed rate that took one and a half times their period, and 200,000 records were sent. Each step caught its keys up to its clock, which took longer than the step before, so the next had more to do.
+That job had stopped in 5.6 s, with records passing timers. Now it had not stopped after 60 s.
+
+So once input has waited for timers in a stop and must still pass some, the task's clock stands until no more input waits (`worker/task/precedence.rs`). The records are taken at one instant, and each key catches up once. That job then stopped in 15.7 s, with stages that were not optimised.
+To hold the clock from the start of any wait would be simpler, but would give a stale time to jobs that are not overloaded. To hold it until the stop has ended would let a late answer pass timers that are overdue by the real clock.
+
+**What is left.** Outside a stop, such timers starve their task's input as before. Records that do not wait, which are those of an earlier stage's timers, and answers while a timer before their lookup is due, make that task's steps ever longer.
+
+**Tests.** `crates/tarn/tests/jobs/overdue.rs`, the model in `operators/timers/tests.rs`, and `python/tests/test_stopping_timers.py`.
