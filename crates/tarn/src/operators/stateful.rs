@@ -299,7 +299,7 @@ impl<K, S: Data + Default> Memory<K, S> {
                 self.new_timers.clear();
             }
             if self.may_answer(tag) && !self.new_timers.is_empty() {
-                recurring::note_timer(step, self.slot, tag)?;
+                recurring::note_timers(step, self.slot, tag, self.salt, self.new_timers.len())?;
             }
             let own = step.station;
             output.emit_all(step, tag, records, |step| self.close(step, tag, time_us)).map(|()| step.enter(own))
@@ -536,6 +536,10 @@ where
 
     fn next_event_timer_us(&self) -> Option<u64> {
         self.memory.deadlines.as_ref()?.timers.next_us()
+    }
+
+    fn deadlines(&self) -> Option<&Deadlines> {
+        self.memory.deadlines.as_ref()
     }
 
     fn timer_bytes(&self) -> usize {

@@ -7,7 +7,7 @@ use super::tick_interval::Pace;
 use crate::coordinator::reports::Contacts;
 use crate::lag::StampClock;
 use crate::message::ProgressReport;
-use crate::{Assignment, Config, JobPhase, Lag, Progress, Record, Tick, Time, Watermarks, WorkerId};
+use crate::{Assignment, Config, JobPhase, Lag, Progress, Record, Settling, Tick, Time, Watermarks, WorkerId};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -27,6 +27,7 @@ pub(crate) struct Ticker {
     pub clock: StampClock,
     /// The whole job's, when reports were last counted.
     pub lag: Lag,
+    pub settling: Settling,
     /// When it last [was late](Lag::is_late).
     late_at: Option<Time>,
     next_beat_at: Time,
@@ -64,6 +65,9 @@ impl Ticker {
         if progress.checkpoint != old.progress.checkpoint || old.version == 0 {
             let was_seen = old.version > 0 && old.progress.uploading == progress.checkpoint;
             self.checkpoint_began_at = if was_seen { self.checkpoint_opened_at } else { now };
+        }
+        if assignment.leader != old.assignment.leader || old.version == 0 {
+            self.lag = Lag::stored(progress.oldest_input);
         }
         self.is_held = progress.none_final_from.is_some();
         let is_own = self.open_cut.take_if(|cut| *cut == progress.cut).is_some();
@@ -119,6 +123,7 @@ impl Ticker {
         self.standing = self.runners.iter().map(standing).reduce(ProgressReport::lower).unwrap_or_default();
         // A task that has not reported may still have the oldest input, and the longest queue: its worker is the slowest to report.
         self.lag = if self.have_all_reported() { self.standing.lag } else { self.standing.lag.worse(self.lag) };
+        self.settling.follow(self.standing.settling);
         self.late_at = self.lag.is_late().then_some(now).or(self.late_at);
         if self.standing.tick.epoch == self.tick.epoch && self.standing.tick > self.frontier && !self.is_held {
             (self.frontier, self.awaited) = (self.standing.tick, WorkerId::default());
@@ -232,9 +237,10 @@ impl Ticker {
     }
 
     /// Rule 6: notes in `progress` the cut that has become complete.
-    pub fn note_complete_cut(&self, progress: &mut Progress) {
+    pub fn note_complete_cut(&self, now: Time, progress: &mut Progress) {
         if let Some(cut) = self.open_cut.filter(|cut| *cut <= self.frontier.min(self.standing.cut_held)) {
             progress.cut = cut;
+            progress.oldest_input = self.lag.shown().min(self.clock.read(now));
             if cut.is_checkpoint() {
                 progress.uploading = cut;
             }

@@ -115,6 +115,7 @@ pub(crate) struct TaskMeta {
 
 pub(crate) struct TaskRunner {
     process: Arc<Process>,
+    role: Role,
     vertex: VertexId,
     stages: Box<dyn Stages>,
     source: Option<Source>,
@@ -149,6 +150,8 @@ pub(crate) struct TaskRunner {
     /// How many records its steps have taken in, and their size.
     pub records: u64,
     pub taken_bytes: u64,
+    /// The size of all that they have made for each consumer.
+    pub made_bytes: Vec<u64>,
     /// What its stages had counted by the cut that it started from.
     pub first_figures: Figures,
     replaying: Duration,
@@ -195,8 +198,6 @@ impl TaskRunner {
             source.iter_mut().for_each(|source| source.keep_read_mark(share));
         }
         stages.restore(&memo.stages, state).map_err(stop_job)?;
-        // Its first cut has all the steps that it inherits.
-        stages.follow_cuts(Tick::start_of(role.since), Tick::ZERO);
         state.end_step();
         let channels = vec![Vec::new(); job.topology.consumers(role.task).len()];
         let primaries = job.topology.task_count() as u32 / job.settings.workers;
@@ -208,6 +209,7 @@ impl TaskRunner {
             limits: LoggedLimits::new(planned.shape.sink),
             key_encoding: KeyEncoding::of_first_format(instance.first_format),
             process: process.clone(),
+            role,
             vertex,
             timing: stages.event_time().map(|event_time| (event_time, Timing::default())),
             last_watermark: LastWatermark::default(),
@@ -215,6 +217,7 @@ impl TaskRunner {
             stages,
             source,
             began: memo.began,
+            made_bytes: vec![0; channels.len()],
             output: StepOutput { channels, ..StepOutput::default() },
             clock_us: memo.clock_us,
             seed: memo.seed,
@@ -257,9 +260,7 @@ impl TaskRunner {
     }
 
     pub fn go_live(&mut self, may_repeat_calls: bool) {
-        if may_repeat_calls {
-            self.stages.expect_repeated_calls();
-        }
+        self.stages.expect_failures(may_repeat_calls);
         self.is_live = true;
         self.precedence.go_live();
         self.source.iter_mut().for_each(|source| source.go_live(&self.stages.dormant_partitions()));
@@ -352,10 +353,6 @@ impl TaskRunner {
         if self.stages.has_queued_calls() { Some(Backpressure::Lookups) } else { self.source.as_ref()?.backpressure() }
     }
 
-    pub fn spell_message_key(&self, key: &[u8]) -> Option<String> {
-        self.stages.spell_message_key(key)
-    }
-
     /// See [`Source::take_checkpoint_request`].
     pub fn take_checkpoint_request(&mut self) -> Option<Tick> {
         self.source.as_mut()?.take_checkpoint_request()
@@ -371,12 +368,11 @@ impl TaskRunner {
         self.stages.awaits_answers()
     }
 
-    pub fn awaits_cut(&self) -> bool {
-        self.stages.awaits_cut()
+    pub fn asking(&mut self) -> &mut dyn crate::program::Asking {
+        &mut *self.stages
     }
 
     pub fn choose(&mut self, offer: Offer) -> Option<Bytes> {
-        self.stages.follow_cuts(offer.tick, offer.cut);
         self.has_looked = false;
         let Offer { has_frames, frames_wait, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
         let hold =
@@ -565,6 +561,7 @@ impl TaskRunner {
             key_encoding: self.key_encoding,
             keep_alive: Some(&keep_alive),
         };
+        self.output.picks.begin_step(self.is_live.then_some(started));
         let outcome = self.stages.run(input, state, &mut self.output);
         StageMarker::leave();
         outcome.map_err(stop_job)?;
@@ -599,7 +596,11 @@ impl TaskRunner {
         }
         self.warn_of_far_future(started);
         self.check_frame_sizes()?;
-        Ok(StepResult { leaves_frame: part_bytes.is_some(), message_age, answer_age, ..self.take_output() })
+        let made = self.take_output();
+        if let Some(picks) = self.output.picks.take() {
+            self.process.pending_metrics.lock().samples.made(self.role, &made.sink, picks);
+        }
+        Ok(StepResult { leaves_frame: part_bytes.is_some(), message_age, answer_age, ..made })
     }
 
     fn warn_of_far_future(&mut self, now: Instant) {
@@ -637,6 +638,7 @@ impl TaskRunner {
         written.sort_unstable();
         let take = |channel: usize| {
             let frame = take_frame(&mut channels[channel]);
+            self.made_bytes[channel] += frame.len() as u64;
             if (1..COPIED_BYTES_MAX).contains(&channels[channel].capacity()) {
                 spares.push(std::mem::take(&mut channels[channel]));
             }
