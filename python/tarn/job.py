@@ -2,11 +2,9 @@
 
 import argparse
 import asyncio
-import contextlib
 import functools
 import inspect
 import itertools
-import json
 import os
 import sys
 from collections.abc import Callable, Iterable, Mapping
@@ -14,9 +12,22 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal, NoReturn, TypeVar
 
-import msgspec
-from tarn import _ambient, _classes, _columns, _editing, _hints, _json, _keys, _native, _process, _sources, _vetting
+from tarn import (
+    _ambient,
+    _classes,
+    _columns,
+    _editing,
+    _endpoints,
+    _hints,
+    _json,
+    _keys,
+    _native,
+    _process,
+    _sources,
+    _vetting,
+)
 from tarn._initial import Initial, Migration
+from tarn._spelling import KeyReader
 from tarn._succession import Succession
 from tarn._time import Duration, Time, to_micros, to_timedelta
 from tarn.context import CONTEXT
@@ -71,6 +82,7 @@ class Job:
         self._default_versions: dict[str, int] = {}
         self._migrations: list[tuple[str, Migration]] = []
         self._formats: dict[tuple[str, str], Format[Any]] = {}
+        self._orders = _endpoints.Orders()
         self._models: list[Model[object]] = []
         self._services: list[AsyncService] = []
         self._on_start: list[Callable[[], Any]] = []
@@ -138,12 +150,18 @@ class Job:
         remember: Duration | None = None,
         id_field: str = "id",
         answered_by_streams: bool = False,
+        order_by: str | None = None,
+        unordered: bool = False,
     ) -> Stream[T]:
         """Serves `POST /serve/NAME`, and gives the requests. End their stream with `reply(name)`.
 
         A request is a JSON object whose `id_field` is a string or a number. One that does not fit the type `request` is
         refused, and never gets here. Each id comes through the stream once, and for the time `remember` (10 minutes)
-        every retry gets the same answer.
+        after it or its last retry, every retry gets the same answer.
+
+        Requests come to their first keyed stage in the order in which they were stored. After `key_by("card")` that is
+        each card's order. Where the key is a function or follows a `map`, all requests keep theirs, in one partition and
+        one task. To spread those, give `order_by` the field of their JSON that decides the key, or say `unordered`.
 
         A caller who has no committed answer by the `deadline` (1 s) gets the fields of `fallback`, with the id and
         `"fallback": true`. No caller may stop the job, so unless it has `dead_letters`, the stages that requests reach
@@ -152,13 +170,25 @@ class Job:
         An answer that comes of another source's record is a dead letter, since its id may equal a request's by chance.
         With `answered_by_streams` it answers that request, as when a request waits for a confirmation from a stream.
         """
+        if unordered and order_by is not None:
+            raise _native.PlanError(f'endpoint "{name}" has both order_by and unordered; take one of them out')
         format = self._formats["read", f"{name}-requests"] = Json(request)
-        self._names.update(f"{name}-{stage}" for stage in ("read", "admit", "dispatch", "answer"))
+        self._names.update(f"{name}-{stage}" for stage in ("read", "number", "admit", "dispatch", "reorder", "answer"))
         self._key_types |= {f"{name}-admit": str, f"{name}-answer": str}
         self._function(f"{name}-read", format.decode)
         waits, keeps = (None if it is None else to_timedelta(it) for it in (deadline, remember))
         endpoint = name, id_field, _json.encode({} if fallback is None else fallback), waits, keeps, answered_by_streams
-        return Stream(self, self._add(lambda job, _: job.serve(endpoint, format._reader(), format._writer())), request)
+        id_hint = _endpoints.id_hint(request, id_field)
+        if id_type := _endpoints.rewriting_type(id_hint):
+            self._key_checks[f"{name}-admit"] = _endpoints.StoredIds(name, id_hint)
+
+        def serve(job: _native.Job, _: object) -> object:
+            order = (order_by, not unordered) if unordered or order_by is not None else self._orders.of(name, request)
+            return job.serve(endpoint, order, id_type, format._reader(), format._writer())
+
+        index = self._add(serve)
+        self._orders.note_endpoint(name, index)
+        return Stream(self, index, request)
 
     def made_up_times(self) -> None:
         """Says that the job's event times are made up, as a test's or a simulation's are, and may be in early 1970.
@@ -283,7 +313,10 @@ class Job:
             raise _native.PlanError(f'job "{self.name}" cannot run: {"; and ".join(mistakes)}')
         hints = functools.partial(_columns.describe, self._key_types, self._value_types)
         succession = Succession(self.version, self._key_checks, self._value_checks, self._record_checks)
-        parsers, checks = (self._parse_key, self._parse_value), (self._check_default, succession)
+        parsers, checks = (
+            (KeyReader(self._key_types, self._key_checks), self._parse_value),
+            (self._check_default, succession),
+        )
         job = _native.Job(self.name, self.version, self.dead_letters, parsers, checks, hints)
         made: list[Any] = []
         for call in self._calls:
@@ -329,23 +362,6 @@ class Job:
             if asyncio.iscoroutine(result := function()):
                 asyncio.run_coroutine_threadsafe(result, event_loop()).result()
         _classes.settle()
-
-    def _parse_key(self, stage: str, given: str) -> tuple[object, str]:
-        """A shell has only text. So unless the key is known to be text, text that is JSON is read as JSON."""
-        key, key_type = json.loads(given), self._key_types.get(stage, self._broadcast_types.get(stage, [Any])[0])
-        if isinstance(key, str) and key_type is not str:
-            with contextlib.suppress(ValueError):
-                key, given = json.loads(key), key
-        if key_type is bytes:
-            key = str(key).encode()
-        else:
-            key_type = tuple if key_type is Any and isinstance(key, list) else key_type
-            try:
-                # From the text, since a float may have fewer digits than a Decimal.
-                key = msgspec.json.decode(given, type=key_type)
-            except msgspec.DecodeError:
-                key = msgspec.convert(key, key_type)
-        return key, _json.shown(key)
 
     def _parse_value(self, stage: str, collection: str | None, is_map_key: bool, given: str) -> object:
         """See `Interpreter::parse_value`."""

@@ -4,16 +4,18 @@
 //! same call serves a live step and its replay, and the stages cannot tell which it is.
 
 mod figures;
+pub(crate) mod picks;
 mod stages;
 mod terms;
 
 pub use figures::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
+pub use picks::Picks;
 pub use stages::{Asking, Counting, Framing, Inheriting, Restoring, Stages, Timekeeping};
 pub use terms::{BROADCAST, DEFAULT_OF, Hints, Terms, default_in};
 
 use crate::edit::{EditError, EditRequest, Prepared};
 pub use crate::forebears::Forebear;
-use crate::query::{LocateError, Located, Query, RowReader, Shown};
+use crate::query::{GivenKey, LocateError, Located, Query, RowReader, Shown};
 use crate::shape::{Shape, unconfirmed};
 use crate::status::Outline;
 use futures::future::BoxFuture;
@@ -85,8 +87,8 @@ pub trait Program: Send + Sync {
     /// What the status says of a vertex beyond its plan.
     fn outline(&self, vertex: VertexId) -> Outline;
 
-    /// Finds a stage that has keyed state, and reads one of its keys from JSON.
-    fn locate(&self, stage: &str, key: &serde_json::value::RawValue) -> Result<Located, LocateError>;
+    /// Finds a stage that has keyed state, and the keys there that an operator may mean.
+    fn locate(&self, stage: &str, key: GivenKey<'_>) -> Result<Located, LocateError>;
 
     /// One of the stored keys with which records come to a vertex, as `tarn state` would be given it.
     fn spell_key(&self, vertex: VertexId, key: &[u8]) -> Option<String>;
@@ -189,6 +191,9 @@ pub struct PlannedVertex {
     pub shape: Vertex,
 }
 
+/// What the plan lists for the stage that keeps the names of a lookup's calls.
+pub const CALL_NAMES: &str = "the names of calls";
+
 impl Plan {
     /// The plan without its names.
     pub fn topology(&self) -> Topology {
@@ -227,7 +232,10 @@ impl Plan {
         let is_same_graph = self.vertices.len() == former.vertices.len() && pairs().all(is_placed_alike);
         require(self.name == former.name && is_same_graph, "its sources, tables or key_bys differ")?;
         require(pairs().all(|(new, old)| new.shape.parallelism == old.shape.parallelism), "its parallelism differs")?;
-        require(self.state == former.state && pairs().all(keeps_its_state), "its stages that keep state differ")?;
+        // A job that has stopped at a call with no name must be able to gain the stage that keeps the names.
+        let gains_names = |stage: &String| self.shape(stage, CALL_NAMES).is_some() && !former.state.contains_key(stage);
+        let has_same_state = self.state.iter().filter(|(stage, _)| !gains_names(stage)).eq(&former.state);
+        require(has_same_state && pairs().all(keeps_its_state), "its stages that keep state differ")?;
         require(self.migrations.is_superset(&former.migrations), "it lacks a migration that some values still need")?;
         require(pairs().all(|(new, old)| new.has_lookup == old.has_lookup), "its lookups differ")?;
         require(
@@ -392,7 +400,7 @@ impl Pace {
 /// How far a task has come in event time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct EventProgress {
-    /// For each stage, in the plan's order: the watermark of its output, and how many records it has found late.
+    /// For each stage, in the plan's order: the latest watermark that its output has had, and how many records it has found late.
     pub stages: Vec<(Watermark, u64)>,
     /// For a timed source, each partition's watermark.
     pub partitions: BTreeMap<u32, Watermark>,
@@ -490,6 +498,8 @@ pub struct StepOutput {
     pub spares: Vec<Vec<u8>>,
     /// Messages to commit, as [`Written::append`](tarn_connectors::Written::append) lays them out.
     pub sink: Vec<u8>,
+    /// Some of those, for the console.
+    pub picks: Picks,
     /// What the step's checksum takes beside those buffers, or in place of parts of them.
     pub stand_ins: tarn_protocol::StandIns,
     /// For each stage of the vertex, in the plan's order, a byte of a hash over a sample of what it emitted, or 0.

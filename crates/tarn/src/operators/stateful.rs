@@ -306,7 +306,7 @@ impl<K, S: Data + Default> Memory<K, S> {
                 self.new_timers.clear();
             }
             if self.may_answer(tag) && !self.new_timers.is_empty() {
-                recurring::note_timer(step, self.slot, tag)?;
+                recurring::note_timers(step, self.slot, tag, self.salt, self.new_timers.len())?;
             }
             let own = step.station;
             output.emit_all(step, tag, records, |step| self.close(step, tag, time_us)).map(|()| step.enter(own))
@@ -414,6 +414,9 @@ where
         }
         circling.put_back(&mut memory.timers);
         let has_left_some = count >= most && memory.timers.next_us().is_some_and(|due_us| due_us <= until_us);
+        if !has_left_some {
+            memory.timers.drop_index();
+        }
         self.caught_up = (has_left_some && !step.timers_await_loading).then(HashSet::default);
         step.input.is_sampled = is_sampled;
         step.count_timers(count);
@@ -542,6 +545,10 @@ where
 
     fn next_event_timer_us(&self) -> Option<u64> {
         self.memory.deadlines.as_ref()?.timers.next_us()
+    }
+
+    fn deadlines(&self) -> Option<&Deadlines> {
+        self.memory.deadlines.as_ref()
     }
 
     fn timer_bytes(&self) -> usize {

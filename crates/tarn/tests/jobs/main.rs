@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod call_ids;
+mod call_names;
 mod collections;
 mod counters;
 mod dead_letters;

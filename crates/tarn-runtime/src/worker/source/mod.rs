@@ -5,6 +5,7 @@ mod age;
 mod backlog;
 pub(crate) mod checkpoint_wait;
 pub(crate) mod delay;
+mod found;
 mod growth;
 pub(crate) mod idleness;
 pub(crate) mod logged_input;
@@ -22,6 +23,7 @@ use crate::threads::BackgroundTask;
 use age::{EndWatch, Window};
 use backlog::Rest;
 use checkpoint_wait::{CheckpointWait, LoadGuard};
+use found::Found;
 use idleness::Quiet;
 use logged_input::{CompactionWatch, InputLogging, LoggedRead};
 use parking_lot::Mutex;
@@ -71,9 +73,7 @@ type Offsets = BTreeMap<u32, u64>;
 pub(crate) struct Source {
     origin: Origin,
     partitions: BTreeMap<u32, Partition>,
-    /// Partitions that have been found together, each with its first offset, and whether any such list has come.
-    found: mpsc::Receiver<Vec<(u32, u64)>>,
-    has_found: bool,
+    found: Found,
     /// Those that were found while it waited for its turn. It takes no place in them yet, which retention might pass.
     awaited: Offsets,
     /// Looks up again where they start.
@@ -121,6 +121,8 @@ struct Partition {
     feed: Feed,
     /// Whether an earlier primary found it idle, and nothing has been read since. Then the count need not start again.
     was_idle: bool,
+    /// Whether its store has given this primary messages, or said that it has none.
+    is_seen: bool,
     /// Where it ended when this primary first looked.
     end: Arc<OnceLock<u64>>,
     finding_end: Option<BackgroundTask>,
@@ -185,8 +187,7 @@ impl Source {
             _watching: BackgroundTask::start(&process.stores, watching),
             logging: InputLogging::new(origin.compaction.clone()),
             origin,
-            found,
-            has_found: false,
+            found: Found::new(found),
             awaited: Offsets::new(),
             refind: Box::new(refind),
             refinding: None,
@@ -275,7 +276,7 @@ impl Source {
         let awaited =
             self.awaited.iter().map(|(number, at)| (*number, PartitionPosition { offset: *at, ..Default::default() }));
         let all = awaited.chain(self.partitions.iter().map(|(number, partition)| (*number, of(partition))));
-        (self.has_found || !self.partitions.is_empty()).then(|| all.collect())
+        (self.found.is_known() || !self.partitions.is_empty()).then(|| all.collect())
     }
 
     pub fn is_behind(&self) -> bool {
@@ -287,10 +288,13 @@ impl Source {
 
     /// The ages of its oldest unread messages.
     pub fn waits(&mut self) -> Waits {
-        let mut waits = Waits::default();
+        let mut waits = Waits { is_unsure: !self.has_found && self.partitions.is_empty(), ..Waits::default() };
         for (number, partition) in &mut self.partitions {
             // A source that is pushed back takes in no batches otherwise.
             while partition.unread().next().is_none() && partition.receive() {}
+            partition.is_seen |=
+                partition.feed.quiet.has_lasted(Duration::ZERO) || partition.feed.quiet.is_held_by_transaction();
+            waits.is_unsure |= !partition.is_seen;
             let oldest = if self.pace.allows(*number) { &mut waits.unread } else { &mut waits.paused };
             *oldest = partition.unread_age(&self.origin).max(*oldest);
         }
@@ -318,14 +322,11 @@ impl Source {
     pub fn choose(&mut self, mut budget_bytes: usize) -> Vec<Read> {
         let _ = self.origin.is_needed.set(());
         let (mut reads, is_waiting) = (Vec::new(), matches!(self.pace, Pace::Waiting(_)));
-        while let Ok(found) = self.found.try_recv() {
-            // Where a partition starts is a decision too, so it is logged at once.
-            let new = found.into_iter().filter(|(partition, _)| !self.partitions.contains_key(partition));
-            match is_waiting {
-                true => self.awaited.extend(new),
-                false => reads.extend(new.map(|(partition, start)| Read { partition, start, length: 0 })),
-            }
-            self.has_found = true;
+        // Where a partition starts is a decision too, so it is logged at once.
+        let new = self.found.take().filter(|(partition, _)| !self.partitions.contains_key(partition));
+        match is_waiting {
+            true => self.awaited.extend(new),
+            false => reads.extend(new.map(|(partition, start)| Read { partition, start, length: 0 })),
         }
         reads.iter().for_each(|read| _ = self.awaited.remove(&read.partition));
         if !is_waiting && !self.awaited.is_empty() && self.refinding.is_none() {
@@ -392,7 +393,7 @@ impl Source {
             partition: *number,
             // It may have a partition that was added while it was away.
             is_idle: idle_after
-                .filter(|_| self.has_found)
+                .filter(|_| self.found.is_known())
                 .is_some_and(|time| partition.has_waited(if partition.was_idle { Duration::ZERO } else { time })),
             is_at_end: partition.end.get().is_some_and(|end| {
                 let read = reads.iter().find(|read| read.partition == *number);
@@ -403,7 +404,15 @@ impl Source {
         let new = new.map(|read| read.partition).chain(self.awaited.keys().copied());
         let new = new.map(|partition| Share { partition, is_idle: false, is_at_end: false });
         // It is not loaded while it may have partitions that it has not found.
-        (self.has_found || !self.partitions.is_empty() && !self.finds_ends).then(|| known.chain(new).collect())
+        (self.found.is_known() || !self.partitions.is_empty() && !self.finds_ends).then(|| known.chain(new).collect())
+    }
+
+    /// Whether a step would now wait for a partition for which the stages, that were last `told` so, do not.
+    ///
+    /// A partition that they do wait for is no news, even if it has handed event time on and so counts as idle.
+    pub fn has_news(&mut self, told: &[Share]) -> bool {
+        let is_quiet = |number| self.partitions.get(&number).is_some_and(|it| it.has_waited(Duration::ZERO));
+        self.found.may_have_more() || told.iter().any(|share| share.is_idle && !is_quiet(share.partition))
     }
 
     /// What the step that has just chosen `reads` must log of them, unless their offsets are enough.
@@ -537,6 +546,7 @@ impl Partition {
             fetched_end: position.offset,
             feed,
             was_idle: false,
+            is_seen: false,
             end: Arc::default(),
             finding_end: None,
             starved_since: None,
@@ -588,7 +598,7 @@ impl Partition {
 
     fn receive(&mut self) -> bool {
         let Ok((batch, receipt)) = self.feed.fetched.try_recv() else { return false };
-        self.fetched_end = self.fetched_end.max(batch.end());
+        (self.fetched_end, self.is_seen) = (self.fetched_end.max(batch.end()), true);
         self.batches.push_back((batch, receipt));
         true
     }

@@ -115,6 +115,7 @@ pub(crate) struct TaskMeta {
 
 pub(crate) struct TaskRunner {
     process: Arc<Process>,
+    role: Role,
     vertex: VertexId,
     stages: Box<dyn Stages>,
     source: Option<Source>,
@@ -149,6 +150,8 @@ pub(crate) struct TaskRunner {
     /// How many records its steps have taken in, and their size.
     pub records: u64,
     pub taken_bytes: u64,
+    /// The size of all that they have made for each consumer.
+    pub made_bytes: Vec<u64>,
     /// What its stages had counted by the cut that it started from.
     pub first_figures: Figures,
     replaying: Duration,
@@ -195,8 +198,6 @@ impl TaskRunner {
             source.iter_mut().for_each(|source| source.keep_read_mark(share));
         }
         stages.restore(&memo.stages, state).map_err(stop_job)?;
-        // Its first cut has all the steps that it inherits.
-        stages.follow_cuts(Tick::start_of(role.since), Tick::ZERO);
         state.end_step();
         let channels = vec![Vec::new(); job.topology.consumers(role.task).len()];
         let primaries = job.topology.task_count() as u32 / job.settings.workers;
@@ -208,6 +209,7 @@ impl TaskRunner {
             limits: LoggedLimits::new(planned.shape.sink),
             key_encoding: KeyEncoding::of_first_format(instance.first_format),
             process: process.clone(),
+            role,
             vertex,
             timing: stages.event_time().map(|event_time| (event_time, Timing::default())),
             last_watermark: LastWatermark::default(),
@@ -215,6 +217,7 @@ impl TaskRunner {
             stages,
             source,
             began: memo.began,
+            made_bytes: vec![0; channels.len()],
             output: StepOutput { channels, ..StepOutput::default() },
             clock_us: memo.clock_us,
             seed: memo.seed,
@@ -257,9 +260,7 @@ impl TaskRunner {
     }
 
     pub fn go_live(&mut self, may_repeat_calls: bool) {
-        if may_repeat_calls {
-            self.stages.expect_repeated_calls();
-        }
+        self.stages.expect_failures(may_repeat_calls);
         self.is_live = true;
         self.precedence.go_live();
         self.source.iter_mut().for_each(|source| source.go_live(&self.stages.dormant_partitions()));
@@ -314,9 +315,13 @@ impl TaskRunner {
         self.stages.watermark().map(|actual| self.delay.as_ref().map_or(actual, |delay| delay.apply(actual)))
     }
 
+    /// Whether it is a timed source that must not be reported as idle, whatever its last step said. Its readers go on while
+    /// it waits for its turn, so they are asked each time.
     pub fn may_have_woken(&mut self, is_held: bool) -> bool {
         self.has_looked &= !is_held;
-        !self.has_looked && self.timing.as_ref().is_some_and(|(event_time, _)| event_time.idle_after.is_some())
+        let (Some(source), Some((event_time, told))) = (&mut self.source, &self.timing) else { return false };
+        let is_blind = !self.has_looked && event_time.idle_after.is_some();
+        event_time.is_timed_source && (is_blind || source.has_news(told.shares.as_deref().unwrap_or_default()))
     }
 
     pub fn counting(&self) -> &dyn Counting {
@@ -352,10 +357,6 @@ impl TaskRunner {
         if self.stages.has_queued_calls() { Some(Backpressure::Lookups) } else { self.source.as_ref()?.backpressure() }
     }
 
-    pub fn spell_message_key(&self, key: &[u8]) -> Option<String> {
-        self.stages.spell_message_key(key)
-    }
-
     /// See [`Source::take_checkpoint_request`].
     pub fn take_checkpoint_request(&mut self) -> Option<Tick> {
         self.source.as_mut()?.take_checkpoint_request()
@@ -371,19 +372,19 @@ impl TaskRunner {
         self.stages.awaits_answers() || self.stages.is_merging()
     }
 
-    pub fn awaits_cut(&self) -> bool {
-        self.stages.awaits_cut()
+    pub fn asking(&mut self) -> &mut dyn crate::program::Asking {
+        &mut *self.stages
     }
 
     pub fn choose(&mut self, offer: Offer) -> Option<Bytes> {
-        self.stages.follow_cuts(offer.tick, offer.cut);
         self.has_looked = false;
         let Offer { has_frames, frames_wait, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
         let hold =
             self.process.input_hold.lock().filter(|(hold, at)| offer.tick <= hold.last && at.elapsed() < hold.time);
         let is_stopping = is_stopping || hold.is_some();
-        self.precedence.is_stopping = is_stopping;
         self.awaits_loading = watermarks.loaded().unwrap_or(0) < self.stages.awaited_turn();
+        let has_input = is_stopping && (has_frames || frames_wait || self.stages.has_answers());
+        self.precedence.note_offer(is_stopping, has_input, self.firable_us());
         let is_timers_turn = !has_frames && self.must_fire_first();
         // The records that a merge holds are in flight as frames are.
         let ends_merge = is_stopping && self.stages.is_merging();
@@ -404,7 +405,7 @@ impl TaskRunner {
         if let Some(source) = self.source.as_ref().filter(|_| self.stages.screens_messages()) {
             source.screen(&mut reads, |message| self.stages.can_decode(message));
         }
-        let now_us = self.process.clock.unix_us();
+        let now_us = if self.precedence.holds_clock { self.clock_us } else { self.process.clock.unix_us() };
         let clock_us =
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);
@@ -594,6 +595,7 @@ impl TaskRunner {
             key_encoding: self.key_encoding,
             keep_alive: Some(&keep_alive),
         };
+        self.output.picks.begin_step(self.is_live.then_some(started));
         let outcome = self.stages.run(input, state, &mut self.output);
         StageMarker::leave();
         outcome.map_err(stop_job)?;
@@ -628,7 +630,11 @@ impl TaskRunner {
         }
         self.warn_of_far_future(started);
         self.check_frame_sizes()?;
-        Ok(StepResult { leaves_frame: part_bytes.is_some(), message_age, answer_age, ..self.take_output() })
+        let made = self.take_output();
+        if let Some(picks) = self.output.picks.take() {
+            self.process.pending_metrics.lock().samples.made(self.role, &made.sink, picks);
+        }
+        Ok(StepResult { leaves_frame: part_bytes.is_some(), message_age, answer_age, ..made })
     }
 
     fn warn_of_far_future(&mut self, now: Instant) {
@@ -666,6 +672,7 @@ impl TaskRunner {
         written.sort_unstable();
         let take = |channel: usize| {
             let frame = take_frame(&mut channels[channel]);
+            self.made_bytes[channel] += frame.len() as u64;
             if (1..COPIED_BYTES_MAX).contains(&channels[channel].capacity()) {
                 spares.push(std::mem::take(&mut channels[channel]));
             }
