@@ -283,7 +283,7 @@ impl Source {
 
     /// The ages of its oldest unread messages.
     pub fn waits(&mut self) -> Waits {
-        let mut waits = Waits { is_unsure: !self.has_found && self.partitions.is_empty(), ..Waits::default() };
+        let mut waits = Waits { is_unsure: !self.found.is_known() && self.partitions.is_empty(), ..Waits::default() };
         for (number, partition) in &mut self.partitions {
             // A source that is pushed back takes in no batches otherwise.
             while partition.unread().next().is_none() && partition.receive() {}
