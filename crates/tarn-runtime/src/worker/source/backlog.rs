@@ -31,7 +31,7 @@ impl Source {
         }
         let unknown = |partition| Unread { partition, has_waited: false, has_more: true, is_unknown: true };
         let new = reads.iter().filter(|read| !self.partitions.contains_key(&read.partition)).map(|read| read.partition);
-        let unfound = (!self.has_found && self.partitions.is_empty()).then_some(0);
+        let unfound = (!self.found.is_known() && self.partitions.is_empty()).then_some(0);
         let mut all = Vec::from_iter(new.chain(self.awaited.keys().copied()).chain(unfound).map(unknown));
         for (&number, partition) in &mut self.partitions {
             let rest = partition.feed.rest.0.load(Ordering::Acquire);
