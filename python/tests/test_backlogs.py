@@ -19,7 +19,12 @@ def test_twenty_days_in_skewed_partitions_are_counted_in_order_through_a_kill(tm
     rng, count, now_us = random.Random(1), 40_000, int(time.time()) * SECOND_US
     # No shop has enough payments for any to be merged, so every count is exact.
     payments = pd.DataFrame(
-        {"id": id, "card": rng.randrange(9000), "shop": rng.randrange(4000), "at_us": now_us - (count - id) * 43 * SECOND_US}
+        {
+            "id": id,
+            "card": rng.randrange(9000),
+            "shop": rng.randrange(4000),
+            "at_us": now_us - (count - id) * 43 * SECOND_US,
+        }
         for id in range(count)
     )
     lines = [{"key": str(int(rng.expovariate(0.7))), "value": it} for it in payments.to_dict("records")]
@@ -33,7 +38,9 @@ def test_twenty_days_in_skewed_partitions_are_counted_in_order_through_a_kill(tm
         job.kill(0)
         counts = sorted(job.values("counts", count))
     window = f"PARTITION BY shop ORDER BY at_us RANGE {86_400 * SECOND_US} PRECEDING"
-    queried = duckdb.from_df(payments).query("it", f"SELECT id, count(*) OVER ({window}) FROM it ORDER BY id").fetchall()
+    database = duckdb.connect()
+    database.register("payments", payments)
+    queried = database.execute(f"SELECT id, count(*) OVER ({window}) FROM payments ORDER BY id").fetchall()
     assert sum(tuple(own) != it for own, it in zip(counts, queried, strict=True)) == 0
 
 
@@ -61,5 +68,7 @@ def test_a_backfill_joins_each_record_with_its_table_as_it_was(tmp_path: Path, f
         FROM '{tmp_path}/out/*.parquet' it ASOF LEFT JOIN '{tmp_path}/limits.jsonl' l
         ON l.key = it.card AND l.at_us <= it.at_us GROUP BY way""").fetchall()
     assert len(ways) == 6 and [it for it in ways if it[1:] != (True, 0)] == []
-    counts = f"SELECT n_9d = row_number() OVER (PARTITION BY \"group\" ORDER BY at_us) FROM '{tmp_path}/counts/*.parquet'"
+    counts = (
+        f"SELECT n_9d = row_number() OVER (PARTITION BY \"group\" ORDER BY at_us) FROM '{tmp_path}/counts/*.parquet'"
+    )
     assert duckdb.execute(counts).fetchall() == [(True,)] * len(payments)

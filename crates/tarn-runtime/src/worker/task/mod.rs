@@ -383,11 +383,11 @@ impl TaskRunner {
             self.process.input_hold.lock().filter(|(hold, at)| offer.tick <= hold.last && at.elapsed() < hold.time);
         let is_stopping = is_stopping || hold.is_some();
         self.awaits_loading = watermarks.loaded().unwrap_or(0) < self.stages.awaited_turn();
-        let has_input = is_stopping && (has_frames || frames_wait || self.stages.has_answers());
-        self.precedence.note_offer(is_stopping, has_input, self.firable_us());
-        let is_timers_turn = !has_frames && self.must_fire_first();
         // The records that a merge holds are in flight as frames are.
         let ends_merge = is_stopping && self.stages.is_merging();
+        let has_input = ends_merge || is_stopping && (has_frames || frames_wait || self.stages.has_answers());
+        self.precedence.note_offer(is_stopping, has_input, self.firable_us());
+        let is_timers_turn = !has_frames && self.must_fire_first();
         let is_for_frames = has_frames || ends_merge || frames_wait && is_timers_turn && self.has_room();
         if hold.is_some_and(|(hold, _)| !hold.takes_answers) && !is_for_frames && self.has_room() {
             return None;
