@@ -260,7 +260,8 @@ impl History {
     pub fn answer(&mut self, schema: &Schema, time_us: u64, rows: &mut dyn SketchRows) -> Result<FeatureValues> {
         let (mut values, mut sample) = (vec![None; schema.value_count], Sample::default());
         let after = self.buckets.partition_point(|bucket| bucket.middle_us() <= time_us);
-        let clock_us = self.buckets.last().map_or(0, |it| it.last_us).min(self.seen_us);
+        // A late record comes last if it is past the middle of a coarse bucket that has the newest.
+        let clock_us = self.buckets.iter().rev().take(2).map(|it| it.last_us).max().unwrap_or(0).min(self.seen_us);
         let counts = |it: &&Bucket| it.last_us <= time_us || it.is_coarse(schema, clock_us);
         let History { buckets, features, serial, .. } = self;
         for (index, (column, heading)) in schema.columns.iter().zip(features).enumerate() {
