@@ -153,6 +153,7 @@ fn no_deletion_is_forgotten_while_an_older_value_is_on_its_way() -> Outcome {
     shown.iter().for_each(|key| send_change(&mut run, (*key, Some(1))));
     run.step()?;
     run.advance(Duration::from_secs(9000));
+    send(&mut run, "in", [COUNT]);
     (0..3).try_for_each(|_| run.step())?;
     let rows = run.rows()?;
     opener.send(true)?;
@@ -163,7 +164,7 @@ fn no_deletion_is_forgotten_while_an_older_value_is_on_its_way() -> Outcome {
     }
     send(&mut run, "in", &shown);
     run.step()?;
-    assert_eq!(take::<(Option<u8>, Option<u8>)>(&mut run, "out"), [(None, None); 40]);
+    assert_eq!(take::<(Option<u8>, Option<u8>)>(&mut run, "out"), [(None, None); 41]);
     Ok(())
 }
 
