@@ -29,6 +29,7 @@ If an id repeats only among later rows, the live job goes by id and time.
   Records in that last unit of time are now looked up. With an id they are counted. With none they are set aside, unless they resemble a row of the second before, which is what a truncating export leaves.
   To set those aside too would stop every busy stream with no id whose export truncates, with no remedy. So the declaration says that the rows have times before `--until`.
 - That a field called `id` comes from the files. With a default such as a new UUID and no such column, every row has an id of its own, and none matches. The first row is now decoded twice.
+  A constant default passes that, and `--until` lets ids repeat. So under `--until` an id shows a record to be new only if no two rows share one.
 - That any record from before `--until` which resembles no row is in doubt. One with the stand-in time 0 would then stop the job at any later date. No row can be older than the first.
 
 ## Tests

@@ -180,7 +180,9 @@ impl Boundary {
         }
         // Without an id, a row whose text was changed on its way to the file looks like another record's.
         let may_have_row = is_near(first_us, edge.end_us) || is_vouched_for && time_us >= first_us;
-        if may_have_row && lacks_id() || matching.is_none() && is_vouched_for && !has_passed {
+        // Only `--until` lets rows share an id, and that may then be a mere default.
+        let has_shared_id = is_vouched_for && matching.is_some_and(|it| !it.ignores_time);
+        if may_have_row && (has_shared_id || lacks_id()) || matching.is_none() && is_vouched_for && !has_passed {
             return Err(match (is_vouched_for, is_backlog) {
                 (false, _) => NO_ID,
                 (true, false) => "it is from before --until, but resembles no row, and was sent after the backfill",

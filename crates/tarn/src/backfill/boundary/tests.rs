@@ -177,9 +177,17 @@ fn under_until_a_late_record_with_other_text_is_set_aside_however_far_its_partit
 }
 
 #[test]
+fn under_until_an_id_that_rows_share_shows_no_record_to_be_new() {
+    let rows = [json!({"id": 0, "at": 10}), json!({"id": 0, "at": 100})];
+    let mut task = boundary_of(&rows, until(101), Matching::default());
+    assert_eq!([10, 101].map(|at| fate(&mut task, json!({"id": 7, "at": at}), AFTER_MS)), [SetAside, Counted]);
+}
+
+#[test]
 fn a_record_whose_row_was_rounded_up_to_until_is_not_lost() {
     let matching = || Matching { unit_us: 10, ..Matching::default() };
-    let mut task = boundary_of(&[json!({"id": 1, "at": 100})], until(110), matching());
+    let mut task =
+        boundary_of(&[json!({"id": 1, "at": 100})], until(110), Matching { ignores_time: true, ..matching() });
     let fates = [(1, 104), (2, 106)].map(|(id, at)| fate(&mut task, json!({"id": id, "at": at}), BEFORE_MS));
     assert_eq!(fates, [Skipped, Counted]);
     let mut task = boundary_of(&[sale(100, "a", 1)], until(110), matching());
