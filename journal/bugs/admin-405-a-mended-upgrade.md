@@ -10,11 +10,12 @@
 **fixes-1003.** That fix knew the original by its name alone, and a job's own shadow may have the name of the job that it began from. That job was not asked, and skipped input.
 Asking whenever the savepoint descends from this job was built, and changed nothing: such a shadow passes for an original that takes its shadow's state, and so notes no descent.
 
-Now no name counts. A gap is excused only if the savepoint's run wrote the same outputs, and `--allow-gap` consents to any other, as each refresh of a shadow must. Three more holes of the kind were closed with it:
+Now no name counts. A gap is excused only if the savepoint's run wrote the same outputs, and `--allow-gap` consents to any other, as each refresh of a shadow must. Four more holes of the kind were closed with it:
 
 - Outputs were the same if their names were. A shadow in another folder or on other servers has the same names. They are now the same within one run, or if each is a topic with the same id.
 - After an import that had failed, nothing was asked at all, since there was no state to give up.
 - A source that the shadow's code had renamed was not compared. It is now found by its stream.
+- A backfill's savepoint has no offsets, so a job that had been down took one unasked, and wrote nothing for the records in its files. It now notes when the backfill began, and the job must have read what was sent before that. For an earlier release's, the stream's end stands for that time.
 
 **Cost.** From an upgrade until the next stop, going back by hand after a crash always needs `--downgrade`.
 

@@ -1,6 +1,7 @@
 """An import skips no input unasked, leaves nothing that an erasure misses, and blocks no way out."""
 
 import contextlib
+import json
 import re
 import shutil
 import subprocess
@@ -11,6 +12,7 @@ import pandas as pd
 import pytest
 from known_issues import launch, script, settled, stop
 from support import PATIENCE_S, PROGRAMS, SERVERS, Launcher, server, wait_for
+from test_backfills import backfill
 
 CODE = """
 class Card(tarn.State):
@@ -178,6 +180,33 @@ def test_a_namesake_in_another_folder_has_written_other_streams_of_the_same_name
         job.send("in", "a")
     with launch(tmp_path, CODE, *live, "--from=trial", "--start-at=saved", "--yes") as job:
         assert "MISSING" in settled(job)
+
+
+def test_a_job_must_have_read_what_a_backfill_may_have_counted(tmp_path: Path) -> None:
+    code = """
+class Sale(tarn.Record):
+    id: int
+    at_ms: int
+job = tarn.Job("sales")
+job.source("in", Sale, time="at_ms").map(lambda it: it.id).sink("out")
+"""
+    sales = [{"id": id, "at_ms": 1_700_000_000_000 + id} for id in range(2)]
+    (tmp_path / "sales").write_text("".join(json.dumps(it) + "\n" for it in sales))
+    with launch(tmp_path, code, "--checkpoint-interval=1h") as job:
+        job.await_protection()
+        job.send("in", sales[0])
+        job.lines("out", 1)
+        job.tarn("checkpoint")
+        # No checkpoint has this one.
+        job.send("in", sales[1])
+    assert backfill(f"--input=in={tmp_path}/sales --save={tmp_path}/warm --parallelism=1", tmp_path / "job.py") is None
+    with launch(tmp_path, code, "--from=warm", "--yes") as job:
+        assert "the backfill may have counted" in settled(job)
+    with launch(tmp_path, code) as job:
+        assert not settled(job) and job.values("out", 2) == [0, 1]
+        stop(job)
+    with launch(tmp_path, code, "--from=warm", "--yes") as job:
+        assert not settled(job)
 
 
 def test_an_import_ends_with_its_launcher(tmp_path: Path) -> None:

@@ -72,8 +72,9 @@ pub fn run(order: &Order, job: &dyn Fn() -> Command, progress: &dyn Progress) ->
     let watermark_us = replay::run(&mut feeds, order, &workers, &mut outputs, now_us, progress)?;
 
     // Each output is marked as unfinished until everything has been written.
-    let save =
-        || order.save.iter().try_for_each(|url| saving::save(url, &feeds, order, &workers, dir.path(), progress));
+    let save = || {
+        order.save.iter().try_for_each(|url| saving::save(url, &feeds, order, &workers, dir.path(), now_us, progress))
+    };
     outputs.write(progress).and_then(|()| save()).inspect_err(|_| outputs.abandon())?;
     let read = feeds.iter().filter(|feed| order.reads(&feed.source));
     let read = read.map(|feed| (feed.source.stream.clone(), feed.row_count)).collect();

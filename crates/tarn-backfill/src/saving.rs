@@ -20,6 +20,7 @@ pub(crate) fn save(
     order: &Order,
     workers: &Workers,
     dir: &Path,
+    began_us: u64,
     progress: &dyn Progress,
 ) -> Result<()> {
     progress.begin("saving the state", workers.plan.topology().task_count() as u64);
@@ -52,7 +53,10 @@ pub(crate) fn save(
         if is_continued(&feed) {
             let backfill =
                 Some(if order.has_boundary(source) { Backfilled::WithBoundary } else { Backfilled::WithoutBoundary });
-            inputs.insert(source.stage.clone(), Input { backfill, ..Input::default() });
+            inputs.insert(
+                source.stage.clone(),
+                Input { backfill, backfill_began_ms: Some(began_us / 1000), ..Input::default() },
+            );
         } else {
             // To the live job this is a new source, which starts where the job's code says.
             inputs.remove(&source.stage);

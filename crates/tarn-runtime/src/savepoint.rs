@@ -125,6 +125,9 @@ pub struct Input {
     /// If it has read files in a backfill, and so has no partitions.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backfill: Option<Backfilled>,
+    /// When that backfill began, by the real clock. Its files have no message that was sent later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backfill_began_ms: Option<u64>,
 }
 
 /// What keeps a source from counting again the records that it has read from files.

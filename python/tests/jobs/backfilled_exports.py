@@ -31,7 +31,7 @@ class Visit(Sale, kw_only=True):
     id: str | None = msgspec.field(default_factory=lambda: str(uuid.uuid4()))
 
 
-KINDS = {"sales": Sale, "orders": Order, "visits": Visit}
+KINDS: dict[str, type[Sale]] = {"sales": Sale, "orders": Order, "visits": Visit}
 
 
 def show(it: Sale) -> dict[str, Any]:

@@ -13,7 +13,7 @@ use crate::savepoint::{Origin, TableSink};
 use crate::{history, record_recovery, stores};
 use anyhow::{Result, bail, ensure};
 use std::collections::BTreeMap;
-use tarn_connectors::{Error, Position};
+use tarn_connectors::{Error, Position, StartingOffsets};
 use tarn_protocol::{Epoch, Record, Role, VertexId};
 use tokio::time::sleep;
 
@@ -126,12 +126,20 @@ pub(super) async fn find_gap(job: &Job, record: &Record, origin: &Origin, afresh
             }
         }
         let own = |partition: &u32| own.get(partition).copied().unwrap_or(0);
-        if let Some((partition, at)) = saved.partitions.iter().find(|(partition, at)| at.offset > own(partition)) {
+        let (reader, offsets) = if saved.backfill.is_some() {
+            // Files have no offsets, so it may have counted whatever the stream had then.
+            let end = saved.backfill_began_ms.map_or(StartingOffsets::Latest, StartingOffsets::Timestamp);
+            let look = || instance.stores.input.starting_offsets(stream, &end);
+            let ends = persist("look at the job's input", look).await.map_err(Refusal)?;
+            ("the backfill may have counted".into(), Vec::from_iter((0..).zip(ends.into_iter().flatten())))
+        } else {
+            let offsets = saved.partitions.iter().map(|(partition, at)| (*partition, at.offset));
+            (format!("job {:?} had read", origin.plan.name), offsets.collect())
+        };
+        if let Some((partition, offset)) = offsets.iter().find(|(partition, offset)| *offset > own(partition)) {
             return Ok(Some(format!(
-                "job {:?} had read partition {partition} of stream {stream:?} up to offset {}, and this job's last \
-                 checkpoint only up to {}",
-                origin.plan.name,
-                at.offset,
+                "{reader} partition {partition} of stream {stream:?} up to offset {offset}, and this job's last \
+                 checkpoint has read only up to {}",
                 own(partition)
             )));
         }
