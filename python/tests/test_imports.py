@@ -186,11 +186,11 @@ def test_a_job_must_have_read_what_a_backfill_may_have_counted(tmp_path: Path) -
     code = """
 class Sale(tarn.Record):
     id: int
-    at_ms: int
+    at_us: int
 job = tarn.Job("sales")
-job.source("in", Sale, time="at_ms").map(lambda it: it.id).sink("out")
+job.source("in", Sale, time="at_us").map(lambda it: it.id).sink("out")
 """
-    sales = [{"id": id, "at_ms": 1_700_000_000_000 + id} for id in range(2)]
+    sales = [{"id": id, "at_us": 1_700_000_000_000_000 + id} for id in range(2)]
     (tmp_path / "sales").write_text("".join(json.dumps(it) + "\n" for it in sales))
     with launch(tmp_path, code, "--checkpoint-interval=1h") as job:
         job.await_protection()

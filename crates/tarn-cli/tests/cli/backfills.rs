@@ -202,7 +202,7 @@ fn state_and_rows_that_outgrow_the_memory_are_spilled() {
 #[test]
 fn a_kill_leaves_no_result_no_process_and_no_temporary_file() {
     for kills_command in [true, false] {
-        let hanging = json!({"id": 0, "at_ms": at_ms(5000), "card": "", "note": "hang pid"});
+        let hanging = json!({"id": 5000, "at_ms": at_ms(5000), "card": "", "note": "hang pid"});
         let site = Site::with((0..5000).map(payment).chain([hanging]));
         let mut command = site.backfill(&format!("{ALL} --save warm"));
         let backfill = command.stderr(Stdio::piped()).spawn().unwrap();
