@@ -130,7 +130,7 @@ def test_a_backlog_keeps_its_age_and_nobody_is_said_to_have_died_of_a_restart(
             wait_for(lag_is_right)
         job.process.terminate()
         job.process.wait()
-    with Launcher(tmp_path, JOB, flags=FLAGS) as job:
+    with Launcher(tmp_path, JOB, flags=[*FLAGS[:-1], "2" if event == "upgrade" else "1"]) as job:
         wait_for(lag_is_right)
         assert event == "upgrade" or job.await_protection()["recoveries"][0]["cause"] == "the job was restarted"
         job.kill(0)

@@ -3,6 +3,7 @@
 import json
 import runpy
 import urllib.request
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -23,15 +24,16 @@ def test_random_keys_of_every_type_are_shown_as_they_are_and_are_found_as_they_a
     cases, hints = script["CASES"], script["HINTS"]
     shown: dict[tuple[str, int], str] = {}
 
-    def has_seen_all() -> bool:
+    def has_seen(count: int) -> bool:
         shown.update({(it["stream"], int(it["value"])): it["key"] for it in ask(job, "/history")["output"]})
         unseen = [place for place in range(len(cases)) if not {("loose", place), ("typed", place)} <= shown.keys()]
         job.send("in", *unseen[:8])
-        return not unseen
+        return len(cases) - len(unseen) >= count
 
     with Launcher(tmp_path, JOBS / "spelt.py", flags=FLAGS) as job:
         job.await_protection()
-        wait_for(has_seen_all)
+        for count in range(len(cases) % 8, len(cases) + 1, 8):
+            wait_for(partial(has_seen, count))
         job.tarn("checkpoint")
         by_stage: dict[str, list[str]] = {}
         for (stream, place), text in shown.items():
