@@ -85,6 +85,7 @@ fn profile(graph: &Graph) -> Profile {
         };
         Some(Source {
             vertex: id,
+            has_changes: graph.succession.changelogs.values().any(|sources| sources.contains(&stage)),
             time_reader: graph.backfill.time_readers.get(&stage).cloned(),
             stage,
             stream,

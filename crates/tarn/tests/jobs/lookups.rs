@@ -42,6 +42,10 @@ impl Service for Gate {
         self.released.subscribe().wait_for(|released| released.contains(request)).await?;
         Ok(self.attempts().len())
     }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
+    }
 }
 
 type Finished = (u64, tarn::Outcome<usize>);
@@ -112,7 +116,8 @@ fn an_error_is_retried_under_the_same_id() -> Outcome {
 
 #[test]
 fn a_call_that_has_waited_for_its_turn_gets_its_whole_timeout_after_a_takeover() -> Outcome {
-    const TIMEOUT: Duration = Duration::from_secs(2);
+    // It is also the slack of the upper bound, which no stall of the machine should use up.
+    const TIMEOUT: Duration = Duration::from_secs(6);
     let (mut run, gate) = start(|lookup| lookup.timeout(TIMEOUT).concurrency(1))?;
     send(&mut run, "in", [('a', 1), ('b', 2), ('c', 3)]);
     run.step_until(|_| gate.attempts().len() == 1)?;
@@ -124,7 +129,7 @@ fn a_call_that_has_waited_for_its_turn_gets_its_whole_timeout_after_a_takeover()
     run.crash()?;
     run.step_until(|run| run.written("out") == 1)?;
     assert_eq!(take::<Finished>(&mut run, "out"), [(2, tarn::Outcome::TimedOut)]);
-    assert!(crashed.elapsed() >= TIMEOUT);
+    assert!((TIMEOUT..2 * TIMEOUT).contains(&crashed.elapsed()), "it timed out after {:?}", crashed.elapsed());
     // Had the third call's timeout run while it waited for its turn, it would have ended with the second's.
     gate.release([3]);
     run.step_until(|run| run.written("out") == 1)?;
@@ -268,6 +273,10 @@ fn large_answers_are_spread_over_steps_that_the_ledger_can_take() -> Outcome {
             *self.0.lock().unwrap() += 1;
             Ok("x".repeat(300_000))
         }
+
+        fn only_reads(&self, _: &Self::Request) -> bool {
+            true
+        }
     }
     let (job, calls) = (Job::new("test"), Arc::default());
     job.source("read", "in", Json)
@@ -297,6 +306,10 @@ fn an_answer_that_no_ledger_could_take_fails_its_record() -> Outcome {
 
         async fn call(&self, length: &usize, _: CallId) -> Result<String, tarn::Error> {
             Ok("x".repeat(*length))
+        }
+
+        fn only_reads(&self, _: &Self::Request) -> bool {
+            true
         }
     }
     let (job, lookup) = (Job::new("test"), Lookup::new(Verbose).timeout(Duration::from_secs(600)));

@@ -2,8 +2,10 @@
 //! unless the step has [logged the messages](logged_input) too.
 
 mod age;
+mod backlog;
 pub(crate) mod checkpoint_wait;
 pub(crate) mod delay;
+mod found;
 mod growth;
 pub(crate) mod idleness;
 pub(crate) mod logged_input;
@@ -19,7 +21,9 @@ use crate::retry::{Backoff, persist};
 use crate::status::{PartitionPosition, QUIET_AFTER};
 use crate::threads::BackgroundTask;
 use age::{EndWatch, Window};
+use backlog::Rest;
 use checkpoint_wait::{CheckpointWait, LoadGuard};
+use found::Found;
 use idleness::Quiet;
 use logged_input::{CompactionWatch, InputLogging, LoggedRead};
 use parking_lot::Mutex;
@@ -69,9 +73,7 @@ type Offsets = BTreeMap<u32, u64>;
 pub(crate) struct Source {
     origin: Origin,
     partitions: BTreeMap<u32, Partition>,
-    /// Partitions that have been found together, each with its first offset, and whether any such list has come.
-    found: mpsc::Receiver<Vec<(u32, u64)>>,
-    has_found: bool,
+    found: Found,
     /// Those that were found while it waited for its turn. It takes no place in them yet, which retention might pass.
     awaited: Offsets,
     /// Looks up again where they start.
@@ -124,6 +126,8 @@ struct Partition {
     /// Where it ended when this primary first looked.
     end: Arc<OnceLock<u64>>,
     finding_end: Option<BackgroundTask>,
+    /// Since when it has had nothing to read, though its store may have more.
+    starved_since: Option<std::time::Instant>,
 }
 
 /// What comes with a fetched batch.
@@ -137,6 +141,7 @@ struct Feed {
     fetched: mpsc::Receiver<(Batch, Receipt)>,
     account: Arc<Account>,
     quiet: Quiet,
+    rest: Arc<Rest>,
     /// Nothing is fetched until this is set.
     is_wanted: Arc<SetOnce<()>>,
     /// Why what follows the last batch that was fetched cannot be read.
@@ -182,8 +187,7 @@ impl Source {
             _watching: BackgroundTask::start(&process.stores, watching),
             logging: InputLogging::new(origin.compaction.clone()),
             origin,
-            found,
-            has_found: false,
+            found: Found::new(found),
             awaited: Offsets::new(),
             refind: Box::new(refind),
             refinding: None,
@@ -272,7 +276,7 @@ impl Source {
         let awaited =
             self.awaited.iter().map(|(number, at)| (*number, PartitionPosition { offset: *at, ..Default::default() }));
         let all = awaited.chain(self.partitions.iter().map(|(number, partition)| (*number, of(partition))));
-        (self.has_found || !self.partitions.is_empty()).then(|| all.collect())
+        (self.found.is_known() || !self.partitions.is_empty()).then(|| all.collect())
     }
 
     pub fn is_behind(&self) -> bool {
@@ -284,7 +288,7 @@ impl Source {
 
     /// The ages of its oldest unread messages.
     pub fn waits(&mut self) -> Waits {
-        let mut waits = Waits { is_unsure: !self.has_found && self.partitions.is_empty(), ..Waits::default() };
+        let mut waits = Waits { is_unsure: !self.found.is_known() && self.partitions.is_empty(), ..Waits::default() };
         for (number, partition) in &mut self.partitions {
             // A source that is pushed back takes in no batches otherwise.
             while partition.unread().next().is_none() && partition.receive() {}
@@ -318,14 +322,11 @@ impl Source {
     pub fn choose(&mut self, mut budget_bytes: usize) -> Vec<Read> {
         let _ = self.origin.is_needed.set(());
         let (mut reads, is_waiting) = (Vec::new(), matches!(self.pace, Pace::Waiting(_)));
-        while let Ok(found) = self.found.try_recv() {
-            // Where a partition starts is a decision too, so it is logged at once.
-            let new = found.into_iter().filter(|(partition, _)| !self.partitions.contains_key(partition));
-            match is_waiting {
-                true => self.awaited.extend(new),
-                false => reads.extend(new.map(|(partition, start)| Read { partition, start, length: 0 })),
-            }
-            self.has_found = true;
+        // Where a partition starts is a decision too, so it is logged at once.
+        let new = self.found.take().filter(|(partition, _)| !self.partitions.contains_key(partition));
+        match is_waiting {
+            true => self.awaited.extend(new),
+            false => reads.extend(new.map(|(partition, start)| Read { partition, start, length: 0 })),
         }
         reads.iter().for_each(|read| _ = self.awaited.remove(&read.partition));
         if !is_waiting && !self.awaited.is_empty() && self.refinding.is_none() {
@@ -392,7 +393,7 @@ impl Source {
             partition: *number,
             // It may have a partition that was added while it was away.
             is_idle: idle_after
-                .filter(|_| self.has_found)
+                .filter(|_| self.found.is_known())
                 .is_some_and(|time| partition.has_waited(if partition.was_idle { Duration::ZERO } else { time })),
             is_at_end: partition.end.get().is_some_and(|end| {
                 let read = reads.iter().find(|read| read.partition == *number);
@@ -403,7 +404,15 @@ impl Source {
         let new = new.map(|read| read.partition).chain(self.awaited.keys().copied());
         let new = new.map(|partition| Share { partition, is_idle: false, is_at_end: false });
         // It is not loaded while it may have partitions that it has not found.
-        (self.has_found || !self.partitions.is_empty() && !self.finds_ends).then(|| known.chain(new).collect())
+        (self.found.is_known() || !self.partitions.is_empty() && !self.finds_ends).then(|| known.chain(new).collect())
+    }
+
+    /// Whether a step would now wait for a partition for which the stages, that were last `told` so, do not.
+    ///
+    /// A partition that they do wait for is no news, even if it has handed event time on and so counts as idle.
+    pub fn has_news(&mut self, told: &[Share]) -> bool {
+        let is_quiet = |number| self.partitions.get(&number).is_some_and(|it| it.has_waited(Duration::ZERO));
+        self.found.may_have_more() || told.iter().any(|share| share.is_idle && !is_quiet(share.partition))
     }
 
     /// What the step that has just chosen `reads` must log of them, unless their offsets are enough.
@@ -540,6 +549,7 @@ impl Partition {
             is_seen: false,
             end: Arc::default(),
             finding_end: None,
+            starved_since: None,
         }
     }
 
@@ -641,12 +651,14 @@ impl Feed {
         let ((sender, fetched), quiet) = (mpsc::channel(4), Quiet::default());
         let (account, is_wanted) = (origin.process.read_ahead.open_account(), Arc::new(SetOnce::new()));
         let (start, damage) = (is_wanted.clone(), Arc::new(OnceLock::new()));
-        let fetching = origin.clone().fetch(number, from, sender, quiet.clone(), account.clone(), damage.clone());
+        let rest = Arc::<Rest>::default();
+        let fetching =
+            origin.clone().fetch(number, from, (sender, rest.clone()), quiet.clone(), account.clone(), damage.clone());
         let fetching = BackgroundTask::start(&origin.process.stores, async move {
             start.wait().await;
             fetching.await
         });
-        Feed { fetched, account, quiet, is_wanted, damage, _fetching: fetching }
+        Feed { fetched, account, quiet, rest, is_wanted, damage, _fetching: fetching }
     }
 
     fn want(&self) {
@@ -666,7 +678,7 @@ impl Origin {
         self,
         partition: u32,
         (offset, landmark): (u64, Arc<Mutex<Landmark>>),
-        batches: mpsc::Sender<(Batch, Receipt)>,
+        (batches, rest): (mpsc::Sender<(Batch, Receipt)>, Arc<Rest>),
         quiet: Quiet,
         account: Arc<Account>,
         damage: Arc<OnceLock<String>>,
@@ -692,12 +704,14 @@ impl Origin {
             match (quiet.poll(&mut *reader).await, next_loan.take()) {
                 (Ok(None), _) => {
                     note_answer(reader.is_behind());
+                    rest.note(reader.is_behind());
                     account.end_urge()
                 }
                 (Ok(Some(batch)), loan) => {
                     let size_bytes = batch.size_bytes();
                     // Not every store says whether it has more, but one that fills a batch probably has.
-                    let window = note_answer(reader.is_behind() || size_bytes >= account.fetch_bytes() / 2);
+                    let has_more = reader.is_behind() || size_bytes >= account.fetch_bytes() / 2;
+                    let window = note_answer(has_more);
                     let charge = account.admit(size_bytes, loan);
                     // A loan that was held while a partition is quiet would keep the others waiting.
                     let expected_bytes = if charge.is_none() || reader.is_behind() { size_bytes } else { 0 };
@@ -710,6 +724,7 @@ impl Origin {
                         at.offset = batch.end();
                         at.landmark.pass(&batch, batch.len());
                         let Ok(()) = batches.send((batch, Receipt { window, _charge: charge })).await else { return };
+                        rest.note(has_more);
                         account.end_urge();
                     } else {
                         drop(batch);
