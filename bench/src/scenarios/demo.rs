@@ -50,7 +50,8 @@ pub fn run(mut options: Options) -> Result<Report> {
 
 fn linger(run: &mut Run) -> Result<()> {
     let (url, seconds) = (&run.engine.url, VISIT_MAX.as_secs());
-    run.say(format_args!("your turn, for up to {seconds} s: kill workers at {url}, and press Enter for the check"));
+    let ending = if stdin().is_terminal() { ", and press Enter for the check" } else { "" };
+    run.say(format_args!("your turn, for up to {seconds} s: kill workers at {url}{ending}"));
     // The end of an input that is no terminal is nobody's Enter.
     let enter = stdin().is_terminal().then(|| thread::spawn(|| stdin().read_line(&mut String::new())));
     let is_late = after(VISIT_MAX);
