@@ -34,7 +34,16 @@ A number could be lost only if a record cannot be encoded. That is tried before 
 
 ## Cost
 
-COST
+The Rust example `authorise` took 1,000 requests a second for 8 s, of which the last 6 count, over 10,000 uneven cards. It had three workers and files in memory. Job, gateway and callers shared four cores of a busy machine,
+and the runtime was built at opt-level 1. So only the differences mean much. The three took turns, three times, and every count was right.
+
+| order | median, ms | p99, ms |
+| --- | --- | --- |
+| `unordered`, which has the stages of 519d9e4a | 23.4, 21.5, 23.0 | 43, 33, 40 |
+| By card | 26.3, 24.1, 27.9 | 42, 39, 60 |
+| One for all | 26.2, 23.9, 27.3 | 41, 45, 48 |
+
+The highest rate that each can bear was not measured.
 
 Under one order for all, one task decodes the requests and one runs the stages before the first `key_by`. Ids are still admitted by all tasks.
 A Rust endpoint with no keyed stage has the shuffle too, since its stages are placed before that is known. It goes by id, so no record changes its task's index.
