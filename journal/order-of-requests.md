@@ -48,6 +48,10 @@ The highest rate that each can bear was not measured.
 Under one order for all, one task decodes the requests and one runs the stages before the first `key_by`. Ids are still admitted by all tasks.
 A Rust endpoint with no keyed stage has the shuffle too, since its stages are placed before that is known. It goes by id, so no record changes its task's index.
 
+## Checked
+
+A Python job on three workers took 13,500 requests over uneven cards, and a fifth as many retries. Four single workers were killed, and twice all, with a savepoint and a rescale between. Each request was scored once, in its card's order (one run).
+
 ## Wrong guesses
 
 - **That the field could be the message's key,** as is usual on Kafka. A compacted topic would have kept one request for each card, or one in all.
