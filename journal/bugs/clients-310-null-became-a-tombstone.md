@@ -1,14 +1,21 @@
-# clients-310: Python copies a value of JSON `null` as a tombstone (and fixes-903)
+# clients-310: Python copied a value of JSON `null` as a tombstone (and fixes-903)
 
-**Open.** It was found by the test of clients and connectors at 3acd9cf2.
+**Found by** the test of clients and connectors at 3acd9cf2.
 
-**Shows.** A job that copies a topic with `WithMetadata(Json())` writes a tombstone for the four bytes `null`.
+**Showed.** A job that copied a topic with `WithMetadata(Json())` wrote a tombstone for the four bytes `null`. So it did for Avro's null.
 
-**Cause.** An `Envelope` has `None` for both.
+**Cause.** An `Envelope` had `None` for both.
 
-**A fix was built and undone.** In 1b2ca30d such a message was a subclass of `Envelope`, whose `None` a sink gave to its format. The copy was then right, also across a `key_by` and in state.
-The test of that fix found fixes-903: the class outlasts a job's own `message.value = None` and `msgspec.structs.replace`. Such a job follows the manual, but no longer deleted the key, or failed if its sink's format has no null.
+**Fix.** A source says what a null is: `null=tarn.NULL`, which a sink gives to its format as `None`, or `null=None`. One that says neither gives `None`, as before.
+But if the job has a sink with `WithMetadata`, the first null stops it. A sink of `Rejected` messages does not count, since their values are bytes.
 
-**Why no mark on the envelope will do.** A job that copies the message and one that replaces its value by `None` hand the sink equal envelopes, with any further field too. Only another value than `None` for a null would part them, and that breaks the jobs that only read it. So would making the message undecodable.
+| option | why not |
+| --- | --- |
+| A subclass of `Envelope` for such a message. It was built in 1b2ca30d, and undone | The class outlasts a job's own `message.value = None`, which then no longer deleted the key (fixes-903). Any other mark on the envelope does too |
+| Always give `tarn.NULL` | Every job that tests `value is None` would change in silence |
+| Refuse the job before it starts | Most streams never have a null |
+| Make the message undecodable | It is sound, and a job with rejects would lose it while it seemed well |
 
-**Tests.** `test_known_issues_a_value_of_null_...` in `python/tests/test_kafka_changes.py`, which is expected to fail. For fixes-903, `test_a_job_can_make_a_tombstone_...` in `python/tests/test_formats.py`.
+**Cost.** A job that has such a sink stops at a null even if that sink would never have got it. Only the job's code knows where a value goes.
+
+**Tests.** `python/tests/test_nulls.py`, and `test_a_value_of_null_...` in `test_kafka_changes.py`. For fixes-903, `test_a_job_can_make_a_tombstone_...` in `test_formats.py`.

@@ -17,12 +17,13 @@ from tarn.formats import Changelog, Format, Json, KafkaKey, Raw, Text, WithMetad
 from tarn.job import Job, main
 from tarn.lookups import NOT_ASKED, TIMED_OUT, Http, Refusal, Request, Unanswered
 from tarn.models import Model
-from tarn.records import Envelope, Joined, Record, Rejected, Rolling, State, Totals, Window
+from tarn.records import NULL, Envelope, Joined, Null, Record, Rejected, Rolling, State, Totals, Window
 from tarn.schemas import Avro, Protobuf, SchemaRegistry
 from tarn.stream import Broadcast, Stream
 
 __all__ = [
     "NOT_ASKED",
+    "NULL",
     "TIMED_OUT",
     "Avro",
     "Broadcast",
@@ -46,6 +47,7 @@ __all__ = [
     "Min",
     "Model",
     "NotRepeatable",
+    "Null",
     "PlanError",
     "Protobuf",
     "Quantile",

@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 from msgspec import inspect as types
-from tarn import _hints, context
+from tarn import _hints, _json_zones, context
 
 MAPPINGS = (dict, collections.Counter, collections.OrderedDict, collections.defaultdict)
 SEQUENCES = (list, set, frozenset, collections.deque)
@@ -79,7 +79,7 @@ def parse(given: str, hint: Any) -> Any:
         raise TypeError(
             "the job does not say which class this is, and the stage might fail on another; add a type hint"
         )
-    value = msgspec.json.decode(given, type=hint, dec_hook=_container)
+    value = _json_zones.decode(given, hint, _container)
     _check_fields(json.loads(given), value, "$")
     _check_hints(json.loads(given), types.type_info(hint))
     return value

@@ -7,16 +7,16 @@ import numbers
 import typing
 import zlib
 from collections.abc import Callable, Iterator, Sized
-from datetime import date, time, timedelta
+from datetime import date, time, timedelta, tzinfo
 from decimal import Decimal
 from typing import Any, NamedTuple
 from uuid import UUID
 
 import msgspec
-from tarn import _ambient, _hints, _json, _native
+from tarn import _ambient, _hints, _json, _native, _numpy
 from tarn._native import PlanError
 
-IMMUTABLE = (numbers.Number, str, bytes, date, time, timedelta, UUID, enum.Enum, type(None))
+IMMUTABLE = (numbers.Number, str, bytes, date, time, timedelta, tzinfo, UUID, enum.Enum, type(None))
 SHOWN_CHARACTERS_MAX = 60
 # Every cut carries the description of a default.
 DESCRIBED_BYTES_MAX = 4096
@@ -111,7 +111,9 @@ class Initial:
         return list(filter(callable, [self._make, cls.__init__, getattr(cls, "__post_init__", None), *factories]))
 
     def check_changeable(self) -> None:
-        if isinstance(self.value, tuple) or (self.value is not None and _is_immutable(self.value)):
+        # A class with no fields may stand for no state, as `None` does.
+        is_nothing = self.value is None or _frozen_parts(self.value) == []
+        if isinstance(self.value, tuple) or not (is_nothing or can_change(self.value)):
             raise PlanError(
                 f'the state of stage "{self._stage}" is a {type(self.value).__name__}, which cannot be changed in place; '
                 "put it in a tarn.State"
@@ -157,14 +159,18 @@ def _constants_of(value: Any) -> dict[str, Any]:
     return {it.name: it.default for it in fields if it.default is not dataclasses.MISSING}
 
 
-def _is_immutable(value: Any) -> bool:
-    """A frozen object may still have a list in it."""
+def can_change(value: Any) -> bool:
+    """Whether it can be changed in place. A frozen object may still have a list in it."""
+    if (parts := _frozen_parts(value)) is not None:
+        return any(map(can_change, parts))
+    return not (isinstance(value, IMMUTABLE) or _numpy.is_scalar(value))
+
+
+def _frozen_parts(value: Any) -> list[Any] | None:
     if isinstance(value, tuple):
-        parts = list(value)
-    elif isinstance(value, msgspec.Struct) and value.__struct_config__.frozen:
-        parts = list(msgspec.structs.astuple(value))
-    elif getattr(getattr(value, "__dataclass_params__", None), "frozen", False):
-        parts = [getattr(value, it.name) for it in dataclasses.fields(value)]
-    else:
-        return isinstance(value, IMMUTABLE)
-    return bool(parts) and all(map(_is_immutable, parts))
+        return list(value)
+    if isinstance(value, msgspec.Struct) and value.__struct_config__.frozen:
+        return list(msgspec.structs.astuple(value))
+    if getattr(getattr(value, "__dataclass_params__", None), "frozen", False):
+        return [getattr(value, it.name) for it in dataclasses.fields(value)]
+    return None

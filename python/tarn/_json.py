@@ -7,7 +7,7 @@ from datetime import UTC, datetime, time
 from typing import Any
 
 import msgspec
-from tarn import _numpy
+from tarn import _json_zones, _numpy
 
 # These have a JSON form of their own.
 WELL_KNOWN_MESSAGES = {
@@ -42,8 +42,16 @@ def encode(value: object) -> bytes:
 
 
 def shown(value: object) -> str:
-    """For dead letters, keys and `tarn state`, which must not refuse a number or a time."""
+    """For dead letters and keys, which must not refuse a number or a time."""
+    return _shown(value, _spell)
 
+
+def shown_state(value: object) -> str:
+    """The same with the names of zones, so that `tarn state set` gives back what `tarn state` has shown."""
+    return _shown(value, lambda it: (isinstance(it, datetime | time) and _json_zones.spell(it)) or _spell(it))
+
+
+def _shown(value: object, spell: Callable[[Any], Any]) -> str:
     def to_plain(value: Any) -> Any:
         try:
             return to_builtin(value)
@@ -51,7 +59,7 @@ def shown(value: object) -> str:
             return str(value)
 
     plain = msgspec.to_builtins(value, builtin_types=(datetime, time), enc_hook=to_plain)
-    return _encode(_map_leaves(plain, _spell)).decode()
+    return _encode(_map_leaves(plain, spell)).decode()
 
 
 def planned(value: object) -> str:

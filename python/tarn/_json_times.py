@@ -4,6 +4,7 @@ Python's times have microseconds, and msgspec rounds to the nearest. So `23:59:5
 day, would be in the next. The extra digits are cut off first, wherever the type has a time and nowhere else.
 """
 
+import functools
 import re
 from collections.abc import Callable
 from typing import Any
@@ -16,6 +17,8 @@ from tarn import _surrogates
 # What may be a time that would be rounded up.
 ROUNDS_UP = re.compile(rb"\.\d{6}[5-9]")
 EXTRA_DIGITS = re.compile(rb"(\.\d{6})\d+")
+
+TIMES = types.DateTimeType, types.TimeType
 
 Cut = Callable[[bytes], bytes]
 
@@ -37,9 +40,9 @@ def decoder(record_type: Any) -> Callable[[bytes], Any]:
 
 
 def _cutting_times(decode: Callable[[bytes], Any], root: Any) -> Callable[[bytes], Any]:
-    if not _has_times(root, set()):
+    if not _has(TIMES, root, set()):
         return decode
-    cut, search = _Cutters().of(root), ROUNDS_UP.search
+    cut, search = Cutters(_cut_time, TIMES).of(root), ROUNDS_UP.search
 
     def decode_times(payload: bytes) -> Any:
         if search(payload):
@@ -59,14 +62,14 @@ def _parts(node: Any) -> list[Any]:
     return [*filter(None, single), *several, *(it.type for it in getattr(node, "fields", ()))]
 
 
-def _has_times(node: Any, seen: set[int]) -> bool:
+def _has(kinds: tuple[type, ...], node: Any, seen: set[int]) -> bool:
     if id(node) in seen:
         return False
     seen.add(id(node))
-    return isinstance(node, types.DateTimeType | types.TimeType) or any(_has_times(it, seen) for it in _parts(node))
+    return isinstance(node, kinds) or any(_has(kinds, it, seen) for it in _parts(node))
 
 
-def _cut_time(json: bytes) -> bytes:
+def _cut_time(_: object, json: bytes) -> bytes:
     return EXTRA_DIGITS.sub(rb"\1", json) if json.startswith(b'"') else json
 
 
@@ -74,22 +77,26 @@ def _unchanged(json: bytes) -> bytes:
     return json
 
 
-class _Cutters:
-    """Makes for each type the function that cuts the times in its JSON. JSON of another shape is left as it is."""
+class Cutters:
+    """Makes for each type the function that has `cut` change the parts of its JSON that are of these `kinds`.
 
-    def __init__(self) -> None:
+    JSON of another shape is left as it is.
+    """
+
+    def __init__(self, cut: Callable[[Any, bytes], bytes], kinds: tuple[type, ...]) -> None:
+        self.cut, self.kinds = cut, kinds
         self.made: dict[int, Cut] = {}
 
     def of(self, node: Any) -> Cut:
         if id(node) not in self.made:
             # For a type that contains itself.
             self.made[id(node)] = lambda json: self.made[id(node)](json)
-            self.made[id(node)] = self._make(node) if _has_times(node, set()) else _unchanged
+            self.made[id(node)] = self._make(node) if _has(self.kinds, node, set()) else _unchanged
         return self.made[id(node)]
 
     def _make(self, node: Any) -> Cut:
-        if isinstance(node, types.DateTimeType | types.TimeType):
-            return _cut_time
+        if isinstance(node, self.kinds):
+            return functools.partial(self.cut, node)
         if isinstance(node, types.Metadata):
             return self.of(node.type)
         if isinstance(node, types.UnionType):

@@ -34,6 +34,7 @@ class Layout(NamedTuple):
     dump_key: Function | None = None
     direct: Direct | None = None
     is_constant: Function | None = None
+    has_buffer: bool = False
 
 
 def _always(_: object) -> bool:
@@ -95,7 +96,7 @@ _STANDARD: dict[type, Layout] = {
     UUID: Layout(("bytes",), lambda raw: UUID(bytes=raw), is_constant=lambda it: it.is_safe is SafeUUID.unknown),
     # In a list or a record, a NaN equals the very same object and no other.
     Decimal: Layout((), Decimal, lambda number: (str(number),), _decimal_key, is_constant=Decimal.is_finite),
-    bytearray: Layout((), bytearray, lambda raw: (bytes(raw),)),
+    bytearray: Layout((), bytearray, lambda raw: (bytes(raw),), has_buffer=True),
     collections.deque: Layout((), collections.deque, lambda it: (list(it), it.maxlen), lambda it: (list(it),)),
     collections.Counter: Layout(
         (),
@@ -136,7 +137,7 @@ def of(cls: Any) -> Layout | None:
         # A key keeps the bytes under which earlier releases stored its state.
         return Layout((), None, _numpy.to_python, lambda number: number.item())
     if bases == {"numpy.ndarray", "builtins.object"}:
-        return Layout((), _build_array, _dump_array)
+        return Layout((), _build_array, _dump_array, has_buffer=True)
     return None
 
 

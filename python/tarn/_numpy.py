@@ -7,6 +7,10 @@ def is_numpy(value: object) -> bool:
     return type(value).__module__ == "numpy"
 
 
+def is_scalar(value: object) -> bool:
+    return is_numpy(value) and type(value).__name__ != "ndarray"
+
+
 def to_python(value: Any) -> Any:
     """By itself NumPy gives a bare count for a time that Python's classes may not hold, such as any in nanoseconds."""
     return value.astype(_held(value), copy=False).tolist() if value.dtype.kind in "mMV" else value.tolist()

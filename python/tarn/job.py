@@ -71,6 +71,8 @@ class Job:
         self._default_versions: dict[str, int] = {}
         self._migrations: list[tuple[str, Migration]] = []
         self._formats: dict[tuple[str, str], Format[Any]] = {}
+        # The outputs in which a record's `None` deletes a key.
+        self._tombstone_sinks: list[str] = []
         self._models: list[Model[object]] = []
         self._services: list[AsyncService] = []
         self._on_start: list[Callable[[], Any]] = []
@@ -224,7 +226,7 @@ class Job:
     def _note_source(
         self, name: str | None, stream: str, given: Format[T] | type[T], start: str | None
     ) -> tuple[str, Format[T]]:
-        stage, format = name or f"read-{stream}", format_of(given)
+        stage, format = name or f"read-{stream}", format_of(given)._beside(self._tombstone_sinks)
         self._names.add(stage)
         self._formats["read", stream] = format
         self._function(stage, format.decode)

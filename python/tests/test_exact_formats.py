@@ -163,7 +163,7 @@ def test_a_source_converts_only_what_is_exact(writer: object, own: object, datum
     ],
 )
 def test_a_protobuf_field_may_be_unknown_but_not_of_another_type(cls: Any, body: bytes, expected: str) -> None:
-    assert expected in read(tarn.Protobuf(cls), b"\0" + body)
+    assert expected in read(tarn.Protobuf(cls, one_type=True), b"\0" + body)
 
 
 def test_a_protobuf_sink_refuses_a_message_of_another_type() -> None:

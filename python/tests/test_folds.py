@@ -1,58 +1,146 @@
-"""What it means when a window's fold gives `None`."""
+"""A fold's result has one meaning. The job gives what plain Python would, or stops and says what to write."""
 
+import dataclasses
+import random
+from collections.abc import Callable
 from typing import Any
 
+import numpy
 import pytest
 import tarn
-from known_issues import expect, known_issue, running
+from known_issues import running
+from tarn.testing import JobFailed
+
+START_US = 1_700_000_040_000_000
+STAGES = ["tumbling", "sliding", "panes", "sessions"]
 
 
-def folded(fold: Any, initial: Any, *coupons: object) -> list[object]:
-    job = tarn.Job("coupons")
-    orders = job.source("in", dict[str, Any], time=lambda _: 1_700_000_000_000_000, lag=10).key_by(lambda _: 0)
-    orders.window(60, fold, initial=initial, name="fold")[0].map(lambda it: [it.value]).sink("out")
+def folded(stage: str, fold: Any, merge: Any, coupons: list[Any], **options: Any) -> Any:
+    """The value of a window that has all the coupons."""
+    job = tarn.Job("coupons", dead_letters="failed")
+    orders = job.source("in", tuple[int, Any], time=lambda it: START_US + it[0] * 10**6, lag=600).key_by(lambda _: 0)
+    given = orders.map(lambda it: it[1])
+    if stage == "sessions":
+        windows, _ = given.session_window(60, fold, merge, name="fold", **options)
+    else:
+        every = None if stage == "tumbling" else 1
+        windows, _ = given.window(
+            60, fold, every=every, merge=merge if stage == "panes" else None, name="fold", **options
+        )
+    whole = windows.filter(lambda it: it.start_us == START_US)
+    whole.map(lambda it: repr(it.value)).sink("out")
     with running(job) as run:
-        run.send("in", *({"coupon": it} for it in coupons))
+        run.send("in", *enumerate(coupons))
         run.end_input()
-        return [value for [value] in run.take("out")]
+        assert run.take("failed") == []
+        [value] = run.take("out")
+        return value
 
 
-def first(value: str | None, order: dict[str, str]) -> Any:
-    if value is None:
-        return order["coupon"]
+class Sums(tarn.Record):
+    total: int = 0
 
 
-def wrapped(value: str | None, order: dict[str, str]) -> Any:
-    result = first(value, order)
-    assert order
-    return result
+@dataclasses.dataclass(frozen=True)
+class Frozen:
+    parts: tuple[int, ...] = ()
 
 
-def by_variable(value: str | None, order: dict[str, str]) -> Any:
-    result = None
-    if not value:
-        result = order["coupon"]
-    return result
+def add_to(sums: Sums, number: int) -> None:
+    if number:
+        sums.total += number
+
+
+def added(sums: Sums, number: int) -> Sums:
+    return Sums(sums.total + number)
+
+
+def add_and_give(sums: Sums, number: int) -> Any:
+    sums.total += number
+    return sums
+
+
+def extend(earlier: list[int], later: list[int]) -> None:
+    earlier.extend(later)
+
+
+def plus(earlier: Any, later: Any) -> Any:
+    return earlier + later
+
+
+def merge_sums(earlier: Sums, later: Sums) -> None:
+    earlier.total += later.total
+
+
+def lazily(old: Any, new: Any) -> Any:
+    return [new] if old is None else old.append(new)
+
+
+# The start, the fold, the merge, and whether it says `returns`.
+SOUND: list[tuple[Callable[[], Any], Any, Any, bool]] = [
+    (int, plus, plus, False),
+    (numpy.bool_, lambda old, it: old or it > 5, max, False),
+    (tuple, lambda old, it: (*old, it), plus, False),
+    (Frozen, lambda old, it: Frozen((*old.parts, it)), lambda one, two: Frozen(one.parts + two.parts), False),
+    (lambda: None, lambda *_: None, lambda *_: None, False),
+    (lambda: None, lazily, extend, False),
+    (list, list.append, extend, False),
+    (list, lambda old, it: old.append(it) if it else None, plus, False),
+    (list, lambda old, it: [*old, it], plus, True),
+    (lambda: ([],), lambda old, it: old[0].append(it), lambda one, two: one[0].extend(two[0]), False),
+    (lambda: numpy.zeros(2), lambda old, it: numpy.add(old, it, out=old), plus, False),
+    (Sums, add_to, merge_sums, False),
+    (Sums, added, merge_sums, False),
+    (Sums, add_and_give, merge_sums, False),
+    (str, lambda _, it: it or None, lambda _, later: later, True),
+    (list, lambda _, it: [it] if it else None, lambda _, later: later, True),
+]
+
+
+@pytest.mark.parametrize("stage", STAGES)
+def test_a_fold_that_keeps_to_one_way_gives_what_plain_python_does(stage: str) -> None:
+    for seed, (initial, fold, merge, returns) in enumerate(SOUND * 3):
+        numbers, value = random.Random(seed).choices([0, 0, 3, 9], k=6), initial()
+        for number in numbers:
+            result = fold(value, number)
+            value = result if returns or result is not None else value
+        value = value.item() if isinstance(value, numpy.generic) else value
+        assert folded(stage, fold, merge, numbers, initial=initial, returns=returns) == repr(value), seed
+
+
+def hinted(_: list[int], coupon: Any) -> list[int]:
+    return coupon  # type: ignore[no-any-return]
+
+
+@pytest.mark.parametrize("stage", STAGES)
+@pytest.mark.parametrize(
+    ("initial", "fold", "returns", "remedy"),
+    [
+        (str, lambda _, it: it and "a", False, "return the old value to keep it, or give the stage returns=True"),
+        (str, lambda old, it: None if old else it and "a", False, "return the old value to keep it"),
+        (list, hinted, False, "return the old value to keep it"),
+        (list, lambda _, it: it, False, "gave a new list.*give the stage returns=True"),
+        (list, lambda old, it: it or old.append(0), True, "in place and gave None.*return the value"),
+    ],
+)
+def test_a_result_that_could_mean_two_things_stops_the_job(
+    stage: str, initial: Any, fold: Any, returns: bool, remedy: str
+) -> None:
+    with pytest.raises(JobFailed, match=f"its fold .*{remedy}"):
+        folded(stage, fold, plus, [[1], None], initial=initial, returns=returns)
 
 
 @pytest.mark.parametrize(
-    ("fold", "initial", "value"),
-    [
-        (first, lambda: None, "a"),
-        (wrapped, lambda: None, "a"),
-        (by_variable, lambda: None, "a"),
-        (lambda old, it: None if old else it["coupon"], str, "a"),
-        (lambda old, it: it["coupon"] if not old else None, str, "a"),
-        (lambda old, it: old or it["coupon"], lambda: None, "a"),
-        (lambda old, it: [] if old is None else old.append(it["coupon"]), lambda: None, ["a", "b"]),
-        (lambda old, it: old[0].append(it["coupon"]), lambda: ([],), [[None, "a", "b"]]),
-    ],
+    ("initial", "fold", "merge", "returns"),
+    [(int, plus, lambda *_: None, False), (list, lambda old, it: [*old, it], extend, True)],
 )
-def test_a_fold_may_keep_its_value_or_change_it_in_place(fold: Any, initial: Any, value: object) -> None:
-    assert folded(fold, initial, None, "a", "b") == [value]
+def test_so_does_such_a_result_of_a_merge(initial: Any, fold: Any, merge: Any, returns: bool) -> None:
+    with pytest.raises(JobFailed, match="its merge"):
+        folded("panes", fold, merge, [1, 2], initial=initial, returns=returns)
 
-
-@known_issue("folds")
-@pytest.mark.parametrize(("initial", "coupon"), [(str, "a"), (list, ["a"])])
-def test_a_none_that_a_fold_comes_upon_does_not_keep_the_old_value(initial: Any, coupon: object) -> None:
-    expect(folded(lambda _, it: it["coupon"], initial, coupon, None), [None], symptom=[coupon])
+    job = tarn.Job("sessions", dead_letters="failed")
+    seconds = job.source("in", int, time=lambda it: START_US + it * 10**6, lag=600).key_by(lambda _: 0)
+    seconds.session_window(60, fold, merge, initial=initial, returns=returns, name="fold")[0].sink("out")
+    with running(job) as run, pytest.raises(JobFailed, match="its merge"):
+        run.send("in", 1, 100, 50)
+        run.step()

@@ -20,7 +20,7 @@ import tarn
 from google.protobuf.descriptor_pb2 import DescriptorProto
 from google.protobuf.wrappers_pb2 import StringValue
 from support import Launcher
-from tarn.testing import TestRun
+from tarn.testing import JobFailed, TestRun
 
 
 @contextlib.contextmanager
@@ -245,10 +245,24 @@ def test_a_protobuf_source_takes_only_its_own_type() -> None:
         assert read(tarn.Protobuf(StringValue, schemas, aliases=["google.protobuf.Refund"]), messages[1])[1] == []
 
 
+def test_without_a_registry_a_protobuf_source_must_say_which_ids_are_its_own() -> None:
+    one, two = (b"\0\0\0\0" + id + b"\0\x0a\x01a" for id in (b"\1", b"\2"))
+    unclear: list[dict[str, Any]] = [{}, {"reject_ids": [2]}, {"ids": [1], "one_type": True}]
+    for options in unclear:
+        with pytest.raises(tarn.PlanError, match=r"Protobuf\(StringValue, one_type=True\)"):
+            read(tarn.Protobuf(StringValue, **options), one)
+    with pytest.raises(JobFailed, match=r"add 2 to the source's ids.*reject_ids=\[2\]"):
+        read(tarn.Protobuf(StringValue, ids=[1]), one, two)
+    record = repr(StringValue(value="a"))
+    records, [reason] = read(tarn.Protobuf(StringValue, ids=[1], reject_ids=[2]), one, two)
+    assert records == [record] and "rejects schema id 2" in reason
+    assert read(tarn.Protobuf(StringValue, one_type=True), one, two) == ([record] * 2, [])
+
+
 def test_without_a_registry_a_protobuf_source_goes_by_the_place_of_its_type() -> None:
     # `DescriptorProto` is the third type of its file, and has two within it.
     messages = [b"\0\0\0\0\1" + indexes + b"\x08\x05" for indexes in (b"\4\4\2", b"\4\4\0", b"\2\4", b"")]
-    records, reasons = read(tarn.Protobuf(DescriptorProto.ReservedRange), *messages)
+    records, reasons = read(tarn.Protobuf(DescriptorProto.ReservedRange, ids=[1]), *messages)
     assert records == [repr(DescriptorProto.ReservedRange(start=5))]
     assert len(reasons) == 3 and all("give the source a schema registry" in it for it in reasons)
 
@@ -337,9 +351,10 @@ def test_a_duration_cannot_be_text() -> None:
 
 
 @pytest.mark.parametrize("format", [tarn.Json(), tarn.Raw()])
-def test_a_job_can_make_a_tombstone_of_a_message_whose_value_is_null(format: tarn.Format[Any]) -> None:
+@pytest.mark.parametrize("null", [None, tarn.NULL])
+def test_a_job_can_make_a_tombstone_of_a_message_whose_value_is_null(format: tarn.Format[Any], null: Any) -> None:
     job = tarn.Job("delete")
-    messages = job.source("in", tarn.WithMetadata(tarn.Json()))
+    messages = job.source("in", tarn.WithMetadata(tarn.Json(), null=null))
     messages.map(lambda it: msgspec.structs.replace(it, value=None)).sink("out", tarn.WithMetadata(format))
     with contextlib.closing(TestRun(job)) as run:
         run.send_message("in", b"null", key="k")

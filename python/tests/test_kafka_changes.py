@@ -224,11 +224,10 @@ def test_a_replay_names_an_input_that_has_other_messages(tmp_path: Path, broker:
         wait_for(lambda: 8 in broker.values("out"))
 
 
-@known_issue("clients-310")
-def test_known_issues_a_value_of_null_is_not_copied_as_a_tombstone(tmp_path: Path, broker: Broker) -> None:
-    code = 'job, it = tarn.Job("copy"), tarn.WithMetadata(tarn.Json())\njob.source("in", it).sink("out", it)'
+def test_a_value_of_null_is_not_copied_as_a_tombstone(tmp_path: Path, broker: Broker) -> None:
+    code = 'job, it = tarn.Job("copy"), tarn.WithMetadata(tarn.Json(), null=tarn.NULL)\njob.source("in", it).sink("out", it)'
     broker.send("in", None)
     with launch(tmp_path, code, broker.flag) as job:
         job.await_protection()
         sizes = ["kcat", "-b", broker.address, "-Ceq", "-t", "out", "-f", "%S"]
-        expect(wait_for(lambda: subprocess.check_output(sizes)), b"4", symptom=b"-1")
+        assert wait_for(lambda: subprocess.check_output(sizes)) == b"4"

@@ -29,6 +29,8 @@ pub struct Class {
     pub direct: Option<Fields>,
     /// Tells whether an object can never change, and would come back from its bytes just as it is.
     pub is_constant: Option<Py<PyAny>>,
+    /// Whether its objects may share their memory, as arrays do.
+    pub has_buffer: bool,
     /// Whether its objects can be changed in place.
     pub is_changeable: bool,
 }

@@ -17,9 +17,11 @@ use std::time::Duration;
 use tarn::Error;
 use tarn::backfill::Wanted;
 use tarn::format::{
-    Avro, Changelog, Decode, Draft, Encode, Envelope, Header, Message, Protobuf, ProtobufReader, ProtobufWriter,
-    Rejected, Row, SchemaRegistry, Schemas, WithMetadata, without_byte_order_mark,
+    Avro, Changelog, Decode, Draft, Encode, Envelope, Header, Message, Protobuf, ProtobufReader,
+    ProtobufWithoutRegistry, ProtobufWriter, Rejected, Row, SchemaRegistry, Schemas, WithMetadata,
+    without_byte_order_mark,
 };
+use tarn::interpreter::fail_job;
 
 type Object = Py<PyAny>;
 
@@ -65,11 +67,9 @@ enum Kind {
     AvroReader(Avro, Arc<(Object, Object)>),
     AvroWriter(Avro, Arc<Object>),
     ProtobufReader(ProtobufReader, Arc<Object>),
-    /// With the places that the job's type may have in its file.
-    ProtobufWithoutRegistry(Vec<Vec<usize>>, Arc<Object>),
+    ProtobufWithoutRegistry(ProtobufWithoutRegistry, Arc<Object>),
     ProtobufWriter(ProtobufWriter, Arc<Object>),
-    /// With the class `Envelope`.
-    WithMetadata(WithMetadata<Format>, Arc<Object>),
+    WithMetadata(WithMetadata<Format>, Arc<Envelopes>),
     Changelog(Changelog<Format, Format>),
     /// A source's format, with what its records want of a file's row, and the function that decodes that row's JSON.
     WithRows(Format, Arc<(Wanted, Object)>),
@@ -110,8 +110,15 @@ impl Format {
     }
 
     #[staticmethod]
-    fn protobuf_without_registry(places: Vec<Vec<usize>>, function: Object) -> Format {
-        Kind::ProtobufWithoutRegistry(places, function.into()).into()
+    fn protobuf_without_registry(
+        ids: Option<Vec<u32>>,
+        reject_ids: Vec<u32>,
+        places: Vec<Vec<usize>>,
+        function: Object,
+    ) -> Format {
+        let reader = ids.map_or_else(Protobuf::one_type, Protobuf::with_ids).at(places);
+        let reader = reject_ids.into_iter().fold(reader, ProtobufWithoutRegistry::reject_id);
+        Kind::ProtobufWithoutRegistry(reader, function.into()).into()
     }
 
     #[staticmethod]
@@ -133,8 +140,9 @@ impl Format {
     }
 
     #[staticmethod]
-    fn with_metadata(values: &Format, envelope: Object) -> Format {
-        Kind::WithMetadata(WithMetadata(values.clone()), envelope.into()).into()
+    fn with_metadata(values: &Format, envelopes: (Object, Object, Option<String>)) -> Format {
+        let (class, null, doubt) = envelopes;
+        Kind::WithMetadata(WithMetadata(values.clone()), Envelopes { class, null, doubt }.into()).into()
     }
 
     fn with_rows(&self, wanted: &str, decode: Object) -> PyResult<Format> {
@@ -151,9 +159,41 @@ fn headers_of(headers: Vec<Header>) -> Vec<(String, Option<Vec<u8>>)> {
     headers.into_iter().map(|header| (header.name, header.value)).collect()
 }
 
-fn envelope_of(py: Python<'_>, class: &Object, envelope: Envelope<Object>) -> PyResult<Object> {
-    let Envelope { key, value, headers, timestamp_ms, partition, offset } = envelope;
-    class.call1(py, (key, value, headers_of(headers), timestamp_ms, partition, offset))
+/// How the engine's envelopes become Python's, and back. There `None` is a tombstone, so a null needs another value.
+struct Envelopes {
+    class: Object,
+    /// What an envelope has for a value that its format takes for `None`.
+    null: Object,
+    /// Why a source cannot give one.
+    doubt: Option<String>,
+}
+
+/// What a sink needs of an `Envelope`.
+#[derive(FromPyObject)]
+struct Outgoing {
+    key: Option<PyBackedBytes>,
+    value: Option<Object>,
+    headers: Vec<(String, Option<PyBackedBytes>)>,
+}
+
+impl Envelopes {
+    fn incoming(&self, py: Python<'_>, envelope: Envelope<Object>, place: impl Fn() -> String) -> PyResult<Object> {
+        let Envelope { key, value, headers, timestamp_ms, partition, offset } =
+            envelope.map(|value| match &self.doubt {
+                _ if !value.is_none(py) => value,
+                // The message is sound, so it is no reject.
+                Some(doubt) => fail_job(format!("it cannot read {}: {doubt}", place())),
+                None => self.null.clone_ref(py),
+            });
+        self.class.call1(py, (key, value, headers_of(headers), timestamp_ms, partition, offset))
+    }
+
+    fn outgoing(&self, py: Python<'_>, record: &Object) -> Result<Envelope<Object>, Error> {
+        let Outgoing { key, value, headers } = record.extract(py).or_reason(py)?;
+        let value = value.map(|value| if value.is(&self.null) { py.None() } else { value });
+        let headers = headers.into_iter().map(|(name, value)| Header { name, value: value.map(|it| it.to_vec()) });
+        Ok(Envelope { key: key.map(|key| key.to_vec()), headers: headers.collect(), ..Envelope::new([], value) })
+    }
 }
 
 fn change_of(py: Python<'_>, change: (Object, Option<Object>)) -> PyResult<Object> {
@@ -176,12 +216,14 @@ impl Decode<Object> for Format {
                     convert.call1(py, (avro.build(message, &Objects(logical.bind(py)))?,))
                 }
                 Kind::ProtobufReader(reader, decode) => decode.call1(py, (reader.body(message)?,)),
-                Kind::ProtobufWithoutRegistry(places, decode) => {
-                    decode.call1(py, (Protobuf::body_if_at(message, places)?,))
-                }
+                Kind::ProtobufWithoutRegistry(reader, decode) => decode.call1(py, (reader.body(message)?,)),
                 Kind::WithRows(format, _) => return format.decode(message),
                 Kind::AvroWriter(..) | Kind::ProtobufWriter(..) => return Err("its format is only for sinks".into()),
-                Kind::WithMetadata(format, class) => envelope_of(py, class, format.decode(message)?),
+                Kind::WithMetadata(format, envelopes) => {
+                    let place =
+                        || format!("the message at offset {} of partition {}", message.offset, message.partition);
+                    envelopes.incoming(py, format.decode(message)?, place)
+                }
                 Kind::Changelog(format) => change_of(py, format.decode(message)?),
             };
             decoded.or_reason(py)
@@ -197,7 +239,9 @@ impl Decode<Object> for Format {
                     let (logical, convert) = &**helpers;
                     convert.call1(py, (avro.build_row(row, &Objects(logical.bind(py)))?,))
                 }
-                Kind::WithMetadata(format, class) => envelope_of(py, class, format.decode_row(row)?),
+                Kind::WithMetadata(format, envelopes) => {
+                    envelopes.incoming(py, format.decode_row(row)?, || "a row".into())
+                }
                 Kind::Changelog(format) => change_of(py, format.decode_row(row)?),
                 _ => return Err("its format cannot read the rows of files".into()),
             };
@@ -215,29 +259,13 @@ impl Decode<Object> for Format {
             Kind::ProtobufReader(reader, decode) => {
                 Kind::ProtobufReader(Decode::<()>::for_task(reader, schemas)?, decode.clone())
             }
-            Kind::WithMetadata(format, class) => {
-                Kind::WithMetadata(Decode::<Envelope<Object>>::for_task(format, schemas)?, class.clone())
+            Kind::WithMetadata(format, envelopes) => {
+                Kind::WithMetadata(Decode::<Envelope<Object>>::for_task(format, schemas)?, envelopes.clone())
             }
             Kind::Changelog(format) => Kind::Changelog(Decode::<(Object, Option<Object>)>::for_task(format, schemas)?),
             _ => return None,
         };
         Some(kind.into())
-    }
-}
-
-/// What a sink needs of an `Envelope`.
-#[derive(FromPyObject)]
-struct Outgoing {
-    key: Option<PyBackedBytes>,
-    value: Option<Object>,
-    headers: Vec<(String, Option<PyBackedBytes>)>,
-}
-
-impl Outgoing {
-    fn envelope(py: Python<'_>, record: &Object) -> Result<Envelope<Object>, Error> {
-        let Outgoing { key, value, headers } = record.extract(py).or_reason(py)?;
-        let headers = headers.into_iter().map(|(name, value)| Header { name, value: value.map(|it| it.to_vec()) });
-        Ok(Envelope { key: key.map(|key| key.to_vec()), headers: headers.collect(), ..Envelope::new([], value) })
     }
 }
 
@@ -256,7 +284,7 @@ impl Encode<Object> for Format {
                     let mut payload = Payload::default();
                     append(encode, &mut payload.0).and_then(|()| writer.encode(&payload, draft))
                 }
-                Kind::WithMetadata(format, _) => format.encode(&Outgoing::envelope(py, record)?, draft),
+                Kind::WithMetadata(format, envelopes) => format.encode(&envelopes.outgoing(py, record)?, draft),
                 _ => Err("its format is only for sources".into()),
             }
         })
@@ -267,7 +295,7 @@ impl Encode<Object> for Format {
             Kind::AvroWriter(..) | Kind::ProtobufWriter(..) => {
                 json_of(record.bind(py)).map(|json| draft.value().extend(json)).or_reason(py)
             }
-            Kind::WithMetadata(format, _) => format.encode_row(&Outgoing::envelope(py, record)?, draft),
+            Kind::WithMetadata(format, envelopes) => format.encode_row(&envelopes.outgoing(py, record)?, draft),
             _ => self.encode(record, draft),
         })
     }
@@ -280,8 +308,8 @@ impl Encode<Object> for Format {
             Kind::ProtobufWriter(writer, encode) => {
                 Kind::ProtobufWriter(Encode::<Payload>::for_task(writer, stream, schemas)?, encode.clone())
             }
-            Kind::WithMetadata(format, class) => {
-                Kind::WithMetadata(Encode::<Envelope<Object>>::for_task(format, stream, schemas)?, class.clone())
+            Kind::WithMetadata(format, envelopes) => {
+                Kind::WithMetadata(Encode::<Envelope<Object>>::for_task(format, stream, schemas)?, envelopes.clone())
             }
             _ => return None,
         };

@@ -7,7 +7,7 @@ use crate::json::Json;
 use crate::key_samples::KeySampler;
 use crate::keys::Key;
 use crate::record::Record;
-use crate::timed::WithLate;
+use crate::timed::{Fold, WithLate};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
@@ -209,7 +209,7 @@ impl Stream {
         step: Duration,
         time_zone: Option<&str>,
         initial: Bound<'_, PyAny>,
-        functions: (Function, Option<Function>),
+        functions: (Fold, Option<Fold>),
     ) -> PyResult<WithLate> {
         let (fold, merge) = functions;
         let windows = time_zone.into_iter().fold(tarn::Windows::sliding(length, step), tarn::Windows::time_zone);
@@ -221,8 +221,8 @@ impl Stream {
         name: &str,
         gap: Duration,
         initial: Bound<'_, PyAny>,
-        fold: Function,
-        merge: Function,
+        fold: Fold,
+        merge: Fold,
     ) -> PyResult<WithLate> {
         crate::timed::session_window(self.keyed()?, name, gap, &initial, fold, merge)
     }

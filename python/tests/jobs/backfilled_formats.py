@@ -34,7 +34,7 @@ job, registry = tarn.Job("formats", dead_letters="failed"), tarn.SchemaRegistry(
 sales = job.source("sales", tarn.Avro(registry, AVRO, Sale), time="at").key_by("country")
 sales.map(check).key_by("country").reorder("id", first=1, name="line").sink("ordered", tarn.Avro(registry, AVRO))
 sales.interval_join(sales, before=0, after=1800, name="join")[0].map(pair).sink("pairs")
-labels = job.source("labels", tarn.WithMetadata(tarn.Protobuf(Label)))
+labels = job.source("labels", tarn.WithMetadata(tarn.Protobuf(Label, one_type=True)))
 labels.map(lambda it: it.value and f"{it.key!r} {it.value.name} {it.value.number}").sink("texts", tarn.Text())
 
 if __name__ == "__main__":

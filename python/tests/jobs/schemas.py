@@ -29,7 +29,9 @@ def schemas(arguments: argparse.Namespace) -> tarn.Job:
     amounts = sales.map(lambda sale: Int64Value(value=sale.cents)).key_by("value")
     amounts.sink("protobuf", tarn.Protobuf(Int64Value, registry, PROTO))
     job.source("avro", tarn.Avro(registry, AVRO, Sale)).sink("from-avro")
-    job.source("protobuf", tarn.Protobuf(Int64Value)).map(lambda amount: amount.value).sink("from-protobuf")
+    job.source("protobuf", tarn.Protobuf(Int64Value, one_type=True)).map(lambda amount: amount.value).sink(
+        "from-protobuf"
+    )
     return job
 
 

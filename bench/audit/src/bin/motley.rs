@@ -35,7 +35,7 @@ enum Tree {
     Named { branches: HashMap<String, Tree> },
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Loose {
     #[serde(skip_serializing_if = "Option::is_none")]
     note: Option<String>,
@@ -45,14 +45,14 @@ struct Loose {
     rest: BTreeMap<String, u64>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind")]
 enum Tagged {
     Empty,
     Full { tags: Tags, weights: HashMap<String, f64> },
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(untagged)]
 enum Untagged {
     Whole(i64),

@@ -12,7 +12,7 @@ struct Arguments {}
 
 type Labels = HashMap<String, u32>;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Labelled {
     number: u32,
     #[serde(flatten)]

@@ -40,7 +40,7 @@ fn sales() -> Result<Job, Error> {
     job.dead_letters("dead");
     // One stream of gifts is read without the registry, so it goes on whatever that answers.
     let checked = job.source("read-tips", "tips", Protobuf::reader(&registry, "google.protobuf.Int64Value"));
-    let gifts = job.source("read-gifts", "gifts", Protobuf).union(checked);
+    let gifts = job.source("read-gifts", "gifts", Protobuf::one_type()).union(checked);
     let gifts = gifts.map("gift", |number: Number, _| Sale { id: number.value, currency: "none".into() });
     let sales = job.source("read", "sales", Avro::new(&registry, SALE)?).union(gifts).key_by(|sale| sale.id % 10);
     let receipts = sales.map_with_state("draw", |Sale { id, currency }, last: &mut Option<i64>, cx| {

@@ -6,9 +6,9 @@
 use super::keys::encode_and_check;
 use super::measure::size_of_encoding;
 use super::probe::{Finding, with_finding};
-use super::self_describing::Described;
+use super::self_describing::{Described, WithNames};
 use super::sorted::{Sorting, write_sorted};
-use super::{Data, Samples, SelfDescribing, check_written, decode, encode, encode_checked, shape_of, shape_with};
+use super::{Data, Samples, check_written, decode, encode, encode_checked, shape_of, shape_with};
 use crate::fault::Result;
 use std::convert::identity;
 use tarn_runtime::shape::Shape;
@@ -20,16 +20,14 @@ const NAMED: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xfftarn::named";
 pub(crate) fn encode_element<T: Data>(element: &T, bytes: &mut Vec<u8>) -> Result<()> {
     in_either_form(element, bytes, encode_checked, |element, bytes| {
         encode(&Described(element), bytes)?;
-        check_written::<SelfDescribing<T>>(&Described(element), bytes)
+        check_written::<WithNames<T>>(&Described(element), bytes)
     })
 }
 
 /// The same for a key of a map, which is found by its bytes.
 pub(crate) fn encode_element_key<T: Data>(key: &T, bytes: &mut Vec<u8>) -> Result<()> {
     let plain = |key: &T, bytes: &mut _| encode_and_check::<T>(key, bytes, identity);
-    in_either_form(key, bytes, plain, |key, bytes| {
-        encode_and_check::<SelfDescribing<T>>(&Described(key), bytes, identity)
-    })
+    in_either_form(key, bytes, plain, |key, bytes| encode_and_check::<WithNames<T>>(&Described(key), bytes, identity))
 }
 
 fn in_either_form<T: Data>(
@@ -65,13 +63,13 @@ pub(crate) fn former_element_key<T: Data>(key: &T) -> Option<Vec<u8>> {
 
 pub(crate) fn decode_element<T: Data>(bytes: &[u8]) -> Result<T> {
     match bytes.strip_prefix(NAMED).or_else(|| needs_names::<T>().then_some(bytes)) {
-        Some(named) => decode(named).map(|SelfDescribing(element)| element),
+        Some(named) => decode(named).map(|WithNames(element)| element),
         None => decode(bytes),
     }
 }
 
 pub(crate) fn shape_of_element<T: Data>(samples: &Samples) -> Shape {
-    if needs_names::<T>() { shape_of::<SelfDescribing<T>>() } else { shape_with::<T>(samples) }
+    if needs_names::<T>() { shape_of::<WithNames<T>>() } else { shape_with::<T>(samples) }
 }
 
 fn needs_names<T: Data>() -> bool {

@@ -1,7 +1,8 @@
 //! Encodes the records and values that a stage keeps, and takes their fingerprints from the same bytes where that will do.
 
 use super::{
-    Data, ReadVariants, decode_or_escape, encode_measured, fingerprint, is_doubtful, is_foreign, measure, read_back,
+    Data, ReadVariants, decode_or_escape, encode, encode_measured, fingerprint, has_own_reader, is_doubtful,
+    is_foreign, measure, read_back,
 };
 use crate::fault::Result;
 use std::marker::PhantomData;
@@ -10,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// What has been found out about a type, so that no value need ask again.
 pub(crate) struct Keeper<T> {
     is_doubtful: bool,
+    has_own_reader: bool,
     is_foreign: bool,
     variants: ReadVariants,
     kept: PhantomData<T>,
@@ -19,6 +21,7 @@ impl<T: Data> Keeper<T> {
     pub fn new() -> Self {
         Keeper {
             is_doubtful: is_doubtful::<T>(),
+            has_own_reader: has_own_reader::<T>(),
             is_foreign: is_foreign::<T>(),
             variants: ReadVariants::default(),
             kept: PhantomData,
@@ -40,6 +43,17 @@ impl<T: Data> Keeper<T> {
         } else {
             xxh3_64(&bytes[start..])
         })
+    }
+
+    /// For a value that stays decoded until another record changes it; see [`has_own_reader`].
+    #[inline]
+    pub fn settle(&self, value: &mut T) -> Result<()> {
+        if self.has_own_reader {
+            let mut bytes = Vec::new();
+            encode(value, &mut bytes)?;
+            *value = read_back(value, &bytes)?;
+        }
+        Ok(())
     }
 
     /// The value as a standby would have it, and its fingerprint. It lacks the fields that serde skips, for instance.

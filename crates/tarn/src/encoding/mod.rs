@@ -31,14 +31,14 @@ pub(crate) use keys::{check_stored_key, decode_key, encode_checked_key, encode_k
 pub(crate) use measure::Measure;
 pub use probe::is_sampling;
 pub(crate) use probe::{
-    Finding, ReadVariants, UNEVEN, finding, has_steady_bytes, is_doubtful, is_in_hash_order, lossy,
+    Finding, ReadVariants, UNEVEN, finding, has_own_reader, has_steady_bytes, is_doubtful, is_in_hash_order, lossy,
     may_have_hash_table, read_back, reads_hash_table, take_type_in_hash_order,
 };
 pub(crate) use readers::is_foreign;
 pub(crate) use rendering::{Rendered, noting_unordered, standing_in, write_stand_in};
 pub(crate) use samples::Samples;
 pub use self_describing::SelfDescribing;
-pub(crate) use self_describing::in_format;
+pub(crate) use self_describing::{WithNames, in_format};
 pub(crate) use sorted::Sorted;
 pub(crate) use walk::{has_hash_map, shape_of, shape_of_key, shape_with};
 
@@ -62,6 +62,10 @@ use std::fmt::Display;
 /// undoes it. Otherwise the job is refused, or fails at the first value that would change, before that is stored. So a
 /// `skip_serializing`, or a `serialize_with` that rounds or masks, belongs on a type that goes straight to a sink. A field
 /// with serde's `skip` is no part of the value, and may be emptied at any time.
+///
+/// Only equality shows every such loss, and only [`SelfDescribing`] asks for that. Outside it, a type that has both a writer
+/// and a reader of its own, as with serde's `with`, is taken to be what it writes: each record finds a state or a window's
+/// value as it would be read back.
 ///
 /// Keys are compared as they are written, and not by their own `Eq`. But `0.0` and `-0.0` are one key, and so is every NaN.
 ///
@@ -115,7 +119,7 @@ pub(crate) fn comparable<T: Serialize>(value: &T) -> Result<Vec<u8>> {
 /// The check of [`encode_checked`] alone.
 #[inline]
 pub(crate) fn check_written<T: Data>(value: &impl Serialize, encoded: &[u8]) -> Result<()> {
-    if is_doubtful::<T>() { read_back::<T>(value, encoded) } else { Ok(()) }
+    if is_doubtful::<T>() { read_back::<T>(value, encoded).map(drop) } else { Ok(()) }
 }
 
 /// For most types the compiler knows the result, or nearly.

@@ -6,6 +6,7 @@
 use super::copies::{Rewrite, lists_hash_order, quietly};
 use super::measure::size_of_encoding;
 use super::sampler::{Notes, Sampler};
+use super::self_describing::comparing;
 use super::{Data, Measure, fingerprint, options, twins, walk};
 use crate::fault::{Fault, Result, catch};
 use bincode::Options;
@@ -120,6 +121,13 @@ pub(crate) fn may_have_hash_table<T: Data>() -> bool {
         && with_known::<T, _>(|known| known.makeup.has_hash_table || known.finding != Finding::Sound)
 }
 
+/// Whether code of its own reads a part of a `T` that is in no [`SelfDescribing`](super::SelfDescribing). Its writer may
+/// then lose something unseen, and a stage must not see more or less of that as the load varies. So no such value may
+/// pass from one record to the next without being read back.
+pub(crate) fn has_own_reader<T: Data>() -> bool {
+    with_known::<T, _>(|known| known.makeup.has_own_reader)
+}
+
 /// Whether a replay that has an equal `T` is sure to have the same bytes, whatever the value.
 pub(crate) fn has_steady_bytes<T: Data>() -> bool {
     let is_steady = |it: &Known| it.finding == Finding::Sound && !it.makeup.has_hash_table && !it.makeup.has_heap;
@@ -144,29 +152,45 @@ pub(crate) fn take_type_in_hash_order() -> Option<&'static str> {
     LISTING_TYPE.take()
 }
 
-/// Fails unless a `T` that is read from `encoded` is the `value` that has just been written so.
+/// Gives the `T` that is read from `encoded`. It fails unless that is the `value` which has just been written so.
 #[inline(never)]
-pub(crate) fn read_back<T: Data>(value: &impl Serialize, encoded: &[u8]) -> Result<()> {
+pub(crate) fn read_back<T: Data>(value: &impl Serialize, encoded: &[u8]) -> Result<T> {
     if let Finding::Loses(part) = finding::<T>() {
         return Err(Fault::new(format!("type {} {}", type_name::<T>(), lossy(&part))));
     }
-    if decode_sample::<T>(encoded).is_some_and(|again| is_same(value, &again)) {
-        return Ok(());
+    let again = decode_sample::<T>(encoded).ok_or_else(|| uneven(type_name::<T>()))?;
+    let (print, unequal_type) = comparing(|| fingerprint::with_kinds(value));
+    if print != fingerprint::with_kinds(&again) {
+        excuse_or_refuse(type_name::<T>(), encoded, rewrite::<T>)?;
     }
-    excuse_or_refuse(type_name::<T>(), encoded, rewrite::<T>)
+    unequal_type.map_or(Ok(again), |name| Err(unequal(name)))
 }
 
 #[cold]
 fn excuse_or_refuse(name: &'static str, encoded: &[u8], rewrite: Rewrite) -> Result<()> {
-    if lists_hash_order(encoded, rewrite) {
-        LISTING_TYPE.set(Some(name));
-        return Ok(());
+    if !lists_hash_order(encoded, rewrite) {
+        return Err(uneven(name));
     }
-    Err(Fault::new(format!(
+    LISTING_TYPE.set(Some(name));
+    Ok(())
+}
+
+#[cold]
+fn unequal(name: &str) -> Fault {
+    Fault::new(format!(
+        "type {name} does not read back what it writes: a value in SelfDescribing is not equal to its copy. Take off any \
+         skip_serializing, or writer that rounds or cuts, and give a tag to an untagged variant that fits an earlier one. \
+         If a field has serde's skip, write a PartialEq that leaves it out"
+    ))
+}
+
+#[cold]
+fn uneven(name: &str) -> Fault {
+    Fault::new(format!(
         "type {name} {UNEVEN}. If it lists a hash map or set, use a BTreeMap or a BTreeSet. Inside SelfDescribing, as in \
          JSON, Some(None) and any other Some of a null would come back as None; use an enum for that. Nor may an \
          untagged variant fit an earlier one"
-    )))
+    ))
 }
 
 /// Whether the `T` that was written as `encoded` has a list or a text whose order is another at each reading.

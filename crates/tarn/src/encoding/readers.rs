@@ -18,11 +18,17 @@ pub(crate) fn is_foreign<T>() -> bool {
 /// Whether the type with the name `wanted` is read by `V` alone, and as it was written.
 ///
 /// If `V` makes another type, something converts that: `from`, `deserialize_with` or a handwritten `Deserialize`.
-pub(super) fn is_plain<'de, V: Visitor<'de>>(mut wanted: &str) -> bool {
-    while let Some(boxed) = argument_of("alloc::boxed::Box<", wanted) {
-        wanted = boxed;
-    }
-    (is_derived::<V>() || is_standard::<V>()) && wanted == type_name::<V::Value>() || wanted.starts_with(PYTHON_BINDING)
+pub(super) fn is_plain<'de, V: Visitor<'de>>(wanted: &str) -> bool {
+    (is_derived::<V>() || is_standard::<V>()) && is_wanted::<V>(wanted) || unboxed(wanted).starts_with(PYTHON_BINDING)
+}
+
+/// Whether `V` makes that very type.
+pub(super) fn is_wanted<'de, V: Visitor<'de>>(wanted: &str) -> bool {
+    unboxed(wanted) == type_name::<V::Value>()
+}
+
+fn unboxed(name: &str) -> &str {
+    argument_of("alloc::boxed::Box<", name).map_or(name, unboxed)
 }
 
 pub(super) fn is_standard<V>() -> bool {

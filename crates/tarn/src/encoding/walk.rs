@@ -40,6 +40,8 @@ pub(crate) fn has_hash_map<T: Data>() -> bool {
 pub(super) struct Makeup {
     /// Whether every part is [read as it was written](readers::is_plain), whatever its value.
     pub is_plain: bool,
+    /// Whether any that is in no [`SelfDescribing`](super::SelfDescribing) may not be.
+    pub has_own_reader: bool,
     /// Whether any is read as a hash map or set.
     pub has_hash_table: bool,
     pub has_heap: bool,
@@ -49,7 +51,7 @@ pub(super) fn makeup_of<T: Data>() -> Makeup {
     let Walk { shape, is_plain, parts } = walk::<T>(&Samples::default());
     let has = |name: &str| parts.iter().any(|part| part.visitor.is_some_and(|visitor| visitor.contains(name)));
     let (has_hash_table, has_heap) = (has("HashSet<") || has("HashMap<"), has("BinaryHeap<"));
-    Makeup { is_plain: is_plain && !shape.is_opaque(), has_hash_table, has_heap }
+    Makeup { is_plain: is_plain && !shape.is_opaque(), has_own_reader: !is_plain, has_hash_table, has_heap }
 }
 
 /// A plain key has no length in front, unlike the same text inside a struct of one field.
@@ -262,7 +264,10 @@ impl<'de> Deserializer<'de> for Walker<'_> {
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &str, visitor: V) -> Made<'de, V> {
         match name {
-            MARKER => self.leaf(Kind::SelfDescribing),
+            MARKER => {
+                self.is_plain.set(self.is_plain.get() && readers::is_wanted::<V>(self.wanted));
+                self.leaf(Kind::SelfDescribing)
+            }
             // As a sequence of one, it says what type it reads its field as.
             _ if readers::is_derived::<V>() => visitor.visit_seq(Toward { index: 0, walker: self.by::<V>() }),
             _ => visitor.visit_newtype_struct(self.by::<V>()),

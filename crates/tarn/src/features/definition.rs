@@ -4,7 +4,7 @@ use super::cell::Cell;
 use super::number::ToNumber;
 use super::schema::{Aggregate, Range, Schema};
 use super::unseen::Unseen;
-use crate::encoding::{Data, SelfDescribing, encode_key};
+use crate::encoding::{Data, WithNames, encode_key};
 use crate::succession::Succession;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
@@ -85,7 +85,7 @@ impl<T> Feature<T> {
         Feature::new("a distinct count", Aggregate::Distinct, move |record| {
             // As MessagePack, so that a value keeps its hash when its type is made wider or optional.
             let mut bytes = Vec::new();
-            encode_key(&SelfDescribing(value_of(record)), &mut bytes).unwrap_or_else(|fault| fault.escape());
+            encode_key(&WithNames(value_of(record)), &mut bytes).unwrap_or_else(|fault| fault.escape());
             match &bytes[size_of::<u64>()..] {
                 NULL => Cell::Empty,
                 // As many bits as a float holds exactly, since a sample keeps floats.

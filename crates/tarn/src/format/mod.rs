@@ -38,7 +38,7 @@ mod schemas;
 #[cfg(feature = "avro")]
 pub use avro::{Avro, AvroBuilder, AvroScalar, AvroShape, AvroValue};
 #[cfg(feature = "protobuf")]
-pub use protobuf::{Protobuf, ProtobufReader, ProtobufWriter};
+pub use protobuf::{Protobuf, ProtobufReader, ProtobufWithoutRegistry, ProtobufWriter};
 pub use registry::SchemaRegistry;
 pub use schemas::Schemas;
 
@@ -69,6 +69,10 @@ pub(crate) const NOT_FINITE: &str =
     "it has NaN or an infinity, which JSON cannot hold; put None or a number in its place";
 
 /// A format that a source can read.
+#[diagnostic::on_unimplemented(
+    note = "`Protobuf` by itself is no format; write `Protobuf::reader(&registry, NAME)`, `Protobuf::with_ids([ID])`, or \
+            `Protobuf::one_type()` if the stream has no other type"
+)]
 pub trait Decode<T>: Send + Sync + 'static {
     /// The record in `message`, or why there is none. The same message must always give the same result.
     fn decode(&self, message: Message<'_>) -> Result<T, Error>;

@@ -258,7 +258,7 @@ impl<T: Data> Lines<T> {
     #[inline]
     fn put_back(&mut self, rows: &mut Rows<'_>, key: &[u8], row: Row, line: Line) -> Result<()> {
         if !line.is_waiting() {
-            return self.slot.store(rows, row, &Line::<()> { next: line.next, ..Line::default() });
+            return self.slot.store(rows, row, &mut Line::<()> { next: line.next, ..Line::default() });
         }
         self.decoded.insert(KeyBytes::from_slice(key), line);
         Ok(())

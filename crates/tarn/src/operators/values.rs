@@ -5,12 +5,13 @@
 //! value is kept from one step to the next: what a stage sees is always what a standby would see.
 //!
 //! Only what has been written can be undone. So with dead letters, a value that stays decoded is also written after each
-//! record, and is decoded again if any record has failed since.
+//! record, and is decoded again if any record has failed since. So is a value whose type [has a reader of its
+//! own](has_own_reader), and the next record gets the copy that was read back.
 
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
-    Data, ReadVariants, decode, decode_over, encode, encode_measured, has_steady_bytes, is_doubtful, is_foreign,
-    is_in_hash_order, measure, read_back, reads_hash_table,
+    Data, ReadVariants, decode, decode_over, encode, encode_measured, has_own_reader, has_steady_bytes, is_doubtful,
+    is_foreign, is_in_hash_order, measure, read_back, reads_hash_table,
 };
 use crate::fault::{Fault, Result};
 use crate::migration::Migration;
@@ -29,7 +30,7 @@ pub(super) struct Values<S> {
     scratch: Option<S>,
     /// By the key's number among the repeated ones: the row while its value is decoded, and the value.
     repeated: Vec<(Option<Row>, S)>,
-    /// With dead letters: the [count of failures](Rows::undo_count) as of which those values are right.
+    /// If they are written after each record: the [count of failures](Rows::undo_count) as of which those values are right.
     undo_count: Option<u64>,
 }
 
@@ -41,6 +42,7 @@ pub(super) struct Slot {
     default: Vec<u8>,
     /// Whether each value must be seen to survive its encoding.
     is_doubtful: bool,
+    has_own_reader: bool,
     variants: ReadVariants,
     /// Whether a value is read with a hash map or set in it.
     has_hash_table: bool,
@@ -72,7 +74,8 @@ impl<S: Data + Default> Values<S> {
     /// Finds the rows of all the keys that the step has mentioned so far.
     pub fn begin_step(&mut self, step: &mut Step<'_>) -> Result<()> {
         step.resolve_keys()?;
-        self.undo_count = step.dead_letters.and(self.undo_count.or(Some(step.rows.undo_count())));
+        let writes_each = step.dead_letters.is_some() || self.slot.has_own_reader;
+        self.undo_count = writes_each.then(|| self.undo_count.unwrap_or(step.rows.undo_count()));
         let new_rows = step.keys.rows_from(self.migrated_count);
         self.migrated_count += new_rows.len();
         self.migration.convert(step.rows.unwatched(), new_rows)?;
@@ -132,8 +135,8 @@ impl<S: Data + Default> Values<S> {
     #[inline]
     pub fn close(&mut self, rows: &mut Rows<'_>, key: Resolved) -> Result<()> {
         let value = match key.repeated {
-            None => self.scratch.as_ref(),
-            Some(number) => self.undo_count.map(|_| &self.repeated[number as usize].1),
+            None => self.scratch.as_mut(),
+            Some(number) => self.undo_count.map(|_| &mut self.repeated[number as usize].1),
         };
         value.map_or(Ok(()), |value| self.slot.keep(rows, key.row, value))
     }
@@ -157,6 +160,7 @@ impl Slot {
         let (is_doubtful, has_hash_table, is_foreign) =
             (is_doubtful::<S>(), reads_hash_table::<S>(), is_foreign::<S>());
         let mut slot = Slot { number, is_doubtful, has_hash_table, is_foreign, ..Slot::default() };
+        slot.has_own_reader = has_own_reader::<S>();
         slot.is_checked_by_changes = has_steady_bytes::<S>();
         let default = S::default();
         encode(&default, &mut slot.default)?;
@@ -187,7 +191,7 @@ impl Slot {
 
     /// The value is noted even if it is unchanged, since its bytes may be the same in one process and not in another.
     #[inline]
-    fn keep<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<()> {
+    fn keep<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &mut S) -> Result<()> {
         let may_have_unordered = self.encode(value)?;
         if self.is_checked_by_changes && !may_have_unordered && !same_bytes(&self.buffer, &self.default) {
             rows.put_kept(row, self.number, &self.buffer);
@@ -206,22 +210,31 @@ impl Slot {
 
     /// Writes only what has changed, so that a stage which merely reads adds nothing to the next cut.
     #[inline]
-    pub fn store<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &S) -> Result<()> {
+    pub fn store<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &mut S) -> Result<()> {
         self.encode(value).map(|may_have_unordered| self.write(rows, row, value, may_have_unordered))
     }
 
     /// Leaves the encoding in the buffer, and gives whether an equal value may have other bytes.
     #[inline(always)]
-    fn encode<S: Data>(&mut self, value: &S) -> Result<bool> {
+    fn encode<S: Data>(&mut self, value: &mut S) -> Result<bool> {
         self.buffer.clear();
         let measure = measure(value)?;
         encode_measured(value, measure, &mut self.buffer)?;
         self.variants.check::<S>(measure, &self.buffer)?;
         // Before any comparing, since a value that would change may well change into the one that is stored.
         if self.is_doubtful {
-            read_back::<S>(value, &self.buffer)?;
+            self.check_copy(value)?;
         }
         Ok(measure.may_have_unordered)
+    }
+
+    #[inline(never)]
+    fn check_copy<S: Data>(&self, value: &mut S) -> Result<()> {
+        let copy = read_back::<S>(value, &self.buffer)?;
+        if self.has_own_reader {
+            *value = copy;
+        }
+        Ok(())
     }
 
     /// The buffer has the value's encoding.

@@ -25,7 +25,7 @@ fn is_five_hundred(cents: &u64) -> bool {
     *cents == 500
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Price(#[serde(deserialize_with = "from_euros")] i64);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -34,14 +34,14 @@ struct Seconds(#[serde(deserialize_with = "from_millis")] u64);
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Name(#[serde(deserialize_with = "lowercase")] String);
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Skips {
     #[serde(default, skip_serializing_if = "is_five_hundred")]
     cents: u64,
 }
 
 /// It accepts no sample.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 struct Card(String);
 
@@ -57,10 +57,10 @@ fn card() -> Card {
     Card("4002".to_owned())
 }
 
-const PLACES: [&str; 5] = ["key_by", "key", "state", "reorder", "list"];
+pub const PLACES: [&str; 5] = ["key_by", "key", "state", "reorder", "list"];
 
 /// Puts the value that `make` gives for the one record in a `place`.
-fn job_with<T: Data>(place: &str, make: impl Fn() -> T + Send + Sync + 'static) -> Job {
+pub fn job_with<T: Data>(place: &str, make: impl Fn() -> T + Send + Sync + 'static) -> Job {
     let job = Job::new("test");
     job.dead_letters("failed");
     let numbers = job.source::<u8>("read", "in", Json);
@@ -84,7 +84,7 @@ fn job_with<T: Data>(place: &str, make: impl Fn() -> T + Send + Sync + 'static) 
 }
 
 /// Why the job is refused, or fails, or makes a dead letter.
-fn complaint(job: Job) -> Option<String> {
+pub fn complaint(job: Job) -> Option<String> {
     let mut run = match TestRun::new(job, 2) {
         Ok(run) => run,
         Err(refusal) => return Some(format!("refused: {refusal}")),
@@ -134,7 +134,7 @@ fn so_it_is_where_a_field_is_tidied_in_a_way_that_no_sample_shows() {
         #[serde(deserialize_with = "capped")]
         cents: u64,
     }
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     enum Entry {
         Refund(#[serde(deserialize_with = "capped")] u64),
     }
@@ -204,12 +204,19 @@ fn a_null_in_an_option_is_stopped_where_it_would_come_back_as_none() {
 
 #[test]
 fn types_with_decoders_of_their_own_are_not_taken_for_uneven() {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Heap(std::collections::BinaryHeap<u8>);
+    impl PartialEq for Heap {
+        fn eq(&self, other: &Heap) -> bool {
+            self.0.as_slice() == other.0.as_slice()
+        }
+    }
     let sound = || {
         let address = "[::1]:80".parse::<std::net::SocketAddr>().unwrap();
         let times = (std::time::UNIX_EPOCH + Duration::new(5, 7), Duration::from_nanos(9));
         let numbers = (std::num::NonZeroU8::MAX, 1..=5u8, std::ops::Bound::Excluded(i128::MIN), [7u8; 32]);
         let texts = (std::path::PathBuf::from("/a"), c"b".to_owned(), 'é', apache_avro::Uuid::from_u128(77));
-        let all = (address, times, numbers, texts, std::collections::BinaryHeap::from([1, 3, 2]));
+        let all = (address, times, numbers, texts, Heap([1, 3, 2].into()));
         (SelfDescribing(all.clone()), all)
     };
     PLACES.into_iter().for_each(|place| assert_eq!(complaint(job_with(place, sound)), None));
@@ -255,7 +262,7 @@ fn an_answer_that_would_change_in_the_log_fails_the_job() -> Outcome {
 }
 
 /// Every form that serde has.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 enum Any {
     #[default]
     Unit,
@@ -383,7 +390,7 @@ fn a_type_whose_writer_loses_a_part_is_refused() {
         #[serde(serialize_with = "whole_seconds")]
         at_us: u64,
     }
-    #[derive(Clone, Default, Serialize, Deserialize)]
+    #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
     struct Login {
         user: String,
         #[serde(skip_serializing)]
@@ -420,7 +427,7 @@ fn a_writer_that_goes_by_hash_order_gets_the_same_verdict_in_every_thread() {
     #[derive(Clone, Default, Serialize, Deserialize)]
     struct Outcomes(#[serde(serialize_with = "distinct")] Vec<bool>);
 
-    #[derive(Clone, Default, Deserialize)]
+    #[derive(Clone, Default, PartialEq, Deserialize)]
     struct Split {
         net: f64,
         tax: f64,
@@ -444,15 +451,15 @@ fn a_writer_that_goes_by_hash_order_gets_the_same_verdict_in_every_thread() {
 
 #[test]
 fn an_untagged_variant_that_would_become_another_is_stopped() {
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     struct Charge {
         cents: i64,
     }
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     struct Refund {
         cents: i64,
     }
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]
     enum Entry {
         Charge(Charge),
@@ -515,11 +522,11 @@ fn every_zero_is_one_key_and_so_is_every_nan() -> Outcome {
 
 #[test]
 fn a_hash_set_in_a_flattened_variant_survives_a_replay() -> Outcome {
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     enum Kind {
         Purchase { tags: std::collections::HashSet<u32> },
     }
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     struct Event {
         #[serde(flatten)]
         kind: Kind,
@@ -580,39 +587,4 @@ fn a_task_that_has_never_opened_a_collection_stores_no_other_type_in_it() -> Out
         assert!(run.step().is_err_and(|failure| failure.to_string().contains("was u32, and is u64")));
     }
     Ok(())
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "it has changed in silence")]
-    fn a_deep_untagged_variant_with_the_type_of_an_earlier_one_is_stopped() {
-        #[derive(Clone, Serialize, Deserialize)]
-        #[serde(untagged)]
-        enum Account {
-            Iban(String),
-            Card(String),
-        }
-        let job = job_with("key_by", || SelfDescribing(vec![Account::Card("4002".into())]));
-        assert!(complaint(job).is_some(), "it has changed in silence");
-    }
-
-    #[test]
-    #[should_panic(expected = "it has changed in silence")]
-    fn a_field_that_is_rounded_under_a_tag_is_stopped() {
-        fn whole<S: serde::Serializer>(euros: &f64, to: S) -> Result<S::Ok, S::Error> {
-            to.serialize_f64(euros.round())
-        }
-        #[derive(Clone, Serialize, Deserialize)]
-        #[serde(tag = "kind")]
-        enum Entry {
-            Fee {
-                #[serde(serialize_with = "whole")]
-                euros: f64,
-            },
-        }
-        let job = job_with("key_by", || SelfDescribing(Entry::Fee { euros: 0.4 }));
-        assert!(complaint(job).is_some(), "it has changed in silence");
-    }
 }

@@ -12,28 +12,28 @@ use tarn::format::{Envelope, Json, WithMetadata};
 use tarn::testing::TestRun;
 use tarn::{Data, Job, SelfDescribing, Watermarks};
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Skips {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     note: Option<String>,
     cents: u64,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Flattens {
     #[serde(flatten)]
     rest: Skips,
     address: Untagged,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(untagged)]
 enum Untagged {
     Number(f64),
     Address(IpAddr),
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind")]
 enum Tagged {
     Sale { cents: u64 },

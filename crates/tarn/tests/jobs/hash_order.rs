@@ -17,13 +17,13 @@ use tarn::{BatchSize, Context, Data, Job, SelfDescribing, StateContext, Stream, 
 pub type Fixed = BuildHasherDefault<DefaultHasher>;
 
 /// No sample can be made of what this holds.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind")]
 pub enum Tagged<T> {
     Daily { report: T },
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Flat<M> {
     #[serde(flatten)]
     rest: M,
@@ -110,7 +110,7 @@ fn assert_reported(outcome: Result<TestRun, tarn::Error>, words: &str) {
 }
 
 /// Sends it across a `key_by`, into state, into a dead letter, to a table and out, with a replay of each step.
-fn assert_passes_everywhere<T: Data>(make: fn(u8) -> T) {
+fn assert_passes_everywhere<T: Data + PartialEq>(make: fn(u8) -> T) {
     #[derive(Clone, Serialize, Deserialize)]
     struct Row<T> {
         record: T,
@@ -137,7 +137,7 @@ fn whole_maps_and_sets_pass_in_any_order() {
     assert_passes_everywhere(|count| (flat::<BTreeMap<_, _>>(count), flat::<Hashed>(count)));
     assert_passes_everywhere(|count| Tagged::Daily { report: labels::<Hashed>(count) });
 
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     #[serde(tag = "kind")]
     enum Variant {
         Whole(Hashed),
@@ -149,7 +149,7 @@ fn whole_maps_and_sets_pass_in_any_order() {
 fn so_they_do_under_any_of_serdes_attributes() {
     type Set = HashSet<u8>;
 
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     #[serde(tag = "type")]
     struct All {
         #[serde(serialize_with = "plainly")]
@@ -168,18 +168,18 @@ fn so_they_do_under_any_of_serdes_attributes() {
         value: Value,
     }
 
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     struct Inner {
         name: String,
         set: Set,
     }
 
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     enum External {
         Span { from: u8, to: u8 },
     }
 
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     #[serde(tag = "kind")]
     enum Internal {
         Boxed(Box<Inner>),
@@ -189,20 +189,20 @@ fn so_they_do_under_any_of_serdes_attributes() {
         },
     }
 
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     #[serde(tag = "kind", content = "content")]
     enum Adjacent {
         Pair(u8, Set),
         Fields { number: u8, set: Set },
     }
 
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]
     enum Untagged {
         Pair(u8, Box<Inner>),
     }
 
-    #[derive(Clone, Serialize, Deserialize)]
+    #[derive(Clone, PartialEq, Serialize, Deserialize)]
     #[serde(transparent)]
     struct Rows(Vec<BTreeMap<String, Inner>>);
 

@@ -15,6 +15,7 @@ mod hash_keys;
 mod hash_order;
 mod http;
 mod lookups;
+mod lossy_writers;
 mod messages;
 mod mistakes;
 mod outages;

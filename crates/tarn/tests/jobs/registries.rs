@@ -166,11 +166,11 @@ fn a_protobuf_sink_refuses_a_hash_map_whose_order_no_replay_could_repeat() -> Ou
     let registry = SchemaRegistry::new("http://localhost")?;
     let writer = Protobuf::writer(&registry, r#"syntax = "proto3"; message Sale {}"#, "Sale")?;
     let [plain, wrapped, sound] = ["plain", "wrapped", "sound"].map(Job::new);
-    plain.source::<Sale>("read", "in", Protobuf).sink("out", writer.clone());
-    let envelopes = wrapped.source::<Envelope<Hashed>>("read", "in", WithMetadata(Protobuf));
+    plain.source::<Sale>("read", "in", Protobuf::one_type()).sink("out", writer.clone());
+    let envelopes = wrapped.source::<Envelope<Hashed>>("read", "in", WithMetadata(Protobuf::one_type()));
     envelopes.sink("out", WithMetadata(writer.clone()));
     let sort = |it: Hashed, _: &mut tarn::Context<_>| Sorted { labels: it.labels.into_iter().collect() };
-    sound.source("read", "in", Protobuf).map("sort", sort).sink("out", writer);
+    sound.source("read", "in", Protobuf::one_type()).map("sort", sort).sink("out", writer);
 
     for job in [plain, wrapped] {
         let refusal = job.build().err().map(|error| error.to_string()).unwrap_or_default();
@@ -190,5 +190,30 @@ fn faults_do_not_keep_a_denied_id_waiting() -> Outcome {
     run.send("in", None, b"\0\0\0\0\x07\x02");
     run.step_until(|run| run.written("failed") == 1)?;
     assert!(take::<DeadLetter>(&mut run, "failed")[0].reason.contains("no schema with id 7"));
+    Ok(())
+}
+
+#[test]
+fn without_a_registry_each_schema_id_is_read_set_aside_or_stops_the_job_as_the_source_says() -> Outcome {
+    for seed in 0..40 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let ids = Vec::from_iter((0..4).map(|_| random.u8(1..=5)));
+        let (own, rejected) = ([1, 2, random.u8(1..=4)], 5);
+        let job = Job::new("test");
+        job.dead_letters("failed");
+        let format = Protobuf::with_ids(own.map(u32::from)).reject_id(rejected.into());
+        let (read, rejects) = job.source_with_rejects::<Envelope<u64>>("read", "in", WithMetadata(format));
+        read.map("value", |it, _| it.value).sink("out", Json);
+        rejects.sink("rejects", tarn::format::Raw);
+        let mut run = TestRun::new(job, 1)?;
+        ids.iter().for_each(|id| run.send("in", None, &[0, 0, 0, 0, *id, 0, 8, *id]));
+        let failure = run.step().err().map(|failure| failure.to_string());
+        if let Some(id) = ids.iter().find(|id| !own.contains(id) && **id != rejected) {
+            assert!(failure.is_some_and(|it| it.contains(&format!("add {id} to the source's ids"))), "seed {seed}");
+            continue;
+        }
+        let (taken, others): (Vec<_>, Vec<_>) = ids.iter().partition(|id| own.contains(id));
+        assert_eq!((failure, take::<u8>(&mut run, "out"), run.take("rejects").len()), (None, taken, others.len()));
+    }
     Ok(())
 }

@@ -114,6 +114,12 @@ fn it_is_no_difference_whether_a_struct_is_shared_or_owned() -> Outcome {
         Usual(Box<Route>),
     }
 
+    impl PartialEq for Plan {
+        fn eq(&self, other: &Plan) -> bool {
+            serde_json::json!(self) == serde_json::json!(other)
+        }
+    }
+
     static USUAL: LazyLock<Route> = LazyLock::new(|| Route { stops: vec![1, 2] });
     replay_of(|_, kept: &mut Cow<'static, Route>, _| *kept = Cow::Borrowed(&USUAL))?;
     replay_of(|_, kept: &mut SelfDescribing<Option<Plan>>, _| kept.0 = Some(Plan::Usual(USUAL.clone().into())))

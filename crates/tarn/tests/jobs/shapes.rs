@@ -11,7 +11,7 @@ use tarn::{Data, Job, SelfDescribing, Stream, Timed, Watermarks, Windows};
 const SECOND: Duration = Duration::from_secs(1);
 
 macro_rules! data {
-    ($($item:item)*) => {$(#[derive(Clone, Default, Serialize, Deserialize)] $item)*};
+    ($($item:item)*) => {$(#[derive(Clone, Default, PartialEq, Serialize, Deserialize)] $item)*};
 }
 
 data! {
@@ -517,7 +517,7 @@ fn so_it_is_on_records_that_wait() -> Outcome {
     Ok(())
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Credit<const START: u64>(u64);
 
 impl<const START: u64> Default for Credit<START> {

@@ -4,6 +4,7 @@ mod agreement;
 mod indexes;
 mod outline;
 mod reader;
+mod without_registry;
 
 use super::framing::put_id;
 use super::registry::{Definition, Reference, SchemaRegistry};
@@ -14,14 +15,21 @@ use indexes::{encode_path, is_map_entry};
 use outline::outline;
 pub use reader::ProtobufReader;
 use serde::Serialize;
+pub use without_registry::ProtobufWithoutRegistry;
 
 /// One Protobuf message in each value, as Confluent's serializers write it. The records are types that `prost` made.
 ///
 /// A source needs [`Protobuf::reader`], which reads older and newer versions of its type, and refuses any other type.
 /// A sink needs [`Protobuf::writer`]. It refuses a `HashMap`, whose order a replay could not repeat, so use `BTreeMap`.
 ///
-/// By itself, `Protobuf` is the format of a source that cannot reach a registry. It cannot learn the name of a message's
-/// type, so it takes only the first type of a `.proto` file, and takes that for the job's.
+/// A message does not name its type, so a source that cannot reach a registry needs [`Protobuf::with_ids`] or
+/// [`Protobuf::one_type`]. `Protobuf` by itself is no format:
+///
+/// ```compile_fail,E0277
+/// tarn::Job::new("numbers").source::<u64>("read", "in", tarn::format::Protobuf);
+/// ```
+///
+/// A job with a registry at both ends:
 ///
 /// ```
 /// use tarn::Job;

@@ -5,7 +5,7 @@
 use super::Protobuf;
 use super::indexes::{Path, Types, take_path};
 use crate::Error;
-use crate::format::framing::{Framed, unframe};
+use crate::format::framing::Framed;
 use crate::format::schemas::Decoders;
 use crate::format::{Decode, Message, Row, SchemaRegistry, Schemas};
 use serde::de::DeserializeOwned;
@@ -26,30 +26,6 @@ impl Protobuf {
     /// Without a package, the name stands for that type in any package. A message of another type is undecodable.
     pub fn reader(registry: &SchemaRegistry, name: &str) -> ProtobufReader {
         ProtobufReader { registry: registry.clone(), names: vec![name.to_owned()], types: None }
-    }
-
-    /// For a format that has no registry and decodes by other means: the encoded message, if its type is at one of
-    /// `places` in its `.proto` file. The file's first type is at `[0]`, and the second one within that at `[0, 1]`.
-    pub fn body_if_at<'a>(message: Message<'a>, places: &[impl AsRef<[usize]>]) -> Result<&'a [u8], Error> {
-        let Framed { id, body, .. } = unframe(message.payload()?, None)?;
-        match take_path(body) {
-            Some((path, body)) if places.iter().any(|place| *place.as_ref() == *path) => Ok(body),
-            _ => Err(format!(
-                "its message indexes do not say that it is of the job's type (its schema id is {id}); give the source a \
-                 schema registry, as with Protobuf::reader, so that it can go by the type's name"
-            )
-            .into()),
-        }
-    }
-}
-
-impl<T: prost::Message + Default + DeserializeOwned> Decode<T> for Protobuf {
-    fn decode_row(&self, row: Row<'_>) -> Result<T, Error> {
-        row.parse()
-    }
-
-    fn decode(&self, message: Message<'_>) -> Result<T, Error> {
-        Ok(T::decode(Protobuf::body_if_at(message, &[[0]])?)?)
     }
 }
 

@@ -162,7 +162,9 @@ fn indexes_follow_an_id_that_is_in_a_header() {
 
 #[test]
 fn without_a_registry_a_source_takes_only_the_first_type_of_a_file() {
-    let read = |rest: &[u8]| Decode::<Sale>::decode(&Protobuf, Message::new(None, &[&[0, 0, 0, 0, 1], rest].concat()));
+    let read = |rest: &[u8]| {
+        Decode::<Sale>::decode(&Protobuf::one_type(), Message::new(None, &[&[0, 0, 0, 0, 1], rest].concat()))
+    };
     assert_eq!(read(&[0, 8, 2]).unwrap().cents, 1);
     for other in [&[2, 2, 8, 2][..], b"\x22\x044000\x08\x02", b"\x0a\x044000\x08\x02"] {
         assert!(read(other).unwrap_err().to_string().contains("Protobuf::reader"));
@@ -178,18 +180,4 @@ fn any_bytes_are_read_or_refused() {
         let is_read = |header| unframe(input, header).and_then(|framed| reader.check(framed, &types)).is_ok();
         is_read(None) | is_read(Some(input))
     });
-}
-
-mod known_issues {
-    use super::*;
-
-    /// Each file's first type has the same indexes, and only a registry knows what the schema ids stand for.
-    #[test]
-    #[should_panic(expected = "another type is read as the job's")]
-    fn without_a_registry_a_type_from_another_file_is_undecodable() {
-        let read = |id: u8| Decode::<Sale>::decode(&Protobuf, Message::new(None, &[0, 0, 0, 0, id, 0, 8, 2]));
-        let (sale, refund) = (read(1), read(2));
-        assert_eq!(sale.unwrap().cents, 1);
-        assert!(refund.is_err(), "another type is read as the job's");
-    }
 }

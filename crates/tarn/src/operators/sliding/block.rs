@@ -149,6 +149,7 @@ impl<A: Data + Default> Block<A> {
                 index = self.make_span(index, first, last)?;
             }
             fold(self.decode(index)?);
+            self.settle(index)?;
             (first, index) = (self.spans[index].last + 1, index + 1);
         }
         Ok(())
@@ -186,9 +187,14 @@ impl<A: Data + Default> Block<A> {
         self.has_panes || self.spans.is_empty()
     }
 
-    /// The value of the pane for the records that are in just these `windows`, and have this `turn`.
+    /// Has `fold` change the value of the pane for the records that are in just these `windows`, and have this `turn`.
     #[inline]
-    pub fn pane(&mut self, windows: RangeInclusive<u8>, turn: Option<Turn>) -> Result<&mut A> {
+    pub fn fold_into_pane(
+        &mut self,
+        windows: RangeInclusive<u8>,
+        turn: Option<Turn>,
+        fold: impl FnOnce(&mut A),
+    ) -> Result<()> {
         let (first, last) = windows.into_inner();
         self.has_panes = true;
         let place = |span: &Span<A>| (span.last, span.first, span.turn);
@@ -199,7 +205,16 @@ impl<A: Data + Default> Block<A> {
             self.spans.insert(index, Span { first, last, turn, value: Value::Decoded(A::default()) });
             index
         });
-        self.decode(index)
+        fold(self.decode(index)?);
+        self.settle(index)
+    }
+
+    #[inline]
+    fn settle(&mut self, index: usize) -> Result<()> {
+        match &mut self.spans[index].value {
+            Value::Decoded(value) => self.keeper.settle(value),
+            Value::Encoded(_) => Ok(()),
+        }
     }
 
     /// Makes one pane of those whose turns start before the window `open`. They get no more records, and nor can a pane

@@ -110,14 +110,14 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> S
                 let turn = layout.turn(block_us, &records[*record].1);
                 let (record, wants_spot_check, mut sample) = (&records[*record].2, step.wants_spot_check(), None);
                 step.keep_alive();
-                let mut fold = |value: &mut A| {
+                let fold = |value: &mut A| {
                     if wants_spot_check && sample.is_none() {
                         sample = Some(encoded(value));
                     }
                     (self.fold)(value, record);
                 };
                 match self.merge.is_some() && self.block.takes_panes() {
-                    true => fold(self.block.pane(windows.clone(), turn)?),
+                    true => self.block.fold_into_pane(windows.clone(), turn, fold)?,
                     false => self.block.fold_into_each(windows.clone(), fold)?,
                 }
                 if let Some(before) = sample.transpose()? {
