@@ -45,15 +45,17 @@ impl<T: Data> Keeper<T> {
         })
     }
 
-    /// For a value that stays decoded until another record changes it; see [`has_own_reader`].
-    #[inline]
-    pub fn settle(&self, value: &mut T) -> Result<()> {
-        if self.has_own_reader {
-            let mut bytes = Vec::new();
-            encode(value, &mut bytes)?;
-            *value = read_back(value, &bytes)?;
-        }
-        Ok(())
+    /// Whether a value that stays decoded must be [settled](Self::settle) after each record; see [`has_own_reader`].
+    #[inline(always)]
+    pub fn needs_settling(&self) -> bool {
+        self.has_own_reader
+    }
+
+    /// Replaces the value by what would be read back.
+    pub fn settle(value: &mut T) -> Result<()> {
+        let mut bytes = Vec::new();
+        encode(value, &mut bytes)?;
+        read_back(value, &bytes).map(|copy| *value = copy)
     }
 
     /// The value as a standby would have it, and its fingerprint. It lacks the fields that serde skips, for instance.

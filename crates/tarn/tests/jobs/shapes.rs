@@ -29,7 +29,7 @@ data! {
     enum Inserted { #[default] Sale, Void, Refund(u32) }
 
     #[serde(try_from = "String")]
-    #[derive(PartialEq, Eq, PartialOrd, Ord)]
+    #[derive(Eq, PartialOrd, Ord)]
     struct Card(String);
     struct Checked<T> { card: Card, #[serde(alias = "more")] rest: T }
 

@@ -209,12 +209,9 @@ impl<A: Data + Default> Block<A> {
         self.settle(index)
     }
 
-    #[inline]
+    #[inline(always)]
     fn settle(&mut self, index: usize) -> Result<()> {
-        match &mut self.spans[index].value {
-            Value::Decoded(value) => self.keeper.settle(value),
-            Value::Encoded(_) => Ok(()),
-        }
+        if self.keeper.needs_settling() { Keeper::settle(self.decode(index)?) } else { Ok(()) }
     }
 
     /// Makes one pane of those whose turns start before the window `open`. They get no more records, and nor can a pane
