@@ -8,7 +8,9 @@
 
 **Fix.** Reading back also compares the names of structs, the types of numbers, and the variant of whatever a `SelfDescribing` or a collection holds directly.
 
-**Cost.** One addition for each field of a fingerprint. Two variants with the same type in them stay unseen if their enum lies deeper.
-Those make the same calls to any serializer, and the reader never makes the second. `mem::discriminant` needs a sized type, and serde hands over every field as `?Sized`. So only a bound of `PartialEq`, or reading a value's raw memory, could tell.
+**Cost.** One addition for each field of a fingerprint.
 
-**Test.** `an_untagged_variant_that_would_become_another_is_stopped`, in `crates/tarn/tests/jobs/encoding.rs`.
+**Deeper variants.** Two variants with the same type in them stayed unseen if their enum lay deeper, since they make the same calls to any serializer. `SelfDescribing` now [compares each value with its copy](rust-4-a-writer-that-loses-a-part.md#what-samples-cannot-show), which finds them.
+The earlier check remains for a value with a NaN in it, and for a collection's element that has no wrapper. There the deeper variants are still open.
+
+**Tests.** `an_untagged_variant_that_would_become_another_is_stopped`, in `crates/tarn/tests/jobs/encoding.rs`, and `lossy_writers.rs` beside it.
