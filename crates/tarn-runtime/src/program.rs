@@ -191,6 +191,9 @@ pub struct PlannedVertex {
     pub shape: Vertex,
 }
 
+/// What the plan lists for the stage that keeps the names of a lookup's calls.
+pub const CALL_NAMES: &str = "the names of calls";
+
 impl Plan {
     /// The plan without its names.
     pub fn topology(&self) -> Topology {
@@ -229,7 +232,10 @@ impl Plan {
         let is_same_graph = self.vertices.len() == former.vertices.len() && pairs().all(is_placed_alike);
         require(self.name == former.name && is_same_graph, "its sources, tables or key_bys differ")?;
         require(pairs().all(|(new, old)| new.shape.parallelism == old.shape.parallelism), "its parallelism differs")?;
-        require(self.state == former.state && pairs().all(keeps_its_state), "its stages that keep state differ")?;
+        // A job that has stopped at a call with no name must be able to gain the stage that keeps the names.
+        let gains_names = |stage: &String| self.shape(stage, CALL_NAMES).is_some() && !former.state.contains_key(stage);
+        let has_same_state = self.state.iter().filter(|(stage, _)| !gains_names(stage)).eq(&former.state);
+        require(has_same_state && pairs().all(keeps_its_state), "its stages that keep state differ")?;
         require(self.migrations.is_superset(&former.migrations), "it lacks a migration that some values still need")?;
         require(pairs().all(|(new, old)| new.has_lookup == old.has_lookup), "its lookups differ")?;
         require(
@@ -346,6 +352,24 @@ pub struct EventTime {
     pub is_loaded_first: bool,
     /// Whether one of its stages, or a later one, goes by the [read mark](Watermark::read_us).
     pub has_read_mark: bool,
+    /// Whether one of its stages, or a later one, wants a backlog [merged by time](tarn_protocol::Backlog).
+    pub merges_backlogs: bool,
+}
+
+/// Input that has waited this long is a backlog, and no longer live.
+pub const BEHIND_AFTER: Duration = Duration::from_secs(1);
+
+/// What is unread in one of a source task's partitions.
+#[derive(Clone, Copy)]
+pub struct Unread {
+    /// Its number.
+    pub partition: u32,
+    /// Whether its oldest unread message has waited for [`BEHIND_AFTER`].
+    pub has_waited: bool,
+    /// Whether the next step leaves anything that can be read, or may do so.
+    pub has_more: bool,
+    /// Whether its store has yet to answer.
+    pub is_unknown: bool,
 }
 
 /// What a source may read.

@@ -10,8 +10,8 @@ use crate::step::Step;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use tarn_protocol::{Tick, Watermark, Watermarks};
-use tarn_runtime::program::Pace;
+use tarn_protocol::{Backlog, Tick, Watermark, Watermarks};
+use tarn_runtime::program::{Pace, Unread};
 
 /// An operator, which each of its roles refers to.
 pub(crate) type Shared<O> = Rc<RefCell<O>>;
@@ -61,6 +61,8 @@ pub(crate) trait Reading {
 
     fn pace(&mut self, all: &Watermarks) -> Pace;
 
+    fn backlog(&mut self, unread: &[Unread], clock_us: u64) -> Backlog;
+
     /// At the end of a backfill.
     fn set_boundary(&mut self, boundary: Boundary);
 }
@@ -69,11 +71,11 @@ pub(crate) trait Reading {
 pub(crate) trait Calling {
     fn go_live(&mut self);
 
-    fn expect_repeated_calls(&mut self);
+    fn expect_failures(&mut self, may_repeat_calls: bool);
 
-    fn follow_cuts(&mut self, tick: Tick, cut: Tick);
+    fn hold_calls(&mut self, tick: Tick) -> bool;
 
-    fn awaits_cut(&self) -> bool;
+    fn release_calls(&mut self, settled: Tick);
 
     fn has_room(&self) -> bool;
 

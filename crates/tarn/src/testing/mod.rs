@@ -290,6 +290,7 @@ impl TestRun {
         inbox.watermark = news.unwrap_or_default();
         if inbox.share.is_some() {
             inbox.watermark.read_us = if event_time.has_read_mark && held.is_empty() { self.clock_us } else { 0 };
+            inbox.watermark.backlog = tarn_protocol::Backlog::NONE;
         }
         held
     }
@@ -317,6 +318,13 @@ impl TestRun {
     pub fn rows(&mut self) -> Result<u64, Error> {
         self.cut()?;
         Ok(self.tasks.iter().map(Replicated::rows).sum())
+    }
+
+    /// The same without the rows that hold timers, whose number depends on where the cuts fell.
+    #[doc(hidden)]
+    pub fn rows_but_timers(&mut self) -> Result<u64, Error> {
+        self.cut()?;
+        self.tasks.iter_mut().map(Replicated::rows_but_timers).sum()
     }
 
     /// Loses every primary. Each standby takes over, replays the steps since the last cut, and goes on.
