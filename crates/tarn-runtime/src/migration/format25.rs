@@ -1,8 +1,21 @@
 //! Stored formats 24 and 25, where they differ from format 26. Nothing here may change.
 
-use super::format23;
+use super::{format23, format24};
 use serde::Deserialize;
-use tarn_protocol::Version;
+use tarn_protocol::{Epoch, Version};
+
+/// The first half of format 25's control record.
+#[derive(Deserialize)]
+pub(super) struct Assignment {
+    earlier: format24::Assignment,
+    predecessor: (Epoch, Option<Version>),
+}
+
+impl From<Assignment> for tarn_protocol::Assignment {
+    fn from(Assignment { earlier, predecessor }: Assignment) -> Self {
+        Self { predecessor, ..earlier.into() }
+    }
+}
 
 /// The second half of the control record.
 #[derive(Deserialize)]

@@ -65,6 +65,7 @@ fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malfo
         21 => wire::decode::<format21::Assignment<_>>(packed.assignment)?.convert(|(placement, _)| placement),
         22 | 23 => wire::decode::<format23::Assignment>(packed.assignment)?.into(),
         24 => wire::decode::<format24::Assignment>(packed.assignment)?.into(),
+        25 => wire::decode::<format25::Assignment>(packed.assignment)?.into(),
         _ => wire::decode(packed.assignment)?,
     };
     let progress = match packed.format {

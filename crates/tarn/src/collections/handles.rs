@@ -217,12 +217,14 @@ impl Opened<'_> {
     }
 }
 
+/// The maps that the engine fills with its own types, in a job of any language.
+const OWN_MAPS: [&str; 2] = [crate::features::SKETCHES_NAME, crate::call_ids::MAP_NAME];
+
 /// Fails if a job in another language, whose elements are all bytes to Rust, could not read this one.
 pub(crate) fn check_entry(check: &dyn StateCheck, entry: Entry<'_>, key_types: Option<&mut KeyTypes>) -> Result<()> {
     let label = String::from_utf8_lossy(entry.label);
     // The engine has chains of its own.
-    if !matches!(label.split_once(' '), Some(("value" | "list" | "map", name)) if name != crate::features::SKETCHES_NAME)
-    {
+    if !matches!(label.split_once(' '), Some(("value" | "list" | "map", name)) if !OWN_MAPS.contains(&name)) {
         return Ok(());
     }
     check.check_element(Place::Element(&label), &decode::<Bytes>(entry.value)?).map_err(|why| unfit(&label, why))?;
@@ -236,7 +238,7 @@ pub(crate) fn check_map_key(
     key_types: Option<&mut KeyTypes>,
 ) -> Result<KeyType> {
     let label = String::from_utf8_lossy(entry.label);
-    let Some(name) = label.strip_prefix("map ").filter(|name| *name != crate::features::SKETCHES_NAME) else {
+    let Some(name) = label.strip_prefix("map ").filter(|name| !OWN_MAPS.contains(name)) else {
         return Ok(KeyType::Declared);
     };
     let key = decode::<Bytes>(entry.id)?;

@@ -9,8 +9,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::local::packed;
-use tarn_protocol::{TaskId, Watermark, Watermarks};
-use tarn_runtime::program::{Fetched, Legacy, Pace, Plan, Program, Share, Stages, StepInput, StepOutput, TaskSetting};
+use tarn_protocol::{Backlog, TaskId, Watermark, Watermarks};
+use tarn_runtime::program::{
+    Fetched, Legacy, Pace, Plan, Program, Share, Stages, StepInput, StepOutput, TaskSetting, Unread,
+};
 use tarn_state::{Pool, State};
 
 /// What a step made: frames for consumers, and messages for sinks.
@@ -171,7 +173,7 @@ impl Replicated {
         let answers = stages.take_answers();
         self.is_waiting_again &= stages.awaits_answers() && answers.is_empty();
         let timer_is_due = !awaits_loading && stages.next_timer_us().is_some_and(|due_us| due_us <= clock_us);
-        if !inbox.has_records() && !has_news && answers.is_empty() && !timer_is_due {
+        if !inbox.has_records() && !has_news && answers.is_empty() && !timer_is_due && !stages.has_due_records() {
             return Ok(None);
         }
         let step = Logged { clock_us, seed, answers, inbox };
@@ -197,8 +199,21 @@ impl Replicated {
         self.primary.stages.pace(all)
     }
 
+    pub fn backlog(&mut self, unread: Unread, clock_us: u64) -> Backlog {
+        self.primary.stages.backlog(&[unread], clock_us)
+    }
+
     pub fn rows(&self) -> u64 {
         self.primary.state.stats().cached_rows
+    }
+
+    pub fn rows_but_timers(&mut self) -> Result<u64, Error> {
+        let mut keys = std::collections::BTreeSet::new();
+        self.primary.state.scan(|key, _, _| {
+            keys.extend((!key.starts_with(crate::operators::timers::ROW_PREFIX)).then(|| key.to_vec()));
+            Ok::<_, Error>(())
+        })?;
+        Ok(keys.len() as u64)
     }
 
     /// How many steps it has taken since the last cut.

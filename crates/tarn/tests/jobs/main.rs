@@ -1,6 +1,8 @@
 //! Small jobs on the public API, run through cuts and crashes. Every crash demands the same state and output of its replay.
 
+mod backlogs;
 mod call_ids;
+mod call_names;
 mod collections;
 mod counters;
 mod dead_letters;
@@ -15,6 +17,7 @@ mod hash_keys;
 mod hash_order;
 mod http;
 mod lookups;
+mod lossy_writers;
 mod messages;
 mod mistakes;
 mod outages;

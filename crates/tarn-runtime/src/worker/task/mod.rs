@@ -38,7 +38,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::{Limits, Written};
 use tarn_protocol::worker::{Backpressure, Changed, Offer, StepResult, Waits};
-use tarn_protocol::{Reliance, Repairs, Role, TaskId, Tick, VertexId, Watermark};
+use tarn_protocol::{Backlog, Reliance, Repairs, Role, TaskId, Tick, VertexId, Watermark};
 use tarn_state::State;
 use timing::{LastWatermark, Timing};
 use xxhash_rust::xxh3::xxh3_64;
@@ -198,8 +198,6 @@ impl TaskRunner {
             source.iter_mut().for_each(|source| source.keep_read_mark(share));
         }
         stages.restore(&memo.stages, state).map_err(stop_job)?;
-        // Its first cut has all the steps that it inherits.
-        stages.follow_cuts(Tick::start_of(role.since), Tick::ZERO);
         state.end_step();
         let channels = vec![Vec::new(); job.topology.consumers(role.task).len()];
         let primaries = job.topology.task_count() as u32 / job.settings.workers;
@@ -262,9 +260,7 @@ impl TaskRunner {
     }
 
     pub fn go_live(&mut self, may_repeat_calls: bool) {
-        if may_repeat_calls {
-            self.stages.expect_repeated_calls();
-        }
+        self.stages.expect_failures(may_repeat_calls);
         self.is_live = true;
         self.precedence.go_live();
         self.source.iter_mut().for_each(|source| source.go_live(&self.stages.dormant_partitions()));
@@ -277,7 +273,11 @@ impl TaskRunner {
     }
 
     pub fn room_bytes(&self) -> usize {
-        if self.has_room() && !self.must_fire_first() { self.budget.bytes(Instant::now()) } else { 0 }
+        if self.has_room() && !self.stages.has_due_records() && !self.must_fire_first() {
+            self.budget.bytes(Instant::now())
+        } else {
+            0
+        }
     }
 
     /// Whether its stages can take more records.
@@ -315,9 +315,13 @@ impl TaskRunner {
         self.stages.watermark().map(|actual| self.delay.as_ref().map_or(actual, |delay| delay.apply(actual)))
     }
 
+    /// Whether it is a timed source that must not be reported as idle, whatever its last step said. Its readers go on while
+    /// it waits for its turn, so they are asked each time.
     pub fn may_have_woken(&mut self, is_held: bool) -> bool {
         self.has_looked &= !is_held;
-        !self.has_looked && self.timing.as_ref().is_some_and(|(event_time, _)| event_time.idle_after.is_some())
+        let (Some(source), Some((event_time, told))) = (&mut self.source, &self.timing) else { return false };
+        let is_blind = !self.has_looked && event_time.idle_after.is_some();
+        event_time.is_timed_source && (is_blind || source.has_news(told.shares.as_deref().unwrap_or_default()))
     }
 
     pub fn counting(&self) -> &dyn Counting {
@@ -365,24 +369,26 @@ impl TaskRunner {
     }
 
     pub fn awaits_answers(&self) -> bool {
-        self.stages.awaits_answers()
+        self.stages.awaits_answers() || self.stages.is_merging()
     }
 
-    pub fn awaits_cut(&self) -> bool {
-        self.stages.awaits_cut()
+    pub fn asking(&mut self) -> &mut dyn crate::program::Asking {
+        &mut *self.stages
     }
 
     pub fn choose(&mut self, offer: Offer) -> Option<Bytes> {
-        self.stages.follow_cuts(offer.tick, offer.cut);
         self.has_looked = false;
         let Offer { has_frames, frames_wait, lone_frame, mut watermark, watermarks, as_of, is_stopping, .. } = offer;
         let hold =
             self.process.input_hold.lock().filter(|(hold, at)| offer.tick <= hold.last && at.elapsed() < hold.time);
         let is_stopping = is_stopping || hold.is_some();
-        self.precedence.is_stopping = is_stopping;
         self.awaits_loading = watermarks.loaded().unwrap_or(0) < self.stages.awaited_turn();
+        // The records that a merge holds are in flight as frames are.
+        let ends_merge = is_stopping && self.stages.is_merging();
+        let has_input = ends_merge || is_stopping && (has_frames || frames_wait || self.stages.has_answers());
+        self.precedence.note_offer(is_stopping, has_input, self.firable_us());
         let is_timers_turn = !has_frames && self.must_fire_first();
-        let is_for_frames = has_frames || frames_wait && is_timers_turn && self.has_room();
+        let is_for_frames = has_frames || ends_merge || frames_wait && is_timers_turn && self.has_room();
         if hold.is_some_and(|(hold, _)| !hold.takes_answers) && !is_for_frames && self.has_room() {
             return None;
         }
@@ -399,15 +405,21 @@ impl TaskRunner {
         if let Some(source) = self.source.as_ref().filter(|_| self.stages.screens_messages()) {
             source.screen(&mut reads, |message| self.stages.can_decode(message));
         }
-        let now_us = self.process.clock.unix_us();
+        let now_us = if self.precedence.holds_clock { self.clock_us } else { self.process.clock.unix_us() };
         let clock_us =
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);
+        let watermark = self.with_backlog(watermark, &reads, clock_us, ends_merge);
         let (timing, is_news) = self.choose_timing(watermark, as_of, &reads).unzip();
         let now = Instant::now();
         self.has_looked = true;
         let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(now));
-        let has_work = has_frames || releases || is_news == Some(true) || !reads.is_empty() || timer_due;
+        let has_work = has_frames
+            || releases
+            || self.stages.has_due_records()
+            || is_news == Some(true)
+            || !reads.is_empty()
+            || timer_due;
         if !has_work && !self.stages.has_answers() && !self.edits.want_step() {
             return None;
         }
@@ -444,6 +456,28 @@ impl TaskRunner {
             encoded = encoded.and_then(|encoded| postcard::to_extend(&timing, encoded));
         }
         Some(encoded.expect("choices can always be encoded").into_boxed_slice().into())
+    }
+
+    /// Gives the step's watermark its part in the merge of a backlog. To end that, sources count as read to their ends.
+    fn with_backlog(
+        &mut self,
+        heard: Option<Watermark>,
+        reads: &[Read],
+        clock_us: u64,
+        ends_merge: bool,
+    ) -> Option<Watermark> {
+        let Some((_, told)) = self.timing.as_ref().filter(|(it, _)| it.merges_backlogs || ends_merge) else {
+            return heard;
+        };
+        let watermark = heard.unwrap_or(told.watermark);
+        let backlog = match &mut self.source {
+            Some(_) if ends_merge => Backlog::NONE,
+            Some(source) => self.stages.backlog(&source.unread(reads), clock_us),
+            // A source that takes no part is at rest, and will say nothing more.
+            None if ends_merge && !watermark.backlog.is_under_way() => Backlog::NONE,
+            None => watermark.backlog,
+        };
+        Some(Watermark { backlog, ..watermark })
     }
 
     /// Also says whether anything has changed, which is reason enough for a step.
