@@ -44,8 +44,10 @@
 
 #[doc(hidden)]
 pub mod backfill;
+mod backlog;
 mod batched;
 mod branches;
+mod call_ids;
 mod changelog;
 pub mod collections;
 mod context;
@@ -113,7 +115,7 @@ pub use encoding::{Data, SelfDescribing};
 pub use job::{Job, PlanError};
 pub use launch::{NoArguments, main, try_main};
 pub use message_keys::KeyEncoding;
-pub use service::{CallId, Lookup, Outcome, Service};
+pub use service::{CallId, IdUse, Lookup, Outcome, Service};
 pub use serving::{Endpoint, Id};
 pub use sorted::{Accumulator, Rolling, Totals};
 pub use stream::{Stream, Unkeyed};

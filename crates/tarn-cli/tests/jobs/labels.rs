@@ -12,7 +12,7 @@ struct Arguments {}
 
 type Labels = HashMap<String, u32>;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Labelled {
     number: u32,
     #[serde(flatten)]
@@ -28,6 +28,10 @@ impl Service for Sums {
 
     async fn call(&self, labels: &Labels, _: CallId) -> Result<u32, tarn::Error> {
         Ok(labels.values().sum())
+    }
+
+    fn only_reads(&self, _: &Self::Request) -> bool {
+        true
     }
 }
 
