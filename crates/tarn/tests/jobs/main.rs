@@ -1,5 +1,6 @@
 //! Small jobs on the public API, run through cuts and crashes. Every crash demands the same state and output of its replay.
 
+mod backlogs;
 mod call_ids;
 mod call_names;
 mod collections;
@@ -16,6 +17,7 @@ mod hash_keys;
 mod hash_order;
 mod http;
 mod lookups;
+mod lossy_writers;
 mod messages;
 mod mistakes;
 mod outages;
