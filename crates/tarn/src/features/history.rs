@@ -260,7 +260,8 @@ impl History {
     pub fn answer(&mut self, schema: &Schema, time_us: u64, rows: &mut dyn SketchRows) -> Result<FeatureValues> {
         let (mut values, mut sample) = (vec![None; schema.value_count], Sample::default());
         let after = self.buckets.partition_point(|bucket| bucket.middle_us() <= time_us);
-        let clock_us = self.buckets.last().map_or(0, |it| it.last_us).min(self.seen_us);
+        // A late record comes last if it is past the middle of a coarse bucket that has the newest.
+        let clock_us = self.buckets.iter().rev().take(2).map(|it| it.last_us).max().unwrap_or(0).min(self.seen_us);
         let counts = |it: &&Bucket| it.last_us <= time_us || it.is_coarse(schema, clock_us);
         let History { buckets, features, serial, .. } = self;
         for (index, (column, heading)) in schema.columns.iter().zip(features).enumerate() {
@@ -287,6 +288,24 @@ impl History {
         }
         self.withhold_lacking(schema, time_us, &mut values);
         Ok(FeatureValues { names: schema.names.clone(), values })
+    }
+}
+
+#[cfg(test)]
+impl History {
+    /// That of a count called `n`, with `count` records that are `gap_us` apart up to `now_us`, and `each` in a bucket.
+    pub fn of_even_counts(now_us: u64, count: u64, gap_us: u64, each: u64) -> History {
+        let bucket = |index: u64| {
+            let last_us = now_us - index * each * gap_us;
+            Bucket { first_us: last_us - (each - 1) * gap_us, last_us, cells: vec![Cell::Integer(each as i64)] }
+        };
+        let features = vec![Heading { name: "n".into(), meaning: None, unions: Vec::new() }];
+        History {
+            seen_us: now_us,
+            features,
+            buckets: (0..count / each).rev().map(bucket).collect(),
+            ..History::default()
+        }
     }
 }
 
