@@ -573,3 +573,92 @@ These are still weaker:
 | The simulator's whole copies | Unchanged. A simulated task has 18 rows or so, which all change within seconds, so under the trail's limit of a quarter every copy would be whole. The model first needs many rows that never change. `pause-and-count` and `copies.rs` count the bytes of real copies |
 | Seed 370,032 | Unchanged. One seed in a million showed its bug, and each change of the protocol draws the runs anew. `a_rollback_forgets_a_frontier_that_no_reader_saw` holds the case |
 | `heaps.rs` | Its design has gone. It tested the trimming of glibc's heaps, which RocksDB used, and no job keeps its state there now. The campaign's check of P32 has the 12 MiB, for whole workers, but `make test` does not run it |
+
+## With the end of the guesses, since 519d9e4a
+
+Each part begins with its author's account of the changes. Its verdict is that of a second reader, who wrote none of that part.
+
+### Calls
+
+| test | what changed, and why | the author's view |
+| --- | --- | --- |
+| `call_ids.rs`: `a_renamed_stage_changes_no_id_of_its_second_results` (expected failure) | Replaced by `each_name_has_one_id_whatever_way_its_record_takes_and_no_write_without_one_is_made` in `call_names.rs` | The heir must pass, renames every stage, and also demands that the unnamed write is refused |
+| `call_ids.rs`, the rest; every other test `Service` but those of `asks.rs` and Loom | They declare `only_reads` as true | The assertions are unchanged. A write after `flat_map` or state no longer has a derived id, and a read still has the same one. Real-process jobs that had a lookup after state (`saved.rs`, `edited.rs` and others) no longer wait, so the wait is now covered by `test_charges.py`, `test_call_ids.py`, `asks.rs` and Loom |
+| `test_call_ids.py`: the two rollback tests | Their lookups have `id=` | Same assertions. With a name the key cannot change, so `test_charges.py` checks the amount as well, which only the wait keeps |
+| `test_call_ids.py`: `test_nor_does_mending_a_job_that_has_failed` | It must pass. The mend no longer changes the padding | That change made chance choose otherwise. Those steps are now replayed, so it would be refused as a replay that differs. `call_names.rs` covers other padding |
+| `test_call_ids.py`: `test_copies_of_a_savepoints_timer_have_keys_of_their_own` | The lookup is `read_only` | It checks derived ids of timers, which only reads have now. Same assertions |
+| `test_outages.py` | It must pass. The reading branch is gone, and it waits for the output instead of sleeping | Stricter: no other output has the sink commit |
+| `test_conflicts.py`: `..._is_doubted_after_a_crash` and the expected failure of clients-405 | They demanded opposite things of a record sent after a crash. Now it must get its 409 at once. Doubt is tested for a call that the crash cut off, and after an import | The excuse for moved workers is gone from the first test |
+| `test_lookups.py`: `test_a_number_that_was_cut_off_is_asked_for_again` (expected failure) | It pins the contract | It is a contract now |
+| `examples/python/test_rides.py` | A line number in an error | The example grew |
+
+### Endpoints
+
+| test | what changed, and why | the author's view |
+| --- | --- | --- |
+| `requests_that_wait_in_the_store_keep_their_order` (expected failure) | Became `each_key_gets_its_requests_in_the_order_of_the_store_among_retries_and_refusals` | It demands the same order, over 16 seeds with faults and rescales |
+| `either_of_two_recurring_timers_may_answer_…` (expected failure) | Became `each_of_several_recurring_timers_may_answer_…` | The same, for two to four timers |
+| `test_a_retry_is_known_after_an_upgrade_has_made_its_id_a_uuid` (expected failure) | Became `test_an_upgrade_may_change_the_type_of_the_id_unless_either_rewrites_it` | That upgrade is now refused. For each pair of eight types it demands a refusal or the same answer, and says which |
+| `a_request_that_a_stage_keeps_for_a_quarter_of_an_hour_is_scored_once` (expected failure) | Renamed, to say that its caller is silent | Its body is the same |
+| `a_job_whose_time_is_left_ahead_by_a_clock_that_was_wrong_says_so` | Became `a_job_fails_once_the_clocks_that_moved_its_time_have_gone_back_and_a_restart_mends_it` and `clocks_that_only_fall_behind_give_a_warning` | The first demands a failure where a warning would do, under a new leader. The second still demands the warning |
+| The expected failures of second answers, clients-101 and known-115 (two) | Each passes, and asserts what the contract says | They have the same steps. That of clients-101 now also checks the cases after the one at which it used to panic |
+
+### Backlogs
+
+- `a_record_that_comes_after_its_key_was_removed_as_idle_gets_no_value_that_lacks_history` left `known_issues`. It is now seeded, over many keys with faults and rescales, and demands the exact count or, for a late record only, `None`.
+- admin-201's expected failure `a_late_record_counts_only_the_earlier_part_of_such_a_bucket` is replaced by the contract's test, which bounds the error both ways.
+
+### Time
+
+| test | what changed, and why | the author's view |
+| --- | --- | --- |
+| `time_units::made_up_times_that_began_near_zero_...` | The stepping stone is gone, and the job says `made_up_times()` | It leaps from 6 to the present again, as at dd40b911 |
+| The six other tests of `time_units.rs`, and its expected failure | Replaced by `every_day_in_another_unit_is_refused_...` | They pinned the guesses. The new one sends each day from 1974 to 2099 in both units, after stand-ins, crashes and rescales, and demands that all are refused, and that none is with the line |
+| `time_zones::a_day_has_the_records_of_one_date_...`, `examples/fraud/src/tests.rs` | Their jobs say `made_up_times()` | They have times in January 1970. No assertion changed |
+| The tutorial's tests | Real times in place of seconds 70 to 200 | The same window, at another date |
+| `precedence::known_issues::timers_come_first_after_five_stalls_...` | Removed; `jobs/overdue.rs` is its heir | It asked the choice of steps for an order that the stage now keeps in any step. The heir asserts that order itself |
+| `deposed::known_issues::a_quiet_partition_is_still_fetched_...` | Now passes, with other assertions | It asked for any answer within 5 s, and "nothing more" would have been a wrong one. Now a message must be delivered, and the partition must not be called quiet |
+| `test_stopping_timers.py`, `test_idleness.py` | The first gains the shape `timer-first` and a stop of a task that cannot keep up. The second gains record-402 | Stricter. All three fail on 519d9e4a |
+
+### Backfills and starts
+
+- `test_each_record_is_counted_once_or_is_set_aside_if_its_row_was_rounded`: its messages have no keys again. It runs at a parallelism of 1 and 3, with twins and a writer that changes case. Its streams with no id now need a declaration, so they have moved to `test_each_record_with_no_id_is_counted_once_or_is_set_aside_under_until`, also keyless. Both demand the exact fate of every record.
+- `test_one_row_does_not_stand_for_two_equal_records`: the form with no flag expected two dead letters, and now expects the backfill's refusal. The form with `--until` is as it was.
+- `boundary::tests`: `equal_records_that_different_tasks_may_read_are_set_aside` is replaced by `with_neither_an_id_nor_until_every_record_among_the_rows_is_set_aside`, which sets more aside. The sample payments have an id. `a_new_field_..._a_lost_one_is_noticed` is now about a lost id. The four expected failures are gone: they asked for guesses, and the contracts' tests assert "set aside" for the same records. The test of the guess of an id went with that code.
+- `test_a_job_must_catch_up_with_its_shadow_...` (three cases, one an expected failure) is now `test_a_job_is_asked_about_a_gap_...`. It has the names of the case that failed, the original's and the job's own savepoints, and a failed import.
+- `test_other_code_at_the_same_version_...` is no longer an expected failure, and also runs after a stop, and with keys of the same type.
+- `test_forgetting.py`'s backfill has `--no-overlap`, since its rows have no id. It reads only the savepoint's tables.
+- `a_kill_leaves_no_result_no_process_and_no_temporary_file`: its hanging payment shared the id 0 with another row, which is now refused. It has the id 5000.
+
+### Values
+
+- `test_folds.py` is rewritten. Its cases that kept a text or `None`-started value by giving `None` asserted the ambiguity that is now stopped; they are now asserted to stop with the remedy. The others, and the former expected failure, are compared with plain Python in all four kinds of window. Stricter.
+- `test_a_job_can_make_a_tombstone_of_a_message_whose_value_is_null` (fixes-903) now declares `null=`, and runs with both values. The undeclared form is asserted to stop in `test_nulls.py`.
+- `test_known_issues_a_value_of_null_...` passes with `null=tarn.NULL`, and lost its mark.
+- Rust's two expected failures of rust-4 and rust-6 are among the cases of `in_self_describing_just_the_values_that_would_change_are_stopped`. Two new expected failures stand for what is left. The expected failure of inputs-3 became `without_a_registry_each_schema_id_is_read_...`.
+- `it_is_no_difference_whether_a_struct_is_shared_or_owned`: its untagged `Plan` has a handwritten `PartialEq` that goes by the route, since its second variant comes back as its first. With a derived one it is now stopped, as rust-6 demands.
+- `types_with_decoders_of_their_own_...`: its `BinaryHeap`, which has no equality, is in a newtype that has.
+- Other tests only derive `PartialEq`, or say `one_type` or `ids`.
+
+### The console
+
+- `migration/tests.rs`: its helper strips both fields that format 19's progress lacked, not one. The assertions are the same.
+- `python/tests/test_figures.py`: the test that a backlog "counts from the start" after a restart pinned console-21. Its successor requires the true age to within a second at every poll, through a restart, an upgrade and a takeover.
+- `python/tests/test_lag.py` reads `lag_ms` as optional. It waits for the same values.
+- `status/hot_keys.rs`: the unit test of the even split of a queue went with that code. Its successor requires the exact share at three widths.
+- `queryable.rs`: the unit test of parsing moved to `spelling/tests.rs`, with all readings. Bytes that are text are now understood as `"ab"`, not `[97,98]`.
+
+### Adapted reproducers
+
+The reproducers are kept outside the repository. These need a declaration now, and so have adapted copies. Their bugs' pages say so too.
+
+| reproducers | what the copy changes |
+| --- | --- |
+| known-116 | It demands the job's failure and then the true time after a restart, where the original took a warning |
+| known-111, boundary, boundary-twins | Their backfills declare a boundary |
+| rust-4, rust-6, and those that share their program | The types in `SelfDescribing` derive `PartialEq` |
+| rust-15 | Its lookup is `read_only` |
+| The Rust jobs of the groups stores and storm, and the mixed job of the group rust | Their services say `only_reads` |
+| The job of the group stress | It names its write, with `lookup_with_id` |
+
+The copies of the last three rows had been neither compiled nor run when this was written.

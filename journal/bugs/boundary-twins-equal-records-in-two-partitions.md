@@ -18,3 +18,5 @@ A row with no id whose text differs from its record's looks exactly like another
 **Cost.** A stream with no id needs `--until` or `--no-overlap`.
 
 **Tests.** `test_one_row_does_not_stand_for_two_equal_records`, and `test_each_record_with_no_id_is_counted_once_or_is_set_aside_under_until`.
+
+**The reproducer** now runs as an adapted copy, since the original declares no boundary and is refused. The copy gives `--until`, and has one earlier row, so that the backfill has something before the twins.

@@ -13,3 +13,5 @@
 **Cost.** A compacted topic that has only recent changes needs that flag. A table behind a stage with state keeps its backfilled rows.
 
 **Test.** `test_a_compacted_topic_replaces_the_rows_of_a_backfill` in `python/tests/test_tombstones.py`.
+
+**The reproducer** now runs as an adapted copy that gives `--until`, since its rows have no id and a backfill's boundary [must be declared](../declared-boundary.md).

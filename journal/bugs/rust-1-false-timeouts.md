@@ -13,3 +13,5 @@
 **Cost.** If the service hangs, a takeover delays a timeout by up to its length.
 
 **Test.** `a_call_that_has_waited_for_its_turn_gets_its_whole_timeout_after_a_takeover`, in `crates/tarn/tests/jobs/lookups.rs`. It replaces a test that asked for the shortened timeout.
+
+**The reproducer** shares its job's program with [rust-6](rust-6-a-refund-became-a-charge.md)'s, and so needs the adapted copy of that program, which derives `PartialEq`.

@@ -9,3 +9,5 @@
 **Fix.** Such a request gets a `Refusal`, and is not sent. A dead letter's record has those numbers by name, as in Python.
 
 **Test.** `a_body_with_a_number_that_json_lacks_is_not_sent_and_a_dead_letter_names_it`.
+
+**The reproducer** shares its job's program with [rust-6](rust-6-a-refund-became-a-charge.md)'s, and so needs the adapted copy of that program, which derives `PartialEq`.

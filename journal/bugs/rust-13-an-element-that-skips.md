@@ -11,3 +11,5 @@
 **Cost.** In a savepoint, such an element is only in the column `_exact`.
 
 **Test.** `an_element_that_skips_a_field_is_given_names_though_no_sample_does`, in `crates/tarn/tests/jobs/encoding.rs`.
+
+**The reproducer** shares its job's program with [rust-6](rust-6-a-refund-became-a-charge.md)'s, and so needs the adapted copy of that program, which derives `PartialEq`.

@@ -11,3 +11,5 @@
 **Cost.** Pairs' ids change once.
 
 **Test.** `each_pair_of_a_stream_that_is_joined_with_itself_...` in `tarn/tests/jobs/call_ids.rs`.
+
+**The reproducer** needs an adapted copy with `read_only=True`, which keeps the derived ids that it checks. A write after a join of a stream with itself [must now be named](../named-calls.md).

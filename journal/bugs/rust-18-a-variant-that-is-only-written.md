@@ -11,3 +11,5 @@
 **Cost.** An `or` for each variant that is written. The filter has 128 bits, so in a type with dozens of variants in use it can miss one.
 
 **Test.** `a_variant_that_cannot_be_read_is_not_stored`, in `crates/tarn/tests/jobs/encoding.rs`.
+
+**The reproducer** shares its job's program with [rust-6](rust-6-a-refund-became-a-charge.md)'s, and so needs the adapted copy of that program, which derives `PartialEq`.

@@ -62,3 +62,5 @@ A collection's element that is given names unasked has no equality either, so a 
 | Demand it for elements that need names | A stage opens its collections as it runs, so sound jobs would fail after their upgrade |
 
 **Tests.** `a_type_whose_writer_loses_a_part_is_refused`, in `crates/tarn/tests/jobs/encoding.rs`, and all of `lossy_writers.rs` beside it. Its last two are expected to fail.
+
+**The reproducer** no longer compiles as it was. Its adapted copy derives `PartialEq` for the types that it wraps in `SelfDescribing`.

@@ -14,3 +14,5 @@
 The earlier check remains for a value with a NaN in it, and for a collection's element that has no wrapper. There the deeper variants are still open.
 
 **Tests.** `an_untagged_variant_that_would_become_another_is_stopped`, in `crates/tarn/tests/jobs/encoding.rs`, and `lossy_writers.rs` beside it.
+
+**The reproducer** no longer compiles as it was. Its adapted copy derives `PartialEq` for the types that it wraps in `SelfDescribing`.

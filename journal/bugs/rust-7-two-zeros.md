@@ -13,3 +13,5 @@
 **Cost.** Keys with floats take the slower way of keys with hash sets, and an upgrade reads through their stages' rows. A type's own `Eq` is still not consulted.
 
 **Test.** `every_zero_is_one_key_and_so_is_every_nan`, in `crates/tarn/tests/jobs/encoding.rs`.
+
+**The reproducer** shares its job's program with [rust-6](rust-6-a-refund-became-a-charge.md)'s, and so needs the adapted copy of that program, which derives `PartialEq`.

@@ -11,3 +11,5 @@
 **Cost.** A replay no longer checks the order of a real list in such a variant.
 
 **Test.** `a_hash_set_in_a_flattened_variant_survives_a_replay`, in `crates/tarn/tests/jobs/encoding.rs`.
+
+**The reproducer** shares its job's program with [rust-6](rust-6-a-refund-became-a-charge.md)'s, and so needs the adapted copy of that program, which derives `PartialEq`.

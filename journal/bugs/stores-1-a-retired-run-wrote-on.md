@@ -13,3 +13,5 @@
 **Cost.** One open for each former sink, once. Tripped wires stay until a later fresh start. A run whose bookmarks have been deleted by hand cannot be fenced.
 
 **Test.** `a_late_batch_of_a_run_that_has_lost_its_claim_...` in `tarn-connectors/tests/kafka/late.rs` holds a batch in a proxy until the next run has claimed. Also `only_the_latest_run_can_write_...` in `tarn-connectors/tests/kafka/rivals.rs`, which is seeded.
+
+**The reproducer** needs an adapted copy of its Rust job, whose `Service` says `only_reads`, which no longer has a default.

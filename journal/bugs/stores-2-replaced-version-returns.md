@@ -17,3 +17,5 @@ The notes in a rollout's folders stay: to the record, a restarted pod and the ne
 If all processes of a replaced version come back with `--upgrade --downgrade`, `tarn upgrade` goes back to them, since that is the very command for it.
 
 **Tests.** `cli/successors.rs`.
+
+**The reproducer** needs an adapted copy of its Rust job, whose `Service` says `only_reads`, which no longer has a default.

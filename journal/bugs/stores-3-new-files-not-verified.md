@@ -11,3 +11,5 @@
 **Cost.** A stop downloads its new files too.
 
 **Test.** `a_full_scrub_writes_again_each_new_object_that_the_store_confirmed_and_did_not_keep`.
+
+**The reproducer** needs an adapted copy of its Rust job, whose `Service` says `only_reads`, which no longer has a default.

@@ -13,3 +13,5 @@
 **Cost.** Three more calls to the store, which must support conditional writes.
 
 **Test.** `tarn-savepoint/src/export/races.rs` runs three commands, in a seeded order of their calls to the store.
+
+**The reproducer** needs an adapted copy of its Rust job, whose `Service` says `only_reads`, which no longer has a default.

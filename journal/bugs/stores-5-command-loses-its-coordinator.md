@@ -13,3 +13,5 @@
 **Cost.** None. Behind a proxy, a tunnel or another name a command keeps to its `--url`, since the other addresses may lead elsewhere.
 
 **Test.** `a_command_goes_on_at_another_coordinator_when_the_one_that_it_was_given_dies`.
+
+**The reproducer** needs an adapted copy of its Rust job, whose `Service` says `only_reads`, which no longer has a default.

@@ -12,3 +12,5 @@ For the time that neither covers it goes by the output's claim, whose sinks coun
 **Cost and limits.** A second move from one URL needs `--go-back`. So does a move after an upgrade, if the old run's backups are out of reach.
 
 **Tests.** The first two tests of `cli/beginnings.rs` keep every consent in a job's command through restarts, an upgrade, a renewed savepoint and two losses of the control store, in a seeded order.
+
+**The reproducer** needs an adapted copy of its Rust job, whose `Service` says `only_reads`, which no longer has a default.

@@ -12,3 +12,5 @@ Repeating uploads for ever was rejected, since wrong credentials look the same, 
 **Cost and limits.** A longer outage loses the import's work so far. `tarn run` and `import-share` exit with the error.
 
 **Tests.** `an_import_outlasts_an_outage_of_the_store_and_needs_its_settings_only_at_the_coordinator`.
+
+**The reproducer** needs an adapted copy of its Rust job, whose `Service` says `only_reads`, which no longer has a default.

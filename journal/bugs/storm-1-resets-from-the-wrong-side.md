@@ -28,3 +28,5 @@ Six kills of one of four hosts cost 0.34 to 0.78 s before and 0.16 to 0.61 s aft
 **A mistake on the way (fixes-501),** found by the test of this fix. One crash waited for its silence if all survivors were in one other zone, even the larger. Such a zone would win any cut, so it now needs no other witness.
 
 **Test.** The simulator's `resets.rs`.
+
+**The reproducer** needs an adapted copy whose `Service` says `only_reads`, which no longer has a default. So does that of storm-2.
