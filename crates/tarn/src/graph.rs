@@ -111,6 +111,8 @@ pub(crate) struct Vertex {
     pub reads_watermark: bool,
     /// Whether it has one that holds each record until the watermark passes it.
     pub sorts: bool,
+    /// Whether what such a stage gives goes on to `features`, whose [merge](crate::backlog) must then wait for it.
+    pub sorts_for_features: bool,
     /// Whether it has `features` that go by their records' times, for which [backlogs](crate::backlog) are merged.
     pub wants_order: bool,
     /// For a source whose records come to those unchanged, their times there.

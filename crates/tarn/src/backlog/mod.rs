@@ -103,6 +103,11 @@ impl<T: Data, K: Data> Stream<T, K> {
         let graph = &mut *self.graph.borrow_mut();
         let feed = self.flow.place(graph);
         graph.vertices[feed.port.vertex.0].wants_order = true;
+        for port in graph.ports.up_to(feed.port.number) {
+            if let Some(vertex) = graph.ports.after_watermark.get(&port).map(|it| &mut graph.vertices[it.0]) {
+                vertex.sorts_for_features = vertex.sorts;
+            }
+        }
         let time_of: AnyTimeOf = Arc::new(move |record| time_us_of(record.downcast_ref()?));
         for source in graph.ports.sources_of(&[feed], |port| graph.ports.may_change_records(*port)) {
             graph.vertices[source.0].later_time_of.get_or_insert_with(|| time_of.clone());

@@ -84,7 +84,7 @@ pub(crate) struct Task {
     /// That of its output, if a later vertex waits for it.
     watermark: Option<Watermark>,
     /// Whether it has a stage that holds each record until the watermark passes it.
-    sorts: bool,
+    sorts_for_features: bool,
     /// How many records it has taken in since the job was reshaped.
     records: u64,
     /// If they come with keys.
@@ -193,7 +193,7 @@ impl Task {
                 merges_backlogs: graph.leads_to_features(wiring.setting.vertex),
             }),
             watermark: is_awaited.then(Watermark::default),
-            sorts: vertex.sorts,
+            sorts_for_features: vertex.sorts_for_features,
             records: 0,
             key_sample: vertex.spell_key.map(|_| KeySample::new(salt, vertex.has_unkeyed_input)),
             key_types: RefCell::default(),
@@ -340,13 +340,18 @@ impl Stages for Task {
             key_types.watching_maps(|| self.circuit.run(&mut self.members, &mut step))
         });
         outcome.map_err(|fault| fault.in_stage(step.stage()))?;
-        let backlog = step.input.watermark.backlog;
+        let Watermark { backlog, time_us: told_us, .. } = step.input.watermark;
         self.records += output.records;
         self.watermark =
             self.watermark.and_then(|_| self.members.iter().map(|member| member.watermark).reduce(Watermark::lower));
+        // A sort gives its records later than it takes them. But those that the whole backlog has not made due wait for live
+        // input, and a merge must not.
+        let has_due = || self.operators().any(|it| it.next_event_timer_us().is_some_and(|due_us| due_us <= told_us));
+        let is_sorting = self.sorts_for_features
+            && backlog.is_under_way()
+            && (backlog.unread_us < Backlog::ALL_READ_US || has_due());
         if let Some(watermark) = &mut self.watermark {
-            // A sort gives its records later than it takes them.
-            let sorted_us = if self.sorts && backlog.is_under_way() { watermark.time_us.max(1) } else { u64::MAX };
+            let sorted_us = if is_sorting { watermark.time_us.max(1) } else { u64::MAX };
             watermark.backlog = Backlog { unread_us: backlog.unread_us.min(sorted_us), ..backlog };
         }
         for (member, station) in self.members.iter_mut().zip(stations).filter(|(member, _)| member.is_stage()) {

@@ -104,8 +104,7 @@ fn a_backlog_gets_the_features_that_it_would_have_had_live() -> Outcome {
             ];
             wrong += usize::from(it.card < 200 && counts != queried.map(Some));
         }
-        // Of a partition's last two records, nothing says which has the mistaken time.
-        assert!(wrong <= if seed % 2 == 1 { payments.len() / 200 } else { 0 }, "seed {seed}: {wrong} are wrong");
+        assert_eq!(wrong, 0, "seed {seed}");
         let late = if is_timed { take::<Payment>(&mut run, "late") } else { Vec::new() };
         assert!(late.iter().all(|it| it.card == 200), "seed {seed}: the watermark has passed a record that was held");
     }
@@ -134,5 +133,34 @@ fn a_live_record_waits_for_no_other_partition_and_a_merge_leaves_no_rows() -> Ou
     pay(&mut run, 0);
     run.step()?;
     assert_eq!(run.written("out"), 22);
+    Ok(())
+}
+
+#[test]
+fn a_record_that_is_not_sorted_does_not_wait_for_the_watermark_of_a_sort() -> Outcome {
+    for seed in 0..8 {
+        let (job, feeds_features) = (Job::new("payments"), seed % 2 == 1);
+        let read = |name| job.timed_source::<Payment>(name, name, Json, Watermarks::lagging(Duration::from_secs(3600)));
+        let cards = read("here").key_by(|it| it.card);
+        let (sorted, _) = cards.clone().sort_by_time("sort", |it| it.id);
+        let mut shops = cards.key_by(|it| it.shop);
+        match feeds_features {
+            true => shops = shops.union(sorted.filter("none", |_, _| false).key_by(|it| it.shop)),
+            false => sorted.sink("sorted", Json),
+        }
+        shops.features("shop", counted(|it: &Payment| it.at_us)).map("show", |it, _| it.record).sink("out", Json);
+        let mut run = TestRun::with_faults(job, 3, seed)?;
+        for id in 0..200 {
+            let at_us = run.now_us() - u64::from(200 - id) * MINUTE_US;
+            let payment = Payment { id: id.into(), till: id % 7, card: id % 11, shop: id % 13, at_us };
+            run.send("here", Some(&[payment.till]), &serde_json::to_vec(&payment)?);
+        }
+        run.advance(Duration::from_secs(2));
+        for _ in 0..300 {
+            run.step_unevenly()?;
+            run.advance(Duration::from_millis(10));
+        }
+        assert_eq!(run.written("out"), 200, "seed {seed}");
+    }
     Ok(())
 }
