@@ -62,12 +62,25 @@ class KeyReader:
         # An erasure may have a hundred thousand keys.
         self._hints_of = functools.cache(self._find_hints)
         self._classes_for = functools.cache(self._find_classes)
+        # It reads each for one stage after another, and most stages have the same hints.
+        self._model_of = functools.cache(self._find_model)
+        self._readings_of = functools.lru_cache(maxsize=16)(self._find_readings)
+        self._models: list[str] = []
 
     def are_text(self, stage: str) -> bool:
         return all(cls and issubclass(cls, (str, bytes)) for cls, _ in self._hints_of(stage))
 
     def read(self, stage: str, given: str) -> list[tuple[object, str, str, bool]]:
         """Each key with its JSON, the name of its type and whether it is plain. The order is the same in every process."""
+        return self._readings_of(self._model_of(stage), given)
+
+    def _find_model(self, stage: str) -> str:
+        """The first stage that was read with the same hints. Unions are equal in any order, which their text is not."""
+        self._models.append(stage)
+        own = self._hints_of(stage)
+        return next(it for it in self._models if (hints := self._hints_of(it)) == own and repr(hints) == repr(own))
+
+    def _find_readings(self, stage: str, given: str) -> list[tuple[object, str, str, bool]]:
         plain, hints = _load(given), self._hints_of(stage)
         readings = [it for cls, hint in hints for it in self._read_whole(plain, cls, hint)]
         if plain is None or type(plain) is int or (isinstance(plain, str) and plain.isdecimal()):

@@ -3,6 +3,7 @@
 import json
 import runpy
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -67,3 +68,16 @@ def test_a_card_that_may_be_text_or_a_number_is_found_and_erased_by_its_digits(t
         said = job.tarn("erase", "--key=4000", "--key=1", "--all-stages", "--state-only")
         assert 'erased "4000" from ["card"]' in said and 'erased "1" from ["authorise-admit"' in said
         assert count() == 0
+
+
+def test_the_leader_goes_on_leading_while_it_reads_the_keys_of_an_erasure(tmp_path: Path) -> None:
+    with ThreadPoolExecutor() as pool, Launcher(tmp_path, JOBS / "slow_keys.py", flags=FLAGS) as job:
+        job.await_protection()
+        job.send("in", 1)
+        job.lines("out", 1)
+        erasure = pool.submit(job.tarn, "erase", "--key=GOLD", "--stages=tier", "--state-only")
+        wait_for((tmp_path / "reading").exists)
+        job.tarn("checkpoint")
+        assert not erasure.done()
+        (tmp_path / "go").touch()
+        assert 'erased "gold" from ["tier"]' in erasure.result()

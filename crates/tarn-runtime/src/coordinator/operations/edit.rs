@@ -9,24 +9,29 @@ use crate::coordinator::{Note, Process, Reply};
 use crate::edit::{Change, Edit, EditError, EditId, EditRequest, EraseRequest, Errand, Prepared, Standing};
 use crate::net::{self, Purpose};
 use crate::status::Answer;
+use crate::threads::die;
 use axum::http::StatusCode;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tarn_connectors::partition_of;
 use tarn_protocol::{Member, Record, Role, TaskId, Tick};
 use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(50);
 /// A worker that is paused takes connections and says nothing.
 const WORKER_PATIENCE: Duration = Duration::from_secs(3);
 /// How long an outcome is kept. After that the tasks' receipts give it again.
 const OUTCOME_KEPT: Duration = Duration::from_secs(60);
+/// How long one answer waits for a check, and for how long after that the caller may ask again.
+const CHECK_PATIENCE: Duration = Duration::from_secs(8);
+const CHECK_KEPT: Duration = Duration::from_secs(10);
 /// Each task keeps its part of a request in one row.
 const REQUEST_BYTES_MAX: usize = 1 << 20;
 /// How many keys or disks an answer names.
@@ -37,9 +42,13 @@ pub(super) type Refusal = (StatusCode, String);
 /// By stage, the keys that had anything to change.
 type Found = BTreeMap<String, BTreeSet<Vec<u8>>>;
 
-/// The latest news of each edit that this coordinator is seeing through.
 #[derive(Default)]
-pub(crate) struct Edits(Mutex<BTreeMap<EditId, Outcome>>);
+pub(crate) struct Edits {
+    /// The latest of each edit that this coordinator is seeing through.
+    news: Mutex<BTreeMap<EditId, Outcome>>,
+    /// Those whose callers have been told to ask again, and when, by the hash of the request.
+    checks: Mutex<BTreeMap<u64, (Instant, JoinHandle<Outcome>)>>,
+}
 
 /// One edit on its way.
 pub(super) struct Course {
@@ -54,48 +63,77 @@ pub(crate) async fn answer(process: &Arc<Process>, request: EditRequest, query: 
         let why = format!("the edit has {} bytes, and may have {REQUEST_BYTES_MAX} at most; split it", text.len());
         return Err((StatusCode::PAYLOAD_TOO_LARGE, why));
     }
-    let prepare = || {
-        process.job.program.prepare_edit(&request).map_err(|error| match error {
-            EditError::Unknown(_) => (StatusCode::NOT_FOUND, error.to_string()),
-            EditError::Invalid(_) => (StatusCode::BAD_REQUEST, error.to_string()),
-        })
-    };
-    let Some(query) = query else {
-        let (prepared, record) = (prepare()?, process.led.borrow().clone().ok_or_else(deposed)?);
-        if record.progress.has_ended() {
-            let why = "the job has stopped or failed, so nothing was changed; run it again first";
-            return Err((StatusCode::CONFLICT, why.into()));
-        }
-        let id = EditId { run: run_of(&record), cut: record.progress.cut, nonce: rand::random() };
-        Course { process: process.clone(), id }.check_size(&prepared)?;
-        // The edit itself changes which keys have state, so the ticket says which reading it was found to mean.
-        let (path, reading) = match request {
-            EditRequest::Set(_) => ("state/set", meaning::of_setting(process, &prepared[0]).await?),
-            EditRequest::Erase(_) => {
-                for of_stage in &prepared {
-                    meaning::check_erasure(process, of_stage).await?;
-                }
-                ("erase", 0)
-            }
-        };
-        let again = Some(format!("/admin/{path}?ticket={:x}_{}_{:x}_{reading}", id.run, id.cut, id.nonce));
-        return Ok(Answer { done: false, message: "the edit fits the job".into(), again });
-    };
-    let unknown = || (StatusCode::BAD_REQUEST, format!("{query:?} is not from an earlier answer; leave it out"));
-    let (ticket, reading) = parse_ticket(query).ok_or_else(unknown)?;
+    let Some(query) = query else { return await_check(process, request, xxh3_64(&text)).await };
+    let (ticket, reading) = parse_ticket(query).ok_or_else(unknown_ticket)?;
     // A ticket that is shown with another body must not be told that this one is done.
     let id = EditId { nonce: xxh3_64_with_seed(&text, ticket.nonce), ..ticket };
-    let mut edits = process.edits.0.lock();
-    if let Some(news) = edits.get(&id) {
-        return news.clone();
+    let begin = || {
+        tokio::spawn(Course { process: process.clone(), id }.see_through(request, reading));
+        super::admin::under_way("handing the edit to the tasks")
+    };
+    process.edits.news.lock().entry(id).or_insert_with(begin).clone()
+}
+
+/// A long list of keys takes longer to check than a caller waits for one answer. So the check goes on, and the caller asks again.
+async fn await_check(process: &Arc<Process>, request: EditRequest, hash: u64) -> Outcome {
+    let (checks, again) = (&process.edits.checks, Some(path_of(&request).to_owned()));
+    checks.lock().retain(|_, (asked_at, _)| asked_at.elapsed() < CHECK_KEPT);
+    let begun = checks.lock().remove(&hash).map(|(_, checking)| checking);
+    let mut checking = begun.unwrap_or_else(|| tokio::spawn(check(process.clone(), request)));
+    match timeout(CHECK_PATIENCE, &mut checking).await {
+        Ok(outcome) => outcome.unwrap_or_else(|panic| die(panic)),
+        Err(_) => {
+            checks.lock().insert(hash, (Instant::now(), checking));
+            Ok(Answer { done: false, message: "checking the edit".into(), again })
+        }
     }
-    let mut prepared = prepare()?;
-    if let (EditRequest::Set(_), [Prepared { change, given, .. }]) = (&request, &mut prepared[..]) {
-        let meant = given[0].1.get(reading).ok_or_else(unknown)?.clone();
-        (change.keys, given[0].1) = ([meant.key.clone()].into(), vec![meant]);
+}
+
+/// Gives a ticket, if the edit fits the job.
+async fn check(process: Arc<Process>, request: EditRequest) -> Outcome {
+    let (request, prepared) = prepare(&process, request).await?;
+    let record = process.led.borrow().clone().ok_or_else(deposed)?;
+    if record.progress.has_ended() {
+        let why = "the job has stopped or failed, so nothing was changed; run it again first";
+        return Err((StatusCode::CONFLICT, why.into()));
     }
-    tokio::spawn(Course { process: process.clone(), id }.see_through(request, prepared));
-    edits.entry(id).or_insert(super::admin::under_way("handing the edit to the tasks")).clone()
+    let id = EditId { run: run_of(&record), cut: record.progress.cut, nonce: rand::random() };
+    let course = Course { process: process.clone(), id };
+    let prepared = aside(move || course.check_size(&prepared).map(|()| prepared)).await?;
+    // The edit itself changes which keys have state, so the ticket says which reading it was found to mean.
+    let reading = match request {
+        EditRequest::Set(_) => meaning::of_setting(&process, &prepared[0]).await?,
+        EditRequest::Erase(_) => {
+            for of_stage in &prepared {
+                meaning::check_erasure(&process, of_stage).await?;
+            }
+            0
+        }
+    };
+    let again = Some(format!("{}?ticket={:x}_{}_{:x}_{reading}", path_of(&request), id.run, id.cut, id.nonce));
+    Ok(Answer { done: false, message: "the edit fits the job".into(), again })
+}
+
+async fn prepare(process: &Arc<Process>, request: EditRequest) -> Result<(EditRequest, Vec<Prepared>), Refusal> {
+    let process = process.clone();
+    let prepared = aside(move || process.job.program.prepare_edit(&request).map(|prepared| (request, prepared)));
+    prepared.await.map_err(|error| match error {
+        EditError::Unknown(_) => (StatusCode::NOT_FOUND, error.to_string()),
+        EditError::Invalid(_) => (StatusCode::BAD_REQUEST, error.to_string()),
+    })
+}
+
+/// For work on each of an edit's keys. On the coordinator's one thread, it could take so long that the lead is lost.
+async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.unwrap_or_else(|panic| die(panic))
+}
+
+fn path_of(request: &EditRequest) -> &'static str {
+    if let EditRequest::Set(_) = request { "/admin/state/set" } else { "/admin/erase" }
+}
+
+fn unknown_ticket() -> Refusal {
+    (StatusCode::BAD_REQUEST, "the ticket is not from an earlier answer; leave it out".into())
 }
 
 fn parse_ticket(query: &str) -> Option<(EditId, usize)> {
@@ -161,17 +199,24 @@ pub(super) fn primaries(record: &Record, tasks: impl Iterator<Item = TaskId>) ->
 }
 
 impl Course {
-    async fn see_through(self, request: EditRequest, prepared: Vec<Prepared>) {
-        let outcome = self.carry_out(request, prepared).await;
+    async fn see_through(self, request: EditRequest, reading: usize) {
+        let outcome = self.carry_out(request, reading).await;
         if !matches!(outcome, Err((StatusCode::SERVICE_UNAVAILABLE, _))) {
-            self.process.edits.0.lock().insert(self.id, outcome);
+            self.process.edits.news.lock().insert(self.id, outcome);
             sleep(OUTCOME_KEPT).await;
         }
-        self.process.edits.0.lock().remove(&self.id);
+        self.process.edits.news.lock().remove(&self.id);
     }
 
-    async fn carry_out(&self, request: EditRequest, prepared: Vec<Prepared>) -> Outcome {
-        let found = self.make(&self.by_task(&prepared)).await?;
+    async fn carry_out(&self, request: EditRequest, reading: usize) -> Outcome {
+        let (request, mut prepared) = prepare(&self.process, request).await?;
+        if let (EditRequest::Set(_), [Prepared { change, given, .. }]) = (&request, &mut prepared[..]) {
+            let meant = given[0].1.get(reading).ok_or_else(unknown_ticket)?.clone();
+            (change.keys, given[0].1) = ([meant.key.clone()].into(), vec![meant]);
+        }
+        let course = Course { process: self.process.clone(), id: self.id };
+        let (edits, prepared) = aside(move || (course.by_task(&prepared), prepared)).await;
+        let found = self.make(&edits).await?;
         let stages = prepared.iter().map(|it| &it.change.stage);
         // No key and no value, since nothing erases a log.
         tracing::info!("an operator has edited the state of {:?}", Vec::from_iter(stages));
@@ -185,7 +230,7 @@ impl Course {
                 done(format!("done: set {words}"))
             };
         };
-        let erased = describe_erasure(&prepared, &found);
+        let erased = aside(move || describe_erasure(&prepared, &found)).await;
         if state_only {
             return done(format!("done: {erased}; the files keep old rows until an erasure rewrites them"));
         }
@@ -264,7 +309,7 @@ impl Course {
     }
 
     pub fn tell(&self, news: impl Into<String>) {
-        self.process.edits.0.lock().insert(self.id, super::admin::under_way(news));
+        self.process.edits.news.lock().insert(self.id, super::admin::under_way(news));
     }
 
     /// The record a moment from now, if the edit can still go on.
