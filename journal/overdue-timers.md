@@ -42,5 +42,9 @@ So once input has waited for timers in a stop and must still pass some, the task
 To hold the clock from the start of any wait would be simpler, but would give a stale time to jobs that are not overloaded. To hold it until the stop has ended would let a late answer pass timers that are overdue by the real clock.
 
 **What is left.** Outside a stop, such timers starve their task's input as before. Records that do not wait, which are those of an earlier stage's timers, and answers while a timer before their lookup is due, make that task's steps ever longer.
+With 24 keys whose timers took 1.44 times their period, and an earlier stage that gave each key a record every 200 ms, steps took 0.9 s after 25 s. The earlier stage's timers had given 160 records, and none had passed a timer.
+519d9e4a gave 2,970 in steps of 10 ms, of which 2,898 passed one. A stop took 2.1 s against 1.4 s. The budget falls to one timer a step, so a step is as long as one key's chain.
+The same records can meet the limit of 4,194,304 after an outage, as they would with a timer every 10 ms and a job that was down for 12 hours. That is by reading the code.
+A cure would have the earlier stage wait while the later one catches up with a clock that stands. It is not built, since `cx.now()` would be stale in every backlog of timers.
 
-**Tests.** `crates/tarn/tests/jobs/overdue.rs`, the model in `operators/timers/tests.rs`, and `python/tests/test_stopping_timers.py`.
+**Tests.** `crates/tarn/tests/jobs/overdue.rs`, the model in `operators/timers/tests.rs`, `python/tests/test_overdue_timers.py` and `python/tests/test_stopping_timers.py`.

@@ -11,13 +11,14 @@
 | way | chosen by | stops at |
 | --- | --- | --- |
 | In place | A start that can be changed in place | A new object |
-| New value | Any other start, or a return hint that is the value's class | `None`, unless the value was `None` or the call has changed it |
+| New value | Any other start, or a return hint that rules out `None` | `None`, unless the value was `None` or the call has changed it |
 | Any value | `returns=True` | `None` from a call that has changed the value in place |
 
 A merge of changeable values may give either, since without `returns=True` no such value is ever `None`.
 
 The first plan had neither the hint nor the two exceptions. It stopped `def add(old: Sums, it) -> Sums`, which has already said what it does, and a fold that only marks a window with `None`.
-It also made a new wrong answer. Someone who adds `returns=True` for the fold's sake, and leaves a merge that ends with `earlier.extend(later)`, would have got windows of `None`.
+The hint then had to be just the value's class, which still stopped `-> Self`, `-> Sequence[int]`, `-> dict` for a `Counter`, and any fold with a parameter whose type is imported only for type checking.
+The first plan also made a new wrong answer. Someone who adds `returns=True` for the fold's sake, and leaves a merge that ends with `earlier.extend(later)`, would have got windows of `None`.
 
 | other cure | what it breaks |
 | --- | --- |

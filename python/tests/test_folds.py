@@ -1,15 +1,19 @@
 """A fold's result has one meaning. The job gives what plain Python would, or stops and says what to write."""
 
+import collections
 import dataclasses
 import random
-from collections.abc import Callable
-from typing import Any
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, Annotated, Any, Self
 
 import numpy
 import pytest
 import tarn
 from known_issues import running
 from tarn.testing import JobFailed
+
+if TYPE_CHECKING:
+    from numbers import Integral
 
 START_US = 1_700_000_040_000_000
 STAGES = ["tumbling", "sliding", "panes", "sessions"]
@@ -39,6 +43,9 @@ def folded(stage: str, fold: Any, merge: Any, coupons: list[Any], **options: Any
 
 class Sums(tarn.Record):
     total: int = 0
+
+    def plus(self, number: int) -> Self:
+        return type(self)(self.total + number)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -76,6 +83,23 @@ def lazily(old: Any, new: Any) -> Any:
     return [new] if old is None else old.append(new)
 
 
+def longer(old: Sequence[int], number: int) -> Annotated[Sequence[int], "in order"]:
+    return [*old, number]
+
+
+def counted(old: collections.Counter[int], number: int) -> dict[int, int]:
+    return old + collections.Counter([number])
+
+
+def longer_by_unknown(old: "list[Integral]", number: "Integral") -> "list[Integral]":
+    return [*old, number]
+
+
+def append_unknown(old: "list[Integral]", number: "Integral") -> "None":
+    if number:
+        old.append(number)
+
+
 # The start, the fold, the merge, and whether it says `returns`.
 SOUND: list[tuple[Callable[[], Any], Any, Any, bool]] = [
     (int, plus, plus, False),
@@ -91,6 +115,11 @@ SOUND: list[tuple[Callable[[], Any], Any, Any, bool]] = [
     (lambda: numpy.zeros(2), lambda old, it: numpy.add(old, it, out=old), plus, False),
     (Sums, add_to, merge_sums, False),
     (Sums, added, merge_sums, False),
+    (Sums, Sums.plus, merge_sums, False),
+    (list, longer, plus, False),
+    (collections.Counter, counted, plus, False),
+    (list, longer_by_unknown, plus, False),
+    (list, append_unknown, plus, False),
     (Sums, add_and_give, merge_sums, False),
     (str, lambda _, it: it or None, lambda _, later: later, True),
     (list, lambda _, it: [it] if it else None, lambda _, later: later, True),
@@ -128,6 +157,14 @@ def test_a_result_that_could_mean_two_things_stops_the_job(
 ) -> None:
     with pytest.raises(JobFailed, match=f"its fold .*{remedy}"):
         folded(stage, fold, plus, [[1], None], initial=initial, returns=returns)
+
+
+@pytest.mark.parametrize(
+    "fold", [lambda old, it: it if old is None else None, lambda old, it: old.update({it: 1}) if old else {it: 1}]
+)
+def test_so_does_a_none_that_leaves_a_value_which_began_as_none_unchanged(fold: Any) -> None:
+    with pytest.raises(JobFailed, match=r"its fold .*return the old value to keep it"):
+        folded("tumbling", fold, None, ["a", "a"], initial=lambda: None)
 
 
 @pytest.mark.parametrize(
