@@ -7,9 +7,9 @@ use anyhow::Result;
 use std::collections::BTreeMap;
 use std::path::Path;
 use tarn::backfill::wire::{Request, SourceKind};
+use tarn_plan::release::Release;
+use tarn_plan::savepoint::{Backfilled, Input, Origin, Pinned};
 use tarn_protocol::{Epoch, Tick};
-use tarn_runtime::Release;
-use tarn_runtime::savepoint::{Backfilled, Input, Origin, Pinned};
 use tarn_savepoint::{Checkpoint, Draft, Resources};
 
 const TICK: Tick = Tick { epoch: Epoch(1), span: 1, beat: 0 };

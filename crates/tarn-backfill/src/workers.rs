@@ -10,16 +10,16 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command};
 use tarn::backfill::wire::{Link, Profile, Request, Setup};
-use tarn_runtime::Release;
-use tarn_runtime::program::Plan;
+use tarn_plan::program::Plan;
+use tarn_plan::release::Release;
 
 pub(crate) struct Workers {
     pub all: Vec<Worker>,
     pub profile: Profile,
     pub plan: Plan,
-    /// See [`Origin::state`](tarn_runtime::savepoint::Origin::state).
+    /// See [`Origin::state`](tarn_plan::savepoint::Origin::state).
     pub state: serde_json::Value,
-    /// See [`Origin::own_code`](tarn_runtime::savepoint::Origin::own_code).
+    /// See [`Origin::own_code`](tarn_plan::savepoint::Origin::own_code).
     pub own_code: Option<u32>,
     pub instance: u64,
 }

@@ -2,7 +2,7 @@
 
 use crate::misfit::Misfit;
 use crate::types::{Type, put_length, put_sized, take_array, take_length, take_sized, with_length};
-use tarn_runtime::python_values::split_repeats;
+use tarn_plan::python_values::split_repeats;
 
 /// Plain values are made only here and by [`columns`](crate::columns), both by their type.
 pub const WELL_FORMED: &str = "a plain value has its type";

@@ -4,7 +4,7 @@ use crate::{Layout, RowReader, RowWriter};
 use arrow_array::Array;
 use serde_json::{Value, json};
 use tarn_fuzz::Fuzz;
-use tarn_runtime::python_values::*;
+use tarn_plan::python_values::*;
 
 /// An input counts as accepted if the columns alone hold it.
 fn fuzz_cell(fuzz: Fuzz, framing: &str, stored: Value) {

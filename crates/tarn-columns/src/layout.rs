@@ -13,9 +13,9 @@ use arrow_array::{ArrayRef, RecordBatch, StructArray, make_array, new_null_array
 use arrow_schema::{DataType, FieldRef, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tarn_runtime::python_values::NOT_TEXT;
-use tarn_runtime::savepoint::{Cell, Role};
-use tarn_runtime::shape::Kind;
+use tarn_plan::python_values::NOT_TEXT;
+use tarn_plan::savepoint::{Cell, Role};
+use tarn_plan::shape::Kind;
 
 const EXACT: &str = "_exact";
 /// A time that an earlier stored format exported otherwise must not pass for a user's change. So the [`EXACT`] of a row

@@ -6,7 +6,7 @@ use crate::misfit::Misfit;
 use crate::types::{PythonForm, Type, put_length, take_array, take_length, take_sized, with_length};
 use rmpv::Value;
 use std::collections::{BTreeMap, VecDeque};
-use tarn_runtime::python_values::{split_repeats, with_repeats_of};
+use tarn_plan::python_values::{split_repeats, with_repeats_of};
 
 /// A stored value that has been exported.
 const SOUND: &str = "it has had columns";

@@ -4,7 +4,7 @@
 
 use crate::python::Hint;
 use serde::{Deserialize, Serialize};
-use tarn_runtime::shape::{Kind, Node, Shape};
+use tarn_plan::shape::{Kind, Node, Shape};
 
 /// The field that names an enum's variant.
 pub const VARIANT: &str = "_variant";

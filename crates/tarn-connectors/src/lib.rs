@@ -8,6 +8,7 @@ pub mod certificates;
 pub mod etcd;
 #[cfg(feature = "kafka")]
 pub mod kafka;
+pub mod retry;
 /// Without the client its metrics are still there, and stay at zero.
 #[cfg(not(feature = "kafka"))]
 #[allow(dead_code)]

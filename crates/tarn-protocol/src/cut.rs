@@ -22,7 +22,7 @@ pub(crate) struct Cut<Counts = Vec<u64>, Tails = Vec<Tail>> {
     pub tails: Tails,
     pub promised: Promised,
     /// What the driver needs in order to go on: source offsets, unanswered lookups and the like.
-    pub memo: Bytes,
+    pub meta: Bytes,
 }
 
 /// What a task's consumers may have taken from it as a watermark.
@@ -113,8 +113,8 @@ impl Cut {
     }
 
     /// Becomes the next cut, which has passed the [check](Cut::check).
-    pub fn revise(&mut self, Cut { tick, offset, by, taken, tails, promised, memo }: Revision) {
-        (self.tick, self.offset, self.by, self.promised, self.memo) = (tick, offset, by, promised, memo);
+    pub fn revise(&mut self, Cut { tick, offset, by, taken, tails, promised, meta }: Revision) {
+        (self.tick, self.offset, self.by, self.promised, self.meta) = (tick, offset, by, promised, meta);
         taken.into_iter().for_each(|(input, count)| self.taken[input] = count);
         for (place, mut tail) in tails {
             let older = &mut self.tails[place];
@@ -169,9 +169,9 @@ fn are_places<T>(listed: &[(usize, T)], count: usize) -> bool {
     listed.iter().map(|(place, _)| *place).chain([count]).is_sorted_by(|a, b| a < b)
 }
 
-/// The driver's memo, out of the `part` that a task uploaded for a checkpoint.
-pub fn memo_of_part(part: &[u8]) -> Result<Bytes, String> {
-    Cut::decode(part).map(|cut| cut.memo)
+/// The driver's meta, out of the `part` that a task uploaded for a checkpoint.
+pub fn meta_of_part(part: &[u8]) -> Result<Bytes, String> {
+    Cut::decode(part).map(|cut| cut.meta)
 }
 
 /// An item in the flow of cuts from a primary to its standbys.

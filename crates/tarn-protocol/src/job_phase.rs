@@ -61,11 +61,11 @@ impl JobPhase {
     }
 }
 
-/// The driver's memo, out of the `part` that a task uploaded for a stopping point.
-pub fn memo_at_rest(part: &Bytes) -> Result<Bytes, String> {
+/// The driver's meta, out of the `part` that a task uploaded for a stopping point.
+pub fn meta_at_rest(part: &Bytes) -> Result<Bytes, String> {
     let cut: Cut = wire::decode(part).map_err(|error| format!("the stopping point is damaged: {error}"))?;
     match cut.tails.iter().all(|tail| tail.first == tail.end) {
-        true => Ok(cut.memo),
+        true => Ok(cut.meta),
         false => Err(format!("checkpoint {} has records in flight, so it is no stopping point", cut.tick)),
     }
 }

@@ -58,11 +58,11 @@ pub use assignment::{Assignment, LedgerKey, Member, Move, Placement, Progress, R
 pub use checksum::StandIns;
 pub use config::{Carry, Config, Finality, Limits, Safeguard};
 pub use coordinator::Coordinator;
-pub use cut::memo_of_part;
+pub use cut::meta_of_part;
 pub use grid::Grid;
 pub use history::Claim;
 pub use ids::{CoordinatorId, Epoch, Role, TaskId, Tick, Time, WorkerId};
-pub use job_phase::{JobPhase, memo_at_rest};
+pub use job_phase::{JobPhase, meta_at_rest};
 pub use lag::{Lag, Stamp};
 pub use outline::Outline;
 pub use provenance::{Provenance, Shadow, Version};
@@ -72,7 +72,7 @@ pub use settling::Settling;
 pub use topology::{Topology, Vertex, VertexId};
 pub use trace::TraceEvent;
 pub use waiver::{
-    CutBack, LEDGER_LOSS, Repairs, STORE_LOSS, Waiver, emptied_part, frames_between, part_between, part_with_memo,
+    CutBack, LEDGER_LOSS, Repairs, STORE_LOSS, Waiver, emptied_part, frames_between, part_between, part_with_meta,
     uncommitted_in_part, unrestorable, unrestorable_task,
 };
 pub use watermark::{Backlog, Reliance, Watermark, Watermarks, with_backlog};

@@ -1,8 +1,8 @@
 //! How messages are written on a link.
 //!
-//! In a wide job most frames hold one record, and a letter's heading and acknowledgement would cost half as much again.
-//! But the letters of one packet mostly share their epoch, frontier and tick, so these are written only when they change. Their
-//! senders come in order, so each is written as a short step from the last. And the commonest letters have forms that
+//! In a wide job most frames hold one record, and a message's heading and acknowledgement would cost half as much again.
+//! But the messages of one packet mostly share their epoch, frontier and tick, so these are written only when they change. Their
+//! senders come in order, so each is written as a short step from the last. And the commonest messages have forms that
 //! leave out what is usual.
 
 use crate::message::{Ack, Body, Frames, FromStandby, Message, Receipt, SealStage, Steps, TaskMessage, ToStandby};

@@ -21,7 +21,7 @@ pub struct Step {
     /// See [`StepResult::leaves_frame`](crate::worker::StepResult::leaves_frame).
     pub leaves_frame: bool,
     /// The driver's own decisions: the clock, the seed, source offsets and lookup answers. Empty only in a seal.
-    pub choices: Bytes,
+    pub decisions: Bytes,
     /// Of its output. A seal has none, and names here the incarnation that chose the step before it.
     #[serde(with = "postcard::fixint::le")]
     pub checksum: u32,
@@ -43,7 +43,7 @@ impl Step {
     }
 
     pub(crate) fn is_seal(&self) -> bool {
-        self.choices.is_empty()
+        self.decisions.is_empty()
     }
 
     /// The inputs of the frames that it read to their ends.
@@ -53,7 +53,7 @@ impl Step {
 
     /// Roughly its size on the wire.
     pub(crate) fn size_bytes(&self) -> usize {
-        14 + self.inputs.len() + self.choices.len() + self.witnesses.len() + self.kept.len()
+        14 + self.inputs.len() + self.decisions.len() + self.witnesses.len() + self.kept.len()
     }
 }
 

@@ -27,7 +27,7 @@ pub enum Message {
     ProgressReport(Epoch, ProgressReport),
     /// The sender has been asked to leave, and no leader has recorded that.
     Leaving,
-    /// The receiver's letters are of an epoch whose assignment the leader has not given the sender.
+    /// The receiver's messages are of an epoch whose assignment the leader has not given the sender.
     AskForRecord,
     /// The answer: the latest record that the sender has read.
     Record(Box<Record>),
@@ -46,7 +46,7 @@ pub struct Path {
 
 /// From a role of one task to a role of the same or another task.
 ///
-/// The epoch names the incarnations at both ends: they are those of that epoch's assignment. So a letter between
+/// The epoch names the incarnations at both ends: they are those of that epoch's assignment. So a message between
 /// primaries says all that a relay needs to know.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TaskMessage {
@@ -62,7 +62,7 @@ pub struct TaskMessage {
     pub body: Body,
 }
 
-/// What a letter says.
+/// What a message says.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Body {
     /// To a consumer: a channel's next frames. With none, it is a probe.

@@ -66,14 +66,14 @@ impl Outline {
         Ok(())
     }
 
-    /// Once every entry has been added: gives for any of them the driver's choices in the steps that would be replayed.
+    /// Once every entry has been added: gives for any of them the driver's decisions in the steps that would be replayed.
     pub fn into_sieve(self) -> impl Fn(&[u8]) -> Result<Vec<Bytes>, String> {
         let replayed = self.first..self.end();
         move |entry| {
             let Steps { first, steps } = decode(entry)?;
             let wins = |offset, by| replayed.contains(&offset) && self.winner_at(offset).is_some_and(|it| *it.0 == by);
             let counted = (first..u64::MAX).zip(steps).filter(|(at, step)| wins(*at, step.by) && !step.is_seal());
-            Ok(counted.map(|(_, step)| step.choices.clone()).collect())
+            Ok(counted.map(|(_, step)| step.decisions.clone()).collect())
         }
     }
 
@@ -113,7 +113,7 @@ mod tests {
     /// Each step's tick is its offset.
     fn steps(by: u32, offsets: Range<u64>) -> Steps {
         let step =
-            |at| Step { by: Epoch(by), tick: tick(at), choices: vec![by as u8, at as u8].into(), ..Step::default() };
+            |at| Step { by: Epoch(by), tick: tick(at), decisions: vec![by as u8, at as u8].into(), ..Step::default() };
         Steps { first: offsets.start, steps: offsets.map(|at| step(at).into()).collect() }
     }
 
@@ -132,7 +132,7 @@ mod tests {
                 ledger.iter().for_each(|steps| all.add(steps.clone()));
                 let (sieve, (log, _)) = (outline.into_sieve(), all.settle(offset, Epoch(by), target));
                 let picked = BTreeSet::from_iter(entries.iter().flat_map(|entry| sieve(entry).unwrap()));
-                assert_eq!(picked, log.range(0, log.end()).map(|step| step.choices.clone()).collect());
+                assert_eq!(picked, log.range(0, log.end()).map(|step| step.decisions.clone()).collect());
             }
         }
     }

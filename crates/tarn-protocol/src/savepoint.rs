@@ -21,7 +21,7 @@ pub fn frames_in_flight(topology: &Topology, parts: &[Bytes]) -> Result<u64, Str
 }
 
 /// The part of a task that has no channels and no sink, for a stopping point that no job has run to.
-pub fn part_at_rest(tick: Tick, memo: Bytes) -> Bytes {
-    let cut: Cut = Cut { tick, memo, ..Cut::default() };
+pub fn part_at_rest(tick: Tick, meta: Bytes) -> Bytes {
+    let cut: Cut = Cut { tick, meta, ..Cut::default() };
     wire::encode(&cut)
 }

@@ -48,13 +48,13 @@ pub enum TraceEvent {
     Resent,
     /// Frames for a consumer's replay were asked of the archive.
     ReadArchive,
-    /// A letter was passed on for two other workers.
+    /// A message was passed on for two other workers.
     Relayed,
     /// Frames may have been lost with a relay, so their channel was probed at once.
     Rerouted,
-    /// A letter from an epoch that the worker has not read was held.
+    /// A message from an epoch that the worker has not read was held.
     HeldForEpoch,
-    /// A letter from or to a replaced role was refused.
+    /// A message from or to a replaced role was refused.
     Fenced,
     /// A sink's transaction failed or was fenced, so it starts over.
     SinkReopened,

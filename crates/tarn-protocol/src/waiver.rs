@@ -85,16 +85,16 @@ pub fn unrestorable_task(reason: &str) -> Option<TaskId> {
     reason.strip_prefix(STATE_LOSS)?.split_once(':')?.0.parse().ok().map(TaskId)
 }
 
-/// `part` with another memo, for a task that starts without its state. It is no longer of the checkpoint's cut, so no
+/// `part` with another meta, for a task that starts without its state. It is no longer of the checkpoint's cut, so no
 /// standby may begin from a local copy of that.
-pub fn emptied_part(part: &[u8], memo: Bytes) -> Result<Bytes, String> {
-    let cut: Cut = Cut { tick: Tick::ZERO, memo, ..Cut::decode(part)? };
+pub fn emptied_part(part: &[u8], meta: Bytes) -> Result<Bytes, String> {
+    let cut: Cut = Cut { tick: Tick::ZERO, meta, ..Cut::decode(part)? };
     Ok(wire::encode(&cut))
 }
 
-/// `part` with another memo, for the same state.
-pub fn part_with_memo(part: &[u8], memo: Bytes) -> Result<Bytes, String> {
-    let cut: Cut = Cut { memo, ..Cut::decode(part)? };
+/// `part` with another meta, for the same state.
+pub fn part_with_meta(part: &[u8], meta: Bytes) -> Result<Bytes, String> {
+    let cut: Cut = Cut { meta, ..Cut::decode(part)? };
     Ok(wire::encode(&cut))
 }
 
@@ -104,11 +104,11 @@ pub fn part_between(
     topology: &Topology,
     task: TaskId,
     parts: &BTreeMap<TaskId, Bytes>,
-    memo: Bytes,
+    meta: Bytes,
 ) -> Result<Bytes, String> {
     let cut_of = |other| parts.get(&other).map_or_else(|| Ok(Cut::blank(topology, other)), |part| Cut::decode(part));
     let place_among = |tasks: Vec<TaskId>| tasks.iter().position(|it| *it == task).expect("a channel has two ends");
-    let mut cut = Cut { memo, ..Cut::blank(topology, task) };
+    let mut cut = Cut { meta, ..Cut::blank(topology, task) };
     for (taken, producer) in cut.taken.iter_mut().zip(topology.producers(task)) {
         *taken = cut_of(producer)?.tails.get(place_among(topology.consumers(producer))).map_or(0, |tail| tail.first);
     }

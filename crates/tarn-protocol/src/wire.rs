@@ -20,6 +20,11 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
+/// A packet of any bytes at all, with a right header.
+pub fn packet_of(contents: &[u8]) -> Vec<u8> {
+    [&(contents.len() as u32).to_le_bytes(), &checksum(contents).to_le_bytes(), contents].concat()
+}
+
 /// Why bytes were refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {

@@ -8,7 +8,7 @@ use crate::codec::Met;
 use crate::fields::Values;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
-use tarn_runtime::python_values::DEPTH_MAX;
+use tarn_plan::python_values::DEPTH_MAX;
 
 /// How deep the encoding of a constant goes: a time has a zone, which has an offset, which has numbers.
 const CONSTANT_DEPTH_MAX: usize = 3;

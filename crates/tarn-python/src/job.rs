@@ -304,7 +304,7 @@ impl Job {
         if let Command::Worker(_) | Command::BackfillWorker(_) = command {
             warm_up.call0(py)?;
         }
-        let code = py.detach(|| tarn_runtime::run(command, program, arguments));
+        let code = py.detach(|| tarn::interpreter::run_process(command, program, arguments));
         Ok([0, REFUSED_EXIT_CODE].into_iter().find(|known| ExitCode::from(*known) == code).unwrap_or(1))
     }
 }

@@ -41,6 +41,6 @@ impl StatusWarning {
     #[new]
     fn new(warning: String) -> StatusWarning {
         tracing::warn!("{warning}");
-        StatusWarning(tarn_runtime::warn_while_kept(warning))
+        StatusWarning(tarn_connectors::retry::warn_while_kept(warning))
     }
 }

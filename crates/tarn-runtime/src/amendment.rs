@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tarn_protocol::{Assignment, Epoch, Member, Placement, Record, WorkerId};
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Amendment {
+pub struct Amendment {
     base: Epoch,
     /// The new record, with no members, no tasks and an empty grid.
     rest: Record,

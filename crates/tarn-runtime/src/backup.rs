@@ -17,7 +17,7 @@ const SUBRECORD: &str = "subrecord-";
 
 /// One of the job's [subrecords](tarn_connectors::ControlStore::subrecord).
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Subrecord {
+pub struct Subrecord {
     pub name: String,
     pub value: Bytes,
 }
@@ -34,7 +34,7 @@ pub(crate) fn name_of_former_sinks(instance: u64) -> String {
 
 /// One instance's backups.
 #[derive(Clone)]
-pub(crate) struct Backups {
+pub struct Backups {
     store: Checkpoints,
     instance: u64,
 }

@@ -2,11 +2,10 @@
 
 use crate::admission::{import, upgrade};
 use crate::job::Job;
-use crate::program::{Plan, Program};
 use crate::record_recovery::Recovery;
 use crate::refusal::{Refusal, exit_code};
 use crate::settings::{Given, Settings, Start};
-use crate::{Arguments, coordinator, gateway, logs, record_recovery, threads, worker};
+use crate::{Arguments, gateway, logs, record_recovery, threads};
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::Mode;
@@ -15,6 +14,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::StartingOffsets;
+use tarn_plan::program::{Plan, Program};
 use tarn_state::SpreadCheckpoints;
 
 const CHECK_PATIENCE: Duration = Duration::from_secs(3);
@@ -49,6 +49,14 @@ pub enum Command {
     },
 }
 
+/// The `main` of a worker and of a coordinator, whose crates build on this one.
+pub struct Processes {
+    /// Runs [`Command::Worker`].
+    pub worker: fn(Settings, Arc<dyn Program>) -> Result<()>,
+    /// Runs [`Command::Coordinator`].
+    pub coordinator: fn(Settings, Arc<dyn Program>) -> Result<()>,
+}
+
 /// What [`Command::Describe`] prints.
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct Description {
@@ -57,7 +65,7 @@ pub struct Description {
     pub plan: Plan,
     /// What its gateways serve.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub endpoints: Vec<gateway::Served>,
+    pub endpoints: Vec<tarn_plan::endpoint::Served>,
     /// The sources that, if they are new, skip what their streams have by the time that they start.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub skipping_sources: Vec<String>,
@@ -79,13 +87,13 @@ impl Command {
 }
 
 /// Carries out `command` for `program`, which was made from `arguments`. A failure is explained on standard error.
-pub fn run(command: Command, program: Arc<dyn Program>, arguments: Arguments) -> ExitCode {
+pub fn run(command: Command, program: Arc<dyn Program>, arguments: Arguments, processes: Processes) -> ExitCode {
     let with_arguments = |settings| Settings { arguments: arguments.clone(), ..settings };
     let is_gateway = matches!(command, Command::Gateway(_));
     let prepare = |given: &Given| prepare(given, is_gateway).map(with_arguments);
     let outcome = match command {
-        Command::Worker(given) => prepare(&given).and_then(|settings| worker::run(settings, program)),
-        Command::Coordinator(given) => prepare(&given).and_then(|settings| coordinator::run(settings, program)),
+        Command::Worker(given) => prepare(&given).and_then(|settings| (processes.worker)(settings, program)),
+        Command::Coordinator(given) => prepare(&given).and_then(|settings| (processes.coordinator)(settings, program)),
         Command::Gateway(given) => prepare(&given).and_then(|settings| gateway::run(settings, program)),
         Command::Describe(given) => describe(&given, program.as_ref()),
         Command::Check(given) => given.resolve().map(with_arguments).and_then(|settings| check(settings, program)),

@@ -11,7 +11,7 @@ use tarn_protocol::{Claim, Record};
 use tarn_state::{Checkpoints, SpreadCheckpoints};
 
 /// Whether a coordinator must claim its `checkpoints`. The launcher puts its folder beside the default store.
-pub(crate) fn is_needed(job: &Job, checkpoints: &SpreadCheckpoints) -> bool {
+pub fn is_needed(job: &Job, checkpoints: &SpreadCheckpoints) -> bool {
     let launchers_folder = launchers_folder(&job.settings);
     let is_copied_along = |store: &Checkpoints| {
         launchers_folder.as_ref().is_some_and(|folder| store.is_under(&folder.join("checkpoints")))
@@ -34,7 +34,7 @@ pub(crate) async fn check(job: &Job, checkpoints: &SpreadCheckpoints) -> Result<
 }
 
 /// Makes the claim name `record`, or a later record of its leader.
-pub(crate) async fn renew(job: &Job, checkpoints: &SpreadCheckpoints, record: &Record) -> Result<()> {
+pub async fn renew(job: &Job, checkpoints: &SpreadCheckpoints, record: &Record) -> Result<()> {
     let store = holder(checkpoints);
     loop {
         let (version, claim) = read_rightful_claim(job, store).await?;

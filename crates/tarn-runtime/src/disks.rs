@@ -9,7 +9,7 @@ use tarn_connectors::{ControlStore, Result};
 
 /// What tells one worker's folder from any other. It outlasts the process, whose name may not.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Place {
+pub struct Place {
     pub dir: String,
     /// The machine's name and the worker's `host`, since machines may share either. It is `None` under `tarn run`, whose
     /// folders are wherever the launcher is.
@@ -17,7 +17,7 @@ pub(crate) struct Place {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Disk {
+pub struct Disk {
     pub place: Place,
     /// The name of the last worker to use it.
     pub worker: String,
@@ -56,7 +56,7 @@ impl fmt::Display for Disk {
 }
 
 /// The board. It is shared by every run of the job, since a disk keeps an earlier run's files too.
-pub(crate) struct Disks(Box<dyn ControlStore>);
+pub struct Disks(Box<dyn ControlStore>);
 
 impl Disks {
     pub fn new(control: &dyn ControlStore) -> Disks {
@@ -76,3 +76,6 @@ impl Disks {
         self.0.notices().await?.iter().map(|notice| serde_json::from_slice(notice).map_err(damaged)).collect()
     }
 }
+
+/// A worker keeps this file in its folder locked.
+pub const WORKER_LOCK_FILE: &str = "worker.lock";

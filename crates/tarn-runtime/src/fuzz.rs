@@ -3,22 +3,18 @@
 use crate::golden::{HANDSHAKE_CALLS, NOTICE};
 use crate::guard::admit;
 use crate::net::{self, CONTROL_BYTES_MAX, Call, FromWorker, Greeting, Notice, ToWorker, Welcome};
-use crate::program::Plan;
 use crate::settings::Security;
 use axum::http::{HeaderMap, HeaderValue, Method, header};
 use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use tarn_fuzz::Fuzz;
+use tarn_plan::program::Plan;
 use tarn_protocol::{Assignment, wire};
-
-pub(crate) fn packet(contents: &[u8]) -> Vec<u8> {
-    [&(contents.len() as u32).to_le_bytes(), &wire::checksum(contents).to_le_bytes(), contents].concat()
-}
 
 /// Reads `contents` as if they had a header, and then with a right one.
 fn read<T: DeserializeOwned>(contents: &[u8]) -> Option<T> {
     let read = |mut bytes: &[u8]| net::read(&mut bytes, CONTROL_BYTES_MAX).now_or_never()?.ok();
-    read(contents).or_else(|| read(&packet(contents)))
+    read(contents).or_else(|| read(&wire::packet_of(contents)))
 }
 
 #[test]

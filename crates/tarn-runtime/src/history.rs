@@ -11,13 +11,13 @@ use tarn_protocol::{Claim, Record, wire};
 const VETTING_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The control store's record, read after the claim, provided that it descends from the claim.
-pub(crate) async fn read_rightful_record(job: &Job, store: &dyn ClaimStore) -> Result<Record> {
+pub async fn read_rightful_record(job: &Job, store: &dyn ClaimStore) -> Result<Record> {
     Ok(read_claim_and_record(job, store).await?.1)
 }
 
 /// The same for a sink, whose `store` must also have the claim that the leader is known to have made. One that lacks it
 /// is a copy, in which output would be lost, or else has been restored and will soon be claimed again.
-pub(crate) async fn read_record_for_sink(job: &Job, store: &dyn ClaimStore) -> Result<Record> {
+pub async fn read_record_for_sink(job: &Job, store: &dyn ClaimStore) -> Result<Record> {
     let (stored, record) = read_claim_and_record(job, store).await?;
     let is_current = |stored: &StoredClaim| claim_in(stored).unwrap_or_default().epoch >= record.progress.claimed;
     // The claim may have moved on between the two reads.
@@ -43,7 +43,7 @@ async fn read_claim_and_record(job: &Job, store: &dyn ClaimStore) -> Result<(Sto
 }
 
 /// Makes the claim name `record`, or a later record of its leader. From then on, no older copy is let in.
-pub(crate) async fn renew(job: &Job, store: &dyn ClaimStore, record: &Record) -> Result<()> {
+pub async fn renew(job: &Job, store: &dyn ClaimStore, record: &Record) -> Result<()> {
     let mut stored = store.peek_claim().await?;
     loop {
         if admits(&stored, record) {

@@ -1,52 +1,63 @@
-//! Worker and coordinator processes: the links, disks, threads and HTTP that drive the protocol.
+//! What workers, coordinators and gateways share: settings, stores, admission, what they say to each other, and HTTP.
 
-mod admission;
-mod amendment;
-mod backup;
-mod clock;
 mod command;
-mod coordinator;
-mod custody;
-mod disks;
-pub mod edit;
-mod forebears;
 #[cfg(test)]
 mod fuzz;
 pub mod gateway;
 #[cfg(test)]
 mod golden;
 mod guard;
-mod history;
 pub mod http;
-mod job;
-mod logs;
-mod migration;
 pub mod monitor;
-mod net;
-mod output_ends;
-mod polling;
-pub mod program;
-#[doc(hidden)]
-pub mod python_values;
-pub mod query;
-mod record_recovery;
-mod refusal;
-mod release;
-mod retry;
-pub mod savepoint;
 pub mod settings;
-pub mod shape;
 pub mod status;
-mod stored_record;
 pub mod stores;
-mod threads;
-mod worker;
+
+// Only for `tarn-worker` and `tarn-coordinator`.
+#[doc(hidden)]
+pub mod admission;
+#[doc(hidden)]
+pub mod amendment;
+#[doc(hidden)]
+pub mod backup;
+#[doc(hidden)]
+pub mod clock;
+#[doc(hidden)]
+pub mod continuity;
+#[doc(hidden)]
+pub mod custody;
+#[doc(hidden)]
+pub mod death_note;
+#[doc(hidden)]
+pub mod decisions;
+#[doc(hidden)]
+pub mod disks;
+#[doc(hidden)]
+pub mod history;
+#[doc(hidden)]
+pub mod job;
+#[doc(hidden)]
+pub mod logs;
+#[doc(hidden)]
+pub mod migration;
+#[doc(hidden)]
+pub mod net;
+#[doc(hidden)]
+pub mod polling;
+#[doc(hidden)]
+pub mod record_recovery;
+#[doc(hidden)]
+pub mod refusal;
+#[doc(hidden)]
+pub mod starting_offsets;
+#[doc(hidden)]
+pub mod stored_record;
+#[doc(hidden)]
+pub mod threads;
 
 pub use admission::Arguments;
-pub use command::{Command, Description, run, set_up_process};
+pub use command::{Command, Description, Processes, run, set_up_process};
+pub use disks::WORKER_LOCK_FILE;
 pub use net::{listen, listen_on_reserved};
 pub use refusal::{DISMISSED_EXIT_CODE, REFUSED_EXIT_CODE, exit_code};
-pub use release::Release;
-pub use retry::{Backoff, warn_while_kept};
 pub use settings::Settings;
-pub use worker::WORKER_LOCK_FILE;

@@ -29,7 +29,7 @@ pub(crate) fn start(format: LogFormat) {
 }
 
 /// The warnings and errors since the last call.
-pub(crate) fn take_errors() -> Vec<String> {
+pub fn take_errors() -> Vec<String> {
     std::mem::take(&mut ERRORS.lock())
 }
 

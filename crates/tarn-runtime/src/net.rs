@@ -5,7 +5,6 @@ use crate::admission::{Identity, Store};
 use crate::amendment::Amendment;
 use crate::clock::{Moved, Reading};
 use crate::job::{Job, outline};
-use crate::release::Release;
 use crate::status::{Delays, Load, Progress, Queue, TaskPosition};
 use anyhow::{Context, Result, anyhow, bail};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -14,14 +13,15 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 use tarn_connectors::transport::Socket;
+use tarn_plan::release::Release;
 use tarn_protocol::message::{LoadReport, Order, Report, StoreReach, Tallies};
 use tarn_protocol::{CoordinatorId, Epoch, Member, TaskId, Tick, WorkerId, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// A stranger is believed about lengths only this far. An assignment may be much larger.
-pub(crate) const GREETING_BYTES_MAX: usize = 64 << 10;
-pub(crate) const CONTROL_BYTES_MAX: usize = 16 << 20;
+pub const GREETING_BYTES_MAX: usize = 64 << 10;
+pub const CONTROL_BYTES_MAX: usize = 16 << 20;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Short, because the kernel's own retries back off, and a healed network should be noticed soon.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -45,7 +45,7 @@ pub(crate) struct Call {
 
 /// What a connection is for.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Purpose {
+pub enum Purpose {
     /// A worker reports to a coordinator.
     Control { to: CoordinatorId, from: Member, identity: Identity },
     /// Two workers exchange messages.
@@ -85,7 +85,7 @@ impl Purpose {
 
 /// How to reach a coordinator, as posted in the control store. It is JSON, and part of the [handshake](Purpose::is_handshake).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Notice {
+pub struct Notice {
     pub id: CoordinatorId,
     pub name: String,
     pub address: String,
@@ -109,7 +109,7 @@ impl Notice {
 
 /// From a coordinator to a worker.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum ToWorker {
+pub enum ToWorker {
     Order(Order),
     /// A new record, as its difference from the last one on this connection.
     Amend(Amendment),
@@ -126,7 +126,7 @@ pub(crate) enum ToWorker {
 
 /// Has tasks take steps only for frames, so that none is in flight at the checkpoint that a savepoint is made of.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct InputHold {
+pub struct InputHold {
     /// It ends for a task whose clock has passed this tick, and for all after `time`.
     pub last: tarn_protocol::Tick,
     pub time: std::time::Duration,
@@ -136,7 +136,7 @@ pub(crate) struct InputHold {
 
 /// A stage that would cost the job any worker that ran it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Ban {
+pub struct Ban {
     /// None stands for every stage, when no one is known to be the cause.
     pub stage: Option<String>,
     /// What the job fails with.
@@ -145,7 +145,7 @@ pub(crate) struct Ban {
 
 /// How a stage ended its worker.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
-pub(crate) enum Offence {
+pub enum Offence {
     #[error("did not return within {0:?}")]
     Hung(std::time::Duration),
     #[error("overflowed its stack, or aborted the process")]
@@ -159,7 +159,7 @@ pub(crate) enum Offence {
 /// From a worker to a coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly all of them are reports")]
-pub(crate) enum FromWorker {
+pub enum FromWorker {
     Report(Report),
     LoadReport(Box<LoadReport>),
     StoreReach(StoreReach),
@@ -188,12 +188,12 @@ pub(crate) enum FromWorker {
     },
     Tallies(Tallies),
     /// A stage ended an earlier worker in its folder, this long ago.
-    EarlierDeath(Box<crate::worker::DeathNote>, Duration),
+    EarlierDeath(Box<crate::death_note::DeathNote>, Duration),
 }
 
 /// What a worker has measured for those who watch the job: first how things stand, then what is new since the last.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Readings {
+pub struct Readings {
     pub busy_percent: u8,
     /// Each primary's count of records, and its load.
     pub tasks: BTreeMap<TaskId, (u64, Load)>,
@@ -207,12 +207,12 @@ pub(crate) struct Readings {
     /// The size of each part that it has uploaded, and its checkpoint.
     pub uploads: Vec<(Tick, u64)>,
     pub errors: Vec<String>,
-    pub output: Vec<(TaskId, crate::program::picks::Pick)>,
+    pub output: Vec<(TaskId, tarn_plan::program::picks::Pick)>,
 }
 
 /// The phases of a new primary's recovery, each named for its end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Phase {
+pub enum Phase {
     Gathered,
     Replayed,
     /// Only under local finality.
@@ -221,17 +221,17 @@ pub(crate) enum Phase {
     CaughtUp,
 }
 
-pub(crate) async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> Result<()> {
+pub async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> Result<()> {
     send(stream, &wire::encode(value)).await
 }
 
-pub(crate) async fn send(stream: &mut (impl AsyncWrite + Unpin), packets: &[u8]) -> Result<()> {
+pub async fn send(stream: &mut (impl AsyncWrite + Unpin), packets: &[u8]) -> Result<()> {
     stream.write_all(packets).await?;
     Ok(stream.flush().await?)
 }
 
 /// Reads one packet, and not a byte more. Memory grows with what arrives, not with what the header claims.
-pub(crate) async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin), limit: usize) -> Result<T> {
+pub async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin), limit: usize) -> Result<T> {
     let mut packet = vec![0; wire::HEADER_BYTES];
     stream.read_exact(&mut packet).await?;
     let length = wire::contents_length(&packet, limit)?.expect("the header is whole");
@@ -262,7 +262,7 @@ fn bind(address: SocketAddr, is_reserved: bool) -> Result<TcpListener> {
 
 /// Why a connection could not be made.
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum DialError {
+pub enum DialError {
     /// The other end is of another version or another job, so trying again will not help.
     #[error("{0}")]
     Incompatible(String),
@@ -282,7 +282,7 @@ pub(crate) enum Welcome {
     ComeIn,
 }
 
-pub(crate) async fn dial(job: &Job, address: &str, purpose: Purpose) -> Result<Socket, DialError> {
+pub async fn dial(job: &Job, address: &str, purpose: Purpose) -> Result<Socket, DialError> {
     let greet = async {
         let tcp = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         let mut stream = job.transport.as_client(tcp).await?;
@@ -305,11 +305,7 @@ pub(crate) async fn dial(job: &Job, address: &str, purpose: Purpose) -> Result<S
 }
 
 /// Reads a greeting, and lets the caller in if it is of this job and `is_for_me`.
-pub(crate) async fn welcome(
-    job: &Job,
-    tcp: TcpStream,
-    is_for_me: impl Fn(&Purpose) -> bool,
-) -> Result<(Socket, Purpose)> {
+pub async fn welcome(job: &Job, tcp: TcpStream, is_for_me: impl Fn(&Purpose) -> bool) -> Result<(Socket, Purpose)> {
     let mut stream = job.transport.as_server(tcp).await?;
     let greeting = tokio::time::timeout(GREETING_TIMEOUT, read(&mut stream, GREETING_BYTES_MAX)).await;
     let Greeting { link_version, call } = match greeting.context("it sent no greeting")? {
@@ -349,14 +345,14 @@ pub(crate) async fn welcome(
 
 /// Makes a connection fail once its data has gone unacknowledged for `timeout`. Otherwise the kernel's retries grow so
 /// far apart during a partition that a healed one goes unnoticed for as long again.
-pub(crate) fn give_up_after(stream: &Socket, timeout: Duration) -> std::io::Result<()> {
+pub fn give_up_after(stream: &Socket, timeout: Duration) -> std::io::Result<()> {
     socket2::SockRef::from(stream.tcp()).set_tcp_user_timeout(Some(timeout))
 }
 
 /// Has the kernel send a lost packet again soon. By default it waits 200 ms and then twice as long each time, so a moment's
 /// loss looks like a failure.
 #[expect(unsafe_code)]
-pub(crate) fn retransmit_promptly(stream: &Socket) {
+pub fn retransmit_promptly(stream: &Socket) {
     /// From Linux 6.15 on.
     const TCP_RTO_MIN_US: libc::c_int = 45;
     /// Longer than an acknowledgement is usually put off.

@@ -9,7 +9,7 @@ use std::time::Duration;
 const SPACING: Duration = Duration::from_millis(2);
 
 /// Intervals that grow from the shortest to the longest.
-pub(crate) struct Polling {
+pub struct Polling {
     /// The time over which all workers' looks are spread.
     round: Duration,
     range: [Duration; 2],

@@ -9,9 +9,9 @@
 use crate::backup::{self, Backups, Subrecord};
 use crate::job::{Instance, Job};
 use crate::refusal::Refusal;
-use crate::retry::persist;
 use crate::{history, stored_record, stores};
 use std::time::Duration;
+use tarn_connectors::retry::persist;
 use tarn_connectors::{Error, Result};
 use tarn_protocol::{Claim, CoordinatorId, Record, Tick, wire};
 
@@ -69,7 +69,7 @@ impl Recovery {
 }
 
 /// As [`history::vet`], but a refusal also says how to go on with the job's state, or why that cannot be done.
-pub(crate) async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
+pub async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
     // A trial copy has lost no record, and must not be told how to take the job over.
     history::vet_copy(job, record)?;
     let Err(Refusal(reason)) = history::vet(job, record).await else { return Ok(()) };

@@ -12,7 +12,7 @@ pub const DISMISSED_EXIT_CODE: u8 = 79;
 /// Why this job may not use the stores that it was given.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub(crate) struct Refusal(pub String);
+pub struct Refusal(pub String);
 
 /// Explains a failure on standard error, with its causes and without a stack trace.
 pub fn exit_code(outcome: Result<()>) -> ExitCode {
@@ -23,7 +23,7 @@ pub fn exit_code(outcome: Result<()>) -> ExitCode {
 }
 
 /// Ends the process from any thread as [`exit_code`] would, but at once and without running any destructor.
-pub(crate) fn exit_refused(refusal: Refusal) -> ! {
+pub fn exit_refused(refusal: Refusal) -> ! {
     // The lock is kept, so that these are the process's last words.
     let mut stderr = io::stderr().lock();
     let _ = writeln!(stderr, "error: {refusal}");

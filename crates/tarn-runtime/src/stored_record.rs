@@ -4,9 +4,9 @@
 //! in, and a build that has another is refused here, or [migrates](crate::migration) the job, before it reads any of them.
 
 use crate::migration::OLDEST_FORMAT;
-use crate::release::Release;
 use bytes::Bytes;
 use tarn_connectors::{Error, Result, Stored};
+use tarn_plan::release::Release;
 use tarn_protocol::{Assignment, Record, wire};
 
 /// Builds from before this mark began with a packet's length, which was never as large as the mark would make it.
@@ -36,7 +36,7 @@ impl Packed<'_> {
     }
 }
 
-pub(crate) fn encode_assignment(assignment: &Assignment) -> Bytes {
+pub fn encode_assignment(assignment: &Assignment) -> Bytes {
     [MARK, &wire::encode(&Release::this().stored_format), &wire::encode(assignment)].concat().into()
 }
 

@@ -3,24 +3,24 @@
 #[cfg_attr(not(feature = "kafka"), path = "stores/no_kafka.rs")]
 mod kafka;
 #[cfg_attr(not(feature = "postgres"), path = "stores/no_tables.rs")]
-pub(crate) mod tables;
+pub mod tables;
 
 use crate::job::Job;
-use crate::program::{Plan, Program};
-use crate::retry::Backoff;
 use crate::settings::Settings;
 use anyhow::{Context, Result, bail};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::etcd::{self, Etcd};
+use tarn_connectors::retry::Backoff;
 use tarn_connectors::{Brokers, ClaimStore, ControlStore, Error, Input, JobIdentity, Ledger, Output, local};
+use tarn_plan::program::{Plan, Program};
 use tarn_protocol::Epoch;
 
 const FIRST_ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Greets a store, and says whether it answered.
-pub(crate) type Greeter = Box<dyn Fn() -> futures::future::BoxFuture<'static, bool> + Send>;
+pub type Greeter = Box<dyn Fn() -> futures::future::BoxFuture<'static, bool> + Send>;
 
 /// The control store of the job called `job_name`. Call it inside the Tokio runtime.
 pub fn control_store(settings: &Settings, job_name: &str) -> Result<Arc<dyn ControlStore>> {
@@ -102,7 +102,7 @@ pub(crate) fn exchange(
 
 /// Warns while no broker has ever answered, as when their address is wrong. Any other call to Kafka waits out an
 /// election before it fails.
-pub(crate) async fn warn_until_kafka_answers(job: &Job) {
+pub async fn warn_until_kafka_answers(job: &Job) {
     let Some((kafka, brokers)) =
         job.stores(0, Epoch::default()).ok().and_then(|it| it.kafka).zip(job.settings.kafka.as_ref())
     else {
@@ -151,7 +151,7 @@ pub(crate) fn is_transactional(settings: &Settings, program: &dyn Program) -> Re
 }
 
 /// The launcher's store, if it has the streams and is not the control store. Any call to it shows that it is in reach.
-pub(crate) fn separate_log(settings: &Settings, job_name: &str) -> Result<Option<Arc<dyn ControlStore>>> {
+pub fn separate_log(settings: &Settings, job_name: &str) -> Result<Option<Arc<dyn ControlStore>>> {
     let is_separate = settings.kafka.is_none() && !settings.etcd.is_empty();
     is_separate.then(|| local_control_store(settings, job_name)).transpose()
 }
@@ -165,7 +165,8 @@ fn local_address(settings: &Settings) -> Result<SocketAddr> {
     settings.local.context("there are no streams; give --kafka, or start the job with `tarn run`")
 }
 
-pub(crate) fn local_client(settings: &Settings, job: JobIdentity) -> Result<local::Client> {
+/// A client of the embedded log.
+pub fn local_client(settings: &Settings, job: JobIdentity) -> Result<local::Client> {
     Ok(local::Client::new(local_address(settings)?, settings.security.transport()?, job))
 }
 

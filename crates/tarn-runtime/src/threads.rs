@@ -13,26 +13,26 @@ use tokio::runtime::{Builder, Handle};
 use tokio::task::AbortHandle;
 
 /// How the name of every thread that is started here begins. The watchdog blames no stage for a crash on such a thread.
-pub(crate) const NAME_PREFIX: &str = "tarn:";
+pub const NAME_PREFIX: &str = "tarn:";
 
 /// Starts a thread that nobody waits for. The kernel keeps ten bytes of `name`.
-pub(crate) fn spawn<T: Send + 'static>(name: &str, work: impl FnOnce() -> T + Send + 'static) -> io::Result<()> {
+pub fn spawn<T: Send + 'static>(name: &str, work: impl FnOnce() -> T + Send + 'static) -> io::Result<()> {
     std::thread::Builder::new().name(format!("{NAME_PREFIX}{name}")).spawn(work).map(drop)
 }
 
 /// A Tokio runtime on one thread of its own, for the life of the process.
-pub(crate) fn runtime(name: &str) -> Result<Handle> {
+pub fn runtime(name: &str) -> Result<Handle> {
     start(name, Builder::new_multi_thread().thread_keep_alive(IDLE_THREAD_TIME_MAX))
 }
 
 /// The same for the job's own lookups. Their code may count on Tokio's usual settings.
-pub(crate) fn lookups_runtime() -> Result<Handle> {
+pub fn lookups_runtime() -> Result<Handle> {
     start("lookups", &mut Builder::new_multi_thread())
 }
 
 /// The same for the ledger, whose writes another thread begins. A write's timeout would wake this thread if it were the
 /// runtime's earliest timer, so there is always an earlier one.
-pub(crate) fn ledger_runtime() -> Result<Handle> {
+pub fn ledger_runtime() -> Result<Handle> {
     const BELOW_ANY_TIMEOUT: Duration = Duration::from_millis(200);
     let runtime = runtime("ledger")?;
     runtime.spawn(async {
@@ -44,7 +44,7 @@ pub(crate) fn ledger_runtime() -> Result<Handle> {
 }
 
 /// The same for checkpoints, at a low priority.
-pub(crate) fn bulk_runtime() -> Result<Handle> {
+pub fn bulk_runtime() -> Result<Handle> {
     start(
         "bulk",
         Builder::new_multi_thread().thread_keep_alive(IDLE_THREAD_TIME_MAX).on_thread_start(tarn_state::give_way),
@@ -57,7 +57,7 @@ fn start(name: &str, builder: &mut Builder) -> Result<Handle> {
 }
 
 /// Awaits `work` on another runtime. A connection stays with the runtime that opens it, and so with that one's priority.
-pub(crate) async fn run_on<T: Send + 'static>(runtime: &Handle, work: impl Future<Output = T> + Send + 'static) -> T {
+pub async fn run_on<T: Send + 'static>(runtime: &Handle, work: impl Future<Output = T> + Send + 'static) -> T {
     let (reply, outcome) = tokio::sync::oneshot::channel();
     let _errand = BackgroundTask::start(runtime, async { drop(reply.send(work.await)) });
     outcome.await.expect("a background task that fails ends the process")
@@ -67,17 +67,17 @@ pub(crate) async fn run_on<T: Send + 'static>(runtime: &Handle, work: impl Futur
 ///
 /// `spawn_blocking` holds a lock while it starts or wakes a thread. On a busy machine, a thread of low priority that loses its
 /// core then keeps that lock for long enough to have a worker evicted. So the event loop leaves the call to the runtime.
-pub(crate) fn hand_off(runtime: &Handle, work: impl FnOnce() + Send + 'static) {
+pub fn hand_off(runtime: &Handle, work: impl FnOnce() + Send + 'static) {
     runtime.spawn(async { drop(tokio::task::spawn_blocking(work)) });
 }
 
 /// Whoever waits for work that has panicked would otherwise wait for ever, in a process that looks healthy.
-pub(crate) fn dying_on_panic(work: impl Future<Output = ()>) -> impl Future<Output = ()> {
+pub fn dying_on_panic(work: impl Future<Output = ()>) -> impl Future<Output = ()> {
     AssertUnwindSafe(work).catch_unwind().map(|outcome| outcome.unwrap_or_else(|_| die("a background task panicked")))
 }
 
 /// Background work that ends when its owner is dropped.
-pub(crate) struct BackgroundTask(AbortHandle);
+pub struct BackgroundTask(AbortHandle);
 
 impl BackgroundTask {
     pub fn start(runtime: &Handle, work: impl Future<Output = ()> + Send + 'static) -> BackgroundTask {
@@ -102,13 +102,13 @@ static LAST_ACT: OnceLock<LastAct> = OnceLock::new();
 const LAST_ACT_TIME_MAX: Duration = Duration::from_millis(200);
 
 /// Has [`die`] do this first, with its reason. Only the first call counts.
-pub(crate) fn before_dying(act: impl Fn(&str) + Send + Sync + 'static) {
+pub fn before_dying(act: impl Fn(&str) + Send + Sync + 'static) {
     let _ = LAST_ACT.set(Box::new(act));
 }
 
 /// Ends the process at once. A crash is the one failure that every other process is built to expect, and an orderly
 /// exit would run RocksDB's static destructors under threads that still use them.
-pub(crate) fn die(reason: impl Display) -> ! {
+pub fn die(reason: impl Display) -> ! {
     let reason = format!("{reason:#}");
     tracing::error!("exiting: {reason}");
     if let Some(act) = LAST_ACT.get() {
@@ -121,7 +121,7 @@ pub(crate) fn die(reason: impl Display) -> ! {
 }
 
 /// Ends the process at once and in success, also without running any destructor.
-pub(crate) fn exit(reason: &str) -> ! {
+pub fn exit(reason: &str) -> ! {
     tracing::info!("exiting: {reason}");
     signal_hook::low_level::exit(0)
 }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tarn::stored::Table;
 use tarn_columns::Layout;
-use tarn_runtime::Release;
-use tarn_runtime::savepoint::Origin;
+use tarn_plan::release::Release;
+use tarn_plan::savepoint::Origin;
 
 pub const NAME: &str = "manifest.json";
 /// It is there from the start of an export until the manifest is.

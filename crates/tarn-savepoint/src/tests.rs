@@ -12,8 +12,8 @@ use std::sync::Arc;
 use tarn::stored::{Contents, Table};
 use tarn::{Data, Job, SelfDescribing, format::Json};
 use tarn_columns::{Layout, RowReader, RowWriter};
-use tarn_runtime::program::Plan;
-use tarn_runtime::savepoint::Origin;
+use tarn_plan::program::Plan;
+use tarn_plan::savepoint::Origin;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Everything {
@@ -204,7 +204,7 @@ fn no_bit_of_a_manifest_can_be_flipped_unnoticed() {
 
 #[test]
 fn a_python_dictionary_that_is_mended_keeps_the_entries_that_had_no_column() {
-    use tarn_runtime::python_values::{DICT, NATURAL, TEXT, TRUE};
+    use tarn_plan::python_values::{DICT, NATURAL, TEXT, TRUE};
     let hint = serde_json::json!({"fields": [["n", "int"], ["absent", {"optional": "int"}]]});
     let cells =
         serde_json::json!([{"name": "value", "role": "value", "framing": "bare", "type": {"python": ["value", hint]}}]);

@@ -19,16 +19,16 @@ pub(crate) struct EventTime {
 }
 
 impl EventTime {
-    /// Picks up from a cut's memo, and gives the rest of that.
-    pub fn start(memo: &[u8]) -> (EventTime, &[u8]) {
-        postcard::take_from_bytes(memo).unwrap_or_default()
+    /// Picks up from a cut's meta, and gives the rest of that.
+    pub fn start(meta: &[u8]) -> (EventTime, &[u8]) {
+        postcard::take_from_bytes(meta).unwrap_or_default()
     }
 
-    pub fn add_to_memo(&self, memo: &[u8]) -> Bytes {
-        [&encode(self), memo].concat().into()
+    pub fn add_to_meta(&self, meta: &[u8]) -> Bytes {
+        [&encode(self), meta].concat().into()
     }
 
-    /// Puts the step's watermark in front of the job's own choices, of which there may be none.
+    /// Puts the step's watermark in front of the job's own decisions, of which there may be none.
     pub fn choose(&self, own: Option<Bytes>, offer: Offer, draw: u64) -> Option<Bytes> {
         let rise_us = if self.may_rise && own.is_none() { 1 + draw % RISE_MAX_US } else { 0 };
         let watermark_us = offer.watermark.map_or(0, |heard| heard.time_us).max(self.watermark_us + rise_us);
@@ -40,7 +40,7 @@ impl EventTime {
     /// Has `run` take the job's own part of a step, if it has one. Fails if one of `frames` has been overtaken.
     pub fn run(
         &mut self,
-        choices: &[u8],
+        decisions: &[u8],
         frames: &[(TaskId, Bytes)],
         is_source: bool,
         run: impl FnOnce(&[u8]) -> StepResult,
@@ -51,7 +51,7 @@ impl EventTime {
                 return Err(format!("watermark {} overtook task {producer}'s frame of {time_us}", self.watermark_us));
             }
         }
-        let (Reliance { time_us: watermark_us, .. }, own): (_, Option<Bytes>) = decode(choices);
+        let (Reliance { time_us: watermark_us, .. }, own): (_, Option<Bytes>) = decode(decisions);
         let mut made = own.as_deref().map(run).unwrap_or_default();
         for (_, frame) in &mut made.frames {
             *frame = [frame, &self.watermark_us.to_le_bytes()[..]].concat().into();

@@ -96,10 +96,10 @@ impl Stamp {
 }
 
 impl Stages {
-    pub fn start(topology: &Topology, task: TaskId, rows: Rows, memo: &[u8]) -> Stages {
+    pub fn start(topology: &Topology, task: TaskId, rows: Rows, meta: &[u8]) -> Stages {
         let (vertex, vertices) = (topology.locate(task).0, topology.vertices());
         let (offset, begun) =
-            if memo.is_empty() { (0, memo) } else { postcard::take_from_bytes(memo).expect("it is a memo") };
+            if meta.is_empty() { (0, meta) } else { postcard::take_from_bytes(meta).expect("it is a meta") };
         Stages {
             task,
             rows,
@@ -128,8 +128,8 @@ impl Stages {
     }
 
     /// Runs a step. `noise` stands for whatever the code reads behind Tarn's back, and is 0 if it reads nothing.
-    pub fn run(&mut self, choices: &[u8], frames: &[(TaskId, Bytes)], noise: u64) -> StepResult {
-        let Decisions { clock_millis, seed, inputs, leaves_frame } = decode(choices);
+    pub fn run(&mut self, decisions: &[u8], frames: &[(TaskId, Bytes)], noise: u64) -> StepResult {
+        let Decisions { clock_millis, seed, inputs, leaves_frame } = decode(decisions);
         let mut work: Vec<(u32, Cause, Trail)> = Vec::new();
         for (&key, row) in &mut self.rows {
             let due = row.timers.extract_if(.., |(due, _)| *due <= clock_millis);
@@ -198,8 +198,8 @@ impl Stages {
 
     /// The rows that changed since the last cut, one to a chunk.
     pub fn cut(&mut self, wanted: bool) -> Changed {
-        let memo = if self.begun.is_empty() { encode(&self.offset) } else { encode(&(self.offset, &self.begun)) };
-        Changed { chunks: self.take_changes(wanted), memo }
+        let meta = if self.begun.is_empty() { encode(&self.offset) } else { encode(&(self.offset, &self.begun)) };
+        Changed { chunks: self.take_changes(wanted), meta }
     }
 
     pub fn take_changes(&mut self, wanted: bool) -> Vec<Bytes> {

@@ -5,7 +5,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io::{Read, Write};
 
-/// Raise this whenever the layout of rows, snapshots or checkpoints changes, or that of the memos and steps that go with them.
+/// Raise this whenever the layout of rows, snapshots or checkpoints changes, or that of the metas and steps that go with them.
 const FORMAT: u8 = 4;
 /// Room for a list of a million files, or for a very large row.
 const SENT_BYTES_MAX: u32 = 64 << 20;

@@ -1,26 +1,28 @@
 //! What a binding needs in order to write stages in another language. The Python package is built on this.
 
-use crate::context::Context;
-use crate::defaults::DefaultState;
+pub use crate::api::launch::run_process;
+
+use crate::api::context::Context;
 use crate::encoding::Data;
-use crate::fault::Fault;
-use crate::flow::Feed;
-use crate::graph::Label;
 use crate::operators::roles::Roles;
 use crate::operators::stateless::FlatMap;
+use crate::plan::flow::Feed;
+use crate::plan::graph::Label;
+use crate::step::fault::Fault;
+use crate::upgrade::defaults::DefaultState;
 use crate::{Job, KeyEncoding, Stream};
 use serde_json::value::RawValue;
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use tarn_runtime::program::DEFAULT_OF;
+use tarn_plan::program::DEFAULT_OF;
 
 pub use crate::encoding::fingerprint::{fingerprint_dictionaries, is_fingerprinter};
 pub use crate::encoding::is_sampling;
 pub use crate::serving::IdType;
 pub use crate::task::key_types::{KeyType, Map, vet_map_key};
-pub use tarn_runtime::program::Hints;
-pub use tarn_runtime::query::Reading;
+pub use tarn_plan::program::Hints;
+pub use tarn_plan::query::Reading;
 
 /// The runtime of the language in which a job's stages are written.
 pub trait Interpreter: Send + Sync + 'static {

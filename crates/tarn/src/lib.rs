@@ -42,87 +42,48 @@
 //! relied on, whatever its hasher, so use a `BTreeMap` where order matters. A running job tries a sample of its
 //! records again, and warns of a stage that breaks the rule. A replay whose output or state differs stops the job.
 
+mod api;
 #[doc(hidden)]
 pub mod backfill;
 mod backlog;
-mod batched;
-mod branches;
-mod call_ids;
-mod changelog;
 pub mod collections;
-mod context;
-mod counters;
 mod dead_letter;
-mod defaults;
-mod editing;
 mod encoding;
-mod fault;
 pub mod features;
-mod flow;
 pub mod format;
-mod fusion;
 #[cfg(test)]
 mod fuzz;
-mod gaps;
-mod graph;
 pub mod http;
 pub mod interpreter;
-mod job;
-mod kafka;
-mod keyed;
-mod keys;
-mod launch;
-mod line_numbers;
-mod lineage;
-mod loading;
-mod message_keys;
-mod migration;
 mod operators;
-mod outline;
-mod packed;
-mod pipe;
-mod ports;
+mod plan;
 #[doc(hidden)]
 pub mod precompiled;
-mod queryable;
-mod rank;
-mod renaming;
-mod rows;
-mod service;
 mod serving;
-mod sorted;
-mod spelling;
-mod spot_check;
-mod station;
 mod step;
 #[doc(hidden)]
 pub mod stored;
-mod stream;
-mod succession;
-mod table;
 mod task;
 pub mod testing;
-mod time;
-mod wall_clock;
-mod windowed;
+mod upgrade;
 
-pub use batched::BatchSize;
-pub use changelog::Broadcast;
-pub use context::{Context, StateContext, Timer, TimerContext};
+pub use api::batched::BatchSize;
+pub use api::changelog::Broadcast;
+pub use api::context::{Context, StateContext, Timer, TimerContext};
+pub use api::job::{Job, PlanError};
+pub use api::launch::{NoArguments, main, try_main};
+pub use api::message_keys::KeyEncoding;
+pub use api::service::{CallId, IdUse, Lookup, Outcome, Service};
+pub use api::sorted::{Accumulator, Rolling, Totals};
+pub use api::stream::{Stream, Unkeyed};
+pub use api::table::Table;
+pub use api::time::{Timed, Watermarks};
+pub use api::windowed::{Joined, Window, Windows, WithLate};
 pub use dead_letter::DeadLetter;
 pub use either::Either;
 pub use encoding::{Data, SelfDescribing};
-pub use job::{Job, PlanError};
-pub use launch::{NoArguments, main, try_main};
-pub use message_keys::KeyEncoding;
-pub use service::{CallId, IdUse, Lookup, Outcome, Service};
 pub use serving::{Endpoint, Id};
-pub use sorted::{Accumulator, Rolling, Totals};
-pub use stream::{Stream, Unkeyed};
-pub use table::Table;
 pub use tarn_connectors::{OAuthToken, StartingOffsets};
-pub use time::{Timed, Watermarks};
-pub use windowed::{Joined, Window, Windows, WithLate};
 
 /// Any error of a format or a service.
 pub type Error = Box<dyn std::error::Error + Send + Sync>;

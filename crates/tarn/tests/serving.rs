@@ -651,7 +651,7 @@ fn an_id_with_another_key_is_refused_and_the_order_may_change_in_an_upgrade() ->
 
 #[test]
 fn only_requests_whose_order_counts_share_a_partition() {
-    use tarn_runtime::gateway::messages::Order;
+    use tarn_plan::endpoint::messages::Order;
     let order_of = |job: Job| job.build().unwrap().endpoints().remove(0).order;
     let stateless = Job::new("echo");
     stateless.serve::<Visit>(Endpoint::new("visit")).map("same", |visit, _| visit).reply("visit");

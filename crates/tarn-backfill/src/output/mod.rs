@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use tarn_connectors::local::packed;
 use tarn_connectors::{Message, Written};
-use tarn_runtime::program::Plan;
+use tarn_plan::program::Plan;
 use tarn_savepoint::Place;
 
 /// The name of a file that is among the others until all are written. It has their ending, and no reader can parse it.

@@ -1,14 +1,13 @@
 //! `tarn state set` and `tarn erase`.
 
-use super::admin::old_launcher;
-use super::admin::repeat_with_body;
+use super::admin::{old_launcher, repeat_with_body};
 use crate::client::Target;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use std::io::{self, Write};
 use std::path::PathBuf;
-use tarn_runtime::edit::{EraseRequest, SetRequest};
+use tarn_plan::edit::{EraseRequest, SetRequest};
 
 #[derive(clap::Args)]
 pub struct KeyForm {

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use std::io::{self, Write};
-use tarn_runtime::savepoint::{OUTAGE_EXIT_CODE, Request};
+use tarn_plan::savepoint::{OUTAGE_EXIT_CODE, Request};
 use tokio::task::block_in_place;
 
 pub async fn run() -> Result<()> {

@@ -11,7 +11,7 @@ use std::io::{self, Write};
 use std::num::NonZero;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use tarn_runtime::savepoint::Pinned;
+use tarn_plan::savepoint::Pinned;
 use tarn_runtime::status::Answer;
 use tarn_savepoint::{Checkpoint, Draft, Resources, is_checkpoint_lost};
 use tokio::task::block_in_place;

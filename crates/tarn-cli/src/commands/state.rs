@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use axum::http::Method;
 use serde_json::value::RawValue;
 use std::io::{self, Write};
-use tarn_runtime::query::{LIMIT_DEFAULT, StateRequest};
+use tarn_plan::query::{LIMIT_DEFAULT, StateRequest};
 
 /// `set` is no subcommand, since a stage may have that name. The number of words tells the two forms apart.
 #[derive(clap::Args)]

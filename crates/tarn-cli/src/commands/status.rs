@@ -7,9 +7,10 @@ use axum::http::Method;
 use bytesize::ByteSize;
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
+use tarn_plan::query::TaskRole;
 use tarn_runtime::status::{
-    EndpointStatus, HotKey, PartitionName, Recovery, StageStatus, StageTime, Status, TaskProgress, TaskRole,
-    VertexStatus, WaiverStatus, WorkerStatus,
+    EndpointStatus, HotKey, PartitionName, Recovery, StageStatus, StageTime, Status, TaskProgress, VertexStatus,
+    WaiverStatus, WorkerStatus,
 };
 
 const RECOVERIES_SHOWN: usize = 5;

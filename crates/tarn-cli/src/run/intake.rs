@@ -3,7 +3,7 @@
 use super::Leader;
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_runtime::program::Plan;
+use tarn_plan::program::Plan;
 use tarn_runtime::status::JobState;
 use tokio::sync::watch;
 

@@ -3,8 +3,8 @@
 
 mod tally;
 
+use tarn_plan::release::Release;
 use tarn_protocol::wire::{LINK_VERSION, STORED_FORMAT};
-use tarn_runtime::Release;
 
 fn main() -> std::process::ExitCode {
     let keeps_format = std::env::args().next().is_some_and(|name| name.ends_with("link"));

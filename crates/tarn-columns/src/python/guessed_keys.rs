@@ -3,7 +3,7 @@
 use super::{Hint, Hints, split};
 use crate::misfit::Misfit;
 use arrow_schema::DataType;
-use tarn_runtime::python_values::*;
+use tarn_plan::python_values::*;
 
 const REMEDY: &str = "and the job's code does not say which its keys are; give key_by a field's name or a function with a \
                       return type, and a MapState its types";

@@ -3,7 +3,7 @@
 use super::restore::{put_dict, put_float, put_integer};
 use super::split;
 use rmpv::Value;
-use tarn_runtime::python_values::*;
+use tarn_plan::python_values::*;
 
 /// An object is shown as the list of its parts.
 pub(super) fn of_value(value: &[u8]) -> Option<Value> {

@@ -7,7 +7,7 @@ use crate::mend::{Former, json_name, json_text, new_key, pair_equals, pair_items
 use crate::misfit::Misfit;
 use crate::types::Type;
 use rmpv::Value;
-use tarn_runtime::python_values::*;
+use tarn_plan::python_values::*;
 
 impl Hint {
     /// Restores a value that was exported from `original`, which need not fit the hint.

@@ -15,8 +15,8 @@ use crate::types::{PythonForm, Type, numbered, take_length, take_sized};
 use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tarn_runtime::python_values::*;
-use tarn_runtime::savepoint::Role;
+use tarn_plan::python_values::*;
+use tarn_plan::savepoint::Role;
 
 /// Hashes of a class's fields, name and module.
 type ClassId = [u32; 3];

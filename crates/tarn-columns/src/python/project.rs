@@ -4,7 +4,7 @@ use super::zones::{NamedZones, offset_us};
 use super::{ClassId, Hint, is_class, json, split};
 use crate::types::{PythonForm, put_length, put_sized, with_length};
 use chrono::NaiveDate;
-use tarn_runtime::python_values::*;
+use tarn_plan::python_values::*;
 
 impl Hint {
     /// See [`Type::project`](crate::types::Type::project).

@@ -5,7 +5,7 @@ use crate::convert::{WELL_FORMED, parse_json, take_flag, take_text};
 use crate::misfit::Misfit;
 use crate::types::{PythonForm, take_array, take_length, take_sized};
 use chrono::{DateTime, Datelike, Timelike};
-use tarn_runtime::python_values::*;
+use tarn_plan::python_values::*;
 
 impl Hint {
     /// See [`Type::restore`](crate::types::Type::restore).

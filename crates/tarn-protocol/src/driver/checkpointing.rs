@@ -8,7 +8,7 @@ use bytes::Bytes;
 pub trait Checkpointing {
     /// Rule 9: loads a primary's part of a checkpoint, and reads its ledger. Ends in [`Event::Restored`](super::Event::Restored).
     /// [`Tick::ZERO`] is the empty checkpoint. With a `waiver` the ledger is not needed, and the task must
-    /// [start](super::Stepping::start) with the waiver's repairs made to its memo.
+    /// [start](super::Stepping::start) with the waiver's repairs made to its meta.
     fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>);
 
     /// Makes a primary's state out of its share of a stopping point, which the job described as `former_job` left.

@@ -19,12 +19,12 @@ pub enum Event {
     },
     /// These are the entries in this page of the ledger, one of those that a primary asked for.
     LedgerRead(Role, usize, Vec<Bytes>),
-    /// The state is made, and this is the memo that goes with it.
+    /// The state is made, and this is the meta that goes with it.
     Inherited {
         /// The primary.
         primary: Role,
         /// What it starts from, beside its rows.
-        memo: Bytes,
+        meta: Bytes,
     },
     /// A checkpoint's part is in the object store.
     Uploaded(Role, Tick),

@@ -28,7 +28,7 @@ pub trait Driver: Stepping + Replication + Checkpointing + Committing + Logging 
     /// Sends a message, or loses it.
     fn send(&mut self, to: WorkerId, message: Message);
 
-    /// The same for a letter that this worker only passes on.
+    /// The same for a message that this worker only passes on.
     fn relay(&mut self, to: WorkerId, task_message: TaskMessage);
 
     /// Notes that something happened to a task.

@@ -55,5 +55,5 @@ pub struct Changed {
     /// Changes to keyed state, in chunks for [`Replication::hold`].
     pub chunks: Vec<Bytes>,
     /// The rest, for [`Stepping::start`](super::Stepping::start).
-    pub memo: Bytes,
+    pub meta: Bytes,
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 /// Running a primary's stages, live or in a replay.
 pub trait Stepping {
-    /// After a restore or a promotion, makes the task's stages from a cut's memo. It is empty when the job is new.
-    fn start(&mut self, primary: Role, memo: Bytes);
+    /// After a restore or a promotion, makes the task's stages from a cut's meta. It is empty when the job is new.
+    fn start(&mut self, primary: Role, meta: Bytes);
 
     /// Whether it has [started](Stepping::start), which waits for the changes that its standby self had yet to apply.
     /// Until then it runs no step and records no cut.
@@ -20,7 +20,7 @@ pub trait Stepping {
     fn preview(&mut self, primary: Role, producer: TaskId, frame: &[u8]);
 
     /// Whether a logged step could be run now. It could not if, say, its source messages are still being fetched.
-    fn can_replay(&mut self, primary: Role, choices: &[u8]) -> bool;
+    fn can_replay(&mut self, primary: Role, decisions: &[u8]) -> bool;
 
     /// Replay is over, so services may be called.
     fn go_live(&mut self, primary: Role, record: &Record);
@@ -43,7 +43,7 @@ pub trait Stepping {
     fn release_calls(&mut self, primary: Role, settled: Tick);
 
     /// Runs a step, live or replayed, on frames that are each named by their producer. An error stops the job.
-    fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String>;
+    fn run(&mut self, primary: Role, decisions: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String>;
 
     /// Whether any later task ever waits for this one's watermarks. It is asked before the task has started.
     fn has_watermarks(&self, task: TaskId) -> bool;
@@ -58,7 +58,7 @@ pub trait Stepping {
     }
 
     /// The watermark that a logged step acted on, or the default.
-    fn relied(&mut self, primary: Role, choices: &[u8]) -> Reliance;
+    fn relied(&mut self, primary: Role, decisions: &[u8]) -> Reliance;
 
     /// Rule 12: words for a replay whose output differs, given the witnesses that were logged and those just made.
     fn blame(&mut self, primary: Role, logged: &[u8], replayed: &[u8]) -> String;
@@ -107,7 +107,7 @@ pub struct StepResult {
     /// A summary, to be logged, of what it did to state and timers, for [`Stepping::check_state`].
     pub kept: Vec<u8>,
     /// Whether the step had a single frame and did not read to its end. The next step that takes a frame of that producer
-    /// is then given the same one, also after a takeover. The driver's memo must say how much of it has been read.
+    /// is then given the same one, also after a takeover. The driver's meta must say how much of it has been read.
     pub leaves_frame: bool,
     /// How long the oldest message that it read had waited, as in [`Waits::unread`](super::Waits::unread).
     pub message_age: Option<Duration>,

@@ -21,7 +21,7 @@ pub(crate) struct Shared {
     pub heard: Tick,
     /// Steps at or below this are final.
     pub frontier: Tick,
-    /// The highest frontier that a letter has borne.
+    /// The highest frontier that a message has borne.
     pub peers_frontier: Tick,
     /// Those that came with `heard`, unless a rollback has begun since.
     pub watermarks: Watermarks,
@@ -48,7 +48,7 @@ impl Shared {
     }
 }
 
-/// Letters and parts of checkpoints on their way out.
+/// Messages and parts of checkpoints on their way out.
 #[derive(Default)]
 pub(crate) struct Outgoing {
     /// Those for roles on this same worker.

@@ -19,7 +19,7 @@ const UNANSWERED_SILENCES: u32 = 8;
 pub(crate) struct Links {
     relays: BTreeMap<WorkerId, WorkerId>,
     former_relays: BTreeMap<WorkerId, WorkerId>,
-    /// The way to each task's primary. Every letter needs one, and in a large job this stays in the processor's cache,
+    /// The way to each task's primary. Every message needs one, and in a large job this stays in the processor's cache,
     /// where the assignment does not.
     ways: Vec<Way>,
     /// Since when each has owed an answer.
@@ -34,7 +34,7 @@ pub(crate) struct Links {
 #[derive(Clone, Copy)]
 pub(crate) struct Way {
     pub end: WorkerId,
-    /// Whom to hand a letter: a relay, or else the end itself.
+    /// Whom to hand a message: a relay, or else the end itself.
     pub hop: WorkerId,
 }
 
@@ -72,7 +72,7 @@ impl Links {
         self.ways[task.index()]
     }
 
-    /// Whom to hand a letter for a primary on `worker`.
+    /// Whom to hand a message for a primary on `worker`.
     fn hop(&self, worker: WorkerId) -> WorkerId {
         self.relays.get(&worker).copied().unwrap_or(worker)
     }

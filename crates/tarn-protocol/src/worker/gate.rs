@@ -1,21 +1,21 @@
-//! Rule 1: which letters a worker may open.
+//! Rule 1: which messages a worker may open.
 //!
-//! A letter waits until the worker has read the assignment of its epoch. By then the worker knows of every
-//! incarnation that the letter could be about, so fencing is one comparison: a role that was appointed after the letter
+//! A message waits until the worker has read the assignment of its epoch. By then the worker knows of every
+//! incarnation that the message could be about, so fencing is one comparison: a role that was appointed after the message
 //! was written is not the one that wrote it, nor the one that it was meant for.
 //!
-//! A leader may fail when it has told only some workers of an assignment. The others would then hold every letter of
-//! those, even the ones that they only relay. So a worker whose letters have waited asks a sender for its record.
+//! A leader may fail when it has told only some workers of an assignment. The others would then hold every message of
+//! those, even the ones that they only relay. So a worker whose messages have waited asks a sender for its record.
 
 use crate::message::{Body, TaskMessage};
 use crate::{Assignment, Epoch, TaskId, Time, WorkerId};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Credit bounds what well-behaved peers can send meanwhile. Letters beyond this are lost, and sent again.
-const HELD_LETTERS_MAX: usize = 1 << 14;
+/// Credit bounds what well-behaved peers can send meanwhile. Messages beyond this are lost, and sent again.
+const HELD_MESSAGES_MAX: usize = 1 << 14;
 
-/// Letters from epochs that the worker has not read.
+/// Messages from epochs that the worker has not read.
 #[derive(Default)]
 pub(super) struct Gate {
     held: VecDeque<(WorkerId, TaskMessage)>,
@@ -26,7 +26,7 @@ pub(super) struct Gate {
 impl Gate {
     pub fn hold(&mut self, now: Time, sender: WorkerId, task_message: TaskMessage) {
         self.waiting_since.get_or_insert(now);
-        if self.held.len() < HELD_LETTERS_MAX {
+        if self.held.len() < HELD_MESSAGES_MAX {
             self.held.push_back((sender, task_message));
         }
     }
@@ -35,14 +35,14 @@ impl Gate {
         std::mem::take(self).held
     }
 
-    /// Whom to ask for the record, each time that letters have waited for `patience`.
+    /// Whom to ask for the record, each time that messages have waited for `patience`.
     pub fn take_sender_to_ask(&mut self, now: Time, patience: Duration) -> Option<WorkerId> {
         *self.waiting_since.as_mut().filter(|since| now >= **since + patience)? = now;
         self.held.back().map(|(sender, _)| *sender)
     }
 }
 
-/// Whether the role that wrote a letter still exists. It was handed over by `sender`, who wrote it or relays it.
+/// Whether the role that wrote a message still exists. It was handed over by `sender`, who wrote it or relays it.
 pub(super) fn writer_stands(assignment: &Assignment, sender: WorkerId, task_message: &TaskMessage) -> bool {
     stands(
         assignment,
@@ -52,7 +52,7 @@ pub(super) fn writer_stands(assignment: &Assignment, sender: WorkerId, task_mess
     )
 }
 
-/// Whether the role that a letter was meant for still exists.
+/// Whether the role that a message was meant for still exists.
 pub(super) fn reader_stands(assignment: &Assignment, me: WorkerId, task_message: &TaskMessage) -> bool {
     stands(
         assignment,
@@ -67,7 +67,7 @@ fn stands(assignment: &Assignment, task: TaskId, standby: Option<WorkerId>, writ
     let Some(placement) = assignment.tasks.get(task.index()) else { return false };
     match standby {
         Some(worker) => placement.seat(worker).is_some_and(|seat| seat.since <= written),
-        // The first test spares nearly every letter a cache miss.
+        // The first test spares nearly every message a cache miss.
         None => written == assignment.epoch || placement.incarnation <= written,
     }
 }

@@ -162,17 +162,17 @@ impl Worker {
         })
     }
 
-    /// The memo of the cut that this standby's state is at, once its driver has done all that it was told.
-    pub fn applied_memo(&self, standby: Role) -> Option<&bytes::Bytes> {
+    /// The meta of the cut that this standby's state is at, once its driver has done all that it was told.
+    pub fn applied_meta(&self, standby: Role) -> Option<&bytes::Bytes> {
         let RoleState::Standby(held) = self.roles.0.get(&standby.task)? else { return None };
-        held.applied().filter(|_| held.role == standby).map(|cut| &cut.memo)
+        held.applied().filter(|_| held.role == standby).map(|cut| &cut.meta)
     }
 
-    /// If this standby has told its driver to apply the last complete cut and nothing later, that cut's memo.
-    pub fn complete_memo(&self, standby: Role) -> Option<&bytes::Bytes> {
+    /// If this standby has told its driver to apply the last complete cut and nothing later, that cut's meta.
+    pub fn complete_meta(&self, standby: Role) -> Option<&bytes::Bytes> {
         let RoleState::Standby(held) = self.roles.0.get(&standby.task)? else { return None };
         let cut = held.applied().filter(|cut| held.role == standby && cut.tick == self.record().progress.cut)?;
-        Some(&cut.memo)
+        Some(&cut.meta)
     }
 
     /// If this primary is live, the offsets of its steps since the last complete cut.
@@ -239,7 +239,7 @@ impl Worker {
 
     /// Takes a message from another worker.
     pub fn on_message(&mut self, now: Time, driver: &mut dyn Driver, sender: WorkerId, message: Message) {
-        // A letter between primaries may only be passing through its sender, so `open` decides what that shows.
+        // A message between primaries may only be passing through its sender, so `open` decides what that shows.
         let is_answer = matches!(&message, Message::Task(TaskMessage { body: body @ Body::FromStandby(_), .. }) if body.is_answer());
         self.post.links.heard_from(now, sender, false, is_answer);
         let me = self.shared.me;
@@ -292,9 +292,9 @@ impl Worker {
                 *role_state = RoleState::after(cx, primary, survey);
             }
             Event::LedgerRead(primary, page, entries) => roles.take_ledger_page(cx, primary, page, entries),
-            Event::Inherited { primary, memo } => {
+            Event::Inherited { primary, meta } => {
                 let Some(role_state) = roles.restoring(primary) else { return };
-                *role_state = RoleState::Primary(Box::new(Primary::inherit(cx, primary, memo)));
+                *role_state = RoleState::Primary(Box::new(Primary::inherit(cx, primary, meta)));
             }
             Event::Uploaded(role, checkpoint) => {
                 cx.post.uploads.on_uploaded(role.task, checkpoint);

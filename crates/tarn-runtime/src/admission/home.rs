@@ -6,15 +6,15 @@
 //! the place where it last ran.
 
 use super::Identity;
-use super::identity::digest_of;
 use crate::job::{Instance, Job, plan_of};
-use crate::program::Plan;
 use crate::refusal::Refusal;
 use crate::settings::Settings;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use tarn_plan::binary::digest_of;
+use tarn_plan::program::Plan;
 use tarn_protocol::Record;
 
 /// Tells a control store and a launcher's folder from copies of them.

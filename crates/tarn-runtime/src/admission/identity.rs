@@ -1,24 +1,15 @@
 //! What tells one job's processes from others that have the same plan.
 
 use super::home::Home;
-use crate::release::Release;
 use crate::settings::Settings;
 use anyhow::{Context, Result};
-use aws_lc_rs::digest;
-use elf::ElfStream;
-use elf::endian::AnyEndian;
-use elf::note::Note;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-use std::fs::File;
-use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
-use std::sync::OnceLock;
+use tarn_plan::binary::{EXECUTABLE, binary_id, digest_of};
+use tarn_plan::release::Release;
 use tarn_protocol::Version;
-
-/// The file that this process runs, even if another has since taken its name.
-const EXECUTABLE: &str = "/proc/self/exe";
 
 const OTHER_RELEASE: &str = "the running job is of another release of Tarn, with which this process cannot work; start \
                              the new processes with --upgrade, and run `tarn upgrade`";
@@ -41,11 +32,11 @@ impl Arguments {
 /// The logic that a process runs, and the launcher that it runs under. Other releases read it, as JSON.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
-pub(crate) struct Identity {
+pub struct Identity {
     pub release: Release,
     binary: u64,
     arguments: Arguments,
-    /// See [`Program::own_code`](crate::program::Program::own_code).
+    /// See [`Program::own_code`](tarn_plan::program::Program::own_code).
     #[serde(skip_serializing_if = "Option::is_none")]
     own_code: Option<u32>,
     /// The id of another logic, from which the operator says that this one differs harmlessly.
@@ -56,7 +47,7 @@ pub(crate) struct Identity {
 
 /// All that the processes of one version of a job have in common.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Build {
+pub struct Build {
     pub identity: Identity,
     /// A hash of the plan.
     pub fingerprint: u64,
@@ -142,46 +133,9 @@ impl Identity {
     }
 }
 
-/// The [own code](crate::program::Program::own_code) of a version that had any.
-pub(crate) fn own_code_of(version: Version) -> u32 {
+/// The [own code](tarn_plan::program::Program::own_code) of a version that had any.
+pub fn own_code_of(version: Version) -> u32 {
     (version.logic >> 32) as u32
-}
-
-/// A cryptographic hash, because a fast one can be run backwards to a short password.
-pub(super) fn digest_of(parts: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u64 {
-    let mut context = digest::Context::new(&digest::SHA256);
-    for part in parts {
-        context.update(&(part.as_ref().len() as u64).to_le_bytes());
-        context.update(part.as_ref());
-    }
-    u64::from_le_bytes(*context.finish().as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
-}
-
-/// What tells this process's binary from any other.
-pub(crate) fn binary_id() -> std::io::Result<u64> {
-    static ID: OnceLock<u64> = OnceLock::new();
-    if let Some(id) = ID.get() {
-        return Ok(*id);
-    }
-    build_id().map_or_else(hash_executable, Ok).map(|id| *ID.get_or_init(|| id))
-}
-
-/// The linker's hash of the binary, if it wrote one. It takes a few small reads, and stripping leaves it as it is.
-fn build_id() -> Option<u64> {
-    let mut binary = ElfStream::<AnyEndian, _>::open_stream(File::open(EXECUTABLE).ok()?).ok()?;
-    let section = *binary.section_header_by_name(".note.gnu.build-id").ok()??;
-    binary.section_data_as_notes(&section).ok()?.find_map(|note| match note {
-        Note::GnuBuildId(id) => Some(digest_of([id.0])),
-        _ => None,
-    })
-}
-
-fn hash_executable() -> std::io::Result<u64> {
-    let (mut file, mut hash, mut buffer) = (File::open(EXECUTABLE)?, xxhash_rust::xxh3::Xxh3::new(), vec![0; 1 << 20]);
-    while let length @ 1.. = file.read(&mut buffer)? {
-        hash.update(&buffer[..length]);
-    }
-    Ok(hash.digest())
 }
 
 #[cfg(test)]

@@ -6,26 +6,26 @@
 
 pub(crate) mod home;
 mod identity;
-pub(crate) mod import;
+pub mod import;
 mod probe;
-pub(crate) mod rollout;
+pub mod rollout;
 pub(crate) mod shadow;
 mod stores;
 mod succession;
-pub(crate) mod upgrade;
+pub mod upgrade;
 mod witnesses;
 
 pub use identity::Arguments;
-pub(crate) use identity::{Build, Identity, binary_id, own_code_of};
-pub(crate) use probe::{answer_claim_check, answer_probe};
-pub(crate) use stores::{Store, StoreCheck, answer_store_check};
+pub use identity::{Build, Identity, own_code_of};
+pub use probe::{answer_claim_check, answer_probe};
+pub use stores::{Store, StoreCheck, answer_store_check};
 
 use crate::job::Job;
 use crate::migration;
 use crate::net::{self, DialError, Notice, Purpose};
 use crate::refusal::Refusal;
-use crate::retry::persist;
 use futures::{StreamExt, stream};
+use tarn_connectors::retry::persist;
 use tarn_protocol::{Member, Record};
 use tokio::time::{sleep, timeout};
 
@@ -36,18 +36,18 @@ const EXIT_SILENCES: u32 = 2;
 const PINGS_AT_ONCE: usize = 256;
 
 /// Why this process may not run beside the job that wrote `record`, unless it may.
-pub(crate) fn conflict(job: &Job, record: &Record) -> Option<Refusal> {
+pub fn conflict(job: &Job, record: &Record) -> Option<Refusal> {
     let stored = (record.version > 0).then(|| Identity::from_stored(&record.assignment.identity))?;
     job.identity.conflict_with(&stored).map(Refusal)
 }
 
 /// Waits for a new worker's turn to log in to etcd. Any call but this one would log in at once, and so would all other workers.
-pub(crate) async fn await_login(job: &Job) -> Result<(), Refusal> {
+pub async fn await_login(job: &Job) -> Result<(), Refusal> {
     read_notices(job).await.map(drop)
 }
 
 /// Refuses a worker whose name a live member has, since the leader would take that member for dead.
-pub(crate) async fn check_worker(job: &Job, me: &Member) -> Result<(), Refusal> {
+pub async fn check_worker(job: &Job, me: &Member) -> Result<(), Refusal> {
     await_login(job).await?;
     let record = read_record(job).await?;
     migration::require_stop(&record)?;
@@ -58,7 +58,7 @@ pub(crate) async fn check_worker(job: &Job, me: &Member) -> Result<(), Refusal> 
 }
 
 /// Refuses a coordinator that conflicts with a live job, has a live coordinator's name, or has other stores.
-pub(crate) async fn check_coordinator(job: &Job, me: &Notice) -> Result<(), Refusal> {
+pub async fn check_coordinator(job: &Job, me: &Notice) -> Result<(), Refusal> {
     let (record, notices) = (read_record(job).await?, read_notices(job).await?);
     if conflict(job, &record).is_some() {
         // The job's addresses may mean nothing here, as under a `tarn run` on another machine. Its record still moves.
@@ -79,7 +79,7 @@ pub(crate) async fn check_coordinator(job: &Job, me: &Notice) -> Result<(), Refu
 }
 
 /// Whether the worker or coordinator with this id answers within a silence.
-pub(crate) async fn answers(job: &Job, id: u64, address: &str) -> bool {
+pub async fn answers(job: &Job, id: u64, address: &str) -> bool {
     let dialed = timeout(job.settings.silence, net::dial(job, address, Purpose::Ping { to: id })).await;
     matches!(dialed, Ok(Ok(_) | Err(DialError::Incompatible(_))))
 }
@@ -112,7 +112,7 @@ fn name_is_taken(kind: &str, name: &str, address: &str) -> Refusal {
     ))
 }
 
-pub(crate) async fn read_record(job: &Job) -> Result<Record, Refusal> {
+pub async fn read_record(job: &Job) -> Result<Record, Refusal> {
     persist("reach the control store", || job.preview_record()).await.map_err(Refusal)
 }
 

@@ -69,7 +69,7 @@ async fn read_claim(claims: &dyn ClaimStore, expected: u64) -> Result<StoredClai
 }
 
 /// It says no only if its own store has the marker.
-pub(crate) async fn answer_probe(job: &Job, probe: &str, stream: Socket) -> Result<()> {
+pub async fn answer_probe(job: &Job, probe: &str, stream: Socket) -> Result<()> {
     let look = |Instance { checkpoints, .. }| async move {
         let is_found = checkpoints.has_probe(probe).await?;
         Ok((is_found || checkpoints.has_markers().await?).then_some(is_found))
@@ -78,7 +78,7 @@ pub(crate) async fn answer_probe(job: &Job, probe: &str, stream: Socket) -> Resu
 }
 
 /// Gives the version of the claim in its own store.
-pub(crate) async fn answer_claim_check(job: &Job, store: Store, at_least: u64, stream: Socket) -> Result<()> {
+pub async fn answer_claim_check(job: &Job, store: Store, at_least: u64, stream: Socket) -> Result<()> {
     let look = |instance: Instance| async move {
         let Some(claims) = store.claims(&instance.stores) else { return Ok(None) };
         Ok(Some(read_claim(claims, at_least).await?.version))

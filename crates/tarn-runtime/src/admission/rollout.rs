@@ -5,16 +5,16 @@
 //! notes in its folder that its version has had its turn. The record could not tell those from the new processes of a rollback.
 //! `journal/kubernetes.md` has the reasons.
 
-use super::identity::digest_of;
 use super::succession::is_needed_again;
 use super::upgrade::is_other;
 use super::{find_stranger, read_notices, read_record};
 use crate::job::Job;
 use crate::refusal::Refusal;
-use crate::retry::Backoff;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
+use tarn_connectors::retry::Backoff;
+use tarn_plan::binary::digest_of;
 use tarn_protocol::Record;
 use tokio::time::sleep;
 
@@ -47,7 +47,7 @@ pub(super) fn refuse_past_turn(job: &Job, record: &Record) -> Result<(), Refusal
 }
 
 /// Notes in a coordinator's folder that its version has the job, once it has.
-pub(crate) async fn note_turn(job: Arc<Job>) {
+pub async fn note_turn(job: Arc<Job>) {
     let Some(note) = note_path(&job) else { return };
     while !read_record(&job).await.is_ok_and(|record| record.version > 0 && !is_other(&job, &record)) {
         sleep(job.settings.silence / 10).await;

@@ -4,10 +4,10 @@
 //! record what belongs to the original, and each output is checked when the shadow first has it, at any start or upgrade.
 
 use crate::job::{Job, plan_of};
-use crate::program::Plan;
 use crate::refusal::Refusal;
-use crate::savepoint::Origin;
 use std::collections::BTreeMap;
+use tarn_plan::program::Plan;
+use tarn_plan::savepoint::Origin;
 use tarn_protocol::{Record, Shadow};
 
 /// What the job in `record` must leave alone once it has started from `origin`, or from files alone, if it is a shadow then.

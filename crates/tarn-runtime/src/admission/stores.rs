@@ -16,7 +16,6 @@ use crate::job::{Instance, Job};
 use crate::net::{self, Notice, Purpose};
 use crate::polling::Polling;
 use crate::refusal::Refusal;
-use crate::retry::Backoff;
 use crate::stores::Stores;
 use anyhow::{Result, anyhow};
 use futures::StreamExt;
@@ -27,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::time::Duration;
+use tarn_connectors::retry::Backoff;
 use tarn_connectors::transport::Socket;
 use tarn_connectors::{ClaimStore, Error};
 use tarn_protocol::{CoordinatorId, Record};
@@ -40,7 +40,7 @@ const OUTPUTS_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A store that all of a job's processes must share. They share the control store, or would not have met.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Store {
+pub enum Store {
     Streams,
     Tables,
     Checkpoints,
@@ -48,7 +48,7 @@ pub(crate) enum Store {
 
 /// One process's progress in checking its stores.
 #[derive(Default)]
-pub(crate) struct StoreCheck {
+pub struct StoreCheck {
     /// The stores in which it has found the job.
     confirmed: watch::Sender<BTreeSet<Store>>,
     /// Clients of its own, so that no record waits behind a check.
@@ -252,7 +252,7 @@ async fn find_witness(job: &Job, store: Store) -> Result<Option<String>> {
 }
 
 /// A coordinator's answer to another process. Only the leader writes a marker, so that two folders do not both get one.
-pub(crate) async fn answer_store_check(job: &Job, me: &Notice, store: Store, mut stream: Socket) -> Result<()> {
+pub async fn answer_store_check(job: &Job, me: &Notice, store: Store, mut stream: Socket) -> Result<()> {
     let look = async {
         let record = job.preview_record().await?;
         if record.version == 0 {

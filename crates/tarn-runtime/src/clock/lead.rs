@@ -11,7 +11,7 @@ const STEADY_TIME: Duration = Duration::from_secs(10);
 const VOTE_LIFE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub(crate) struct Lead {
+pub struct Lead {
     /// How far each host's clock was ahead, and when it last said so.
     votes: BTreeMap<String, (u64, Time)>,
     /// The lead that a majority first agreed on, and when, if one has agreed with it at every count since.

@@ -5,11 +5,11 @@
 //! ones later. So requests are refused only while late answers keep coming, and the job's queue is past the deadline.
 //! Once that queue has been worked off, a [`Throttle`] keeps it short for as long as the overload lasts.
 
-use super::messages::Digest;
 use super::throttle::Throttle;
 use std::collections::{HashMap, VecDeque};
 use std::mem::take;
 use std::time::{Duration, Instant};
+use tarn_plan::endpoint::messages::Digest;
 
 /// Late answers are noted for each of the last 32 slots of this length.
 const SLOT: Duration = Duration::from_millis(100);

@@ -1,12 +1,12 @@
 //! Which streams of requests belong to another job, which would score whatever a shadow's gateway appended there.
 
-use super::Served;
-use crate::retry::persist;
 use crate::settings::Settings;
 use crate::{migration, stores};
 use anyhow::{Result, anyhow, ensure};
 use std::collections::BTreeSet;
 use tarn_connectors::Error;
+use tarn_connectors::retry::persist;
+use tarn_plan::endpoint::Served;
 
 /// The streams of the job that a shadow was made from. Only the shadow's record has their real names.
 #[derive(Default)]

@@ -1,20 +1,19 @@
 //! `POST /serve/NAME`.
 
 use super::line::{Line, Request};
-use super::messages::{Identity, Verdict, error_json};
-use super::{Gateway, PATH_PREFIX, Served};
+use super::{Gateway, PATH_PREFIX};
 use axum::body::Body;
 use axum::http::request::Parts;
 use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::response::Response;
 use std::time::Duration;
 use tarn_connectors::transport::listener::Ticket;
+use tarn_plan::endpoint::messages::{Identity, Verdict, error_json};
+use tarn_plan::endpoint::{DEADLINE_MAX, Served};
 use tokio::time::{Instant, timeout};
 
 /// The largest body of a request. It leaves room in the megabyte that Kafka takes by default.
 const REQUEST_BYTES_MAX: usize = 256 << 10;
-/// The longest that an endpoint or a caller may ask to wait.
-pub const DEADLINE_MAX: Duration = Duration::from_secs(60);
 
 /// With this a caller chooses a deadline of its own.
 const DEADLINE_HEADER: HeaderName = HeaderName::from_static("tarn-deadline");

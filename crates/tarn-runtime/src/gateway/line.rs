@@ -2,12 +2,7 @@
 
 mod stamper;
 
-use super::Served;
 use super::backlog::Backlog;
-use super::messages::{
-    Digest, Identity, Label, MADE_HEADER, MISSED_HEADER, Missed, REPLY_HEADER, SENT_HEADER, Verdict,
-};
-use crate::retry::{Backoff, persist};
 use crate::status::{Delays, RECENT};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,7 +11,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use tarn_connectors::retry::{Backoff, persist};
 use tarn_connectors::{Batch, Error, Exchange, Headers, Message, Reader};
+use tarn_plan::endpoint::Served;
+use tarn_plan::endpoint::messages::{
+    Digest, Identity, Label, MADE_HEADER, MISSED_HEADER, Missed, REPLY_HEADER, SENT_HEADER, Verdict,
+};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::task::JoinSet;
 

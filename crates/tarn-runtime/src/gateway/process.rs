@@ -1,9 +1,7 @@
 //! `JOB-BINARY gateway`: a process that is only a gateway. It needs the job's streams, and no other process.
 
-use super::messages::error_json;
 use super::{ForeignStreams, Gateway, PATH_PREFIX};
 use crate::monitor::{self, metrics};
-use crate::program::Program;
 use crate::settings::Settings;
 use anyhow::{Context, Result, bail, ensure};
 use axum::Router;
@@ -12,6 +10,8 @@ use axum::routing::get;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::transport::Https;
+use tarn_plan::endpoint::messages::error_json;
+use tarn_plan::program::Program;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;

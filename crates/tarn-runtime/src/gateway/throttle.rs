@@ -4,9 +4,9 @@
 //! It is found as TCP finds its window: it doubles while answers are quick, and then timely answers raise it a little
 //! and late ones lower it. `journal/serving.md` has the figures.
 
-use super::messages::Digest;
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
+use tarn_plan::endpoint::messages::Digest;
 
 const FIRST_LIMIT: f64 = 4.0;
 /// These two are in balance when one answer in 26 is late.

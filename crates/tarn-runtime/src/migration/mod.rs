@@ -11,7 +11,7 @@
 //! | --- | --- |
 //! | The control record | [`convert_record`] |
 //! | Anything else in a store | [`prepare_stores`], which writes the new beside the old |
-//! | A task's rows, timers or memo | The reshaping that always follows, for which the old plan has [`MARK`] |
+//! | A task's rows, timers or meta | The reshaping that always follows, for which the old plan has [`MARK`] |
 //!
 //! The ledger, the notices and the backups of the record need no step. The first is emptied, and the others are rewritten.
 //! Claims and the checkpoint store's markers are read before the migration, so every release must read their earlier forms.
@@ -28,11 +28,11 @@ use crate::admission::import;
 use crate::history;
 use crate::job::Job;
 use crate::refusal::Refusal;
-use crate::release::Release;
-use crate::retry::persist;
 use crate::stored_record::{self, Packed};
 use serde_json::{Map, Value};
+use tarn_connectors::retry::persist;
 use tarn_connectors::{Error, Result, Stored};
+use tarn_plan::release::Release;
 use tarn_protocol::{Assignment, CoordinatorId, JobPhase, Progress, Record, STORE_LOSS, unrestorable_task, wire};
 
 /// The oldest stored format that can be migrated.
@@ -97,14 +97,14 @@ pub(crate) fn require_stop(record: &Record) -> Result<(), Refusal> {
 
 /// The reason for which a reshaping from `former_job` halts. A damaged task is usually given up by the code that was stopped,
 /// but an earlier release cannot come back. So its damage counts as a store's loss, which may be waived while reshaping.
-pub(crate) fn reason_to_halt(former_job: &str, reason: String) -> String {
+pub fn reason_to_halt(former_job: &str, reason: String) -> String {
     let is_migrated = serde_json::from_str::<Value>(former_job).is_ok_and(|plan| plan.get(MARK).is_some());
     if is_migrated && unrestorable_task(&reason).is_some() { format!("{STORE_LOSS}: {reason}") } else { reason }
 }
 
 /// Returns once the job is in this build's format. Call it only when the job's former processes have gone, or are being
 /// dismissed.
-pub(crate) async fn migrate(job: &Job) -> Result<(), Refusal> {
+pub async fn migrate(job: &Job) -> Result<(), Refusal> {
     loop {
         let stored = persist("reach the control store", || job.control.read()).await.map_err(Refusal)?;
         let refuse = |error: Error| Refusal(error.to_string());

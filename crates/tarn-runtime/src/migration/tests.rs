@@ -8,7 +8,7 @@ fn saved(format: u32, plan: &str, progress: &Progress) -> Stored {
     let later_fields = postcard::to_stdvec(&(&progress.heir, progress.oldest_input)).unwrap();
     let progress = postcard::to_stdvec(progress).unwrap();
     let earlier_fields = progress.strip_suffix(&later_fields[..]).unwrap();
-    Stored { version: 1, assignment, progress: crate::fuzz::packet(earlier_fields).into() }
+    Stored { version: 1, assignment, progress: tarn_protocol::wire::packet_of(earlier_fields).into() }
 }
 
 #[test]
@@ -49,7 +49,7 @@ mod fuzz {
         let example = saved(19, "{}", &Progress::default());
         let (header, packet) = example.assignment.split_at(b"tarn".len() + wire::encode(&19u32).len());
         Fuzz::new("records of format 19").examples([&packet[wire::HEADER_BYTES..]]).run(|contents| {
-            let assignment = [header, &crate::fuzz::packet(contents)].concat().into();
+            let assignment = [header, &tarn_protocol::wire::packet_of(contents)].concat().into();
             preview(&Stored { assignment, ..example.clone() }).is_ok()
         });
     }

@@ -1,14 +1,15 @@
 //! `GET /metrics`: the status again, in Prometheus's text format.
 
 use crate::gateway::{Gateway, Tally};
-use crate::status::{Counts, Delays, JobState, PartitionName, PartitionStatus, Status, TaskRole, TaskStatus};
-use crate::worker::metrics::counters::{GAUGES, TOTALS};
+use crate::monitor::counters::{GAUGES, TOTALS};
+use crate::status::{Counts, Delays, JobState, PartitionName, PartitionStatus, Status, TaskStatus};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
 use tarn_connectors::kafka;
+use tarn_plan::query::TaskRole;
 
 /// The whole job's metrics, from its leader's status.
 pub fn of_job(status: &Status) -> Response {
@@ -52,7 +53,7 @@ fn job_page(status: &Status) -> Page {
 }
 
 /// What a spare coordinator has to say.
-pub(crate) fn of_spare() -> Response {
+pub fn of_spare() -> Response {
     let mut page = Page::default();
     page.gauge("leader", "Whether a leading coordinator gave these figures.", 0);
     page.certificate_expiry(tarn_connectors::certificates::first_expiry_unix_seconds());
@@ -60,7 +61,7 @@ pub(crate) fn of_spare() -> Response {
 }
 
 /// One worker's counters, under the names that the leader gives them.
-pub(crate) fn of_worker(name: &str, counters: &BTreeMap<String, u64>) -> Response {
+pub fn of_worker(name: &str, counters: &BTreeMap<String, u64>) -> Response {
     let mut page = Page::default();
     page.counters(&[(name, counters)]);
     page.into_response()

@@ -1,6 +1,8 @@
 //! The answers for those who watch a job, which its processes and the launcher serve alike. See `docs/monitoring.md`.
 
 pub mod console;
+#[doc(hidden)]
+pub mod counters;
 pub mod metrics;
 
 use axum::Json;

@@ -32,7 +32,8 @@ struct Primary<'a> {
 }
 
 impl Bottleneck {
-    pub(crate) fn of(status: &Status) -> Option<Bottleneck> {
+    /// What limits the job, if anything does.
+    pub fn of(status: &Status) -> Option<Bottleneck> {
         let primaries = || {
             let tasks = status.workers.iter().flat_map(|worker| worker.tasks.iter().map(move |task| (worker, task)));
             tasks.filter_map(|(worker, task)| Some(Primary { worker, task, load: task.load? }))
@@ -141,7 +142,8 @@ impl Primary<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::status::{TaskRole, VertexStatus};
+    use crate::status::VertexStatus;
+    use tarn_plan::query::TaskRole;
 
     /// A chain of three vertices. Each of two workers has one task of each, which is given its rate, its busy
     /// percentage and what it always waits for.

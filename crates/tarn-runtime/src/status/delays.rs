@@ -21,19 +21,21 @@ impl Delays {
         60000,
     ];
 
-    pub(crate) fn record(&mut self, delay: Duration) {
+    /// Counts one delay.
+    pub fn record(&mut self, delay: Duration) {
         let delay_us = delay.as_micros() as u64;
         self.counts[Delays::BOUNDS_MS.partition_point(|bound_ms| bound_ms * 1000 < delay_us)] += 1;
         (self.sum_us, self.max_us) = (self.sum_us.saturating_add(delay_us), self.max_us.max(delay_us));
     }
 
-    pub(crate) fn include(&mut self, other: &Delays) {
+    /// Counts all those of another histogram.
+    pub fn include(&mut self, other: &Delays) {
         self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count = count.saturating_add(more));
         (self.sum_us, self.max_us) = (self.sum_us.saturating_add(other.sum_us), self.max_us.max(other.max_us));
     }
 
     /// An estimate, which takes a bucket's delays to be spread evenly over it. There is none if it is empty.
-    pub(crate) fn quantile_ms(&self, quantile: f64) -> Option<f64> {
+    pub fn quantile_ms(&self, quantile: f64) -> Option<f64> {
         let mut rank = quantile * self.counts.iter().map(|count| *count as f64).sum::<f64>();
         let (max_ms, mut lower_ms) = (self.max_us as f64 / 1000.0, 0.0);
         for (count, bound_ms) in self.counts.into_iter().zip(Delays::BOUNDS_MS.into_iter().chain([u64::MAX])) {

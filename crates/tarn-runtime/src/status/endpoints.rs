@@ -4,9 +4,10 @@
 
 use super::stages::share;
 use super::{Counts, Status};
-use crate::gateway::messages::Missed;
-use crate::gateway::{Gateway, Served};
+use crate::gateway::Gateway;
 use serde::{Deserialize, Serialize};
+use tarn_plan::endpoint::Served;
+use tarn_plan::endpoint::messages::Missed;
 
 /// A takeover costs a busy endpoint far less than this share of a minute's answers.
 const MISSED_SHARE_MIN: f64 = 0.02;
@@ -59,7 +60,7 @@ impl EndpointStatus {
 
 impl Status {
     /// Call it once the status has its stages.
-    pub(crate) fn add_endpoints(&mut self, all: Vec<Served>) {
+    pub fn add_endpoints(&mut self, all: Vec<Served>) {
         for served in all {
             let counts =
                 self.stages.iter().find(|it| it.stage == served.admitting_stage()).map(|it| it.last_minute.clone());

@@ -2,7 +2,7 @@
 
 use super::{HotKey, PartitionName, PartitionStatus, StageTime};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use tarn_plan::outline::Outline;
 use tarn_protocol::worker::Backpressure;
 
 /// A run of fused stages.
@@ -39,33 +39,6 @@ pub struct VertexStatus {
     pub hot_keys: Vec<HotKey>,
 }
 
-/// What a job's description says of a vertex beyond its plan.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Outline {
-    /// For each stage but a source, the stages that feed it, in this vertex or in earlier ones.
-    pub stage_inputs: BTreeMap<String, Vec<String>>,
-    /// The streams and the table that it writes, dead letters aside.
-    pub outputs: Vec<Output>,
-    /// The stages whose state `POST /state` can show.
-    pub queryable: Vec<String>,
-    /// Whether it has a stage that waits for the watermark, such as a window.
-    pub awaits_watermark: bool,
-    /// Whether it is a source that stops waiting for a partition which has gone quiet.
-    pub has_idle_timeout: bool,
-}
-
-/// A stream or a table that a vertex writes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Output {
-    /// Its name.
-    pub name: String,
-    /// Whether it is a table.
-    pub table: bool,
-    /// The stages whose records go there. For a table, the vertex's upstreams say that.
-    pub stages: Vec<String>,
-}
-
 /// How a primary has spent the last second or so.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
@@ -81,7 +54,7 @@ pub struct Load {
 
 impl Load {
     /// Counts in one more of a vertex's tasks.
-    pub(crate) fn include(&mut self, task: Load) {
+    pub fn include(&mut self, task: Load) {
         self.records_per_second = self.records_per_second.saturating_add(task.records_per_second);
         self.busy_percent = self.busy_percent.max(task.busy_percent);
         if task.pushed_back_percent > self.pushed_back_percent {

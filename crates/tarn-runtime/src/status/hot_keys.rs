@@ -4,9 +4,9 @@
 //! of the vertex's records is measured where they are sent.
 
 use super::{Status, TaskCounts, TaskReport};
-use crate::program::Figure;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use tarn_plan::program::Figure;
 
 const SHOWN_FOR_EACH_VERTEX: usize = 5;
 /// So that the reports of a wide job do not grow with the square of its width.
@@ -28,7 +28,7 @@ pub struct HotKey {
 
 /// How many bytes one worker has lately made for the tasks of one vertex, whether or not those have taken them.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Deliveries {
+pub struct Deliveries {
     /// By index, for the tasks that get the most.
     named: BTreeMap<u32, f32>,
     /// The mean for each of the rest.
@@ -70,7 +70,7 @@ fn arrivals(tasks: &[TaskCounts<'_>], deliveries: &[&Deliveries]) -> Vec<f32> {
 
 impl Status {
     /// `deliveries` has each worker's, by vertex. `spell` is given a vertex and one of its stored keys.
-    pub(crate) fn add_hot_keys<'a>(
+    pub fn add_hot_keys<'a>(
         &mut self,
         tasks: &[TaskCounts<'_>],
         deliveries: impl Iterator<Item = (&'a usize, &'a Deliveries)> + Clone,
@@ -111,8 +111,8 @@ impl Status {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::program::{Figures, FrequentKey};
     use crate::status::VertexStatus;
+    use tarn_plan::program::{Figures, FrequentKey};
 
     /// Every task has taken in as many records, as when all are too slow. The hot key's records are twice as large.
     #[test]

@@ -14,22 +14,23 @@ mod stages;
 pub use bottleneck::Bottleneck;
 pub use delays::Delays;
 pub use endpoints::EndpointStatus;
-pub use graph::{Load, Outline, Output, VertexStatus};
+pub use graph::{Load, VertexStatus};
 pub use history::{Checkpoint, CommitDelay, Excerpt, History, LoggedError};
-pub(crate) use hot_keys::Deliveries;
+pub use hot_keys::Deliveries;
 pub use hot_keys::HotKey;
 pub use positions::{PartitionName, PartitionStatus, StageTime};
-pub(crate) use positions::{
+pub use positions::{
     PartitionPosition, QUIET_AFTER, TaskPosition, find_slowest_partitions, keep_watermarks_up, stalled_watermarks,
 };
 pub use progress::{Progress, TaskProgress, Work};
-pub(crate) use queues::{Queue, count_queued};
+pub use queues::{Queue, count_queued};
 pub use stages::{Counts, StageStatus};
-pub(crate) use stages::{RECENT, ShownTotals, StageReport, TaskCounts, TaskReport};
+pub use stages::{RECENT, ShownTotals, StageReport, TaskCounts, TaskReport};
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
+use tarn_plan::query::TaskRole;
 use tarn_protocol::Waiver;
 
 /// A job as its leading coordinator sees it.
@@ -41,7 +42,7 @@ pub struct Status {
     /// The id of the leader's binary and arguments, for `--same-logic-as`.
     pub logic: String,
     /// The numbers of the leader's release of Tarn.
-    pub release: crate::Release,
+    pub release: tarn_plan::release::Release,
     /// What the job is doing.
     pub state: JobState,
     /// Why it failed, if it has.
@@ -223,18 +224,6 @@ pub struct TaskStatus {
     /// How hard a primary is working, once it has started.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load: Option<Load>,
-}
-
-/// What a worker does for a task.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum TaskRole {
-    /// Runs it.
-    Primary,
-    /// Holds its state and decisions, ready to take over.
-    Standby,
-    /// Is copying its state, to become a standby.
-    Joining,
 }
 
 /// The leader's part in savepoints. The command does the export, so only it knows how that ended.

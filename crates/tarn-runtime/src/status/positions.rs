@@ -1,28 +1,33 @@
 //! How far a job has come in its input and in event time, and which partition holds it back.
 
 use super::VertexStatus;
-use crate::program::EventProgress;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use tarn_plan::program::EventProgress;
 use tarn_protocol::Watermark;
 
 /// A partition is quiet once its store has said for this long that it has nothing more.
-pub(crate) const QUIET_AFTER: Duration = Duration::from_secs(5);
+pub const QUIET_AFTER: Duration = Duration::from_secs(5);
 /// Partitions never end at quite the same time, so a quiet one is worth a warning only this far behind another.
 const STALLED_BEHIND_US: u64 = 60_000_000;
 const PARTITIONS_NAMED_MAX: usize = 8;
 
 /// What a worker says of one live primary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct TaskPosition {
+pub struct TaskPosition {
+    /// Those that it reads, if it is a source.
     pub partitions: BTreeMap<u32, PartitionPosition>,
+    /// How far it has come in event time.
     pub event_time: EventProgress,
 }
 
+/// How far a source has come in one partition.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct PartitionPosition {
+pub struct PartitionPosition {
+    /// The next that it will read.
     pub offset: u64,
+    /// Whether it has had no message for a while.
     pub is_quiet: bool,
     /// See [`PartitionStatus::held_by_transaction`].
     pub is_held: bool,
@@ -74,7 +79,7 @@ pub struct PartitionName {
 
 impl VertexStatus {
     /// Takes what its live tasks have said, each with its index, and where its stream's partitions end.
-    pub(crate) fn add_positions(&mut self, tasks: &[(u32, &TaskPosition)], ends: &[u64]) {
+    pub fn add_positions(&mut self, tasks: &[(u32, &TaskPosition)], ends: &[u64]) {
         for (task, TaskPosition { partitions, event_time }) in tasks {
             self.partitions.extend(partitions.iter().map(
                 |(&partition, &PartitionPosition { offset, is_quiet, is_held })| {
@@ -152,7 +157,7 @@ fn slowest<'a, 'b>(feeders: &'a [Feeder<'b>]) -> Option<&'a Feeder<'b>> {
 /// A partition that wakes from idleness takes its source's watermark back, but not that of the stages which have gone on
 /// meanwhile. Only those keep theirs through a restart. So each stage has come as far as any that it feeds, unless none of its
 /// own partitions has. And while one of those is recovering, that is not known.
-pub(crate) fn keep_watermarks_up(vertices: &mut [VertexStatus]) {
+pub fn keep_watermarks_up(vertices: &mut [VertexStatus]) {
     let (mut fed_us, mut unknown) = (BTreeMap::<String, u64>::new(), BTreeSet::new());
     for id in (0..vertices.len()).rev() {
         if unknown.contains(&id) || vertices[id].outline.awaits_watermark && vertices[id].event_time.is_empty() {
@@ -173,7 +178,7 @@ pub(crate) fn keep_watermarks_up(vertices: &mut [VertexStatus]) {
 }
 
 /// Sets each vertex's [`held_back_by`](VertexStatus::held_back_by).
-pub(crate) fn find_slowest_partitions(vertices: &mut [VertexStatus]) {
+pub fn find_slowest_partitions(vertices: &mut [VertexStatus]) {
     for id in 0..vertices.len() {
         let name = |it: &Feeder| PartitionName { stream: it.stream.to_owned(), partition: it.partition.partition };
         vertices[id].held_back_by = slowest(&feeders(vertices, id)).map(name);
@@ -184,7 +189,7 @@ pub(crate) fn find_slowest_partitions(vertices: &mut [VertexStatus]) {
 /// other partitions have gone far ahead.
 ///
 /// The words hold no figure that changes as the job runs, so that `tarn run` prints each once.
-pub(crate) fn stalled_watermarks(vertices: &[VertexStatus]) -> Vec<String> {
+pub fn stalled_watermarks(vertices: &[VertexStatus]) -> Vec<String> {
     let mut stalls = BTreeMap::<(&str, &str, bool), BTreeSet<u32>>::new();
     for id in (0..vertices.len()).filter(|id| vertices[*id].outline.awaits_watermark) {
         let feeders = feeders(vertices, id);

@@ -53,7 +53,7 @@ pub enum Work {
 
 impl Progress {
     /// One entry for each kind of work among `parts`.
-    pub(crate) fn sum(parts: impl Iterator<Item = Progress>) -> Vec<Progress> {
+    pub fn sum(parts: impl Iterator<Item = Progress>) -> Vec<Progress> {
         let mut sums: Vec<Progress> = Vec::new();
         for part in parts {
             let Some(sum) = sums.iter_mut().find(|sum| sum.work == part.work) else {

@@ -13,7 +13,7 @@ const COUNTED_AFTER: Duration = Duration::from_secs(1);
 
 /// The frames that wait at one primary, or at all those of a vertex.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Queue {
+pub struct Queue {
     /// Zero unless the first has waited for long.
     pub input_bytes: u64,
     unsent_bytes: u64,
@@ -31,7 +31,7 @@ impl Queue {
 }
 
 /// Sets each vertex's `queued`, given its tasks' queues, and adds those to the lag of the sources that they came from.
-pub(crate) fn count_queued(vertices: &mut [VertexStatus], queues: impl Iterator<Item = (usize, Queue)>) {
+pub fn count_queued(vertices: &mut [VertexStatus], queues: impl Iterator<Item = (usize, Queue)>) {
     let mut sums = vec![Queue::default(); vertices.len()];
     for (vertex, queue) in queues {
         let sum = &mut sums[vertex];

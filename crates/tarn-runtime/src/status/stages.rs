@@ -1,21 +1,22 @@
 //! What each stage has counted, over all its tasks, and the warnings that follow from that.
 
 use super::{Deliveries, Status};
-use crate::program::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use tarn_plan::program::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
 use tarn_protocol::{Epoch, TaskId};
 
 /// How far back the counts go that warnings are made of.
-pub(crate) const RECENT: Duration = Duration::from_secs(60);
+pub const RECENT: Duration = Duration::from_secs(60);
 /// Most streams have a few late records, and a job may well deal with them.
 const LATE_PERCENT_MIN: u64 = 1;
 
 /// What a worker says of its stages.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct StageReport {
+pub struct StageReport {
+    /// Each stage's share of the worker's time.
     pub busy_percents: BTreeMap<String, u8>,
     /// Its live primaries.
     pub tasks: BTreeMap<TaskId, TaskReport>,
@@ -23,18 +24,24 @@ pub(crate) struct StageReport {
     pub deliveries: BTreeMap<usize, Deliveries>,
 }
 
+/// What one live primary has counted.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TaskReport {
+pub struct TaskReport {
+    /// In all.
     pub total: Arc<Figures>,
+    /// Lately.
     pub recent: Figures,
+    /// The keys that it sees most.
     pub keys: Vec<FrequentKey>,
     /// The mean size of the records that it has taken in, if it has any.
     pub record_bytes: Option<f32>,
 }
 
 /// What the leader knows of one task.
-pub(crate) struct TaskCounts<'a> {
+pub struct TaskCounts<'a> {
+    /// Its vertex's place in the plan.
     pub vertex: usize,
+    /// Its place among that vertex's tasks.
     pub index: u32,
     /// Unless its primary is recovering.
     pub report: Option<&'a TaskReport>,
@@ -49,7 +56,7 @@ pub(crate) struct TaskCounts<'a> {
 /// A recovery may undo steps that a primary had already reported. To Prometheus, a counter that dips has started again, and
 /// so all of it is new. Hence a task's totals stand until its next primary has taken in as many records.
 #[derive(Default)]
-pub(crate) struct ShownTotals {
+pub struct ShownTotals {
     reshaped: Epoch,
     tasks: BTreeMap<TaskId, Arc<Figures>>,
 }
@@ -115,7 +122,7 @@ impl Counts {
 
 impl Status {
     /// Sets the stages and the job's totals. `busy_percents` has each stage once for each worker that is busy with it.
-    pub(crate) fn add_stages<'a>(
+    pub fn add_stages<'a>(
         &mut self,
         tasks: &[TaskCounts<'_>],
         busy_percents: impl Iterator<Item = (&'a String, &'a u8)>,

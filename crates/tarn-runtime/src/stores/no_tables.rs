@@ -2,10 +2,10 @@
 
 use super::{Greeter, Stores, missing_feature};
 use crate::job::{Instance, Job};
-use crate::program::Plan;
 use crate::settings::Settings;
 use anyhow::Result;
 use tarn_connectors::JobIdentity;
+use tarn_plan::program::Plan;
 use tarn_protocol::Epoch;
 
 pub(super) fn check(_: &Settings, plan: &Plan) -> Result<()> {
@@ -31,7 +31,8 @@ pub(crate) async fn has_job(settings: &Settings, plan: &Plan, _: u64) -> Result<
     check(settings, plan).map(|()| Ok(false))
 }
 
-pub(crate) fn greeter(settings: &Settings, plan: &Plan) -> Result<Option<Greeter>> {
+/// A way to see whether the job's PostgreSQL server answers, if it has one.
+pub fn greeter(settings: &Settings, plan: &Plan) -> Result<Option<Greeter>> {
     check(settings, plan).map(|()| None)
 }
 

@@ -2,13 +2,13 @@
 
 use super::{Claims, Greeter, Stores};
 use crate::job::{Instance, Job};
-use crate::program::Plan;
 use crate::settings::Settings;
 use anyhow::{Context, Result};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tarn_connectors::postgres::{self, Server, WithTables};
 use tarn_connectors::{Error, JobIdentity, Table};
+use tarn_plan::program::Plan;
 use tarn_protocol::{Epoch, TaskId};
 
 pub(super) fn check(settings: &Settings, plan: &Plan) -> Result<()> {
@@ -64,7 +64,8 @@ pub(crate) async fn retire(job: &Job, instance: u64) -> tarn_connectors::Result<
     server.retire(instance).await
 }
 
-pub(crate) fn greeter(settings: &Settings, plan: &Plan) -> Result<Option<Greeter>> {
+/// A way to see whether the job's PostgreSQL server answers, if it has one.
+pub fn greeter(settings: &Settings, plan: &Plan) -> Result<Option<Greeter>> {
     let Some(server) = postgres_server(settings, plan)? else { return Ok(None) };
     Ok(Some(Box::new(move || {
         let server = server.clone();

@@ -4,9 +4,9 @@ use crate::store::Store;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use std::ops::Range;
+use tarn_plan::release::Release;
+use tarn_plan::savepoint::{Origin, Pinned, SavedTask, TableSink};
 use tarn_protocol::{Epoch, frames_in_flight, uncommitted_in_part};
-use tarn_runtime::Release;
-use tarn_runtime::savepoint::{Origin, Pinned, SavedTask, TableSink};
 
 /// One of a job's checkpoints, without its rows.
 pub struct Checkpoint {
@@ -18,7 +18,7 @@ pub struct Checkpoint {
     pub awaits_answers: bool,
     pub(super) store: Store,
     /// By task.
-    pub(super) memos: Vec<Bytes>,
+    pub(super) metas: Vec<Bytes>,
     /// By task, the frames that its sink did not know to be committed. They are counted afresh in each generation.
     uncommitted: Vec<Range<u64>>,
     generation: Epoch,
@@ -40,9 +40,9 @@ impl Checkpoint {
             )
         })?;
         let mut has_frames_in_flight = frames_in_flight(&topology, &parts).map_err(|why| anyhow!(why))? > 0;
-        let (mut memos, mut uncommitted, mut awaits_answers) = (Vec::new(), Vec::new(), false);
+        let (mut metas, mut uncommitted, mut awaits_answers) = (Vec::new(), Vec::new(), false);
         for (task, part) in topology.tasks().zip(&parts) {
-            let SavedTask { input, clock_us, memo } = SavedTask::of_part(part)?;
+            let SavedTask { input, clock_us, meta } = SavedTask::of_part(part)?;
             let vertex = &origin.plan.vertices[topology.locate(task).0.0];
             if vertex.source.is_some() {
                 let all = origin.inputs.entry(vertex.stages[0].clone()).or_default();
@@ -50,8 +50,8 @@ impl Checkpoint {
                 all.partitions.extend(input.partitions);
             }
             origin.clock_us = origin.clock_us.max(clock_us);
-            has_frames_in_flight |= tarn::stored::holds_backlog(&memo)?;
-            awaits_answers |= tarn::stored::note_waiting_lookups(&mut origin.plan, &memo)?;
+            has_frames_in_flight |= tarn::stored::holds_backlog(&meta)?;
+            awaits_answers |= tarn::stored::note_waiting_lookups(&mut origin.plan, &meta)?;
             let frames = uncommitted_in_part(&topology, task, part).map_err(|why| anyhow!(why))?;
             let table = origin.plan.vertices[topology.locate(task).0.0].table.as_ref().filter(|_| frames.end > 0);
             // The database keeps one position for each task number, so its forebear's is gone.
@@ -63,9 +63,9 @@ impl Checkpoint {
                 since: generation,
             }));
             uncommitted.push(frames);
-            memos.push(memo);
+            metas.push(meta);
         }
-        Ok(Checkpoint { origin, has_frames_in_flight, awaits_answers, store, memos, uncommitted, generation })
+        Ok(Checkpoint { origin, has_frames_in_flight, awaits_answers, store, metas, uncommitted, generation })
     }
 
     /// Whether `later`, which may be this checkpoint, shows that all output from before this one has been committed.

@@ -19,8 +19,7 @@ use reservation::Reservation;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use tarn::stored::{Description, Disassembly, Table};
-use tarn_columns::Hints;
-use tarn_columns::Layout;
+use tarn_columns::{Hints, Layout};
 use tarn_protocol::TaskId;
 
 /// What an export may use of this machine.
@@ -79,7 +78,7 @@ impl Draft {
         workspace: &Workspace,
     ) -> Result<()> {
         let disassembly =
-            Disassembly::new(&checkpoint.origin.plan, description, task.0, &checkpoint.memos[task.0 as usize])?;
+            Disassembly::new(&checkpoint.origin.plan, description, task.0, &checkpoint.metas[task.0 as usize])?;
         let tables = disassembly.tables.clone();
         let mut open: Vec<Option<Files>> = tables.iter().map(|_| None).collect();
         let mut state = checkpoint.store.download(task, workspace)?;

@@ -9,12 +9,11 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use tarn_columns::RowReader;
-use tarn_columns::{put_length, put_sized, take_length, take_sized};
+use tarn_columns::{RowReader, put_length, put_sized, take_length, take_sized};
 use tarn_connectors::partition_of;
+use tarn_plan::program::Plan;
+use tarn_plan::savepoint::Rows;
 use tarn_protocol::{TaskId, VertexId};
-use tarn_runtime::program::Plan;
-use tarn_runtime::savepoint::Rows;
 
 /// How much one thread gathers, for all tasks together, before it writes.
 const BUFFER_BYTES: usize = 8 << 20;

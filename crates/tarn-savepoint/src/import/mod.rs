@@ -18,8 +18,8 @@ use rayon::prelude::*;
 use tarn::features::ImportedFeatures;
 use tarn::stored::{Assembly, Conflict, Contents, Description, Table};
 use tarn_columns::Misfit;
+use tarn_plan::savepoint::{Import, Origin, Rows, SavedTask};
 use tarn_protocol::TaskId;
-use tarn_runtime::savepoint::{Import, Origin, Rows, SavedTask};
 
 /// The job that the savepoint at `url` was taken of.
 pub fn describe(url: &str) -> Result<Origin> {
@@ -86,8 +86,8 @@ pub fn import(order: &Import) -> Result<Vec<Rows>> {
             }
             Ok(state.absorb()?)
         })?;
-        let memo = assembly.finish(&mut state)?.into();
-        store.upload(task, state, SavedTask { memo, ..saved }.into_part(order.tick), order.has_rivals)
+        let meta = assembly.finish(&mut state)?.into();
+        store.upload(task, state, SavedTask { meta, ..saved }.into_part(order.tick), order.has_rivals)
     })?;
     Ok(rows)
 }

@@ -15,9 +15,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tarn::stored::{Contents, Description, Table};
-use tarn_columns::Hints;
-use tarn_columns::Layout;
-use tarn_runtime::savepoint::Import;
+use tarn_columns::{Hints, Layout};
+use tarn_plan::savepoint::Import;
 
 /// About how much of a file is decoded at a time.
 const BATCH_BYTES: i64 = 512 << 10;

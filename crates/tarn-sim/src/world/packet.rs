@@ -177,12 +177,12 @@ impl Packet {
         matches!(self.cargo, Cargo::Reset)
     }
 
-    /// The letter that it holds, if it holds one.
+    /// The message that it holds, if it holds one.
     pub fn task_message(&self) -> Option<&TaskMessage> {
         if let Cargo::Message(Message::Task(task_message)) = &self.cargo { Some(task_message) } else { None }
     }
 
-    /// The body of that letter.
+    /// The body of that message.
     pub fn body(&self) -> Option<&Body> {
         self.task_message().map(|task_message| &task_message.body)
     }

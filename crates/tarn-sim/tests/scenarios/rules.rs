@@ -6,7 +6,7 @@ use tarn_protocol::{Carry, TraceEvent};
 use tarn_sim::{Fencing, Moment};
 
 #[test]
-fn rule_1_a_letter_waits_until_its_epoch_has_been_read() {
+fn rule_1_a_message_waits_until_its_epoch_has_been_read() {
     let mut sim = Sim::protected(chain(1));
     let sink = sim.primary(SINK);
     let slow_news = sim.hold(move |packet| packet.to == sink && is_assignment(packet));

@@ -3,8 +3,8 @@
 use super::identity::{Hashed, Shown};
 use super::wire::{self, Columns, Examined, Fields, TimeIn, Trial};
 use crate::Error;
-use crate::fault::{Fault, catch};
 use crate::format::row::{Cell, Conventions, Field, Misfit, NULL_MARKERS, Row};
+use crate::step::fault::{Fault, catch};
 use std::collections::BTreeSet;
 
 /// Bounds the memory of [`Examiner::tried`].

@@ -6,8 +6,8 @@ use crate::Error;
 use crate::encoding::Data;
 use crate::format::row::{Conventions, Row};
 use crate::format::{Decode, Draft, Encode, Message};
-use crate::graph::Wiring;
 use crate::operators::source::TimeOf;
+use crate::plan::graph::Wiring;
 use std::sync::Arc;
 
 /// One task's copy of a source's format.

@@ -16,9 +16,9 @@ pub use crate::format::row::{Cell, Field, NULL_MARKERS, Wanted, is_spelling_of};
 pub(crate) use formats::{SinkFormat, SourceFormat};
 pub(crate) use worker::serve;
 
+use crate::api::wall_clock::Zone;
 use crate::encoding::Data;
 use crate::format::row::{Conventions, Row};
-use crate::wall_clock::Zone;
 use crate::{Error, Stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;

@@ -5,7 +5,7 @@
 //! the round's time one instant after another. What it gives bears that [instant](super::wire::Moment::event_us).
 
 use super::wire::Moment;
-use crate::graph::Graph;
+use crate::plan::graph::Graph;
 use std::collections::{BTreeSet, VecDeque};
 use tarn_protocol::VertexId;
 

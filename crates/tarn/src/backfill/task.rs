@@ -4,14 +4,14 @@ use super::END_US;
 use super::boundary::Boundary;
 use super::tables::Changes;
 use super::wire::{Made, Moment, Work, entries, put_entry};
-use crate::graph::Graph;
+use crate::plan::graph::Graph;
 use crate::task::Task;
 use anyhow::Result;
 use std::time::Duration;
 use tarn_connectors::Message;
+use tarn_plan::program::{Asking, Fetched, Restoring, Stages, StepInput, StepOutput, TaskSetting, Timekeeping};
+use tarn_plan::savepoint::SavedTask;
 use tarn_protocol::{Backlog, TaskId, VertexId, Watermark};
-use tarn_runtime::program::{Asking, Fetched, Restoring, Stages, StepInput, StepOutput, TaskSetting, Timekeeping};
-use tarn_runtime::savepoint::SavedTask;
 use tarn_state::State;
 
 /// An answer unparks the thread, so this only bounds the harm of a lost wake-up.
@@ -221,7 +221,7 @@ impl BackfillTask {
     pub fn save(mut self, boundary: Option<Boundary>) -> Result<(State, SavedTask)> {
         self.apply_changes(u64::MAX)?;
         boundary.into_iter().for_each(|boundary| self.stages.set_boundary(boundary));
-        let memo = self.stages.cut(&mut self.state)?.into();
-        Ok((self.state, SavedTask { memo, clock_us: self.moment.clock_us, ..SavedTask::default() }))
+        let meta = self.stages.cut(&mut self.state)?.into();
+        Ok((self.state, SavedTask { meta, clock_us: self.moment.clock_us, ..SavedTask::default() }))
     }
 }

@@ -1,6 +1,6 @@
 //! What `tarn backfill` and its workers tell each other, over a socket that is the worker's standard input.
 //!
-//! A worker first sends its [`Release`](tarn_runtime::Release) as JSON, and a [`Profile`]. It then answers each [`Request`]
+//! A worker first sends its [`Release`](tarn_plan::release::Release) as JSON, and a [`Profile`]. It then answers each [`Request`]
 //! with a `Result` whose error is text.
 
 pub use crate::format::row::Columns;
@@ -132,7 +132,7 @@ pub struct Examined {
     pub likeness: u64,
 }
 
-/// Where one source's files end. It is stored in that source's memo.
+/// Where one source's files end. It is stored in that source's meta.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Edge {
     /// All rows from this time on are known.
@@ -150,7 +150,7 @@ pub struct Edge {
     pub zone: Option<String>,
 }
 
-/// How a live record is compared with one source's rows. It is stored in that source's memo.
+/// How a live record is compared with one source's rows. It is stored in that source's meta.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Matching {
     /// The time of the earliest row.

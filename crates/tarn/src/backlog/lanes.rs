@@ -4,10 +4,10 @@
 //! give a savepoint, until they have gone on. So no other code or parallelism ever sees them.
 
 use super::{Moment, NEIGHBOURS, Place, median_us};
-use crate::fault::{Fault, Result};
-use crate::lineage::Lineage;
 use crate::operators::ENGINE_SLOT;
 use crate::step::Step;
+use crate::step::fault::{Fault, Result};
+use crate::step::lineage::Lineage;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use tarn_protocol::{Backlog, VertexId, Watermark};
 use tarn_state::{Row, State};
 
-/// The name of its part of a task's memo, which no stage can have.
-pub(crate) const MEMO_PART: &str = "";
+/// The name of its part of a task's meta, which no stage can have.
+pub(crate) const META_PART: &str = "";
 /// The sources keep far fewer ahead. Beyond this, the earliest go on without waiting.
 const HELD_BYTES_MAX: usize = 128 << 20;
 const PAGE_RECORDS_MAX: usize = 1024;
@@ -168,7 +168,7 @@ impl Lanes {
         Ok(())
     }
 
-    /// Gives its part of the memo, which is empty if it holds nothing.
+    /// Gives its part of the meta, which is empty if it holds nothing.
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         for Lane { records, pages, gone } in self.lanes.values_mut() {
             while let Some((page, count)) = pages.pop_front_if(|(_, count)| *count <= *gone) {
@@ -189,8 +189,8 @@ impl Lanes {
         Ok(if self.lanes.is_empty() { Vec::new() } else { postcard::to_stdvec(&(self.next_page, &self.lanes))? })
     }
 
-    pub fn restore(memo: &[u8], state: &mut State) -> Result<Lanes> {
-        let (next_page, mut lanes): (u64, BTreeMap<_, Lane>) = postcard::from_bytes(memo)?;
+    pub fn restore(meta: &[u8], state: &mut State) -> Result<Lanes> {
+        let (next_page, mut lanes): (u64, BTreeMap<_, Lane>) = postcard::from_bytes(meta)?;
         let missing = || Fault::new("some of the records that it holds from a backlog are missing");
         for Lane { records, pages, gone } in lanes.values_mut() {
             for (page, _) in pages {
@@ -211,4 +211,4 @@ fn row_of(page: u64, state: &mut State) -> Result<Row> {
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_lanes: Lane, Waiting; u64 = crate::lineage::HAS_CAUSE);
+tarn_fuzz::golden!(Stored, golden_lanes: Lane, Waiting; u64 = crate::step::lineage::HAS_CAUSE);

@@ -12,11 +12,11 @@
 pub(crate) mod lanes;
 pub(crate) mod reading;
 
+use crate::api::stream::Stream;
 use crate::encoding::{Data, put_number, take_number};
-use crate::graph::Graph;
-use crate::pipe::Tag;
+use crate::plan::graph::Graph;
 use crate::step::Step;
-use crate::stream::Stream;
+use crate::step::pipe::Tag;
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::sync::Arc;

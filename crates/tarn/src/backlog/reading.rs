@@ -1,16 +1,16 @@
 //! A source task's part in the merge: finding that it is behind, saying how far it has come, and not running ahead.
 //!
-//! What it keeps only guides decisions, so no memo has it. A step goes by its messages, and the [`Backlog`] that it logs.
+//! What it keeps only guides decisions, so no meta has it. A step goes by its messages, and the [`Backlog`] that it logs.
 
 use super::{AnyTimeOf, Moment, NEIGHBOURS, median_us};
-use crate::fault::catch;
-use crate::graph::Wiring;
 use crate::operators::pacing::{AHEAD_RECORDS_MAX, Lead};
+use crate::plan::graph::Wiring;
 use crate::step::Step;
+use crate::step::fault::catch;
 use std::any::Any;
 use std::collections::{BTreeMap, VecDeque};
+use tarn_plan::program::{BEHIND_AFTER, Unread};
 use tarn_protocol::{Backlog, VertexId, Watermarks};
-use tarn_runtime::program::{BEHIND_AFTER, Unread};
 
 const BEHIND_AFTER_US: u64 = BEHIND_AFTER.as_micros() as u64;
 /// A partition may be ahead by as many of its records as the merge takes in about this long. So the leads of busy and quiet
@@ -172,7 +172,7 @@ impl BacklogReader {
         self.partitions.iter().filter(|(_, it)| is_ahead(it)).map(|(partition, _)| *partition).collect()
     }
 
-    /// See [`Timekeeping::backlog`](tarn_runtime::program::Timekeeping::backlog).
+    /// See [`Timekeeping::backlog`](tarn_plan::program::Timekeeping::backlog).
     pub fn backlog(&mut self, unread: &[Unread], clock_us: u64) -> Backlog {
         if self.group.is_empty() {
             return Backlog::NONE;

@@ -1,9 +1,9 @@
 //! How much a step may spend on removing what is no longer needed, so that a great collection goes in many short steps.
 
-use crate::fault::Result;
 use crate::operators::timers::Timers;
-use crate::rows::Rows;
 use crate::step::Step;
+use crate::step::fault::Result;
+use crate::step::rows::Rows;
 
 /// A step may remove this many entries, and more for each that it has written, so that removing keeps up.
 const STEP_ENTRIES: u64 = 1024;

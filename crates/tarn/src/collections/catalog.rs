@@ -1,15 +1,15 @@
 //! The shapes in which a stage has stored its collections.
 //!
-//! A stage opens its collections only as it runs, so the plan cannot have them all. The stage's memo does, and a
+//! A stage opens its collections only as it runs, so the plan cannot have them all. The stage's meta does, and a
 //! collection cannot be opened with a type that would misread it.
 
 use super::{List, Map, Value};
 use crate::encoding::{Data, Samples, shape_of_element};
-use crate::fault::{Fault, Result};
-use crate::succession::Succession;
+use crate::step::fault::{Fault, Result};
+use crate::upgrade::succession::Succession;
 use serde::{Deserialize, Serialize};
 use std::any::TypeId;
-use tarn_runtime::shape::{Shape, this_binary, unconfirmed};
+use tarn_plan::shape::{Shape, this_binary, unconfirmed};
 
 /// A kind of collection, with the types in it.
 pub(crate) trait Layout: 'static {
@@ -137,7 +137,7 @@ impl Catalog {
 mod tests {
     use super::*;
 
-    use tarn_runtime::shape::Kind;
+    use tarn_plan::shape::Kind;
 
     /// What a stage of version 0 would have stored in another binary.
     fn foreign_entries() -> Vec<Entry> {

@@ -5,12 +5,12 @@
 
 use super::allowance::Allowance;
 use crate::encoding::{put_field, take_field};
-use crate::fault::{Fault, Result};
 use crate::operators::ENGINE_SLOT;
-use crate::rows::Rows;
 use crate::step::KeyBytes;
+use crate::step::fault::{Fault, Result};
+use crate::step::rows::Rows;
 use serde::{Deserialize, Serialize};
-use tarn_runtime::query::RowReader;
+use tarn_plan::query::RowReader;
 use tarn_state::Row;
 
 /// As a time of expiry.

@@ -5,15 +5,15 @@ use super::allowance::Allowance;
 use super::catalog::{Catalog, Layout, REMEDY};
 use super::chain::{Chain, Entry, NEVER, chain_name, lost_entry};
 use super::purges::Purges;
-use crate::context::StateContext;
+use crate::api::context::StateContext;
+use crate::api::time::micros;
 use crate::encoding::{
     Data, decode, decode_element, encode_element, encode_element_key, fingerprint, former_element_key,
 };
-use crate::fault::{Fault, Result};
 use crate::interpreter::{KeyType, Place, StateCheck};
-use crate::rows::Rows;
+use crate::step::fault::{Fault, Result};
+use crate::step::rows::Rows;
 use crate::task::key_types::KeyTypes;
-use crate::time::micros;
 use bytes::Bytes;
 use std::marker::PhantomData;
 
@@ -43,7 +43,7 @@ pub struct List<'a, V>(Opened<'a>, PhantomData<V>);
 pub struct Map<'a, K, V>(Opened<'a>, PhantomData<(K, V)>);
 
 impl<Key> StateContext<'_, Key> {
-    /// Whether the call is only a [trial](crate::spot_check).
+    /// Whether the call is only a [trial](crate::task::spot_check).
     #[inline]
     pub(crate) fn is_trial(&self) -> bool {
         self.store.catalog.is_none()
@@ -218,7 +218,7 @@ impl Opened<'_> {
 }
 
 /// The maps that the engine fills with its own types, in a job of any language.
-const OWN_MAPS: [&str; 2] = [crate::features::SKETCHES_NAME, crate::call_ids::MAP_NAME];
+const OWN_MAPS: [&str; 2] = [crate::features::SKETCHES_NAME, crate::api::call_ids::MAP_NAME];
 
 /// Fails if a job in another language, whose elements are all bytes to Rust, could not read this one.
 pub(crate) fn check_entry(check: &dyn StateCheck, entry: Entry<'_>, key_types: Option<&mut KeyTypes>) -> Result<()> {

@@ -2,9 +2,9 @@
 
 use super::allowance::Allowance;
 use super::chain::Chain;
-use crate::fault::Result;
 use crate::operators::timers::Timers;
 use crate::step::Step;
+use crate::step::fault::Result;
 
 /// What one stage has yet to remove.
 #[derive(Default)]

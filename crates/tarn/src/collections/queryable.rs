@@ -3,9 +3,9 @@
 use super::catalog::Layout;
 use super::chain::chain_name;
 use super::{Declared, ListState, MapState, ValueState};
+use crate::api::stream::Stream;
 use crate::encoding::{Data, decode_element};
-use crate::queryable::{Json, json};
-use crate::stream::Stream;
+use crate::task::queryable::{Json, json};
 use serde::Serialize;
 
 #[derive(Serialize)]

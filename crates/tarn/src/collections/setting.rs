@@ -2,12 +2,12 @@
 
 use super::catalog::Layout;
 use super::{Declared, ListState, MapState, ValueState};
-use crate::editing::{Editor, Parser, Part, Setting};
+use crate::api::time::micros;
 use crate::encoding::{Data, encode_element, encode_element_key};
-use crate::fault::{Fault, Result};
 use crate::interpreter::Place;
-use crate::queryable::{Json, json};
-use crate::time::micros;
+use crate::step::fault::{Fault, Result};
+use crate::task::editing::{Editor, Parser, Part, Setting};
+use crate::task::queryable::{Json, json};
 use std::collections::BTreeSet;
 
 /// An element's id and bytes, and its JSON.

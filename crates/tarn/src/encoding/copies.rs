@@ -2,7 +2,7 @@
 
 use super::fingerprint::{self, Tolerance, is_permutation};
 use super::self_describing::{pack, unpack};
-use crate::fault::{Result, catch};
+use crate::step::fault::{Result, catch};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::cell::Cell;

@@ -2,7 +2,7 @@
 //!
 //! It accepts the same bytes as bincode's decoder, which has no hook for the two things that make this one quicker. A list
 //! of numbers is copied whole, where serde would push one element at a time. And bytes that end too soon can
-//! [escape](crate::fault::Fault::escape), so that no field has an error to pass up and a whole record's decoding is inlined.
+//! [escape](crate::step::fault::Fault::escape), so that no field has an error to pass up and a whole record's decoding is inlined.
 
 use super::readers::is_standard;
 use serde::de::{self, DeserializeSeed, IntoDeserializer, Visitor};
@@ -44,7 +44,7 @@ impl Shortage for Refusing {
     }
 }
 
-/// It unwinds to the nearest [`catch`](crate::fault::catch).
+/// It unwinds to the nearest [`catch`](crate::step::fault::catch).
 ///
 /// Each `T` thereby has a decoder of its own. So the code for each of its parts has one caller, and is inlined there.
 pub(super) struct Escaping<T>(PhantomData<T>);

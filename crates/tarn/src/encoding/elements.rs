@@ -9,9 +9,9 @@ use super::probe::{Finding, with_finding};
 use super::self_describing::{Described, WithNames};
 use super::sorted::{Sorting, write_sorted};
 use super::{Data, Samples, check_written, decode, encode, encode_checked, shape_of, shape_with};
-use crate::fault::Result;
+use crate::step::fault::Result;
 use std::convert::identity;
-use tarn_runtime::shape::Shape;
+use tarn_plan::shape::Shape;
 
 /// In front of an element that has field names, though others of its type have none. No length or variant begins so.
 const NAMED: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xfftarn::named";

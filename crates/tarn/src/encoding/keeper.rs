@@ -4,7 +4,7 @@ use super::{
     Data, ReadVariants, decode_or_escape, encode, encode_measured, fingerprint, has_own_reader, is_doubtful,
     is_foreign, measure, read_back,
 };
-use crate::fault::Result;
+use crate::step::fault::Result;
 use std::marker::PhantomData;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -61,7 +61,7 @@ impl<T: Data> Keeper<T> {
     /// The value as a standby would have it, and its fingerprint. It lacks the fields that serde skips, for instance.
     /// Whatever waits in memory for a cut must pass through here, or only a takeover would find out.
     ///
-    /// Its encoding is left in `buffer`. Call it under [`catch`](crate::fault::catch).
+    /// Its encoding is left in `buffer`. Call it under [`catch`](crate::step::fault::catch).
     #[inline]
     pub fn as_stored(&self, value: &T, buffer: &mut Vec<u8>) -> Result<(T, u64)> {
         buffer.clear();

@@ -7,7 +7,7 @@ use super::copies::{COPIES, quietly};
 use super::fingerprint::is_permutation;
 use super::sorted::{Sorting, write_sorted};
 use super::{Data, Measure, check_written, decode, encode, encode_sorted, is_doubtful, may_have_hash_table};
-use crate::fault::{Fault, Result};
+use crate::step::fault::{Fault, Result};
 use foldhash::HashMap;
 use serde::Serialize;
 use std::any::{TypeId, type_name};

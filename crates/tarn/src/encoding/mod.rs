@@ -42,7 +42,7 @@ pub(crate) use self_describing::{WithNames, in_format};
 pub(crate) use sorted::Sorted;
 pub(crate) use walk::{has_hash_map, shape_of, shape_of_key, shape_with};
 
-use crate::fault::{Fault, Result, catch};
+use crate::step::fault::{Fault, Result, catch};
 use bincode::Options;
 use decoder::{Decoder, Escaping, Refusing, Shortage};
 use serde::Serialize;

@@ -3,7 +3,7 @@
 //! A name says all about the standard types, and nothing about the job's own.
 
 use std::any::TypeId;
-use tarn_runtime::shape::{Kind, Node, Origin};
+use tarn_plan::shape::{Kind, Node, Origin};
 
 /// No tuple is longer, so what is must be an array, whose elements are all alike.
 pub(super) const TUPLE_MAX: usize = 32;

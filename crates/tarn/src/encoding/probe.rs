@@ -8,7 +8,7 @@ use super::measure::size_of_encoding;
 use super::sampler::{Notes, Sampler};
 use super::self_describing::comparing;
 use super::{Data, Measure, fingerprint, options, twins, walk};
-use crate::fault::{Fault, Result, catch};
+use crate::step::fault::{Fault, Result, catch};
 use bincode::Options;
 use serde::Serialize;
 use std::any::{TypeId, type_name};

@@ -1,7 +1,7 @@
 //! Values that a job gives, of types that accept none of the [sampler](super::sampler)'s own.
 
 use super::{Data, encode_checked, options};
-use crate::fault::Result;
+use crate::step::fault::Result;
 use serde::de::value::Error;
 use serde::de::{DeserializeSeed, Error as _};
 use std::any::type_name;

@@ -3,7 +3,7 @@
 
 use super::order::{is_hashed, is_heap};
 use super::{options, unfit};
-use crate::fault;
+use crate::step::fault;
 use bincode::Options;
 use serde::ser::{self, Serialize, Serializer};
 use std::cell::Cell;

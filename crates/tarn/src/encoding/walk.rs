@@ -5,18 +5,17 @@
 
 use super::keys::is_plain_key;
 use super::named::{self, TUPLE_MAX};
-use super::readers;
 use super::sampler::{Made, Sampler};
 use super::self_describing::MARKER;
-use super::{Data, Samples};
-use crate::fault::catch;
+use super::{Data, Samples, readers};
+use crate::step::fault::catch;
 use serde::de::value::{Error, U32Deserializer, U64Deserializer};
 use serde::de::{self, DeserializeSeed, Deserializer, Error as _, Visitor};
 use std::any::{TypeId, type_name};
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::marker::PhantomData;
-use tarn_runtime::shape::{Kind, Node, Shape};
+use tarn_plan::shape::{Kind, Node, Shape};
 
 /// A route is tried again, with other samples, if the type refuses those on the way.
 const ATTEMPTS: usize = 128;

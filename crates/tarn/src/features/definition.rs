@@ -5,7 +5,7 @@ use super::number::ToNumber;
 use super::schema::{Aggregate, Range, Schema};
 use super::unseen::Unseen;
 use crate::encoding::{Data, WithNames, encode_key};
-use crate::succession::Succession;
+use crate::upgrade::succession::Succession;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 

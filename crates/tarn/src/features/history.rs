@@ -16,8 +16,8 @@ use super::schema::{Aggregate, Column, Schema};
 use super::sketches::{Sketch, SketchRef, SketchRows, contents_of};
 use super::trace::Trace;
 use super::values::FeatureValues;
-use crate::fault::Result;
-use crate::time::MICROS_MAX;
+use crate::api::time::MICROS_MAX;
+use crate::step::fault::Result;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -5,8 +5,8 @@ use super::schema::checksum_of;
 use crate::encoding::decode;
 use crate::stored::{Contents, Table};
 use std::collections::BTreeMap;
-use tarn_runtime::program::Plan;
-use tarn_runtime::shape::Kind;
+use tarn_plan::program::Plan;
+use tarn_plan::shape::Kind;
 
 /// The meanings of one stage's features, by their names as the plan quotes them.
 pub struct ImportedFeatures(BTreeMap<String, String>);

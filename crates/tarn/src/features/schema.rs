@@ -1,7 +1,7 @@
 //! A stage's features without the job's functions: all that a key's history needs to know of them.
 
 use super::values::NAME_END;
-use crate::time::micros;
+use crate::api::time::micros;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;

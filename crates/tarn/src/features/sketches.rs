@@ -4,9 +4,9 @@
 
 use super::number::{Number, ToNumber};
 use super::schema::Aggregate;
+use crate::api::context::StateContext;
 use crate::collections::MapState;
-use crate::context::StateContext;
-use crate::fault::{Fault, Result};
+use crate::step::fault::{Fault, Result};
 use bytes::Bytes;
 use datasketches::ddsketch::{DdSketch, DdSketchBuilder, MappingKind, StoreKind};
 use datasketches::hll::{HllSketch, HllType, HllUnion};

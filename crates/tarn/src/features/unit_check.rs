@@ -1,10 +1,10 @@
 //! Holds the times that a stage of features reads to [the rule for early times](crate::operators::time_unit).
 
 use super::history::History;
+use crate::api::stream::Stream;
 use crate::encoding::Data;
-use crate::fault::{Fault, Result};
 use crate::operators::time_unit::{MadeUpTimes, is_early, is_in_another_unit, refusal};
-use crate::stream::Stream;
+use crate::step::fault::{Fault, Result};
 
 pub(super) struct UnitCheck {
     made_up_times: MadeUpTimes,

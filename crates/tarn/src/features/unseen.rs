@@ -1,6 +1,6 @@
 //! Features whose functions Tarn cannot compare between versions, so that the job's author must.
 
-use tarn_runtime::program::Plan;
+use tarn_plan::program::Plan;
 
 /// A feature that has a function, and no meaning.
 #[derive(Clone)]

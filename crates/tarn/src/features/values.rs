@@ -1,7 +1,7 @@
 //! What the stage gives for each record.
 
 use super::number::Number;
-use crate::time::Timed;
+use crate::api::time::Timed;
 use serde::de::{MapAccess, Visitor};
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};

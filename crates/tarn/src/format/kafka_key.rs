@@ -2,8 +2,8 @@
 
 use super::{Decode, Message, Row};
 use crate::Error;
+use crate::api::message_keys::KeyForm;
 use crate::encoding::{Data, decode_key};
-use crate::message_keys::KeyForm;
 
 /// Reads what Kafka's standard serializers write, and so what a sink writes for a key [by default](crate::KeyEncoding).
 /// Use it for the keys of a [`Changelog`](super::Changelog).

@@ -1,7 +1,7 @@
 //! Any bytes at all, as an encoded value. Tarn's decoder must agree with bincode's.
 
 use crate::encoding::{decode, decode_or_escape, decode_over, encode};
-use crate::fault::catch;
+use crate::step::fault::catch;
 use bincode::Options;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};

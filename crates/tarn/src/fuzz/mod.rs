@@ -1,4 +1,4 @@
-//! Any bytes at all, as a frame from another task, as logged answers, and as the memo of a cut.
+//! Any bytes at all, as a frame from another task, as logged answers, and as the meta of a cut.
 
 mod decoder;
 mod rows;
@@ -9,8 +9,8 @@ use crate::{CallId, Job, Lookup, Service};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tarn_fuzz::Fuzz;
+use tarn_plan::program::{Stages, StepInput, StepOutput};
 use tarn_protocol::VertexId;
-use tarn_runtime::program::{Stages, StepInput, StepOutput};
 use tarn_state::State;
 
 type Record = (String, Vec<u32>, Option<BTreeMap<u8, char>>);
@@ -50,8 +50,8 @@ impl Bench {
         Bench::of(job)
     }
 
-    /// The memo of a task that waits for the answers about a frame's records.
-    fn memo(&self) -> Vec<u8> {
+    /// The meta of a task that waits for the answers about a frame's records.
+    fn meta(&self) -> Vec<u8> {
         let mut state = self.state();
         let mut task = self.task(1, &[], &mut state).unwrap();
         assert!(step(&mut *task, &mut state, &self.frame(RECORD), &[]));
@@ -90,14 +90,14 @@ fn frames() {
 #[test]
 fn answers() {
     let bench = Bench::new();
-    let memo = bench.memo();
+    let meta = bench.meta();
     bench.run(Fuzz::new("lookups' logged answers"), |answers, state| {
-        step(&mut *bench.task(1, &memo, state).unwrap(), state, &[], answers)
+        step(&mut *bench.task(1, &meta, state).unwrap(), state, &[], answers)
     });
 }
 
 #[test]
-fn memos() {
+fn metas() {
     let bench = Bench::new();
-    bench.run(Fuzz::new("stages' memos").examples([bench.memo()]), |memo, state| bench.task(1, memo, state).is_ok());
+    bench.run(Fuzz::new("stages' metas").examples([bench.meta()]), |meta, state| bench.task(1, meta, state).is_ok());
 }

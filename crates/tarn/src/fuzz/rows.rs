@@ -1,4 +1,4 @@
-//! Any bytes at all, as a row or the memo of a task that has every kind of timer, window and collection.
+//! Any bytes at all, as a row or the meta of a task that has every kind of timer, window and collection.
 
 use crate::collections::{ListState, MapState};
 use crate::format::Json;
@@ -7,8 +7,8 @@ use crate::{Job, Timed, Watermarks, Windows};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tarn_fuzz::Fuzz;
+use tarn_plan::program::{Failure, Legacy, StepInput, StepOutput};
 use tarn_protocol::{VertexId, Watermark};
-use tarn_runtime::program::{Failure, Legacy, StepInput, StepOutput};
 use tarn_state::State;
 
 const SPAN: Duration = Duration::from_micros(10);
@@ -55,9 +55,9 @@ fn job() -> Job {
 }
 
 /// Restores the task, gives it `frame` at `time_us` by both the clock and the watermark, and makes a cut.
-fn go_on(bench: &Bench, memo: &[u8], state: &mut State, frame: &[u8], time_us: u64) -> Result<Vec<u8>, Failure> {
+fn go_on(bench: &Bench, meta: &[u8], state: &mut State, frame: &[u8], time_us: u64) -> Result<Vec<u8>, Failure> {
     let (frames, watermark) = (&[(VertexId(0), frame)], Watermark::at(time_us));
-    let outcome = bench.task(1, memo, state).and_then(|mut task| {
+    let outcome = bench.task(1, meta, state).and_then(|mut task| {
         task.run(StepInput { frames, clock_us: time_us, watermark, ..nothing() }, state, &mut StepOutput::default())?;
         task.cut(state)
     });
@@ -65,33 +65,33 @@ fn go_on(bench: &Bench, memo: &[u8], state: &mut State, frame: &[u8], time_us: u
     outcome
 }
 
-/// A sound task's rows and memo, of which an input replaces one. Its first byte says which; the memo comes last.
+/// A sound task's rows and meta, of which an input replaces one. Its first byte says which; the meta comes last.
 struct Sound {
     rows: Vec<(Vec<u8>, u8, Vec<u8>)>,
-    memo: Vec<u8>,
+    meta: Vec<u8>,
 }
 
 impl Sound {
     /// With enough records out of turn that some are shelved.
     fn new(bench: &Bench) -> Sound {
-        let (mut state, mut memo, mut rows) = (bench.state(), Vec::new(), Vec::new());
+        let (mut state, mut meta, mut rows) = (bench.state(), Vec::new(), Vec::new());
         for (message, copies, time_us) in [(b"20", 8, 1), (b"21", 1, 5)] {
-            memo = go_on(bench, &memo, &mut state, &bench.frame(message).repeat(copies), time_us).unwrap();
+            meta = go_on(bench, &meta, &mut state, &bench.frame(message).repeat(copies), time_us).unwrap();
         }
         let keep = |key: &[u8], slot, value: &[u8]| {
             rows.push((key.to_vec(), slot, value.to_vec()));
             Ok::<_, tarn_state::Error>(())
         };
         state.scan(keep).unwrap();
-        Sound { rows, memo }
+        Sound { rows, meta }
     }
 
     fn examples(&self) -> impl Iterator<Item = Vec<u8>> {
-        let values = self.rows.iter().map(|(.., value)| value).chain([&self.memo]);
+        let values = self.rows.iter().map(|(.., value)| value).chain([&self.meta]);
         (0..).zip(values).map(|(index, value)| [&[index], &value[..]].concat())
     }
 
-    /// Writes the rows, and gives the memo.
+    /// Writes the rows, and gives the meta.
     fn forge<'a>(&'a self, input: &'a [u8], state: &mut State) -> &'a [u8] {
         let (choice, forged) = input.split_first().unwrap_or((&0, &[]));
         let (index, mut resolved) = (usize::from(*choice) % (self.rows.len() + 1), Vec::new());
@@ -99,7 +99,7 @@ impl Sound {
         for (at, (row, (_, slot, value))) in resolved.into_iter().zip(&self.rows).enumerate() {
             state.set(row, *slot, if at == index { forged } else { value });
         }
-        if index == self.rows.len() { forged } else { &self.memo }
+        if index == self.rows.len() { forged } else { &self.meta }
     }
 }
 
@@ -110,9 +110,9 @@ fn rows() {
     let (sound, frame) = (Sound::new(&bench), [bench.frame(b"22"), bench.frame(b"19")].concat());
     let fuzz = Fuzz::new("rows of timers, windows, joins, shelves and collections").examples(sound.examples());
     bench.run(fuzz, |input, state| {
-        let memo = sound.forge(input, state);
+        let meta = sound.forge(input, state);
         // At the earlier time only some timers are due and some elements expired.
-        go_on(&bench, memo, state, &frame, if input.len() % 2 == 0 { 12 } else { 100 }).is_ok()
+        go_on(&bench, meta, state, &frame, if input.len() % 2 == 0 { 12 } else { 100 }).is_ok()
     });
 }
 
@@ -135,9 +135,9 @@ fn legacies() {
             .into(),
     );
     bench.run(Fuzz::new("the same, inherited from a stopped job").examples(sound.examples()), |input, left| {
-        let (memo, mut state) = (sound.forge(input, left), bench.state());
+        let (meta, mut state) = (sound.forge(input, left), bench.state());
         left.end_step();
-        let legacy = Legacy { is_same_code: true, version: 0, hints: &[].into(), heirs: &heirs, memo, state: left };
+        let legacy = Legacy { is_same_code: true, version: 0, hints: &[].into(), heirs: &heirs, meta, state: left };
         bench.task(1, &[], &mut state).unwrap().inherit(legacy, &mut state).is_ok()
     });
 }

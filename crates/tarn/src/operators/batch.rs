@@ -1,13 +1,13 @@
 //! A stateless stage that takes a step's records together. Batches never go by time, so a replay makes the same ones.
 
 use super::Operator;
-use crate::batched::BatchSize;
-use crate::context::Context;
+use crate::api::batched::BatchSize;
+use crate::api::context::Context;
+use crate::api::stream::Unkeyed;
 use crate::encoding::{Data, afresh};
-use crate::fault::{Fault, Result, catch};
-use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
-use crate::stream::Unkeyed;
+use crate::step::fault::{Fault, Result, catch};
+use crate::step::pipe::{Pipe, Reader};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};

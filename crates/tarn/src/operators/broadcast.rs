@@ -7,12 +7,12 @@
 use super::stamps::{Winner, Winners};
 use super::versions::Version;
 use super::{Bequest, ENGINE_SLOT, Operator, Restore};
-use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, decode, decode_key, encode, encode_key, fingerprint};
-use crate::fault::{Fault, Result};
-use crate::graph::Wiring;
-use crate::pipe::{Pipe, Reader};
+use crate::plan::graph::Wiring;
 use crate::step::Step;
+use crate::step::fault::{Fault, Result};
+use crate::step::pipe::{Pipe, Reader};
+use crate::task::editing::{Editing, Setting};
 use either::Either;
 use serde::{Deserialize, Serialize};
 use std::any::Any;
@@ -73,13 +73,13 @@ struct Replica<B, V> {
 pub(crate) trait AnyReplica: Any {
     fn note_changed(&mut self, row_key: &[u8]);
 
-    /// Catches up with `state`, which is at the cut that gave `memo`, by so many `entries` at most. Returns whether none was needed.
+    /// Catches up with `state`, which is at the cut that gave `meta`, by so many `entries` at most. Returns whether none was needed.
     ///
     /// It decodes all but the first only while it `has_time`, since one entry may take far longer than those before it.
     fn follow_slice(
         &mut self,
         slot: u8,
-        memo: &[u8],
+        meta: &[u8],
         state: &State,
         entries: usize,
         has_time: &dyn Fn() -> bool,
@@ -183,7 +183,7 @@ impl<B: Data + Ord, V: Data> AnyReplica for Replica<B, V> {
     fn follow_slice(
         &mut self,
         slot: u8,
-        memo: &[u8],
+        meta: &[u8],
         state: &State,
         entries: usize,
         has_time: &dyn Fn() -> bool,
@@ -193,7 +193,7 @@ impl<B: Data + Ord, V: Data> AnyReplica for Replica<B, V> {
         }
         // A former primary may have left the map with an older version. Until it is read, every change would be kept.
         self.map.read(|_| ());
-        let (count, held) = (open_memo(memo)?.0.end, self.keys.len());
+        let (count, held) = (open_meta(meta)?.0.end, self.keys.len());
         // An entry can move to another row, so every changed one is taken out before any is read.
         if !self.changed.is_empty() {
             let numbers = Vec::from_iter(std::iter::from_fn(|| self.changed.pop_first()).take(entries));
@@ -248,9 +248,9 @@ fn rows(slot: u8, numbers: Range<usize>, state: &mut State) -> Result<Vec<Row>> 
     Ok(rows)
 }
 
-/// The numbers of the rows that a stage had filled at the cut that gave `memo`, and its purges' part of that.
-fn open_memo(memo: &[u8]) -> Result<(Range<usize>, &[u8])> {
-    let (count, purges) = if memo.is_empty() { (0, memo) } else { postcard::take_from_bytes(memo)? };
+/// The numbers of the rows that a stage had filled at the cut that gave `meta`, and its purges' part of that.
+fn open_meta(meta: &[u8]) -> Result<(Range<usize>, &[u8])> {
+    let (count, purges) = if meta.is_empty() { (0, meta) } else { postcard::take_from_bytes(meta)? };
     Ok((0..count, purges))
 }
 
@@ -302,7 +302,7 @@ impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        let (numbers, purges) = open_memo(from.memo)?;
+        let (numbers, purges) = open_meta(from.meta)?;
         (self.copy.slot, self.unloaded) = (from.slots.claim(from.stage)?, numbers);
         self.winners.restore(self.copy.slot, purges)
     }
@@ -331,7 +331,7 @@ impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
     /// At a stopping point every task has had every change. But one that a waiver has emptied holds only a part of the
     /// others' entries, so the largest copy counts.
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        let ((mut numbers, purges), mut keys) = (open_memo(from.memo)?, Vec::new());
+        let ((mut numbers, purges), mut keys) = (open_meta(from.meta)?, Vec::new());
         if std::mem::replace(&mut self.has_inherited, true) && numbers.len() <= self.copy.keys.len() {
             return Ok(());
         }

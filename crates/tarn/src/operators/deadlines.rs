@@ -8,10 +8,10 @@
 
 use super::timers::{Purpose, Timers};
 use super::{Bequest, Portion, Restore};
-use crate::fault::Result;
-use crate::packed::Packed;
-use crate::queryable::Inspection;
+use crate::step::fault::Result;
+use crate::step::packed::Packed;
 use crate::step::{KeyId, Step};
+use crate::task::queryable::Inspection;
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 use tarn_protocol::Watermark;
@@ -23,12 +23,12 @@ pub(crate) struct Deadlines {
     pub watermark_us: u64,
     /// Until the watermark reaches them.
     floors: Vec<(Portion, u64)>,
-    /// Whether its overdue timers wait for the step's watermark to come back. It only saves steps, so no memo has it.
+    /// Whether its overdue timers wait for the step's watermark to come back. It only saves steps, so no meta has it.
     is_waiting: bool,
     pub timers: Timers,
 }
 
-/// What the stage's memo holds in front of its timers' part.
+/// What the stage's meta holds in front of its timers' part.
 #[derive(Default, Serialize, Deserialize)]
 struct Times {
     watermark_us: u64,
@@ -38,8 +38,8 @@ struct Times {
 }
 
 impl Times {
-    fn take(memo: &[u8]) -> Result<(Times, &[u8])> {
-        Ok(if memo.is_empty() { (Times::default(), memo) } else { postcard::take_from_bytes(memo)? })
+    fn take(meta: &[u8]) -> Result<(Times, &[u8])> {
+        Ok(if meta.is_empty() { (Times::default(), meta) } else { postcard::take_from_bytes(meta)? })
     }
 }
 
@@ -118,25 +118,25 @@ impl Deadlines {
     /// Also gives the stage's slot.
     pub fn restore(from: Restore<'_>) -> Result<(Deadlines, u8)> {
         let slot = from.slots.claim(from.stage)?;
-        Ok((Deadlines::load(slot, from.memo)?, slot))
+        Ok((Deadlines::load(slot, from.meta)?, slot))
     }
 
-    pub fn load(slot: u8, memo: &[u8]) -> Result<Deadlines> {
-        let (Times { watermark_us, due, floors }, memo) = Times::take(memo)?;
-        let mut timers = Timers::restore(slot, Purpose::EventTime, memo)?;
+    pub fn load(slot: u8, meta: &[u8]) -> Result<Deadlines> {
+        let (Times { watermark_us, due, floors }, meta) = Times::take(meta)?;
+        let mut timers = Timers::restore(slot, Purpose::EventTime, meta)?;
         timers.latest_us = due.map_or(0, |due| *due.end());
         Ok(Deadlines { watermark_us, floors, is_waiting: false, timers })
     }
 
     /// Shows the stage's watermark, and gives the times between which its timers are due, if it has any.
     pub fn show(it: &mut Inspection<'_>) -> Result<Option<RangeInclusive<u64>>> {
-        let (Times { watermark_us, due, .. }, _) = Times::take(it.memo)?;
+        let (Times { watermark_us, due, .. }, _) = Times::take(it.meta)?;
         it.add("watermark_us", &Some(watermark_us).filter(|time_us| *time_us > 0));
         Ok(due)
     }
 
     pub fn inherit(&mut self, from: Bequest<'_>, adopt: impl Fn(&[u8]) -> Option<Vec<u8>>) -> Result<()> {
-        self.absorb(Deadlines::load(from.former_slot, from.memo)?, from.former_portion, from.state, |_, key| adopt(key))
+        self.absorb(Deadlines::load(from.former_slot, from.meta)?, from.former_portion, from.state, |_, key| adopt(key))
     }
 
     /// Goes on from one more forebear, which had the keys in `portion`.

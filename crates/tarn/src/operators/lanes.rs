@@ -3,10 +3,10 @@
 //! Most lanes hold one record, for a millisecond. So all of them are linked lists in one slab, and none allocates.
 
 use super::stamps::Stamp;
-use crate::fault::{Fault, Result};
-use crate::lineage::Lineage;
-use crate::service::{CallId, Outcome};
+use crate::api::service::{CallId, Outcome};
 use crate::step::KeyBytes;
+use crate::step::fault::{Fault, Result};
+use crate::step::lineage::Lineage;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
@@ -164,7 +164,7 @@ impl<T, A> Lanes<T, A> {
     /// Ends a step.
     pub fn tidy(&mut self) {
         if self.places.is_empty() {
-            // Numbers need only tell apart calls that wait together. So an idle stage has nothing to put in a memo.
+            // Numbers need only tell apart calls that wait together. So an idle stage has nothing to put in a meta.
             self.next_call = 0;
             if self.places.capacity() > SPARE_PLACES_MAX {
                 self.places = Slab::with_capacity(SPARE_PLACES_MAX);

@@ -1,4 +1,4 @@
-//! What a `reorder` has been [told](crate::gaps) of the records that will never come, and when it stops waiting for others.
+//! What a `reorder` has been [told](crate::dead_letter::gaps) of the records that will never come, and when it stops waiting for others.
 //!
 //! A notice makes one key *suspect*, or every key. That is for good, since the record after the gap may come at any time.
 //!
@@ -9,11 +9,11 @@
 use super::timers::{Purpose, Timers};
 use super::{Bequest, ENGINE_SLOT};
 use crate::collections::chain::{self, chain_name};
-use crate::editing::Editing;
-use crate::fault::Result;
-use crate::gaps::Suspects;
-use crate::graph::Graph;
+use crate::dead_letter::gaps::Suspects;
+use crate::plan::graph::Graph;
 use crate::step::Step;
+use crate::step::fault::Result;
+use crate::task::editing::Editing;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tarn_state::{Row, State};
@@ -38,7 +38,7 @@ pub(super) struct Losses {
     /// How many records it has been told of, since stored format 24.
     pub count: u64,
     timers: Timers,
-    /// The last step's read mark. It only asks for steps, so no memo has it.
+    /// The last step's read mark. It only asks for steps, so no meta has it.
     read_us: u64,
     /// If a later `reorder` goes by the read mark, or any later stage by the watermark.
     hold: Option<Hold>,
@@ -62,13 +62,13 @@ struct Hold {
     counts: BTreeMap<u64, u64>,
 }
 
-type Memo<'a> = (Heard, &'a [u8], Option<Hold>);
+type Meta<'a> = (Heard, &'a [u8], Option<Hold>);
 
 /// Also gives the count of lost records, and the rest. Up to stored format 23 there is neither.
-fn read_memo(bytes: &[u8]) -> Result<(Memo<'_>, u64, &[u8])> {
-    let (memo, rest) = if bytes.is_empty() { Default::default() } else { postcard::take_from_bytes(bytes)? };
+fn read_meta(bytes: &[u8]) -> Result<(Meta<'_>, u64, &[u8])> {
+    let (meta, rest) = if bytes.is_empty() { Default::default() } else { postcard::take_from_bytes(bytes)? };
     let (count, rest) = if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest)? };
-    Ok((memo, count, rest))
+    Ok((meta, count, rest))
 }
 
 /// The timer of a record that had to wait.
@@ -190,13 +190,13 @@ impl Losses {
         chain::owner_of(row_key).is_some_and(|(slot, key)| row_key == chain_name(slot, key, &[LABEL]))
     }
 
-    /// The stage's part of the memo, which ends with `rest`.
+    /// The stage's part of the meta, which ends with `rest`.
     pub fn cut(&mut self, state: &mut State, rest: Vec<u8>) -> Result<Vec<u8>> {
-        let memo = (self.heard, self.timers.cut(state)?, self.hold.as_ref());
-        Ok(if memo == Default::default() && rest.is_empty() {
+        let meta = (self.heard, self.timers.cut(state)?, self.hold.as_ref());
+        Ok(if meta == Default::default() && rest.is_empty() {
             rest
         } else {
-            [postcard::to_stdvec(&(memo, self.count))?, rest].concat()
+            [postcard::to_stdvec(&(meta, self.count))?, rest].concat()
         })
     }
 
@@ -212,18 +212,18 @@ impl Losses {
         keys.iter().try_for_each(|key| it.take(&chain_name(self.slot, key, &[LABEL]), ENGINE_SLOT).map(drop))
     }
 
-    /// Gives the rest of the memo.
-    pub fn restore<'a>(&mut self, slot: u8, memo: &'a [u8]) -> Result<&'a [u8]> {
-        let ((heard, timers, hold), count, rest) = read_memo(memo)?;
+    /// Gives the rest of the meta.
+    pub fn restore<'a>(&mut self, slot: u8, meta: &'a [u8]) -> Result<&'a [u8]> {
+        let ((heard, timers, hold), count, rest) = read_meta(meta)?;
         self.count = count;
         (self.slot, self.heard, self.timers) = (slot, heard, Timers::restore(slot, Purpose::Stage, timers)?);
         self.hold = self.hold.take().map(|fresh| hold.unwrap_or(fresh));
         Ok(rest)
     }
 
-    /// Gives the rest of the memo.
+    /// Gives the rest of the meta.
     pub fn inherit<'a>(&mut self, from: &mut Bequest<'a>) -> Result<&'a [u8]> {
-        let ((heard, timers, _), count, rest) = read_memo(from.memo)?;
+        let ((heard, timers, _), count, rest) = read_meta(from.meta)?;
         self.count = self.count.max(count);
         self.heard.with_key |= heard.with_key;
         self.heard.without_key |= heard.without_key;

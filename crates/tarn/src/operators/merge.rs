@@ -2,11 +2,10 @@
 
 use super::Operator;
 use crate::encoding::Data;
-use crate::fault::Result;
-use crate::fusion::Held;
-use crate::pipe::{Pipe, Reader, Tag};
-use crate::rank;
-use crate::step::Step;
+use crate::step::fault::Result;
+use crate::step::fusion::Held;
+use crate::step::pipe::{Pipe, Reader, Tag};
+use crate::step::{Step, rank};
 use std::rc::Rc;
 
 pub(crate) struct Merge<L, R, U, F, G> {

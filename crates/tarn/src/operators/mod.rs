@@ -37,12 +37,12 @@ mod versions;
 pub(crate) mod windows;
 
 use crate::collections::chain;
-use crate::editing::{Editing, Setting};
-use crate::fault::Result;
-use crate::pipe::{Pipe, Reader};
 use crate::step::Step;
-use crate::succession::Succession;
+use crate::step::fault::Result;
+use crate::step::pipe::{Pipe, Reader};
 use crate::task::Slots;
+use crate::task::editing::{Editing, Setting};
+use crate::upgrade::succession::Succession;
 use std::rc::Rc;
 use tarn_connectors::partition_of;
 use tarn_state::State;
@@ -50,7 +50,7 @@ use tarn_state::State;
 /// The slot for the engine's own rows. No stage is given it, so their keys may equal a job's without harm.
 pub(crate) const ENGINE_SLOT: u8 = 0;
 
-/// One operator's share of [`Stages`](tarn_runtime::program::Stages), whose methods these mirror. Some have other [`roles`] too.
+/// One operator's share of [`Stages`](tarn_plan::program::Stages), whose methods these mirror. Some have other [`roles`] too.
 pub(crate) trait Operator {
     /// Emits what comes before the step's records, such as the results of timers. The operators after it have begun already.
     fn begin(&mut self, _step: &mut Step<'_>) -> Result<()> {
@@ -58,7 +58,7 @@ pub(crate) trait Operator {
     }
 
     /// Turns the step's batch in each of its input pipes into one in each of its output pipes. A
-    /// [`Receiver`](crate::fusion::Receiver) has had its records by now, and only ends its step.
+    /// [`Receiver`](crate::step::fusion::Receiver) has had its records by now, and only ends its step.
     fn run(&mut self, _step: &mut Step<'_>) -> Result<()> {
         Ok(())
     }
@@ -84,7 +84,7 @@ pub(crate) trait Operator {
         None
     }
 
-    /// Gives its part of the memo, which is empty if it has nothing outstanding.
+    /// Gives its part of the meta, which is empty if it has nothing outstanding.
     fn cut(&mut self, _state: &mut State) -> Result<Vec<u8>> {
         Ok(Vec::new())
     }
@@ -99,7 +99,7 @@ pub(crate) trait Operator {
         unreachable!("only a stage that keeps state is edited")
     }
 
-    /// Gives a key what the stage's [editor](crate::editing::Editor) has read.
+    /// Gives a key what the stage's [editor](crate::task::editing::Editor) has read.
     fn set(&mut self, _it: &mut Editing<'_>, _key: &[u8], _setting: &Setting) -> Result<()> {
         unreachable!("its editor has nothing to set")
     }
@@ -136,7 +136,7 @@ pub(crate) trait Operator {
         None
     }
 
-    /// For the status: what it goes by in event time, if it keeps that in its memo.
+    /// For the status: what it goes by in event time, if it keeps that in its meta.
     fn deadlines(&self) -> Option<&deadlines::Deadlines> {
         None
     }
@@ -168,7 +168,7 @@ pub(crate) struct Pipes<T, U, V> {
 pub(crate) struct Restore<'a> {
     pub stage: &'a str,
     /// What its `cut` gave.
-    pub memo: &'a [u8],
+    pub meta: &'a [u8],
     pub slots: &'a mut Slots,
     pub succession: &'a Succession,
 }
@@ -176,7 +176,7 @@ pub(crate) struct Restore<'a> {
 /// What a stage had in one task of a stopped job.
 pub(crate) struct Bequest<'a> {
     /// What its last `cut` gave, which is not empty.
-    pub memo: &'a [u8],
+    pub meta: &'a [u8],
     pub state: &'a mut State,
     pub former_slot: u8,
     /// The heir's.

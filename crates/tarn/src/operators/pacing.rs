@@ -1,11 +1,11 @@
 //! When a source task reads: not before its turn, and not too far ahead of the others in event time.
 
-use crate::graph::{Graph, Wiring};
-use crate::loading::Turn;
+use crate::plan::graph::{Graph, Wiring};
+use crate::plan::loading::Turn;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use tarn_plan::program::Pace;
 use tarn_protocol::{VertexId, Watermark, Watermarks};
-use tarn_runtime::program::Pace;
 
 /// How many records an aligned task may have read beyond the watermark, shared equally among its partitions. Each costs
 /// a timer in memory. A bound in event time would suit only one rate of records, and so would need a setting.

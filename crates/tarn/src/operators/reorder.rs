@@ -15,16 +15,16 @@ use super::losses::{Losses, Overdue};
 use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Restore};
 use crate::collections::chain::chain_name;
-use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, Keeper, decode, decode_or_escape, encode};
-use crate::fault::{Result, catch};
-use crate::fusion::{Held, Receiver};
-use crate::graph::Wiring;
-use crate::lineage::Lineage;
-use crate::pipe::{Pipe, Rank, Tag};
-use crate::queryable::Inspection;
-use crate::rows::{Rows, Watch};
+use crate::plan::graph::Wiring;
+use crate::step::fault::{Result, catch};
+use crate::step::fusion::{Held, Receiver};
+use crate::step::lineage::Lineage;
+use crate::step::pipe::{Pipe, Rank, Tag};
+use crate::step::rows::{Rows, Watch};
 use crate::step::{KeyBytes, Resolved, Step};
+use crate::task::editing::{Editing, Setting};
+use crate::task::queryable::Inspection;
 use foldhash::HashMap;
 use holds::{Hold, Holds};
 use line::{Encoded, Line, Shelf, read_shelf, write_shelf};
@@ -193,7 +193,7 @@ impl<T: Data, F> Operator for Reorder<T, F> {
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let slot = from.slots.claim(from.stage)?;
         (self.lines.slot, self.lines.shelves) = (Slot::new::<Line<()>>(slot)?, Shelves { slot });
-        self.holds = Holds::restore(slot, self.lines.losses.restore(slot, from.memo)?)?;
+        self.holds = Holds::restore(slot, self.lines.losses.restore(slot, from.meta)?)?;
         Ok(())
     }
 
@@ -326,4 +326,4 @@ fn records_in<T: Data>(state: &State, shelf: Row) -> Result<Shelf> {
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_reorder: Line<u8>; u64 = crate::lineage::HAS_CAUSE);
+tarn_fuzz::golden!(Stored, golden_reorder: Line<u8>; u64 = crate::step::lineage::HAS_CAUSE);

@@ -3,15 +3,15 @@
 use super::Operator;
 use crate::backfill::boundary::Boundary;
 use crate::encoding::Data;
-use crate::fault::Result;
-use crate::fusion::{Inflow, Receiver, inflow};
-use crate::pipe::Reader;
 use crate::step::Step;
+use crate::step::fault::Result;
+use crate::step::fusion::{Inflow, Receiver, inflow};
+use crate::step::pipe::Reader;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use tarn_plan::program::{Pace, Unread};
 use tarn_protocol::{Backlog, Tick, Watermark, Watermarks};
-use tarn_runtime::program::{Pace, Unread};
 
 /// An operator, which each of its roles refers to.
 pub(crate) type Shared<O> = Rc<RefCell<O>>;

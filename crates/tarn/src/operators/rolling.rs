@@ -8,19 +8,19 @@ use super::sort::{Batch, Peers, Sorter, Suffix, damaged, key_of_row, row_key, ro
 use super::timers::{Purpose, Timers};
 use super::values::Slot;
 use super::{Bequest, Operator, Order, Pipes, Restore};
+use crate::api::sorted::{Accumulator, Rolling};
+use crate::api::time::Timed;
 use crate::collections::allowance::Allowance;
-use crate::editing::Editing;
 use crate::encoding::{Data, decode, decode_over, encode_checked};
-use crate::fault::{Result, catch};
-use crate::fusion::Held;
-use crate::graph::Wiring;
-use crate::packed::Packed;
-use crate::pipe::Tag;
-use crate::queryable::Inspection;
-use crate::rows::Rows;
-use crate::sorted::{Accumulator, Rolling};
+use crate::plan::graph::Wiring;
+use crate::step::fault::{Result, catch};
+use crate::step::fusion::Held;
+use crate::step::packed::Packed;
+use crate::step::pipe::Tag;
+use crate::step::rows::Rows;
 use crate::step::{Keys, Step};
-use crate::time::Timed;
+use crate::task::editing::Editing;
+use crate::task::queryable::Inspection;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -258,17 +258,17 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        let (memo, purges) = if from.memo.is_empty() { Default::default() } else { postcard::from_bytes(from.memo)? };
+        let (meta, purges) = if from.meta.is_empty() { Default::default() } else { postcard::from_bytes(from.meta)? };
         self.queues.slot = from.slots.claim(from.stage)?;
         self.queues.purges = Timers::restore(self.queues.slot, Purpose::Purges, purges)?;
-        self.sorter.restore(Restore { memo, ..from })
+        self.sorter.restore(Restore { meta, ..from })
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        let (memo, purges) = postcard::from_bytes(from.memo)?;
+        let (meta, purges) = postcard::from_bytes(from.meta)?;
         let purges = Timers::restore(from.former_slot, Purpose::Purges, purges)?;
         self.queues.purges.inherit(purges, from.state, |_, key| from.portion.key(key))?;
-        self.sorter.inherit(Bequest { memo, ..from })
+        self.sorter.inherit(Bequest { meta, ..from })
     }
 
     fn key_of_row<'a>(&self, row_key: &'a [u8]) -> &'a [u8] {

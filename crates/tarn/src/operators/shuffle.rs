@@ -8,29 +8,28 @@
 
 use super::Operator;
 use super::stamps::Stamper;
+use crate::api::message_keys::KeyForm;
 use crate::backlog::Place;
 use crate::backlog::lanes::Lanes;
+use crate::dead_letter::gaps::{Notice, Suspects};
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
     Data, afresh, decode_into, decode_or_escape, encode_checked, encode_measured, is_doubtful, measure, put_field,
     put_number, take_field, take_number,
 };
-use crate::fault::{Fault, Result, catch};
-use crate::fusion::{Held, Receiver};
-use crate::gaps::{Notice, Suspects};
-use crate::graph::{Port, Wiring};
-use crate::lineage::{Cause, Lineage};
-use crate::message_keys::KeyForm;
-use crate::pipe::{Pipe, Rank, Tag};
-use crate::rank;
-use crate::step::Step;
+use crate::plan::graph::{Port, Wiring};
+use crate::step::fault::{Fault, Result, catch};
+use crate::step::fusion::{Held, Receiver};
+use crate::step::lineage::{Cause, Lineage};
+use crate::step::pipe::{Pipe, Rank, Tag};
+use crate::step::{Step, rank};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::partition_of;
+use tarn_plan::program::StepOutput;
 use tarn_protocol::VertexId;
-use tarn_runtime::program::StepOutput;
 
 /// An empty key, with its length in two bytes. A record's key never has that.
 const NO_KEY: &[u8] = &[0x80, 0];
@@ -46,7 +45,7 @@ pub(crate) enum Route<T> {
     /// That of the key which it has.
     SameKey,
     /// That of a new key.
-    NewKey(KeyOf<T>, KeyForm, crate::spelling::SpellKey),
+    NewKey(KeyOf<T>, KeyForm, crate::task::spelling::SpellKey),
     /// Every task.
     Broadcast,
 }

@@ -2,12 +2,11 @@
 
 use super::Operator;
 use crate::encoding::{Data, afresh, noting_unordered, quietly, standing_in};
-use crate::fault::{Fault, Result};
 use crate::format::{Draft, Encode, RawMessage};
-use crate::fusion::{Held, Receiver};
-use crate::pipe::Tag;
-use crate::rank;
-use crate::step::{KeyId, Step};
+use crate::step::fault::{Fault, Result};
+use crate::step::fusion::{Held, Receiver};
+use crate::step::pipe::Tag;
+use crate::step::{KeyId, Step, rank};
 use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;

@@ -8,18 +8,18 @@
 use super::deadlines::Deadlines;
 use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Order, Pipes, Restore};
-use crate::editing::Editing;
+use crate::api::time::{AHEAD_MAX, Timed, micros, time_of};
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{Data, afresh, decode, encode_checked};
-use crate::fault::{Fault, Result, catch};
-use crate::fusion::Held;
-use crate::graph::Wiring;
-use crate::lineage::Lineage;
-use crate::packed::Packed;
-use crate::pipe::{Pipe, Rank, Reader, Tag};
-use crate::rows::Rows;
+use crate::plan::graph::Wiring;
+use crate::step::fault::{Fault, Result, catch};
+use crate::step::fusion::Held;
+use crate::step::lineage::Lineage;
+use crate::step::packed::Packed;
+use crate::step::pipe::{Pipe, Rank, Reader, Tag};
+use crate::step::rows::Rows;
 use crate::step::{KeyId, Step};
-use crate::time::{AHEAD_MAX, Timed, micros, time_of};
+use crate::task::editing::Editing;
 use either::Either;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -332,4 +332,4 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_sort: Header; u64 = crate::lineage::HAS_CAUSE);
+tarn_fuzz::golden!(Stored, golden_sort: Header; u64 = crate::step::lineage::HAS_CAUSE);

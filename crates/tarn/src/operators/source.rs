@@ -9,12 +9,12 @@ use crate::backlog::reading::BacklogReader;
 use crate::dead_letter;
 use crate::dead_letter::SHOWN_BYTES_MAX;
 use crate::encoding::Data;
-use crate::fault::{Fault, Result};
 use crate::format::{Decode, Message, Rejected};
-use crate::fusion::Held;
-use crate::lineage::Lineage;
-use crate::pipe::{Pipe, Rank, Tag};
 use crate::step::Step;
+use crate::step::fault::{Fault, Result};
+use crate::step::fusion::Held;
+use crate::step::lineage::Lineage;
+use crate::step::pipe::{Pipe, Rank, Tag};
 use serde::{Serialize, Serializer};
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,8 +22,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::MESSAGE_BYTES_MAX;
 use tarn_connectors::local::packed;
+use tarn_plan::program::{Fetched, Pace, Share, Unread};
 use tarn_protocol::{Backlog, Watermark, Watermarks};
-use tarn_runtime::program::{Fetched, Pace, Share, Unread};
 use tarn_state::State;
 
 /// How much of a bad message an error shows.
@@ -57,11 +57,11 @@ pub(crate) struct Source<T, F> {
 
 /// Its partitions, whether its turn has come, and which partitions are dormant. Its [`EarlyTimes`] follow, and then
 /// its [`Boundary`], if it has one.
-type Memo = (Option<BTreeMap<u32, Watermark>>, bool, BTreeSet<u32>);
+type Meta = (Option<BTreeMap<u32, Watermark>>, bool, BTreeSet<u32>);
 
-/// A partition's watermark in a memo. It has no read mark.
+/// A partition's watermark in a meta. It has no read mark.
 type StoredWatermark = (u64, bool, u8);
-type StoredMemo = (Option<BTreeMap<u32, StoredWatermark>>, bool, BTreeSet<u32>, EarlyTimes);
+type StoredMeta = (Option<BTreeMap<u32, StoredWatermark>>, bool, BTreeSet<u32>, EarlyTimes);
 
 fn stored(partitions: &BTreeMap<u32, Watermark>) -> BTreeMap<u32, StoredWatermark> {
     partitions.iter().map(|(partition, it)| (*partition, (it.time_us, it.is_idle, it.loaded))).collect()
@@ -72,14 +72,14 @@ fn restored(partitions: BTreeMap<u32, StoredWatermark>) -> BTreeMap<u32, Waterma
     partitions.into_iter().map(|(partition, it)| (partition, watermark(it))).collect()
 }
 
-/// A memo of stored format 19 ends before the early times.
-fn read_memo(bytes: &[u8]) -> Result<(Memo, EarlyTimes, Option<Boundary>)> {
+/// A meta of stored format 19 ends before the early times.
+fn read_meta(bytes: &[u8]) -> Result<(Meta, EarlyTimes, Option<Boundary>)> {
     let ((partitions, has_started, dormant), rest): ((Option<_>, _, _), _) = postcard::take_from_bytes(bytes)?;
-    let memo: Memo = (partitions.map(restored), has_started, dormant);
-    let is_in_1970 = memo.0.iter().flatten().any(|(_, watermark)| is_early(watermark.time_us));
+    let meta: Meta = (partitions.map(restored), has_started, dormant);
+    let is_in_1970 = meta.0.iter().flatten().any(|(_, watermark)| is_early(watermark.time_us));
     let assumed = if is_in_1970 { EarlyTimes::MadeUp } else { EarlyTimes::None };
     let (early_times, rest) = if rest.is_empty() { (assumed, rest) } else { postcard::take_from_bytes(rest)? };
-    Ok((memo, early_times, Boundary::restore(rest)?))
+    Ok((meta, early_times, Boundary::restore(rest)?))
 }
 
 pub(crate) type TimeOf<T> = Arc<dyn Fn(&T) -> u64 + Send + Sync>;
@@ -171,7 +171,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let ((partitions, has_started, dormant), _, boundary) =
-            if from.memo.is_empty() { Default::default() } else { read_memo(from.memo)? };
+            if from.meta.is_empty() { Default::default() } else { read_meta(from.meta)? };
         (self.partitions, self.dormant, self.boundary) = (partitions, dormant, boundary);
         self.pacing.has_started |= has_started;
         Ok(())
@@ -182,8 +182,8 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     /// It waits for its turn again, since the new job may have more to load.
-    fn inherit(&mut self, Bequest { memo, portion, state, .. }: Bequest<'_>) -> Result<()> {
-        let ((former, had_started, dormant), early_times, boundary) = read_memo(memo)?;
+    fn inherit(&mut self, Bequest { meta, portion, state, .. }: Bequest<'_>) -> Result<()> {
+        let ((former, had_started, dormant), early_times, boundary) = read_meta(meta)?;
         if let Some(boundary) = boundary {
             self.boundary = Some(boundary.inherit(state, self.boundary.take())?);
         }
@@ -204,12 +204,12 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        let has_memo = self.partitions.is_some() || self.pacing.turn.number > 0;
-        let memo: StoredMemo =
+        let has_meta = self.partitions.is_some() || self.pacing.turn.number > 0;
+        let meta: StoredMeta =
             (self.partitions.as_ref().map(stored), self.pacing.has_started, self.dormant.clone(), EarlyTimes::Checked);
         Ok(match &mut self.boundary {
-            Some(boundary) => [postcard::to_stdvec(&memo)?, boundary.cut(state)?].concat(),
-            None if has_memo => postcard::to_stdvec(&memo)?,
+            Some(boundary) => [postcard::to_stdvec(&meta)?, boundary.cut(state)?].concat(),
+            None if has_meta => postcard::to_stdvec(&meta)?,
             None => Vec::new(),
         })
     }
@@ -352,4 +352,4 @@ fn undecodable(stream: &str, message: Message<'_>, error: &crate::Error) -> Faul
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_source_memo: EarlyTimes, StoredMemo);
+tarn_fuzz::golden!(Stored, golden_source_meta: EarlyTimes, StoredMeta);

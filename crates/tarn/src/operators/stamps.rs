@@ -10,12 +10,12 @@
 use super::ENGINE_SLOT;
 use super::older_rows::MARK;
 use super::timers::{Purpose, Timers};
-use crate::editing::Editing;
-use crate::fault::Result;
-use crate::graph::Wiring;
-use crate::lineage::Lineage;
-use crate::pipe::Tag;
+use crate::plan::graph::Wiring;
+use crate::step::fault::Result;
+use crate::step::lineage::Lineage;
+use crate::step::pipe::Tag;
 use crate::step::{KeyId, Step};
+use crate::task::editing::Editing;
 use serde::{Deserialize, Serialize};
 use tarn_state::{Row, State};
 
@@ -111,7 +111,7 @@ pub(super) struct Winners {
     purge_count: u64,
     /// The [`loaded`](tarn_protocol::Watermark::loaded) from which on the changelog has been read to its end.
     loaded_at: u8,
-    /// How far the last step could forget. It only asks for steps, so no memo has it.
+    /// How far the last step could forget. It only asks for steps, so no meta has it.
     reached_us: u64,
 }
 
@@ -127,9 +127,9 @@ pub(super) struct Winner {
     has_timer: bool,
 }
 
-/// How many purges are counted, and the purges. Up to stored format 23 a memo has only those.
-fn read_memo(slot: u8, memo: &[u8]) -> Result<(u64, Timers)> {
-    let (count, purges) = memo.strip_prefix(MARK).and_then(<[u8]>::split_first_chunk).unwrap_or((&[0; 8], memo));
+/// How many purges are counted, and the purges. Up to stored format 23 a meta has only those.
+fn read_meta(slot: u8, meta: &[u8]) -> Result<(u64, Timers)> {
+    let (count, purges) = meta.strip_prefix(MARK).and_then(<[u8]>::split_first_chunk).unwrap_or((&[0; 8], meta));
     Ok((u64::from_le_bytes(*count), Timers::restore(slot, Purpose::Purges, purges)?))
 }
 
@@ -193,20 +193,20 @@ impl Winners {
         it.keys.iter().try_for_each(|key| it.take(&(self.row_key)(self.slot, key), ENGINE_SLOT).map(drop))
     }
 
-    pub fn restore(&mut self, slot: u8, memo: &[u8]) -> Result<()> {
-        (self.slot, (self.purge_count, self.purges)) = (slot, read_memo(slot, memo)?);
+    pub fn restore(&mut self, slot: u8, meta: &[u8]) -> Result<()> {
+        (self.slot, (self.purge_count, self.purges)) = (slot, read_meta(slot, meta)?);
         Ok(())
     }
 
-    /// Takes on the purges of a stage that had `slot` and `memo`, for the keys that it `adopts`.
+    /// Takes on the purges of a stage that had `slot` and `meta`, for the keys that it `adopts`.
     pub fn inherit(
         &mut self,
         slot: u8,
-        memo: &[u8],
+        meta: &[u8],
         state: &mut State,
         mut adopts: impl FnMut(&[u8]) -> bool,
     ) -> Result<()> {
-        self.purges.inherit(read_memo(slot, memo)?.1, state, |_, key| {
+        self.purges.inherit(read_meta(slot, meta)?.1, state, |_, key| {
             adopts(key).then(|| key.to_vec()).inspect(|_| self.purge_count += 1)
         })
     }

@@ -9,20 +9,20 @@ use super::deadlines::Deadlines;
 use super::timers::{Fired, Purpose, Timers};
 use super::values::Values;
 use super::{Bequest, Operator, Order, Restore};
+use crate::api::context::{Context, StateContext, Timer, TimerContext, TimerProgress};
 use crate::collections::{Catalog, Purges, Store, catalog};
-use crate::context::{Context, StateContext, Timer, TimerContext, TimerProgress};
-use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, afresh, decode, fingerprint};
-use crate::fault::{Fault, Result};
 use crate::features::Forgotten;
-use crate::fusion::{Held, Receiver};
-use crate::graph::Wiring;
-use crate::lineage::Lineage;
-use crate::migration::Migration;
-use crate::pipe::{Pipe, Rank, Tag};
-use crate::queryable::Inspection;
-use crate::station::salt_of;
+use crate::plan::graph::Wiring;
+use crate::step::fault::{Fault, Result};
+use crate::step::fusion::{Held, Receiver};
+use crate::step::lineage::Lineage;
+use crate::step::pipe::{Pipe, Rank, Tag};
+use crate::step::station::salt_of;
 use crate::step::{KeyBytes, KeyId, Step};
+use crate::task::editing::{Editing, Setting};
+use crate::task::queryable::Inspection;
+use crate::upgrade::migration::Migration;
 use circling::Circling;
 use foldhash::HashSet;
 use std::marker::PhantomData;
@@ -70,7 +70,7 @@ type Dated = (Timer, u64);
 
 /// Its timers by the clock, its purges, its watermark and timers by that, and the shapes of its collections.
 /// [`TimerProgress::fired_us`] follows, unless that is 0, and then what it has [`Forgotten`], if anything.
-pub(crate) type Memo<'a> = (&'a [u8], &'a [u8], &'a [u8], Vec<catalog::Entry>);
+pub(crate) type Meta<'a> = (&'a [u8], &'a [u8], &'a [u8], Vec<catalog::Entry>);
 
 /// All that the stage keeps.
 struct Memory<K, S> {
@@ -481,7 +481,7 @@ where
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
         let (slot, memory) = (from.slots.claim(from.stage)?, &mut self.memory);
         let ((timers, purges, deadlines, shapes), fired_us, forgotten) =
-            if from.memo.is_empty() { Default::default() } else { read_memo(from.memo)? };
+            if from.meta.is_empty() { Default::default() } else { read_meta(from.meta)? };
         (memory.salt, memory.progress.fired_us, memory.forgotten) = (salt_of(from.stage), fired_us, forgotten);
         (memory.slot, memory.values) =
             (slot, Values::migrating(Migration::of(from.stage, from.slots, from.succession))?);
@@ -499,8 +499,8 @@ where
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        let Bequest { memo, state, former_slot, slot, had_lineage, former_portion, portion } = from;
-        let ((timers, purges, deadlines, shapes), fired_us, forgotten) = read_memo(memo)?;
+        let Bequest { meta, state, former_slot, slot, had_lineage, former_portion, portion } = from;
+        let ((timers, purges, deadlines, shapes), fired_us, forgotten) = read_meta(meta)?;
         let (memory, mut count) = (&mut self.memory, 0);
         memory.catalog.absorb(shapes)?;
         memory.progress.fired_us = memory.progress.fired_us.max(fired_us);
@@ -567,10 +567,10 @@ where
     }
 }
 
-fn read_memo(bytes: &[u8]) -> Result<(Memo<'_>, u64, Forgotten)> {
-    let (memo, rest) = postcard::take_from_bytes(bytes)?;
+fn read_meta(bytes: &[u8]) -> Result<(Meta<'_>, u64, Forgotten)> {
+    let (meta, rest) = postcard::take_from_bytes(bytes)?;
     let (fired_us, rest) = if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest)? };
-    Ok((memo, fired_us, if rest.is_empty() { Forgotten::default() } else { postcard::from_bytes(rest)? }))
+    Ok((meta, fired_us, if rest.is_empty() { Forgotten::default() } else { postcard::from_bytes(rest)? }))
 }
 
 /// Shows the key's value, which is null while it is the default.
@@ -581,4 +581,4 @@ pub(crate) fn show<S: Data>(it: &mut Inspection<'_>) -> Result<()> {
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_stateful_memo: tarn_runtime::shape::Kind, Memo);
+tarn_fuzz::golden!(Stored, golden_stateful_meta: tarn_plan::shape::Kind, Meta);

@@ -1,12 +1,12 @@
 //! Stages that remember nothing.
 
 use super::{Operator, Pipes};
-use crate::context::Context;
+use crate::api::context::Context;
 use crate::encoding::{Data, afresh};
-use crate::fault::Result;
-use crate::fusion::{Held, Receiver};
-use crate::pipe::{Pipe, Tag};
 use crate::step::Step;
+use crate::step::fault::Result;
+use crate::step::fusion::{Held, Receiver};
+use crate::step::pipe::{Pipe, Tag};
 use either::Either;
 use std::marker::PhantomData;
 use std::rc::Rc;

@@ -4,13 +4,13 @@ use super::stamps::Winners;
 use super::values::Values;
 use super::{Bequest, Operator, Restore};
 use crate::collections::chain::chain_name;
-use crate::editing::{Editing, Setting};
 use crate::encoding::{Data, afresh, decode};
-use crate::fault::Result;
-use crate::graph::Wiring;
-use crate::migration::Migration;
-use crate::pipe::{Pipe, Reader};
+use crate::plan::graph::Wiring;
+use crate::step::fault::Result;
+use crate::step::pipe::{Pipe, Reader};
 use crate::step::{KeyBytes, Step};
+use crate::task::editing::{Editing, Setting};
+use crate::upgrade::migration::Migration;
 use either::Either;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -35,10 +35,10 @@ impl<T, K, V, U, F> JoinTable<T, K, V, U, F> {
     }
 }
 
-/// The stage's part of the memo starts with its purges, after their length. Stored format 19 has no bytes there, and
+/// The stage's part of the meta starts with its purges, after their length. Stored format 19 has no bytes there, and
 /// then some that a table has no use for.
-fn purges_in(memo: &[u8]) -> Result<&[u8]> {
-    Ok(if memo.is_empty() { memo } else { postcard::from_bytes(memo)? })
+fn purges_in(meta: &[u8]) -> Result<&[u8]> {
+    Ok(if meta.is_empty() { meta } else { postcard::from_bytes(meta)? })
 }
 
 impl<T: Data, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'static> Operator for JoinTable<T, K, V, U, F> {
@@ -84,13 +84,13 @@ impl<T: Data, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'static> Op
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        self.winners.restore(from.slots.claim(from.stage)?, purges_in(from.memo)?)?;
+        self.winners.restore(from.slots.claim(from.stage)?, purges_in(from.meta)?)?;
         self.values = Values::migrating(Migration::of(from.stage, from.slots, from.succession))?;
         Ok(())
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        self.winners.inherit(from.former_slot, purges_in(from.memo)?, from.state, |key| from.portion.has_key(key))
+        self.winners.inherit(from.former_slot, purges_in(from.meta)?, from.state, |key| from.portion.has_key(key))
     }
 
     fn check_value(&self, _: &[u8], value: &[u8]) -> Result<()> {

@@ -3,7 +3,7 @@
 //! Such times fall in the first weeks of 1970, and so do the made-up times of tests and simulations. Nothing in the records
 //! tells the two apart, so a job says if its times are made up. See `journal/event-time-units.md`.
 
-use crate::fault::{Fault, Result};
+use crate::step::fault::{Fault, Result};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
@@ -50,7 +50,7 @@ pub(crate) fn refusal(holder: &str, time: u64) -> String {
     )
 }
 
-/// What a source's memo says of the early times that its task has let through.
+/// What a source's meta says of the early times that its task has let through.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) enum EarlyTimes {
     /// None that was taken for made up. Up to stored format 25, some in another unit passed all the same.
@@ -96,7 +96,7 @@ mod tests {
     fn an_upgrade_is_refused_only_if_the_source_is_still_in_1970() {
         let (real, lag_us) = (1_800_000_000_000_000, 20_000_000);
         let is_refused =
-            |memo: EarlyTimes, watermarks_us: &[u64]| memo.check_heir("in", watermarks_us, lag_us).is_err();
+            |meta: EarlyTimes, watermarks_us: &[u64]| meta.check_heir("in", watermarks_us, lag_us).is_err();
         for made_up in [EarlyTimes::MadeUp, EarlyTimes::UpTo(7)] {
             // With no partition, within its lag, in its first 100 seconds, between the two ranges, and in one partition.
             for watermarks_us in [&[][..], &[0], &[5], &[18_000_000_000], &[real, 5]] {

@@ -13,10 +13,10 @@ use crate::encoding::{
     Data, ReadVariants, decode, decode_over, encode, encode_measured, has_own_reader, has_steady_bytes, is_doubtful,
     is_foreign, is_in_hash_order, measure, read_back, reads_hash_table,
 };
-use crate::fault::{Fault, Result};
-use crate::migration::Migration;
-use crate::rows::Rows;
+use crate::step::fault::{Fault, Result};
+use crate::step::rows::Rows;
 use crate::step::{Resolved, Step};
+use crate::upgrade::migration::Migration;
 use std::any::type_name;
 use tarn_state::{Row, same_bytes};
 use xxhash_rust::xxh3::xxh3_64;

@@ -2,20 +2,20 @@
 //!
 //! Each key has a row for each open window, under the key and the window's end.
 //!
-//! That end is a reading of the windows' [clock](crate::wall_clock), since two may end at one instant when it jumps.
+//! That end is a reading of the windows' [clock](crate::api::wall_clock), since two may end at one instant when it jumps.
 
 use super::deadlines::Deadlines;
 use super::values::Values;
 use super::{Bequest, Operator, Order, Pipes, Restore};
-use crate::editing::{Editing, Setting};
+use crate::api::time::{Timed, time_of};
+use crate::api::windowed::{Window, Windows};
 use crate::encoding::{Data, afresh, decode, decode_key};
-use crate::fault::{Fault, Result};
-use crate::lineage::Lineage;
-use crate::pipe::{Rank, Tag};
-use crate::queryable::Inspection;
 use crate::step::Step;
-use crate::time::{Timed, time_of};
-use crate::windowed::{Window, Windows};
+use crate::step::fault::{Fault, Result};
+use crate::step::lineage::Lineage;
+use crate::step::pipe::{Rank, Tag};
+use crate::task::editing::{Editing, Setting};
+use crate::task::queryable::Inspection;
 use serde::Serialize;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -233,7 +233,7 @@ pub(crate) fn show<A: Data>(it: &mut Inspection<'_>, windows: Windows) -> Result
 
 /// The end of the window that is shown with this start, if any is.
 pub(super) fn end_of(windows: Windows, start_us: u64) -> Option<u64> {
-    let ends_us = windows.ends_around(start_us.min(crate::time::MICROS_MAX));
+    let ends_us = windows.ends_around(start_us.min(crate::api::time::MICROS_MAX));
     windows.each_end(ends_us).filter(|end_us| windows.bounds(*end_us)[0] == start_us).last()
 }
 

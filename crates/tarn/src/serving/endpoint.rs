@@ -1,12 +1,12 @@
 //! The settings of one endpoint.
 
 use super::memory::Rules;
-use crate::time::micros;
+use crate::api::time::micros;
 use serde::Serialize;
 use serde_json::{Map, Value};
 use std::time::Duration;
-use tarn_runtime::gateway::messages::Order;
-use tarn_runtime::gateway::{DEADLINE_MAX, Served};
+use tarn_plan::endpoint::messages::Order;
+use tarn_plan::endpoint::{DEADLINE_MAX, Served};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// An HTTP endpoint for [`Job::serve`](crate::Job::serve). All but its name and its id field may change in any upgrade.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_json::Value;
 use std::fmt;
-use tarn_runtime::gateway::messages::id_json;
+use tarn_plan::endpoint::messages::id_json;
 
 /// A JSON string or number that names something, such as a request. It is written back as it came, and can be a key.
 ///

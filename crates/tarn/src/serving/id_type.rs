@@ -1,14 +1,14 @@
 //! An id is remembered as the job's type writes it. So an upgrade may not change to or from a type that rewrites ids.
 
 use crate::encoding::Data;
-use crate::succession::Succession;
+use crate::upgrade::succession::Succession;
 use serde::Deserializer;
 use serde::de::value::{Error, MapDeserializer};
 use serde::de::{Error as _, IntoDeserializer, Visitor};
 use std::cell::Cell;
-use tarn_runtime::gateway::Served;
-use tarn_runtime::program::Plan;
-use tarn_runtime::shape::{Kind, Node};
+use tarn_plan::endpoint::Served;
+use tarn_plan::program::Plan;
+use tarn_plan::shape::{Kind, Node};
 
 /// What the plan calls it, and its words for all the types that write an id as it was sent.
 const THE_ID: &str = "the id";

@@ -16,11 +16,11 @@
 
 use super::turns::{Passed, Turn};
 use crate::interpreter::fail_record;
-use crate::lineage::Cause;
+use crate::step::lineage::Cause;
 use crate::{Either, Timer, TimerContext};
 use serde::{Deserialize, Serialize};
-use tarn_runtime::gateway::DEADLINE_MAX;
-use tarn_runtime::gateway::messages::{Digest, Missed, STALE_REASON, Verdict, error_json};
+use tarn_plan::endpoint::DEADLINE_MAX;
+use tarn_plan::endpoint::messages::{Digest, Missed, STALE_REASON, Verdict, error_json};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// How long a request may take from its gateway to the store. Ids are kept for this much longer than `remember`. It is well

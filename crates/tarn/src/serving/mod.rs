@@ -21,18 +21,18 @@ pub use id_type::IdType;
 pub(crate) use id_type::NotedId;
 
 use crate::encoding::{Data, has_hash_map};
-use crate::flow::Feed;
 use crate::format::{Decode, Encode, Json};
-use crate::graph::Graph;
 use crate::interpreter::fail_record;
 use crate::operators::shuffle::Route;
 use crate::operators::stateful::TimerKind;
+use crate::plan::flow::Feed;
+use crate::plan::graph::Graph;
 use crate::{Job, Stream};
 use memory::{Event, Letter, Rules};
 use std::sync::{Arc, OnceLock};
+use tarn_plan::endpoint::Served;
+use tarn_plan::endpoint::messages::{Missed, Order};
 use tarn_protocol::VertexId;
-use tarn_runtime::gateway::Served;
-use tarn_runtime::gateway::messages::{Missed, Order};
 use turns::Passed;
 use wire::{ExplainedJson, Replies, Requests};
 

@@ -9,14 +9,14 @@
 use super::memory::Request;
 use crate::Stream;
 use crate::encoding::{Data, Keeper, decode_or_escape, encode_checked, is_doubtful, measure};
-use crate::fault::{Fault, Result, catch};
-use crate::fusion::{Held, Receiver};
-use crate::graph::Port;
-use crate::lineage::Lineage;
 use crate::operators::roles::Roles;
 use crate::operators::{Operator, Restore};
-use crate::pipe::{Pipe, Rank, Tag};
+use crate::plan::graph::Port;
 use crate::step::Step;
+use crate::step::fault::{Fault, Result, catch};
+use crate::step::fusion::{Held, Receiver};
+use crate::step::lineage::Lineage;
+use crate::step::pipe::{Pipe, Rank, Tag};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -131,7 +131,7 @@ impl<T> Operator for Numbering<T> {
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        restore(&mut self.counts, from.memo)
+        restore(&mut self.counts, from.meta)
     }
 }
 
@@ -204,7 +204,7 @@ impl<T: Data> Operator for Reordering<T> {
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        restore(&mut self.lines, from.memo)
+        restore(&mut self.lines, from.meta)
     }
 }
 
@@ -234,12 +234,12 @@ impl<T: Data> Admitted<T> {
     }
 }
 
-fn restore<M: DeserializeOwned>(own: &mut M, memo: &[u8]) -> Result<()> {
-    if !memo.is_empty() {
-        *own = postcard::from_bytes(memo)?;
+fn restore<M: DeserializeOwned>(own: &mut M, meta: &[u8]) -> Result<()> {
+    if !meta.is_empty() {
+        *own = postcard::from_bytes(meta)?;
     }
     Ok(())
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_turns: Line; u64 = crate::lineage::HAS_CAUSE);
+tarn_fuzz::golden!(Stored, golden_turns: Line; u64 = crate::step::lineage::HAS_CAUSE);

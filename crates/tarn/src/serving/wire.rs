@@ -6,7 +6,7 @@ use super::turns::Turn;
 use crate::Error;
 use crate::format::{Decode, Draft, Encode, Json, Message, Row, Schemas, without_byte_order_mark};
 use serde::de::DeserializeOwned;
-use tarn_runtime::gateway::messages::{
+use tarn_plan::endpoint::messages::{
     Identity, Label, MADE_HEADER, MISSED_HEADER, Missed, Order, REPLY_HEADER, SENT_HEADER, id_and_key_in, id_in,
 };
 

@@ -4,24 +4,24 @@ use super::{Clock, Clocks, Contents, Description, Table, in_stage};
 use crate::collections::Purges;
 use crate::collections::chain::{Chain, NEVER, chain_name};
 use crate::encoding::decode;
-use crate::fault::{Fault, Result};
-use crate::lineage::{Lineage, TimerRow};
 use crate::operators::deadlines::Deadlines;
 use crate::operators::timers::{Purpose, Timers};
 use crate::operators::{ENGINE_SLOT, Portion, reorder, stateful};
-use crate::rows::{Rows, Watch};
-use crate::station::salt_of;
-use crate::task::Memo;
+use crate::step::fault::{Fault, Result};
+use crate::step::lineage::{Lineage, TimerRow};
+use crate::step::rows::{Rows, Watch};
+use crate::step::station::salt_of;
+use crate::task::Meta;
 use std::collections::{BTreeMap, BTreeSet};
+use tarn_plan::program::Plan;
 use tarn_protocol::{TaskId, VertexId};
-use tarn_runtime::program::Plan;
 use tarn_state::State;
 
 /// A task of a stopping point that is being written.
 #[derive(Default)]
 pub struct Assembly {
-    memo: Memo,
-    after_memo: Vec<u8>,
+    meta: Meta,
+    after_meta: Vec<u8>,
     stages: BTreeMap<String, Stage>,
     watch: Watch,
     /// The name of the list that was last added to, and the position of that element.
@@ -56,15 +56,15 @@ impl Assembly {
     ) -> anyhow::Result<Assembly> {
         let (vertex, index) = plan.topology().locate(task);
         let (planned, mut assembly) = (&plan.vertices[vertex.0], Assembly::default());
-        assembly.memo.portion = Portion { index, parallelism: planned.shape.parallelism };
-        assembly.memo.keeps_lineage = leads_to_lookup(plan, vertex);
+        assembly.meta.portion = Portion { index, parallelism: planned.shape.parallelism };
+        assembly.meta.keeps_lineage = leads_to_lookup(plan, vertex);
         let mut versions = BTreeMap::<_, BTreeSet<u32>>::new();
         for Table { stage, contents } in tables.filter(|table| planned.stages.contains(&table.stage)) {
             let version = if let Contents::ValuesOfVersion(version) = contents { Some(*version) } else { None };
             versions.entry(stage).or_default().extend(version);
         }
         for (name, versions) in versions {
-            let slots = &mut assembly.memo.slots;
+            let slots = &mut assembly.meta.slots;
             let stage = in_stage(name, || {
                 let (slot, mut purges) = (slots.claim(name)?, Purges::default());
                 versions.into_iter().try_for_each(|version| slots.supersede(name, version))?;
@@ -95,8 +95,8 @@ impl Assembly {
             match decode::<Option<Vec<u8>>>(row_key)? {
                 Some(row_key) => put(&mut rows, &row_key, ENGINE_SLOT, without_length(bytes))?,
                 None => {
-                    let (memo, after) = postcard::take_from_bytes(without_length(bytes))?;
-                    (self.memo, self.after_memo) = (memo, after.to_vec());
+                    let (meta, after) = postcard::take_from_bytes(without_length(bytes))?;
+                    (self.meta, self.after_meta) = (meta, after.to_vec());
                 }
             }
             return Ok(None);
@@ -153,7 +153,7 @@ impl Assembly {
                     || Lineage::of_key(key, due_us).timer(salt_of(&table.stage), stage.timer_count),
                     |word| Lineage::of_saved(TimerRow { stage: &table.stage, key, due_us }, word, root_and_cause),
                 );
-                let timer = if self.memo.keeps_lineage { lineage.before(key) } else { key.to_vec() };
+                let timer = if self.meta.keeps_lineage { lineage.before(key) } else { key.to_vec() };
                 timers.set_dated(due_us, time_us.unwrap_or(0), &timer);
             }
             (contents, [key, id @ .., expires_us, value]) if let Some(label) = contents.label() => {
@@ -184,19 +184,19 @@ impl Assembly {
         Ok(None)
     }
 
-    /// Stores the timers, and gives the task's memo.
+    /// Stores the timers, and gives the task's meta.
     pub fn finish(mut self, state: &mut State) -> anyhow::Result<Vec<u8>> {
         for (name, Stage { mut timers, mut purges, mut deadlines, .. }) in self.stages {
             if [&timers, &purges.timers, &deadlines.timers].iter().any(|timers| timers.next_us().is_some()) {
                 let part = in_stage(&name, || {
-                    let part: stateful::Memo =
+                    let part: stateful::Meta =
                         (&timers.cut(state)?, &purges.timers.cut(state)?, &deadlines.cut(state)?, Vec::new());
                     Ok(postcard::to_stdvec(&part)?)
                 })?;
-                self.memo.parts.insert(name, part.into());
+                self.meta.parts.insert(name, part.into());
             }
         }
-        Ok([postcard::to_stdvec(&self.memo)?, self.after_memo].concat())
+        Ok([postcard::to_stdvec(&self.meta)?, self.after_meta].concat())
     }
 }
 

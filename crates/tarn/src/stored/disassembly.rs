@@ -1,24 +1,24 @@
 //! Taking one task's state apart into tables.
 
 use super::{Clock, Contents, Description, Table, in_stage};
+use crate::api::windowed::Windows;
 use crate::collections::chain::{self, Chain, NEVER};
 use crate::encoding::encode;
-use crate::lineage::{Lineage, TimerRow};
 use crate::operators::deadlines::Deadlines;
 use crate::operators::sliding::layout;
 use crate::operators::timers::{self, Purpose, Timers};
 use crate::operators::{ENGINE_SLOT, broadcast, older_rows, sort, stateful};
-use crate::rows::{Rows, Watch};
-use crate::succession::{BROADCAST, EXTRACTS, KEYED_VALUES, SESSIONS, WINDOWS};
-use crate::task::Memo;
-use crate::windowed::Windows;
+use crate::step::lineage::{Lineage, TimerRow};
+use crate::step::rows::{Rows, Watch};
+use crate::task::Meta;
+use crate::upgrade::succession::{BROADCAST, EXTRACTS, KEYED_VALUES, SESSIONS, WINDOWS};
 use anyhow::{Context, Result};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Seek};
-use tarn_runtime::program::Plan;
-use tarn_runtime::savepoint::Cell;
+use tarn_plan::program::Plan;
+use tarn_plan::savepoint::Cell;
 use tarn_state::State;
 
 /// The state gets to evict after this many timers or elements have been read.
@@ -32,9 +32,9 @@ pub struct Disassembly {
     /// All that it may have rows for.
     pub tables: Vec<(Table, Vec<Cell>)>,
     task: u32,
-    memo: Memo,
+    meta: Meta,
     /// The types of keys that the job's code has yet to make again.
-    after_memo: Vec<u8>,
+    after_meta: Vec<u8>,
     /// By slot.
     owners: Vec<Option<Owner>>,
 }
@@ -58,8 +58,8 @@ struct Owner {
 const TASKS: usize = 0;
 
 impl Disassembly {
-    pub fn new(plan: &Plan, description: &Description, task: u32, memo: &[u8]) -> Result<Disassembly> {
-        let ((mut memo, after_memo), mut tables): ((Memo, _), _) = (postcard::take_from_bytes(memo)?, Vec::new());
+    pub fn new(plan: &Plan, description: &Description, task: u32, meta: &[u8]) -> Result<Disassembly> {
+        let ((mut meta, after_meta), mut tables): ((Meta, _), _) = (postcard::take_from_bytes(meta)?, Vec::new());
         let mut add = |stage: &str, contents, shapes: &_| {
             let table = Table { stage: stage.to_owned(), contents };
             tables.push((table.clone(), table.cells(shapes, plan)?));
@@ -67,11 +67,11 @@ impl Disassembly {
         };
         assert_eq!(add("", Contents::Tasks, &BTreeMap::new()), Some(TASKS));
         let mut owners = vec![None; usize::from(u8::MAX) + 1];
-        for (stage, kept) in plan.state.iter().filter(|(stage, _)| memo.slots.find(stage).is_some()) {
+        for (stage, kept) in plan.state.iter().filter(|(stage, _)| meta.slots.find(stage).is_some()) {
             let is_process = description.processes.contains_key(stage);
             let mut shapes = plan.shapes.get(stage).cloned().unwrap_or_default();
-            if let Some(part) = memo.parts.get(stage).filter(|_| is_process) {
-                let (.., catalog): stateful::Memo = postcard::from_bytes(part)?;
+            if let Some(part) = meta.parts.get(stage).filter(|_| is_process) {
+                let (.., catalog): stateful::Meta = postcard::from_bytes(part)?;
                 shapes.extend(catalog.into_iter().map(|entry| (entry.part, entry.shape)));
             }
             let collections = BTreeMap::from_iter(shapes.keys().filter_map(|what| {
@@ -81,19 +81,19 @@ impl Disassembly {
             is_process.then(|| add(stage, Contents::Timers, &shapes));
             let encoded = add(stage, Contents::Encoded, &shapes);
             let step_us = Windows::step_us_in(kept);
-            if let Some(part) = memo.parts.get_mut(stage).filter(|_| step_us.is_some()) {
+            if let Some(part) = meta.parts.get_mut(stage).filter(|_| step_us.is_some()) {
                 // Its windows will come back in single rows.
-                *part = part.slice_ref(in_stage(stage, || older_rows::read_memo(part))?.1);
+                *part = part.slice_ref(in_stage(stage, || older_rows::read_meta(part))?.1);
             }
             let suffix_bytes = if shapes.contains_key(EXTRACTS.0) {
                 sort::SUFFIX_BYTES
             } else {
                 step_us.map_or(0, |_| size_of::<u64>())
             };
-            for (slot, version) in memo.slots.of(stage) {
+            for (slot, version) in meta.slots.of(stage) {
                 let contents = match kept.as_str() {
                     KEYED_VALUES => Some(version.map_or(Contents::Values, Contents::ValuesOfVersion)),
-                    BROADCAST if memo.portion.index == 0 => Some(Contents::Entries),
+                    BROADCAST if meta.portion.index == 0 => Some(Contents::Entries),
                     _ if kept.starts_with(WINDOWS) => Some(Contents::Windows),
                     _ if kept.starts_with(SESSIONS) => Some(Contents::Sessions),
                     _ => None,
@@ -105,7 +105,7 @@ impl Disassembly {
                     Some(Owner { stage, is_process, values, encoded, collections, suffix_bytes, step_us });
             }
         }
-        Ok(Disassembly { tables, task, memo, after_memo: after_memo.to_vec(), owners })
+        Ok(Disassembly { tables, task, meta, after_meta: after_meta.to_vec(), owners })
     }
 
     /// Shows `visit` every row of every table. The state is of no use afterwards. `scratch` is an empty file.
@@ -123,11 +123,11 @@ impl Disassembly {
             self.take_collection(table, name, state, visit)?;
         }
         for (slot, owner) in (0..=u8::MAX).zip(std::mem::take(&mut self.owners)) {
-            if let Some(owner) = owner.filter(|it| it.is_process && self.memo.slots.find(&it.stage) == Some(slot)) {
+            if let Some(owner) = owner.filter(|it| it.is_process && self.meta.slots.find(&it.stage) == Some(slot)) {
                 self.take_timers(&owner.stage, slot, state, visit)?;
             }
         }
-        self.keep_with_task(None, &[&postcard::to_stdvec(&self.memo)?[..], &self.after_memo].concat(), visit)
+        self.keep_with_task(None, &[&postcard::to_stdvec(&self.meta)?[..], &self.after_meta].concat(), visit)
     }
 
     fn take_value(&self, row_key: &[u8], slot: u8, value: &[u8], visit: Visit<'_>) -> Result<()> {
@@ -164,7 +164,7 @@ impl Disassembly {
             };
         }
         let slot_after = |prefix| row_key.strip_prefix(prefix).and_then(<[u8]>::first).copied();
-        if row_key == tarn_runtime::edit::ROW
+        if row_key == tarn_plan::edit::ROW
             || slot_after(timers::ROW_PREFIX).is_some_and(|slot| owner_of(slot).is_none_or(|owner| owner.is_process))
         {
             return Ok(());
@@ -210,11 +210,11 @@ impl Disassembly {
         }
     }
 
-    /// Gives the timers that the job's code has set, in the order of firing, and leaves none in the memo. Those that purge
+    /// Gives the timers that the job's code has set, in the order of firing, and leaves none in the meta. Those that purge
     /// collections are set again with the elements.
     fn take_timers(&mut self, stage: &str, slot: u8, state: &mut State, visit: Visit<'_>) -> Result<()> {
-        let Some(part) = self.memo.parts.remove(stage) else { return Ok(()) };
-        let ((by_clock, _, by_watermark, catalog), after): (stateful::Memo, _) = postcard::take_from_bytes(&part)?;
+        let Some(part) = self.meta.parts.remove(stage) else { return Ok(()) };
+        let ((by_clock, _, by_watermark, catalog), after): (stateful::Meta, _) = postcard::take_from_bytes(&part)?;
         let mut timers = in_stage(stage, || Timers::restore(slot, Purpose::Stage, by_clock))?;
         let mut deadlines = in_stage(stage, || Deadlines::load(slot, by_watermark))?;
         let is_own = |(table, _): &(Table, _)| table.stage == stage && table.contents == Contents::Timers;
@@ -226,7 +226,7 @@ impl Disassembly {
                 in_stage(stage, || timers.fire_with_times(state, u64::MAX, ROWS_PER_STEP, note))?;
                 state.absorb()?;
                 for (due_us, time_us, timer) in due {
-                    let (lineage, key) = Lineage::of_stored_timer(&timer, self.memo.keeps_lineage);
+                    let (lineage, key) = Lineage::of_stored_timer(&timer, self.meta.keeps_lineage);
                     let (lineage, others) = lineage.map(|it| it.to_saved(TimerRow { stage, key, due_us })).unzip();
                     let [root, cause] = others.unwrap_or_default().map(|it| cell(&it));
                     let time_us = Some(time_us).filter(|it| *it > 0);
@@ -239,8 +239,8 @@ impl Disassembly {
         }
         deadlines.timers = Timers::default();
         let watermark = if by_watermark.is_empty() { Vec::new() } else { in_stage(stage, || deadlines.cut(state))? };
-        let rest: stateful::Memo = (&[], &[], &watermark, catalog);
-        self.memo.parts.insert(stage.to_owned(), [&postcard::to_stdvec(&rest)?, after].concat().into());
+        let rest: stateful::Meta = (&[], &[], &watermark, catalog);
+        self.meta.parts.insert(stage.to_owned(), [&postcard::to_stdvec(&rest)?, after].concat().into());
         Ok(())
     }
 }

@@ -13,18 +13,20 @@ pub(crate) use disassembly::label_of_collection;
 use crate::collections::catalog::Layout;
 use crate::collections::{List, Map, Value};
 use crate::encoding::{Samples, shape_of};
-use crate::fault::blame;
-use crate::succession::{ANSWERS, KEY, KEYED_VALUES, STATE, WAITING_FOR_ANSWERS, WAITING_THEIR_TURN, values_before};
-use crate::task::Memo;
+use crate::step::fault::blame;
+use crate::task::Meta;
+use crate::upgrade::succession::{
+    ANSWERS, KEY, KEYED_VALUES, STATE, WAITING_FOR_ANSWERS, WAITING_THEIR_TURN, values_before,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use tarn_plan::program::{Plan, PlannedVertex};
+use tarn_plan::savepoint::{Cell, Role};
+use tarn_plan::shape::{Kind, Node, Shape};
 use tarn_protocol::VertexId;
-use tarn_runtime::program::{Plan, PlannedVertex};
-use tarn_runtime::savepoint::{Cell, Role};
-use tarn_runtime::shape::{Kind, Node, Shape};
 
-/// See [`Program::describe_state`](tarn_runtime::program::Program::describe_state).
+/// See [`Program::describe_state`](tarn_plan::program::Program::describe_state).
 #[derive(Serialize, Deserialize)]
 pub struct Description {
     /// The stages that may have collections.
@@ -68,7 +70,7 @@ pub enum Contents {
     Entries,
     /// A key's other rows, in the engine's own encoding: records that wait, and their bookkeeping.
     Encoded,
-    /// The memo of each task, and the rows that belong to none of its keys.
+    /// The meta of each task, and the rows that belong to none of its keys.
     Tasks,
 }
 
@@ -226,17 +228,17 @@ fn within(mut cell: Cell, kind: Kind, names: &[&str]) -> Cell {
     cell
 }
 
-/// Notes in `plan` each lookup in which records wait, given one task's memo. Gives whether there is any.
-pub fn note_waiting_lookups(plan: &mut Plan, memo: &[u8]) -> anyhow::Result<bool> {
-    let mut parts = postcard::from_bytes::<Memo>(memo)?.parts;
+/// Notes in `plan` each lookup in which records wait, given one task's meta. Gives whether there is any.
+pub fn note_waiting_lookups(plan: &mut Plan, meta: &[u8]) -> anyhow::Result<bool> {
+    let mut parts = postcard::from_bytes::<Meta>(meta)?.parts;
     parts.retain(|stage, part| plan.shape(stage, ANSWERS.0).is_some() && crate::operators::lookup::has_lanes(part));
     plan.state.extend(parts.keys().map(|stage| (stage.clone(), WAITING_FOR_ANSWERS.to_owned())));
     Ok(!parts.is_empty())
 }
 
-/// Whether the task with this memo holds records of a backlog, which are still in flight.
-pub fn holds_backlog(memo: &[u8]) -> anyhow::Result<bool> {
-    Ok(postcard::from_bytes::<Memo>(memo)?.parts.contains_key(crate::backlog::lanes::MEMO_PART))
+/// Whether the task with this meta holds records of a backlog, which are still in flight.
+pub fn holds_backlog(meta: &[u8]) -> anyhow::Result<bool> {
+    Ok(postcard::from_bytes::<Meta>(meta)?.parts.contains_key(crate::backlog::lanes::META_PART))
 }
 
 /// A vertex, and each that its records may reach.
@@ -250,6 +252,6 @@ fn onward_from(plan: &Plan, from: VertexId) -> impl Iterator<Item = &PlannedVert
     reached.into_iter().map(|vertex| &plan.vertices[vertex.0])
 }
 
-fn in_stage<T>(stage: &str, work: impl FnOnce() -> crate::fault::Result<T>) -> anyhow::Result<T> {
+fn in_stage<T>(stage: &str, work: impl FnOnce() -> crate::step::fault::Result<T>) -> anyhow::Result<T> {
     Ok(blame(stage, work)?)
 }

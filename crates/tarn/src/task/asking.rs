@@ -2,8 +2,8 @@
 
 use super::Task;
 use crate::format::Schemas;
+use tarn_plan::program::Asking;
 use tarn_protocol::Tick;
-use tarn_runtime::program::Asking;
 
 impl Asking for Task {
     fn go_live(&mut self) {

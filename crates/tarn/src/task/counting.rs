@@ -1,7 +1,7 @@
 //! A task's counts and its commonest keys, as the runtime sees them.
 
 use super::Task;
-use tarn_runtime::program::{Counting, Figure, Figures, FrequentKey};
+use tarn_plan::program::{Counting, Figure, Figures, FrequentKey};
 
 impl Counting for Task {
     fn figures(&self) -> Figures {

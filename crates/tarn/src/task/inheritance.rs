@@ -1,21 +1,21 @@
 //! Going on from the tasks of a stopped job. A task adopts the state of the one that it replaces, in place, and takes
 //! its share of any other's row by row. Slots differ between tasks, so all goes by stages' names.
 
-use super::{KeyTypes, Member, Memo, Slots, Task, read_memo};
+use super::{KeyTypes, Member, Meta, Slots, Task, read_meta};
 use crate::collections::{chain, check_entry, check_map_key};
 use crate::encoding::{put_field, take_field};
-use crate::fault::{Fault, blame};
 use crate::format::Schemas;
 use crate::interpreter::{Interpreter, KeyType, Map, Occasion, StateCheck, within};
 use crate::operators::broadcast::slot_of_entry;
 use crate::operators::{Bequest, ENGINE_SLOT, Operator, Restore, stateful};
-use crate::succession::Succession;
+use crate::step::fault::{Fault, blame};
+use crate::upgrade::succession::Succession;
 use bytes::Bytes;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_connectors::partition_of;
-use tarn_runtime::program::{Failure, Hints, Inheriting, Legacy, Plan};
-use tarn_runtime::shape::Kind;
+use tarn_plan::program::{Failure, Hints, Inheriting, Legacy, Plan};
+use tarn_plan::shape::Kind;
 use tarn_state::{Row, State};
 
 /// The new state gets to flush and evict after this many rows.
@@ -46,15 +46,15 @@ struct Former<'a> {
     is_same_code: bool,
     hints: &'a Hints,
     heirs: &'a BTreeSet<String>,
-    memo: &'a [u8],
+    meta: &'a [u8],
 }
 
 impl<'a> Former<'a> {
-    fn of(&Legacy { version, is_same_code, hints, heirs, memo, .. }: &Legacy<'a>) -> Self {
-        Former { version, is_same_code, hints, heirs, memo }
+    fn of(&Legacy { version, is_same_code, hints, heirs, meta, .. }: &Legacy<'a>) -> Self {
+        Former { version, is_same_code, hints, heirs, meta }
     }
 
-    /// Checks what `decode` makes of a stage's memo, and of the rows that belong to no key.
+    /// Checks what `decode` makes of a stage's meta, and of the rows that belong to no key.
     fn check_rest(
         &self,
         stage: &str,
@@ -138,23 +138,23 @@ impl<'a> Filling<'a> {
 }
 
 impl Inheriting for Task {
-    fn can_adopt(&self, former: &Plan, heirs: &BTreeSet<String>, memo: &[u8]) -> bool {
-        self.may_adopt(former, heirs, memo)
+    fn can_adopt(&self, former: &Plan, heirs: &BTreeSet<String>, meta: &[u8]) -> bool {
+        self.may_adopt(former, heirs, meta)
     }
 
-    fn with_types_of(&self, memo: &[u8], others: &[Bytes], heirs: &BTreeSet<String>) -> Result<Vec<u8>, Failure> {
+    fn with_types_of(&self, meta: &[u8], others: &[Bytes], heirs: &BTreeSet<String>) -> Result<Vec<u8>, Failure> {
         blame(self.first_stage(), || {
-            let (mut memo, after): (Memo, _) = postcard::take_from_bytes(memo)?;
+            let (mut meta, after): (Meta, _) = postcard::take_from_bytes(meta)?;
             for other in others.iter().filter(|other| !other.is_empty()) {
-                let parts = postcard::from_bytes::<Memo>(other)?.parts;
+                let parts = postcard::from_bytes::<Meta>(other)?.parts;
                 for (stage, theirs) in
                     parts.into_iter().filter(|(it, _)| heirs.contains(it) && self.processes.contains(it))
                 {
-                    let own = memo.parts.get(&stage).map_or(&[][..], |own| own);
-                    memo.parts.extend(with_catalog_of(own, &theirs)?.map(|part| (stage, part.into())));
+                    let own = meta.parts.get(&stage).map_or(&[][..], |own| own);
+                    meta.parts.extend(with_catalog_of(own, &theirs)?.map(|part| (stage, part.into())));
                 }
             }
-            Ok([&postcard::to_stdvec(&memo)?, after].concat())
+            Ok([&postcard::to_stdvec(&meta)?, after].concat())
         })
     }
 
@@ -184,11 +184,11 @@ impl Inheriting for Task {
     }
 }
 
-/// A stage's part of a memo with the collections that only `theirs` has, if there are any.
+/// A stage's part of a meta with the collections that only `theirs` has, if there are any.
 fn with_catalog_of(own: &[u8], theirs: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
-    let (mut own, after): (stateful::Memo, _) =
+    let (mut own, after): (stateful::Meta, _) =
         if own.is_empty() { Default::default() } else { postcard::take_from_bytes(own)? };
-    let (.., mut catalog): stateful::Memo = postcard::from_bytes(theirs)?;
+    let (.., mut catalog): stateful::Meta = postcard::from_bytes(theirs)?;
     // A hidden part would have to be confirmed for as long as this task did not open the collection.
     catalog.retain(|entry| {
         entry.shape.0.iter().all(|it| !matches!(it.kind, Kind::Hidden(_)))
@@ -203,19 +203,19 @@ fn with_catalog_of(own: &[u8], theirs: &[u8]) -> Result<Option<Vec<u8>>, Fault> 
 
 impl Task {
     /// Whether it can do without rewriting every row.
-    fn may_adopt(&self, former: &Plan, heirs: &BTreeSet<String>, memo: &[u8]) -> bool {
+    fn may_adopt(&self, former: &Plan, heirs: &BTreeSet<String>, meta: &[u8]) -> bool {
         // The rows of a stage that has gone must go with it, since no erasure could find a key in them later.
         let stays =
             |it: &str| it == Schemas::SLOT_OWNER || heirs.contains(it) && self.stage_names().any(|own| own == it);
         // Each stage needs one more slot at most, and so do the schemas.
-        let fits = |memo: Memo| memo.slots.has_room_for(self.stage_count + 1) && memo.slots.all_owners(stays);
-        !self.succession.rewrites_state_of(former) && postcard::from_bytes(memo).is_ok_and(fits)
+        let fits = |meta: Meta| meta.slots.has_room_for(self.stage_count + 1) && meta.slots.all_owners(stays);
+        !self.succession.rewrites_state_of(former) && postcard::from_bytes(meta).is_ok_and(fits)
     }
 
     fn adopt_state(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure> {
-        let (former, Legacy { version, heirs: names, memo, state, .. }) = (Former::of(&legacy), legacy);
-        let Memo { mut slots, parts, keeps_lineage: had_lineage, portion: former_portion, awaited_turn, .. } =
-            self.open_memo(memo, version, names)?;
+        let (former, Legacy { version, heirs: names, meta, state, .. }) = (Former::of(&legacy), legacy);
+        let Meta { mut slots, parts, keeps_lineage: had_lineage, portion: former_portion, awaited_turn, .. } =
+            self.open_meta(meta, version, names)?;
         self.awaited_turn = self.awaited_turn.max(self.loading.awaited_turn(names, awaited_turn));
         self.keep_doubts(former)?;
         blame(self.first_stage(), || Schemas::forget(&slots, state))?;
@@ -229,13 +229,13 @@ impl Task {
                 if succession.migrates(stage, version) {
                     slots.supersede(stage, version)?;
                 }
-                let (memo, rest) = if keeps_timers && slot.is_some() { (part, &[][..]) } else { (&[][..], part) };
-                operator.restore(Restore { stage, memo, slots: &mut slots, succession })?;
+                let (meta, rest) = if keeps_timers && slot.is_some() { (part, &[][..]) } else { (&[][..], part) };
+                operator.restore(Restore { stage, meta, slots: &mut slots, succession })?;
                 former.check_rest(stage, succession, &self.key_types, || {
                     while !operator.load_slice(state)? {}
                     let slot = slot.unwrap_or_default();
                     let bequest =
-                        Bequest { memo: rest, state, former_slot: slot, slot, had_lineage, former_portion, portion };
+                        Bequest { meta: rest, state, former_slot: slot, slot, had_lineage, former_portion, portion };
                     if rest.is_empty() { Ok(()) } else { operator.inherit(bequest) }
                 })
             })?;
@@ -253,24 +253,24 @@ impl Task {
     /// The same code makes the same keys, but may have yet to show that they are like those of the code before it.
     fn keep_doubts(&self, former: Former<'_>) -> Result<(), Failure> {
         if former.is_same_code {
-            let (_, doubted) = blame(self.first_stage(), || read_memo(former.memo))?;
+            let (_, doubted) = blame(self.first_stage(), || read_meta(former.meta))?;
             let is_heir = |stage: &str| former.heirs.contains(stage) && self.stage_names().any(|own| own == stage);
             self.key_types.borrow_mut().take_on(doubted, is_heir);
         }
         Ok(())
     }
 
-    /// Checks the defaults, and has the memo doubt the types of keys, as a reshaping does.
+    /// Checks the defaults, and has the meta doubt the types of keys, as a reshaping does.
     fn doubt_checkpoint(&mut self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure> {
         let former = Former::of(&legacy);
-        let memo =
-            self.in_interpreter(Occasion::Upgrade, |task| task.open_memo(former.memo, former.version, former.heirs))?;
+        let meta =
+            self.in_interpreter(Occasion::Upgrade, |task| task.open_meta(former.meta, former.version, former.heirs))?;
         if let Some(interpreter) = self.succession.interpreter.as_deref().filter(|_| !former.is_same_code) {
-            self.check_keys(interpreter, former, &memo.slots, legacy.state)?;
+            self.check_keys(interpreter, former, &meta.slots, legacy.state)?;
         }
         blame(self.first_stage(), || match self.key_types.take() {
-            key_types if key_types.is_empty() => Ok(legacy.memo.to_vec()),
-            key_types => Ok(postcard::to_stdvec(&(memo, key_types))?),
+            key_types if key_types.is_empty() => Ok(legacy.meta.to_vec()),
+            key_types => Ok(postcard::to_stdvec(&(meta, key_types))?),
         })
     }
 
@@ -325,16 +325,16 @@ impl Task {
     }
 
     fn take_share(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
-        let (former, Legacy { version, heirs: names, memo, state: left, .. }) = (Former::of(&legacy), legacy);
-        let Memo { slots, parts, keeps_lineage: had_lineage, portion: former_portion, awaited_turn, .. } =
-            self.open_memo(memo, version, names)?;
+        let (former, Legacy { version, heirs: names, meta, state: left, .. }) = (Former::of(&legacy), legacy);
+        let Meta { slots, parts, keeps_lineage: had_lineage, portion: former_portion, awaited_turn, .. } =
+            self.open_meta(meta, version, names)?;
         self.awaited_turn = self.awaited_turn.max(self.loading.awaited_turn(names, awaited_turn));
         self.keep_doubts(former)?;
         let portion = self.portion;
         for (stage, mut operator) in Member::stages(&mut self.members).filter(|(stage, _)| names.contains(*stage)) {
-            let Some(memo) = parts.get(stage) else { continue };
+            let Some(meta) = parts.get(stage) else { continue };
             let (former_slot, slot) = slots.find(stage).zip(self.slots.find(stage)).unwrap_or_default();
-            let bequest = Bequest { memo, state: left, former_slot, slot, had_lineage, former_portion, portion };
+            let bequest = Bequest { meta, state: left, former_slot, slot, had_lineage, former_portion, portion };
             blame(stage, || former.check_rest(stage, &self.succession, &self.key_types, || operator.inherit(bequest)))?;
         }
 
@@ -369,7 +369,7 @@ impl Task {
 
     fn deal_rows(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure> {
         let (heirs, mut row) =
-            (Heirs::of(self, Former::of(&legacy), &self.slots_in(legacy.memo)?, legacy.version)?, Vec::new());
+            (Heirs::of(self, Former::of(&legacy), &self.slots_in(legacy.meta)?, legacy.version)?, Vec::new());
         legacy.state.scan_while(|key, slot, value| {
             let heir = heirs.owner_of(key, slot).map(|(_, key)| partition_of(key, self.portion.parallelism));
             let is_for_all = slot == ENGINE_SLOT && chain::owner_of(key).is_none();
@@ -390,7 +390,7 @@ impl Task {
         state: &mut State,
     ) -> Result<(), Failure> {
         let former = Former::of(&legacy);
-        let (slots, mut left, mut own) = (self.slots_in(legacy.memo)?, Filling::new(legacy.state), Filling::new(state));
+        let (slots, mut left, mut own) = (self.slots_in(legacy.meta)?, Filling::new(legacy.state), Filling::new(state));
         // The interpreter is not held while the next section is awaited.
         for (is_for_all, section) in sections {
             self.in_interpreter(Occasion::Upgrade, |task| {
@@ -410,17 +410,17 @@ impl Task {
         self.inherit(legacy, state)
     }
 
-    fn slots_in(&self, memo: &[u8]) -> Result<Slots, Failure> {
-        blame(self.first_stage(), || Ok(postcard::from_bytes::<Memo>(memo)?.slots))
+    fn slots_in(&self, meta: &[u8]) -> Result<Slots, Failure> {
+        blame(self.first_stage(), || Ok(postcard::from_bytes::<Meta>(meta)?.slots))
     }
 
-    /// Decodes the memo of a task of `version`, and checks the defaults of the `heirs` against it.
-    fn open_memo(&self, memo: &[u8], version: u32, heirs: &BTreeSet<String>) -> Result<Memo, Failure> {
-        let memo: Memo = blame(self.first_stage(), || Ok(postcard::from_bytes(memo)?))?;
-        for (stage, former) in memo.defaults.iter().filter(|(stage, _)| heirs.contains(*stage)) {
+    /// Decodes the meta of a task of `version`, and checks the defaults of the `heirs` against it.
+    fn open_meta(&self, meta: &[u8], version: u32, heirs: &BTreeSet<String>) -> Result<Meta, Failure> {
+        let meta: Meta = blame(self.first_stage(), || Ok(postcard::from_bytes(meta)?))?;
+        for (stage, former) in meta.defaults.iter().filter(|(stage, _)| heirs.contains(*stage)) {
             blame(stage, || self.succession.check_default(stage, version, former))?;
         }
-        Ok(memo)
+        Ok(meta)
     }
 
     pub(super) fn stage_names(&self) -> impl Iterator<Item = &str> {

@@ -4,7 +4,7 @@
 //! would have to hash every key (see `journal/counting.md`).
 
 use std::collections::VecDeque;
-use tarn_runtime::program::FrequentKey;
+use tarn_plan::program::FrequentKey;
 
 /// With this many, a key's share is mostly right to within five points.
 const PICKS_KEPT: usize = 512;

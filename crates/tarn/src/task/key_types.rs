@@ -3,8 +3,8 @@
 //! Only running the code shows that. So a task notes the types of the keys that it inherits, and stops the job at the
 //! first new keys of each input, before they have any effect, unless one of them has such a type.
 
-use crate::fault::{Fault, Result, catch};
 use crate::interpreter::Interpreter;
+use crate::step::fault::{Fault, Result, catch};
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +22,7 @@ pub enum KeyType {
 
 type Types = BTreeSet<String>;
 
-/// The inherited types that the job's code has yet to make again. They follow the task's memo, unless there are none.
+/// The inherited types that the job's code has yet to make again. They follow the task's meta, unless there are none.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct KeyTypes {
     /// By the stage's name.

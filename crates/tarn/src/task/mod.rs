@@ -1,39 +1,43 @@
 //! One primary's operators, as the runtime sees them.
 
 mod asking;
+mod broadcast_cache;
 mod counting;
+pub(crate) mod editing;
 mod inheritance;
 mod key_sample;
 pub(crate) mod key_types;
-mod mirror;
+pub(crate) mod queryable;
 mod rounds;
 mod slots;
+pub(crate) mod spelling;
+pub(crate) mod spot_check;
 #[cfg(test)]
 mod tests;
 mod timekeeping;
 #[cfg(test)]
 pub(crate) mod workbench;
 
-pub(crate) use mirror::Replicas;
+pub(crate) use crate::task::broadcast_cache::Replicas;
 pub(crate) use slots::Slots;
 
+use crate::api::message_keys::MessageKeys;
 use crate::backfill::boundary::Boundary;
 use crate::backlog::lanes::{self, Lanes};
-use crate::fault::{Result, blame, catch};
 use crate::format::Schemas;
-use crate::fusion::Inflow;
-use crate::graph::{Label, Wiring};
 use crate::interpreter::{Interpreter, Occasion, within};
-use crate::lineage::Lineage;
-use crate::loading::LoadedBefore;
-use crate::message_keys::MessageKeys;
 use crate::operators::roles::{Calling, Reading, Roles, Shared};
 use crate::operators::shuffle::Entry;
 use crate::operators::{Operator, Portion, Restore};
-use crate::rows::{Rows, Watch};
-use crate::spot_check::SpotChecks;
+use crate::plan::graph::{Label, Wiring};
+use crate::plan::loading::LoadedBefore;
+use crate::step::fault::{Result, blame, catch};
+use crate::step::fusion::Inflow;
+use crate::step::lineage::Lineage;
+use crate::step::rows::{Rows, Watch};
 use crate::step::{Keys, Step};
-use crate::succession::Succession;
+use crate::task::spot_check::SpotChecks;
+use crate::upgrade::succession::Succession;
 use key_sample::KeySample;
 use key_types::KeyTypes;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -45,12 +49,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::StreamId;
-use tarn_protocol::{Backlog, VertexId, Watermark};
-use tarn_runtime::edit::Change;
-use tarn_runtime::program::{
+use tarn_plan::edit::Change;
+use tarn_plan::program::{
     BroadcastCache, Counting, EventTime, Failure, Figures, Framing, Program, Restoring, StageMarker, Stages, StepInput,
     StepOutput,
 };
+use tarn_protocol::{Backlog, VertexId, Watermark};
 use tarn_state::State;
 
 pub(crate) struct Task {
@@ -74,7 +78,7 @@ pub(crate) struct Task {
     portion: Portion,
     succession: Succession,
     loading: LoadedBefore,
-    /// After a reshaping, see [`awaited_turn`](tarn_runtime::program::Timekeeping::awaited_turn).
+    /// After a reshaping, see [`awaited_turn`](tarn_plan::program::Timekeeping::awaited_turn).
     awaited_turn: u8,
     /// Until anything may have changed a timer. The runtime asks for it several times in each of its rounds.
     next_timer_us: OnceCell<Option<u64>>,
@@ -114,7 +118,7 @@ struct Member {
 
 /// What a cut holds beside state. Everything in it goes by a stage's name.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Memo {
+pub(crate) struct Meta {
     pub slots: Slots,
     pub parts: BTreeMap<String, bytes::Bytes>,
     /// Whether its timers have lineages, which depends on the stages after it.
@@ -127,14 +131,14 @@ pub(crate) struct Memo {
     defaults: BTreeMap<String, Vec<u8>>,
 }
 
-fn read_memo(bytes: &[u8]) -> Result<(Memo, KeyTypes)> {
-    let (memo, rest) = postcard::take_from_bytes(bytes)?;
-    Ok((memo, if rest.is_empty() { KeyTypes::default() } else { postcard::from_bytes(rest)? }))
+fn read_meta(bytes: &[u8]) -> Result<(Meta, KeyTypes)> {
+    let (meta, rest) = postcard::take_from_bytes(bytes)?;
+    Ok((meta, if rest.is_empty() { KeyTypes::default() } else { postcard::from_bytes(rest)? }))
 }
 
-/// A task's slots, and one stage's part of its memo.
-pub(crate) fn part_of_memo(memo: &[u8], stage: &str) -> Result<(Slots, bytes::Bytes)> {
-    let Memo { slots, mut parts, .. } = postcard::from_bytes(memo)?;
+/// A task's slots, and one stage's part of its meta.
+pub(crate) fn part_of_meta(meta: &[u8], stage: &str) -> Result<(Slots, bytes::Bytes)> {
+    let Meta { slots, mut parts, .. } = postcard::from_bytes(meta)?;
     Ok((slots, parts.remove(stage).unwrap_or_default()))
 }
 
@@ -272,7 +276,7 @@ impl Stages for Task {
         self.next_timer_us.take();
         let own = Member::stages(&mut self.members).find(|(stage, _)| *stage == change.stage);
         let (stage, mut operator) = own.expect("an edit goes to a task of its stage");
-        blame(stage, || crate::editing::make(&mut *operator, (change, &self.slots), clock_us, state, keep_alive))
+        blame(stage, || crate::task::editing::make(&mut *operator, (change, &self.slots), clock_us, state, keep_alive))
     }
 
     fn run(&mut self, mut input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure> {
@@ -362,19 +366,19 @@ impl Stages for Task {
 }
 
 impl Restoring for Task {
-    fn restore(&mut self, memo: &[u8], state: &mut State) -> Result<(), Failure> {
-        let (Memo { mut slots, mut parts, figures, awaited_turn, .. }, key_types) = match memo {
+    fn restore(&mut self, meta: &[u8], state: &mut State) -> Result<(), Failure> {
+        let (Meta { mut slots, mut parts, figures, awaited_turn, .. }, key_types) = match meta {
             [] => Default::default(),
-            _ => blame(self.first_stage(), || read_memo(memo))?,
+            _ => blame(self.first_stage(), || read_meta(meta))?,
         };
         self.key_types.replace(key_types);
-        if let Some((mut lanes, memo)) = self.lanes().and_then(|lanes| Some((lanes, parts.remove(lanes::MEMO_PART)?))) {
-            *lanes = blame(self.first_stage(), || Lanes::restore(&memo, state))?;
+        if let Some((mut lanes, meta)) = self.lanes().and_then(|lanes| Some((lanes, parts.remove(lanes::META_PART)?))) {
+            *lanes = blame(self.first_stage(), || Lanes::restore(&meta, state))?;
         }
         let succession = &self.succession;
         for (stage, mut operator) in Member::stages(&mut self.members) {
-            let memo = parts.remove(stage).unwrap_or_default();
-            blame(stage, || operator.restore(Restore { stage, memo: &memo, slots: &mut slots, succession }))?;
+            let meta = parts.remove(stage).unwrap_or_default();
+            blame(stage, || operator.restore(Restore { stage, meta: &meta, slots: &mut slots, succession }))?;
         }
         self.with_schemas(|schemas| schemas.restore(&mut slots, state))?;
         (self.slots, self.awaited_turn) = (slots, awaited_turn);
@@ -394,16 +398,16 @@ impl Restoring for Task {
         Ok(true)
     }
 
-    fn use_mirror(&mut self, mirror: Box<dyn BroadcastCache>) {
-        let mut replicas = Replicas::of(mirror);
+    fn use_cache(&mut self, cache: Box<dyn BroadcastCache>) {
+        let mut replicas = Replicas::of(cache);
         for (stage, mut operator) in Member::stages(&mut self.members) {
             replicas.remove(stage).into_iter().for_each(|replica| operator.use_replica(replica));
         }
     }
 
-    fn take_mirror(&mut self) -> Option<Box<dyn BroadcastCache>> {
+    fn take_cache(&mut self) -> Option<Box<dyn BroadcastCache>> {
         let stages = Member::stages(&mut self.members);
-        Replicas::mirror_of(
+        Replicas::cache_of(
             stages.filter_map(|(stage, mut operator)| Some((stage.to_owned(), operator.take_replica()?))),
         )
     }
@@ -411,22 +415,22 @@ impl Restoring for Task {
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>, Failure> {
         self.next_timer_us.take();
         self.with_schemas(|schemas| schemas.cut(state))?;
-        let mut memo = Memo { slots: self.slots.clone(), keeps_lineage: self.keeps_lineage, ..Memo::default() };
-        (memo.portion, memo.awaited_turn) = (self.portion, self.awaited_turn);
+        let mut meta = Meta { slots: self.slots.clone(), keeps_lineage: self.keeps_lineage, ..Meta::default() };
+        (meta.portion, meta.awaited_turn) = (self.portion, self.awaited_turn);
         let default = |stage: &str| Some((stage.to_owned(), self.succession.defaults.get(stage)?.description.clone()));
-        memo.defaults.extend(self.stage_names().filter_map(default));
-        memo.figures = self.figures();
+        meta.defaults.extend(self.stage_names().filter_map(default));
+        meta.figures = self.figures();
         let held = blame(self.first_stage(), || self.lanes().map_or(Ok(Vec::new()), |mut lanes| lanes.cut(state)))?;
-        memo.parts.extend((!held.is_empty()).then(|| (lanes::MEMO_PART.to_owned(), held.into())));
+        meta.parts.extend((!held.is_empty()).then(|| (lanes::META_PART.to_owned(), held.into())));
         for (stage, mut operator) in Member::stages(&mut self.members) {
             let part = blame(stage, || operator.cut(state))?;
             if !part.is_empty() {
-                memo.parts.insert(stage.to_owned(), part.into());
+                meta.parts.insert(stage.to_owned(), part.into());
             }
         }
         blame(self.first_stage(), || match &*self.key_types.borrow() {
-            key_types if key_types.is_empty() => Ok(postcard::to_stdvec(&memo)?),
-            key_types => Ok(postcard::to_stdvec(&(memo, key_types))?),
+            key_types if key_types.is_empty() => Ok(postcard::to_stdvec(&meta)?),
+            key_types => Ok(postcard::to_stdvec(&(meta, key_types))?),
         })
     }
 }
@@ -453,4 +457,4 @@ impl Framing for Task {
 }
 
 #[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_task_memo: Memo);
+tarn_fuzz::golden!(Stored, golden_task_meta: Meta);

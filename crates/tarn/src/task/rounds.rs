@@ -7,14 +7,14 @@
 //! and no stage ever holds records. The operators after the last follower run once, on all that the rounds gave.
 
 use super::Member;
-use crate::fault::Result;
-use crate::gaps::Notifier;
-use crate::graph::Wiring;
+use crate::dead_letter::gaps::Notifier;
 use crate::operators::Order;
 use crate::operators::timers::STEP_TIMERS_MAX;
-use crate::pipe::{AnyPipe, Rank};
-use crate::station::Station;
+use crate::plan::graph::Wiring;
 use crate::step::Step;
+use crate::step::fault::Result;
+use crate::step::pipe::{AnyPipe, Rank};
+use crate::step::station::Station;
 use std::ops::Range;
 use std::rc::Rc;
 use tarn_protocol::Watermark;

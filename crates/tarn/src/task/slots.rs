@@ -1,8 +1,8 @@
 //! Which stage has which slot of a task's rows. A slot is never given out twice, so a new version of the job can keep
 //! the rows as they are, unless a stage has gone. It gives a migrated stage one more.
 
-use crate::fault::{Fault, Result};
 use crate::operators::ENGINE_SLOT;
+use crate::step::fault::{Fault, Result};
 use serde::{Deserialize, Serialize};
 
 const FIRST_SLOT: u8 = ENGINE_SLOT + 1;

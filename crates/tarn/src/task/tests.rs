@@ -8,8 +8,8 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
+use tarn_plan::program::{BroadcastCache, Fetched, Legacy, Stages, StepInput, StepOutput};
 use tarn_protocol::{VertexId, Watermark};
-use tarn_runtime::program::{BroadcastCache, Fetched, Legacy, Stages, StepInput, StepOutput};
 use tarn_state::State;
 
 const SPAN: Duration = Duration::from_micros(100);
@@ -125,8 +125,8 @@ fn a_restore_reads_no_timer_until_its_page_is_due_and_then_misses_none() {
     }
     let all_bytes = subject.task.timer_bytes();
     for watermark_us in (0..=11).map(|tenth| tenth * 100_000) {
-        let memo = subject.task.cut(&mut subject.state).unwrap();
-        subject.task = subject.bench.task(1, &memo, &mut subject.state).unwrap();
+        let meta = subject.task.cut(&mut subject.state).unwrap();
+        subject.task = subject.bench.task(1, &meta, &mut subject.state).unwrap();
         assert_eq!(subject.task.timer_bytes(), 0);
         subject.step(&subject.frame(Event(0, watermark_us + 500)), watermark_us);
         assert!(subject.task.timer_bytes() < all_bytes / 2);
@@ -210,10 +210,10 @@ fn timers_wait_for_a_history_that_an_upgrade_added_though_the_job_is_stopped_aga
     for (had, is_loaded, turn) in
         [("live wait", false, 1), ("history live wait", true, 1), ("history live wait", true, 0)]
     {
-        let (memo, heirs) = (task.cut(&mut state).unwrap(), had.split(' ').map(str::to_owned).collect());
+        let (meta, heirs) = (task.cut(&mut state).unwrap(), had.split(' ').map(str::to_owned).collect());
         task = bench.task(2, &[], &mut state).unwrap();
         task.adopt(
-            Legacy { is_same_code: true, version: 0, hints: &[].into(), heirs: &heirs, memo: &memo, state: &mut state },
+            Legacy { is_same_code: true, version: 0, hints: &[].into(), heirs: &heirs, meta: &meta, state: &mut state },
             false,
         )
         .unwrap();
@@ -237,13 +237,13 @@ fn large_broadcast_state_is_loaded_in_slices_and_whole() {
     let mut former = bench.task(2, &[], &mut state).unwrap();
     let input = StepInput { frames: &[(VertexId(0), &frame)], ..nothing() };
     former.run(input, &mut state, &mut StepOutput::default()).unwrap();
-    let memo = former.cut(&mut state).unwrap();
+    let meta = former.cut(&mut state).unwrap();
     state.end_step();
 
-    let mut heir = bench.unloaded_task(2, &memo, &mut state).unwrap();
+    let mut heir = bench.unloaded_task(2, &meta, &mut state).unwrap();
     let slices = (1..).find(|_| heir.load_slice(&mut state).unwrap());
     assert_eq!(slices, Some(5));
-    assert_eq!(heir.cut(&mut state).unwrap(), memo);
+    assert_eq!(heir.cut(&mut state).unwrap(), meta);
 }
 
 thread_local!(static DECODED: Cell<usize> = const { Cell::new(0) });
@@ -272,12 +272,12 @@ impl<'de> Deserialize<'de> for Counted {
     }
 }
 
-/// A primary whose stage writes out all its broadcast state, and a standby with a mirror.
+/// A primary whose stage writes out all its broadcast state, and a standby with a cache.
 struct Pair {
     bench: Bench,
     primary: (Box<dyn Stages>, State),
     standby: (Box<dyn BroadcastCache>, State),
-    memo: Vec<u8>,
+    meta: Vec<u8>,
 }
 
 type Changes = Vec<(u32, Option<usize>)>;
@@ -293,10 +293,15 @@ impl Pair {
         let events = job.source::<u32>("read-events", "events", Json).key_by(|key| *key);
         events.process_with_broadcast("check", table, |_, (): &mut (), all, _| Some(all.clone())).sink("out", Json);
         let bench = Bench::of(job);
-        assert!(bench.mirror(0).is_none());
+        assert!(bench.broadcast_cache(0).is_none());
         let mut state = bench.state();
         let primary = (bench.task(Pair::VERTEX, &[], &mut state).unwrap(), state);
-        Pair { standby: (bench.mirror(Pair::VERTEX).unwrap(), bench.state()), primary, bench, memo: Vec::new() }
+        Pair {
+            standby: (bench.broadcast_cache(Pair::VERTEX).unwrap(), bench.state()),
+            primary,
+            bench,
+            meta: Vec::new(),
+        }
     }
 
     /// What a source sends on for one message.
@@ -325,7 +330,7 @@ impl Pair {
     fn change(&mut self, changes: Changes) {
         self.step(0, &serde_json::to_vec(&changes).unwrap());
         let (stages, state) = &mut self.primary;
-        self.memo = stages.cut(state).unwrap();
+        self.meta = stages.cut(state).unwrap();
         for chunk in state.cut(true) {
             self.standby.1.apply(&chunk).unwrap();
             self.standby.0.note_changes(&chunk);
@@ -336,7 +341,7 @@ impl Pair {
     fn follow(&mut self, looks: usize) -> bool {
         let left = Cell::new(looks);
         let has_time = || left.replace(left.get().saturating_sub(1)) > 0;
-        self.standby.0.follow(&self.memo, &self.standby.1, &has_time).unwrap()
+        self.standby.0.follow(&self.meta, &self.standby.1, &has_time).unwrap()
     }
 
     /// The two change places. Returns how many values were decoded for that.
@@ -344,8 +349,8 @@ impl Pair {
         let before = DECODED.get();
         assert!(self.follow(usize::MAX));
         std::mem::swap(&mut self.primary.1, &mut self.standby.1);
-        let mut heir = self.bench.unloaded_task(Pair::VERTEX, &self.memo, &mut self.primary.1).unwrap();
-        heir.use_mirror(std::mem::replace(&mut self.standby.0, self.primary.0.take_mirror().unwrap()));
+        let mut heir = self.bench.unloaded_task(Pair::VERTEX, &self.meta, &mut self.primary.1).unwrap();
+        heir.use_cache(std::mem::replace(&mut self.standby.0, self.primary.0.take_cache().unwrap()));
         while !heir.load_slice(&mut self.primary.1).unwrap() {}
         self.primary.0 = heir;
         DECODED.get() - before
@@ -386,7 +391,7 @@ fn a_standby_stops_decoding_as_soon_as_its_time_is_up_however_quick_the_work_bef
         pair.change((0..1000).map(|key| (key, Some(number))).collect());
         let (output, before) = (pair.step(1, b"1"), DECODED.get());
         let has_time = || DECODED.get() < before + time;
-        assert!(!pair.standby.0.follow(&pair.memo, &pair.standby.1, &has_time).unwrap());
+        assert!(!pair.standby.0.follow(&pair.meta, &pair.standby.1, &has_time).unwrap());
         assert_eq!(DECODED.get() - before, time);
         assert_eq!(pair.trade(), 1000 - time);
         assert_eq!(pair.step(1, b"1"), output);
@@ -426,7 +431,7 @@ fn broadcast_state_is_inherited_from_a_whole_copy_and_not_from_one_that_a_waiver
                 version: 0,
                 hints: &[].into(),
                 heirs: &heirs,
-                memo: &forebear.memo,
+                meta: &forebear.meta,
                 state: &mut forebear.primary.1,
             };
             heir.primary.0.inherit(legacy, &mut heir.primary.1).unwrap();
@@ -454,7 +459,7 @@ fn broadcast_state_is_the_same_after_a_takeover_however_far_the_standby_had_deco
         steady.change(changes);
         (0..random.u8(..4)).for_each(|_| _ = pair.follow((1 << random.usize(..12)) - 1));
         match random.u8(..12) {
-            0 => pair.standby.0 = pair.bench.mirror(Pair::VERTEX).unwrap(),
+            0 => pair.standby.0 = pair.bench.broadcast_cache(Pair::VERTEX).unwrap(),
             1..5 => _ = pair.trade(),
             _ => {}
         }

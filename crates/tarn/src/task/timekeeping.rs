@@ -2,8 +2,8 @@
 
 use super::{Member, Task};
 use std::collections::BTreeSet;
+use tarn_plan::program::{Asking, EventProgress, EventTime, Pace, Timekeeping, Unread};
 use tarn_protocol::{Backlog, Watermark, Watermarks};
-use tarn_runtime::program::{Asking, EventProgress, EventTime, Pace, Timekeeping, Unread};
 
 impl Timekeeping for Task {
     fn event_time(&self) -> Option<EventTime> {

@@ -2,8 +2,8 @@
 
 use crate::Job;
 use std::sync::Arc;
+use tarn_plan::program::{BroadcastCache, Failure, Fetched, Program, Stages, StepInput, StepOutput, TaskSetting};
 use tarn_protocol::VertexId;
-use tarn_runtime::program::{BroadcastCache, Failure, Fetched, Program, Stages, StepInput, StepOutput, TaskSetting};
 use tarn_state::{Pool, State};
 
 /// Makes the tasks of a job.
@@ -28,22 +28,22 @@ impl Bench {
         State::create(&self.pool, self.dir.path().join("state"))
     }
 
-    pub fn task(&self, vertex: usize, memo: &[u8], state: &mut State) -> Result<Box<dyn Stages>, Failure> {
-        let mut stages = self.unloaded_task(vertex, memo, state)?;
+    pub fn task(&self, vertex: usize, meta: &[u8], state: &mut State) -> Result<Box<dyn Stages>, Failure> {
+        let mut stages = self.unloaded_task(vertex, meta, state)?;
         while !stages.load_slice(state)? {}
         Ok(stages)
     }
 
-    pub fn unloaded_task(&self, vertex: usize, memo: &[u8], state: &mut State) -> Result<Box<dyn Stages>, Failure> {
+    pub fn unloaded_task(&self, vertex: usize, meta: &[u8], state: &mut State) -> Result<Box<dyn Stages>, Failure> {
         let (plan, runtime) = (Arc::new(self.program.plan(1)), self.runtime.handle().clone());
         let setting =
             TaskSetting { plan, instance: 0, vertex: VertexId(vertex), index: 0, runtime, wake: Arc::new(|| ()) };
         let mut stages = self.program.instantiate(setting);
-        stages.restore(memo, state).map(|()| stages)
+        stages.restore(meta, state).map(|()| stages)
     }
 
-    pub fn mirror(&self, vertex: usize) -> Option<Box<dyn BroadcastCache>> {
-        self.program.mirror(VertexId(vertex))
+    pub fn broadcast_cache(&self, vertex: usize) -> Option<Box<dyn BroadcastCache>> {
+        self.program.broadcast_cache(VertexId(vertex))
     }
 
     pub fn frame(&self, value: &[u8]) -> Vec<u8> {

@@ -1,9 +1,9 @@
 //! What has been sent to one task of a test run, and not yet taken.
 
-use crate::time::micros;
+use crate::api::time::micros;
 use std::time::Duration;
+use tarn_plan::program::Share;
 use tarn_protocol::{VertexId, Watermark};
-use tarn_runtime::program::Share;
 
 /// A step's input. A source task reads one partition, whose number is its index.
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]

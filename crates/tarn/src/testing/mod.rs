@@ -20,8 +20,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::local::packed;
 use tarn_connectors::{Written, partition_of};
+use tarn_plan::program::{Pace, Plan, Program, Share, TaskSetting};
 use tarn_protocol::{TaskId, Topology, Watermark, Watermarks};
-use tarn_runtime::program::{Pace, Plan, Program, Share, TaskSetting};
 use tarn_state::Pool;
 
 /// The start of 2030.
@@ -37,7 +37,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// Stages and state are the ones that a worker runs. Lookups call their real services, and time out by the real clock.
 pub struct TestRun {
     plan: Arc<Plan>,
-    endpoints: Vec<tarn_runtime::gateway::Served>,
+    endpoints: Vec<tarn_plan::endpoint::Served>,
     topology: Topology,
     tasks: Vec<Replicated>,
     inboxes: Vec<Inbox>,
@@ -172,7 +172,7 @@ impl TestRun {
 
     /// What a stage has [counted](crate::Context::count) under this name, over all its tasks.
     pub fn counter(&self, stage: &str, name: &str) -> u64 {
-        let figure = tarn_runtime::program::Figure::Counter(stage, name);
+        let figure = tarn_plan::program::Figure::Counter(stage, name);
         self.tasks.iter().map(|task| task.stages().figures().get(figure)).fold(0, u64::saturating_add)
     }
 

@@ -9,10 +9,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::local::packed;
-use tarn_protocol::{Backlog, TaskId, Watermark, Watermarks};
-use tarn_runtime::program::{
+use tarn_plan::program::{
     Fetched, Legacy, Pace, Plan, Program, Share, Stages, StepInput, StepOutput, TaskSetting, Unread,
 };
+use tarn_protocol::{Backlog, TaskId, Watermark, Watermarks};
 use tarn_state::{Pool, State};
 
 /// What a step made: frames for consumers, and messages for sinks.
@@ -23,7 +23,7 @@ pub(super) struct Replicated {
     primary: Primary,
     /// The changes of every cut so far. A standby's state is made of these alone, never of the primary's memory.
     changes: Vec<Bytes>,
-    memo: Vec<u8>,
+    meta: Vec<u8>,
     /// The steps since the last cut, each with its output.
     log: Vec<(Logged, Output)>,
     /// The logs that cuts have ended, if it is recording.
@@ -66,7 +66,7 @@ pub(super) struct Recording {
 struct Span {
     /// How many of the changes make the state that it starts from.
     change_count: usize,
-    memo: Vec<u8>,
+    meta: Vec<u8>,
     log: Vec<(Logged, Output)>,
 }
 
@@ -101,7 +101,7 @@ impl Replicated {
             recipe,
             primary,
             changes: Vec::new(),
-            memo: Vec::new(),
+            meta: Vec::new(),
             log: Vec::new(),
             earlier: None,
             has_stepped: false,
@@ -115,19 +115,19 @@ impl Replicated {
         let TaskSetting { plan, vertex, index, .. } = self.recipe.setting.clone();
         for forebear in plan.forebears(vertex, index, former, heirs) {
             let siblings = plan.siblings(forebear.task, former).into_iter();
-            let others = Vec::from_iter(siblings.map(|task| tasks[task.index()].memo.clone().into()));
-            let Replicated { recipe, changes, memo, .. } = &mut tasks[forebear.task.index()];
-            let memo = &self.primary.stages.with_types_of(memo, &others, heirs)?;
+            let others = Vec::from_iter(siblings.map(|task| tasks[task.index()].meta.clone().into()));
+            let Replicated { recipe, changes, meta, .. } = &mut tasks[forebear.task.index()];
+            let meta = &self.primary.stages.with_types_of(meta, &others, heirs)?;
             let mut state = recipe.standby(changes)?;
             let legacy = Legacy {
                 version: former.version,
                 is_same_code: recipe.program.own_code() == self.recipe.program.own_code(),
                 hints: &former.terms.hints,
                 heirs,
-                memo,
+                meta,
                 state: &mut state,
             };
-            if forebear.is_replaced && self.primary.stages.can_adopt(former, heirs, memo) {
+            if forebear.is_replaced && self.primary.stages.can_adopt(former, heirs, meta) {
                 self.primary.stages = self.recipe.program.instantiate(self.recipe.setting.clone());
                 self.primary.stages.adopt(legacy, forebear.is_rescaled)?;
                 self.primary.state = state;
@@ -242,21 +242,21 @@ impl Replicated {
 
     pub fn check_recording(&mut self, Recording { changes, spans }: Recording) -> Result<(), Error> {
         let mut spans = spans.iter().rev().filter(|span| !span.log.is_empty());
-        spans.try_for_each(|span| self.recipe.replay(&changes[..span.change_count], &span.memo, &span.log).map(drop))
+        spans.try_for_each(|span| self.recipe.replay(&changes[..span.change_count], &span.meta, &span.log).map(drop))
     }
 
     fn span(&self) -> Span {
-        Span { change_count: self.changes.len(), memo: self.memo.clone(), log: self.log.clone() }
+        Span { change_count: self.changes.len(), meta: self.meta.clone(), log: self.log.clone() }
     }
 
     pub fn cut(&mut self) -> Result<usize, Error> {
         let ended = self.earlier.is_some().then(|| self.span());
         self.earlier.iter_mut().zip(ended).for_each(|(earlier, ended)| earlier.push(ended));
         let Primary { stages, state, .. } = &mut self.primary;
-        self.memo = stages.cut(state)?;
+        self.meta = stages.cut(state)?;
         state.end_step();
         let changes = state.cut(true);
-        let size_bytes = self.memo.len() + changes.iter().map(Bytes::len).sum::<usize>();
+        let size_bytes = self.meta.len() + changes.iter().map(Bytes::len).sum::<usize>();
         self.changes.extend(changes);
         self.log.clear();
         Ok(size_bytes)
@@ -275,13 +275,13 @@ impl Replicated {
     }
 
     fn replay(&mut self) -> Result<Primary, Error> {
-        self.recipe.replay(&self.changes, &self.memo, &self.log)
+        self.recipe.replay(&self.changes, &self.meta, &self.log)
     }
 }
 
 impl Recipe {
-    fn replay(&mut self, changes: &[Bytes], memo: &[u8], log: &[(Logged, Output)]) -> Result<Primary, Error> {
-        let mut successor = self.promote(changes, memo)?;
+    fn replay(&mut self, changes: &[Bytes], meta: &[u8], log: &[(Logged, Output)]) -> Result<Primary, Error> {
+        let mut successor = self.promote(changes, meta)?;
         for (step, original) in log {
             let replayed = successor.run(step, false)?;
             let stages = &self.setting.plan.vertices[self.setting.vertex.0].stages;
@@ -310,10 +310,10 @@ impl Recipe {
     }
 
     /// Makes a standby out of `changes`, and a primary out of that.
-    fn promote(&mut self, changes: &[Bytes], memo: &[u8]) -> Result<Primary, Error> {
+    fn promote(&mut self, changes: &[Bytes], meta: &[u8]) -> Result<Primary, Error> {
         let mut state = self.standby(changes)?;
         let mut stages = self.program.instantiate(self.setting.clone());
-        stages.restore(memo, &mut state)?;
+        stages.restore(meta, &mut state)?;
         while !stages.load_slice(&mut state)? {}
         state.end_step();
         let output = StepOutput { channels: vec![Vec::new(); self.consumers.len()], ..StepOutput::default() };

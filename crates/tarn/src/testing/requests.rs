@@ -5,7 +5,7 @@ use crate::Error;
 use crate::format::RawMessage;
 use serde_json::Value;
 use std::time::{Duration, Instant};
-use tarn_runtime::gateway::messages::{Identity, Label, REPLY_HEADER, Verdict, error_json};
+use tarn_plan::endpoint::messages::{Identity, Label, REPLY_HEADER, Verdict, error_json};
 
 /// What the caller of an [endpoint](crate::Job::serve) gets.
 #[derive(Clone, Debug, PartialEq)]

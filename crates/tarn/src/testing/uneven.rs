@@ -2,10 +2,10 @@
 
 use super::TestRun;
 use crate::Error;
-use crate::time::micros;
+use crate::api::time::micros;
 use rand_xoshiro::rand_core::RngCore;
+use tarn_plan::program::{BEHIND_AFTER, Unread};
 use tarn_protocol::{Watermark, Watermarks};
-use tarn_runtime::program::{BEHIND_AFTER, Unread};
 
 impl TestRun {
     /// Has some tasks take some of their input, as the run's seed decides. Each is told the watermarks of the last call, so

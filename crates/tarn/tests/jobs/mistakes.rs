@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use tarn::format::Json;
 use tarn::testing::TestRun;
 use tarn::{Job, Stream};
+use tarn_plan::program::{StepInput, StepOutput, TaskSetting};
 use tarn_protocol::VertexId;
-use tarn_runtime::program::{StepInput, StepOutput, TaskSetting};
 use tarn_state::{Pool, State};
 
 /// The first error in planning a job, giving it `input`, and crashing it.

@@ -182,7 +182,7 @@ fn a_changed_type_of_the_jobs_own_behind_a_validated_one_in_a_tuple_is_refused()
 #[test]
 fn a_hidden_part_is_trusted_only_in_the_binary_that_stored_it() -> Outcome {
     let program = keeping::<Payment<u64>>(0).build()?;
-    let (plan, binary) = (serde_json::to_string(&program.plan(2))?, tarn_runtime::shape::this_binary());
+    let (plan, binary) = (serde_json::to_string(&program.plan(2))?, tarn_plan::shape::this_binary());
     assert!(program.heirs(&serde_json::from_str(&plan)?).is_ok());
     let of_another = serde_json::from_str(&plan.replace(&binary.to_string(), "1"))?;
     assert_mentions(&program.heirs(&of_another).err(), &["confirm_layouts(1)"]);

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use tarn::Job;
 use tarn::format::Json;
 use tarn::testing::TestRun;
+use tarn_plan::program::{Fetched, StepInput, StepOutput, TaskSetting};
 use tarn_protocol::VertexId;
-use tarn_runtime::program::{Fetched, StepInput, StepOutput, TaskSetting};
 use tarn_state::{Pool, State};
 
 /// Collects each key's items, and gives them all up at an item of 0.

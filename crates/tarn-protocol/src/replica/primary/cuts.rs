@@ -93,7 +93,7 @@ impl Primary {
         if seeds {
             self.cuts.sent.clear();
         }
-        let cut = self.describe_changes(cx, tick, changed.memo);
+        let cut = self.describe_changes(cx, tick, changed.meta);
         if cx.progress().phase == JobPhase::Stopping && self.is_at_rest(cx) {
             self.cuts.rested = tick;
         }
@@ -135,7 +135,7 @@ impl Primary {
     }
 
     /// The task as it is now, for a reader that has the last cut.
-    fn describe_changes(&mut self, cx: &Cx, tick: Tick, memo: Bytes) -> Revision {
+    fn describe_changes(&mut self, cx: &Cx, tick: Tick, meta: Bytes) -> Revision {
         let (in_full, tail_count) = (self.cuts.sent.is_empty(), self.tail_count());
         self.cuts.sent.resize(tail_count, 0..0);
         let places = self.outputs.take_uncut(in_full).into_iter().chain(self.outputs.len()..tail_count);
@@ -146,13 +146,13 @@ impl Primary {
         };
         let tails = places.map(|place| (place, tail_at(place))).collect();
         let promised = self.promises.as_ref().map(|promises| promises.promised).unwrap_or_default();
-        Cut { tick, offset: self.offset, by: self.by, taken: self.inputs.take_uncut(in_full), tails, promised, memo }
+        Cut { tick, offset: self.offset, by: self.by, taken: self.inputs.take_uncut(in_full), tails, promised, meta }
     }
 
     /// The cut that has just been described, for a reader that has nothing.
-    fn describe(&self, cx: &Cx, &Cut { tick, offset, by, promised, ref memo, .. }: &Revision) -> Cut {
+    fn describe(&self, cx: &Cx, &Cut { tick, offset, by, promised, ref meta, .. }: &Revision) -> Cut {
         let tails = (0..self.tail_count()).map(|place| self.tail(cx, place, 0)).collect();
-        Cut { tick, offset, by, taken: self.inputs.taken(), tails, promised, memo: memo.clone() }
+        Cut { tick, offset, by, taken: self.inputs.taken(), tails, promised, meta: meta.clone() }
     }
 
     fn tail_count(&self) -> usize {

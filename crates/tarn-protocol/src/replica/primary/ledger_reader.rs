@@ -157,7 +157,7 @@ impl Survey {
             cx.driver.mark(role.task, TraceEvent::StoppedAtZombieStep);
         }
         let steps = log.range(0, log.end()).filter(|step| !step.is_seal());
-        self.relied = steps.map(|step| cx.driver.relied(role, &step.choices)).fold(self.relied, Reliance::max);
+        self.relied = steps.map(|step| cx.driver.relied(role, &step.decisions)).fold(self.relied, Reliance::max);
         if self.reader.unread.is_empty() && cx.config().keeps_local(Safeguard::SealChain) {
             // Only the last page shows which seal is the newest. If that voids any steps, the survey starts again.
             self.rereader.void = self.reader.passed_over();

@@ -110,8 +110,8 @@ impl Primary {
 
     /// Starts from another job's stopping point, with no log and every count at zero. The ledger may still have that
     /// job's steps under this task's number, and the seal hides them as it would a zombie's (rule 10).
-    pub fn inherit(cx: &mut Cx, role: Role, memo: Bytes) -> Primary {
-        Primary::without_log(cx, role, Cut { memo, ..Cut::default() })
+    pub fn inherit(cx: &mut Cx, role: Role, meta: Bytes) -> Primary {
+        Primary::without_log(cx, role, Cut { meta, ..Cut::default() })
     }
 
     fn without_log(cx: &mut Cx, role: Role, cut: Cut) -> Primary {
@@ -122,8 +122,8 @@ impl Primary {
     }
 
     fn new(cx: &mut Cx, role: Role, cut: Cut) -> Primary {
-        let Cut { offset, by, taken, tails, promised, memo, .. } = cut;
-        cx.driver.start(role, memo);
+        let Cut { offset, by, taken, tails, promised, meta, .. } = cut;
+        cx.driver.start(role, meta);
         // The empty cut in which a job starts lists no inputs and no channels.
         let mut tails = tails.into_iter().chain(std::iter::repeat_with(Default::default));
         let outputs = Outputs::new(cx, role, &mut tails);

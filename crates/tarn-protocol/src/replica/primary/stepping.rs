@@ -46,14 +46,14 @@ impl Primary {
         let frames_wait = self.inputs.arrivals.are_waiting();
         let offer =
             Offer { has_frames, frames_wait, lone_frame, watermark, watermarks, as_of, tick, checkpoint, is_stopping };
-        let Some(choices) = cx.driver.choose(self.role, offer) else { return Ok(false) };
+        let Some(decisions) = cx.driver.choose(self.role, offer) else { return Ok(false) };
         self.standstill.clear();
         let of_frames = self.origins_of_frames(inputs.len());
-        let mut made = self.run(cx, &choices, &inputs)?;
+        let mut made = self.run(cx, &decisions, &inputs)?;
         let origins = self.origins.of_step(cx.stamp(), of_frames, &made);
         let (checksum, witnesses) = (checksum(&mut made), made.witnesses[..].into());
         let (by, leaves_frame, kept) = (self.role.since, made.leaves_frame, made.kept[..].into());
-        let step = Step { by, tick: self.clock, inputs, leaves_frame, choices, checksum, witnesses, kept };
+        let step = Step { by, tick: self.clock, inputs, leaves_frame, decisions, checksum, witnesses, kept };
         assert!(!step.is_seal(), "a live step has decisions");
         self.finish_step(cx, &step, made, origins);
         self.log.push(step);
@@ -91,11 +91,11 @@ impl Primary {
             if self.lacks_room_to_replay(cx, step.tick)
                 || self.should_pause_replay(cx)
                 || !self.inputs.has(&step.inputs)
-                || !cx.driver.can_replay(self.role, &step.choices)
+                || !cx.driver.can_replay(self.role, &step.decisions)
             {
                 return Ok(false);
             }
-            let mut made = self.run(cx, &step.choices, &step.inputs)?;
+            let mut made = self.run(cx, &step.decisions, &step.inputs)?;
             // Rule 12. The output has not left yet, and now never will.
             if checksum(&mut made) != step.checksum {
                 return Err(cx.driver.blame(self.role, &step.witnesses, &made.witnesses));
@@ -115,11 +115,11 @@ impl Primary {
 
     /// A frame that is read only in part is not taken. So its credit is not returned, its producer's cuts keep it, and
     /// no watermark passes it.
-    fn run(&mut self, cx: &mut Cx, choices: &[u8], inputs: &[u32]) -> Result<StepResult, String> {
+    fn run(&mut self, cx: &mut Cx, decisions: &[u8], inputs: &[u32]) -> Result<StepResult, String> {
         let Some((producer, frame)) = self.inputs.lone_frame(inputs) else {
-            return cx.driver.run(self.role, choices, &self.inputs.take(inputs));
+            return cx.driver.run(self.role, decisions, &self.inputs.take(inputs));
         };
-        let made = cx.driver.run(self.role, choices, &[(producer, frame.clone())])?;
+        let made = cx.driver.run(self.role, decisions, &[(producer, frame.clone())])?;
         if !made.leaves_frame {
             self.inputs.take(inputs);
         }

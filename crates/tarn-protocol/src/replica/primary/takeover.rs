@@ -1,7 +1,7 @@
 //! Rules 7 and 8: a promoted standby gathers the log from everyone who may hold some of it, replays it, and then
 //! checks that no consumer has seen more than that log explains.
 //!
-//! Asking also fences. A letter is opened only by a worker that has read its epoch's assignment, and from then on that
+//! Asking also fences. A message is opened only by a worker that has read its epoch's assignment, and from then on that
 //! worker refuses the old incarnation.
 
 use super::{Phase, Primary, standbys};

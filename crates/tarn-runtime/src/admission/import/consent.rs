@@ -9,9 +9,9 @@ use super::{Ask, LISTS_IMPORTS_SINCE, ids_of_parts, import_id, is_unused_import,
 use crate::backup::Backups;
 use crate::job::{Instance, Job};
 use crate::record_recovery;
-use crate::retry::persist;
-use crate::savepoint::Origin;
 use anyhow::{Result, bail, ensure};
+use tarn_connectors::retry::persist;
+use tarn_plan::savepoint::Origin;
 use tarn_protocol::{Epoch, Record, wire};
 use xxhash_rust::xxh3::xxh3_64;
 

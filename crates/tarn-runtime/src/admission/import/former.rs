@@ -6,15 +6,15 @@
 use super::starts::{self, Afresh};
 use super::{IMPORT_OF, has_never_run, sources};
 use crate::job::{Instance, Job, outline};
-use crate::program::{Plan, PlannedVertex};
 use crate::refusal::Refusal;
-use crate::retry::persist;
-use crate::savepoint::{Backfilled, Input, Origin};
 use crate::settings::StartAt;
 use crate::stores;
 use anyhow::{Result, anyhow, bail};
 use std::collections::{BTreeMap, BTreeSet};
+use tarn_connectors::retry::persist;
 use tarn_connectors::{Continuity, Extent, StartingOffsets};
+use tarn_plan::program::{Plan, PlannedVertex};
+use tarn_plan::savepoint::{Backfilled, Input, Origin};
 use tarn_protocol::{Record, Vertex};
 
 pub(super) struct Former {

@@ -3,10 +3,10 @@
 //! Its holder rewrites the record again and again. So nobody compares clocks: a record that stands still has been abandoned.
 
 use crate::refusal::Refusal;
-use crate::retry::persist;
 use anyhow::{Result, bail, ensure};
 use std::time::Duration;
 use tarn_connectors::ControlStore;
+use tarn_connectors::retry::persist;
 use tarn_protocol::wire;
 
 const RENEWALS_PER_TERM: u32 = 10;

@@ -13,17 +13,17 @@ mod tables;
 
 use super::shadow;
 use crate::job::{Instance, Job, plan_of};
-use crate::program::Plan;
 use crate::record_recovery::Recovery;
 use crate::refusal::Refusal;
-use crate::retry::{Backoff, persist};
-use crate::savepoint::{Import, ImportShare, OUTAGE_EXIT_CODE, Origin, Request, Rows};
 use crate::{migration, stored_record};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use consent::id_to_go_back;
 use std::path::PathBuf;
 use std::process::Stdio;
 use tarn_connectors::ControlStore;
+use tarn_connectors::retry::{Backoff, persist};
+use tarn_plan::program::Plan;
+use tarn_plan::savepoint::{Import, ImportShare, OUTAGE_EXIT_CODE, Origin, Request, Rows};
 use tarn_protocol::{Assignment, Epoch, JobPhase, Progress, Provenance, Record, Tick, wire};
 use tokio::io::AsyncWriteExt;
 use xxhash_rust::xxh3::xxh3_64;
@@ -40,7 +40,7 @@ pub(crate) const LISTS_IMPORTS_SINCE: u32 = 24;
 struct Outage(String);
 
 /// [`carry_out`] for a coordinator, which has nobody to ask, and which nobody would start again after an outage.
-pub(crate) async fn carry_out_unattended(job: &Job) -> Result<Vec<String>, Refusal> {
+pub async fn carry_out_unattended(job: &Job) -> Result<Vec<String>, Refusal> {
     let mut backoff = Backoff::new("import the job's state");
     loop {
         match carry_out(job, &|_| false).await {
@@ -245,12 +245,12 @@ fn imported_sources(record: &Record) -> Option<String> {
 }
 
 /// Whether this is the plan of a made-up job.
-pub(crate) fn is_import(plan: &Plan) -> bool {
+pub fn is_import(plan: &Plan) -> bool {
     plan.name.starts_with(IMPORT_OF)
 }
 
 /// Whether the job has taken no step since an import, so that another may replace that unasked.
-pub(crate) fn is_unused_import(record: &Record) -> bool {
+pub fn is_unused_import(record: &Record) -> bool {
     imported_sources(record).is_some()
 }
 

@@ -4,16 +4,16 @@ use super::starts::Afresh;
 use super::{has_never_run, is_unused_import, read_record, sources};
 use crate::admission::upgrade::list_processes;
 use crate::admission::{STANDSTILL_SILENCES, find_survivor};
-use crate::coordinator::{offsets_in, sort, sound_part};
+use crate::continuity::input_check::{offsets_in, sort, sound_part};
 use crate::disks::{Disk, Disks};
 use crate::job::{Instance, Job, plan_of};
 use crate::refusal::Refusal;
-use crate::retry::persist;
-use crate::savepoint::{Origin, TableSink};
 use crate::{history, record_recovery, stores};
 use anyhow::{Result, bail, ensure};
 use std::collections::BTreeMap;
+use tarn_connectors::retry::persist;
 use tarn_connectors::{Error, Position, StartingOffsets};
+use tarn_plan::savepoint::{Origin, TableSink};
 use tarn_protocol::{Epoch, Record, Role, VertexId};
 use tokio::time::sleep;
 
@@ -79,7 +79,7 @@ pub(super) async fn find_loss(job: &Job, origin: &Origin, is_moving: bool) -> Re
     // A job that moves to another folder leaves its embedded log behind.
     let streams = if is_moving && stores.kafka.is_none() { &[][..] } else { &job.plan.outputs };
     for stream in streams {
-        let look = || origin.output_ends.is_lacking(&stores, stream);
+        let look = || crate::continuity::ends::is_lacking(&origin.output_ends, &stores, stream);
         if persist("look at the job's outputs", look).await.map_err(Refusal)? {
             return Ok(Some(format!("output {stream:?} has lost messages")));
         }
@@ -156,7 +156,7 @@ async fn wrote_all(job: &Job, record: &Record, origin: &Origin) -> Result<bool> 
     // Another run may have had the same names in another folder, or on other servers. Only a topic has an id.
     let stores = job.stores(record.assignment.instance, Epoch::default())?;
     for stream in &job.plan.outputs {
-        let look = || origin.output_ends.has_topic(&stores, stream);
+        let look = || crate::continuity::ends::has_topic(&origin.output_ends, &stores, stream);
         if !persist("look at the job's outputs", look).await.map_err(Refusal)? {
             return Ok(false);
         }

@@ -13,11 +13,11 @@ use super::lease::Lease;
 use super::{Draft, is_finished, read_record, sources, write_once};
 use crate::job::Job;
 use crate::refusal::Refusal;
-use crate::retry::persist;
-use crate::savepoint::{ImportShare, Origin, Rows};
 use anyhow::{Context, Result, ensure};
 use std::time::Duration;
 use tarn_connectors::ControlStore;
+use tarn_connectors::retry::persist;
+use tarn_plan::savepoint::{ImportShare, Origin, Rows};
 use tarn_protocol::{Record, TaskId, Tick, wire};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -5,13 +5,13 @@
 use super::is_unused_import;
 use crate::job::{Instance, Job, plan_of};
 use crate::refusal::Refusal;
-use crate::retry::persist;
-use crate::savepoint::{FixedStart, Origin, Rows};
 use crate::settings::StartAt;
-use crate::worker::Starting;
+use crate::starting_offsets::Starting;
 use anyhow::{Result, bail, ensure};
 use std::collections::{BTreeMap, BTreeSet};
 use tarn_connectors::StartingOffsets;
+use tarn_connectors::retry::persist;
+use tarn_plan::savepoint::{FixedStart, Origin, Rows};
 use tarn_protocol::Record;
 
 /// A source that does not go on from a savepoint's offsets.

@@ -4,16 +4,16 @@
 //! older export, it would leave that key in the table for good.
 
 use super::starts::Afresh;
-use crate::coordinator::deletions;
+use crate::continuity::deletions;
 use crate::job::{Instance, Job};
-use crate::program::Plan;
 use crate::refusal::Refusal;
-use crate::retry::persist;
-use crate::savepoint::Origin;
 use crate::settings::StartAt;
 use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
+use tarn_connectors::retry::persist;
 use tarn_connectors::{Compaction, Input, StartingOffsets, may_lack_deletions};
+use tarn_plan::program::Plan;
+use tarn_plan::savepoint::Origin;
 
 /// Takes those tables out of the `former` job's state, and gives what to tell the operator.
 pub(super) async fn drop_backfilled(
@@ -26,7 +26,7 @@ pub(super) async fn drop_backfilled(
     if origin.is_none_or(|origin| origin.inputs.values().any(|input| input.backfill.is_none())) {
         return Ok(news);
     }
-    for (stage, sources) in job.program.mirrors() {
+    for (stage, sources) in job.program.table_sources() {
         let is_imported = start.imports.iter().any(|(table, _)| table.split('/').next() == Some(&stage));
         let streams =
             sources.iter().map(|source| read_whole(job, source).filter(|_| !former.state.contains_key(source)));
@@ -54,11 +54,11 @@ pub(super) async fn refuse_stale(
     afresh: &[Afresh],
 ) -> Result<(), Refusal> {
     let Some(kafka) = &instance.stores.kafka else { return Ok(()) };
-    let (input, mirrors) = (&*instance.stores.input, job.program.mirrors());
+    let (input, table_sources) = (&*instance.stores.input, job.program.table_sources());
     let age = (UNIX_EPOCH + Duration::from_micros(origin.clock_us)).elapsed().unwrap_or_default();
     for vertex in &job.plan.vertices {
         let Some((stream, stage)) = vertex.source.as_ref().zip(vertex.stages.first()) else { continue };
-        let tables = mirrors.iter().filter(|(table, sources)| heirs.contains(*table) && sources.contains(stage));
+        let tables = table_sources.iter().filter(|(table, sources)| heirs.contains(*table) && sources.contains(stage));
         let tables = Vec::from_iter(tables.map(|(table, _)| table));
         let Some(saved) = origin.inputs.get(stage).filter(|it| it.backfill.is_none() && !tables.is_empty()) else {
             continue;

@@ -1,9 +1,9 @@
 //! The time with which a gateway stamps each request as it comes.
 
-use crate::gateway::DEADLINE_MAX;
-use crate::gateway::messages::Digest;
 use std::collections::VecDeque;
 use std::time::{Instant, SystemTime};
+use tarn_plan::endpoint::DEADLINE_MAX;
+use tarn_plan::endpoint::messages::Digest;
 
 /// How many of its requests it watches for a prompt reply.
 const WATCHED_MAX: usize = 256;

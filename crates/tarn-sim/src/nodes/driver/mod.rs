@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tarn_protocol::message::{Body, Message};
 use tarn_protocol::worker::{Driver, Event};
-use tarn_protocol::{Role, TaskId, Tick, TraceEvent, WorkerId, first_offset_in, memo_at_rest};
+use tarn_protocol::{Role, TaskId, Tick, TraceEvent, WorkerId, first_offset_in, meta_at_rest};
 
 const CHANGED_HEIR_PERMILLE: u32 = 300;
 
@@ -139,13 +139,13 @@ impl SimDriver<'_> {
                 if self.replicas.get(&primary).is_some_and(|replica| replica.is_inheriting) =>
             {
                 self.open_checkpoint(primary, files);
-                let memo = memo_at_rest(&part).map_err(|reason| (primary, reason))?;
+                let meta = meta_at_rest(&part).map_err(|reason| (primary, reason))?;
                 // As when keys change owner, a new version may start with rows that the stopping point does not have.
                 let is_changed = self.world.chance(CHANGED_HEIR_PERMILLE);
                 if let Some(rows) = self.replica(primary).rows.as_mut().filter(|_| is_changed) {
                     rows.insert(u32::MAX - primary.since.0, Default::default());
                 }
-                Ok(Some(Event::Inherited { primary, memo }))
+                Ok(Some(Event::Inherited { primary, meta }))
             }
             Cargo::Reply(reply) => Ok(self.take_reply(from, reply)),
             cargo => unreachable!("a worker was sent {cargo:?}"),

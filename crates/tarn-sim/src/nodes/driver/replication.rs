@@ -27,7 +27,7 @@ impl Replication for SimDriver<'_> {
     fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String> {
         let mut changed = self.stages(primary).cut(wanted);
         if let Some(event_time) = &self.replica(primary).event_time {
-            changed.memo = event_time.add_to_memo(&changed.memo);
+            changed.meta = event_time.add_to_meta(&changed.meta);
         }
         Ok(changed)
     }

@@ -1,21 +1,20 @@
 //! Running a primary's stages, live or in a replay.
 
 use super::{FRAME_OVERHEAD_BYTES, ROOM_BYTES, Replica, SimDriver};
-use crate::FailureKind;
 use crate::calls::Calls;
 use crate::event_time::EventTime;
-use crate::job;
 use crate::job::Stages;
 use crate::operator::FIX;
+use crate::{FailureKind, job};
 use bytes::Bytes;
 use tarn_protocol::worker::{Offer, StepResult, Stepping};
 use tarn_protocol::{Record, Reliance, Role, TaskId, Tick, Watermark};
 
 impl Stepping for SimDriver<'_> {
-    fn start(&mut self, primary: Role, memo: Bytes) {
+    fn start(&mut self, primary: Role, meta: Bytes) {
         let rows = self.replica(primary).rows.take().expect("a primary starts only once its state is here");
-        let (event_time, own_memo) = self.world.setup.event_time.then(|| EventTime::start(&memo)).unzip();
-        let mut stages = Stages::start(&self.world.setup.topology, primary.task, rows, own_memo.unwrap_or(&memo));
+        let (event_time, own_meta) = self.world.setup.event_time.then(|| EventTime::start(&meta)).unzip();
+        let mut stages = Stages::start(&self.world.setup.topology, primary.task, rows, own_meta.unwrap_or(&meta));
         stages.calls = self.world.setup.makes_calls.then(Calls::default);
         let replica = self.replica(primary);
         (replica.stages, replica.event_time) = (Some(stages), event_time);
@@ -81,7 +80,7 @@ impl Stepping for SimDriver<'_> {
         calls.release(settled).iter().for_each(|trail| self.world.make_call(trail));
     }
 
-    fn run(&mut self, primary: Role, choices: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String> {
+    fn run(&mut self, primary: Role, decisions: &[u8], frames: &[(TaskId, Bytes)]) -> Result<StepResult, String> {
         self.has_stepped = true;
         let noise = if self.world.setup.nondeterministic == Some(primary.task) { self.world.rng.u64(..) } else { 0 };
         // Other code makes other output of the same decisions.
@@ -91,8 +90,8 @@ impl Stepping for SimDriver<'_> {
         let stages = stages.as_mut().expect("a primary runs only once it has started");
         let first = stages.offset;
         let made = match event_time {
-            Some(event_time) => event_time.run(choices, frames, is_source, |own| stages.run(own, frames, noise)),
-            None => Ok(stages.run(choices, frames, noise)),
+            Some(event_time) => event_time.run(decisions, frames, is_source, |own| stages.run(own, frames, noise)),
+            None => Ok(stages.run(decisions, frames, noise)),
         };
         let (has_read, records) = (stages.offset > first, stages.last_records);
         self.records += records;
@@ -116,8 +115,8 @@ impl Stepping for SimDriver<'_> {
         Watermark { is_idle: self.world.sources_begin_idle && is_source && time_us == 0, ..Watermark::at(time_us) }
     }
 
-    fn relied(&mut self, _: Role, choices: &[u8]) -> Reliance {
-        if self.world.setup.event_time { job::decode(choices) } else { Reliance::default() }
+    fn relied(&mut self, _: Role, decisions: &[u8]) -> Reliance {
+        if self.world.setup.event_time { job::decode(decisions) } else { Reliance::default() }
     }
 
     fn blame(&mut self, primary: Role, _: &[u8], _: &[u8]) -> String {

@@ -1,8 +1,8 @@
 //! The rows that a backfill has counted, and which of them a source's task has met in its stream.
 
 use crate::backfill::wire::KnownRow;
-use crate::fault::{Fault, Result};
 use crate::operators::ENGINE_SLOT;
+use crate::step::fault::{Fault, Result};
 use std::collections::BTreeSet;
 use tarn_state::State;
 

@@ -13,17 +13,17 @@ mod tests;
 
 use super::identity::{Hashed, Shown};
 use super::wire::{Edge, KnownRow, Matching};
+use crate::api::wall_clock::Zone;
 use crate::encoding::Data;
-use crate::fault::{Fault, Result};
 use crate::format::Decode;
 use crate::format::row::Conventions;
-use crate::wall_clock::Zone;
+use crate::step::fault::{Fault, Result};
 use known_rows::{Found, KnownRows};
 use serde::{Deserialize, Serialize};
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use tarn_connectors::StartingOffsets;
-use tarn_runtime::program::Fetched;
+use tarn_plan::program::Fetched;
 use tarn_state::State;
 
 /// How long after a backfill a copy of its rows may yet be sent to the stream, as in a trial, and be looked for.
@@ -33,7 +33,7 @@ const UNMATCHED_WARNED_AT: u64 = 100;
 const NO_ID: &str = "it has no id, and its time is among the files'";
 
 pub(crate) struct Boundary {
-    memo: Memo,
+    meta: Meta,
     /// A backfill of stored format 23 has none, and knows only its rows' identities.
     matching: Option<Matching>,
     conventions: Conventions,
@@ -43,37 +43,37 @@ pub(crate) struct Boundary {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Memo {
+struct Meta {
     edge: Edge,
     /// The partitions that have had a record, and whether any was from after the files' end.
     passed: BTreeMap<u32, bool>,
 }
 
-/// What follows the [`Memo`] since stored format 24: the matching, a flag that is no longer read, and the count of rows.
+/// What follows the [`Meta`] since stored format 24: the matching, a flag that is no longer read, and the count of rows.
 type Sequel = (Option<Matching>, bool, u64);
 
 impl Boundary {
     pub fn new(edge: Edge, matching: Matching, rows: &[KnownRow]) -> Boundary {
-        Boundary::of(Memo { edge, passed: BTreeMap::new() }, Some(matching), KnownRows::new(rows))
+        Boundary::of(Meta { edge, passed: BTreeMap::new() }, Some(matching), KnownRows::new(rows))
     }
 
-    fn of(memo: Memo, matching: Option<Matching>, rows: KnownRows) -> Boundary {
-        let zone = memo.edge.zone.as_ref().and_then(|name| Zone::named(name).rules);
+    fn of(meta: Meta, matching: Option<Matching>, rows: KnownRows) -> Boundary {
+        let zone = meta.edge.zone.as_ref().and_then(|name| Zone::named(name).rules);
         let conventions = Conventions { zone, key_columns: Vec::new() };
-        Boundary { memo, matching, conventions, rows, unmatched_count: 0 }
+        Boundary { meta, matching, conventions, rows, unmatched_count: 0 }
     }
 
-    /// `memo` is what [`cut`](Self::cut) gave, or is empty if the source has no boundary.
-    pub fn restore(memo: &[u8]) -> Result<Option<Boundary>> {
-        if memo.is_empty() {
+    /// `meta` is what [`cut`](Self::cut) gave, or is empty if the source has no boundary.
+    pub fn restore(meta: &[u8]) -> Result<Option<Boundary>> {
+        if meta.is_empty() {
             return Ok(None);
         }
-        let (memo, rest) = postcard::take_from_bytes(memo)?;
+        let (meta, rest) = postcard::take_from_bytes(meta)?;
         if rest.is_empty() {
-            return Ok(Some(Boundary::of(memo, None, KnownRows::of_format_23())));
+            return Ok(Some(Boundary::of(meta, None, KnownRows::of_format_23())));
         }
         let (matching, _, count): Sequel = postcard::from_bytes(rest)?;
-        Ok(Some(Boundary::of(memo, matching, KnownRows::stored(count as usize))))
+        Ok(Some(Boundary::of(meta, matching, KnownRows::stored(count as usize))))
     }
 
     /// Gives true once all is loaded.
@@ -83,9 +83,9 @@ impl Boundary {
 
     /// Takes on a former task's boundary. If it is one of several, what any of them has skipped stays skipped.
     pub fn inherit(mut self, state: &mut State, earlier: Option<Boundary>) -> Result<Boundary> {
-        let (passed, rows) = earlier.map(|it| (it.memo.passed, it.rows)).unzip();
+        let (passed, rows) = earlier.map(|it| (it.meta.passed, it.rows)).unzip();
         for (partition, has_passed) in passed.into_iter().flatten() {
-            *self.memo.passed.entry(partition).or_default() |= has_passed;
+            *self.meta.passed.entry(partition).or_default() |= has_passed;
         }
         Ok(Boundary { rows: self.rows.inherit(state, rows)?, ..self })
     }
@@ -115,7 +115,7 @@ impl Boundary {
         event_us: Option<u64>,
         fetched: &Fetched<'_>,
     ) -> Result<bool, String> {
-        let (Memo { edge, passed }, matching, shown) = (&mut self.memo, self.matching.as_ref(), LazyCell::new(show));
+        let (Meta { edge, passed }, matching, shown) = (&mut self.meta, self.matching.as_ref(), LazyCell::new(show));
         let is_first = !passed.contains_key(&fetched.partition);
         let has_passed = *passed.entry(fetched.partition).or_default();
         let sent_us = fetched.message.timestamp_ms.unwrap_or(0).saturating_mul(1000);
@@ -196,7 +196,7 @@ impl Boundary {
 
     /// Notes a record that the backfill has not counted.
     fn count(&mut self, time_us: u64, &Fetched { partition, offset, .. }: &Fetched<'_>, is_first: bool) {
-        if time_us <= self.memo.edge.end_us {
+        if time_us <= self.meta.edge.end_us {
             self.unmatched_count += 1;
             if self.unmatched_count == UNMATCHED_WARNED_AT {
                 tracing::warn!(
@@ -212,12 +212,12 @@ impl Boundary {
                  record between the two is missing"
             );
         }
-        self.memo.passed.insert(partition, true);
+        self.meta.passed.insert(partition, true);
     }
 
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         let count = self.rows.cut(state)? as u64;
-        Ok(postcard::to_stdvec(&(&self.memo, &self.matching, false, count))?)
+        Ok(postcard::to_stdvec(&(&self.meta, &self.matching, false, count))?)
     }
 }
 
@@ -235,4 +235,4 @@ fn find(rows: &KnownRows, hashed: &Hashed, time_us: u64, matching: &Matching) ->
 #[cfg(test)]
 use super::wire::Twins;
 #[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_boundary: Twins, Memo, Sequel);
+tarn_fuzz::golden!(Stored, golden_boundary: Twins, Meta, Sequel);

@@ -76,8 +76,8 @@ fn states<const N: usize>() -> ([State; N], tempfile::TempDir) {
     (std::array::from_fn(|number| State::create(&pool, dir.path().join(number.to_string()))), dir)
 }
 
-fn restored(memo: &[u8]) -> Boundary {
-    Boundary::restore(memo).ok().flatten().unwrap()
+fn restored(meta: &[u8]) -> Boundary {
+    Boundary::restore(meta).ok().flatten().unwrap()
 }
 
 #[test]
@@ -224,14 +224,14 @@ fn a_boundary_of_stored_format_23_goes_on() {
     let row = Sale { id: 1, at: "2030-01-01T00:00:00Z".into(), price: "1.5".into(), tags: vec!['a', 'b'] };
     let identity = 15_105_925_373_016_333_093_u64;
     // Rows are known from 50 on, and end at 100. The backfill began at 2000.
-    let memo = [50, 0, 100, 100, 0xd0, 0x0f, 0, 0, 0];
+    let meta = [50, 0, 100, 100, 0xd0, 0x0f, 0, 0, 0];
     let ([mut one, mut other], _dir) = states();
     let mut heir = None;
     // The files had the row twice, and one of the tasks has skipped it once.
     for (state, count) in [(&mut one, 1), (&mut other, 2)] {
         let bucket = state.resolve_one(&[&b"\xffcounted"[..], &((identity % 4096) as u16).to_be_bytes()].concat());
         state.set(bucket.unwrap(), ENGINE_SLOT, &identity.to_le_bytes().repeat(count));
-        heir = restored(&memo).inherit(state, heir).ok();
+        heir = restored(&meta).inherit(state, heir).ok();
     }
     let mut task = restored(&heir.unwrap().cut(&mut one).ok().unwrap());
     while !task.load_slice(&mut one).ok().unwrap() {}

@@ -6,9 +6,9 @@
 use super::Protobuf;
 use super::indexes::take_path;
 use crate::Error;
-use crate::fault::Fault;
 use crate::format::framing::{Framed, WriterId, unframe};
 use crate::format::{Decode, Message, Row};
+use crate::step::fault::Fault;
 use serde::de::DeserializeOwned;
 
 /// What [`Protobuf::with_ids`] and [`Protobuf::one_type`] give. It takes only the first type of a `.proto` file.

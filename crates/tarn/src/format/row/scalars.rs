@@ -142,7 +142,7 @@ impl<'a> Row<'a> {
             }
             _ => self.instant()?.0.as_nanosecond(),
         };
-        let time_us = u64::try_from(time_ns / 1000).ok().filter(|time_us| *time_us < crate::time::MICROS_MAX);
+        let time_us = u64::try_from(time_ns / 1000).ok().filter(|time_us| *time_us < crate::api::time::MICROS_MAX);
         time_us.ok_or_else(|| self.is_not("a time since 1970"))
     }
 

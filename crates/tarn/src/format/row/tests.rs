@@ -18,7 +18,7 @@ struct Record {
 fn decode<T>(format: impl Decode<T>, row: &str) -> Result<T, String> {
     let fields = row.split(';').flat_map(|it| it.split_once('='));
     let cell = Cell::Fields(fields.map(|(name, text)| Field(name.into(), Cell::Untyped(text.into()))).collect());
-    let zone = crate::wall_clock::Zone::named("Europe/Paris").rules;
+    let zone = crate::api::wall_clock::Zone::named("Europe/Paris").rules;
     format.decode_row(Row::new(&cell, &Conventions { zone, key_columns: Vec::new() })).map_err(|it| it.to_string())
 }
 

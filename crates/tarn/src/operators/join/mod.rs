@@ -12,19 +12,19 @@ use super::deadlines::Deadlines;
 use super::older_rows::{self, MARK};
 use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Pipes, Restore};
+use crate::api::time::{Timed, time_of};
+use crate::api::windowed::Joined;
 use crate::collections::allowance::Allowance;
 use crate::collections::chain::{self, Chain, NEVER, chain_name, put_chain_name};
-use crate::editing::Editing;
 use crate::encoding::{Data, Keeper, decode};
-use crate::fault::Result;
-use crate::lineage::Lineage;
-use crate::packed::Packed;
-use crate::pipe::Tag;
-use crate::queryable::{Inspection, json};
-use crate::rows::Rows;
 use crate::step::Step;
-use crate::time::{Timed, time_of};
-use crate::windowed::Joined;
+use crate::step::fault::Result;
+use crate::step::lineage::Lineage;
+use crate::step::packed::Packed;
+use crate::step::pipe::Tag;
+use crate::step::rows::Rows;
+use crate::task::editing::Editing;
+use crate::task::queryable::{Inspection, json};
 use either::Either;
 use pages::{ALONE, BOTH, CHAINED, Kept, LEFT, PAGE_BYTES, RIGHT, is_open_page, label, read_chained, read_open_page};
 use std::ops::RangeInclusive;
@@ -241,16 +241,16 @@ impl<L: Data + Timed, R: Data + Timed> Operator for IntervalJoin<L, R> {
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        let memo;
-        (self.buckets.older_until_us, memo) = older_rows::read_memo(from.memo)?;
-        (self.buckets.deadlines, self.buckets.slot) = Deadlines::restore(Restore { memo, ..from })?;
+        let meta;
+        (self.buckets.older_until_us, meta) = older_rows::read_meta(from.meta)?;
+        (self.buckets.deadlines, self.buckets.slot) = Deadlines::restore(Restore { meta, ..from })?;
         Ok(())
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        let (portion, slot, (older_until_us, memo)) = (from.portion, from.slot, older_rows::read_memo(from.memo)?);
+        let (portion, slot, (older_until_us, meta)) = (from.portion, from.slot, older_rows::read_meta(from.meta)?);
         self.buckets.older_until_us = self.buckets.older_until_us.max(older_until_us);
-        self.buckets.deadlines.inherit(Bequest { memo, ..from }, |name| portion.chain(name, slot))
+        self.buckets.deadlines.inherit(Bequest { meta, ..from }, |name| portion.chain(name, slot))
     }
 
     fn check_entry(&self, row_key: &[u8], row: &[u8]) -> Result<()> {
@@ -263,7 +263,7 @@ impl<L: Data + Timed, R: Data + Timed> Operator for IntervalJoin<L, R> {
     }
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        Ok(older_rows::write_memo(self.buckets.older_until_us, &self.buckets.deadlines.cut(state)?))
+        Ok(older_rows::write_meta(self.buckets.older_until_us, &self.buckets.deadlines.cut(state)?))
     }
 
     fn deadlines(&self) -> Option<&Deadlines> {
@@ -282,7 +282,7 @@ impl<L: Data + Timed, R: Data + Timed> Operator for IntervalJoin<L, R> {
 /// Shows the records that the key keeps on each side.
 pub(crate) fn show<L: Data, R: Data>(it: &mut Inspection<'_>, before_us: u64, after_us: u64) -> Result<()> {
     let buckets = Buckets { slot: it.slot, reach_us: [after_us, before_us], ..Buckets::default() };
-    it.memo = older_rows::read_memo(it.memo)?.1;
+    it.meta = older_rows::read_meta(it.meta)?.1;
     // A bucket's timer is due in one of the two stretches after its own.
     let stretches = Deadlines::show(it)?.map(|due| buckets.covering(&due));
     let probes = it.probes(stretches.into_iter().flat_map(|them| them.start().saturating_sub(2)..=*them.end()));

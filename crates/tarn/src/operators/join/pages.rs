@@ -2,9 +2,9 @@
 
 use crate::collections::chain;
 use crate::encoding::{put_field, take_field};
-use crate::fault::{Fault, Result};
-use crate::lineage::Lineage;
 use crate::operators::older_rows::MARK;
+use crate::step::fault::{Fault, Result};
+use crate::step::lineage::Lineage;
 
 pub(super) const LEFT: usize = 0;
 pub(super) const RIGHT: usize = 1;

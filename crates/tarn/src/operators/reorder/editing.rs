@@ -3,12 +3,12 @@
 use super::line::read_shelf;
 use super::{Line, Lines, Reorder, emit_released};
 use crate::collections::chain::{self, chain_name};
-use crate::editing::Editing;
 use crate::encoding::Data;
-use crate::fault::{Fault, Result, catch};
 use crate::operators::ENGINE_SLOT;
-use crate::pipe::{Rank, Tag};
 use crate::step::Step;
+use crate::step::fault::{Fault, Result, catch};
+use crate::step::pipe::{Rank, Tag};
+use crate::task::editing::Editing;
 
 /// If so many numbers in a row have no shelf, the rest are found by a scan. A mistaken number may be anywhere.
 const MISSES_MAX: usize = 1 << 16;

@@ -3,11 +3,11 @@
 //! A record that is not late is no earlier than the watermark before its step. So each waiting record has a *hold*: a
 //! timer that is due at that watermark. Nothing finds a timer by its key, so a hold is looked at only when it is the first.
 
-use crate::editing::Editing;
-use crate::fault::Result;
 use crate::operators::Portion;
 use crate::operators::timers::{Purpose, Timers};
 use crate::step::Step;
+use crate::step::fault::Result;
+use crate::task::editing::Editing;
 use serde::{Deserialize, Serialize};
 use tarn_state::State;
 
@@ -16,7 +16,7 @@ pub(super) struct Holds {
     /// The watermark that the last step was given.
     watermark_us: u64,
     timers: Timers,
-    /// Whether the first hold has been looked at. It only asks for steps, so no memo has it.
+    /// Whether the first hold has been looked at. It only asks for steps, so no meta has it.
     is_settled: bool,
 }
 
@@ -29,10 +29,10 @@ pub(super) struct Hold<'a> {
 }
 
 /// The last watermark, and the timers' part.
-type Memo<'a> = (u64, &'a [u8]);
+type Meta<'a> = (u64, &'a [u8]);
 
-fn read_memo(memo: &[u8]) -> Result<Memo<'_>> {
-    Ok(if memo.is_empty() { Memo::default() } else { postcard::from_bytes(memo)? })
+fn read_meta(meta: &[u8]) -> Result<Meta<'_>> {
+    Ok(if meta.is_empty() { Meta::default() } else { postcard::from_bytes(meta)? })
 }
 
 impl Holds {
@@ -66,12 +66,12 @@ impl Holds {
 
     /// It is empty if nothing needs to be kept.
     pub fn cut(&mut self, state: &mut State, is_wanted: bool) -> Result<Vec<u8>> {
-        let memo: Memo = (if is_wanted { self.watermark_us } else { 0 }, &self.timers.cut(state)?);
-        Ok(if memo == Memo::default() { Vec::new() } else { postcard::to_stdvec(&memo)? })
+        let meta: Meta = (if is_wanted { self.watermark_us } else { 0 }, &self.timers.cut(state)?);
+        Ok(if meta == Meta::default() { Vec::new() } else { postcard::to_stdvec(&meta)? })
     }
 
-    pub fn restore(slot: u8, memo: &[u8]) -> Result<Holds> {
-        let (watermark_us, timers) = read_memo(memo)?;
+    pub fn restore(slot: u8, meta: &[u8]) -> Result<Holds> {
+        let (watermark_us, timers) = read_meta(meta)?;
         Ok(Holds { watermark_us, timers: Timers::restore(slot, Purpose::EventTime, timers)?, is_settled: false })
     }
 

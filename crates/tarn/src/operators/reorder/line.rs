@@ -4,8 +4,8 @@
 //! map another order, so their number must not depend on cuts.
 
 use crate::encoding::{Data, encode, take_encoded};
-use crate::fault::Result;
-use crate::lineage::Lineage;
+use crate::step::fault::Result;
+use crate::step::lineage::Lineage;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 

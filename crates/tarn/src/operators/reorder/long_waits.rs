@@ -1,10 +1,10 @@
 //! Warns in the status of a key whose missing number does not come. Nothing here changes what the stage does.
 
-use crate::fault::{Result, catch};
-use crate::graph::Wiring;
 use crate::interpreter::Interpreter;
-use crate::spelling::{SpellKey, spell_interpreted};
+use crate::plan::graph::Wiring;
+use crate::step::fault::{Result, catch};
 use crate::step::{KeyBytes, Step};
+use crate::task::spelling::{SpellKey, spell_interpreted};
 use std::sync::Arc;
 
 /// Longer than any wait that Tarn ends by itself.
@@ -57,7 +57,7 @@ impl LongWaits {
                     .map_or_else(|| self.spell_key?(key), |it| Some(spell_interpreted(&**it, Some(step.stage()), key)))
             };
             let key = catch(|| Ok(spell())).ok().flatten().map_or("a key".to_owned(), |key| format!("key {key}"));
-            *warning = Some(tarn_runtime::warn_while_kept(format!(
+            *warning = Some(tarn_connectors::retry::warn_while_kept(format!(
                 "has kept number {number} of {key} waiting in stage \"{}\" for over {} s, since it is the turn of number \
                  {turn}. If that will never come, give the key its next number with `tarn state set`",
                 step.stage(),

@@ -11,7 +11,7 @@
 //! Each value lies in the row after its length, and is decoded only if it is needed.
 
 use crate::encoding::{Data, Keeper, append, decode, put_field, take_field};
-use crate::fault::{Fault, Result, catch};
+use crate::step::fault::{Fault, Result, catch};
 use std::ops::{Range, RangeInclusive};
 
 /// A row is written whole, so this bounds what one record costs when many windows overlap.

@@ -4,8 +4,8 @@
 //! do. Such *single* rows stay as they are until their block is first used, and then all move into it.
 
 use super::block::{BLOCK_WINDOWS_MAX, TURN_OF_BLOCK, Turn, damaged, has_panes, take_span};
-use crate::fault::Result;
-use crate::windowed::Windows;
+use crate::api::windowed::Windows;
+use crate::step::fault::Result;
 use std::ops::RangeInclusive;
 
 /// A block's row is named by the key, and then by the end of its first window with this bit. No end has the bit itself.

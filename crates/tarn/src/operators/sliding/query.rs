@@ -3,15 +3,15 @@
 use super::block::{Block, Merge};
 use super::layout::{self, Layout};
 use crate::encoding::Data;
-use crate::fault::Result;
 use crate::operators::older_rows;
 use crate::operators::windows::{OpenWindow, ends_to_show};
-use crate::queryable::Inspection;
+use crate::step::fault::Result;
+use crate::task::queryable::Inspection;
 
 /// Each block has a timer at the end of one of its windows, so it looks for those that end among the stage's timers.
 pub(crate) fn show<A: Data + Default>(it: &mut Inspection<'_>, layout: Layout, merge: Option<&Merge<A>>) -> Result<()> {
     let singles_until_us;
-    (singles_until_us, it.memo) = older_rows::read_memo(it.memo)?;
+    (singles_until_us, it.meta) = older_rows::read_meta(it.meta)?;
     let (ends_us, mut block, mut open) = (ends_to_show(it, layout.windows)?, Block::new(), Vec::new());
     let all = ends_us.first().zip(ends_us.last()).map(|(first_us, last_us)| *first_us..=*last_us);
     for (block_us, _) in all.into_iter().flat_map(|ends_us| layout.blocks(ends_us)) {

@@ -2,14 +2,14 @@
 
 use super::block::{Block, damaged};
 use super::layout::{self, Layout};
-use crate::editing::Editing;
 use crate::encoding::{Data, append};
-use crate::fault::Result;
 use crate::operators::deadlines::Deadlines;
 use crate::operators::windows::key_of_row;
 use crate::operators::{Bequest, Restore, older_rows};
-use crate::packed::Packed;
-use crate::rows::Rows;
+use crate::step::fault::Result;
+use crate::step::packed::Packed;
+use crate::step::rows::Rows;
+use crate::task::editing::Editing;
 use tarn_state::{Row, State};
 
 pub(super) struct Store {
@@ -109,20 +109,20 @@ impl Store {
     }
 
     pub fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        let memo;
-        (self.singles_until_us, memo) = older_rows::read_memo(from.memo)?;
-        (self.deadlines, self.slot) = Deadlines::restore(Restore { memo, ..from })?;
+        let meta;
+        (self.singles_until_us, meta) = older_rows::read_meta(from.meta)?;
+        (self.deadlines, self.slot) = Deadlines::restore(Restore { meta, ..from })?;
         Ok(())
     }
 
     pub fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        let ((singles_until_us, memo), portion) = (older_rows::read_memo(from.memo)?, from.portion);
+        let ((singles_until_us, meta), portion) = (older_rows::read_meta(from.meta)?, from.portion);
         self.singles_until_us = self.singles_until_us.max(singles_until_us);
         let adopt = |timer: &[u8]| portion.has_key(key_of_row(timer)).then(|| timer.to_vec());
-        self.deadlines.inherit(Bequest { memo, ..from }, adopt)
+        self.deadlines.inherit(Bequest { meta, ..from }, adopt)
     }
 
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
-        Ok(older_rows::write_memo(self.singles_until_us, &self.deadlines.cut(state)?))
+        Ok(older_rows::write_meta(self.singles_until_us, &self.deadlines.cut(state)?))
     }
 }

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tarn_connectors::Written;
+use tarn_plan::program::{Legacy, StepInput, StepOutput};
+use tarn_plan::query::{Query, RowReader};
 use tarn_protocol::{TaskId, VertexId, Watermark};
-use tarn_runtime::program::{Legacy, StepInput, StepOutput};
-use tarn_runtime::query::{Query, RowReader};
 use tarn_state::State;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ fn job(has_merge: bool) -> Job {
 struct Subject {
     bench: Bench,
     state: State,
-    memo: Vec<u8>,
+    meta: Vec<u8>,
 }
 
 struct Scanned(BTreeMap<(Vec<u8>, u8), Vec<u8>>);
@@ -51,7 +51,7 @@ impl RowReader for Scanned {
 impl Subject {
     fn new(has_merge: bool) -> Subject {
         let bench = Bench::of(job(has_merge));
-        Subject { state: bench.state(), bench, memo: Vec::new() }
+        Subject { state: bench.state(), bench, meta: Vec::new() }
     }
 
     /// Gives the end and the count of each window that closes.
@@ -59,9 +59,9 @@ impl Subject {
         let frame =
             Vec::from_iter(times_us.iter().flat_map(|time_us| self.bench.frame(time_us.to_string().as_bytes())));
         let input = StepInput { frames: &[(VertexId(0), &frame)], watermark: Watermark::at(watermark_us), ..nothing() };
-        let (mut task, mut output) = (self.bench.task(1, &self.memo, &mut self.state).unwrap(), StepOutput::default());
+        let (mut task, mut output) = (self.bench.task(1, &self.meta, &mut self.state).unwrap(), StepOutput::default());
         task.run(input, &mut self.state, &mut output).unwrap();
-        self.memo = task.cut(&mut self.state).unwrap();
+        self.meta = task.cut(&mut self.state).unwrap();
         self.state.end_step();
         let mut sink = &output.sink[..];
         let read = |written: Written<'_>| serde_json::from_slice::<Window<u8, u64>>(written.message.value).unwrap();
@@ -77,7 +77,7 @@ impl Subject {
         self.state.scan(keep).unwrap();
         let query = Query { stage: "count".into(), key: vec![7], limit: 100 };
         let shown: serde_json::Value =
-            self.bench.program.show(&query, &self.memo, &mut rows).unwrap().json.parse().unwrap();
+            self.bench.program.show(&query, &self.meta, &mut rows).unwrap().json.parse().unwrap();
         let number = |window: &serde_json::Value, field: &str| window[field].as_u64().unwrap();
         shown["windows"].as_array().unwrap().iter().map(|it| (number(it, "end_us"), number(it, "value"))).collect()
     }
@@ -86,7 +86,7 @@ impl Subject {
     fn through_savepoint(mut self, has_merge: bool) -> (Subject, usize) {
         let (plan, description) = (self.bench.program.plan(1), self.bench.program.describe_state());
         let description = serde_json::from_value(description).unwrap();
-        let disassembly = Disassembly::new(&plan, &description, 1, &self.memo).unwrap();
+        let disassembly = Disassembly::new(&plan, &description, 1, &self.meta).unwrap();
         let tables = Vec::from_iter(disassembly.tables.iter().map(|(table, _)| table.clone()));
         let of_keys = Assembly::of_keys(&plan, &description, TaskId(1), tables.iter()).unwrap();
         let (mut parts, mut count) = ([of_keys, Assembly::default()].map(|part| (part, Subject::new(has_merge))), 0);
@@ -99,7 +99,7 @@ impl Subject {
         let (mut heir, heirs) = (Subject::new(has_merge), ["count".to_owned()].into());
         let mut task = heir.bench.task(1, &[], &mut heir.state).unwrap();
         for (assembly, mut part) in parts {
-            let memo = &assembly.finish(&mut part.state).unwrap();
+            let meta = &assembly.finish(&mut part.state).unwrap();
             part.state.end_step();
             task.inherit(
                 Legacy {
@@ -107,14 +107,14 @@ impl Subject {
                     version: 0,
                     hints: &[].into(),
                     heirs: &heirs,
-                    memo,
+                    meta,
                     state: &mut part.state,
                 },
                 &mut heir.state,
             )
             .unwrap();
         }
-        heir.memo = task.cut(&mut heir.state).unwrap();
+        heir.meta = task.cut(&mut heir.state).unwrap();
         heir.state.end_step();
         (heir, count)
     }

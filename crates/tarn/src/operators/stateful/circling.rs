@@ -1,7 +1,7 @@
 //! Keeps a timer that always sets another in the past from starving the later timers, and the input that waits for those.
 
-use crate::fault::Result;
 use crate::operators::timers::{Fired, Timers};
+use crate::step::fault::Result;
 use tarn_state::State;
 
 /// What one step knows of its timers by the clock.

@@ -2,11 +2,11 @@
 
 use super::Memory;
 use crate::collections::chain::{Chain, NEVER, chain_name};
-use crate::editing::{Editing, NewTimers, Setting};
-use crate::fault::Result;
-use crate::lineage::Lineage;
 use crate::operators::timers::Timers;
+use crate::step::fault::Result;
+use crate::step::lineage::Lineage;
 use crate::stored::label_of_collection;
+use crate::task::editing::{Editing, NewTimers, Setting};
 
 impl<K, S> Memory<K, S> {
     pub(super) fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {

@@ -2,10 +2,10 @@
 
 use super::circling::Circling;
 use super::{BETWEEN_PEERS_MAX, Stateful, dated, tag_of};
-use crate::context::TimerContext;
+use crate::api::context::TimerContext;
 use crate::encoding::Data;
-use crate::fault::{Fault, Result};
-use crate::pipe::Tag;
+use crate::step::fault::{Fault, Result};
+use crate::step::pipe::Tag;
 use crate::step::{KeyBytes, Step};
 
 /// A key's timers are [circling](Circling) if they still come back to an earlier time after a quarter of this many.

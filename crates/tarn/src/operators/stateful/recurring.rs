@@ -7,10 +7,10 @@
 //! that a request has set itself has the same cause, and is not among them.
 
 use crate::collections::chain::{Chain, NEVER, chain_name};
-use crate::fault::Result;
-use crate::lineage::Cause;
-use crate::pipe::Tag;
 use crate::step::Step;
+use crate::step::fault::Result;
+use crate::step::lineage::Cause;
+use crate::step::pipe::Tag;
 
 struct Recurring {
     cause: Cause,

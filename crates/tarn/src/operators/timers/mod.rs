@@ -8,7 +8,7 @@
 //! Every cut that follows a new timer makes a run, however few timers it has. So once there are many small runs, the
 //! smallest are merged. A cut visits only the runs that have changed, and so costs the same at any age of the job.
 //!
-//! A restore reads no run. The memo says when each *page* of runs has its first timer, and a page is read when that
+//! A restore reads no run. The meta says when each *page* of runs has its first timer, and a page is read when that
 //! timer's turn comes. So a task with timers for a month ahead starts as soon as one with none.
 //!
 //! Time is only an argument here, so the same structure follows a watermark for windows.
@@ -18,8 +18,8 @@ mod removal;
 
 use super::ENGINE_SLOT;
 use crate::encoding::{put_field, take_field};
-use crate::fault::{Fault, Result};
 use crate::step::KeyBytes;
+use crate::step::fault::{Fault, Result};
 use overdue::Overdue;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -137,7 +137,7 @@ struct Page {
     turns: BTreeSet<Turn>,
 }
 
-/// The stage's part of the memo is this, then the first turn of each page that has a timer, and then
+/// The stage's part of the meta is this, then the first turn of each page that has a timer, and then
 /// [`Timers::unmerged_pages`].
 #[derive(Default, Serialize, Deserialize)]
 struct Counts {
@@ -334,7 +334,7 @@ impl Timers {
         &mut self.pages[page]
     }
 
-    /// Brings the rows up to date, and gives the stage's part of the memo.
+    /// Brings the rows up to date, and gives the stage's part of the meta.
     pub fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         self.drop_taken();
         for _ in 0..CUT_RUNS / PAGE_RUNS as usize {
@@ -404,7 +404,7 @@ impl Timers {
         Ok(())
     }
 
-    /// Removes the rows of the highest numbers, if those are free, so that the memo shrinks when timers become fewer.
+    /// Removes the rows of the highest numbers, if those are free, so that the meta shrinks when timers become fewer.
     fn give_back_numbers(&mut self, state: &mut State) -> Result<()> {
         for _ in 0..CUT_NUMBERS {
             let Some(number) = self.counts.runs.checked_sub(1).filter(|last| self.free.remove(last)) else { break };
@@ -416,9 +416,9 @@ impl Timers {
         Ok(())
     }
 
-    pub fn restore(slot: u8, purpose: Purpose, memo: &[u8]) -> Result<Timers> {
+    pub fn restore(slot: u8, purpose: Purpose, meta: &[u8]) -> Result<Timers> {
         let ((counts, firsts), rest): ((Counts, Vec<Option<Turn>>), _) =
-            if memo.is_empty() { Default::default() } else { postcard::take_from_bytes(memo)? };
+            if meta.is_empty() { Default::default() } else { postcard::take_from_bytes(meta)? };
         let unmerged_pages = if rest.is_empty() { 0..firsts.len() } else { postcard::from_bytes(rest)? };
         let damaged = || Err(Fault::new("its stored timers are damaged"));
         if firsts.len() != counts.runs.div_ceil(PAGE_RUNS) as usize {

@@ -6,8 +6,8 @@
 //! The index is only a cache: which timers fire, and when, does not depend on when it was made. See `journal/overdue-timers.md`.
 
 use super::{Fired, Run, Stray, Timers, Turn};
-use crate::fault::Result;
-use crate::lineage::Lineage;
+use crate::step::fault::Result;
+use crate::step::lineage::Lineage;
 use foldhash::HashSet;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;

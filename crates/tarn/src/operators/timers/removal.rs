@@ -1,8 +1,8 @@
 //! Taking some keys' timers out, for an edit. Nothing finds a timer by its key, so this looks through them all.
 
 use super::{Fired, Run, Timers, Turn};
-use crate::editing::Editing;
-use crate::fault::Result;
+use crate::step::fault::Result;
+use crate::task::editing::Editing;
 use std::cmp::Reverse;
 
 /// About a millisecond's search.

@@ -38,15 +38,15 @@ impl Subject {
         assert!(self.timers.next_us().is_none_or(|due_us| due_us > now_us));
     }
 
-    /// Gives the memo, and the size of the rows that have changed.
+    /// Gives the meta, and the size of the rows that have changed.
     fn cut(&mut self) -> (Vec<u8>, usize) {
-        let memo = self.timers.cut(&mut self.state).ok().unwrap();
+        let meta = self.timers.cut(&mut self.state).ok().unwrap();
         self.state.end_step();
-        (memo, self.state.cut(true).iter().map(|chunk| chunk.len()).sum())
+        (meta, self.state.cut(true).iter().map(|chunk| chunk.len()).sum())
     }
 
-    fn restore(&mut self, memo: &[u8]) {
-        self.timers = Timers::restore(0, Purpose::Stage, memo).ok().unwrap();
+    fn restore(&mut self, meta: &[u8]) {
+        self.timers = Timers::restore(0, Purpose::Stage, meta).ok().unwrap();
     }
 
     /// Fires all, and checks that nothing is left behind.
@@ -59,13 +59,13 @@ impl Subject {
 }
 
 #[test]
-fn runs_and_the_memo_follow_the_number_of_timers_and_not_of_cuts() {
+fn runs_and_the_meta_follow_the_number_of_timers_and_not_of_cuts() {
     const CUTS: u64 = 30_000;
     let (mut subject, mut sent_bytes) = (Subject::new(), 0);
     for cut in 0..CUTS {
         subject.set((CUTS + cut) * CUT_US);
-        let (memo, changed_bytes) = subject.cut();
-        assert!(memo.len() < 200 && subject.timers.counts.runs < 2200, "after {cut} cuts");
+        let (meta, changed_bytes) = subject.cut();
+        assert!(meta.len() < 200 && subject.timers.counts.runs < 2200, "after {cut} cuts");
         sent_bytes += changed_bytes as u64;
     }
     assert!(sent_bytes < 200 * CUTS, "{sent_bytes}");
@@ -80,9 +80,9 @@ fn merged_timers_fire_as_a_sorted_list_would_have_them_through_restores() {
             let count = if random.u16(..500) == 0 { 3000 } else { random.usize(..3) };
             (0..count).for_each(|_| subject.set(now_us + random.u64(seed * 2000..10_000)));
             subject.fire(now_us);
-            let (memo, _) = subject.cut();
+            let (meta, _) = subject.cut();
             if random.u16(..2500) == 0 {
-                subject.restore(&memo);
+                subject.restore(&meta);
             }
         }
         subject.finish();
@@ -118,9 +118,9 @@ fn timers_that_fire_out_of_turn_fire_once_and_leave_the_others_their_turns() {
             }
             assert_eq!(timers.next_us(), model.first().map(|(due_us, _)| *due_us));
             if random.u8(..8) == 0 {
-                let (memo, _) = subject.cut();
+                let (meta, _) = subject.cut();
                 if random.u8(..4) == 0 {
-                    subject.restore(&memo);
+                    subject.restore(&meta);
                 }
             }
         }
@@ -147,9 +147,9 @@ fn timers_of_stored_format_19_open_and_are_merged() {
     subject.restore(&postcard::to_stdvec(&((u64::from(RUNS), RUNS), firsts)).unwrap());
     subject.fire(1100);
     for cut in 0..60 {
-        let (memo, _) = subject.cut();
+        let (meta, _) = subject.cut();
         if cut == 5 {
-            subject.restore(&memo);
+            subject.restore(&meta);
         }
     }
     let Timers { counts, free, .. } = &subject.timers;
@@ -164,17 +164,17 @@ fn the_cost_of_a_cut_over_two_weeks_with_a_timer_of_one_week_in_each() {
     const HOUR_CUTS: u64 = 18_000;
     let mut subject = Subject::new();
     for hour in 1..=14 * 24 {
-        let (began, mut sent_bytes, mut memo_bytes) = (Instant::now(), 0, 0);
+        let (began, mut sent_bytes, mut meta_bytes) = (Instant::now(), 0, 0);
         for cut in (hour - 1) * HOUR_CUTS..hour * HOUR_CUTS {
             subject.set((cut + 7 * 24 * HOUR_CUTS) * CUT_US);
             subject.fire(cut * CUT_US);
-            let (memo, changed_bytes) = subject.cut();
-            (sent_bytes, memo_bytes) = (sent_bytes + changed_bytes as u64, memo.len());
+            let (meta, changed_bytes) = subject.cut();
+            (sent_bytes, meta_bytes) = (sent_bytes + changed_bytes as u64, meta.len());
         }
         if [1, 24, 7 * 24, 14 * 24].contains(&hour) {
             let (each, runs) = (began.elapsed() / HOUR_CUTS as u32, subject.timers.counts.runs);
             println!(
-                "hour {hour}: {each:?} and {} bytes a cut, {runs} runs, memo {memo_bytes}",
+                "hour {hour}: {each:?} and {} bytes a cut, {runs} runs, meta {meta_bytes}",
                 sent_bytes / HOUR_CUTS
             );
         }

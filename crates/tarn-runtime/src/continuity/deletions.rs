@@ -1,0 +1,87 @@
+//! Refusing to go on from a stopping point whose tables may have missed deletions.
+//!
+//! Their sources would fail the job. But by then it could have joined records with the stale tables, and would no longer be at
+//! the stopping point, from which other code can load them again.
+
+use super::input_check::sound_part;
+use crate::job::{Instance, Job};
+use crate::refusal::Refusal;
+use anyhow::{Result, anyhow};
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, UNIX_EPOCH};
+use tarn_connectors::{Error, InputPosition, may_lack_deletions, vet_changelog};
+use tarn_plan::program::Plan;
+use tarn_plan::task_meta::TaskMeta;
+use tarn_protocol::{Record, VertexId, meta_of_part};
+
+/// A store that is away must not keep a coordinator from starting.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
+    let is_recovering = record.progress.halt.is_some() || record.waiver_of_checkpoint().is_some();
+    if job.settings.kafka.is_none() || !record.progress.phase.is_at_stopping_point() || is_recovering {
+        return Ok(());
+    }
+    match tokio::time::timeout(PATIENCE, find_refusal(job, record)).await {
+        Ok(Ok(Some(refusal))) => Err(refusal),
+        // Any other trouble is for the job to report.
+        _ => Ok(()),
+    }
+}
+
+async fn find_refusal(job: &Job, record: &Record) -> Result<Option<Refusal>> {
+    let former: Plan = serde_json::from_str(record.job_of_checkpoint())?;
+    let (heirs, table_sources) = (job.program.heirs(&former).map_err(|why| anyhow!(why))?, job.program.table_sources());
+    for (vertex, planned) in former.vertices.iter().enumerate() {
+        let Some((stream, source)) = planned.source.as_ref().zip(planned.stages.first()) else { continue };
+        let tables =
+            BTreeSet::from_iter(table_sources.iter().filter(|(_, it)| it.contains(source)).map(|(table, _)| table));
+        if tables.is_empty() || !heirs.contains(source) {
+            continue;
+        }
+        let instance = job.instance_of(&record.assignment)?;
+        let mut positions = BTreeMap::new();
+        for task in former.topology().tasks_of(VertexId(vertex)) {
+            let Some(part) = sound_part(&instance, task, record.progress.checkpoint).await? else { continue };
+            let mut meta: TaskMeta = postcard::from_bytes(&meta_of_part(&part).map_err(|why| anyhow!(why))?)?;
+            meta.positions.values_mut().for_each(|at| at.landmark.assume_current_at(meta.clock_us / 1000));
+            positions.extend(meta.positions);
+        }
+        if let Some(why) = find_missed(&instance, stream, &positions).await? {
+            let advice = advice(job, &former, [source].into_iter().chain(tables));
+            return Ok(Some(Refusal(format!("{why}. The job has not gone on. {advice}"))));
+        }
+    }
+    Ok(None)
+}
+
+/// Why a source that went on from these `positions` may miss deletions. A quiet partition is slow to answer, so all are
+/// asked together.
+pub(crate) async fn find_missed(
+    instance: &Instance,
+    stream: &str,
+    positions: &BTreeMap<u32, InputPosition>,
+) -> tarn_connectors::Result<Option<String>> {
+    let (input, now_ms) = (&*instance.stores.input, UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+    let looks = FuturesUnordered::from_iter(
+        positions.iter().map(|(number, at)| vet_changelog(input, stream, *number, *at, now_ms)),
+    );
+    match looks.try_collect().await {
+        Err(Error::Fatal(why)) if why.starts_with(&may_lack_deletions(stream)) => Ok(Some(why)),
+        vetted => vetted.map(|()| None),
+    }
+}
+
+/// The ways on for a job whose tables may have missed deletions. One is to discard these `stages`.
+pub(crate) fn advice<'a>(job: &Job, former: &Plan, stages: impl Iterator<Item = &'a String>) -> String {
+    let next = job.plan.version.max(former.version + 1);
+    let discards = Vec::from_iter(stages.map(|it| format!("job.discard({it:?}, /* since */ {next})"))).join(" and ");
+    let mut advice = format!(
+        "To load the table again, say job.version({next}), {discards}. If you know that no key was deleted, start once with \
+         --kafka-option trust.tombstones=true"
+    );
+    job.program.reword(&mut advice);
+    advice
+}

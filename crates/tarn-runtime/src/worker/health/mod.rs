@@ -1,9 +1,0 @@
-//! What a worker finds out about its own threads, disk and stores, for the leader to judge.
-
-pub(crate) mod crash_report;
-pub(crate) mod death_note;
-pub(crate) mod disk_probe;
-pub(crate) mod disk_space;
-pub(crate) mod load_meter;
-pub(crate) mod store_probe;
-pub(crate) mod watchdog;

@@ -1,0 +1,4 @@
+//! Taking a checkpoint: keeping each primary's snapshot, and uploading it.
+
+pub(crate) mod store_io;
+pub(crate) mod uploads;

@@ -1,0 +1,65 @@
+//! Storing a primary's part of a checkpoint, on this disk and in the object store. Each request is tried until it works, or its role ends.
+
+use crate::Process;
+use crate::inbox::Note;
+use crate::restore::snapshot_copy::{Kept, unless_disk};
+use bytes::Bytes;
+use std::sync::Arc;
+use tarn_connectors::Error;
+use tarn_connectors::retry::persist;
+use tarn_protocol::message::Store;
+use tarn_protocol::worker::Event;
+use tarn_protocol::{Role, Tick};
+use tarn_runtime::threads::{die, run_on};
+use tarn_state::{Checkpoints, Scrub, SnapshotId};
+use tokio::sync::oneshot;
+
+/// Does blocking work that the job may be waiting for, and so at ordinary priority.
+pub(crate) async fn off_the_loop<T: Send + 'static>(process: &Process, work: impl FnOnce() -> T + Send + 'static) -> T {
+    let stores = process.stores.clone();
+    run_on(&process.stores, async move { stores.spawn_blocking(work).await.unwrap_or_else(|panic| die(panic)) }).await
+}
+
+/// Rule 9: keeps a snapshot as this worker's local copy of a checkpoint.
+pub(crate) async fn keep_locally(process: Arc<Process>, id: SnapshotId, kept: Kept) {
+    let Ok(snapshot) = unless_disk(kept.await) else { return };
+    let local = process.local.clone();
+    off_the_loop(&process, move || local.keep_durably(id, true, &snapshot)).await;
+}
+
+/// A primary's part of one checkpoint.
+pub(crate) struct Upload {
+    pub primary: Role,
+    pub id: SnapshotId,
+    pub kept: Kept,
+    pub part: Bytes,
+    pub base: oneshot::Receiver<Tick>,
+    pub scrub: Arc<Scrub>,
+}
+
+pub(crate) async fn upload(process: Arc<Process>, store: Checkpoints, upload: Upload) {
+    let Upload { primary, id: SnapshotId { tick: cut, task, .. }, kept, part, base, scrub } = upload;
+    let (Ok(snapshot), Ok(base)) = (unless_disk(kept.await), base.await) else { return };
+    let uploaded = async {
+        // A part in a store that no other worker sees would make the checkpoint seem complete.
+        process.job.store_check.await_confirmed(tarn_runtime::admission::Store::Checkpoints).await;
+        let files = || async { sort(store.upload_files(task, cut, base, &snapshot, part.clone(), &scrub).await) };
+        let ready = persist("upload a checkpoint", files).await?;
+        persist("upload a checkpoint", || async { sort(store.upload_part(&ready).await) }).await
+    };
+    match process.doubts.during(Store::Checkpoints, uploaded).await {
+        Ok(()) => {
+            process.pending_metrics.lock().uploaded(cut, snapshot.size_bytes() + part.len() as u64);
+            process.inbox.done(Event::Uploaded(primary, cut));
+        }
+        Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
+    }
+}
+
+/// Sorts an object store's failure as a connector would.
+pub(crate) fn sort<T>(outcome: tarn_state::Result<T>) -> tarn_connectors::Result<T> {
+    unless_disk(outcome).map_err(|error| match error {
+        tarn_state::Error::Checkpoint { .. } | tarn_state::Error::Url { .. } => Error::Fatal(error.to_string()),
+        _ => Error::Unavailable(error.to_string()),
+    })
+}

@@ -1,0 +1,49 @@
+//! A worker's uploads for a checkpoint, which outlive the primaries that began them.
+
+use std::collections::BTreeMap;
+use tarn_protocol::{TaskId, Tick};
+use tarn_runtime::threads::{BackgroundTask, die};
+use tarn_state::State;
+use tokio::sync::oneshot;
+
+#[derive(Default)]
+pub(crate) struct Uploads {
+    errands: BTreeMap<TaskId, BackgroundTask>,
+    /// For those that wait to hear which checkpoint they follow.
+    bases: BTreeMap<TaskId, oneshot::Sender<Tick>>,
+    /// States that have no role left, but have yet to write the snapshot that one of those errands waits for.
+    writing: Vec<(TaskId, State)>,
+}
+
+impl Uploads {
+    pub fn start(&mut self, task: TaskId, upload: BackgroundTask, base: oneshot::Sender<Tick>) {
+        self.errands.insert(task, upload);
+        self.bases.insert(task, base);
+    }
+
+    pub fn name_base(&mut self, task: TaskId, base: Tick) {
+        self.bases.remove(&task).into_iter().for_each(|upload| _ = upload.send(base));
+    }
+
+    pub fn cancel(&mut self, task: TaskId) {
+        self.errands.remove(&task);
+        self.bases.remove(&task);
+    }
+
+    /// Drops a state, as soon as no upload needs it.
+    pub fn let_go(&mut self, task: TaskId, state: State) {
+        if self.errands.get(&task).is_some_and(|upload| !upload.is_finished()) && state.is_writing() {
+            self.writing.push((task, state));
+        }
+    }
+
+    /// A slice of that writing. Returns whether there is more to do at once.
+    pub fn maintain(&mut self) -> bool {
+        let mut has_more = false;
+        for (task, mut state) in std::mem::take(&mut self.writing) {
+            has_more |= state.maintain().unwrap_or_else(|error| die(error));
+            self.let_go(task, state);
+        }
+        has_more
+    }
+}

@@ -1,0 +1,89 @@
+//! Writing a task's part of a checkpoint, and starting from one.
+
+use super::WorkerDriver;
+use crate::checkpoint::store_io;
+use crate::checkpoint::store_io::Upload;
+use crate::replica::Replica;
+use crate::restore::{other_code, rescale};
+use bytes::Bytes;
+use futures::FutureExt;
+use tarn_protocol::worker::Checkpointing;
+use tarn_protocol::{Role, TaskId, Tick, Waiver};
+use tarn_runtime::threads::BackgroundTask;
+use tarn_state::Chore;
+
+impl Checkpointing for WorkerDriver {
+    fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>) {
+        let id = self.snapshot_id(primary, checkpoint);
+        let repairs = waiver.map(|waiver| waiver.repairs.clone());
+        let key = self.assignment.ledger_key(primary.task);
+        let former = other_code::other_maker(&self.process.job, &self.assignment, checkpoint);
+        let restore = crate::restore::loading::restore(
+            self.process.clone(),
+            self.instance(),
+            primary,
+            id,
+            key,
+            repairs.clone(),
+            former,
+        );
+        let (background, repairs) =
+            (BackgroundTask::start(&self.process.transfers, restore), repairs.unwrap_or_default());
+        self.replicas.insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, background, false) });
+    }
+
+    fn inherit(&mut self, primary: Role, former_job: &str, checkpoint: Tick, waiver: Option<&Waiver>) {
+        let id = self.snapshot_id(primary, checkpoint);
+        let repairs = waiver.map(|waiver| waiver.repairs.clone()).unwrap_or_default();
+        let maker = self.assignment.maker_of(checkpoint);
+        let work = rescale::inherit(
+            self.process.clone(),
+            self.instance(),
+            primary,
+            former_job.into(),
+            maker,
+            id,
+            repairs.clone(),
+        );
+        let background = BackgroundTask::start(&self.process.transfers, work);
+        self.replicas.insert(primary, Replica { repairs, ..Replica::new(&self.process, primary, background, false) });
+    }
+
+    fn keep_snapshot(&mut self, primary: Role, cut: Tick, chore: Chore) {
+        let state = self.replica(primary).state.as_mut().expect("it has just been cut");
+        let snapshot = state.snapshot_as(chore);
+        self.process.snapshots.keep(primary.task, cut, snapshot);
+    }
+
+    fn release_snapshot(&mut self, primary: Role, cut: Tick) {
+        self.process.snapshots.release(primary.task, cut);
+    }
+
+    fn upload(&mut self, primary: Role, checkpoint: Tick, part: Bytes) {
+        let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
+        let (process, (name_base, base)) = (self.process.clone(), tokio::sync::oneshot::channel());
+        let store = self.instance().checkpoints.of(primary.task).clone().with_count(process.uploaded_bytes.clone());
+        // Output waits for a stopping point.
+        let (store, runtime) = match self.is_stopping {
+            true => (store, self.process.transfers.clone()),
+            false => (store.with_scrub_over(process.job.settings.checkpoint_interval), self.process.bulk.clone()),
+        };
+        let store = store.with_slack(process.pool.slack().clone());
+        let store = store.reserving(process.snapshots.files_in_transit(primary.task));
+        let (id, scrub) = (self.snapshot_id(primary, checkpoint), self.replica(primary).scrub.clone());
+        // The local copy comes first, so that it is on the disk before the checkpoint can complete and a stop end the process.
+        let keeping = store_io::keep_locally(process.clone(), id, kept.clone());
+        let store = if self.is_verifying_stop { store.with_full_scrub() } else { store };
+        let upload = Upload { primary, id, kept, part, base, scrub };
+        let upload = keeping.then(move |()| store_io::upload(process, store, upload));
+        self.uploads.start(primary.task, BackgroundTask::start(&runtime, upload), name_base);
+    }
+
+    fn name_base(&mut self, task: TaskId, base: Tick) {
+        self.uploads.name_base(task, base);
+    }
+
+    fn cancel_upload(&mut self, task: TaskId) {
+        self.uploads.cancel(task);
+    }
+}

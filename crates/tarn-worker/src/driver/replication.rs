@@ -1,0 +1,106 @@
+//! Keeping a standby's state in step with its primary's, and passing a state from one role to the next.
+
+use super::{NOT_STARTED, WorkerDriver};
+use crate::replica::Replica;
+use crate::restore::snapshot_copy::{self, Source};
+use bytes::Bytes;
+use tarn_protocol::worker::{Changed, Replication};
+use tarn_protocol::{Role, Tick, WorkerId};
+use tarn_runtime::threads::{BackgroundTask, die};
+use tarn_state::{Precedence, State};
+
+impl WorkerDriver {
+    fn source(&self, standby: Role, worker: WorkerId, cut: Tick) -> Source {
+        let address = self.links.address(worker).expect("a primary is a member").to_owned();
+        Source { worker, address, id: self.snapshot_id(standby, cut) }
+    }
+}
+
+impl Replication for WorkerDriver {
+    fn retire(&mut self, role: Role) {
+        let Some(Replica { state, cache, .. }) = self.end(role) else { return };
+        self.caches.discard(cache);
+        if let Some(state) = state {
+            self.uploads.let_go(role.task, state);
+        }
+    }
+
+    fn promote(&mut self, standby: Role, primary: Role) {
+        let mut replica = self.replicas.remove(&standby).expect("a promotable standby has its state");
+        replica.end_loan();
+        replica.stop_following();
+        self.replicas.insert(primary, replica);
+    }
+
+    fn demote(&mut self, primary: Role, standby: Role) {
+        let replica = self.end(primary).expect("a primary that trades has its state");
+        self.replicas.insert(standby, replica);
+    }
+
+    fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String> {
+        self.replica(primary).end_loan();
+        let (running, state) = self.at_work(primary).ok_or(NOT_STARTED)?;
+        running.cut(state, wanted)
+    }
+
+    fn early_changes(&mut self, primary: Role) -> Vec<Bytes> {
+        self.at_work(primary).map_or(Vec::new(), |(_, state)| state.take_early_chunks())
+    }
+
+    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick) {
+        // A task that is only being moved is protected meanwhile, and its next primary should have every file.
+        let is_awaited = self.assignment.tasks[standby.task.index()].moving.is_none();
+        let precedence = if is_awaited { Precedence::Awaited } else { Precedence::Yielding };
+        let is_urgent = is_awaited && self.checkpoint != Tick::ZERO;
+        let checkpoint = is_urgent.then(|| (self.instance().checkpoints.of(standby.task).clone(), self.checkpoint));
+        let (source, (first_primary, is_replaced)) = (self.source(standby, from, cut), tokio::sync::oneshot::channel());
+        let copy = snapshot_copy::copy(self.process.clone(), standby, source, precedence, checkpoint, is_replaced);
+        let (job, background) = (&self.process.job, BackgroundTask::start(&self.process.transfers, copy));
+        let cache = job.program.broadcast_cache(job.topology.locate(standby.task).0);
+        self.replicas.insert(
+            standby,
+            Replica {
+                cache,
+                first_primary: Some(first_primary),
+                ..Replica::new(&self.process, standby, background, true)
+            },
+        );
+    }
+
+    fn follow_files(&mut self, standby: Role, from: WorkerId, checkpoint: Tick) {
+        let (process, source) = (self.process.clone(), self.source(standby, from, checkpoint));
+        let follow = move |mark| {
+            BackgroundTask::start(&process.bulk, snapshot_copy::follow(process.clone(), standby, source, mark))
+        };
+        self.replica(standby).follow_when_applied(Box::new(follow));
+    }
+
+    fn hold(&mut self, standby: Role, chunk: Bytes) {
+        let is_disk_full = self.process.disk_space.is_full();
+        let replica = self.replica(standby);
+        replica.overdraft_bytes = if is_disk_full { replica.overdraft_bytes + chunk.len() as u64 } else { 0 };
+        replica.pending_changes.push(chunk).unwrap_or_else(|error| die(error));
+    }
+
+    fn apply(&mut self, standby: Role, size_bytes: usize) {
+        self.replica(standby).pending_changes.complete(size_bytes as u64);
+    }
+
+    fn forget(&mut self, standby: Role) {
+        self.replica(standby).pending_changes.forget_incomplete();
+        self.replica(standby).stop_following();
+    }
+
+    fn is_behind(&mut self, standby: Role) -> bool {
+        self.replicas[&standby].is_behind(&self.process.disk_space)
+    }
+
+    fn lacks_files(&self) -> bool {
+        let mut standbys = self.replicas.values().filter(|replica| !replica.startup.is_running());
+        self.process.stored_files.are_in_use() || standbys.any(|it| it.state.as_ref().is_some_and(State::is_warming))
+    }
+
+    fn lacks_room(&self) -> bool {
+        self.lacks_room
+    }
+}

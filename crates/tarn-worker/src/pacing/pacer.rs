@@ -1,0 +1,312 @@
+//! When a worker with many links or many primaries steps, and when it writes.
+//!
+//! Its costs are for each step and each packet, so it does both only once in a *period* that grows with its size. A
+//! frame may leave only when the standbys have answered for its step. So the write waits for those answers, and they
+//! and the ticks wait for no period at all: otherwise each of the four would add half a period to every hop.
+//!
+//! Where there are relays, a frame would wait for its relay's period and then for its consumer's. So there all workers
+//! keep *in phase* by the leader's clock: they step, write to their relays, and then relay, all within one period. Each
+//! tick ends just after a step. `journal/in-phase.md` has the figures.
+//!
+//! Under local finality a frame also waits for the ledger, whose time varies far more than a standby's. So frames that are
+//! released late are written at once, and relays write a second time just before the next steps.
+
+use crate::net::urgency::Urgency;
+use std::time::{Duration, Instant};
+
+/// A period has one flush interval for each so many links, or so many primaries, whichever gives more.
+const LINKS_PER_FLUSH_INTERVAL: usize = 5;
+const PRIMARIES_PER_FLUSH_INTERVAL: usize = 12;
+/// Every round looks at every role, so rounds are a flush interval apart for each so many primaries.
+const PRIMARIES_PER_ROUND_INTERVAL: u32 = 48;
+/// A worker whose period would be shorter than this many flush intervals steps and writes in every round.
+const FLUSH_INTERVALS_MIN: u32 = 4;
+/// In phase, these take the place of the first two. A hop then takes one period however many links there are.
+const LINKS_IN_PHASE: usize = 10;
+const PRIMARIES_IN_PHASE: usize = 3;
+/// In phase, a period must hold a step, the standby's round trip and two hops, or every frame would take two periods.
+const PERIOD_IN_PHASE_MIN: Duration = Duration::from_millis(12);
+/// Under local finality it must hold a replicated write as well.
+const LEDGER_TIME: Duration = Duration::from_millis(10);
+
+/// A tick ends this share of a period after the steps.
+const TICK_PHASE: f32 = 0.25;
+/// The latest write to the relays, and the relays' own write, as shares of what the ledger leaves of a period.
+const FIRST_HOP_PHASE: f32 = 0.55;
+const LAST_HOP_PHASE: f32 = 0.75;
+/// The relays' second write comes this long before the steps, which is about what one hop takes.
+const HOP_TIME: Duration = Duration::from_millis(2);
+/// Input is fetched this long before the steps, which is more than most fetches take.
+const FETCH_TIME: Duration = Duration::from_millis(10);
+/// Each tick may move a worker's copy of the leader's clock, which must not bring the same point round again.
+const CLOCK_ERROR: Duration = Duration::from_millis(3);
+
+/// What a worker's cadence follows.
+#[derive(Clone, Copy)]
+pub(crate) struct Size {
+    pub links: usize,
+    pub primaries: usize,
+    /// If so, the size is an average worker's, so that all have the same period.
+    pub has_relays: bool,
+}
+
+/// The settings that it follows too.
+#[derive(Clone, Copy)]
+pub(super) struct Intervals {
+    pub flush: Duration,
+    pub tick: Duration,
+    pub longest: Duration,
+    pub has_local_finality: bool,
+}
+
+pub(super) struct Pacer {
+    intervals: Intervals,
+    pub period: Duration,
+    /// The least time between rounds that have no backlog.
+    pub pace: Duration,
+    has_relays: bool,
+    /// A recent moment, and what the leader's clock read then.
+    leader_clock: Option<(Instant, Duration)>,
+    pub steps_from: Instant,
+    first_hops_from: Instant,
+    last_hops_from: Instant,
+    /// Whether it has stepped since it last wrote its frames.
+    has_stepped: bool,
+    /// Whether that write left frames behind that may yet be in time for the next steps.
+    has_late_frames: bool,
+    late_hops_from: Option<Instant>,
+}
+
+impl Pacer {
+    pub fn new(now: Instant, intervals: Intervals) -> Pacer {
+        Pacer {
+            intervals,
+            period: Duration::ZERO,
+            pace: Duration::ZERO,
+            has_relays: false,
+            leader_clock: None,
+            steps_from: now,
+            first_hops_from: now,
+            last_hops_from: now,
+            has_stepped: false,
+            has_late_frames: false,
+            late_hops_from: None,
+        }
+    }
+
+    pub fn resize(&mut self, Size { links, primaries, has_relays }: Size) {
+        let Intervals { flush, longest, .. } = self.intervals;
+        let intervals = (links / LINKS_PER_FLUSH_INTERVAL).max(primaries / PRIMARIES_PER_FLUSH_INTERVAL);
+        self.period = match (flush * intervals as u32).min(longest) {
+            period if period < flush * FLUSH_INTERVALS_MIN => Duration::ZERO,
+            _ if has_relays => {
+                let intervals = (links / LINKS_IN_PHASE).max(primaries / PRIMARIES_IN_PHASE);
+                self.fit_to_ticks((flush * intervals as u32).min(longest))
+            }
+            period => period,
+        };
+        let primaries = primaries.max(PRIMARIES_PER_FLUSH_INTERVAL) as u32;
+        self.pace = (flush * primaries / PRIMARIES_PER_ROUND_INTERVAL).min(self.period / 4);
+        self.has_relays = has_relays;
+    }
+
+    /// The shortest period from `wanted` on that divides the tick interval, or is a multiple of half of it.
+    fn fit_to_ticks(&self, wanted: Duration) -> Duration {
+        let Intervals { tick, has_local_finality, .. } = self.intervals;
+        let least = wanted.max(PERIOD_IN_PHASE_MIN + LEDGER_TIME * has_local_finality.into());
+        match tick.div_duration_f64(least) as u32 {
+            0 => tick / 2 * least.div_duration_f64(tick / 2).ceil() as u32,
+            periods => tick / periods,
+        }
+    }
+
+    pub fn has_period(&self) -> bool {
+        !self.period.is_zero()
+    }
+
+    pub fn follow_clock(&mut self, now: Instant, leader_time: Option<Duration>) {
+        self.leader_clock = leader_time.filter(|_| self.has_relays && self.has_period()).map(|time| (now, time));
+    }
+
+    fn is_in_phase_with_ledger(&self) -> bool {
+        self.intervals.has_local_finality && self.leader_clock.is_some()
+    }
+
+    /// How long after the steps a write of this phase is due.
+    fn time_of(&self, phase: f32) -> Duration {
+        let for_ledger = LEDGER_TIME * self.is_in_phase_with_ledger().into();
+        for_ledger + self.period.saturating_sub(for_ledger).mul_f32(phase)
+    }
+
+    /// If the worker is in phase, when it next comes to this point of a period.
+    fn next_at(&self, after_steps: Duration, now: Instant) -> Option<Instant> {
+        let ((read_at, leader_time), from) = (self.leader_clock?, now + CLOCK_ERROR);
+        // The tick interval is exact, whereas a period that divides it has been rounded.
+        let since_tick = (leader_time + (from - read_at)).as_nanos() % self.period.max(self.intervals.tick).as_nanos();
+        let since_phase = since_tick + self.period.mul_f32(1.0 + TICK_PHASE).saturating_sub(after_steps).as_nanos();
+        Some(from + self.period - Duration::from_nanos((since_phase % self.period.as_nanos()) as u64))
+    }
+
+    pub fn may_step(&self, now: Instant) -> bool {
+        now >= self.steps_from
+    }
+
+    pub fn next_steps_after(&self, started: Instant) -> Instant {
+        self.next_at(Duration::ZERO, started).unwrap_or(started + self.period)
+    }
+
+    /// If the worker is in phase, when it should next fetch input. One fetch then serves a whole period.
+    pub fn next_fetch_after(&self, now: Instant) -> Option<Instant> {
+        self.next_at(self.period.saturating_sub(FETCH_TIME), now)
+    }
+
+    /// Notes a round with steps. In a backlog, the next follow at once.
+    pub fn on_stepped(&mut self, started: Instant, has_backlog: bool) {
+        self.steps_from = if has_backlog { started } else { self.next_steps_after(started) };
+        // A write that a slow standby has put off is not put off again.
+        if !std::mem::replace(&mut self.has_stepped, true) {
+            let phase = if self.leader_clock.is_some() { FIRST_HOP_PHASE } else { LAST_HOP_PHASE };
+            self.first_hops_from = started + self.time_of(phase);
+        }
+    }
+
+    /// How urgent a link must be for this round to write to it.
+    pub fn take_turn_to_write(&mut self, now: Instant, awaits_standbys: bool) -> Urgency {
+        let are_first_hops_due =
+            now >= self.first_hops_from || (self.has_stepped || self.has_late_frames) && !awaits_standbys;
+        if are_first_hops_due {
+            (self.first_hops_from, self.has_stepped) = (now + self.period, false);
+            self.has_late_frames = awaits_standbys && self.is_in_phase_with_ledger();
+        }
+        // A worker that had nothing to step on, or has a backlog, is out of phase.
+        let next_last_hops = self.next_at(self.time_of(LAST_HOP_PHASE), now);
+        let are_late_hops_due = self.late_hops_from.take_if(|from| now >= *from).is_some();
+        let are_all_due = match next_last_hops {
+            Some(_) => now >= self.last_hops_from || are_late_hops_due || are_first_hops_due && self.may_step(now),
+            None => are_first_hops_due,
+        };
+        if now >= self.last_hops_from {
+            self.last_hops_from = next_last_hops.unwrap_or(now);
+            let before_steps = self.steps_from.checked_sub(HOP_TIME);
+            self.late_hops_from = before_steps.filter(|from| *from > now && self.is_in_phase_with_ledger());
+        }
+        match (are_all_due || !self.has_period(), are_first_hops_due) {
+            (true, _) => Urgency::LastHop,
+            (false, true) => Urgency::FirstHop,
+            (false, false) => Urgency::Awaited,
+        }
+    }
+
+    /// When something that is being put off is due.
+    pub fn next_due(&self, started: Instant, has_unwritten: bool) -> Option<Instant> {
+        let steps = Some(self.steps_from).filter(|from| *from > started);
+        // Between its steps a worker sleeps through the letters that it is to relay.
+        let last_hops =
+            (self.leader_clock.is_some() && (has_unwritten || steps.is_some())).then_some(self.last_hops_from);
+        [steps, has_unwritten.then_some(self.first_hops_from), last_hops, self.late_hops_from]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    fn with_links(links: usize, has_relays: bool) -> (Pacer, Instant) {
+        let now = Instant::now();
+        let mut pacer =
+            Pacer::new(now, Intervals { flush: 2 * MS, tick: 32 * MS, longest: 31 * MS, has_local_finality: false });
+        pacer.resize(Size { links, primaries: 6, has_relays });
+        (pacer, now)
+    }
+
+    fn writes_all(pacer: &mut Pacer, now: Instant, awaits_standbys: bool) -> bool {
+        pacer.take_turn_to_write(now, awaits_standbys) == Urgency::LastHop
+    }
+
+    #[test]
+    fn a_small_worker_steps_and_writes_in_every_round() {
+        let (mut pacer, now) = with_links(15, false);
+        pacer.on_stepped(now, false);
+        assert!(pacer.may_step(now) && writes_all(&mut pacer, now, true));
+    }
+
+    #[test]
+    fn a_large_worker_writes_once_its_standbys_have_answered_and_then_waits_for_its_next_step() {
+        let (mut pacer, now) = with_links(50, false);
+        pacer.on_stepped(now, false);
+        assert!(!writes_all(&mut pacer, now + 2 * MS, true));
+        assert!(writes_all(&mut pacer, now + 4 * MS, false));
+        assert!(!writes_all(&mut pacer, now + 6 * MS, false));
+        assert_eq!([19, 20].map(|ms| pacer.may_step(now + ms * MS)), [false, true]);
+    }
+
+    #[test]
+    fn a_silent_standby_holds_up_no_other_tasks_frames_for_a_whole_period() {
+        let (mut pacer, now) = with_links(50, false);
+        pacer.on_stepped(now, true);
+        pacer.on_stepped(now + 10 * MS, true);
+        assert!(writes_all(&mut pacer, now + 15 * MS, true));
+    }
+
+    /// What a worker does whose first step is at `first_ms` by the leader's clock, from 60 ms on for a tick.
+    fn timetable(first_ms: u32, standby_answers_in_ms: u32, has_local_finality: bool) -> Vec<(u32, Option<Urgency>)> {
+        let ((mut pacer, start), mut events, mut stepped_ms) = (with_links(55, true), Vec::new(), 0);
+        pacer.intervals.has_local_finality = has_local_finality;
+        pacer.resize(Size { links: 55, primaries: 6, has_relays: true });
+        for ms in first_ms..92 {
+            let leader_time = ms * MS + MS / 10;
+            let now = start + leader_time;
+            pacer.follow_clock(now, Some(leader_time));
+            if pacer.may_step(now) {
+                pacer.on_stepped(now, false);
+                stepped_ms = ms;
+                events.push((ms, None));
+            }
+            let least = pacer.take_turn_to_write(now, ms < stepped_ms + standby_answers_in_ms);
+            events.extend((least != Urgency::Awaited).then_some((ms, Some(least))));
+        }
+        events.into_iter().filter(|(ms, _)| *ms >= 60).collect()
+    }
+
+    #[test]
+    fn under_local_finality_frames_that_wait_for_a_slow_ledger_still_reach_their_relays_in_time() {
+        let (first, last) = (Some(Urgency::FirstHop), Some(Urgency::LastHop));
+        assert_eq!(timetable(0, 21, true), [(77, first), (83, last), (86, last), (88, None)]);
+    }
+
+    #[test]
+    fn frames_that_the_ledger_releases_after_the_relays_have_written_are_still_relayed_before_the_next_steps() {
+        let (first, last) = (Some(Urgency::FirstHop), Some(Urgency::LastHop));
+        assert_eq!(timetable(0, 28, true), [(79, first), (83, last), (84, first), (86, last), (88, None)]);
+    }
+
+    #[test]
+    fn only_a_worker_in_phase_fetches_at_a_set_time_before_its_steps() {
+        let leads = [true, false].map(|has_relays| {
+            let (mut pacer, now) = with_links(55, has_relays);
+            pacer.follow_clock(now, Some(12 * MS));
+            pacer.next_fetch_after(now).map(|fetch| pacer.next_steps_after(now) - fetch)
+        });
+        assert_eq!(leads, [Some(FETCH_TIME), None]);
+    }
+
+    #[test]
+    fn workers_with_relays_fall_into_phase_and_step_just_before_each_tick_ends() {
+        let (first, last) = (Some(Urgency::FirstHop), Some(Urgency::LastHop));
+        for first_ms in 0..32 {
+            assert_eq!(
+                timetable(first_ms, 3, false),
+                [(60, None), (63, first), (72, last), (76, None), (79, first), (88, last)]
+            );
+            assert_eq!(
+                timetable(first_ms, 99, false),
+                [(60, None), (69, first), (72, last), (76, None), (85, first), (88, last)]
+            );
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Loading a checkpoint for a primary. Each request is tried until it works, or its role ends.
+
+use crate::Process;
+use crate::checkpoint::store_io::{off_the_loop, sort};
+use crate::inbox::Note;
+use crate::ledger::pages::LedgerPages;
+use crate::ledger::scan_ledger;
+use crate::restore::salvage;
+use bytes::Bytes;
+use futures::FutureExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use tarn_connectors::retry::persist;
+use tarn_protocol::message::Store;
+use tarn_protocol::worker::Event;
+use tarn_protocol::{LedgerKey, Repairs, Role, Tick, unrestorable};
+use tarn_runtime::job::Instance;
+use tarn_runtime::status::Work;
+use tarn_runtime::threads::{die, run_on};
+use tarn_state::{Snapshot, SnapshotId, State, StoredPart, Transfer};
+
+/// Rule 9: loads the checkpoint and the ledger side by side. Under a waiver, which has `repairs`, it needs no ledger.
+/// `former` is the plan that made the checkpoint, if that was other code.
+pub(crate) async fn restore(
+    process: Arc<Process>,
+    instance: Instance,
+    primary: Role,
+    id: SnapshotId,
+    key: LedgerKey,
+    repairs: Option<Repairs>,
+    former: Option<crate::restore::other_code::Maker>,
+) {
+    let (replays, repairs) = (repairs.is_none(), repairs.unwrap_or_default());
+    let transfer = process.pending_metrics.lock().begin(primary.task, Work::Restore);
+    let (scanner, store) = (process.clone(), instance.stores.ledger.clone());
+    // Every commit will wait for the connection that this opens.
+    let ledger = run_on(&process.ledger, async move {
+        let scan = || scan_ledger(&scanner, &*store, primary, key);
+        if replays { persist("read the ledger", scan).await.map(Some) } else { Ok(None) }
+    });
+    let loaded = async {
+        let of_lost = || salvage::siblings::state_of_lost(&process, &instance, primary, id, &repairs);
+        if id.tick == Tick::ZERO {
+            return Ok((State::new(&process.pool, &process.local.folder), None));
+        }
+        if repairs.lost_parts.contains(&id.task) {
+            let (state, stages) = of_lost().await?;
+            return Ok((state, Some(salvage::part_anew(&process, &instance, id, &repairs, stages).await?)));
+        }
+        match open(&process, &instance, id, &transfer).await {
+            Err(_) if repairs.lost_states.contains(&id.task) => {
+                let part = read_part(&process, &instance, id).await?;
+                let (state, stages) = of_lost().await?;
+                Ok((state, Some(salvage::part_without_state(id.task, &part, stages)?)))
+            }
+            opened => opened.map(|(state, part)| (state, Some(part))),
+        }
+    };
+    let vetted = async {
+        crate::restore::other_code::vet(process.clone(), instance.clone(), primary, former, loaded.await?).await
+    };
+    match tokio::try_join!(vetted, ledger) {
+        Ok(((state, part), ledger)) => {
+            process.inbox.post(Note::Loaded(primary, Box::new(state)));
+            let pages = ledger.as_ref().map(LedgerPages::firsts).unwrap_or_default();
+            ledger.into_iter().for_each(|ledger| process.inbox.post(Note::LedgerScanned(primary, Box::new(ledger))));
+            process.inbox.done(Event::Restored { primary, part, pages });
+        }
+        Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
+    }
+}
+
+/// A task's state as of a checkpoint, and the part that was uploaded beside it. No local copy is kept, since a task may take
+/// its share of many others.
+pub(crate) async fn load(
+    process: &Arc<Process>,
+    instance: &Instance,
+    id: SnapshotId,
+    transfer: &Transfer,
+) -> Result<(State, Bytes), String> {
+    let (part, snapshot) = locate(process, instance, id, transfer).await?;
+    fetch_and_open(process, id, &part, &snapshot, transfer).await
+}
+
+pub(crate) async fn read_part(process: &Process, instance: &Instance, id: SnapshotId) -> Result<Bytes, String> {
+    download(process, id, "read a checkpoint", || instance.checkpoints.of(id.task).meta(id.task, id.tick)).await
+}
+
+/// Asks the object store for something that a restore cannot do without.
+pub(super) async fn download<T, F: Future<Output = tarn_state::Result<T>>>(
+    process: &Process,
+    id: SnapshotId,
+    what: &'static str,
+    call: impl Fn() -> F,
+) -> Result<T, String> {
+    let answer = process.doubts.during(Store::Checkpoints, persist(what, || call().map(sort))).await;
+    answer.map_err(|why| unrestorable(id.task, why))
+}
+
+/// Reads a task's part, and takes up those of its files that this disk has.
+async fn locate(
+    process: &Process,
+    instance: &Instance,
+    id: SnapshotId,
+    transfer: &Transfer,
+) -> Result<(Arc<StoredPart>, Snapshot), String> {
+    let (store, _tally) = (instance.checkpoints.of(id.task), Tally(process, transfer));
+    let part = download(process, id, "read a checkpoint", || store.part(id.task, id.tick)).await?;
+    let snapshot =
+        download(process, id, "download a checkpoint", || part.snapshot(&process.local.folder, transfer)).await?;
+    Ok((part.into(), snapshot))
+}
+
+/// A task's own state as of a checkpoint, and its part.
+async fn open(
+    process: &Arc<Process>,
+    instance: &Instance,
+    id: SnapshotId,
+    transfer: &Transfer,
+) -> Result<(State, Bytes), String> {
+    let (part, snapshot) = locate(process, instance, id, transfer).await?;
+    let keep = || {
+        let (local, snapshot) = (process.local.clone(), snapshot.clone());
+        off_the_loop(process, move || drop(local.keep(id, true, &snapshot)))
+    };
+    keep().await;
+    let opened = fetch_and_open(process, id, &part, &snapshot, transfer).await?;
+    // Only now may it be whole.
+    keep().await;
+    Ok(opened)
+}
+
+/// Downloads the files that this disk lacks, and opens the state.
+async fn fetch_and_open(
+    process: &Arc<Process>,
+    id: SnapshotId,
+    part: &StoredPart,
+    snapshot: &Snapshot,
+    transfer: &Transfer,
+) -> Result<(State, Bytes), String> {
+    let meta = download(process, id, "read a checkpoint", || part.meta()).await?;
+    let (_tally, mut is_local) = (Tally(process, transfer), true);
+    if snapshot.size_bytes() == 0 {
+        tracing::info!("task {}'s checkpoint has no files", id.task);
+    }
+    loop {
+        if !snapshot.view().has_all_files() {
+            tracing::info!("task {}'s checkpoint is not all on this disk, and the rest is downloaded", id.task);
+            is_local = false;
+            download(process, id, "download a checkpoint", || part.fetch(snapshot.view().missing(), transfer)).await?;
+        }
+        if let Some(state) = open_snapshot(process, id, snapshot.clone()).await? {
+            process.counters.restored_locally.add(is_local.into());
+            return Ok((state, meta));
+        }
+    }
+}
+
+/// Gives `None` if files have proved damaged, and are missing again.
+async fn open_snapshot(process: &Arc<Process>, id: SnapshotId, snapshot: Snapshot) -> Result<Option<State>, String> {
+    let (local, pool) = (process.local.clone(), process.pool.clone());
+    let opened = off_the_loop(process, move || {
+        local.open(&snapshot, || {
+            let mut rows = snapshot.view().scan();
+            while local.was_marked && rows.next_row()?.is_some() {}
+            State::open_promptly(&pool, &snapshot)
+        })
+    });
+    // Every other worker would fail alike, so to blame this disk would be to roll back for ever.
+    opened.await.map_err(|error| match error.unsoundness() {
+        Some(reason) => {
+            let why = format!("checkpoint {} matches its checksums, but cannot be opened: {reason}", id.tick);
+            unrestorable(id.task, why)
+        }
+        None => die(error),
+    })
+}
+
+/// Counts what a download has fetched, however it ends.
+pub(super) struct Tally<'a>(pub &'a Process, pub &'a Transfer);
+
+impl Drop for Tally<'_> {
+    fn drop(&mut self) {
+        self.0.counters.downloaded_bytes.add(self.1.downloaded_bytes.swap(0, Relaxed) as usize);
+    }
+}

@@ -1,0 +1,10 @@
+//! Giving a replica its state: from a checkpoint, from this disk, from its primary, or from the tasks of a stopped job.
+
+mod exchange;
+pub(crate) mod lazy_copy;
+pub(crate) mod loading;
+pub(crate) mod local_copies;
+pub(crate) mod other_code;
+pub(crate) mod rescale;
+pub(crate) mod salvage;
+pub(crate) mod snapshot_copy;

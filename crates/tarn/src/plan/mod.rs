@@ -1,0 +1,9 @@
+//! From a job's description to its plan: which vertex each stage runs in, and what feeds what.
+
+mod branches;
+pub(crate) mod flow;
+pub(crate) mod graph;
+pub(crate) mod loading;
+mod outline;
+mod ports;
+mod renaming;

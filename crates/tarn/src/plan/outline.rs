@@ -1,0 +1,66 @@
+//! Which stages feed which, for the console. The plan knows only vertices, and a vertex's stages may branch.
+
+use crate::plan::flow::Feed;
+use crate::plan::graph::{Graph, Port};
+use std::collections::BTreeMap;
+use tarn_plan::outline::{Outline, Output};
+use tarn_protocol::VertexId;
+
+#[derive(Default)]
+pub(crate) struct StageLinks {
+    /// By number, the stages behind each port that no stage writes itself: those after a merge or a shuffle.
+    origins: BTreeMap<usize, Vec<String>>,
+    inputs: BTreeMap<String, Vec<String>>,
+    /// By vertex and stream.
+    sinks: BTreeMap<(VertexId, String), Vec<String>>,
+}
+
+impl StageLinks {
+    fn origins<T>(&self, feed: &Feed<T>) -> Vec<String> {
+        self.origins.get(&feed.port.number).cloned().unwrap_or_else(|| vec![feed.stage.clone()])
+    }
+
+    /// The records of `feed` go to `port` as they are.
+    pub fn pass<T, U>(&mut self, feed: &Feed<T>, port: Port<U>) {
+        let origins = self.origins(feed);
+        add(self.origins.entry(port.number).or_default(), origins);
+    }
+
+    pub fn feed_stage<T>(&mut self, feed: &Feed<T>, stage: &str) {
+        let origins = self.origins(feed);
+        add(self.inputs.entry(stage.to_owned()).or_default(), origins);
+    }
+
+    pub fn feed_sink<T>(&mut self, feed: &Feed<T>, stream: &str) {
+        let origins = self.origins(feed);
+        add(self.sinks.entry((feed.port.vertex, stream.to_owned())).or_default(), origins);
+    }
+}
+
+fn add(stages: &mut Vec<String>, more: Vec<String>) {
+    stages.extend(more);
+    stages.sort();
+    stages.dedup();
+}
+
+impl Graph {
+    pub(crate) fn outline_of(&self, id: VertexId) -> Outline {
+        let (vertex, StageLinks { inputs, sinks, .. }) = (&self.vertices[id.0], &self.links);
+        let inputs_of = |stage: &str| Some((stage.to_owned(), inputs.get(stage)?.clone()));
+        let streams = sinks.iter().filter(|((writer, _), _)| self.renumbered[writer.0] == id);
+        let streams = streams.map(|((_, name), stages)| Output {
+            name: self.real_name(name).to_owned(),
+            table: false,
+            stages: stages.clone(),
+        });
+        let table =
+            vertex.table.iter().map(|table| Output { name: table.name.clone(), table: true, stages: Vec::new() });
+        Outline {
+            stage_inputs: vertex.stages().filter_map(inputs_of).collect(),
+            outputs: streams.chain(table).collect(),
+            queryable: vertex.stages().filter(|stage| self.views.contains_key(*stage)).map(str::to_owned).collect(),
+            awaits_watermark: vertex.reads_watermark,
+            has_idle_timeout: vertex.watermarks.is_some_and(|watermarks| watermarks.idle_after.is_some()),
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Which ports feed which. A stage that needs to know what happens to its records upstream finds that out here.
+
+use crate::dead_letter::gaps::{AnyKeyOf, any_key_of};
+use crate::encoding::Data;
+use crate::operators::shuffle::Route;
+use crate::plan::flow::Feed;
+use crate::plan::graph::Port;
+use crate::step::lineage::Ways;
+use std::collections::{BTreeMap, BTreeSet};
+use tarn_protocol::VertexId;
+
+/// Ports go by their numbers, which rise along every link.
+#[derive(Default)]
+pub(crate) struct Ports {
+    links: Vec<Link>,
+    /// Those that a stage with state writes. Its records may come in another order, and be other records.
+    pub stateful: BTreeSet<usize>,
+    /// Those at which a stage takes a changelog.
+    pub changelogs: BTreeSet<usize>,
+    /// Those that a stage reads which goes by the watermark.
+    pub timed_inputs: BTreeSet<usize>,
+    /// Those that a stage reads, or a `reorder` writes, which goes by the read mark.
+    pub mark_readers: BTreeSet<usize>,
+    /// Those that a `process` writes. It may give nothing for the records of some sources.
+    pub processed: BTreeSet<usize>,
+    /// Those that a stage writes in which a record may wait for minutes: for a service, a timer or its turn.
+    pub waiting: BTreeSet<usize>,
+    /// Those that get the records of earlier ports as they are: after a shuffle, a union or a filter.
+    pub unchanged: BTreeSet<usize>,
+    /// Those that a stage writes which holds each record until the watermark has passed it.
+    pub after_watermark: BTreeMap<usize, VertexId>,
+    /// For each stage that takes a changelog: its vertex, the port of its records and that of its changes.
+    pub joins: Vec<(VertexId, usize, usize)>,
+    pub ways: Ways,
+    /// See [`Program::table_sources`](tarn_plan::program::Program::table_sources).
+    pub table_sources: BTreeMap<String, Vec<String>>,
+}
+
+pub(crate) struct Link {
+    pub from: usize,
+    pub to: usize,
+    /// That of `from`, as it was numbered at first.
+    pub vertex: VertexId,
+    /// If it is a `key_by`.
+    pub key_of: Option<AnyKeyOf>,
+}
+
+impl Ports {
+    /// The records of `feed`, or what comes of them, go on to `port`.
+    pub fn link<T: Data, U>(&mut self, feed: &Feed<T>, port: Port<U>) {
+        let key_of = match feed.route.clone() {
+            Route::NewKey(key_of, ..) => Some(any_key_of(key_of)),
+            _ => None,
+        };
+        self.links.push(Link { from: feed.port.number, to: port.number, vertex: feed.port.vertex, key_of });
+    }
+
+    /// A source's ports have none.
+    pub fn links_into(&self, port: usize) -> impl Iterator<Item = &Link> {
+        self.links.iter().filter(move |link| link.to == port)
+    }
+
+    /// Whether the records at `port` may differ from those that they come of.
+    pub fn may_change_records(&self, port: usize) -> bool {
+        !self.unchanged.contains(&port) && self.links_into(port).next().is_some()
+    }
+
+    /// `port`, and each from which records come to it.
+    pub fn up_to(&self, port: usize) -> BTreeSet<usize> {
+        let mut earlier = BTreeSet::from([port]);
+        for link in self.links.iter().rev() {
+            earlier.extend(earlier.contains(&link.to).then_some(link.from));
+        }
+        earlier
+    }
+
+    /// The sources from which records come to `feeds` by a way that passes no port that `is_barred`.
+    pub fn sources_of<T>(&self, feeds: &[Feed<T>], is_barred: impl Fn(&usize) -> bool) -> BTreeSet<VertexId> {
+        let mut ahead = BTreeMap::from_iter(feeds.iter().map(|feed| (feed.port.number, feed.port.vertex)));
+        let mut sources = BTreeSet::new();
+        while let Some((port, vertex)) = ahead.pop_last() {
+            if !is_barred(&port) {
+                sources.extend(self.links_into(port).next().is_none().then_some(vertex));
+                ahead.extend(self.links_into(port).map(|link| (link.from, link.vertex)));
+            }
+        }
+        sources
+    }
+
+    /// Whether what comes of the records at `port` reaches a stage that goes by the watermark.
+    pub fn leads_to_timed_input(&self, port: usize) -> bool {
+        self.leads_to(port, &self.timed_inputs)
+    }
+
+    /// The same for the read mark.
+    pub fn leads_to_mark_reader(&self, port: usize) -> bool {
+        self.leads_to(port, &self.mark_readers)
+    }
+
+    fn leads_to(&self, port: usize, others: &BTreeSet<usize>) -> bool {
+        let mut later = BTreeSet::from([port]);
+        self.links.iter().for_each(|link| later.extend(later.contains(&link.from).then_some(link.to)));
+        !later.is_disjoint(others)
+    }
+
+    /// Whether the records at `port` come from sources, and go on to be a changelog, with no stage that has state on the way.
+    pub fn carries_changelog(&self, port: usize) -> bool {
+        let (earlier, mut later) = (self.up_to(port), BTreeSet::from([port]));
+        for link in self.links.iter().filter(|link| !self.stateful.contains(&link.to)) {
+            later.extend(later.contains(&link.from).then_some(link.to));
+        }
+        earlier.is_disjoint(&self.stateful) && !later.is_disjoint(&self.changelogs)
+    }
+}

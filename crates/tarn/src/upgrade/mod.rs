@@ -1,0 +1,5 @@
+//! What a job takes on from an earlier version of itself.
+
+pub(crate) mod defaults;
+pub(crate) mod migration;
+pub(crate) mod succession;
