@@ -54,10 +54,12 @@ Only the last was built. The sort was measured as it stands, and the rest were w
 | The same, with a sort before the last `key_by` | | 0.34% |
 | The same, sent to a running job | 98.9% | 0.40% |
 | 10,000 records of the same, sent to a running job | | 0.95% |
-| 160 s, with skewed partitions and a stop after a third | | 0.30%, of which 0.25 came of the stop |
+| 160 s, with skewed partitions and a stop after a third | | 0.30%, most of it around the stop |
 
 Live, at 1,000 payments a second with times up to 5 s out of order, a run through a kill had a median wait of 49 ms and a longest of 182 ms. At 519d9e4a those were 48 and 230 ms.
-Other runs of both builds were several times slower, as the machine's load came and went. What the merge costs a catch-up in speed has not been measured.
+Other runs of both builds were several times slower, as the machine's load came and went.
+
+What the merge costs a catch-up in an optimized build has not been measured. In one without optimization, 100,000 payments took 11.7, 10.1 and 12.6 s. With features by arrival, which need no merge and no function for the time, they took 11.3, 5.0 and 5.2 s.
 
 ## Wrong guesses
 
