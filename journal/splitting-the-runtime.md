@@ -10,7 +10,7 @@ into the worker or the coordinator, or from one of those into the other. `crates
 | **Four: those three, and `tarn-runtime` for what the processes share** | Chosen. `tarn-columns`, `tarn-savepoint` and `tarn-backfill` name only the plan's crate |
 | Also a crate for the operators below `tarn`, so that no edit in the worker compiles `tarn` again | Not built. `make perf` is incremental, and operators and the typed API import each other |
 | Make every `pub(crate)` a `pub` | Turned down. The compiler would no longer find dead code there |
-| **Widen only what the compiler finds private** | Chosen. It took twelve rounds of `cargo check` |
+| **Widen only what the compiler finds private** | Chosen. It took about ten rounds of `cargo check` |
 | Move the files by hand, first or last | Turned down. Seven fixes were under way in the same files, so the move was a script, which was run again once they had merged |
 
 **What moved where.** What both processes needed left both: a task's `TaskMeta` went to the plan, and a step's `Decisions`, the note of a death, starting offsets, the counters' names and the checks of the

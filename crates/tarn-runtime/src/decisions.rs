@@ -87,10 +87,10 @@ pub struct Decisions<'a> {
     pub answers: &'a [u8],
     #[serde(borrow)]
     pub detail: InputDetail<'a>,
-    /// Its [`StepInput::timers_max`], a power of two, as the number of its bits, which takes one byte. Zero stands for no
+    /// Its [`timers_max`](tarn_plan::program::StepInput::timers_max), a power of two, as the number of its bits, which takes one byte. Zero stands for no
     /// limit, and [`NO_TIMERS`] for a limit of zero.
     pub timers_bits: u8,
-    /// See [`LoggedLimits`].
+    /// See the worker's `LoggedLimits`.
     pub limits: Option<Vec<Limits>>,
 }
 
@@ -104,7 +104,7 @@ pub enum InputDetail<'a> {
     Messages(#[serde(borrow)] Vec<LoggedRead<'a>>),
     /// The edit that it makes before anything else, and its own tick.
     Edit(EditId, Tick),
-    /// The [witness](Source::witness) of its reads.
+    /// The source's witness of its reads.
     Witness([u8; 4]),
 }
 

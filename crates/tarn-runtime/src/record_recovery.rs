@@ -68,7 +68,7 @@ impl Recovery {
     }
 }
 
-/// As [`history::vet`], but a refusal also says how to go on with the job's state, or why that cannot be done.
+/// As `history::vet`, but a refusal also says how to go on with the job's state, or why that cannot be done.
 pub async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
     // A trial copy has lost no record, and must not be told how to take the job over.
     history::vet_copy(job, record)?;

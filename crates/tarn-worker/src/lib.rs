@@ -2,7 +2,7 @@
 //!
 //! One thread runs the protocol, every primary's steps and every link, in rounds (`event_loop.rs`), so a record crosses no
 //! thread between its source and its sink. Whatever can wait or block is done beside it, and ends in a note in its
-//! [`inbox`]. To use more cores, run more workers with the same host label.
+//! inbox. To use more cores, run more workers with the same host label.
 
 mod checkpoint;
 mod driver;

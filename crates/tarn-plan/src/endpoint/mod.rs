@@ -26,7 +26,7 @@ pub struct Served {
     pub deadline: Duration,
     /// What the caller gets after that.
     pub fallback: serde_json::Map<String, serde_json::Value>,
-    /// Whether its requests are another job's: it was given another stream only for its replies, or [`ForeignStreams`] says so.
+    /// Whether its requests are another job's: it was given another stream only for its replies, or its gateway says so.
     pub is_shadow: bool,
 }
 

@@ -5,13 +5,13 @@
 //! commits the migration. What comes before that swap must be safe to repeat, and must leave the job fit for the release
 //! that saved it. So a crash at any point loses nothing, and any number of coordinators may try at once.
 //!
-//! A new format adds its steps in up to three places, with the old definitions frozen in a file such as [`format19`]:
+//! A new format adds its steps in up to three places, with the old definitions frozen in a file such as `format19`:
 //!
 //! | what has changed | where it is converted |
 //! | --- | --- |
-//! | The control record | [`convert_record`] |
-//! | Anything else in a store | [`prepare_stores`], which writes the new beside the old |
-//! | A task's rows, timers or meta | The reshaping that always follows, for which the old plan has [`MARK`] |
+//! | The control record | `convert_record` |
+//! | Anything else in a store | `prepare_stores`, which writes the new beside the old |
+//! | A task's rows, timers or meta | The reshaping that always follows, for which the old plan has `MARK` |
 //!
 //! The ledger, the notices and the backups of the record need no step. The first is emptied, and the others are rewritten.
 //! Claims and the checkpoint store's markers are read before the migration, so every release must read their earlier forms.

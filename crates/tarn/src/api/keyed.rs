@@ -239,7 +239,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         self.add_lookup(name, lookup, naming, Arc::new((ask, finish)), Arc::default())
     }
 
-    /// Like [`lookup`](Self::lookup), but `id_of` names each call that may write. Its [`CallId`] then goes by this stage's
+    /// Like [`lookup`](Self::lookup), but `id_of` names each call that may write. Its [`CallId`](crate::CallId) then goes by this stage's
     /// name, the record's key and that id, so it survives any change to the stages before, and going back to a savepoint.
     ///
     /// The key and the id must come of the input, and never of the clock or chance. The stage `NAME-ids` keeps each key's

@@ -39,7 +39,7 @@ pub(crate) const LISTS_IMPORTS_SINCE: u32 = 24;
 #[error("{0}. Nothing has been changed")]
 struct Outage(String);
 
-/// [`carry_out`] for a coordinator, which has nobody to ask, and which nobody would start again after an outage.
+/// `carry_out` for a coordinator, which has nobody to ask, and which nobody would start again after an outage.
 pub async fn carry_out_unattended(job: &Job) -> Result<Vec<String>, Refusal> {
     let mut backoff = Backoff::new("import the job's state");
     loop {
