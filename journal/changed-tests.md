@@ -174,7 +174,7 @@ These are the accounts of whoever made each change. A review's verdict is given 
 - `replays.rs`: three tests that a set written as a list passes a replay are gone, since that was known-19. `the_order_of_hash_maps_and_sets_is_no_difference` no longer pushes or adds entries in a set's order, and
   `nor_is_it_in_a_list_that_is_emptied_...` empties its list after the pushes; another order of either must now stop the replay (`so_does_another_order_of_pushes_or_insertions`).
 - `avro/tests.rs::a_hash_map_is_written_in_the_same_order_each_time` is gone with the sorting. `hash_order::so_does_a_hash_map_in_avro` demands what it was for, that a replay passes.
-- `dead_letter.rs`: a letter's fields must be in the record's order, not the alphabet's.
+- `tarn/src/dead_letter/mod.rs`: a letter's fields must be in the record's order, not the alphabet's.
 - `test_round_trips.py`: the test of a dictionary's order in state now runs with faults too (stricter).
 - `test_keys.py`: its enum `Currency` is now `Tender`. It hid the renaming in `test_classes::test_an_upgrade_that_could_not_find_a_stored_key_again_is_refused` when both ran in one process. No assertion changed.
 
@@ -229,7 +229,7 @@ These are the accounts of whoever made each change. A review's verdict is given 
 - `gaps::known_issues::..._though_its_stage_changes_the_key` must pass. It takes one step before it moves the clock, so that the record has begun to wait.
 - `a_dead_letter_that_shows_only_its_key_...` is now `a_dead_letter_that_has_its_last_key_...`, and waits four times as long before it demands that the other key is still held (stricter).
 
-Verdict on the entries "Hash order" and those of tables, sorts and the fuzzer, by reading the diff: `tables.rs`, `sorted.rs`, `fuzz/rows.rs`, `dead_letter.rs` and `test_round_trips.py` are as strict or stricter.
+Verdict on the entries "Hash order" and those of tables, sorts and the fuzzer, by reading the diff: `tables.rs`, `sorted.rs`, `fuzz/rows.rs`, `tarn/src/dead_letter/mod.rs` and `test_round_trips.py` are as strict or stricter.
 In `replays.rs` and `copies.rs`, what had to pass or be refused must now be caught or reported, as the new rule says. `the_order_of_hash_maps_and_sets_is_no_difference` is narrower, and what it lost is demanded the other way in `so_does_another_order_of_pushes_or_insertions`.
 
 ### The review of Kafka

@@ -38,7 +38,7 @@ Both differences come of what the compiler chose to inline. No whole job was tim
 The first version made a stop endless. Fifty keys had timers at a fixed rate that took one and a half times their period, and 200,000 records were sent. Each step caught its keys up to its clock, which took longer than the step before, so the next had more to do.
 That job had stopped in 5.6 s, with records passing timers. Now it had not stopped after 60 s.
 
-So once input has waited for timers in a stop and must still pass some, the task's clock stands until no more input waits (`worker/task/precedence.rs`). The records are taken at one instant, and each key catches up once. That job then stopped in 15.7 s, with stages that were not optimised.
+So once input has waited for timers in a stop and must still pass some, the task's clock stands until no more input waits (`tarn-worker/src/task/precedence.rs`). The records are taken at one instant, and each key catches up once. That job then stopped in 15.7 s, with stages that were not optimised.
 To hold the clock from the start of any wait would be simpler, but would give a stale time to jobs that are not overloaded. To hold it until the stop has ended would let a late answer pass timers that are overdue by the real clock.
 
 **What is left.** Outside a stop, such timers starve their task's input as before. Records that do not wait, which are those of an earlier stage's timers, and answers while a timer before their lookup is due, make that task's steps ever longer.

@@ -6,7 +6,7 @@
 
 **Cause.** Defaults and unhinted keys were checked only while reshaping. Hints were compared as sets of names.
 
-**Fix.** A task that restores other code's checkpoint checks its defaults, and notes the types of its keys (`worker/checkpoint/other_code.rs`). A name in a hint counts only in its place.
+**Fix.** A task that restores other code's checkpoint checks its defaults, and notes the types of its keys (`tarn-worker/src/restore/other_code.rs`). A name in a hint counts only in its place.
 
 **Wrong guesses.** At first only 2,048 rows of a task were read, and no broadcast state. And every error was dropped, so that fixed code could get past a bad value.
 That also dropped the error of a key that did not fit a new hint (admin-404, found by the test of the operator's tools at 52b77b7e). Now every key is checked, and no value but those of broadcast state, which is loaded whole anyway.

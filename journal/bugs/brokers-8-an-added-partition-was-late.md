@@ -6,7 +6,7 @@
 
 **Cause.** Partitions were looked for every five seconds, and the watermark moved on meanwhile.
 
-**Fix.** A timed source takes a batch only once that partition's leader has said, since the fetch, that there is no further partition (`worker/source/growth.rs`). If there is one, it is added first.
+**Fix.** A timed source takes a batch only once that partition's leader has said, since the fetch, that there is no further partition (`tarn-worker/src/source/growth.rs`). If there is one, it is added first.
 
 **Turned down.** Naming the next partition in each fetch, since a broker answers a fetch at once if any part of it is an error. Metadata, whose size grows with the topic.
 
@@ -23,7 +23,7 @@ A first fix was built, and undone because no test failed without it. It kept a t
 
 So a replay of an idle step would have to win a race, and no test has brought that about.
 
-**That race is now closed** where [idleness is reported](record-301-a-held-source-stayed-idle.md). A timed source, with or without `idle_after`, is not idle until it has looked for its partitions, nor from when it has found one until a step has begun it (`worker/source/found.rs`).
+**That race is now closed** where [idleness is reported](record-301-a-held-source-stayed-idle.md). A timed source, with or without `idle_after`, is not idle until it has looked for its partitions, nor from when it has found one until a step has begun it (`tarn-worker/src/source/found.rs`).
 Its unit test goes through each of those states. There is still no test of the race itself. A job that may not use its group still gives a task only the 1.5 s in which to find its partition and report that.
 
 **Test.** `test_the_watermark_waits_for_an_added_partition` and the next, in `python/tests/test_kafka_changes.py`.

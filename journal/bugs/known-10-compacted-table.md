@@ -12,7 +12,7 @@ The same held for any backlog in a compacted topic, and for a takeover as much a
 | A source whose turn has come waits for a checkpoint (`LoadGuard`) | A rollback after a finished load | The first fix. It left a failure *during* the load, the loaded source's own output, and every other backlog. It stays, because a load begins with the messages that retention removes next |
 | Advice on `min.compaction.lag.ms` and `min.cleanable.dirty.ratio` | Whatever the user remembers to set | Deleted |
 | Hold output back until a checkpoint | Rollbacks, if they may then choose afresh | Not built. It breaks the two seconds, and a takeover still could not replay |
-| **Log the messages as decisions** | Every replay | Chosen (`worker/source/logged_input.rs`) |
+| **Log the messages as decisions** | Every replay | Chosen (`tarn-worker/src/source/logged_input.rs`) |
 | The same, but a first load is exempt and starts again if it is found compacted | The same, with a quicker load | Not built, because it is not exact. `tarn state` can show a half-loaded table, and what it has shown must stand. A loaded source may have a sink of its own. And a takeover during the load would have to become a rollback, which breaks the promise that no other task restarts |
 
 ## How it works

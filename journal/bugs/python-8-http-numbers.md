@@ -8,4 +8,4 @@
 still sorted.
 
 **Test.** `test_an_http_answers_numbers_are_not_rounded`, `test_a_dead_letter_has_its_records_numbers_as_they_were`, and a unit
-test in `dead_letter.rs`.
+test in `tarn/src/dead_letter/mod.rs`.

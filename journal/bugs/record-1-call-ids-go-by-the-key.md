@@ -13,4 +13,4 @@ Savepoints have the root of each timer.
 
 **Cost.** Eight more bytes for each record in a frame on the way to a lookup or a reply. A timer or a waiting record there stores 32 bytes of lineage, where it had 8 or 24. The time was not measured.
 
-**Tests.** `a_rollback_keeps_the_id_of_a_call_whose_key_was_chosen_by_chance`, in `crates/tarn/tests/jobs/lookups.rs`, and those in `crates/tarn/src/lineage/cause.rs`.
+**Tests.** `a_rollback_keeps_the_id_of_a_call_whose_key_was_chosen_by_chance`, in `crates/tarn/tests/jobs/lookups.rs`, and those in `crates/tarn/src/step/lineage/cause.rs`.

@@ -24,4 +24,4 @@ Now frames and answers wait for late timers in a stop or a savepoint too, and an
 
 **Cost.** After a stall, records wait for the overdue timers. So does a stop or a savepoint, if records are on their way to such a task. Where every round takes over a second, input has each fifth one.
 
-**Tests** are in `crates/tarn/tests/jobs/overdue.rs`, `crates/tarn-runtime/src/worker/task/precedence.rs` and `python/tests/test_stopping_timers.py`.
+**Tests** are in `crates/tarn/tests/jobs/overdue.rs`, `crates/tarn-worker/src/task/precedence.rs` and `python/tests/test_stopping_timers.py`.

@@ -11,7 +11,7 @@ that the log relied on, which producers must hear before the replay ends. The se
 To bound the ledger by pushing back was turned down. Output would then stop whenever the object store is away.
 
 **Test.** `a_rollback_holds_little_of_a_long_ledger_at_a_time` in the simulator, whose every rollback now reads shuffled pages, and those in
-`ledger_pages.rs`. The first case, with a ledger of 1 GB, now takes 52 MiB.
+`tarn-worker/src/ledger/pages.rs`. The first case, with a ledger of 1 GB, now takes 52 MiB.
 
 **Cost.** A rollback decodes the ledger three times, and a long one needs its size on the workers' disks, or twice that if Kafka keeps it in pairs. The two
 partitions of a pair are read one after the other. A task's seal is written when its last page is read, and no longer at the start.
