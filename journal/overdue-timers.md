@@ -47,4 +47,4 @@ With 24 keys whose timers took 1.44 times their period, and an earlier stage tha
 The same records can meet the limit of 4,194,304 after an outage, as they would with a timer every 10 ms and a job that was down for 12 hours. That is by reading the code.
 A cure would have the earlier stage wait while the later one catches up with a clock that stands. It is not built, since `cx.now()` would be stale in every backlog of timers.
 
-**Tests.** `crates/tarn/tests/jobs/overdue.rs`, the model in `operators/timers/tests.rs`, `python/tests/test_overdue_timers.py` and `python/tests/test_stopping_timers.py`.
+**Tests.** `crates/tarn/tests/jobs/overdue.rs`, the model in `operators/timers/tests.rs`, `python/tests/test_overdue_timers.py` and `python/tests/test_stopping_timers.py`. The growth of steps has an expected failure in `python/tests/test_known_issues_timers.py`: one step fires a whole backlog of 40,000 timers, against 16,384 if nothing feeds the stage.
