@@ -145,6 +145,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
     /// }
     ///
     /// let job = Job::new("spending");
+    /// job.made_up_times();
     /// let (spending, _late) = job
     ///     .timed_source::<Payment>("read", "payments", Json, Watermarks::lagging(DAY))
     ///     .key_by(|payment| payment.card)
