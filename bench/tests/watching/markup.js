@@ -6,7 +6,8 @@ const MARKUP = "<img id=injected src=x>";
 function embellish(status) {
   status.workers.forEach((worker, number) => (worker.zone = `zone-${number}`));
   const recoveries = [{ kind: "takeover", cause: "worker-1 died", tasks: 1, at_unix_ms: Date.now(), timeline: [] }];
-  const [bottleneck, savepoint] = [{ vertex: 2, words: "worker-1 is busy." }, { read_ms_ago: 0, pinned: true }];
+  const vertex = status.vertices.findIndex(({ stages }) => stages.includes("count"));
+  const [bottleneck, savepoint] = [{ vertex, words: "worker-1 is busy." }, { read_ms_ago: 0, pinned: true }];
   return { ...status, recoveries, bottleneck, savepoint, tolerate: 1, protected: false, promotable: true };
 }
 
