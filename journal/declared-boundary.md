@@ -18,7 +18,7 @@ A row stood for two equal records in two partitions, and the patch for that set 
 | For an old boundary with no id and no `--until`, still skip equal records at a parallelism of 1 | It is right, but keeps code that no new savepoint needs. Every record among such rows is set aside, and the backfill must be run again |
 
 No hash and no stored layout has changed. `Twins`, the flag for a shared source and the names that all rows had are still written, and are not read.
-The hash of a record's text stays, since under `--until` it is what shows that a record which was sent late resembles a row.
+The hash of a record's text stays, since the stored rows are sorted by it.
 
 The ids are checked as the rows are read, before the job runs and calls any service. The check keeps the first 4,194,304 ids, and compares every row with those.
 If an id repeats only among later rows, the live job goes by id and time.
@@ -26,8 +26,12 @@ If an id repeats only among later rows, the live job goes by id and time.
 ## Wrong guesses
 
 - That `--until` is exact. An export that rounds times to the nearest second gives a record from 0.3 s before `--until` a row at that very time. The backfill left the row out, and the live job skipped the record.
-  Records in that last unit of time are now looked up. With an id they are counted. With none they are set aside, unless they resemble a row of the second before, which is what a truncating export leaves.
-  To set those aside too would stop every busy stream with no id whose export truncates, with no remedy. So the declaration says that the rows have times before `--until`.
+  Records in that last unit of time are now looked up. With an id they are counted. With none they are set aside.
+- That such a record may be skipped if it has the text of a row of the second before, which is what a truncating export leaves. But a card may pay twice in two seconds, and a rounding export then leaves the same rows. The second payment was lost in silence.
+  It is now set aside. That has a price: with no id and an export that truncates, the records of the last second become dead letters, or stop a job that has none. The remedies are an id, or times in full.
+  To keep the hashes of the rows at `--until`, and doubt only a record that resembles one, would spare most of those. But an export that was itself cut at `--until`, after its rounding, has no such rows.
+- That under `--until` a record which resembles a row is that row's, however late it was sent. An order's update keeps the order's id, and often its time. It was skipped, since the first message had been skipped by its timestamp and had left the row unspent.
+  A record that was sent after the backfill began is now skipped only if it equals a row.
 - That a field called `id` comes from the files. With a default such as a new UUID and no such column, every row has an id of its own, and none matches. The first row is now decoded twice.
   A constant default passes that, and `--until` lets ids repeat. So under `--until` an id shows a record to be new only if no two rows share one.
 - That any record from before `--until` which resembles no row is in doubt. One with the stand-in time 0 would then stop the job at any later date. No row can be older than the first.

@@ -69,7 +69,7 @@ def random_records(draw: random.Random, kind: str) -> list[dict[str, Any]]:
 
 
 def shown(it: dict[str, Any]) -> str:
-    return f"{it['at']} {it['card']} {it['price']} {it['note'] or None!r} {it.get('channel', 'shop')}"
+    return f"{it['at']} {it['card']} {it['price']} {it.get('note') or None!r} {it.get('channel', 'shop')}"
 
 
 def export(writer: str, stream: str, rows: list[dict[str, Any]]) -> None:
@@ -154,7 +154,7 @@ def test_each_record_with_no_id_is_counted_once_or_is_set_aside_under_until(
             messages=[{"value": it, "timestamp_ms": int(until.timestamp() + 60) * 1000} for it in backlog]
             + [{"value": it} for it in copied],
             counted=[it for it in sent if it["at"] >= str(until)],
-            set_aside=[it for it in copied if it in changed and stream == "lossy-case-sales"],
+            set_aside=[it for it in copied if it in changed],
         )
     assert_fates(parallelism, fates)
 
@@ -198,6 +198,31 @@ def test_one_row_does_not_stand_for_two_equal_records(monkeypatch: pytest.Monkey
         # These keys are in different partitions.
         launcher.tarn("send", "sales", input="".join(json.dumps({"key": key, "value": sale}) + "\n" for key in "bd"))
         assert len(launcher.values("sales-shown", 2)) == 2
+
+
+@pytest.mark.parametrize("rounding", ["round", "floor", "ceil"])
+def test_under_until_no_record_is_taken_for_a_row_that_it_only_resembles(
+    monkeypatch: pytest.MonkeyPatch, rounding: str
+) -> None:
+    """One card pays every 0.4 s, and the files have whole seconds. A payment is amended after the backfill."""
+    until = START + timedelta(seconds=4)
+    sales = [{"at": str(START + timedelta(seconds=0.1 + n * 0.4)), "card": "a", "price": float(n)} for n in range(15)]
+    streams = {"sales": sales, "payments": [it | {"id": n} for n, it in enumerate(sales)]}
+    times = getattr(pd.to_datetime([it["at"] for it in sales]), rounding)("s")
+    for stream, records in streams.items():
+        pd.DataFrame(records).assign(at=times).to_parquet(stream)
+    run_backfill(monkeypatch, streams, f"--until {until.isoformat()}")
+
+    def backlog(stream: str) -> list[dict[str, Any]]:
+        return [{"value": it, "timestamp_ms": int(until.timestamp() + 60) * 1000} for it in streams[stream]]
+
+    amended = streams["payments"][3] | {"price": 99.0}
+    left_out = [it for it, at in zip(sales, times, strict=True) if at >= until]
+    fates = {
+        "sales": Fates(backlog("sales"), counted=sales[10:], set_aside=sales[8:10]),
+        "payments": Fates([*backlog("payments"), {"value": amended}], counted=left_out, set_aside=[amended]),
+    }
+    assert_fates(2, fates)
 
 
 def test_a_record_whose_row_was_read_in_a_wrong_zone_is_set_aside(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -27,6 +27,7 @@ cards.process(count, name="again").sink("other")
 """
 # No stored count fits this hint, so the job fails to take on any.
 BROKEN = CODE.replace("count: int", "count: str")
+RENAMED = CODE.replace("Text()", "Text(), name='new'").replace("=1)", "=2)") + "job.discard('read-in', since=2)"
 # As in a deployment, its workers and coordinators have that setting.
 ROLLED_OUT = """
 import os
@@ -169,16 +170,19 @@ def test_a_job_is_asked_about_a_gap_just_if_the_savepoint_is_ahead_and_wrote_oth
         save_at(3, "refreshed", *trial, "--from=own-3", "--yes", "--allow-gap")
 
 
-def test_a_namesake_in_another_folder_has_written_other_streams_of_the_same_names(tmp_path: Path, monday: str) -> None:
+@pytest.mark.parametrize("code", [CODE, RENAMED], ids=["same source", "renamed source"])
+def test_a_namesake_in_another_folder_has_written_other_streams_of_the_same_names(
+    tmp_path: Path, monday: str, code: str
+) -> None:
     live = "--dir=first", "--checkpoints=store"
-    with launch(tmp_path, CODE, monday) as job:
+    with launch(tmp_path, code, monday) as job:
         pay(job, "a", "d", "a")
         job.tarn("savepoint", "--stop", str(tmp_path / "trial"))
     # The live job's input gets that message too, while the job has failed and cannot read it.
     with launch(tmp_path, BROKEN, *live, monday, "--yes") as job:
         assert "is now str" in settled(job)
         job.send("in", "a")
-    with launch(tmp_path, CODE, *live, "--from=trial", "--start-at=saved", "--yes") as job:
+    with launch(tmp_path, code, *live, "--from=trial", "--start-at=saved", "--yes") as job:
         assert "MISSING" in settled(job)
 
 

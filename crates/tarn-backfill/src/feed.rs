@@ -65,11 +65,7 @@ impl Feed {
         progress: &dyn Progress,
     ) -> Result<Feed> {
         let (spool, time) = (Spool::new()?, order.time_of(source));
-        let is_timed = |it: &Source| it.timing.is_some() || order.time_of(it).is_some();
-        // A table's times can be held against those of the records only if those have any.
-        let is_in_time = |it: &Source| is_timed(it) || it.kind == SourceKind::Table || !order.reads(it);
-        let has_times =
-            is_timed(source) && (source.kind != SourceKind::Table || workers.profile.sources.iter().all(is_in_time));
+        let has_times = order.replays_by_time(source, &workers.profile)?;
         let future_us = now_us + source.timing.map_or(AHEAD_MAX_US, |timing| timing.ahead_max_us);
         let may_run_ahead = source.timing.is_some_and(|timing| timing.ahead_max_us > now_us);
         let has_boundary = order.has_boundary(source);

@@ -116,11 +116,32 @@ impl Order {
         bail!("--id names stream {stream:?}, which {why}")
     }
 
+    fn has_times(&self, source: &Source) -> bool {
+        source.timing.is_some() || find(&self.times, &source.stream).is_some()
+    }
+
+    /// Whether the job's clock follows its rows. A table's times can be held against its records' only if those have any.
+    pub(crate) fn replays_by_time(&self, source: &Source, job: &Profile) -> Result<bool> {
+        if source.kind != SourceKind::Table || !self.has_times(source) {
+            return Ok(self.has_times(source));
+        }
+        let meets = |it: &&Source| source.awaited_by.contains(&it.vertex) && it.kind != SourceKind::Table;
+        let records = job.sources.iter().filter(meets).filter(|it| self.reads(it));
+        let (timed, untimed): (Vec<&Source>, Vec<&Source>) = records.partition(|it| self.has_times(it));
+        if let ([timed, ..], [untimed, ..]) = (&timed[..], &untimed[..]) {
+            let (table, timed, untimed) = (&source.stream, &timed.stream, &untimed.stream);
+            bail!(
+                "stream {untimed:?} has no times, so table {table:?} would be loaded first, and stream {timed:?} would meet \
+                 its future. Give --time {untimed}=COLUMN. If the table is to hold for all of history, leave out its --time"
+            );
+        }
+        Ok(untimed.is_empty())
+    }
+
     /// Whether the live job is to skip the records of `source` that the backfill has counted.
     pub(crate) fn has_boundary(&self, source: &Source) -> bool {
-        let has_times = source.timing.is_some() || find(&self.times, &source.stream).is_some();
         self.save.is_some()
-            && has_times
+            && self.has_times(source)
             && source.kind != SourceKind::Table
             && !self.without_overlap.contains(&source.stream)
     }

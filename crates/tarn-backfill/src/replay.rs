@@ -89,19 +89,29 @@ fn is_timed_table(feed: &Feed) -> bool {
 }
 
 impl Replay<'_> {
-    /// The lowest turn of any source that has rows left. A table that has times goes along with every turn.
+    /// The lowest turn of any source that has rows left. A table that has times goes along with its records.
     fn turn(&self) -> Option<u8> {
         let turn_of = |feed: &Feed| if is_timed_table(feed) { Watermark::ALL_LOADED } else { feed.source.turn };
         self.feeds.iter().filter(|feed| feed.next_key().is_some()).map(turn_of).min()
+    }
+
+    /// If a table went along with a history that comes before all its records, those would meet its future.
+    fn is_in_turn(&self, feed: &Feed, turn: u8) -> bool {
+        let meets_it =
+            |other: &Feed| feed.source.awaited_by.contains(&other.source.vertex) && other.source.turn <= turn;
+        match is_timed_table(feed) {
+            true => turn == Watermark::ALL_LOADED || self.feeds.iter().any(meets_it),
+            false => feed.source.turn == turn,
+        }
     }
 
     /// Gives each source's rows, and how many they are together.
     fn take_round(&mut self, turn: u8) -> Result<(Vec<SourceRows>, u64)> {
         let mut rows = Vec::from_iter(self.feeds.iter().map(|_| SourceRows::default()));
         let (mut count, mut size_bytes, mut end_us) = (0, 0, None);
+        let in_turn = Vec::from_iter((0..self.feeds.len()).filter(|index| self.is_in_turn(&self.feeds[*index], turn)));
         while count < ROUND_ROWS_MAX && size_bytes < ROUND_BYTES_MAX {
-            let in_turn =
-                self.feeds.iter().enumerate().filter(|(_, feed)| feed.source.turn == turn || is_timed_table(feed));
+            let in_turn = in_turn.iter().map(|index| (*index, &self.feeds[*index]));
             // A change holds from its own time on.
             let place = |(index, feed): (usize, &Feed)| {
                 feed.next_key()

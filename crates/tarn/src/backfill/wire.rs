@@ -44,6 +44,8 @@ pub struct Source {
     pub has_read_mark: bool,
     /// Whether its rows are only changes to a table or to broadcast state. They may be timed, unlike a [`SourceKind::Table`]'s.
     pub has_changes: bool,
+    /// The sources that a live job starts only once it has loaded this one. For a table, those whose records meet it.
+    pub awaited_by: BTreeSet<VertexId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -86,6 +86,7 @@ fn profile(graph: &Graph) -> Profile {
         Some(Source {
             vertex: id,
             has_changes: graph.succession.changelogs.values().any(|sources| sources.contains(&stage)),
+            awaited_by: graph.load_order.sources_after(id),
             time_reader: graph.backfill.time_readers.get(&stage).cloned(),
             stage,
             stream,

@@ -31,6 +31,11 @@ const COPYING_US: u64 = 24 * 3600 * 1_000_000;
 /// Some are to be expected at a ragged end.
 const UNMATCHED_WARNED_AT: u64 = 100;
 const NO_ID: &str = "it has no id, and its time is among the files'";
+const REMEDY: &str = "Run the backfill again, and give --until a time before which the files have every record";
+const JUST_BEFORE_UNTIL: &str = "it has no id of its own, and is from so shortly before --until that its row may have been \
+    rounded up to that time and left out. Run the backfill again, with --id or with files that have the times unrounded";
+const SENT_LATE: &str = "it is from before --until, but equals no row, and was sent after the backfill began. Run the \
+    backfill again. If the record is a copy, send it with the timestamp of its first message";
 
 pub(crate) struct Boundary {
     memo: Memo,
@@ -102,8 +107,7 @@ impl Boundary {
     ) -> Result<bool> {
         self.judge(&|| Shown::of(format, record, event_us), event_us, fetched).map_err(|why| {
             Fault::of_record(format!(
-                "Tarn cannot tell whether the backfill has counted offset {} of partition {}, since {why}. Run the \
-                 backfill again, and give --until a time before which the files have every record",
+                "Tarn cannot tell whether the backfill has counted offset {} of partition {}, since {why}",
                 fetched.offset, fetched.partition
             ))
         })
@@ -131,7 +135,7 @@ impl Boundary {
             (None, Some(name)) => match shown.time_in(name, &self.conventions) {
                 Ok(time_us) => time_us,
                 Err(_) if !has_passed && may_be_copy && shown.lacks(name) => {
-                    return Err(format!("it lacks the field `{name}`, which had the rows' times"));
+                    return Err(format!("it lacks the field `{name}`, which had the rows' times. {REMEDY}"));
                 }
                 Err(_) => return Ok(false),
             },
@@ -153,6 +157,13 @@ impl Boundary {
         let hashed = LazyCell::new(|| matching.map(|it| shown.hashed_as(it)));
         let lacks_id =
             || matching.is_some_and(|it| it.id_field.is_none() || hashed.as_ref().is_some_and(|it| it.likeness == 0));
+        // Only `--until` lets rows share an id, and that may then be a mere default.
+        let has_own_id = || !(is_vouched_for && matching.is_some_and(|it| !it.ignores_time) || lacks_id());
+        let doubt = || match (is_vouched_for, is_backlog) {
+            (false, _) => format!("{NO_ID}. {REMEDY}"),
+            (true, false) => SENT_LATE.into(),
+            (true, true) => JUST_BEFORE_UNTIL.into(),
+        };
         if is_near(edge.known_from_us.max(first_us), edge.last_us) {
             let found = match matching.zip(hashed.as_ref()) {
                 Some((matching, hashed)) => find(&self.rows, hashed, time_us, matching),
@@ -161,34 +172,34 @@ impl Boundary {
             match found {
                 // Its row stands for all its retries too.
                 Found::Equal(_) if is_request => return Ok(true),
-                Found::Equal(_) | Found::Alike if !is_vouched_for && lacks_id() => return Err(NO_ID.into()),
+                // The row may be another record's, and `--until` does not show that the backfill had this one's too.
+                Found::Equal(_) | Found::Alike if (may_be_left_out || !is_vouched_for) && !has_own_id() => {
+                    return Err(doubt());
+                }
                 Found::Equal(place) => {
                     self.rows.spend(place);
                     return Ok(true);
                 }
-                Found::Alike if is_vouched_for => return Ok(true),
+                Found::Alike if is_vouched_for && is_backlog => return Ok(true),
+                // It may be an update, or another record, that no file could have had.
+                Found::Alike if is_vouched_for => return Err(doubt()),
                 Found::Alike => {
                     let id = matching.and_then(|it| it.id_field.as_deref()).unwrap_or("id");
-                    return Err(format!("a row has the same `{id}`, but other values, as if one had been rounded"));
+                    return Err(format!(
+                        "a row has the same `{id}`, but other values, as if one had been rounded. {REMEDY}"
+                    ));
                 }
                 Found::Spent | Found::Nothing => {}
             }
         }
         if (first_us..edge.known_from_us).contains(&time_us) {
             let from = StartingOffsets::Timestamp(edge.known_from_us.div_ceil(1000));
-            return Err(format!("the savepoint knows only the rows from {from} on"));
+            return Err(format!("the savepoint knows only the rows from {from} on. {REMEDY}"));
         }
         // Without an id, a row whose text was changed on its way to the file looks like another record's.
         let may_have_row = is_near(first_us, edge.end_us) || is_vouched_for && time_us >= first_us;
-        // Only `--until` lets rows share an id, and that may then be a mere default.
-        let has_shared_id = is_vouched_for && matching.is_some_and(|it| !it.ignores_time);
-        if may_have_row && (has_shared_id || lacks_id()) || matching.is_none() && is_vouched_for && !has_passed {
-            return Err(match (is_vouched_for, is_backlog) {
-                (false, _) => NO_ID,
-                (true, false) => "it is from before --until, but resembles no row, and was sent after the backfill",
-                (true, true) => "it is from just before --until, but resembles no row, and the rows' times are rounded",
-            }
-            .into());
+        if may_have_row && !has_own_id() || matching.is_none() && is_vouched_for && !has_passed {
+            return Err(doubt());
         }
         self.count(time_us, fetched, is_first);
         Ok(false)

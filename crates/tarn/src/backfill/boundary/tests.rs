@@ -84,7 +84,7 @@ fn restored(memo: &[u8]) -> Boundary {
 fn a_record_whose_row_was_rounded_is_set_aside() {
     assert_eq!(fate(&mut boundary(), payment(100, 2), BEFORE_MS), SetAside);
     let mut task = boundary_of(&[payment(100, 1)], until(101), Matching::default());
-    assert_eq!([BEFORE_MS, AFTER_MS].map(|sent_ms| fate(&mut task, payment(100, 2), sent_ms)), [Skipped, Skipped]);
+    assert_eq!([BEFORE_MS, AFTER_MS].map(|sent_ms| fate(&mut task, payment(100, 2), sent_ms)), [Skipped, SetAside]);
 }
 
 #[test]
@@ -192,7 +192,28 @@ fn a_record_whose_row_was_rounded_up_to_until_is_not_lost() {
     assert_eq!(fates, [Skipped, Counted]);
     let mut task = boundary_of(&[sale(100, "a", 1)], until(110), matching());
     let fates = [(96, "A"), (104, "a"), (106, "b")].map(|(at, card)| fate(&mut task, sale(at, card, 1), BEFORE_MS));
-    assert_eq!(fates, [Skipped, Skipped, SetAside]);
+    assert_eq!(fates, [Skipped, SetAside, SetAside]);
+}
+
+/// Its row may be the one of the second before, if the export truncates, or one at `--until`, if the export rounds.
+#[test]
+fn just_before_until_only_an_id_of_its_own_shows_a_record_to_have_its_row() {
+    let matching = || Matching { unit_us: 10, ..Matching::default() };
+    for (row, record) in [(sale(100, "a", 1), sale(106, "a", 1)), (payment(100, 1), json!({"id": 100, "at": 106}))] {
+        let mut task = boundary_of(std::slice::from_ref(&row), until(110), matching());
+        assert_eq!([BEFORE_MS, AFTER_MS].map(|sent_ms| fate(&mut task, record.clone(), sent_ms)), [SetAside, SetAside]);
+        assert_eq!(fate(&mut task, row, BEFORE_MS), Skipped);
+    }
+}
+
+#[test]
+fn under_until_a_late_record_that_only_resembles_a_row_is_set_aside() {
+    for (row, other) in [(payment(10, 1), payment(10, 2)), (sale(10, "a", 1), sale(10, "a", 2))] {
+        let matching = Matching { ignores_time: row.get("id").is_some(), ..Matching::default() };
+        let mut task = boundary_of(std::slice::from_ref(&row), until(101), matching);
+        let fates = [(&row, BEFORE_MS), (&other, AFTER_MS), (&row, AFTER_MS)];
+        assert_eq!(fates.map(|(it, sent_ms)| fate(&mut task, it.clone(), sent_ms)), [Skipped, SetAside, Skipped]);
+    }
 }
 
 #[test]
