@@ -5,13 +5,12 @@
 | the case | what such a record meets |
 | --- | --- |
 | The history does not meet the table | The right row. The table used to go along with every history, and 495 of 500 records met its future. It now waits for the first stream that meets it |
-| The same, behind a sort | An older row, or none. A change waits behind a sort by the job's clock, which the history has moved on |
-| The history meets the table too | The table as it was at the history's end |
+| The same, behind a sort | The right row. A change waits behind a sort by its own time, since the history has taken the clock past that |
+| The history meets the table too | The table as it was at the history's end, unless a sort comes before the join |
 
-The second case needs a change to bear its own time beside the clock's. A moment has room for that, but a task takes that field as leave to apply the changes that wait, so it cannot simply be filled in.
 The third needs the table's versions, or a refusal of files that overlap.
 
 A neighbour is mended. Any stream with no times, even one that met no table, had every table loaded first, and `--time` for the table was ignored in silence.
 Only the streams that meet the table now decide that. If some of them have times and others have none, the backfill is refused.
 
-`test_a_record_from_before_a_historys_end_meets_its_table_as_it_was`, in `python/tests/test_backlogs.py`, is expected to fail. The two tests before it have the mended cases.
+`test_a_record_from_before_the_end_of_a_history_that_meets_its_table_meets_no_later_row`, in `python/tests/test_backlogs.py`, is expected to fail. The two tests before it have the mended cases.

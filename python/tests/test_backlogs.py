@@ -82,40 +82,35 @@ limits = job.source("limits", tarn.Changelog(int, int))
 def joined(stream, name="other"):
     return stream.key_by("card").join_table(limits, lambda _, limit: dict(limit=limit), name=name)
 payments = job.source("payments", dict, time="at_us")
-joined({payments}, "join").sink("out")
+joined(payments, "join").sink("out")
+joined(payments.key_by("card").sort_by_time(name="sort")[0], "sorted").sink("out")
 ({notes}).sink("noted")
 """
 NOTES, HISTORY = 'job.source("notes", dict)', 'job.source("notes", dict, time="at_us").load_first()'
 
 
-def limit_met(folder: Path, notes: str, flags: str = "", payments: str = "payments") -> object:
-    """The limit is 1 at the payment's time, and 2 at the note's. Gives the limit that the payment met, or a refusal."""
+def limit_met(folder: Path, notes: str, flags: str = "") -> object:
+    """The limit is 1 at the payment's time, and 2 at the note's. Gives what the payment met, plain and sorted."""
     at_us = 1_700_000_000 * SECOND_US
     pd.DataFrame({"key": 7, "value": [1, 2], "at_us": [at_us - 1, at_us + 1]}).to_parquet(folder / "limits")
     for stream, time_us in ("payments", at_us), ("notes", at_us + 2):
         pd.DataFrame({"card": [7], "at_us": time_us}).to_parquet(folder / stream)
     flags += "".join(f" --input {it}={folder / it}" for it in ("limits", "payments", "notes"))
     flags += f" --time limits=at_us --output out={folder}/out --parallelism 1"
-    refusal = backfill(flags, script(folder, JOINS.format(payments=payments, notes=notes)))
-    return refusal or duckdb.execute(f"SELECT \"limit\" FROM '{folder}/out/*.parquet'").fetchall()
+    refusal = backfill(flags, script(folder, JOINS.format(notes=notes)))
+    return refusal or duckdb.execute(f"SELECT \"limit\" FROM '{folder}/out/*.parquet' ORDER BY 1").fetchall()
 
 
 @pytest.mark.parametrize("notes", [NOTES, f"{NOTES}.load_first()", HISTORY])
 def test_a_stream_that_does_not_meet_a_table_shows_no_record_its_future(tmp_path: Path, notes: str) -> None:
-    assert limit_met(tmp_path, notes) == [(1,)]
+    assert limit_met(tmp_path, notes) == [(1,), (1,)]
 
 
 def test_all_the_streams_that_meet_a_table_need_times_if_one_has_them(tmp_path: Path) -> None:
     assert "Give --time notes=COLUMN" in str(limit_met(tmp_path, f"joined({NOTES})"))
-    assert limit_met(tmp_path, f"joined({NOTES})", "--time notes=at_us") == [(1,)]
+    assert limit_met(tmp_path, f"joined({NOTES})", "--time notes=at_us") == [(1,), (1,)]
 
 
 @known_issue("backfill-overlap")
-@pytest.mark.parametrize(
-    ("notes", "payments", "symptom"),
-    [(f"joined({HISTORY})", "payments", 2), (HISTORY, "payments.key_by('card').sort_by_time()[0]", None)],
-)
-def test_a_record_from_before_a_historys_end_meets_its_table_as_it_was(
-    tmp_path: Path, notes: str, payments: str, symptom: int | None
-) -> None:
-    expect(limit_met(tmp_path, notes, payments=payments), [(1,)], symptom=[(symptom,)])
+def test_a_record_from_before_the_end_of_a_history_that_meets_its_table_meets_no_later_row(tmp_path: Path) -> None:
+    expect(limit_met(tmp_path, f"joined({HISTORY})"), [(1,), (1,)], symptom=[(1,), (2,)])

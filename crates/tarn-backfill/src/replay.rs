@@ -147,6 +147,7 @@ impl Replay<'_> {
         if (self.moment_us, self.moment_has_changes) != (time_us, has_changes) {
             (self.moment_us, self.moment_has_changes) = (time_us, has_changes);
             self.moment.clock_us = self.moment.clock_us.max(time_us.min(self.now_us));
+            self.moment.passed_us = if time_us < self.moment.clock_us { time_us } else { 0 };
             self.moment.serial += 1;
         }
         self.marks_us.pop_front();

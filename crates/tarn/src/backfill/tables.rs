@@ -54,7 +54,7 @@ impl Changes {
     /// Takes a frame, if it must wait. None does before the first record that has a time.
     pub fn keeps(&mut self, moment: Moment, from: VertexId, frame: &[u8]) -> bool {
         let keeps = moment.serial > 0 && self.senders.contains(&from);
-        let time_us = if moment.event_us > 0 { moment.event_us } else { moment.clock_us };
+        let time_us = [moment.event_us, moment.passed_us].into_iter().find(|it| *it > 0).unwrap_or(moment.clock_us);
         self.waiting.extend(keeps.then(|| (time_us, from, frame.to_vec())));
         keeps
     }

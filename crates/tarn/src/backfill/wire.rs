@@ -248,6 +248,8 @@ pub struct Moment {
     pub serial: u64,
     /// For what a move of the watermark has released at a round's last moment: its event time, if a later task needs that.
     pub event_us: u64,
+    /// The time of its rows, if an earlier turn has taken the clock past that, or else 0.
+    pub passed_us: u64,
 }
 
 /// One task's share of a round.
@@ -273,7 +275,9 @@ pub struct Made {
 
 pub fn put_entry(moment: Moment, bytes: &[u8], entries: &mut Vec<u8>) {
     entries.extend_from_slice(
-        [moment.clock_us, moment.serial, moment.event_us, bytes.len() as u64].map(u64::to_le_bytes).as_flattened(),
+        [moment.clock_us, moment.serial, moment.event_us, moment.passed_us, bytes.len() as u64]
+            .map(u64::to_le_bytes)
+            .as_flattened(),
     );
     entries.extend_from_slice(bytes);
 }
@@ -281,7 +285,8 @@ pub fn put_entry(moment: Moment, bytes: &[u8], entries: &mut Vec<u8>) {
 pub fn entries(mut rest: &[u8]) -> impl Iterator<Item = (Moment, &[u8])> {
     std::iter::from_fn(move || {
         let mut word = || Some(u64::from_le_bytes(rest.split_off(..size_of::<u64>())?.try_into().ok()?));
-        let (moment, length) = (Moment { clock_us: word()?, serial: word()?, event_us: word()? }, word()?);
+        let (moment, length) =
+            (Moment { clock_us: word()?, serial: word()?, event_us: word()?, passed_us: word()? }, word()?);
         Some((moment, rest.split_off(..length as usize)?))
     })
 }
