@@ -167,3 +167,29 @@ def test_names_are_compared_as_keys_are() -> None:
         run.send("in", {"number": "1"})
         with pytest.raises(JobFailed, match="a second record"):
             run.step_until("out", 5)
+
+
+class Purchase(tarn.Record):
+    id: str
+    order: int
+
+
+def till(name: str) -> tarn.Job:
+    job = tarn.Job("till")
+    purchases = job.serve("pay", Purchase, remember=60).key_by(lambda _: "card")
+    paid = purchases.lookup(charge, ask=lambda it: Order(it.order), finish=lambda it, key: (it.id, key), id=name)
+    paid.sink("charged")
+    paid.map(lambda it: {"id": it[0]}).reply("pay")
+    return job
+
+
+@pytest.mark.parametrize(("name", "pause_s", "second"), [("order", 0, Purchase("b", 1)), ("id", 120, Purchase("a", 2))])
+def test_no_caller_stops_a_job_by_repeating_a_name(name: str, pause_s: int, second: Purchase) -> None:
+    with running(till(name)) as run:
+        run.request("pay", Purchase("a", 1))
+        run.advance(pause_s)
+        run.send("pay-requests", second, Purchase("c", 3))
+        run.step_until("charged", 2)
+        assert [id for id, _ in run.take("charged")] == ["a", "c"]
+        [letter] = run.take("till-failed")
+        assert "a second record" in str(letter)

@@ -89,8 +89,11 @@ impl<T: Data, K: Data> Stream<T, K> {
         writes: impl Fn(&T) -> bool + Send + Sync + 'static,
     ) -> (Self, Naming<T>) {
         let (stage, id_of) = (format!("{lookup}-ids"), Arc::new(id_of));
-        let interpreter = self.graph.borrow().interpreter.clone();
-        self.graph.borrow_mut().succession.note_words(&stage, CALL_NAMES, "hashes");
+        let mut graph = self.graph.borrow_mut();
+        let vertex = self.flow.place(&mut graph).port.vertex;
+        let (interpreter, gets_requests) = (graph.interpreter.clone(), graph.gets_requests(vertex));
+        graph.succession.note_words(&stage, CALL_NAMES, "hashes");
+        drop(graph);
         let naming = Naming::Named(Arc::new({
             let id_of = id_of.clone();
             move |record| encoded(&id_of(record)).map(|name| xxh3_128(&name))
@@ -103,7 +106,9 @@ impl<T: Data, K: Data> Stream<T, K> {
                 let halves = ((hash >> 64) as u64, hash as u64);
                 if names.get(&halves).is_some() {
                     let spelled = interpreter.as_ref().and_then(|it| Some(it.show_key(&name)?.to_string()));
-                    return Err(second_record(&spelled.unwrap_or_else(|| crate::dead_letter::shown(&id).text)));
+                    let fault = second_record(&spelled.unwrap_or_else(|| crate::dead_letter::shown(&id).text));
+                    // A caller chooses what it sends, and so could otherwise stop the job at will.
+                    return Err(if gets_requests { fault.blame_record() } else { fault });
                 }
                 names.insert(&halves, &());
             }
@@ -118,7 +123,7 @@ fn encoded<I: Data>(id: &I) -> Result<Vec<u8>> {
     encode(id, &mut name).map(|()| name)
 }
 
-/// It is no dead letter, since a name that is too coarse would set aside every later charge.
+/// It blames the job, since a name that is too coarse would otherwise set aside every later charge.
 fn second_record(id: &str) -> Fault {
     Fault::new(format!(
         "a second record with one key has the id {id} within a day. The service would take its call for a repeat of the \
