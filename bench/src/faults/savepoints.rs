@@ -71,7 +71,7 @@ fn consent_to_gap(run: &mut Run, flags: Vec<String>, parallelism: u32) -> Result
     let refusal = run.engine.await_status("a refusal", Status::is_running).err();
     let refusal = format!("{:#}", refusal.context("the job took a shadow's state without naming the gap")?);
     let id = refusal
-        .rsplit_once("To consent to both, start the job with --go-back ")
+        .rsplit_once("consent to all this once, with --go-back ")
         .and_then(|(_, rest)| rest.split_whitespace().next());
     Ok(id.with_context(|| format!("no consent was asked for: {refusal}"))?.to_owned())
 }
