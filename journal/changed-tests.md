@@ -592,6 +592,8 @@ Each part begins with its author's account of the changes. Its verdict is that o
 | `test_lookups.py`: `test_a_number_that_was_cut_off_is_asked_for_again` (expected failure) | It pins the contract | It is a contract now |
 | `examples/python/test_rides.py` | A line number in an error | The example grew |
 
+**Verdict.** @CALLS@
+
 ### Endpoints
 
 | test | what changed, and why | the author's view |
@@ -603,10 +605,15 @@ Each part begins with its author's account of the changes. Its verdict is that o
 | `a_job_whose_time_is_left_ahead_by_a_clock_that_was_wrong_says_so` | Became `a_job_fails_once_the_clocks_that_moved_its_time_have_gone_back_and_a_restart_mends_it` and `clocks_that_only_fall_behind_give_a_warning` | The first demands a failure where a warning would do, under a new leader. The second still demands the warning |
 | The expected failures of second answers, clients-101 and known-115 (two) | Each passes, and asserts what the contract says | They have the same steps. That of clients-101 now also checks the cases after the one at which it used to panic |
 
+**Verdict.** @ENDPOINTS@
+
 ### Backlogs
 
 - `a_record_that_comes_after_its_key_was_removed_as_idle_gets_no_value_that_lacks_history` left `known_issues`. It is now seeded, over many keys with faults and rescales, and demands the exact count or, for a late record only, `None`.
 - admin-201's expected failure `a_late_record_counts_only_the_earlier_part_of_such_a_bucket` is replaced by the contract's test, which bounds the error both ways.
+
+**Verdict.** 693cd0a0 had eased the new `a_backlog_gets_the_features_that_it_would_have_had_live` to 0.5% of wrong answers for odd seeds. That was not as strict, and was not needed: it again allows none, with the same seeds and workload.
+Of 24 more odd seeds, one (41) had 2 wrong answers in 1,500, which is among the known issues. The second reader gave no verdict on the two changes above.
 
 ### Time
 
@@ -620,6 +627,9 @@ Each part begins with its author's account of the changes. Its verdict is that o
 | `deposed::known_issues::a_quiet_partition_is_still_fetched_...` | Now passes, with other assertions | It asked for any answer within 5 s, and "nothing more" would have been a wrong one. Now a message must be delivered, and the partition must not be called quiet |
 | `test_stopping_timers.py`, `test_idleness.py` | The first gains the shape `timer-first` and a stop of a task that cannot keep up. The second gains record-402 | Stricter. All three fail on 519d9e4a |
 
+**Verdict.** `time_units.rs`, the heir in `deposed.rs` and `jobs/overdue.rs` are stricter. The last had no record from an earlier stage's timer, so `python/tests/test_overdue_timers.py` adds that, and fails on 519d9e4a.
+`time_zones` and `examples/fraud` are as strict. The changes to the tutorial's tests were not read.
+
 ### Backfills and starts
 
 - `test_each_record_is_counted_once_or_is_set_aside_if_its_row_was_rounded`: its messages have no keys again. It runs at a parallelism of 1 and 3, with twins and a writer that changes case. Its streams with no id now need a declaration, so they have moved to `test_each_record_with_no_id_is_counted_once_or_is_set_aside_under_until`, also keyless. Both demand the exact fate of every record.
@@ -629,6 +639,12 @@ Each part begins with its author's account of the changes. Its verdict is that o
 - `test_other_code_at_the_same_version_...` is no longer an expected failure, and also runs after a stop, and with keys of the same type.
 - `test_forgetting.py`'s backfill has `--no-overlap`, since its rows have no id. It reads only the savepoint's tables.
 - `a_kill_leaves_no_result_no_process_and_no_temporary_file`: its hanging payment shared the id 0 with another row, which is now refused. It has the id 5000.
+
+**Verdict.** The test of each record's fate, the heir of the twins' unit test, the test of gaps, the hanging payment's id and `test_forgetting.py` are as strict or stricter. The refusal in `test_one_row_does_not_stand_for_two_equal_records` loses nothing.
+`a_new_field_…` no longer covers a lost field that is not the id, which no longer decides a skip. The four deleted expected failures asked for guesses.
+
+Three tests had pinned a loss, and the second reader changed them: `a_record_whose_row_was_rounded_is_set_aside`, `a_record_whose_row_was_rounded_up_to_until_is_not_lost` and `test_each_record_with_no_id_is_counted_once_or_is_set_aside_under_until`.
+They now expect a record that only resembles a row to be set aside, where it was skipped, and still demand each record's exact fate. **Nobody else has read these three changes.**
 
 ### Values
 
@@ -640,6 +656,9 @@ Each part begins with its author's account of the changes. Its verdict is that o
 - `types_with_decoders_of_their_own_...`: its `BinaryHeap`, which has no equality, is in a newtype that has.
 - Other tests only derive `PartialEq`, or say `one_type` or `ids`.
 
+**Verdict.** `test_folds.py` is stricter. But against its author's account, it had dropped the cases that start with `None` and keep their value by giving `None`. They are back, and are asserted to stop.
+The test of fixes-903 and `types_with_decoders_…` are as strict, and Python's tests of Protobuf are stricter. `it_is_no_difference_…` keeps its assertions, but its handwritten equality excuses the change of variant that rust-6 now stops.
+
 ### The console
 
 - `migration/tests.rs`: its helper strips both fields that format 19's progress lacked, not one. The assertions are the same.
@@ -647,6 +666,21 @@ Each part begins with its author's account of the changes. Its verdict is that o
 - `python/tests/test_lag.py` reads `lag_ms` as optional. It waits for the same values.
 - `status/hot_keys.rs`: the unit test of the even split of a queue went with that code. Its successor requires the exact share at three widths.
 - `queryable.rs`: the unit test of parsing moved to `spelling/tests.rs`, with all readings. Bytes that are text are now understood as `"ab"`, not `[97,98]`.
+
+**Verdict.** @CONSOLE@
+
+### The tests that were made strict again
+
+A second reader went through [those changes](#made-strict-again) by reading, and ran none. The changes to `local-recovery` and `power-all-in-place` came later, and have had no second reading.
+
+| test | verdict |
+| --- | --- |
+| `a_call_that_has_waited_for_its_turn_…` | Stricter than at 519d9e4a. The 6 s is the lookup's own timeout, and the upper bound of two timeouts is new |
+| `input_that_kafka_has_compacted_…`, `so_does_a_step_whose_last_message_…` | Stricter. Each demands one refusal, and the caller says what advice to expect |
+| `assert_only_stamps_are_left` | Stricter. It counts exactly, before and after the rescales |
+| `troubles.rs` | Stricter than at 519d9e4a, with 24 leaders in place of 20. It is still weaker than before eda73003, which demanded no rollback under 40 |
+| known-133's five expected failures in `waits.rs` | They have the steps and demands of 72ae7e51. Those with loops stop at their first failing case, so they do not show that the later ones fail |
+| Those in `false_alarms.rs` and `health/tests.rs` | They only add demands. Their figures were not matched against the old drills. The last fails as expected while any one of its ten timetables evicts, so it would not notice a change in the others |
 
 ### Adapted reproducers
 
@@ -661,4 +695,4 @@ The reproducers are kept outside the repository. These need a declaration now, a
 | The Rust jobs of the groups stores and storm, and the mixed job of the group rust | Their services say `only_reads` |
 | The job of the group stress | It names its write, with `lookup_with_id` |
 
-The copies of the last three rows had been neither compiled nor run when this was written.
+The copies of known-111, boundary and boundary-twins have passed, without their controls. Those of the last three rows had been neither compiled nor run when this was written.
