@@ -592,7 +592,7 @@ Each part begins with its author's account of the changes. Its verdict is that o
 | `test_lookups.py`: `test_a_number_that_was_cut_off_is_asked_for_again` (expected failure) | It pins the contract | It is a contract now |
 | `examples/python/test_rides.py` | A line number in an error | The example grew |
 
-**Verdict.** @CALLS@
+**Verdict.** None yet. The second reader tested this part on real processes, but gave no verdict on these changes.
 
 ### Endpoints
 
@@ -605,7 +605,7 @@ Each part begins with its author's account of the changes. Its verdict is that o
 | `a_job_whose_time_is_left_ahead_by_a_clock_that_was_wrong_says_so` | Became `a_job_fails_once_the_clocks_that_moved_its_time_have_gone_back_and_a_restart_mends_it` and `clocks_that_only_fall_behind_give_a_warning` | The first demands a failure where a warning would do, under a new leader. The second still demands the warning |
 | The expected failures of second answers, clients-101 and known-115 (two) | Each passes, and asserts what the contract says | They have the same steps. That of clients-101 now also checks the cases after the one at which it used to panic |
 
-**Verdict.** @ENDPOINTS@
+**Verdict.** None yet. The second reader tested this part on real processes, but gave no verdict on these changes.
 
 ### Backlogs
 
@@ -667,7 +667,7 @@ The test of fixes-903 and `types_with_decoders_…` are as strict, and Python's 
 - `status/hot_keys.rs`: the unit test of the even split of a queue went with that code. Its successor requires the exact share at three widths.
 - `queryable.rs`: the unit test of parsing moved to `spelling/tests.rs`, with all readings. Bytes that are text are now understood as `"ab"`, not `[97,98]`.
 
-**Verdict.** @CONSOLE@
+**Verdict.** None yet. The second reader tested this part on real processes, but gave no verdict on these changes.
 
 ### The tests that were made strict again
 

@@ -30,6 +30,13 @@ A call that left too early shows as history that was rewritten, and one that nev
 
 Calls are not audited in runs whose ledger or output store loses what it had confirmed. A sink's count shows such a loss, and a call leaves nothing that could.
 
+## What the wait costs
+
+In a quiet Python job, 40 writes left this long after their steps, at the median and at most: 17 and 133 ms on the embedded log, 42 and 97 with the default Kafka sink, 51 and 76 with that sink under local finality, and 88 and 229 with the transactional sink.
+Each is one run of an unoptimised build on a crowded machine. The wait for a cut had a median of 125 ms, on another day.
+
+Under load and six rounds of kills, each of those four runs charged 5,760 to 7,620 payments. The output equalled the service's log, with one key for each payment.
+
 ## What had to change beside it
 
 - **A sink's stored tick could fall.** A new sink stored its own worker's frontier, which may be older than the one that its predecessor stored. That did no harm to output, and would have taken back a settled step.
