@@ -682,6 +682,13 @@ A second reader went through [those changes](#made-strict-again) by reading, and
 | known-133's five expected failures in `waits.rs` | They have the steps and demands of 72ae7e51. Those with loops stop at their first failing case, so they do not show that the later ones fail |
 | Those in `false_alarms.rs` and `health/tests.rs` | They only add demands. Their figures were not matched against the old drills. The last fails as expected while any one of its ten timetables evicts, so it would not notice a change in the others |
 
+### After the second readings
+
+Neither of these has had a second reading.
+
+- The fault case `savepoints` reads the id that consents from the refusal's new words.
+- The console's test of markup finds the vertex with the hot key by its stage, and no longer by its number.
+
 ### Adapted reproducers
 
 The reproducers are kept outside the repository. These need a declaration now, and so have adapted copies. Their bugs' pages say so too.
