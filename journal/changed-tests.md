@@ -592,7 +592,7 @@ Each part begins with its author's account of the changes. Its verdict is that o
 | `test_lookups.py`: `test_a_number_that_was_cut_off_is_asked_for_again` (expected failure) | It pins the contract | It is a contract now |
 | `examples/python/test_rides.py` | A line number in an error | The example grew |
 
-**Verdict.** None yet. The second reader tested this part on real processes, but gave no verdict on these changes.
+**Verdict,** by reading. The tests of outages and conflicts are stricter, and those of rollbacks and timers keep their assertions. The two expected failures of record-204 and record-205 now pass only with a named write, and the first no longer changes its padding. So they ask less of an unnamed write, which is refused instead. The test of clients-308 now demands the opposite of what it did, as its contract says.
 
 ### Endpoints
 
@@ -605,7 +605,7 @@ Each part begins with its author's account of the changes. Its verdict is that o
 | `a_job_whose_time_is_left_ahead_by_a_clock_that_was_wrong_says_so` | Became `a_job_fails_once_the_clocks_that_moved_its_time_have_gone_back_and_a_restart_mends_it` and `clocks_that_only_fall_behind_give_a_warning` | The first demands a failure where a warning would do, under a new leader. The second still demands the warning |
 | The expected failures of second answers, clients-101 and known-115 (two) | Each passes, and asserts what the contract says | They have the same steps. That of clients-101 now also checks the cases after the one at which it used to panic |
 
-**Verdict.** None yet. The second reader tested this part on real processes, but gave no verdict on these changes.
+**Verdict,** by reading. The heirs for order, recurring timers and clocks are stricter, and the renamed expected failure has its old body. The test of second answers now demands the opposite of what it did, as its contract says. The Python tests of ids, clients-101 and known-115 were not read again.
 
 ### Backlogs
 
@@ -613,7 +613,7 @@ Each part begins with its author's account of the changes. Its verdict is that o
 - admin-201's expected failure `a_late_record_counts_only_the_earlier_part_of_such_a_bucket` is replaced by the contract's test, which bounds the error both ways.
 
 **Verdict.** 693cd0a0 had eased the new `a_backlog_gets_the_features_that_it_would_have_had_live` to 0.5% of wrong answers for odd seeds. That was not as strict, and was not needed: it again allows none, with the same seeds and workload.
-Of 24 more odd seeds, one (41) had 2 wrong answers in 1,500, which is among the known issues. The second reader gave no verdict on the two changes above.
+Of 24 more odd seeds, one (41) had 2 wrong answers in 1,500, which is among the known issues. By reading, the first of the two changes above is stricter. The second allows an error that the expected failure forbade, up to the bound of its contract.
 
 ### Time
 
@@ -628,7 +628,7 @@ Of 24 more odd seeds, one (41) had 2 wrong answers in 1,500, which is among the 
 | `test_stopping_timers.py`, `test_idleness.py` | The first gains the shape `timer-first` and a stop of a task that cannot keep up. The second gains record-402 | Stricter. All three fail on 519d9e4a |
 
 **Verdict.** `time_units.rs`, the heir in `deposed.rs` and `jobs/overdue.rs` are stricter. The last had no record from an earlier stage's timer, so `python/tests/test_overdue_timers.py` adds that, and fails on 519d9e4a.
-`time_zones` and `examples/fraud` are as strict. The changes to the tutorial's tests were not read.
+`time_zones` and `examples/fraud` are as strict. So are the tutorial's tests, which demand the same window at another date.
 
 ### Backfills and starts
 
@@ -644,7 +644,7 @@ Of 24 more odd seeds, one (41) had 2 wrong answers in 1,500, which is among the 
 `a_new_field_…` no longer covers a lost field that is not the id, which no longer decides a skip. The four deleted expected failures asked for guesses.
 
 Three tests had pinned a loss, and the second reader changed them: `a_record_whose_row_was_rounded_is_set_aside`, `a_record_whose_row_was_rounded_up_to_until_is_not_lost` and `test_each_record_with_no_id_is_counted_once_or_is_set_aside_under_until`.
-They now expect a record that only resembles a row to be set aside, where it was skipped, and still demand each record's exact fate. **Nobody else has read these three changes.**
+They now expect a record that only resembles a row to be set aside, where it was skipped, and still demand each record's exact fate. By another's reading, all three are as exact as before.
 
 ### Values
 
@@ -667,11 +667,11 @@ The test of fixes-903 and `types_with_decoders_…` are as strict, and Python's 
 - `status/hot_keys.rs`: the unit test of the even split of a queue went with that code. Its successor requires the exact share at three widths.
 - `queryable.rs`: the unit test of parsing moved to `spelling/tests.rs`, with all readings. Bytes that are text are now understood as `"ab"`, not `[97,98]`.
 
-**Verdict.** None yet. The second reader tested this part on real processes, but gave no verdict on these changes.
+**Verdict,** by reading. `test_figures.py` is stricter: it bounds the lag from both sides, also after a kill. `test_lag.py` and `migration/tests.rs` are as strict. The browser's test of `tarn recover` now loses real state where it forged an answer, which is stricter. The two unit tests that moved were not read again.
 
 ### The tests that were made strict again
 
-A second reader went through [those changes](#made-strict-again) by reading, and ran none. The changes to `local-recovery` and `power-all-in-place` came later, and have had no second reading.
+A second reader went through [those changes](#made-strict-again) by reading, and ran none. The changes to `local-recovery` and `power-all-in-place` came later. By reading they are stricter, but for a floor of 32 KiB under the bytes that may be sent.
 
 | test | verdict |
 | --- | --- |
