@@ -260,3 +260,16 @@ fn a_boundary_of_stored_format_23_goes_on() {
     let skipped = [100, 100, 20].map(|time_us| task.skips(&Json, &row, Some(time_us), &fetched).ok());
     assert_eq!(skipped, [true, false, true].map(Some));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The export has rounded the update's time up to `--until`, so the backfill has left its row out.
+    #[test]
+    #[should_panic(expected = "the update is lost")]
+    fn the_first_update_of_an_id_just_before_until_is_not_skipped() {
+        let matching = Matching { unit_us: 10, ignores_time: true, ..Matching::default() };
+        let mut task = boundary_of(&[json!({"id": 1, "at": 100, "cents": 1})], until(110), matching);
+        assert_ne!(fate(&mut task, json!({"id": 1, "at": 106, "cents": 2}), BEFORE_MS), Skipped, "the update is lost");
+    }
+}
