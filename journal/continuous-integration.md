@@ -79,7 +79,8 @@ On two cores `make test` has run only on a toy workspace. By the sums above it t
 
 An edit in the runtime took three minutes to reach a benchmark. The profile `perf` is `release` with incremental compilation and 256 units, and the target builds only Kestrel, `tarn` and `tarn-bench`.
 After a line was added to `TaskRunner::choose`, the build took **74 s on four cores** that other work shared, and 216 s of processor time. Kestrel ran 0.6 s later.
-Of the 74 s, 10 were the runtime's front end and 7 the links, which more cores do not shorten. The other 57 were the runtime's units, which they do. It has not been timed on 32 cores.
+Of the 74 s, 10 were the runtime's front end and 7 the links, which more cores do not shorten. The other 57 were the runtime's units, which they do.
+On 32 cores that ran nothing else, and after the runtime was split, such an edit took **11.2, 11.8 and 11.1 s** in 52c5ca89. The release build of 519d9e4a took 112 to 120 s there. [The comparison](against-519d9e4a.md) has the commands.
 The first build takes 3,700 s of processor time and about 3.5 GB. Its Kestrel's speed was not compared with the release's.
 
 ## `make quick`
