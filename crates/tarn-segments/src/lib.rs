@@ -32,7 +32,7 @@
 //!
 //! assert_eq!(store.view().read(&[b"alice"])?.get(0), Some(&b"seen twice"[..]));
 //! assert_eq!(before.read(&[b"alice"])?.get(0), Some(&b"seen once"[..]));
-//! # Ok::<(), crate::Error>(())
+//! # Ok::<(), tarn_segments::Error>(())
 //! ```
 
 mod append;
