@@ -32,7 +32,7 @@
 //! // The primary is lost, and the standby takes over.
 //! standby.resolve(&[b"alice"], &mut rows)?;
 //! assert_eq!(standby.get(rows[1], 0), Some(&b"seen"[..]));
-//! # Ok::<(), crate::Error>(())
+//! # Ok::<(), tarn_state::Error>(())
 //! ```
 
 mod backlog;
