@@ -702,4 +702,6 @@ The reproducers are kept outside the repository. These need a declaration now, a
 | The Rust jobs of the groups stores and storm, and the mixed job of the group rust | Their services say `only_reads` |
 | The job of the group stress | It names its write, with `lookup_with_id` |
 
-The copies of known-111, boundary and boundary-twins have passed, without their controls. Those of the last three rows had been neither compiled nor run when this was written.
+All but the job of the group stress ran once at 17725928, which lacks the second readers' fixes. Of the 185 earlier reproducers, 183 were right and none showed its bug, and all 185 controls passed.
+Those of known-115 and known-120-absent could not tell, since each meets an error that it does not expect: the job stops at two writers that race, and the erasure names a disk that is out of reach.
+The eight later reproducers of wrong answers were right. Seven of their controls passed, and that of skeptic-1 is now refused, since it writes after a stage with state and names no call.
