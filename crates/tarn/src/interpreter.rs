@@ -21,7 +21,7 @@ pub use crate::encoding::fingerprint::{fingerprint_dictionaries, is_fingerprinte
 pub use crate::encoding::is_sampling;
 pub use crate::serving::IdType;
 pub use crate::task::key_types::{KeyType, Map, vet_map_key};
-pub use tarn_plan::program::Hints;
+pub use tarn_plan::program::{Hints, Plan};
 pub use tarn_plan::query::Reading;
 
 /// The runtime of the language in which a job's stages are written.
@@ -138,6 +138,12 @@ impl Job {
     /// Keeps `hints` in the plan, for the next version's [`Interpreter::state_check`].
     pub fn note_hints(&self, hints: Hints) {
         self.graph.borrow_mut().succession.hints = hints;
+    }
+
+    /// Has `vet` look at the plan of the version that this one is to go on from, before any other check. It may refuse,
+    /// in the words of the job's own language.
+    pub fn vet_former(&self, vet: impl Fn(&Plan) -> Result<(), String> + Send + Sync + 'static) {
+        self.graph.borrow_mut().succession.vet = Some(Arc::new(vet));
     }
 
     /// Tells the code of the job's stages from any other, whatever runs it. Only other code can make keys of another type.

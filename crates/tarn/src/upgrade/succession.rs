@@ -64,6 +64,8 @@ pub(crate) struct Succession {
     pub hints: Hints,
     /// See [`Job::note_own_code`].
     pub own_code: Option<u32>,
+    /// See [`Job::vet_former`].
+    pub vet: Option<Vet>,
     /// For each stage with features, how long each feature's history is kept.
     pub histories_us: BTreeMap<String, BTreeMap<String, u64>>,
     /// For each stage whose keys' shape does not show that a stored key would be found again, what does.
@@ -93,6 +95,7 @@ struct Conversion {
     convert: Convert,
 }
 
+type Vet = Arc<dyn Fn(&Plan) -> Result<(), String> + Send + Sync>;
 type KeyCheck = fn(&[u8]) -> Result<()>;
 type Convert = Box<dyn Fn(&[u8]) -> Result<Vec<u8>> + Send + Sync>;
 
@@ -337,6 +340,7 @@ impl Succession {
     }
 
     pub fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String> {
+        self.vet.iter().try_for_each(|vet| vet(former))?;
         let can_go_back = !former.changes_state_since(self.version);
         if former.version > self.version && !(self.may_downgrade && can_go_back) {
             let or_else = if can_go_back { ", or go back with --downgrade" } else { "" };

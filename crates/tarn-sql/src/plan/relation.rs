@@ -1,0 +1,134 @@
+//! What a query comes to: a stream of rows, and the conditions and columns that have yet to be worked out on them.
+//!
+//! Views, subqueries and `WHERE` add no stage. Their expressions are put in place of the names that refer to them, and are
+//! evaluated together where a value is needed. So a stage that holds rows holds the table's own columns, from which a later
+//! version of the job can compute whatever it likes.
+
+use super::stream::{Node, each_branch};
+use crate::expression::Typed;
+use crate::expression::program::{DROPPED_US, Program};
+use crate::meaning::Meaning;
+use crate::refusal::{Result, refuse};
+use crate::rows::Slot;
+use crate::syntax::UNNAMED;
+use crate::types::Type;
+use std::rc::Rc;
+use std::sync::Arc;
+use tarn::BatchSize;
+
+#[derive(Clone)]
+pub struct Relation {
+    pub node: Rc<Node>,
+    /// The columns of the node's rows.
+    pub slots: Vec<Slot>,
+    /// Over the slots, as are the columns.
+    pub filters: Vec<Typed>,
+    pub columns: Vec<Typed>,
+    /// Which rows it has.
+    pub rows: Meaning,
+    /// The meanings of the expressions that equal a row's event time.
+    pub times: Vec<Meaning>,
+}
+
+/// Which of the rows' fields go on past [`Relation::settle`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Keeping {
+    All,
+    /// Those that were asked for. Others may stay, if dropping them would take a stage of its own.
+    Needed,
+    /// Only those, since the rows are about to be sent.
+    NoMore,
+}
+
+impl Relation {
+    /// One whose columns are its slots.
+    pub fn of(node: Rc<Node>, slots: Vec<Slot>, rows: Meaning, times: Vec<Meaning>) -> Relation {
+        Relation { node, columns: slots.iter().map(Typed::of_slot).collect(), slots, filters: Vec::new(), rows, times }
+    }
+
+    pub fn filter(&mut self, condition: Typed) -> Result<()> {
+        self.rows = Meaning::of("where", [self.rows, condition.meaning]);
+        self.filters.push(condition.condition()?);
+        Ok(())
+    }
+
+    pub fn is_time(&self, column: &Typed) -> bool {
+        self.times.contains(&column.meaning)
+    }
+
+    /// Fails unless `column` is the event time, which `what` needs.
+    pub fn expect_time(&self, column: &Typed, what: &str) -> Result<()> {
+        match (self.is_time(column), self.times.is_empty()) {
+            (true, _) => Ok(()),
+            (false, true) => refuse!(
+                "{what} needs an event time, and these rows have none; give their table a WATERMARK. A union has one if its \
+                 branches have theirs in the same column, and a left join has none"
+            ),
+            (false, false) => refuse!(
+                "{what} must go by the event time: the column that has the WATERMARK, window_time after a window, or the \
+                 later of the two times after a join"
+            ),
+        }
+    }
+
+    /// Applies the filters, and gives a slot that has each of `wanted`.
+    pub fn settle(&mut self, scope: &str, wanted: &[Typed], keeping: Keeping) -> Result<Vec<Slot>> {
+        let named = wanted.iter().map(|it| (UNNAMED.to_string(), it.clone()));
+        self.settle_named(scope, named.collect(), keeping)
+    }
+
+    /// The same, where each comes with the name that an error shows.
+    pub fn settle_named(&mut self, scope: &str, wanted: Vec<(String, Typed)>, keeping: Keeping) -> Result<Vec<Slot>> {
+        let (mut found, mut outputs) = (Vec::new(), Vec::<(Slot, Typed)>::new());
+        for (name, value) in wanted {
+            let meaning = Meaning::of(if value.is_ambient() { format!("{scope}.{name}") } else { String::new() }, [value.meaning]);
+            let mut id = value.slot_id().map_or_else(|| format!("{UNNAMED}{meaning} {}", value.kind.widened()), str::to_owned);
+            let find = |id: &str| self.slots.iter().chain(outputs.iter().map(|it| &it.0)).find(|it| *it.id == *id).cloned();
+            // Each draw is a new one.
+            while value.is_ambient() && find(&id).is_some() {
+                id.push('\'');
+            }
+            found.push(find(&id).unwrap_or_else(|| {
+                let meaning = if value.is_ambient() { Meaning::of(&id, []) } else { value.meaning };
+                let slot = Slot::new(&id, &name, value.kind, meaning);
+                outputs.push((slot.clone(), value));
+                slot
+            }));
+        }
+        let is_wanted = |slot: &&Slot| found.iter().any(|it| it.id == slot.id);
+        let kept = Vec::from_iter(self.slots.iter().filter(|it| keeping == Keeping::All || is_wanted(it)).cloned());
+        if !self.filters.is_empty() || !outputs.is_empty() || (keeping == Keeping::NoMore && kept.len() < self.slots.len()) {
+            self.compute(scope, kept, outputs)?;
+        }
+        Ok(found)
+    }
+
+    /// Adds the stage that applies the filters, and leaves rows of the `kept` slots and the `outputs`.
+    pub fn compute(&mut self, scope: &str, kept: Vec<Slot>, outputs: Vec<(Slot, Typed)>) -> Result<()> {
+        if outputs.iter().any(|(slot, _)| slot.kind == Type::Interval) {
+            refuse!("an INTERVAL can only be added to a time, or taken from one");
+        }
+        let tags = (kept.len() < self.slots.len()).then(|| kept.iter().map(|it| it.tag).collect());
+        let program = Arc::new(Program::new(&self.slots, &self.filters, &outputs, tags)?);
+        let (scope, has_filters) = (scope.to_owned(), !std::mem::take(&mut self.filters).is_empty());
+        self.set_slots(kept.into_iter().chain(outputs.into_iter().map(|(slot, _)| slot)).collect())?;
+        self.node = Node::new(vec![self.node.clone()], Vec::new(), move |builder, mut inputs| {
+            each_branch!(inputs.remove(0), |stream| {
+                let (program, name) = (program.clone(), builder.name(&scope, "select"));
+                let stream = stream.map_batch(&name, BatchSize::Step, move |rows, cx| program.run(rows, cx));
+                if has_filters { stream.filter(&builder.name(&scope, "where"), |row, _| row.time_us != DROPPED_US) } else { stream }
+            })
+        });
+        Ok(())
+    }
+
+    pub fn set_slots(&mut self, slots: Vec<Slot>) -> Result<()> {
+        for (index, slot) in slots.iter().enumerate() {
+            if let Some(other) = slots[..index].iter().find(|other| other.tag == slot.tag) {
+                refuse!("by a rare chance, columns {} and {} would be stored alike; rename one", other.name, slot.name);
+            }
+        }
+        self.slots = slots;
+        Ok(())
+    }
+}

@@ -1,0 +1,205 @@
+//! A file's statements in turn, and the job that they come to.
+
+use super::catalog::Catalog;
+use super::relation::{Keeping, Relation};
+use super::stream::{Branch, Builder, Flow, Kept, Node};
+use super::{Lowered, Site};
+use crate::meaning::Meaning;
+use crate::refusal::{Refusal, Result, refuse};
+use crate::rows::json::{Reader, Writer};
+use crate::rows::{Row, Slot};
+use crate::succession::{self, Discard};
+use crate::syntax::Statement;
+use crate::syntax::table::Table;
+use crate::types::Type;
+use datafusion_expr::LogicalPlan;
+use datafusion_sql::sqlparser::ast::{Ident, Query};
+use serde_json::value::RawValue;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+use tarn::{Job, Stream, Watermarks};
+
+pub struct Compiler {
+    catalog: Catalog,
+    tables: BTreeMap<String, Arc<Table>>,
+    /// Of the tables and the views.
+    relations: BTreeMap<String, Relation>,
+    /// Those of the present statement that have names.
+    pub(super) subqueries: Vec<(LogicalPlan, Lowered)>,
+    /// The names of the stages that keep state.
+    stages: BTreeSet<String>,
+    read_streams: BTreeSet<String>,
+    inserts: Vec<Insert>,
+    name: String,
+    dead_letters: Option<String>,
+    discards: Vec<Discard>,
+}
+
+struct Insert {
+    table: Arc<Table>,
+    node: Rc<Node>,
+    /// One for each of the table's columns.
+    slots: Vec<Slot>,
+}
+
+impl Compiler {
+    /// The job has this name unless the file sets another.
+    pub fn new(name: &str) -> Compiler {
+        let (tables, relations, subqueries, stages, read_streams, inserts, dead_letters, discards) = Default::default();
+        let (catalog, name) = (Catalog::new(), name.to_owned());
+        Compiler { catalog, tables, relations, subqueries, stages, read_streams, inserts, name, dead_letters, discards }
+    }
+
+    pub fn add(&mut self, statement: Statement) -> Result<()> {
+        match statement {
+            Statement::Table(table) => self.add_table(Arc::new(table))?,
+            Statement::View { name, query } => {
+                let name = name.value.to_ascii_lowercase();
+                let (relation, columns) = self.query(&name, query)?;
+                self.declare(&name, relation, columns)?;
+            }
+            Statement::Insert { table, columns, query } => self.insert(&table, &columns, query)?,
+            Statement::Set { setting, value } => match &*setting.value.to_ascii_lowercase() {
+                _ if value.is_empty() => refuse!("{setting} must not be empty"),
+                "name" => self.name = value,
+                "dead_letters" => self.dead_letters = Some(value),
+                _ => refuse!("there is no setting {setting}, only name and dead_letters"),
+            },
+            Statement::Discard { stage, version } => self.discards.push(Discard { stage, version }),
+        }
+        Ok(())
+    }
+
+    /// Gives the job, and what each of its stages keeps.
+    pub fn finish(self) -> Result<(Job, Vec<Kept>)> {
+        if self.inserts.is_empty() {
+            refuse!("it writes nothing; add an INSERT INTO");
+        }
+        let job = Job::new(self.name);
+        self.dead_letters.iter().for_each(|stream| job.dead_letters(stream));
+        let (kept, name_counts) = Default::default();
+        let builder = Builder { job, has_dead_letters: self.dead_letters.is_some(), kept, name_counts };
+        for Insert { table, node, slots } in &self.inserts {
+            for branch in node.flow(&builder).0 {
+                match branch {
+                    Branch::Unkeyed(stream) => write(&builder, stream, table, slots),
+                    Branch::Keyed(stream) => write(&builder, stream, table, slots),
+                }
+            }
+        }
+        let kept = builder.kept.into_inner();
+        succession::declare(&builder.job, &kept, self.discards);
+        Ok((builder.job, kept))
+    }
+
+    pub(super) fn read(&mut self, name: &str) -> Result<Relation> {
+        if let Some(table) = self.tables.get(name) {
+            if table.postgres_table.is_some() {
+                refuse!("table {name} is in PostgreSQL, and can only be written");
+            }
+            self.read_streams.insert(table.stream.clone());
+            self.refuse_loops()?;
+        }
+        Ok(self.relations[name].clone())
+    }
+
+    /// A name for a stage that keeps state. If the author's names are not enough, what it means tells it from the others.
+    pub(super) fn claim(&mut self, mut name: String, meaning: Meaning) -> String {
+        while !self.stages.insert(name.clone()) {
+            name = format!("{name}-{}", meaning.short());
+        }
+        name
+    }
+
+    fn refuse_loops(&self) -> Result<()> {
+        match self.inserts.iter().find(|it| it.table.postgres_table.is_none() && self.read_streams.contains(&it.table.stream)) {
+            Some(Insert { table, .. }) => refuse!("the job both writes and reads table {}; make it a view, and insert that", table.name),
+            None => Ok(()),
+        }
+    }
+
+    fn declare(&mut self, name: &str, relation: Relation, columns: Vec<String>) -> Result<()> {
+        if self.relations.contains_key(name) {
+            refuse!("there is already a table or view named {name}");
+        }
+        self.catalog.add(name, columns.into_iter().zip(relation.columns.iter().map(|it| it.kind)));
+        self.relations.insert(name.to_owned(), relation);
+        Ok(())
+    }
+
+    fn add_table(&mut self, table: Arc<Table>) -> Result<()> {
+        let definition = Meaning::of(format_args!("table {}", table.stream), []);
+        let kept = Kept::new(&table.name, format!("its place in the stream {}", table.stream), definition);
+        let own = table.clone();
+        let node = Node::new(Vec::new(), vec![kept], move |builder, _| Flow(vec![Branch::Unkeyed(source(&builder.job, &own))]));
+        let slots = Vec::from_iter(table.columns.iter().map(|it| it.slot.clone()));
+        let times = Vec::from_iter(table.watermark.as_ref().map(|it| slots[it.column].meaning));
+        let names = slots.iter().map(|it| it.name.to_ascii_lowercase()).collect();
+        let mut relation = Relation::of(node, slots.clone(), Meaning::of("rows", times.iter().copied().chain([definition])), times);
+        relation.set_slots(slots)?;
+        self.declare(&table.name, relation, names)?;
+        self.tables.insert(table.name.clone(), table);
+        Ok(())
+    }
+
+    /// Gives the names of the columns too.
+    fn query(&mut self, statement: &str, query: Box<Query>) -> Result<(Relation, Vec<String>)> {
+        let plan = self.catalog.plan(query)?;
+        self.subqueries.clear();
+        let site = Site { statement: statement.to_owned(), scope: statement.to_owned(), ..Site::default() };
+        Ok((self.relation(&site, &plan)?, plan.schema().fields().iter().map(|it| it.name().clone()).collect()))
+    }
+
+    fn insert(&mut self, name: &Ident, listed: &[Ident], query: Box<Query>) -> Result<()> {
+        let Some(table) = self.tables.get(&name.value.to_ascii_lowercase()).cloned() else {
+            return Err(Refusal::new(format!("there is no table {name}")).at(name.span.start));
+        };
+        let mut places = if listed.is_empty() { Vec::from_iter(0..table.columns.len()) } else { Vec::new() };
+        for column in listed {
+            let place = table.position(&column.value).filter(|it| !places.contains(it));
+            let reason = || Refusal::new(format!("table {name} has no column {column}, or it is listed twice")).at(column.span.start);
+            places.push(place.ok_or_else(reason)?);
+        }
+        let (mut relation, _) = self.query(&table.name, query)?;
+        if relation.columns.len() != places.len() {
+            refuse!("the query gives {} columns, and the INSERT takes {}", relation.columns.len(), places.len());
+        }
+        let mut wanted = Vec::new();
+        for (index, column) in table.columns.iter().enumerate() {
+            let Slot { name, kind, .. } = &column.slot;
+            let value = match places.iter().position(|place| *place == index) {
+                Some(given) => relation.columns[given].clone(),
+                None if column.is_required => refuse!("column {name} must not be null, so list it"),
+                None => crate::expression::Typed::null(),
+            };
+            let is_written_time = matches!(kind, Type::Timestamp | Type::Date) && value.as_text().is_some();
+            if value.kind.common(*kind).is_none() && !is_written_time {
+                refuse!("column {name} is {kind}, and the query gives it {}; columns go by position, so reorder them or add a CAST", value.kind);
+            }
+            wanted.push((name.to_string(), value.cast(*kind, false)?));
+        }
+        let slots = relation.settle_named(&table.name, wanted, Keeping::Needed)?;
+        self.inserts.push(Insert { table, node: relation.node, slots });
+        self.refuse_loops()
+    }
+}
+
+fn source(job: &Job, table: &Arc<Table>) -> Stream<Row> {
+    table.starting_offsets.iter().for_each(|offsets| job.starting_offsets(&table.name, offsets.clone()));
+    let format = Reader::new(table.clone());
+    let Some(watermark) = &table.watermark else { return job.source(&table.name, &table.stream, format) };
+    let watermarks = table.idle_after.into_iter().fold(Watermarks::lagging(watermark.lag), Watermarks::idle_after);
+    job.timed_source(&table.name, &table.stream, format, watermarks)
+}
+
+fn write<K: 'static>(builder: &Builder, stream: Stream<Row, K>, table: &Table, slots: &[Slot]) {
+    let format = Writer::new(table, slots);
+    let Some(postgres_table) = &table.postgres_table else { return stream.sink(&table.stream, format) };
+    let objects = stream.try_map(&builder.name(&table.name, "insert"), move |row, _| {
+        let mut json = Vec::new();
+        format.write(&row, &mut json)?;
+        Ok(RawValue::from_string(String::from_utf8(json)?)?)
+    });
+    objects.sink_to_table(tarn::Table::insert(postgres_table));
+}

@@ -1,0 +1,221 @@
+//! `GROUP BY` over `TUMBLE`, `HOP` or `SESSION`: one stage, which keeps all the aggregates of each open window.
+
+use super::aggregates::{Aggregate, Call, Total};
+use super::catalog::WINDOW_COLUMNS;
+use super::relation::{Keeping, Relation};
+use super::stream::{Flow, Kept, Node, Term};
+use super::{Compiler, Site, spoken};
+use crate::expression::{Scope, Typed};
+use crate::meaning::Meaning;
+use crate::refusal::{Result, refuse};
+use crate::rows::text::Key;
+use crate::rows::{Row, Slot, Value, put};
+use crate::types::Type;
+use bytes::Bytes;
+use datafusion_common::DFSchema;
+use datafusion_expr::expr::{AggregateFunction, ScalarFunction};
+use datafusion_expr::{Expr, logical_plan};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+use tarn::{Window, Windows};
+
+/// As [`Windows`] has it.
+const OVERLAP_MAX: u128 = 1000;
+/// Stands for each of the [`WINDOW_COLUMNS`] until the rows are grouped. No row has such a field.
+const PENDING: &str = "pending ";
+
+/// A windowing function whose rows have yet to be grouped.
+#[derive(Clone)]
+pub struct Windowing {
+    shape: Shape,
+    /// Of the rows that the function was given.
+    rows: Meaning,
+}
+
+#[derive(Clone)]
+enum Shape {
+    Hopping { length: Duration, step: Duration },
+    Sessions { gap: Duration, keys: Vec<Meaning> },
+}
+
+/// What is kept of one key's window.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Group {
+    /// The fields that the rows are grouped by.
+    keys: Bytes,
+    /// Each under its result's tag. It is `None` until a row has come. One that a new version of the job has added is missing
+    /// from the windows that were open by then, and comes out as null rather than as a part of the truth.
+    totals: Option<Vec<(u32, Total)>>,
+}
+
+struct Grouping {
+    keys: Vec<u32>,
+    aggregates: Vec<Aggregate>,
+    /// The tags of the [`WINDOW_COLUMNS`].
+    bounds: [u32; 3],
+}
+
+impl Windowing {
+    /// Reads a call of `TUMBLE`, `HOP` or `SESSION`, and gives the columns that it adds.
+    pub fn read(input: &Relation, schema: &DFSchema, call: &ScalarFunction) -> Result<(Windowing, [Typed; 3])> {
+        let arguments = call.args.iter().map(|it| Scope::typed(schema, &input.columns, it)).collect::<Result<Vec<_>>>()?;
+        let length_of = |interval: &Typed| match interval.as_fixed_us() {
+            Some(us @ 1..) => Ok(Duration::from_micros(us as u64)),
+            _ => refuse!("a window's length, step or gap must be an INTERVAL above 0, in days or a shorter unit"),
+        };
+        let (time, shape) = match (call.name(), &arguments[..]) {
+            ("tumble", [time, length]) => (time, Shape::Hopping { length: length_of(length)?, step: length_of(length)? }),
+            ("hop", [time, step, length]) => (time, Shape::Hopping { length: length_of(length)?, step: length_of(step)? }),
+            ("session", [keys @ .., time, gap]) => (time, Shape::Sessions { gap: length_of(gap)?, keys: sorted(keys) }),
+            ("tumble", _) => refuse!("write TUMBLE(TABLE t, DESCRIPTOR(time), length)"),
+            ("hop", _) => refuse!("write HOP(TABLE t, DESCRIPTOR(time), step, length)"),
+            _ => refuse!("write SESSION(TABLE t PARTITION BY key, DESCRIPTOR(time), gap)"),
+        };
+        input.expect_time(time, &call.name().to_uppercase())?;
+        if let Shape::Hopping { length, step } = shape
+            && (step > length || length.as_micros() > OVERLAP_MAX * step.as_micros())
+        {
+            refuse!("HOP takes the step and then the length, which must be from 1 to {OVERLAP_MAX} steps");
+        }
+        Ok((Windowing { shape, rows: input.rows }, WINDOW_COLUMNS.map(pending)))
+    }
+
+    /// Whether `value` is computed from one of the [`WINDOW_COLUMNS`], which have no value yet.
+    pub fn is_pending(value: &Typed) -> bool {
+        value.expr.column_refs().iter().any(|column| column.name.starts_with(PENDING))
+    }
+}
+
+fn pending(name: &str) -> Typed {
+    Typed::of_slot(&Slot::new(&format!("{PENDING}{name}"), name, Type::Timestamp, Meaning::of(name, [])))
+}
+
+fn sorted<'a>(values: impl IntoIterator<Item = &'a Typed>) -> Vec<Meaning> {
+    let mut meanings = Vec::from_iter(values.into_iter().map(|it| it.meaning));
+    meanings.sort_unstable();
+    meanings.dedup();
+    meanings
+}
+
+impl Compiler {
+    pub(super) fn group(&mut self, site: &Site, mut input: Relation, windowing: Windowing, plan: &logical_plan::Aggregate) -> Result<Relation> {
+        let typed = |expr: &Expr| Scope::typed(plan.input.schema(), &input.columns, expr);
+        let groups = plan.group_expr.iter().map(typed).collect::<Result<Vec<_>>>()?;
+        let bound_of = |value: &Typed| WINDOW_COLUMNS.iter().position(|name| pending(name).meaning == value.meaning);
+        let keys = Vec::from_iter(groups.iter().filter(|it| bound_of(it).is_none()).cloned());
+        let calls = plan.aggr_expr.iter().map(|expr| read(expr, typed).map_err(|refusal| refusal.near(expr)));
+        let calls = calls.collect::<Result<Vec<_>>>()?;
+        let wanted = Vec::from_iter(keys.iter().chain(calls.iter().filter_map(Call::needed)).cloned());
+        if keys.len() == groups.len() || wanted.iter().any(Windowing::is_pending) {
+            refuse!("GROUP BY must have window_start and window_end as they are, and no aggregate may read those");
+        }
+        let (definition, words) = match &windowing.shape {
+            Shape::Hopping { length, step } => {
+                (format!("hop {} {}", length.as_micros(), step.as_micros()), format!("each key's open windows, for {}", spoken(*length)))
+            }
+            Shape::Sessions { keys: own, .. } if *own != sorted(&keys) => refuse!("GROUP BY must have the same keys as the SESSION's PARTITION BY"),
+            Shape::Sessions { .. } if windowing.rows != input.rows => refuse!("WHERE is not supported after SESSION; filter its rows in a view"),
+            Shape::Sessions { gap, .. } => {
+                (format!("session {}", gap.as_micros()), format!("each key's open session, until {} after its last row", spoken(*gap)))
+            }
+        };
+        let rows = Meaning::of(definition, keys.iter().map(|it| it.meaning).chain([input.rows]));
+        let stage = self.claim(format!("{}.windows", site.scope), rows);
+        let mut kept = Kept { holds_rows: true, ..Kept::new(&stage, words, rows) };
+
+        let mut key_slots = input.settle(&site.scope, &wanted, Keeping::NoMore)?;
+        let mut arguments = key_slots.split_off(keys.len()).into_iter();
+        let result = |name: &str, kind, meaning| {
+            let meaning = Meaning::of("group", [meaning, rows]);
+            Slot::new(&meaning.to_string(), name, kind, meaning)
+        };
+        let bounds = WINDOW_COLUMNS.map(|name| result(name, Type::Timestamp, Meaning::of(name, [])));
+        let mut remaining_keys = key_slots.iter();
+        let slot_of = |group| bound_of(group).map_or_else(|| remaining_keys.next().expect("each key has one"), |it| &bounds[it]);
+        let mut columns = Vec::from_iter(groups.iter().map(slot_of).map(Typed::of_slot));
+        let mut aggregates = Vec::<Aggregate>::new();
+        for (call, field) in calls.iter().zip(&plan.schema.fields()[groups.len()..]) {
+            let alias = site.aliases.get(field.name());
+            kept.terms.extend(alias.map(|alias| (Term::Aggregate(alias.clone()), call.meaning.to_string())));
+            let aggregate = call.aggregate(&mut arguments, result(alias.map_or(call.function.name(), |it| it), call.result, call.meaning));
+            columns.push(Typed::of_slot(&aggregate.result));
+            if aggregates.iter().all(|it| it.result.id != aggregate.result.id) {
+                aggregates.push(aggregate);
+            }
+        }
+
+        let mut slots = Vec::from_iter(key_slots.iter().chain(&bounds).chain(aggregates.iter().map(|it| &it.result)).cloned());
+        slots.sort_by(|one, other| one.id.cmp(&other.id));
+        slots.dedup_by(|one, other| one.id == other.id);
+        let grouping = Grouping { keys: key_slots.iter().map(|it| it.tag).collect(), aggregates, bounds: bounds.each_ref().map(|it| it.tag) };
+        let grouping = Arc::new(grouping);
+        let node = Node::new(vec![input.node], vec![kept], move |builder, mut inputs| {
+            let (keyed, folder, finisher) = (inputs.remove(0).key_by(&key_slots), grouping.clone(), grouping.clone());
+            let fold = move |group: &mut Group, row: &Row| folder.fold(group, row);
+            let (windows, late) = match windowing.shape {
+                Shape::Hopping { length, step } => keyed.window_with_merge(&stage, Windows::sliding(length, step), fold, Group::merge),
+                Shape::Sessions { gap, .. } => keyed.session_window(&stage, gap, fold, Group::merge),
+            };
+            builder.late(&stage, late);
+            Flow::keyed(windows.try_map(&builder.name(&stage, "result"), move |window, _| finisher.finish(&window)))
+        });
+        let mut output = Relation { columns, ..Relation::of(node, Vec::new(), rows, vec![bounds[2].meaning]) };
+        output.set_slots(slots).map(|()| output)
+    }
+}
+
+fn read(expr: &Expr, typed: impl Fn(&Expr) -> Result<Typed>) -> Result<Call> {
+    let Expr::AggregateFunction(AggregateFunction { func, params }) = expr else { refuse!("{expr} is not supported") };
+    if func.name() == "lag" {
+        refuse!("lag needs OVER");
+    }
+    let arguments = params.args.iter().map(&typed).collect::<Result<_>>()?;
+    Call::new(func.name(), params.distinct, arguments, params.filter.as_deref().map(typed).transpose()?)
+}
+
+impl Grouping {
+    #[inline]
+    fn fold(&self, group: &mut Group, row: &Row) {
+        let totals = group.totals.get_or_insert_with(|| {
+            let mut keys = Vec::new();
+            row.copy(&self.keys, &mut keys);
+            group.keys = keys.into();
+            self.aggregates.iter().map(|it| (it.result.tag, Total::default())).collect()
+        });
+        // One that this version lacks would miss the row, and must not be found by the next.
+        totals.retain_mut(|(tag, total)| {
+            let aggregate = self.aggregates.iter().find(|it| it.result.tag == *tag);
+            aggregate.inspect(|it| total.add_for_good(&it.share(row))).is_some()
+        });
+    }
+
+    fn finish(&self, window: &Window<Key, Group>) -> Result<Row, tarn::Error> {
+        let (Group { keys, totals }, time_us) = (&window.value, tarn::Timed::event_time_us(window));
+        Row::build(|fields| {
+            fields.extend_from_slice(keys);
+            for (tag, bound_us) in self.bounds.into_iter().zip([window.start_us, window.end_us, time_us]) {
+                put(tag, Value::Word(bound_us as i64), fields);
+            }
+            for (tag, total) in totals.iter().flatten() {
+                let aggregate = self.aggregates.iter().find(|it| it.result.tag == *tag);
+                let value = aggregate.map(|it| it.finish(total)).transpose()?.flatten();
+                value.into_iter().for_each(|value| put(*tag, value, fields));
+            }
+            Ok(time_us)
+        })
+    }
+}
+
+impl Group {
+    fn merge(&mut self, other: Group) {
+        match (&mut self.totals, other.totals) {
+            (_, None) => {}
+            (None, totals) => *self = Group { keys: other.keys, totals },
+            (Some(totals), Some(mut more)) => totals.retain_mut(|(tag, total)| {
+                let theirs = more.iter_mut().find(|it| it.0 == *tag);
+                theirs.map(|it| total.merge(std::mem::take(&mut it.1))).is_some()
+            }),
+        }
+    }
+}

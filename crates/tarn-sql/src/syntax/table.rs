@@ -1,0 +1,159 @@
+//! `CREATE TABLE`: a stream's columns, its watermark and its options.
+
+use super::{is_word, take_word};
+use crate::expression::duration_of;
+use crate::meaning::Meaning;
+use crate::refusal::{Refusal, Result, refuse};
+use crate::rows::Slot;
+use crate::types::Type;
+use datafusion_sql::sqlparser::ast::{BinaryOperator, ColumnOption, Expr, Ident, Value};
+use datafusion_sql::sqlparser::keywords::Keyword;
+use datafusion_sql::sqlparser::parser::Parser;
+use datafusion_sql::sqlparser::tokenizer::Token;
+use std::time::Duration;
+use tarn::StartingOffsets;
+
+const OPTIONS: &str = "stream, format, timestamp_unit, idle_after, starting_offsets and postgres_table";
+
+#[derive(Default)]
+pub struct Table {
+    /// In lower case.
+    pub name: String,
+    pub stream: String,
+    pub columns: Vec<Column>,
+    pub watermark: Option<Watermark>,
+    /// What a number in a column of times counts.
+    pub unit_us: Option<i64>,
+    pub idle_after: Option<Duration>,
+    pub starting_offsets: Option<StartingOffsets>,
+    /// Where its rows go, instead of to a stream.
+    pub postgres_table: Option<String>,
+}
+
+#[derive(Clone)]
+pub struct Column {
+    pub slot: Slot,
+    pub is_required: bool,
+}
+
+pub struct Watermark {
+    pub column: usize,
+    pub lag: Duration,
+}
+
+impl Table {
+    /// Reads what follows `CREATE TABLE`.
+    pub fn parse(parser: &mut Parser<'_>) -> Result<Table> {
+        let name = parser.parse_identifier()?.value;
+        let mut table = Table { name: name.to_ascii_lowercase(), stream: name, ..Table::default() };
+        let mut watermarks = Vec::new();
+        parser.expect_token(&Token::LParen)?;
+        loop {
+            let [first, second] = parser.peek_tokens_with_location();
+            if is_word(&second.token, "FOR") && take_word(parser, "WATERMARK") {
+                parser.advance_token();
+                let column = parser.parse_identifier()?;
+                parser.expect_keyword(Keyword::AS)?;
+                watermarks.push((column, parser.parse_expr()?));
+            } else {
+                table.add_column(parser).map_err(|refusal| refusal.at(first.span.start))?;
+            }
+            if !parser.consume_token(&Token::Comma) {
+                break;
+            }
+        }
+        parser.expect_token(&Token::RParen)?;
+        for (column, expr) in watermarks {
+            table.add_watermark(&column, &expr).map_err(|refusal| refusal.at(column.span.start))?;
+        }
+        if parser.parse_keyword(Keyword::WITH) {
+            parser.expect_token(&Token::LParen)?;
+            let options = parser.parse_comma_separated(|parser| {
+                let option = parser.parse_identifier()?;
+                parser.expect_token(&Token::Eq)?;
+                Ok((option, parser.parse_literal_string()?))
+            })?;
+            parser.expect_token(&Token::RParen)?;
+            for (option, value) in options {
+                table.set(&option.value, value).map_err(|refusal| refusal.at(option.span.start))?;
+            }
+        }
+        Ok(table)
+    }
+
+    pub fn position(&self, column: &str) -> Option<usize> {
+        self.columns.iter().position(|it| it.slot.name.eq_ignore_ascii_case(column))
+    }
+
+    fn add_column(&mut self, parser: &mut Parser<'_>) -> Result<()> {
+        match parser.peek_tokens() {
+            [_, second] if is_word(&second, "KEY") => refuse!("PRIMARY KEY is not supported, since rows are only appended"),
+            [_, second] if is_word(&second, "AS") => refuse!("a computed column is not supported; compute it in a view"),
+            _ => {}
+        }
+        let written = parser.parse_column_def()?;
+        let (name, kind) = (&written.name.value, Type::parse(&written.data_type)?);
+        if self.position(name).is_some() {
+            refuse!("table {} has two columns named {name}", self.name);
+        }
+        let mut is_required = false;
+        for option in written.options {
+            match option.option {
+                ColumnOption::NotNull => is_required = true,
+                ColumnOption::Null | ColumnOption::Comment(_) => {}
+                other => refuse!("{other} is not supported for a column"),
+            }
+        }
+        let id = format!("{}.{}", self.name, name.to_ascii_lowercase());
+        let meaning = Meaning::of(format_args!("{id} {}", kind.widened()), []);
+        self.columns.push(Column { slot: Slot::new(&id, name, kind, meaning), is_required });
+        Ok(())
+    }
+
+    fn add_watermark(&mut self, column: &Ident, expr: &Expr) -> Result<()> {
+        let Some(index) = self.position(&column.value).filter(|it| self.columns[*it].slot.kind == Type::Timestamp) else {
+            refuse!("table {} has no TIMESTAMP column {column} to have a watermark", self.name)
+        };
+        let is_column = |expr: &Expr| matches!(expr, Expr::Identifier(it) if it.value.eq_ignore_ascii_case(&column.value));
+        let lag = match expr {
+            _ if is_column(expr) => Duration::ZERO,
+            Expr::BinaryOp { left, op: BinaryOperator::Minus, right }
+                if let Expr::Interval(interval) = &**right
+                    && let Expr::Value(amount) = &*interval.value
+                    && let Value::SingleQuotedString(amount) | Value::Number(amount, _) = &amount.value
+                    && is_column(left)
+                    && interval.last_field.is_none() =>
+            {
+                let unit = interval.leading_field.as_ref().map(ToString::to_string).unwrap_or_default();
+                duration_of(&format!("{amount} {unit}"))?
+            }
+            _ => refuse!("a watermark must be like {column} - INTERVAL '5' SECOND"),
+        };
+        if self.watermark.replace(Watermark { column: index, lag }).is_some() {
+            refuse!("table {} has two watermarks", self.name);
+        }
+        self.columns[index].is_required = true;
+        Ok(())
+    }
+
+    fn set(&mut self, option: &str, value: String) -> Result<()> {
+        match (&*option.to_ascii_lowercase(), &*value) {
+            ("stream", _) => self.stream = value,
+            ("postgres_table", _) => self.postgres_table = Some(value),
+            ("format", "json") => {}
+            ("format", _) => refuse!("the format '{value}' is not supported; use 'json'"),
+            ("timestamp_unit", "s") => self.unit_us = Some(1_000_000),
+            ("timestamp_unit", "ms") => self.unit_us = Some(1000),
+            ("timestamp_unit", "us") => self.unit_us = Some(1),
+            ("timestamp_unit", _) => refuse!("timestamp_unit must be 's', 'ms' or 'us'"),
+            ("idle_after", _) if self.watermark.is_none() => refuse!("idle_after needs a watermark"),
+            ("idle_after", _) => {
+                let quiet = humantime::parse_duration(&value);
+                self.idle_after = Some(quiet.map_err(|_| Refusal::new("idle_after must be a duration, like '30s'"))?);
+            }
+            ("starting_offsets", _) => self.starting_offsets = Some(value.parse().map_err(Refusal::new)?),
+            _ => refuse!("a table has no option {option}, only {OPTIONS}"),
+        }
+        Ok(())
+    }
+}
