@@ -36,6 +36,7 @@ mod operations;
 mod optimizing;
 mod outages;
 mod people;
+mod publishing;
 mod record_recovery;
 mod refusals;
 mod releases;

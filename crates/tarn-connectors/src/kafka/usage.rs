@@ -66,6 +66,8 @@ impl Total {
 pub(super) enum Traffic {
     Produce,
     Fetch,
+    /// Creating and deleting topics and partitions.
+    Mutation,
     Other,
 }
 
@@ -80,6 +82,7 @@ impl Traffic {
         let (requests, quotas) = match self {
             Traffic::Produce => ("writes", "producer_byte_rate or request_percentage"),
             Traffic::Fetch => ("fetches", "consumer_byte_rate or request_percentage"),
+            Traffic::Mutation => ("requests for new partitions", "controller_mutation_rate or request_percentage"),
             Traffic::Other => ("requests", "request_percentage"),
         };
         format!("the job's {requests} are being throttled by a Kafka quota; raise {quotas} for its user or client.id")

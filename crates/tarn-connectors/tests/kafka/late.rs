@@ -209,7 +209,7 @@ pub async fn await_written(writer: &mut Box<dyn Writer>, count: u64) -> Result<(
 }
 
 /// The job's topics of wires, each with its hour and how many wires have been tripped there.
-fn trips(job: &Job) -> Vec<(u64, usize)> {
+pub fn trips(job: &Job) -> Vec<(u64, usize)> {
     let (outsider, prefix) = (&job.outsider, job.own_topic("wires-"));
     let count = |name: &str| Some((name.strip_prefix(&prefix)?.parse().unwrap(), outsider.count_partitions(name) / 2));
     let mut trips = Vec::from_iter(outsider.tool("TopicCommand", &["--list"]).lines().filter_map(count));

@@ -20,6 +20,7 @@ mod losses;
 mod measure;
 mod output;
 mod outsider;
+mod overdue;
 mod pairs;
 mod refused;
 mod replicas;

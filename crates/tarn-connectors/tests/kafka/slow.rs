@@ -96,7 +96,7 @@ impl Proxy {
             let timed_out = self.timed_out.fetch_add(count(TIMED_OUT) as u32, Ordering::Relaxed);
             if count(UNANSWERED) > 0 || count(TIMED_OUT) > 0 && timed_out >= UNACKNOWLEDGED_PARTITIONS {
                 self.held.send_modify(|count| *count += 1);
-                let closed = client.read_u8().await;
+                let closed = tokio::io::copy(&mut client, &mut tokio::io::sink()).await;
                 self.held.send_modify(|count| *count -= 1);
                 return closed.map(drop);
             }
@@ -335,6 +335,14 @@ async fn the_connections_that_a_burst_has_opened_are_closed_again() {
     assert!(*proxy.open.borrow() > WARM);
     kafka.warm_up().await.unwrap();
     timeout(PATIENCE, proxy.open.subscribe().wait_for(|count| *count == WARM)).await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_that_keeps_none_warm_closes_all_its_idle_connections() {
+    let (proxy, job) = Proxy::start(1).await;
+    let _coordinator = job.claim().await;
+    assert!(*proxy.open.borrow() > 0);
+    timeout(PATIENCE, proxy.open.subscribe().wait_for(|count| *count == 0)).await.unwrap().unwrap();
 }
 
 /// Commits a value that is never acknowledged to many partitions, until the sink has found it there or gives up.

@@ -93,7 +93,7 @@ impl Target {
         }
     }
 
-    /// A request is whatever the client sends between two answers.
+    /// A request is whatever the client sends between two answers. Kafka's may have the first bytes of the next behind it.
     async fn relay(
         self,
         mut client: TcpStream,
@@ -104,12 +104,12 @@ impl Target {
         [&client, &server].into_iter().try_for_each(|socket| socket.set_nodelay(true))?;
         let (mut up, mut down, mut request, mut answer) =
             (vec![0; 16 << 10], vec![0; 16 << 10], Vec::new(), Vec::new());
-        let mut fault = None;
+        let (mut fault, mut is_asked) = (None, false);
         loop {
             let is_answered = tokio::select! {
                 size = client.read(&mut up) => {
                     let size @ 1.. = size? else { return Ok(()) };
-                    if request.is_empty() {
+                    if !std::mem::replace(&mut is_asked, true) {
                         let number = count.fetch_add(1, SeqCst);
                         fault = strike.as_ref().filter(|(at, _)| *at == number).map(|(_, fault)| fault);
                     }
@@ -144,7 +144,9 @@ impl Target {
                 answer = rewrite(client.local_addr()?, &request, answer, code);
             }
             if is_answered {
-                request.clear();
+                let size = request.first_chunk().filter(|_| self.rewrite.is_some()).map(|it| u32::from_be_bytes(*it));
+                request.drain(..size.map_or(request.len(), |size| 4 + size as usize));
+                is_asked = false;
                 client.write_all(&std::mem::take(&mut answer)).await?;
             }
         }

@@ -3,8 +3,7 @@
 //! Only messages that were written after the partition can take the watermark that far. So a timed source takes a batch only
 //! once the store has said, since the fetch, that the stream has no more partitions than the task has looked at.
 
-use super::{Offsets, Origin};
-use parking_lot::Mutex;
+use super::Origin;
 use std::ops::Range;
 use std::time::Duration;
 use tarn_connectors::retry::persist;
@@ -40,15 +39,14 @@ impl Origin {
     }
 
     /// Returns once the tasks that own the `added` partitions have begun them, which they show by publishing offsets. Until
-    /// then such a task may be idle, and hold no watermark back. This task publishes what it has `read` meanwhile.
-    pub(super) async fn await_owners(&self, added: Range<u32>, read: &Mutex<Offsets>, told: &Offsets) {
+    /// then such a task may be idle, and hold no watermark back.
+    pub(super) async fn await_owners(&self, added: Range<u32>) {
         let wait = async {
             loop {
-                let mut own = told.clone();
-                own.extend(read.lock().iter());
+                let own = self.published.offsets();
                 // If this task may not publish, neither may the others.
                 if !own.is_empty() {
-                    self.input.publish_offsets(&self.stream, &Vec::from_iter(own)).await?;
+                    self.input.publish_offsets(&self.stream, &own).await?;
                 }
                 if self.input.has_published(&self.stream, added.clone()).await? {
                     return tarn_connectors::Result::<()>::Ok(());

@@ -9,6 +9,7 @@ mod found;
 mod growth;
 pub(crate) mod idleness;
 pub(crate) mod logged_input;
+mod publishing;
 pub(crate) mod read_ahead;
 mod read_mark;
 pub(crate) mod readers;
@@ -22,6 +23,7 @@ use found::Found;
 use idleness::Quiet;
 use logged_input::{CompactionWatch, InputLogging};
 use parking_lot::Mutex;
+use publishing::Published;
 use read_ahead::{Account, Charge};
 use read_mark::ReadMark;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -44,7 +46,6 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 const AHEAD_BYTES: usize = 1 << 20;
 /// After a batch smaller than this, the next fetch waits a little, so that it brings more.
 const SMALL_BATCH_BYTES: usize = 64 << 10;
-const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a store must say that it has nothing more before a replay gives up. A leader that has just started shows too
 /// little until its followers have caught up or been dropped, which by default takes half a minute at most.
@@ -66,7 +67,7 @@ pub(crate) struct Source {
     turn: u32,
     /// The same for the partitions that wait for a loan.
     urging_turn: u32,
-    published: Arc<Mutex<Offsets>>,
+    _publishing: BackgroundTask,
     _watching: BackgroundTask,
     pace: Pace,
     logging: InputLogging,
@@ -91,6 +92,7 @@ struct Origin {
     checks: readers::Checks,
     starting: Arc<Starting>,
     growth: Arc<growth::Growth>,
+    published: Arc<Published>,
 }
 
 struct Partition {
@@ -154,11 +156,12 @@ impl Source {
             checks,
             starting,
             growth,
+            // The last primary may have died before it published these, and a full backlog admits no message to move them.
+            published: Arc::new(Published::new(positions.iter().map(|(number, at)| (*number, at.offset)).collect())),
         };
-        // The last primary may have died before it published these, and a full backlog admits no message to move them.
-        let published = Arc::new(Mutex::new(positions.iter().map(|(number, at)| (*number, at.offset)).collect()));
+        let publishing = origin.published.clone().run(origin.input.clone(), origin.stream.clone());
         let (finder, found) = mpsc::channel(64);
-        let watching = origin.clone().watch(index, parallelism, finder.clone(), published.clone());
+        let watching = origin.clone().watch(index, parallelism, finder.clone(), positions.keys().copied().collect());
         let at = origin.clone();
         let refind =
             move |numbers| BackgroundTask::start(&at.process.stores, at.clone().refind(numbers, finder.clone()));
@@ -176,7 +179,7 @@ impl Source {
             refinding: None,
             turn: 0,
             urging_turn: 0,
-            published,
+            _publishing: BackgroundTask::start(&process.stores, publishing),
             pace: Pace::default(),
             load_guard: process.job.settings.kafka.is_some().then(LoadGuard::default),
             failing: None,
@@ -511,7 +514,7 @@ impl Source {
             if logged.is_none() && read.length > 0 {
                 self.logging.note_unlogged_read();
             }
-            self.published.lock().insert(read.partition, end);
+            self.origin.published.note(read.partition, end);
         }
     }
 }
@@ -765,25 +768,16 @@ impl Origin {
         }
     }
 
-    /// Finds this task's partitions, also those added later, and whether they are compacted. It also shows outside tools
-    /// how far the task has read.
-    async fn watch(
-        self,
-        index: u32,
-        parallelism: u32,
-        found: mpsc::Sender<Vec<(u32, u64)>>,
-        read: Arc<Mutex<Offsets>>,
-    ) {
+    /// Finds this task's partitions, also those added later, and whether they are compacted.
+    async fn watch(self, index: u32, parallelism: u32, found: mpsc::Sender<Vec<(u32, u64)>>, known: BTreeSet<u32>) {
         let (input, stream, mut next) = (&self.input, &self.stream, index);
-        // A takeover asks nothing about the partitions in which the task has a place.
-        let known = read.lock().clone();
-        let mut told = BTreeMap::new();
         let work = async {
             loop {
                 let count = persist("find an input's partitions", || input.partitions(stream)).await?;
                 let mut new = Vec::new();
                 while next < count {
-                    new.extend((!known.contains_key(&next)).then_some(next));
+                    // A takeover asks nothing about the partitions in which the task has a place.
+                    new.extend((!known.contains(&next)).then_some(next));
                     next += parallelism;
                 }
                 let counted = *self.growth.count.borrow();
@@ -797,23 +791,10 @@ impl Origin {
                 let _ = found.send(new).await;
                 self.process.inbox.wake();
                 if self.checks.is_timed && parallelism > 1 && (1..count).contains(&counted) {
-                    self.await_owners(counted..count, &read, &told).await;
+                    self.await_owners(counted..count).await;
                 }
                 self.growth.count.send_if_modified(|known| std::mem::replace(known, count) != count);
-                let mut growth = Box::pin(self.await_growth(count, index));
-                // A primary that was replaced may have published older offsets since, which would pass for a backlog.
-                told.iter().for_each(|(partition, at)| _ = read.lock().entry(*partition).or_insert(*at));
-                let discovery_at = next_multiple_of(DISCOVERY_INTERVAL);
-                while Instant::now() < discovery_at {
-                    if timeout_at(next_multiple_of(PUBLISH_INTERVAL), &mut growth).await.is_ok() {
-                        break;
-                    }
-                    let offsets: Vec<(u32, u64)> = std::mem::take(&mut *read.lock()).into_iter().collect();
-                    told.extend(offsets.iter().copied());
-                    if !offsets.is_empty() && input.publish_offsets(stream, &offsets).await.is_err() {
-                        offsets.into_iter().for_each(|(partition, at)| _ = read.lock().entry(partition).or_insert(at));
-                    }
-                }
+                let _ = timeout_at(next_multiple_of(DISCOVERY_INTERVAL), self.await_growth(count, index)).await;
             }
         };
         let Err(reason): Result<std::convert::Infallible, String> = work.await;

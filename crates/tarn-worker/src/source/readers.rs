@@ -17,7 +17,7 @@ pub(crate) struct Checks {
     /// Whether it fills a table or the like, and so must see every deletion.
     is_changelog: bool,
     idle_after: Option<Duration>,
-    /// Whether later tasks wait for its watermark.
+    /// Whether later tasks go by how far its messages have taken its watermark.
     pub is_timed: bool,
 }
 
@@ -35,7 +35,8 @@ impl Checks {
         if is_changelog {
             positions.values_mut().for_each(|at| at.landmark.assume_current_at(clock_us / 1000));
         }
-        let is_timed = job.settings.kafka.is_some() && job.program.has_watermarks(source);
+        let is_timed =
+            job.settings.kafka.is_some() && job.program.has_watermarks(source) && !feeds_only_mark(event_time);
         Checks { is_changelog, is_timed, idle_after: event_time.and_then(|it| it.idle_after) }
     }
 }
@@ -55,5 +56,34 @@ impl Origin {
             reader.confirm_quiet(CONFIRMATION_INTERVAL_MAX.min(idle_after / 4));
         }
         reader
+    }
+}
+
+/// A [read mark](super::read_mark) goes by no message, and each of its looks lists the partitions by itself.
+fn feeds_only_mark(event_time: Option<EventTime>) -> bool {
+    event_time.is_some_and(|it| it.has_read_mark && !(it.is_timed_source || it.is_loaded_first || it.merges_backlogs))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_source_that_feeds_nothing_but_a_read_mark_is_spared_the_question_after_each_fetch() {
+        let mark = EventTime {
+            is_timed_source: false,
+            idle_after: None,
+            is_loaded_first: false,
+            has_read_mark: true,
+            merges_backlogs: false,
+        };
+        assert!(feeds_only_mark(Some(mark)));
+        let others = [
+            None,
+            Some(EventTime { is_timed_source: true, ..mark }),
+            Some(EventTime { is_loaded_first: true, ..mark }),
+            Some(EventTime { merges_backlogs: true, ..mark }),
+        ];
+        assert!(!others.into_iter().any(feeds_only_mark));
     }
 }

@@ -16,8 +16,9 @@ use crate::{Error, Message, Result};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 use tarn_protocol::Tick;
@@ -145,7 +146,11 @@ impl Pump {
             };
             let report = match outcome {
                 Ok(()) => Ok(self.report()),
-                Err(error) => Err(self.to.kafka.after_failure(self.to.task, self.appender.confirmed(), error).await),
+                Err(error) => {
+                    // Left unpolled during the pause, one of them might hold a lock that the whole process needs.
+                    self.requests.clear();
+                    Err(self.to.kafka.after_failure(self.to.task, self.appender.confirmed(), error).await)
+                }
             };
             if reports.send(report).is_err() || reports.borrow().is_err() {
                 return;
@@ -206,7 +211,17 @@ impl Pump {
                 unwritten.extend((!is_done).then_some((at, written)));
             })?;
         }
-        let all = self.to.kafka.letters_for(self.to.task, &unwritten, |it| dealer.lane_of(it)).await?;
+        let mut answers = Vec::new();
+        // The requests go on meanwhile, since one of them may hold a lock that this needs.
+        let requests = (&mut self.requests).chain(stream::pending()).for_each(|done| {
+            answers.push(done);
+            ready(())
+        });
+        let all = tokio::select! {
+            all = self.to.kafka.letters_for(self.to.task, &unwritten, |it| dealer.lane_of(it)) => all?,
+            () = requests => unreachable!("the stream has no end"),
+        };
+        self.requests.extend(answers.into_iter().map(|done| ready(done).boxed()));
         for letters in all {
             self.await_idleness().await?;
             if self.has_unplaced_batch {

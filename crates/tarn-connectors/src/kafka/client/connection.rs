@@ -2,10 +2,11 @@
 
 use super::failure::{Attempt, Failure, check};
 use super::releases::{digest_of_release, flaw_in_transactions, has_transaction_protocol_2, may_hang_transactions};
+use super::vigil::Vigil;
 use crate::Error;
 use crate::kafka::Options;
 use crate::kafka::usage::{Total, Traffic};
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use futures::FutureExt;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
@@ -13,13 +14,16 @@ use std::any::Any;
 use std::collections::HashMap;
 use std::io;
 use std::ops::RangeInclusive;
+use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 /// More than a broker sends, and less than what the first bytes of TLS or HTTP mean when they are read as a length.
 const RESPONSE_BYTES_MAX: usize = 256 << 20;
+/// Fewer than the bytes of any greeting. They last for over half a minute.
+const PRODS_MAX: usize = 26;
 
 /// A request, and the versions of it that this client is written for. Kafka 3.1 has the lowest of each.
 pub trait Api: Request<Response: Send> + Sync + Any {
@@ -34,8 +38,29 @@ pub trait Api: Request<Response: Send> + Sync + Any {
     const TRAFFIC: Traffic = match Self::KEY {
         ProduceRequest::KEY => Traffic::Produce,
         FetchRequest::KEY => Traffic::Fetch,
+        CreatePartitionsRequest::KEY | CreateTopicsRequest::KEY | DeleteTopicsRequest::KEY => Traffic::Mutation,
         _ => Traffic::Other,
     };
+
+    /// Whether it changes nothing, and so may be sent twice.
+    const IS_READ: bool = matches!(
+        Self::KEY,
+        DescribeClusterRequest::KEY
+            | DescribeConfigsRequest::KEY
+            | DescribeProducersRequest::KEY
+            | FetchRequest::KEY
+            | FindCoordinatorRequest::KEY
+            | ListOffsetsRequest::KEY
+            | MetadataRequest::KEY
+            | OffsetFetchRequest::KEY
+            | OffsetForLeaderEpochRequest::KEY
+    );
+
+    /// For how long it asks the broker to hold it while there is nothing to give.
+    fn hold(&self) -> Duration {
+        let fetch = (self as &dyn Any).downcast_ref::<FetchRequest>();
+        Duration::from_millis(fetch.map_or(0, |fetch| fetch.max_wait_ms as u64))
+    }
 
     /// How long the broker wants no more such requests, because of a quota.
     fn throttle_time_ms(_: &Self::Response) -> i32 {
@@ -126,6 +151,10 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 pub struct Connection {
     address: String,
     stream: BufReader<Box<dyn Stream>>,
+    /// That of `stream`.
+    socket: RawFd,
+    /// What is left of a request whose first bytes have been sent as [prods](Vigil::prods).
+    prod: Bytes,
     client_id: StrBytes,
     correlation_id: i32,
     /// The broker's versions of each request, by its key.
@@ -146,6 +175,7 @@ impl Connection {
         let tcp = TcpStream::connect(address).await.map_err(|error| lost(address, error))?;
         Total::Connections.add(1);
         tcp.set_nodelay(true).map_err(|error| lost(address, error))?;
+        let socket = tcp.as_raw_fd();
         let stream: Box<dyn Stream> = match &options.tls {
             Some(tls) => Box::new(tls.connect(address, tcp).await?),
             None => Box::new(tcp),
@@ -153,6 +183,8 @@ impl Connection {
         let mut connection = Connection {
             address: address.to_owned(),
             stream: BufReader::new(stream),
+            socket,
+            prod: Bytes::new(),
             client_id: options.client_id.clone().into(),
             correlation_id: 0,
             versions: HashMap::from([(ApiVersionsRequest::KEY, ApiVersionsRequest::SPOKEN)]),
@@ -173,10 +205,7 @@ impl Connection {
 
     /// Also serves to show the broker that the connection is still wanted.
     pub async fn learn_versions(&mut self) -> Attempt<()> {
-        let request = ApiVersionsRequest::default()
-            .with_client_software_name("tarn".into())
-            .with_client_software_version(env!("CARGO_PKG_VERSION").into());
-        let response = self.send(&request).await?;
+        let response = self.send(&greeting()).await?;
         check(response.error_code, format_args!("list the versions that {} speaks", self.address))?;
         // Any broker may become a transaction's coordinator, also one that is upgraded while the job runs.
         self.vet_release(&response)?;
@@ -219,14 +248,31 @@ impl Connection {
         self.muted_until.filter(|until| *until > Instant::now())
     }
 
+    /// Whether it must be [made ready](Connection::finish_prod) before its next request.
+    pub fn is_prodded(&self) -> bool {
+        !self.prod.is_empty()
+    }
+
+    /// Sends the rest of the request that prods have begun, and drops its answer.
+    pub async fn finish_prod(&mut self) -> Attempt<()> {
+        let rest = std::mem::take(&mut self.prod);
+        Total::OtherRequests.add(1);
+        self.exchange(&rest, None).await.map(drop).map_err(|error| lost(&self.address, error))
+    }
+
+    /// For a handshake, during which the broker takes no other request.
     pub async fn send<R: Api>(&mut self, request: &R) -> Attempt<R::Response> {
+        self.send_under(request, None).await
+    }
+
+    pub async fn send_under<R: Api>(&mut self, request: &R, vigil: Option<Vigil<'_>>) -> Attempt<R::Response> {
+        assert!(!self.is_prodded(), "a request does not begin within another");
         let version = self.version::<R>()?.min(request.version_max(self.has_protocol_2));
         self.correlation_id = self.correlation_id.wrapping_add(1);
-        let frame = self
-            .encode(request, version)
+        let frame = encode(request, version, self.correlation_id, &self.client_id)
             .map_err(|error| Failure::Final(Error::Fatal(format!("a request to Kafka cannot be encoded: {error}"))))?;
         total_for(request).add(1);
-        let response = self.exchange(&frame).await.map_err(|error| lost(&self.address, error))?;
+        let response = self.exchange(&frame, vigil).await.map_err(|error| lost(&self.address, error))?;
         let response = self.decode::<R>(response, version).map_err(|error| lost(&self.address, error))?;
         if let Ok(throttle_ms @ 1..) = u64::try_from(R::throttle_time_ms(&response)) {
             let throttle = Duration::from_millis(throttle_ms);
@@ -249,35 +295,36 @@ impl Connection {
         })
     }
 
-    fn encode<R: Api>(&self, request: &R, version: i16) -> anyhow::Result<Vec<u8>> {
-        let header = RequestHeader::default()
-            .with_request_api_key(R::KEY)
-            .with_request_api_version(version)
-            .with_correlation_id(self.correlation_id)
-            .with_client_id(Some(self.client_id.clone()));
-        let size_bytes = header.compute_size(R::header_version(version))? + request.compute_size(version)?;
-        let mut frame = Vec::with_capacity(4 + size_bytes);
-        frame.put_i32(size_bytes.try_into()?);
-        header.encode(&mut frame, R::header_version(version))?;
-        request.encode(&mut frame, version)?;
-        Ok(frame)
-    }
-
-    async fn exchange(&mut self, frame: &[u8]) -> io::Result<Bytes> {
-        self.stream.write_all(frame).await?;
-        self.stream.flush().await?;
-        let size_bytes = self.stream.read_u32().await? as usize;
-        if size_bytes > RESPONSE_BYTES_MAX {
-            return Err(io::Error::other("its answer is not Kafka's; check the port and security.protocol"));
-        }
-        let mut response = Vec::with_capacity(size_bytes);
-        let mut body = (&mut self.stream).take(size_bytes as u64);
-        while response.len() < size_bytes {
-            if body.read_buf(&mut response).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+    async fn exchange(&mut self, frame: &[u8], vigil: Option<Vigil<'_>>) -> io::Result<Bytes> {
+        let Connection { stream, socket, prod, client_id, .. } = self;
+        let Some(vigil) = vigil else {
+            stream.write_all(frame).await?;
+            stream.flush().await?;
+            return read_frame(stream).await;
+        };
+        let (reader, mut writer) = tokio::io::split(stream);
+        let write = async {
+            writer.write_all(frame).await?;
+            writer.flush().await?;
+            // The request is never finished here, so its answer cannot follow the one that is awaited.
+            for at in vigil.prods().take(PRODS_MAX) {
+                sleep_until(at).await;
+                if prod.is_empty() {
+                    let version = *ApiVersionsRequest::SPOKEN.end();
+                    *prod = encode(&greeting(), version, 0, client_id).map_err(io::Error::other)?.into();
+                }
+                let count = writer.write(&prod[..1]).await?;
+                prod.advance(count);
+                writer.flush().await?;
             }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            response = read_frame(reader) => response,
+            failure = write => failure,
+            () = vigil.await_healed_cut(*socket) => Err(io::Error::other("it was out of reach for a while")),
         }
-        Ok(response.into())
     }
 
     fn decode<R: Api>(&self, mut response: Bytes, version: i16) -> anyhow::Result<R::Response> {
@@ -285,6 +332,40 @@ impl Connection {
         anyhow::ensure!(header.correlation_id == self.correlation_id, "it answered another request");
         R::Response::decode(&mut response, version)
     }
+}
+
+fn greeting() -> ApiVersionsRequest {
+    let request = ApiVersionsRequest::default().with_client_software_name("tarn".into());
+    request.with_client_software_version(env!("CARGO_PKG_VERSION").into())
+}
+
+fn encode<R: Api>(request: &R, version: i16, correlation_id: i32, client_id: &StrBytes) -> anyhow::Result<Vec<u8>> {
+    let header = RequestHeader::default()
+        .with_request_api_key(R::KEY)
+        .with_request_api_version(version)
+        .with_correlation_id(correlation_id)
+        .with_client_id(Some(client_id.clone()));
+    let size_bytes = header.compute_size(R::header_version(version))? + request.compute_size(version)?;
+    let mut frame = Vec::with_capacity(4 + size_bytes);
+    frame.put_i32(size_bytes.try_into()?);
+    header.encode(&mut frame, R::header_version(version))?;
+    request.encode(&mut frame, version)?;
+    Ok(frame)
+}
+
+async fn read_frame(mut stream: impl AsyncRead + Unpin) -> io::Result<Bytes> {
+    let size_bytes = stream.read_u32().await? as usize;
+    if size_bytes > RESPONSE_BYTES_MAX {
+        return Err(io::Error::other("its answer is not Kafka's; check the port and security.protocol"));
+    }
+    let mut response = Vec::with_capacity(size_bytes);
+    let mut body = stream.take(size_bytes as u64);
+    while response.len() < size_bytes {
+        if body.read_buf(&mut response).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(response.into())
 }
 
 fn total_for<R: Api>(request: &R) -> Total {

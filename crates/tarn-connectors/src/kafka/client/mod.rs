@@ -14,10 +14,12 @@ mod fuzz;
 mod gather;
 mod growth;
 mod idempotent;
+mod idle;
 mod latency;
 mod metadata;
 mod oauth;
 mod offsets;
+mod peer;
 mod placement;
 mod pool;
 mod produce;
@@ -31,6 +33,7 @@ mod topics;
 mod transaction;
 mod tripwire;
 mod turns;
+mod vigil;
 mod watch;
 
 pub use deadline::Deadline;
@@ -71,8 +74,8 @@ use turns::Turns;
 const SILENCE: Duration = Duration::from_secs(1);
 /// How often they are asked from then on.
 const DEPARTURE_POLL: Duration = Duration::from_millis(200);
-/// How long one broker has to answer a question that any could, before the next is asked as well.
-const HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// However quick the brokers are, no answer is overdue before this.
+const PATIENCE_MIN: Duration = Duration::from_millis(100);
 /// Well within the ten minutes after which a broker closes an idle connection, and the five of many load balancers.
 const KEEP_WARM_INTERVAL: Duration = Duration::from_secs(30);
 /// A takeover's requests spread over the brokers, so the more of those there are, the fewer connections each needs.
@@ -144,13 +147,17 @@ impl Client {
         *self.latency.lock()
     }
 
+    /// How long a broker may take before its answer is overdue.
+    fn patience(&self) -> Duration {
+        self.latency().unusual().clamp(PATIENCE_MIN, SILENCE)
+    }
+
     /// Notes how long an append took. Fetches and retries are paced by that.
     pub fn record_latency(&self, sample: Duration) {
         self.latency.lock().record(sample);
     }
 
     /// From now on, keeps up to `per_broker` of this runtime's connections open, so that a takeover waits for no handshake.
-    /// Any other is closed once it has gone unused for a whole interval.
     pub fn keep_warm(self: &Arc<Client>, per_broker: usize) {
         if !self.warming.lock().insert(Handle::current().id()) {
             return;
@@ -163,7 +170,6 @@ impl Client {
                     let count = per_broker.min(WARM_IN_ALL.div_ceil(brokers.len().max(1)));
                     join_all(brokers.iter().map(|broker| client.pool.warm(&broker.address, count))).await;
                 }
-                client.pool.close_idle(KEEP_WARM_INTERVAL);
                 drop(client);
                 sleep(KEEP_WARM_INTERVAL).await;
             }
@@ -184,7 +190,7 @@ impl Client {
         let departures = if terms.is_some() { u64::MAX } else { self.departures() };
         tokio::select! {
             biased;
-            response = self.pool.send(&broker.address, request, terms) => response,
+            response = self.pool.send(&broker.address, request, terms, self.patience()) => response,
             why = self.await_departure(broker, departures) => {
                 Err(Failure::Stale(format!("the Kafka broker {} {why}", broker.address)))
             }
@@ -222,9 +228,9 @@ impl Client {
     async fn ask_among<R: Api>(&self, mut addresses: Vec<Arc<str>>, request: &R) -> Attempt<R::Response> {
         let first = self.turn.fetch_add(1, Ordering::Relaxed) % addresses.len();
         addresses.rotate_left(first);
-        addresses.sort_by_cached_key(|address| self.pool.is_silent(address));
+        addresses.sort_by_cached_key(|address| self.pool.peer(address).is_silent());
 
-        let delay = self.latency().unusual().clamp(HEDGE_DELAY, SILENCE);
+        let delay = self.patience();
         let mut unasked = addresses.iter();
         let mut asked = FuturesUnordered::new();
         loop {
@@ -235,13 +241,13 @@ impl Client {
             {
                 return response;
             }
-            address.into_iter().for_each(|address| self.pool.note_silence(address));
+            address.into_iter().for_each(|address| self.pool.peer(address).note_silence());
         }
     }
 
     async fn ask<R: Api>(&self, address: &Arc<str>, request: &R) -> Attempt<R::Response> {
         self.pool.await_quota::<R>(address).await?;
-        self.pool.send(address, request, None).await
+        self.pool.send(address, request, None, self.patience()).await
     }
 }
 

@@ -94,7 +94,7 @@ impl Client {
             sleep(silence / ROUNDS_PER_SILENCE).await;
             self.nudge_if_wanted();
             while questions.try_join_next().is_some() {}
-            let (asked, answered) = (self.pool.take_asked(), self.pool.take_answered());
+            let (asked, answered) = self.pool.take_round();
             let before = std::mem::take(&mut quiets);
             let brokers = self.brokers();
             if brokers.is_empty() {
@@ -114,7 +114,7 @@ impl Client {
                 let quiet = before.after_round(has_answered, interest);
                 quiets.insert(broker, quiet);
                 if has_answered && before.reach() == Some(Reach::Lost) {
-                    address.iter().for_each(|address| self.pool.note_return(address));
+                    address.iter().for_each(|address| self.pool.peer(address).note_return());
                 }
                 if quiet.owing_rounds % ROUNDS_PER_QUESTION == 1 {
                     let question = self.clone().rouse(address, quiet.owing_rounds, silence);
