@@ -60,7 +60,7 @@ At [600 workers](the-target.md#d-600-workers), thirty brokers were 72% busy. Tar
 
 So a worker's own requests could hardly be cut. We guessed that the larger part was one that nothing counts: the brokers' requests to each other. With Kafka's placement, each of thirty brokers follows nearly all the others, so nearly every batch costs two fetches of its own.
 Six brokers have five fetchers each, and those carry many batches at once. That would explain why their CPU never followed the rate. Tarn's ledger already gives a leader's partitions the same two followers.
-The fleet can now place `payments` and `verdicts` so too, with `--replicas-in-ring`.
+The fleet could place `payments` and `verdicts` so too, with `--replicas-in-ring`, which `e7cc6790` still has.
 
 **That guess seems to have been wrong.** In [the last run](the-target.md#d-last), with the ring, a broker's machine used 2.8 cores against 2.9, and Kafka's process 1.44 against 1.48. The slowest appends took far longer, perhaps because of the ring.
 Tarn made 81,000 requests a second, so only 2% fewer. Fetches fell from 28 to 25 for each worker, although a write now took 19 ms and not 27.

@@ -1,4 +1,4 @@
-# Kafka from Maven Central, in KRaft mode. Every member is a broker, and the first three are controllers too.
+# Kafka from Maven Central, in KRaft mode. Without --controllers, every member is a broker and the first three are controllers too.
 # Part of ../servers.
 
 # Later releases can break a transaction apart; see docs/kafka.md.
@@ -65,19 +65,25 @@ kafka_tool() {
 }
 
 kafka_properties() {
-    local replicas=$((count < 3 ? count : 3)) roles=broker listeners voters controller=''
-    local in_sync=$((replicas / 2 + 1))
-    if [ "$1" -le 3 ]; then roles+=,controller controller=,CONTROLLER://$(endpoint "$1" 1); fi
-    listeners=PLAINTEXT://$(endpoint "$1")
-    if $secure; then listeners+=,SASL_SSL://$(endpoint "$1" 2); fi
-    voters=$(for voter in $(seq "$replicas"); do echo "$voter@$(endpoint "$voter" 1)"; done | paste -sd,)
+    local brokers=$((count - controllers)) roles='' listeners='' voters controller=''
+    local replicas=$((brokers < 3 ? brokers : 3))
+    local in_sync=$((replicas / 2 + 1)) first_voter=1 last_voter=$replicas
+    if [ "$controllers" -gt 0 ]; then first_voter=$((brokers + 1)) last_voter=$count; fi
+    if [ "$1" -le "$brokers" ]; then
+        roles=broker listeners=PLAINTEXT://$(endpoint "$1")
+        if $secure; then listeners+=,SASL_SSL://$(endpoint "$1" 2); fi
+    fi
+    if [ "$1" -ge "$first_voter" ] && [ "$1" -le "$last_voter" ]; then
+        roles+=${roles:+,}controller controller=${listeners:+,}CONTROLLER://$(endpoint "$1" 1)
+    fi
+    voters=$(for voter in $(seq "$first_voter" "$last_voter"); do echo "$voter@$(endpoint "$voter" 1)"; done | paste -sd,)
     cat << END
 process.roles=$roles
 node.id=$1
 controller.quorum.voters=$voters
 controller.listener.names=CONTROLLER
 listeners=$listeners$controller
-advertised.listeners=$listeners
+advertised.listeners=${listeners:-$controller}
 listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_SSL:SASL_SSL
 log.dirs=data
 auto.create.topics.enable=false

@@ -1,12 +1,14 @@
 //! A client: one thread sends its share of the load, one judges its share of the verdicts, and one talks to the judge.
 
+use super::acknowledgements::Acknowledgements;
 use super::plan::Plan;
+use super::record::{Trace, trace_one_in};
 use super::sender::Sender;
 use super::shared::Shared;
 use super::wire::{self, Progress, Remark, ask};
 use crate::check::streaming::{Answers, Checker, Summary, Transcript};
 use crate::clock::now_us;
-use crate::contract::Stream;
+use crate::contract::{Stream, Verdict};
 use crate::transport::{Message, Stop};
 use crate::workload::Workload;
 use anyhow::{Context, Result, anyhow, ensure};
@@ -32,15 +34,16 @@ struct FirstReading {
 /// Plays client number `place`, until it has handed in its summary.
 pub fn run(plan: &Plan, place: usize) -> Result<()> {
     let judge = wire::connect(plan.judge_address()?)?;
-    let shared = &Shared {
+    let shared = &Arc::new(Shared {
         workload: RwLock::new(Arc::new(Workload::new(0, &plan.shape)?)),
         progress: Mutex::new(Progress { place, ..Progress::default() }),
         stop: Stop::default(),
         waits: Mutex::default(),
+        acknowledgements: Acknowledgements::new(plan.partitions_of(Stream::Payments)),
         reread_from_us: AtomicU64::new(if plan.reread_from.get() == 1 { 0 } else { u64::MAX }),
         offset_us: measure_offset_us(&judge)?,
-    };
-    let sender = Sender::connect(plan, place)?;
+    });
+    let sender = Sender::connect(plan, place, shared.clone())?;
     let ((mut summary, verdicts_read), (rejects, rejects_read)) = thread::scope(|scope| {
         let sending = scope.spawn(|| sender.run(shared));
         let verdicts = scope.spawn(|| check_verdicts(plan, place, shared));
@@ -89,12 +92,13 @@ fn measure_offset_us(judge: &TcpStream) -> Result<i64> {
 /// Reports progress and takes up the timetable, until the run is over or another thread has failed.
 fn follow_judge(plan: &Plan, judge: &TcpStream, shared: &Shared, has_failed: impl Fn() -> bool) -> Result<()> {
     while !has_failed() {
-        let waits = std::mem::take(&mut *shared.waits.lock()).counts();
+        let (waits, from_acknowledgement) = std::mem::take(&mut *shared.waits.lock());
+        let (waits, waits_from_acknowledgement) = (waits.counts(), from_acknowledgement.counts());
         let progress = {
             let mut progress = shared.progress.lock();
             let Progress { place, owed, acknowledged_below, seen, .. } = *progress;
             let afresh = Progress { place, owed, acknowledged_below, seen, ..Progress::default() };
-            Progress { waits, ..std::mem::replace(&mut *progress, afresh) }
+            Progress { waits, waits_from_acknowledgement, ..std::mem::replace(&mut *progress, afresh) }
         };
         let reply = ask(judge, &Remark::Progress(progress))?;
         if reply.is_over {
@@ -116,20 +120,45 @@ fn follow_judge(plan: &Plan, judge: &TcpStream, shared: &Shared, has_failed: imp
 }
 
 fn partitions(plan: &Plan, stream: Stream, place: usize) -> Vec<u32> {
-    (place as u32..plan.partitions_of(stream)).step_by(plan.clients.len()).collect()
+    plan.share_of(stream, place, plan.clients.len())
 }
 
 fn check_verdicts(plan: &Plan, place: usize, shared: &Shared) -> Result<(Summary, FirstReading)> {
-    let mut checker = Checker::new(plan.terms());
+    let (mut checker, mut copies) = (Checker::new(plan.terms()), Answers::default());
+    let trace_one_in = trace_one_in(plan);
     let reading = read(plan, Stream::Verdicts, place, shared, |partition, message, seen_us| {
-        let sent_us = checker.see(&shared.workload.read(), partition, message, seen_us);
-        let wait_us = sent_us.map_or(0, |sent_us| seen_us.saturating_sub(sent_us));
-        shared.waits.lock().at(seen_us - wait_us).record(wait_us);
+        let Verdict { id, sent_us, t_in, t_merchant, risk, .. } = Verdict::decode(message.value).unwrap_or_default();
+        let due_us = if plan.is_control() {
+            copies.add_verdict(id);
+            sent_us
+        } else {
+            checker.see(&shared.workload.read(), partition, message, seen_us).unwrap_or(seen_us)
+        };
+        let wait_us = seen_us.saturating_sub(due_us);
+        let acknowledged_us = shared.acknowledgements.of(partition, due_us).unwrap_or(seen_us);
+        let mut waits = shared.waits.lock();
+        waits.0.at(seen_us - wait_us).record(wait_us);
+        waits.1.record(seen_us.saturating_sub(acknowledged_us));
+        drop(waits);
         let mut progress = shared.progress.lock();
         progress.seen += 1;
         progress.partitions.entry(partition).or_default().record(wait_us);
+        if trace_one_in.is_some_and(|one_in| id.is_multiple_of(one_in)) {
+            let was_looked_up = risk != 0;
+            progress.traces.push(Trace {
+                partition,
+                due_us,
+                acknowledged_us,
+                t_in,
+                t_merchant,
+                seen_us,
+                was_looked_up,
+            });
+        }
     })?;
-    Ok((checker.finish(), reading))
+    let mut summary = checker.finish();
+    summary.answers.absorb(copies);
+    Ok((summary, reading))
 }
 
 fn read_rejects(plan: &Plan, place: usize, shared: &Shared) -> Result<(Answers, FirstReading)> {

@@ -2,6 +2,7 @@
 
 use super::apart::Apart;
 use super::plan::Plan;
+use super::record::{Entry, Record};
 use super::timetable::Timetable;
 use super::wire::{self, Progress, Remark, Reply};
 use crate::check::streaming::{Answers, Summary};
@@ -24,6 +25,8 @@ pub struct Desk {
     pub timeline: Timeline,
     /// The same waits, by when their payments were due.
     pub by_due_time: Timeline,
+    /// The same waits, counted from when Kafka acknowledged their payments.
+    pub from_acknowledgement: Timeline,
     pub apart: Apart,
     /// The clients' worst figures, one for each remark.
     pub lags: Timeline,
@@ -51,12 +54,12 @@ impl Desk {
 }
 
 /// Talks to whoever connects, for good.
-pub fn attend(listener: &TcpListener, desk: &Mutex<Desk>, plan: &Plan) {
+pub fn attend(listener: &TcpListener, desk: &Mutex<Desk>, plan: &Plan, record: &Record) {
     thread::scope(|scope| {
         for connection in listener.incoming().flatten() {
             scope.spawn(move || {
                 let mut place = None;
-                if let (Err(error), Some(place)) = (converse(&connection, desk, plan, &mut place), place) {
+                if let (Err(error), Some(place)) = (converse(&connection, desk, plan, record, &mut place), place) {
                     desk.lock().loss = Some(format!("client {} is gone ({error:#}); see its own log", place + 1));
                 }
             });
@@ -64,12 +67,23 @@ pub fn attend(listener: &TcpListener, desk: &Mutex<Desk>, plan: &Plan) {
     });
 }
 
-fn converse(connection: &TcpStream, desk: &Mutex<Desk>, plan: &Plan, place: &mut Option<usize>) -> Result<()> {
+fn converse(
+    connection: &TcpStream,
+    desk: &Mutex<Desk>,
+    plan: &Plan,
+    record: &Record,
+    place: &mut Option<usize>,
+) -> Result<()> {
     let clients = plan.clients.len();
     connection.set_nodelay(true)?;
     loop {
         let remark = wire::receive(connection)?;
         let is_last = matches!(remark, Remark::Summary(_));
+        if let Remark::Progress(progress) = &remark
+            && !progress.traces.is_empty()
+        {
+            record.add(&Entry::Traces(&progress.traces));
+        }
         let mut desk = desk.lock();
         match remark {
             Remark::Clock => {}
@@ -82,6 +96,10 @@ fn converse(connection: &TcpStream, desk: &Mutex<Desk>, plan: &Plan, place: &mut
                 for &Count { at_us: due_us, wait_us, count } in &progress.waits {
                     desk.timeline.at(now_us).record_many(wait_us, count);
                     desk.by_due_time.at(due_us).record_many(wait_us, count);
+                }
+                let from_acknowledgement = desk.from_acknowledgement.at(now_us);
+                for &(wait_us, count) in &progress.waits_from_acknowledgement {
+                    from_acknowledgement.record_many(wait_us, count);
                 }
                 *place = Some(progress.place);
                 desk.clients.insert(progress.place, progress);

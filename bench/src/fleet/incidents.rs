@@ -89,6 +89,13 @@ pub fn keep_watch(plan: &Plan, lookout: &Mutex<Lookout>) {
 }
 
 impl Lookout {
+    /// For a control, which has no job to be unwell.
+    pub fn without_job() -> Lookout {
+        let mut lookout = Lookout::default();
+        lookout.note(Status { state: "running".to_owned(), protected: true, ..Status::default() });
+        lookout
+    }
+
     pub fn is_well(&self) -> bool {
         self.status.is_running() && self.status.protected
     }

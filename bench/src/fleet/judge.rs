@@ -5,6 +5,7 @@ use super::delays;
 use super::desk::{self, Desk};
 use super::incidents::{self, Lookout};
 use super::plan::Plan;
+use super::record::{Entry, Record};
 use super::report::{Pace, Report, StepReport};
 use super::timetable::Timetable;
 use super::usage::Readings;
@@ -15,6 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::net::{TcpListener, UdpSocket};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
@@ -29,10 +31,11 @@ struct Judge {
     desk: Mutex<Desk>,
     lookout: Mutex<Lookout>,
     readings: Readings,
+    record: Record,
 }
 
-pub fn run(plan: &Arc<Plan>) -> Result<Report> {
-    let judge = Judge::open(plan)?;
+pub fn run(plan: &Arc<Plan>, logs: &Path) -> Result<Report> {
+    let judge = Judge::open(plan, logs)?;
     eprintln!("waiting for the job to be protected, and for {} clients", plan.clients.len());
     wait_at_most(plan.patience, "the job and the clients", || {
         judge.ensure_hope()?;
@@ -41,18 +44,21 @@ pub fn run(plan: &Arc<Plan>) -> Result<Report> {
     let mut timetable = Timetable::new(plan, now_us() + NOTICE_US);
     eprintln!("the load begins at Unix time {:.1}", timetable.load.from_us as f64 / SECOND_US as f64);
     let drained = judge.load(&mut timetable).and_then(|()| judge.drain(timetable));
+    let steps = timetable.steps(plan).into_iter().map(|(rate, span)| (rate, span.from_us, span.until_us));
+    judge.record.add(&Entry::Steps(steps.collect()));
     let mut report = judge.measure(&timetable);
     if let Err(error) = drained.and_then(|()| judge.close(timetable, &mut report)) {
         report.problems.push(format!("{error:#}"));
     }
     report.problems.iter().for_each(|problem| eprintln!("problem: {problem}"));
     report.correct = report.violations == 0 && report.problems.is_empty();
+    judge.record.add(&Entry::Report(&report));
     Ok(report)
 }
 
 impl Judge {
     /// Makes the topics and then begins to listen, so that a client that reaches the judge finds them.
-    fn open(plan: &Arc<Plan>) -> Result<Arc<Judge>> {
+    fn open(plan: &Arc<Plan>, logs: &Path) -> Result<Arc<Judge>> {
         eprintln!("waiting for {} brokers", plan.kafka.len());
         let topics = plan.topics();
         wait_at_most(plan.patience, "the brokers", || Ok(topics.brokers().ok().filter(|&up| up == plan.kafka.len())))?;
@@ -60,22 +66,22 @@ impl Judge {
             topics.delete_every_topic()?;
         }
         for stream in Stream::ALL {
-            let created = match plan.replicas_in_ring {
-                true => topics.create_topic_in_ring(stream.name(), plan.partitions_of(stream)),
-                false => topics.create_topics(&[stream.name()], plan.partitions_of(stream)),
-            };
-            created.context("try another --prefix")?;
+            topics.create_topics(&[stream.name()], plan.partitions_of(stream)).context("try another --prefix")?;
         }
+        let desk = Mutex::new(Desk { apart: Apart::new(plan)?, ..Desk::default() });
+        let record = Record::open(plan, logs)?;
         let address = plan.judge_address()?;
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         let socket = UdpSocket::bind(address)?;
-        let desk = Mutex::new(Desk { apart: Apart::new(plan)?, ..Desk::default() });
-        let (lookout, readings) = Default::default();
-        let judge = Arc::new(Judge { plan: plan.clone(), desk, lookout, readings });
-        let [attendant, watchman, gatherer] = [(); 3].map(|()| judge.clone());
-        spawn(move || desk::attend(&listener, &attendant.desk, &attendant.plan));
-        spawn(move || incidents::keep_watch(&watchman.plan, &watchman.lookout));
-        spawn(move || gatherer.readings.gather(&gatherer.plan, &socket));
+        let lookout = Mutex::new(if plan.is_control() { Lookout::without_job() } else { Lookout::default() });
+        let judge = Arc::new(Judge { plan: plan.clone(), desk, lookout, readings: Readings::default(), record });
+        let [attendant, watchman, gatherer, scribe] = [(); 4].map(|()| judge.clone());
+        spawn(move || desk::attend(&listener, &attendant.desk, &attendant.plan, &attendant.record));
+        spawn(move || gatherer.readings.gather(&gatherer.plan, &socket, &gatherer.record));
+        if !plan.is_control() {
+            spawn(move || incidents::keep_watch(&watchman.plan, &watchman.lookout));
+            spawn(move || scribe.record.follow_status(&scribe.plan));
+        }
         Ok(judge)
     }
 
@@ -144,7 +150,9 @@ impl Judge {
             Some(format!("  apart from broker {}: {} ms", place + 1, apart[place].worst_wait_ms?))
         }));
         let (second, count) = (until_us.saturating_sub(timetable.load.from_us) / SECOND_US, waits.count());
-        let job = {
+        let job = if self.plan.is_control() {
+            "control".to_owned()
+        } else {
             let status = &self.lookout.lock().status;
             let protection = if status.protected { "protected" } else { "unprotected" };
             format!("{}, {protection}, {} workers, epoch {}", status.state, status.workers.len(), status.epoch)
@@ -179,8 +187,10 @@ impl Judge {
         let step = |(rate, span)| {
             let (pace, usage) = (Pace::new(timeline, rate, span), self.readings.usage(plan, span));
             let per_core = if usage.engine_cores > 0.0 { pace.achieved_rate as f64 / usage.engine_cores } else { 0.0 };
+            let acknowledged = desk.from_acknowledgement.during(span);
             StepReport {
                 pace,
+                from_acknowledgement_ms: [0.5, 0.99, 1.0].map(|share| millis(acknowledged.quantile_us(share))),
                 apart_from_broker: desk.apart.during(span),
                 worst_send_lag_ms: millis(desk.lags.during(span).worst_us()),
                 worst_append_ms: millis(desk.appends.during(span).worst_us()),
@@ -196,6 +206,7 @@ impl Judge {
         let steps: Vec<_> = timetable.steps(plan).into_iter().map(step).collect();
         let disturbances = lookout.disturbances(plan, timeline, run).into_iter();
         let mut report = Report {
+            control: plan.is_control(),
             sample_one_in: plan.terms().sample_one_in,
             reread: !plan.no_reread,
             reread_from: plan.reread_from.get(),
@@ -227,10 +238,12 @@ impl Judge {
         // A preload finds no rows on disk, so its rate may be far more than the engine can take later.
         let achieved =
             report.steps.iter().skip(self.plan.preload.into()).map(|step| step.pace.rate.min(step.pace.achieved_rate));
-        timetable.closing =
-            Some((now_us() + NOTICE_US, achieved.filter(|&rate| rate > 0).max().unwrap_or(self.plan.steps[0].rate)));
-        eprintln!("sending the closing payments");
-        self.drain(timetable)?;
+        if !self.plan.is_control() {
+            let rate = achieved.filter(|&rate| rate > 0).max().unwrap_or(self.plan.steps[0].rate);
+            timetable.closing = Some((now_us() + NOTICE_US, rate));
+            eprintln!("sending the closing payments");
+            self.drain(timetable)?;
+        }
         sleep(LINGER);
         eprintln!("collecting the clients' summaries");
         self.desk.lock().is_over = true;
@@ -243,7 +256,10 @@ impl Judge {
         let mut desk = self.desk.lock();
         let disturbances = self.lookout.lock().disturbances(&self.plan, &desk.timeline, run);
         let (summary, workload) = (std::mem::take(&mut desk.summary), timetable.workload(&self.plan)?);
-        let judgement = summary.judge(&self.plan.terms(), &workload, &desk.owed(), &disturbances);
+        let judgement = match self.plan.is_control() {
+            true => summary.judge_copies(&self.plan.terms(), &workload, &desk.owed()),
+            false => summary.judge(&self.plan.terms(), &workload, &desk.owed(), &disturbances),
+        };
         eprint!("{}", judgement.findings);
         (report.verdicts, report.lookup_timeouts) = (judgement.verdicts, judgement.lookup_timeouts);
         report.violations = judgement.findings.count();

@@ -1,6 +1,7 @@
 //! Each machine measures itself, and sends the judge a datagram every second. One that is lost costs only precision.
 
-use crate::clock::now_us;
+use super::kernel::{Threads, Totals, threads_of, ticks_as_us};
+use crate::clock::{micros, now_us};
 use anyhow::Result;
 use parking_lot::Mutex;
 use procfs::process::Process;
@@ -12,9 +13,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const INTERVAL: Duration = Duration::from_secs(1);
+const NAP: Duration = Duration::from_millis(10);
+const ECHO_PATIENCE: Duration = Duration::from_millis(100);
 
 /// A machine's running totals.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -27,6 +30,11 @@ pub struct Reading {
     pub cpu_us: u64,
     /// For which a virtual machine's cores were ready to run, and its host ran something else.
     pub stolen_us: u64,
+    pub totals: Totals,
+    /// Since the last reading: the longest by which the meter overslept. A machine that stands still shows here.
+    pub stall_us: u64,
+    /// The last reading's, if the judge answered in time.
+    pub echo: Option<Echo>,
     /// Sent on its busiest interface, which spares counting twice what goes through a tunnel.
     pub packets: u64,
     pub bytes: u64,
@@ -37,11 +45,20 @@ pub struct Reading {
     pub folders: BTreeMap<String, u64>,
 }
 
+/// The judge answers each reading with its clock.
 #[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Echo {
+    pub round_trip_us: u64,
+    /// Added to this machine's clock, it gives the judge's, to within half of the round trip.
+    pub offset_us: i64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ProcessReading {
     pub pid: u32,
     pub cpu_us: u64,
     pub resident_bytes: u64,
+    pub threads: BTreeMap<String, Threads>,
 }
 
 /// The processes and the folders to measure, by name.
@@ -52,19 +69,18 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn start(host: &str, dir: &Path, judge: SocketAddr) -> Result<Arc<Meter>> {
+    pub fn start(host: &str, dir: &Path, judge: SocketAddr) -> Arc<Meter> {
         let meter = Meter { dir: dir.to_owned(), pids: Mutex::default(), folders: Mutex::default() };
-        let (meter, socket) = (Arc::new(meter), UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?);
+        let meter = Arc::new(meter);
         let (host, shared) = (host.to_owned(), meter.clone());
         thread::spawn(move || {
+            let (mut stall_us, mut echo) = (0, None);
             loop {
-                if let Ok(datagram) = shared.read(&host).and_then(|reading| Ok(postcard::to_stdvec(&reading)?)) {
-                    _ = socket.send_to(&datagram, judge);
-                }
-                thread::sleep(INTERVAL);
+                echo = shared.read(&host).and_then(|it| exchange(judge, &Reading { stall_us, echo, ..it })).ok();
+                stall_us = nap_through(INTERVAL);
             }
         });
-        Ok(meter)
+        meter
     }
 
     pub fn watch(&self, name: &str, pid: u32) {
@@ -77,7 +93,7 @@ impl Meter {
 
     fn read(&self, host: &str) -> Result<Reading> {
         let KernelStats { total, cpu_time, .. } = KernelStats::current()?;
-        let interrupts = total.irq.unwrap_or(0) + total.softirq.unwrap_or(0);
+        let totals = Totals::read(&total);
         let sent = procfs::net::dev_status()?.into_values().map(|it| (it.sent_packets, it.sent_bytes));
         let (packets, bytes) = sent.max().unwrap_or_default();
         let disk = nix::sys::statvfs::statvfs(&self.dir)?;
@@ -85,7 +101,10 @@ impl Meter {
             host: host.to_owned(),
             at_us: now_us(),
             cores: cpu_time.len(),
-            cpu_us: ticks_as_us(total.user + total.nice + total.system + interrupts),
+            cpu_us: totals.user_us + totals.system_us + totals.interrupt_us,
+            totals,
+            stall_us: 0,
+            echo: None,
             stolen_us: ticks_as_us(total.steal.unwrap_or(0)),
             packets,
             bytes,
@@ -96,10 +115,33 @@ impl Meter {
     }
 }
 
+/// Each has a socket of its own, so that a late answer is not taken for the next.
+fn exchange(judge: SocketAddr, reading: &Reading) -> Result<Echo> {
+    let (socket, datagram) = (UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?, postcard::to_stdvec(reading)?);
+    socket.set_read_timeout(Some(ECHO_PATIENCE))?;
+    let (sent_us, mut clock) = (now_us(), [0; 8]);
+    socket.send_to(&datagram, judge)?;
+    socket.recv(&mut clock)?;
+    let round_trip_us = now_us().saturating_sub(sent_us);
+    Ok(Echo { round_trip_us, offset_us: u64::from_le_bytes(clock).wrapping_sub(sent_us + round_trip_us / 2) as i64 })
+}
+
+/// Sleeps in short naps, and gives the longest by which one was overslept.
+fn nap_through(time: Duration) -> u64 {
+    let (began, mut longest) = (Instant::now(), Duration::ZERO);
+    while began.elapsed() < time {
+        let lay_down = Instant::now();
+        thread::sleep(NAP);
+        longest = longest.max(lay_down.elapsed().saturating_sub(NAP));
+    }
+    micros(longest)
+}
+
 fn read(pid: u32) -> Option<ProcessReading> {
-    let stat = Process::new(pid as i32).ok()?.stat().ok()?;
+    let process = Process::new(pid as i32).ok()?;
+    let stat = process.stat().ok()?;
     let (cpu_us, resident_bytes) = (ticks_as_us(stat.utime + stat.stime), stat.rss * procfs::page_size());
-    Some(ProcessReading { pid, cpu_us, resident_bytes })
+    Some(ProcessReading { pid, cpu_us, resident_bytes, threads: threads_of(&process) })
 }
 
 /// As `du` counts, with each file once however many links it has. Whatever vanishes meanwhile is passed over.
@@ -113,8 +155,4 @@ fn disk_bytes(folder: &Path) -> u64 {
         }
     }
     blocks.values().sum::<u64>() * 512
-}
-
-fn ticks_as_us(ticks: u64) -> u64 {
-    ticks * 1_000_000 / procfs::ticks_per_second()
 }

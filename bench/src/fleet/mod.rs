@@ -4,6 +4,7 @@
 //! share the load and the checking. The judge tells them when to begin, and merges what they find. Only numbers pass
 //! between machines: none can make another run anything.
 
+mod acknowledgements;
 mod apart;
 mod cards;
 mod client;
@@ -11,9 +12,12 @@ mod delays;
 mod desk;
 mod incidents;
 mod judge;
+mod kernel;
 mod meter;
 mod plan;
 mod processes;
+mod record;
+mod relay;
 mod report;
 mod requests;
 mod sender;
@@ -47,7 +51,7 @@ pub struct Fleet {
     /// Where its processes keep their data
     #[arg(long)]
     dir: PathBuf,
-    /// Where the engine's processes write their logs [default: --dir]
+    /// Where the engine's processes write their logs, and the judge its record [default: --dir]
     #[arg(long)]
     logs: Option<PathBuf>,
 }
@@ -57,6 +61,8 @@ pub struct Fleet {
 enum Role {
     /// A Kafka broker
     Kafka,
+    /// One of Kafka's controllers, where those are apart from the brokers
+    Controller,
     /// A member of etcd
     Etcd,
     /// An S3 server, for its share of the checkpoints
@@ -69,10 +75,18 @@ enum Role {
     Worker,
     /// With --import-cards, makes and imports a share of the cards for each of this host's workers
     Import,
+    /// With --relays, copies its share of the payments to `verdicts`, in place of the job
+    Relay,
     /// This host's clients, which send and check their share of the load
     Client,
     /// Times the run, merges the clients' findings, prints the report and exits
     Judge,
+}
+
+impl Role {
+    fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
 }
 
 impl Fleet {
@@ -91,7 +105,7 @@ impl Fleet {
             fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         }
 
-        let meter = Meter::start(&host, &dir, plan.judge_address()?)?;
+        let meter = Meter::start(&host, &dir, plan.judge_address()?);
         let machine = Arc::new(Machine { plan: plan.clone(), host, dir, logs, meter, unmended: Default::default() });
         let (end, ended) = mpsc::channel();
         if plan.run.is_some() {
@@ -128,20 +142,26 @@ impl Fleet {
 fn play(machine: &Machine, role: Role, place: usize) -> Result<Option<bool>> {
     match role {
         Role::Kafka if machine.plan.run.is_some() => machine.tend_broker(place)?,
-        Role::Etcd | Role::S3 if machine.plan.run.is_some() => {}
+        Role::Controller | Role::Etcd | Role::S3 if machine.plan.run.is_some() => {}
+        Role::Risk | Role::Coordinator | Role::Worker | Role::Import if machine.plan.is_control() => {}
         Role::Kafka => machine.kafka(place)?,
+        Role::Controller => machine.kafka(machine.plan.kafka.len() + place)?,
         Role::Etcd => machine.etcd(place)?,
         Role::S3 => machine.s3()?,
         Role::Risk => machine.risk()?,
         Role::Coordinator => machine.coordinator(place)?,
         Role::Worker => machine.worker(place)?,
         Role::Import => machine.import_cards(place)?,
+        Role::Relay => {
+            machine.meter.watch("relays", std::process::id());
+            relay::run(&machine.plan, place)?
+        }
         Role::Client => {
             machine.meter.watch("clients", std::process::id());
             client::run(&machine.plan, place)?
         }
         Role::Judge => {
-            let report = judge::run(&machine.plan)?;
+            let report = judge::run(&machine.plan, &machine.logs)?;
             println!("{}", serde_json::to_string(&report)?);
             return Ok(Some(report.correct));
         }

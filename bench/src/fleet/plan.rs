@@ -17,6 +17,15 @@ use std::time::Duration;
 /// About this many verdicts are in the checkers' sample, which costs the judge 150 bytes for each.
 const SAMPLE_VERDICTS: u64 = 4_000_000;
 
+/// For `--quick-brokers`.
+const QUICK_BROKERS: [&str; 5] = [
+    "replica.lag.time.max.ms=1000",
+    "replica.fetch.wait.max.ms=250",
+    "broker.session.timeout.ms=1500",
+    "broker.heartbeat.interval.ms=250",
+    "controller.socket.timeout.ms=3000",
+];
+
 /// A plan is a file of these flags. `#` starts a comment.
 #[derive(Debug, Parser)]
 #[command(name = "PLAN", no_binary_name = true)]
@@ -25,6 +34,9 @@ pub struct Plan {
     /// The brokers' hosts. Topics have three replicas, if there are as many
     #[arg(long, required = true, num_args = 1..)]
     pub kafka: Vec<String>,
+    /// The hosts of Kafka's controllers [default: the first three brokers are controllers too]
+    #[arg(long, num_args = 1..)]
+    pub controllers: Vec<String>,
     /// The hosts of etcd's members
     #[arg(long, required = true, num_args = 1..)]
     pub etcd: Vec<String>,
@@ -43,6 +55,9 @@ pub struct Plan {
     /// The clients' hosts. Each runs as many clients as it is named times
     #[arg(long, required = true, num_args = 1..)]
     pub clients: Vec<String>,
+    /// Makes the run a control: no job runs, and these hosts copy the same bytes through the same brokers
+    #[arg(long, num_args = 1.., conflicts_with = "import_cards")]
+    pub relays: Vec<String>,
     /// The judge's host
     #[arg(long)]
     pub judge: String,
@@ -79,9 +94,12 @@ pub struct Plan {
     /// Lines for the brokers' properties
     #[arg(long, value_name = "KEY=VALUE", num_args = 1..)]
     pub kafka_set: Vec<String>,
-    /// Have each partition followed by the two brokers after its leader, and not by those that Kafka would choose
+    /// Have Kafka go on without a silent broker after about 1.5 s, and not after 9 s or, for a slow follower, 30 s
     #[arg(long)]
-    pub replicas_in_ring: bool,
+    quick_brokers: bool,
+    /// Have the judge write record.jsonl among its logs, from which bench/timing/table shows where the time went
+    #[arg(long)]
+    pub record: bool,
     /// Leave out rule 8, for a run whose output the brokers cannot keep
     #[arg(long)]
     pub no_reread: bool,
@@ -200,6 +218,8 @@ impl Plan {
         ensure!(from <= steps, "--reread-from is {from}, but the plan has only {steps} steps");
         let (clients, partitions) = (plan.clients.len(), plan.partitions());
         ensure!(clients <= partitions as usize, "{clients} clients cannot share {partitions} partitions; name fewer");
+        let relays = plan.relays.len();
+        ensure!(relays <= partitions as usize, "{relays} relays cannot share {partitions} partitions; name fewer");
         let (cards, first) = (plan.shape.cards, plan.steps[0].rate * plan.steps[0].duration.as_secs());
         ensure!(!plan.preload || first >= cards, "a step of {first} payments cannot load {cards} cards; lengthen it");
         Ok(plan)
@@ -208,6 +228,8 @@ impl Plan {
     pub fn hosts(&self, role: Role) -> &[String] {
         match role {
             Role::Kafka => &self.kafka,
+            Role::Controller => &self.controllers,
+            Role::Relay => &self.relays,
             Role::Etcd => &self.etcd,
             Role::S3 => &self.s3,
             Role::Risk => &self.risk,
@@ -217,6 +239,19 @@ impl Plan {
             Role::Client => &self.clients,
             Role::Judge => std::slice::from_ref(&self.judge),
         }
+    }
+
+    /// Whether relays take the job's place.
+    pub fn is_control(&self) -> bool {
+        !self.relays.is_empty()
+    }
+
+    /// Lines for the brokers' properties, of which the later wins.
+    pub fn kafka_settings(&self) -> Vec<String> {
+        // Every sink has a transaction, and each needs a coordinator.
+        let spread = format!("transaction.state.log.num.partitions={}", self.kafka.len());
+        let quick = QUICK_BROKERS.into_iter().filter(|_| self.quick_brokers).map(str::to_owned);
+        [spread].into_iter().chain(quick).chain(self.kafka_set.clone()).collect()
     }
 
     /// Where `host` comes in a role's list.
@@ -258,13 +293,22 @@ impl Plan {
         }
     }
 
+    /// The partitions of a stream that fall to one of so many clients or relays.
+    pub fn share_of(&self, stream: Stream, place: usize, sharers: usize) -> Vec<u32> {
+        (place as u32..self.partitions_of(stream)).step_by(sharers).collect()
+    }
+
+    /// How many payments the steps have.
+    pub fn payments(&self) -> u64 {
+        self.steps.iter().map(|step| step.rate * step.duration.as_secs()).sum()
+    }
+
     pub fn terms(&self) -> Terms {
-        let payments: u64 = self.steps.iter().map(|step| step.rate * step.duration.as_secs()).sum();
         Terms {
             parameters: self.parameters.clone(),
             tolerances: self.tolerances.clone(),
             partitions: self.partitions(),
-            sample_one_in: payments.div_ceil(SAMPLE_VERDICTS).max(1),
+            sample_one_in: self.payments().div_ceil(SAMPLE_VERDICTS).max(1),
         }
     }
 }

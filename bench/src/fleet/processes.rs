@@ -15,6 +15,8 @@ use std::{fs, thread};
 
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 const TRASH_INTERVAL: Duration = Duration::from_secs(2);
+/// Has each worker log when its tasks end a phase of a recovery or of a checkpoint.
+const PHASES_LOGGED: &str = "info,tarn_worker::driver=debug,tarn_worker::metrics=debug";
 /// As `scripts/servers.d/minio.sh` has them.
 const S3_KEYS: [(&str, &str); 2] = [("AWS_ACCESS_KEY_ID", "tarn"), ("AWS_SECRET_ACCESS_KEY", "tarn-secret")];
 
@@ -35,14 +37,13 @@ impl Machine {
         self.dir.join("engine").join(&self.plan.prefix)
     }
 
+    /// The controllers' places come after the brokers'.
     pub fn kafka(&self, place: usize) -> Result<()> {
         let plan = &self.plan;
         let name = format!("kafka-{}", place + 1);
-        let mut command = self.server(&name, &plan.kafka, Port::Kafka)?;
-        command.args(["--heap", &plan.kafka_heap]);
-        // Every sink has a transaction, and each needs a coordinator.
-        let spread = format!("transaction.state.log.num.partitions={}", plan.kafka.len());
-        command.args([&spread].into_iter().chain(&plan.kafka_set).flat_map(|setting| ["--set", setting]));
+        let mut command = self.server(&name, &[&plan.kafka[..], &plan.controllers].concat(), Port::Kafka)?;
+        command.args(["--heap", &plan.kafka_heap, "--controllers", &plan.controllers.len().to_string()]);
+        command.args(plan.kafka_settings().iter().flat_map(|setting| ["--set", setting]));
         serve(&mut command, || self.watch_server(&name))
     }
 
@@ -109,7 +110,7 @@ impl Machine {
             format!("--etcd={}", plan.members(&plan.etcd, Port::Etcd)),
             format!("--checkpoints={}", plan.s3.iter().map(bucket).collect::<Vec<_>>().join(",")),
         ]);
-        command.args(&plan.settings);
+        command.args(&plan.settings).envs(plan.record.then_some(("TARN_LOG", PHASES_LOGGED)));
         Ok(command)
     }
 

@@ -20,6 +20,8 @@ const PEAK_SECONDS_MIN: f64 = 60.0;
 pub struct Report {
     /// Whether no rule was broken and nothing else went wrong.
     pub correct: bool,
+    /// Whether relays took the job's place, so that only rules 1 and 8 were checked.
+    pub control: bool,
     pub violations: u64,
     pub problems: Vec<String>,
     /// How many verdicts were checked.
@@ -62,6 +64,8 @@ pub struct Report {
 pub struct StepReport {
     #[serde(flatten)]
     pub pace: Pace,
+    /// The median wait, the p99 and the worst, counted from when Kafka acknowledged each payment.
+    pub from_acknowledgement_ms: [f64; 3],
     /// For each broker, the payments whose input and output have no replica on it.
     pub apart_from_broker: Vec<Untouched>,
     /// The furthest that a client was behind in handing inputs to its producer. If it is small, the load kept up.

@@ -7,6 +7,7 @@ use crate::contract::{Stream, partition_of};
 use crate::transport::{Batch, Pipeline};
 use crate::workload::Workload;
 use anyhow::Result;
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -27,13 +28,14 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub fn connect(plan: &Plan, place: usize) -> Result<Sender> {
+    pub fn connect(plan: &Plan, place: usize, shared: Arc<Shared>) -> Result<Sender> {
+        let witness = move |partition, batch: &Batch| shared.acknowledgements.note(partition, batch, shared.now_us());
         let pipeline = |stream: Stream| plan.topics().pipeline(stream.name(), plan.linger);
         Ok(Sender {
             place: place as u32,
             clients: plan.clients.len() as u32,
             partitions: plan.partitions_of(Stream::Payments),
-            payments: pipeline(Stream::Payments)?,
+            payments: pipeline(Stream::Payments)?.witnessed_by(witness),
             flags: pipeline(Stream::Flags)?,
         })
     }

@@ -3,6 +3,7 @@
 use super::Role;
 use super::meter::Reading;
 use super::plan::Plan;
+use super::record::{Entry, Record};
 use crate::clock::{SECOND_US, Span, now_us};
 use clap::ValueEnum;
 use parking_lot::Mutex;
@@ -43,18 +44,22 @@ pub struct Usage {
     pub busy: BTreeMap<String, Spread>,
     /// The share of their time that their hosts took from them. A run with much of that measures the hosts.
     pub stolen: BTreeMap<String, Spread>,
+    /// The TCP segments that each machine sent again in a second. Each may have cost its connection 200 ms.
+    pub retransmissions: BTreeMap<String, Spread>,
     /// The least room that any machine of each role had on its disk.
     pub least_free_disk_mib: BTreeMap<String, Option<u64>>,
 }
 
 impl Readings {
     /// Takes in the readings of the plan's hosts, for good.
-    pub fn gather(&self, plan: &Plan, socket: &UdpSocket) {
+    pub fn gather(&self, plan: &Plan, socket: &UdpSocket, record: &Record) {
         let mut datagram = vec![0; 1 << 16];
-        while let Ok(length) = socket.recv(&mut datagram) {
+        while let Ok((length, meter)) = socket.recv_from(&mut datagram) {
             if let Ok(reading) = postcard::from_bytes::<Reading>(&datagram[..length])
                 && Role::value_variants().iter().any(|&role| plan.hosts(role).contains(&reading.host))
             {
+                _ = socket.send_to(&now_us().to_le_bytes(), meter);
+                record.add(&Entry::Reading(&reading));
                 self.0.lock().entry(reading.host.clone()).or_default().push((now_us(), reading));
             }
         }
@@ -103,18 +108,16 @@ impl Readings {
                 per_second(readings, |it| Some(total(it))) / unit / plan.places(Role::Worker, host).len() as f64
             })
         };
-        let shares_of_time = |total_us: fn(&Reading) -> u64| {
-            let of_role = |&role: &Role| {
-                let share = of_hosts(role, &|_, _, readings| {
-                    per_second(readings, |it| total_us(it).checked_div(it.cores as u64)) / SECOND_US as f64
-                });
-                (format!("{role:?}").to_lowercase(), share)
-            };
+        let by_role = |figure: &dyn Fn(&[&Reading]) -> f64| {
+            let of_role = |&role: &Role| (role.name(), of_hosts(role, &|_, _, readings| figure(readings)));
             Role::value_variants().iter().map(of_role).collect()
+        };
+        let shares_of_time = |total_us: fn(&Reading) -> u64| {
+            by_role(&|readings| per_second(readings, |it| total_us(it).checked_div(it.cores as u64)) / SECOND_US as f64)
         };
         let least_free = |&role: &Role| {
             let free_mib = plan.hosts(role).iter().flat_map(during).map(|reading| reading.free_disk_bytes >> 20);
-            (format!("{role:?}").to_lowercase(), free_mib.min())
+            (role.name(), free_mib.min())
         };
         let (worker_cores, coordinator_cores) =
             (cores(Role::Worker, "worker"), cores(Role::Coordinator, "coordinator"));
@@ -138,6 +141,7 @@ impl Readings {
             }),
             busy: shares_of_time(|it| it.cpu_us),
             stolen: shares_of_time(|it| it.stolen_us),
+            retransmissions: by_role(&|readings| per_second(readings, |it| Some(it.totals.tcp_retransmissions))),
             least_free_disk_mib: Role::value_variants().iter().map(least_free).collect(),
         }
     }

@@ -1,6 +1,7 @@
 //! What a client and the judge say to each other. The client speaks, and the judge replies.
 
 use super::apart::Tally;
+use super::record::Trace;
 use super::timetable::Timetable;
 use crate::check::streaming::{Answers, Summary};
 use crate::patience::wait_at_most;
@@ -37,6 +38,10 @@ pub struct Progress {
     pub seen: u64,
     /// The waits since its last remark, by when their payments were due.
     pub waits: Vec<Count>,
+    /// The same waits, counted from when Kafka acknowledged their payments: each length, and how many have it.
+    pub waits_from_acknowledgement: Vec<(u64, u32)>,
+    /// With `--record`, a sample of those payments.
+    pub traces: Vec<Trace>,
     /// The same verdicts, by partition.
     pub partitions: BTreeMap<u32, Tally>,
     /// The furthest that its sender was behind the timetable, since its last remark.

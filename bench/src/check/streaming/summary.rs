@@ -58,6 +58,12 @@ impl Summary {
         self.words.extend(other.words);
     }
 
+    /// Judges a run in which payments were only copied, and so by rules 1 and 8 alone.
+    pub fn judge_copies(self, terms: &Terms, workload: &Workload, owed: &Answers) -> Judgement {
+        self.answers.check_against(&terms.case(workload, &[], &self.findings), owed);
+        Judgement { findings: self.findings, verdicts: self.answers.verdicts(), lookup_timeouts: 0 }
+    }
+
     /// Judges a run, given the summary of all its partitions and what was owed. Every input must be acknowledged.
     pub fn judge(mut self, terms: &Terms, workload: &Workload, owed: &Answers, disturbances: &[Span]) -> Judgement {
         let findings = Findings::default();

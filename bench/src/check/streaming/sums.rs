@@ -29,7 +29,7 @@ impl Sum {
 }
 
 /// Rule 1: the answers that inputs are owed, or those that were seen.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answers {
     verdicts: Sum,
     rejects: Sum,
@@ -45,7 +45,8 @@ impl Answers {
         }
     }
 
-    pub(super) fn add_verdict(&mut self, id: u64) {
+    /// Adds the verdict on a payment.
+    pub fn add_verdict(&mut self, id: u64) {
         self.verdicts.add(&[id]);
     }
 

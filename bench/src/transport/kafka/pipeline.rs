@@ -23,8 +23,8 @@ use kafka_protocol::records::{self, Compression, Record, RecordBatchEncoder, Rec
 use parking_lot::{Mutex, MutexGuard};
 use rdkafka::producer::{BaseProducer, Producer};
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
 
@@ -41,6 +41,9 @@ const INIT_PRODUCER_VERSION: i16 = 4;
 /// message is appended once.
 pub struct Pipeline(Arc<Shared>);
 
+/// Is shown each batch as it is acknowledged, with its partition.
+type Witness = Box<dyn Fn(u32, &Batch) + Send + Sync>;
+
 struct Shared {
     topic: TopicName,
     /// The id and epoch by which brokers know a batch that is sent again.
@@ -52,6 +55,7 @@ struct Shared {
     unacknowledged: AtomicU64,
     slowest_us: AtomicU64,
     failure: Mutex<Option<anyhow::Error>>,
+    witness: OnceLock<Witness>,
 }
 
 /// One partition.
@@ -72,6 +76,7 @@ struct Flight {
 }
 
 struct Sealed {
+    batch: Batch,
     records: Bytes,
     count: i32,
     queued_at: Instant,
@@ -110,6 +115,7 @@ impl Kafka {
             unacknowledged: AtomicU64::new(0),
             slowest_us: AtomicU64::new(0),
             failure: Mutex::default(),
+            witness: OnceLock::new(),
         });
         for partition in metadata.topics()[0].partitions() {
             // Any broker will do for one that has no leader yet.
@@ -146,6 +152,12 @@ fn new_producer(line: &mut Line) -> Result<(i64, i16)> {
 }
 
 impl Pipeline {
+    /// Shows `witness` each batch as it is acknowledged, with its partition.
+    pub fn witnessed_by(self, witness: impl Fn(u32, &Batch) + Send + Sync + 'static) -> Pipeline {
+        assert!(self.0.witness.set(Box::new(witness)).is_ok(), "a pipeline has one witness");
+        self
+    }
+
     /// Queues a batch. Fails if an earlier one could not be appended.
     pub fn push(&self, batch: &Batch) -> Result<()> {
         let Shared { lanes, unacknowledged, failure, .. } = &*self.0;
@@ -216,8 +228,10 @@ impl Shared {
         for outcome in topics.iter().flat_map(|topic| &topic.partition_responses) {
             match ResponseError::try_from_code(outcome.error_code) {
                 None | Some(ResponseError::DuplicateSequenceNumber) => {
-                    let sealed = flights.remove(&outcome.index).and_then(|mut flight| flight.sealed.take());
-                    if let Some(Sealed { count, queued_at, .. }) = sealed {
+                    if let Some(mut flight) = flights.remove(&outcome.index)
+                        && let Some(Sealed { batch, count, queued_at, .. }) = flight.sealed.take()
+                    {
+                        self.witness.get().into_iter().for_each(|witness| witness(outcome.index as u32, &batch));
                         self.slowest_us.fetch_max(micros(queued_at.elapsed()), Relaxed);
                         self.unacknowledged.fetch_sub(count as u64, Relaxed);
                     }
@@ -246,7 +260,7 @@ impl Shared {
                 let Some((queued_at, batch)) = lane.queued.lock().pop_front() else { continue };
                 let (records, count) = self.seal(&batch, flight.next_sequence)?;
                 let next_sequence = flight.next_sequence.wrapping_add(count) & i32::MAX;
-                *flight = Flight { sealed: Some(Sealed { records, count, queued_at }), next_sequence };
+                *flight = Flight { sealed: Some(Sealed { batch, records, count, queued_at }), next_sequence };
             }
             flights.insert(index, flight);
         }

@@ -31,16 +31,6 @@ impl Kafka {
         Ok(())
     }
 
-    /// Creates a stream's topic so that each partition is followed by the two brokers after its leader. Their ids must
-    /// count from 1.
-    pub fn create_topic_in_ring(&self, stream: &str, partitions: u32) -> Result<()> {
-        let (brokers, partitions) = (self.brokers()? as i32, partitions as i32);
-        let replicas_from = |first| Vec::from_iter((first..first + brokers.min(3)).map(|place| place % brokers + 1));
-        let replicas = Vec::from_iter((0..partitions).map(replicas_from));
-        let replicas = Vec::from_iter(replicas.iter().map(Vec::as_slice));
-        self.create(NewTopic::new(&self.topic(stream), partitions, TopicReplication::Variable(&replicas)))
-    }
-
     #[tokio::main(flavor = "current_thread")]
     async fn create(&self, new: NewTopic<'_>) -> Result<()> {
         let admin: AdminClient<DefaultClientContext> = self.config().create()?;

@@ -81,6 +81,8 @@ counters! {
     restored_locally,
     /// New standbys that joined before all their files had come.
     lazy_starts,
+    /// Time that went to steps.
+    step_microseconds,
     /// Time that went to making standbys.
     rebuild_ms,
     /// Time that went to writing and uploading checkpoints.

@@ -39,6 +39,7 @@ impl PendingMetrics {
     }
 
     pub fn uploaded(&mut self, checkpoint: Tick, size_bytes: u64) {
+        tracing::debug!("checkpoint {checkpoint}: a part of {size_bytes} bytes is uploaded");
         self.uploads.push((checkpoint, size_bytes));
     }
 

@@ -47,7 +47,8 @@ pub(crate) fn take(
         waits.for_rows += std::mem::take(&mut running.reading);
         (task, std::mem::take(&mut running.stepping))
     };
-    let stepping = running.map(account).collect();
+    let stepping: Vec<(_, Duration)> = running.map(account).collect();
+    process.counters.step_microseconds.add(stepping.iter().map(|(_, time)| time.as_micros() as usize).sum());
     let size = |(role, it): (&Role, &Replica)| {
         it.primary_stats().map(|stats| ((role.task, stats.size_bytes), (role.task, stats.footprint_bytes)))
     };
