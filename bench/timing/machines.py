@@ -96,7 +96,10 @@ def cost_of_a_payment(run: Run, span: Span, rate: int) -> list[list[str]]:
         return sum(run.rate(host, span, total) for host in hosts) / rate
 
     def row(title: str, thread: str | None) -> list[str]:
-        return [title, *(f"{cost(of_threads('worker', it, thread)):.1f}" for it in ["user_us", "system_us", "queued_us"])]
+        return [
+            title,
+            *(f"{cost(of_threads('worker', it, thread)):.1f}" for it in ["user_us", "system_us", "queued_us"]),
+        ]
 
     last = (process for host in hosts for process in run.during(host, span)[-1]["processes"].values())
     threads = {name for process in last for name in process["threads"]}
@@ -107,6 +110,11 @@ def cost_of_a_payment(run: Run, span: Span, rate: int) -> list[list[str]]:
         ["µs for each payment", "own code", "kernel", "waiting for a core"],
         *rows,
         row("all threads", None),
-        ["steps, within the event loop", f"{sum(it['step_microseconds'] for it in counters.values()) / rate:.1f}", "", ""],
+        [
+            "steps, within the event loop",
+            f"{sum(it['step_microseconds'] for it in counters.values()) / rate:.1f}",
+            "",
+            "",
+        ],
         ["outside the workers", "", f"{cost(lambda it: it['cpu_us']) - engine:.1f}", ""],
     ]

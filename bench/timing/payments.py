@@ -58,7 +58,7 @@ def culprits(run: Run, span: Span) -> list[list[str]]:
     def client(partition: int) -> list[str]:
         return [run.hosts["client"][partition % len(run.hosts["client"])]]
 
-    parts = {
+    parts: dict[str, Callable[[int], list[str]]] = {
         "a replica of its input": brokers("payments"),
         "a replica of its output": brokers("verdicts"),
         "its client": client,
@@ -70,8 +70,17 @@ def culprits(run: Run, span: Span) -> list[list[str]]:
         common = Counter((part, host) for it in some for part, of in parts.items() for host in of(it.partition))
         part, host = key = max(common, key=lambda it: common[it] / len(some) - touched[it] / len(payments))
         shares = f"{common[key] / len(some):.0%}, {touched[key] / len(payments):.0%}"
-        rows.append([LEGS[leg], f"{len(some) / len(slowest(payments)):.0%}", f"{part}, {condition(run, host, span)}", shares])
+        rows.append(
+            [LEGS[leg], f"{len(some) / len(slowest(payments)):.0%}", f"{part}, {condition(run, host, span)}", shares]
+        )
     return rows
+
+
+def one_shuffle(payments: list[Payment]) -> str:
+    """Without a lookup, that is all that lies between a payment's two readings of the clock."""
+    times = [it.leg(2) for it in payments if not it.was_looked_up]
+    figures = ", ".join(f"{1000 * quantile(times, share):.0f}" for share in [0.01, 0.1, 0.5, 0.9, 0.99])
+    return f"The 1st, 10th, 50th, 90th and 99th percentiles of one shuffle were {figures} ms."
 
 
 def engine_waits(run: Run, span: Span) -> str:

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from payments import by_sink_host, due_in
-from record import Event, Json, Run, Span, quantile
+from record import Json, Run, Span, quantile
 
 # What a payment costs a model of Kestrel that is written by hand for one thread.
 MODEL_SECONDS = 1.38e-6
@@ -46,18 +46,19 @@ class Floor:
         return 4 * self.round_trip + 2 * self.write
 
 
-def _milestones(events: list[Event], began_at: float, until: float) -> dict[str, dict[str, float]]:
+def _milestones(run: Run, began_at: float, until: float) -> dict[str, dict[str, float]]:
     """For each, when each host's last task reached it. Only tasks that were appointed meanwhile count."""
+    stages = [vertex["stages"] for vertex in run.status_at(until)["vertices"] for _ in range(vertex["parallelism"])]
     reached: dict[str, dict[str, float]] = {}
     appointed = set()
-    for event in events:
+    for event in run.events:
         if began_at <= event.at < until and (match := MILESTONE.match(event.text)):
-            if match[2] != "FirstCommit":
-                appointed.add((match[1], event.host))
+            task, milestone = int(match[1]), match[2]
+            if milestone == "Gathered":
+                appointed.add((task, event.host))
             # A sink of rejects first commits whenever it has one.
-            elif (match[1], event.host) not in appointed or event.host in reached.get("FirstCommit", {}):
-                continue
-            reached.setdefault(match[2], {})[event.host] = event.at - began_at
+            if (task, event.host) in appointed and (milestone != "FirstCommit" or "decide" in stages[task]):
+                reached.setdefault(milestone, {})[event.host] = event.at - began_at
     return reached
 
 
@@ -68,7 +69,7 @@ def _recoveries(run: Run) -> list[Json]:
 
 
 def start(run: Run, floor: Floor) -> Phase:
-    reached = _milestones(run.events, run.opened_at, run.steps[0][1][0])
+    reached = _milestones(run, run.opened_at, run.steps[0][1][0])
     lines = {"Listening": "is listening at", "Connected": "connected to coordinator"}
     first = {
         name: {it.host: it.at - run.opened_at for it in run.events if words in it.text and it.at < run.steps[0][1][0]}
@@ -86,7 +87,7 @@ def path(run: Run, span: Span, floor: Floor) -> Phase:
 
 
 def checkpoints(run: Run, span: Span) -> Iterator[Phase]:
-    """The limit is what was uploaded, at the best rate at which a worker's machine sent or the store's were written."""
+    """The limit is what was uploaded, at the best rate at which any of the store's disks was written."""
     known = {status["checkpoint"]: status["last_checkpoint"] for _, status in run.statuses if status["last_checkpoint"]}
     stores = run.machines("s3")
     seconds = [(at, at) for at in range(int(span[0]), int(span[1]))]
@@ -111,7 +112,7 @@ def recoveries(run: Run, floor: Floor) -> Iterator[Phase]:
         if recovery["kind"] == "rollback" and (last := run.status_at(began_at)["last_checkpoint"]):
             replayed = began_at - (last["at_unix_ms"] - (last["duration_ms"] or 0)) / 1000
             limit += replayed * run.steps[-1][0] * MODEL_SECONDS / cores
-        milestones = _milestones(run.events, began_at, until)
+        milestones = _milestones(run, began_at, until)
         hosts = {host for it in milestones.values() for host in it}
         times = {host: max(it.get(host, 0.0) for it in milestones.values()) for host in hosts}
         second = began_at - run.steps[0][1][0]
