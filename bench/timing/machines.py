@@ -112,7 +112,7 @@ def cost_of_a_payment(run: Run, span: Span, rate: int) -> list[list[str]]:
         row("all threads", None),
         [
             "steps, within the event loop",
-            f"{sum(it['step_microseconds'] for it in counters.values()) / rate:.1f}",
+            f"{1000 * sum(it['step_ms'] for it in counters.values()) / rate:.1f}",
             "",
             "",
         ],

@@ -82,7 +82,7 @@ counters! {
     /// New standbys that joined before all their files had come.
     lazy_starts,
     /// Time that went to steps.
-    step_microseconds,
+    step_ms,
     /// Time that went to making standbys.
     rebuild_ms,
     /// Time that went to writing and uploading checkpoints.

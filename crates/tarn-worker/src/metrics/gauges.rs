@@ -61,6 +61,8 @@ pub(crate) struct Gauges {
     busy: f64,
     tasks: BTreeMap<Role, TaskGauge>,
     forecasts: Forecasts,
+    /// The time of all steps so far.
+    pub stepping: Duration,
     pub commit_delays: Delays,
     pub latencies: Delays,
     pub stages: StageGauges,
@@ -88,6 +90,7 @@ impl Gauges {
             busy: 0.0,
             tasks,
             forecasts,
+            stepping: Duration::ZERO,
             commit_delays,
             latencies,
             stages: StageGauges::start(),

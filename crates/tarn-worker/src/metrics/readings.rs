@@ -48,7 +48,8 @@ pub(crate) fn take(
         (task, std::mem::take(&mut running.stepping))
     };
     let stepping: Vec<(_, Duration)> = running.map(account).collect();
-    process.counters.step_microseconds.add(stepping.iter().map(|(_, time)| time.as_micros() as usize).sum());
+    driver.gauges.stepping += stepping.iter().map(|(_, time)| *time).sum();
+    process.counters.step_ms.set(driver.gauges.stepping.as_millis() as u64);
     let size = |(role, it): (&Role, &Replica)| {
         it.primary_stats().map(|stats| ((role.task, stats.size_bytes), (role.task, stats.footprint_bytes)))
     };
