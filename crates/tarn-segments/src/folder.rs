@@ -3,24 +3,18 @@
 use crate::disk::{Output, TEMPORARY_EXTENSION};
 use crate::error::{At, Error, Result};
 use crate::list::{FileInfo, List, ListedRun, Marker, Name, Share};
+use crate::remote::{Remote, RemoteRange, Reply};
 use crate::segment::Segment;
 use crate::view::{Run, Slice, View};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, mpsc};
 use std::{fs, io};
 
 const EXTENSION: &str = "seg";
-
-/// Serves the segments that are not on the local disk yet.
-pub trait Remote: Send + Sync {
-    /// The bytes of each range, in the same order. It blocks, and should fetch the ranges side by side.
-    fn read(&self, ranges: &[(&FileInfo, Range<u64>)]) -> Result<Vec<Bytes>>;
-}
 
 /// Given a key and its body, takes out of the body whatever is not in a [`Share`]. An empty body deletes the row.
 pub type Sieve = Arc<dyn Fn(&[u8], &mut Vec<u8>) + Send + Sync>;
@@ -170,15 +164,28 @@ impl Folder {
         sieve.ok_or_else(|| Error::Invalid("a list of segments keeps a share of the keys that is not known".to_owned()))
     }
 
-    pub(crate) fn read_remote(&self, ranges: &[(&Segment, Range<u64>)]) -> Result<Vec<Bytes>> {
-        let Some((first, _)) = ranges.first() else { return Ok(Vec::new()) };
-        let remote = self.0.remote.lock().clone().ok_or_else(|| first.damaged("it is missing"))?;
-        let answers = remote.read(&Vec::from_iter(ranges.iter().map(|(file, range)| (file.info(), range.clone()))))?;
-        assert_eq!(answers.len(), ranges.len(), "a remote answers for every range");
-        match ranges.iter().zip(&answers).find(|((_, range), bytes)| bytes.len() as u64 != range.end - range.start) {
-            Some(((segment, _), _)) => Err(segment.damaged("the copy that was fetched is cut short")),
-            None => Ok(answers),
-        }
+    /// Has its [`Remote`] fetch some ranges. `reply` is given answers of the right lengths, or an error.
+    pub fn fetch(&self, ranges: Vec<RemoteRange>, is_awaited: bool, reply: Reply) {
+        let Some(first) = ranges.first() else { return reply(Ok(Vec::new())) };
+        let Some(remote) = self.0.remote.lock().clone() else {
+            return reply(Err(first.segment.damaged("it is missing")));
+        };
+        let asked = Vec::from_iter(ranges.iter().map(|it| (it.segment.clone(), it.range.end - it.range.start)));
+        let check = move |answers: Vec<Bytes>| {
+            assert_eq!(answers.len(), asked.len(), "a remote answers for every range");
+            match asked.iter().zip(&answers).find(|((_, length), bytes)| bytes.len() as u64 != *length) {
+                Some(((segment, _), _)) => Err(segment.damaged("the copy that was fetched is cut short")),
+                None => Ok(answers),
+            }
+        };
+        remote.fetch(ranges, is_awaited, Box::new(move |answers| reply(answers.and_then(check))));
+    }
+
+    /// The same, and waits for the answers.
+    pub(crate) fn read_remote(&self, ranges: Vec<RemoteRange>) -> Result<Vec<Bytes>> {
+        let (reply, answers) = mpsc::sync_channel(1);
+        self.fetch(ranges, true, Box::new(move |answers| drop(reply.send(answers))));
+        answers.recv().unwrap_or_else(|_| Err(Error::Unavailable("the worker is stopping".to_owned())))
     }
 }
 

@@ -2,16 +2,21 @@
 //!
 //! Each key goes down the runs from the newest, and gathers its patches from memory, until a filter says that a run may
 //! have its whole row. Those blocks are then read together. The few keys that a filter misled go on in another round.
+//!
+//! A key whose block is in a file that is not here is set aside. It starts again from the top once that block has been fetched.
 
 use crate::disk::{self, Buffer, Wanted};
 use crate::error::{Error, Result};
 use crate::folder::Sieve;
 use crate::hashes::{family_of, hash_of};
 use crate::record::Record;
+use crate::remote::{Contents, Fetched, RemoteRange};
 use crate::segment::{self, ROW_BLOCK_BYTES, Records, Segment};
 use crate::view::View;
 use std::cell::Cell;
+use std::collections::HashSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// Keys are looked up in groups of this many, which bounds the memory for their blocks.
 const GROUP_KEYS: usize = 512;
@@ -48,6 +53,23 @@ impl Bodies {
     }
 }
 
+/// A key that [`View::read_at_hand`] could not read.
+pub struct Lacking {
+    /// Its place among the keys.
+    pub place: usize,
+    /// The block that it needs next.
+    pub block: RemoteRange,
+}
+
+impl Lacking {
+    /// The blocks that some keys need, once each.
+    pub fn blocks(lacking: &[Lacking]) -> Vec<RemoteRange> {
+        let mut seen = HashSet::new();
+        let blocks = lacking.iter().map(|it| &it.block);
+        blocks.filter(|block| seen.insert((block.segment.info().name, block.range.start))).cloned().collect()
+    }
+}
+
 /// One key on its way down the runs.
 #[derive(Clone, Copy)]
 struct Lookup {
@@ -67,7 +89,7 @@ enum Change<'a> {
 /// A block that may have a lookup's row.
 struct Candidate<'a> {
     lookup: Lookup,
-    segment: &'a Segment,
+    segment: &'a Arc<Segment>,
     block: Range<u64>,
 }
 
@@ -77,17 +99,29 @@ struct Reading<'a> {
     /// Each with the next newer change to the same row.
     changes: Vec<(Change<'a>, Option<usize>)>,
     bodies: Bodies,
+    fetched: &'a Fetched,
+    lacking: Vec<Lacking>,
 }
 
 impl View {
     /// The bodies of these keys. It costs about one read of the disk for each key that has a row. Blocks.
     pub fn read(&self, keys: &[impl AsRef<[u8]>]) -> Result<Bodies> {
-        self.read_slices(&Vec::from_iter(keys.iter().map(AsRef::as_ref)))
+        let (keys, mut fetched) = (Vec::from_iter(keys.iter().map(AsRef::as_ref)), Fetched::default());
+        loop {
+            let (bodies, lacking) = self.read_at_hand(&keys, &fetched)?;
+            if lacking.is_empty() {
+                return Ok(bodies);
+            }
+            let blocks = Lacking::blocks(&lacking);
+            fetched.add(&blocks, self.folder.read_remote(blocks.clone())?);
+        }
     }
 
-    fn read_slices(&self, keys: &[&[u8]]) -> Result<Bodies> {
-        let bodies = Bodies { places: vec![0..0; keys.len()], ..Bodies::default() };
-        let (mut reading, mut buffer) = (Reading { view: self, keys, changes: Vec::new(), bodies }, BUFFER.take());
+    /// Reads what the local disk and `fetched` have, and names the other keys in order. It never waits for a remote, if the
+    /// view has been [loaded](View::load).
+    pub fn read_at_hand(&self, keys: &[&[u8]], fetched: &Fetched) -> Result<(Bodies, Vec<Lacking>)> {
+        let (bodies, mut buffer) = (Bodies { places: vec![0..0; keys.len()], ..Bodies::default() }, BUFFER.take());
+        let mut reading = Reading { view: self, keys, changes: Vec::new(), bodies, fetched, lacking: Vec::new() };
         for first in (0..keys.len()).step_by(GROUP_KEYS) {
             let start = |place: usize| Lookup { place, hash: hash_of(keys[place]), run: self.runs.len(), change: None };
             let mut lookups = Vec::from_iter((first..keys.len().min(first + GROUP_KEYS)).map(start));
@@ -100,7 +134,8 @@ impl View {
         if buffer.bytes().len() <= KEPT_BUFFER_BYTES_MAX {
             BUFFER.set(buffer);
         }
-        Ok(reading.bodies)
+        reading.lacking.sort_unstable_by_key(|lacking| lacking.place);
+        Ok((reading.bodies, reading.lacking))
     }
 }
 
@@ -120,7 +155,7 @@ impl<'a> Reading<'a> {
                     self.gather(lookup, Change::Sift(sieve));
                 }
                 let Some(slice) = run.slice_of(hash) else { continue };
-                let (segment, tail) = (&*slice.segment, slice.load(usize::MAX)?);
+                let (segment, tail) = (&slice.segment, slice.load(usize::MAX)?);
                 if let Some(patches) = tail.patches_of(hash)
                     && let Some(patch) = self.find(lookup, segment, patches)?
                 {
@@ -149,26 +184,29 @@ impl<'a> Reading<'a> {
 
     /// Reads the blocks, and returns the lookups whose rows were not in them.
     fn fetch(&mut self, candidates: Vec<Candidate<'a>>, buffer: &mut Buffer) -> Result<Vec<Lookup>> {
-        let (mut here, mut local_ranges, mut away, mut remote_ranges) = (vec![], vec![], vec![], vec![]);
+        let (mut here, mut local_ranges, mut away, mut fetched) = (vec![], vec![], vec![], vec![]);
         for candidate @ Candidate { lookup, segment, block } in &candidates {
             if let Some(file) = segment.open_for_rows()? {
                 here.push(candidate);
                 // The rest of a family is likely to be read next, and lies in the same pages.
                 let wants_page_cache = self.view.fits_page_cache || family_of(self.keys[lookup.place]).is_some();
                 local_ranges.push(Wanted { file, range: block.clone(), wants_page_cache });
-            } else {
+            } else if let Some(bytes) = self.fetched.get(segment, block.start) {
                 away.push(candidate);
-                remote_ranges.push((*segment, block.clone()));
+                fetched.push(bytes);
+            } else {
+                let contents = Contents::Blocks(vec![(block.end - block.start) as usize]);
+                let block = RemoteRange { segment: Arc::clone(segment), range: block.clone(), contents };
+                self.lacking.push(Lacking { place: lookup.place, block });
             }
         }
         let folder = &self.view.folder;
         let places = disk::read_batch(&local_ranges, buffer, folder.may_use_ring())
             .map_err(|(place, error)| here[place].segment.blame(error))?;
-        let fetched = folder.read_remote(&remote_ranges)?;
-        let blocks = places.into_iter().map(|place| &buffer.bytes()[place]).chain(fetched.iter().map(|it| &it[..]));
+        let blocks = places.into_iter().map(|place| &buffer.bytes()[place]).chain(fetched);
 
-        self.bodies.blocks_read += candidates.len();
-        let sizes = candidates.iter().map(|candidate| (candidate.block.end - candidate.block.start) as usize);
+        self.bodies.blocks_read += here.len() + away.len();
+        let sizes = here.iter().chain(&away).map(|candidate| (candidate.block.end - candidate.block.start) as usize);
         self.bodies.bytes.reserve(sizes.filter(|size_bytes| *size_bytes > ROW_BLOCK_BYTES).sum());
         let (mut expanded, mut misled) = (Vec::new(), Vec::new());
         for (Candidate { lookup, segment, block }, bytes) in here.into_iter().chain(away).zip(blocks) {

@@ -43,6 +43,7 @@ mod error;
 mod folder;
 mod marks;
 mod migrate;
+mod missing;
 mod pool;
 mod priority;
 mod sealed;
@@ -59,18 +60,19 @@ mod transfer;
 pub use cache::{Row, same_bytes};
 pub use changes::changed_keys;
 pub use checkpoints::{
-    Checkpoints, Flaw, ReadyPart, Scrub, SpreadCheckpoints, StoredFiles, StoredPart, check_address, holds_password,
+    Checkpoints, Flaw, ReadyPart, Scrub, SpreadCheckpoints, StoredPart, check_address, holds_password,
 };
 pub use error::{Error, Result};
 pub use migrate::{LACK_OF_ROCKSDB, migrate};
+pub use missing::{Holder, Holders, StoredFiles};
 pub use pool::Pool;
 pub use priority::give_way;
 pub use slack::{Precedence, Slack, Turn, pace};
 pub use snapshot::{Fetch, LocalCopy, PendingSnapshot, Snapshot, SnapshotId};
 pub use spool::Spool;
 pub use state::{Mark, Peek, State, Stats};
-pub use store::Purge;
+pub use store::{Purge, with_keep_alive};
 pub use tarn_protocol::background::Chore;
-pub use tarn_segments::{FileInfo, Folder, List, Name, Remote, Segment, View};
+pub use tarn_segments::{FileInfo, Folder, List, Name, Remote, RemoteRange, Reply, Segment, View};
 pub use threads::IDLE_THREAD_TIME_MAX;
 pub use transfer::Transfer;

@@ -10,6 +10,7 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use tarn_segments::Budget;
 
 /// Of the budget: what rows may fill before they are evicted, and before their states take no more steps. The rest is
@@ -53,6 +54,7 @@ struct Shared {
     room_left_bytes: AtomicUsize,
     store_reads: AtomicU64,
     awaited_reads: AtomicU64,
+    remote_wait_us: AtomicU64,
     compacted_bytes: AtomicU64,
     slack: Slack,
     waker: OnceLock<Box<dyn Fn() + Send + Sync>>,
@@ -112,6 +114,7 @@ impl Pool {
             room_left_bytes: AtomicUsize::new(0),
             store_reads: AtomicU64::new(0),
             awaited_reads: AtomicU64::new(0),
+            remote_wait_us: AtomicU64::new(0),
             compacted_bytes: AtomicU64::new(0),
             slack: Slack::default(),
             waker: OnceLock::new(),
@@ -166,6 +169,15 @@ impl Pool {
     /// How many rows its states have waited for since this was last asked, because they had not been read ahead.
     pub fn take_awaited_reads(&self) -> u64 {
         self.0.awaited_reads.swap(0, Relaxed)
+    }
+
+    /// How long steps have waited for rows of missing files since this was last asked.
+    pub fn take_remote_wait(&self) -> Duration {
+        Duration::from_micros(self.0.remote_wait_us.swap(0, Relaxed))
+    }
+
+    pub(crate) fn count_remote_wait(&self, time: Duration) {
+        self.0.remote_wait_us.fetch_add(time.as_micros() as u64, Relaxed);
     }
 
     /// Whether a step is waiting for rows at this moment, from the disk or the object store.

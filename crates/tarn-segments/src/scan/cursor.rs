@@ -121,7 +121,9 @@ impl Cursor {
             Some((slice, tail)) if !self.unread.is_empty() => {
                 let blocks = tail.row_index.first_blocks(self.unread.clone(), self.piece_bytes);
                 let Range { start, end } = tail.row_index.bytes_of(blocks.clone());
-                self.next_block_at = slice.segment.read_into(start as u64..end as u64, &mut self.buffer)?.start;
+                let lengths = blocks.clone().map(|block| tail.row_index.bytes_of(block..block + 1).len());
+                self.next_block_at =
+                    slice.segment.read_blocks(start as u64..end as u64, lengths, &mut self.buffer)?.start;
                 (self.unread.start, self.buffered) = (blocks.end, blocks);
             }
             _ => {

@@ -24,6 +24,7 @@ use crate::error::{At, Error, Result};
 use crate::folder::Folder;
 use crate::hashes::Hashes;
 use crate::list::FileInfo;
+use crate::remote::{Contents, RemoteRange};
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
@@ -103,7 +104,8 @@ impl Segment {
         LocalFile::open(&self.path, File::options().read(true), self.info.is_direct)
     }
 
-    pub(crate) fn damaged(&self, reason: &str) -> Error {
+    /// Says that a copy of it is not what was written.
+    pub fn damaged(&self, reason: &str) -> Error {
         Error::Damaged { path: self.path.clone(), reason: reason.to_owned() }
     }
 
@@ -157,20 +159,40 @@ impl Segment {
     }
 
     /// Some of its bytes, unchecked: whoever copies a file compares [`FileInfo::checksum`] at its end. Blocks.
-    pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
+    pub fn read(self: &Arc<Segment>, range: Range<u64>) -> Result<Bytes> {
         if range.start > range.end || range.end > self.info.size_bytes {
             return Err(Error::Invalid(format!("segment {} has no bytes {range:?}", self.info.name)));
         }
-        let mut buffer = Buffer::default();
-        self.read_into(range, &mut buffer).map(|place| buffer.into_bytes().slice(place))
+        self.read_as(range, Contents::Unchecked)
     }
 
-    /// Reads a range, and returns where in `buffer` it is.
-    pub(crate) fn read_into(&self, range: Range<u64>, buffer: &mut Buffer) -> Result<Range<usize>> {
+    /// As [`read`](Segment::read), but only from the local disk. Gives `None` if the file is not there.
+    pub fn read_here(&self, range: &Range<u64>) -> Result<Option<Bytes>> {
+        let (Some(local), mut buffer) = (self.open(false)?, Buffer::default()) else { return Ok(None) };
+        let place = local.read(range, &mut buffer).map_err(|error| self.blame(error))?;
+        Ok(Some(buffer.into_bytes().slice(place)))
+    }
+
+    fn read_as(self: &Arc<Segment>, range: Range<u64>, contents: Contents) -> Result<Bytes> {
+        match self.read_here(&range)? {
+            Some(bytes) => Ok(bytes),
+            None => {
+                Ok(self.folder.read_remote(vec![RemoteRange { segment: self.clone(), range, contents }])?.remove(0))
+            }
+        }
+    }
+
+    /// Reads whole blocks of these `lengths`, and returns where in `buffer` they are.
+    pub(crate) fn read_blocks(
+        self: &Arc<Segment>,
+        range: Range<u64>,
+        lengths: impl Iterator<Item = usize>,
+        buffer: &mut Buffer,
+    ) -> Result<Range<usize>> {
         if let Some(local) = self.open(false)? {
             return local.read(&range, buffer).map_err(|error| self.blame(error));
         }
-        let bytes = self.folder.read_remote(&[(self, range)])?.remove(0);
+        let bytes = self.read_as(range, Contents::Blocks(lengths.collect()))?;
         buffer.room(bytes.len()).copy_from_slice(&bytes);
         Ok(0..bytes.len())
     }
@@ -178,28 +200,42 @@ impl Segment {
     /// Checks the block that was read at `offset`, and says whether its records are in place or in `expanded`.
     #[inline]
     pub(crate) fn decode(&self, offset: u64, block: &[u8], expanded: &mut Vec<u8>) -> Result<Records> {
-        match block.split_last_chunk() {
-            Some((contents, checksum)) if block::checksum(self.info.name, offset, contents) == *checksum => {
-                block::decode(contents, expanded).ok_or_else(|| self.malformed())
-            }
-            _ => Err(self.damaged(&format!("the block at byte {offset} does not match its checksum"))),
+        match self.checked(offset, block) {
+            Some(contents) => block::decode(contents, expanded).ok_or_else(|| self.malformed()),
+            None => Err(self.damaged(&format!("the block at byte {offset} does not match its checksum"))),
         }
     }
 
+    /// The block at `offset` without its checksum, if it matches that.
+    #[inline]
+    pub(crate) fn checked<'a>(&self, offset: u64, block: &'a [u8]) -> Option<&'a [u8]> {
+        let (contents, checksum) = block.split_last_chunk()?;
+        (block::checksum(self.info.name, offset, contents) == *checksum).then_some(contents)
+    }
+
+    pub(crate) fn is_tail(&self, bytes: &[u8]) -> bool {
+        crc_fast::crc32_iscsi(bytes) == self.info.tail_checksum
+    }
+
     /// Its tail for a range of hashes, to be kept. A filter that is larger than `filter_bytes_max` is left out.
-    pub(crate) fn shared_tail(&self, hashes: Hashes, filter_bytes_max: usize) -> Result<Resident> {
+    pub(crate) fn shared_tail(self: &Arc<Segment>, hashes: Hashes, filter_bytes_max: usize) -> Result<Resident> {
         let mut residents = self.residents.lock();
         residents.find(hashes).map_or_else(|| self.read_tail(hashes, filter_bytes_max, &mut residents), Ok)
     }
 
     /// The same for one scan, with no filters.
-    pub(crate) fn unshared_tail(&self, hashes: Hashes) -> Result<Resident> {
+    pub(crate) fn unshared_tail(self: &Arc<Segment>, hashes: Hashes) -> Result<Resident> {
         self.read_tail(hashes, 0, &mut Residents::default())
     }
 
-    fn read_tail(&self, hashes: Hashes, filter_bytes_max: usize, residents: &mut Residents) -> Result<Resident> {
-        let bytes = self.read(self.info.tail())?;
-        if crc_fast::crc32_iscsi(&bytes) != self.info.tail_checksum {
+    fn read_tail(
+        self: &Arc<Segment>,
+        hashes: Hashes,
+        filter_bytes_max: usize,
+        residents: &mut Residents,
+    ) -> Result<Resident> {
+        let bytes = self.read_as(self.info.tail(), Contents::Tail)?;
+        if !self.is_tail(&bytes) {
             return Err(self.damaged("its index does not match its checksum"));
         }
         let (tail, patches) = Tail::decode(&bytes, &self.info, filter_bytes_max).ok_or_else(|| self.malformed())?;

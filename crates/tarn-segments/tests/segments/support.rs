@@ -5,7 +5,7 @@ use fastrand::Rng;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use tarn_segments::{Budget, FileInfo, Folder, Remote, Result, Share, Sieve, Store, View, record};
+use tarn_segments::{Budget, FileInfo, Folder, Remote, RemoteRange, Reply, Result, Share, Sieve, Store, View, record};
 use tempfile::TempDir;
 
 pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -187,16 +187,18 @@ pub fn check(view: &View, rows: &Rows, keys: u32) {
 pub struct Source(pub View);
 
 impl Remote for Source {
-    fn read(&self, ranges: &[(&FileInfo, Range<u64>)]) -> Result<Vec<Bytes>> {
-        let segments = self.0.segments();
-        let segment_of = |info| segments.iter().find(|segment| segment.info() == info).unwrap();
-        ranges.iter().map(|(info, range)| segment_of(*info).read(range.clone())).collect()
+    fn fetch(&self, ranges: Vec<RemoteRange>, _: bool, reply: Reply) {
+        reply(ranges.iter().map(|it| self.read(it.segment.info(), it.range.clone())).collect());
     }
 }
 
 impl Source {
+    fn read(&self, info: &FileInfo, range: Range<u64>) -> Result<Bytes> {
+        self.0.segments().iter().find(|segment| segment.info() == info).unwrap().read(range)
+    }
+
     pub fn whole(&self, info: &FileInfo) -> Bytes {
-        self.read(&[(info, 0..info.size_bytes)]).unwrap().remove(0)
+        self.read(info, 0..info.size_bytes).unwrap()
     }
 
     /// Copies what `view` lacks.

@@ -1,11 +1,9 @@
 //! What merging keeps within bounds: disk, memory, files, reads and the bytes that it writes.
 
 use crate::support::{SMALL, Source, Subject, key, member};
-use bytes::Bytes;
 use std::collections::HashSet;
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
-use tarn_segments::{Budget, FileInfo, Name, Remote, Result, record};
+use tarn_segments::{Budget, Name, Remote, RemoteRange, Reply, record};
 
 const KEYS: u32 = 4000;
 
@@ -156,9 +154,9 @@ fn a_queue_of_large_rows_among_small_ones_does_not_grow() {
 struct Watched(Source, Mutex<HashSet<(Name, u64)>>);
 
 impl Remote for Watched {
-    fn read(&self, ranges: &[(&FileInfo, Range<u64>)]) -> Result<Vec<Bytes>> {
-        self.1.lock().unwrap().extend(ranges.iter().map(|(file, range)| (file.name, range.start)));
-        self.0.read(ranges)
+    fn fetch(&self, ranges: Vec<RemoteRange>, is_awaited: bool, reply: Reply) {
+        self.1.lock().unwrap().extend(ranges.iter().map(|it| (it.segment.info().name, it.range.start)));
+        self.0.fetch(ranges, is_awaited, reply);
     }
 }
 

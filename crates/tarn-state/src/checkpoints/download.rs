@@ -3,7 +3,8 @@
 use super::layout::{Contents, LIST_FILE, Listed, Part};
 use super::{Checkpoints, TRANSFERS_MAX, blocking, pieces};
 use crate::error::{At, Error, Result};
-use crate::{Folder, List, Segment, Snapshot, Transfer};
+use crate::missing::Requests;
+use crate::{Folder, List, Segment, Snapshot, StoredFiles, Transfer};
 use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -78,7 +79,9 @@ impl StoredPart {
             let path = dir.path().join(&file.0.name);
             async move {
                 let output = (File::create(&path).at(&path)?, path);
-                self.pour(file, output, |(file, path), piece| file.write_all(piece).at(path), transfer).await.map(drop)
+                self.pour(file, output, |(file, path), piece| file.write_all(piece).at(path), transfer, None)
+                    .await
+                    .map(drop)
             }
         }));
         stream::iter(downloads).buffer_unordered(TRANSFERS_MAX).try_collect::<()>().await?;
@@ -91,22 +94,35 @@ impl StoredPart {
 
     /// Whether it has an object for this file.
     pub fn stores(&self, file: &Segment) -> bool {
-        self.object_of(file.info().name).is_some()
+        self.has_object_of(file.info().name)
+    }
+
+    pub(crate) fn has_object_of(&self, file: Name) -> bool {
+        self.object_of(file).is_some()
     }
 
     /// Copies some of its files to the local disk, and keeps `transfer` up to date.
     pub async fn fetch(&self, files: Vec<Arc<Segment>>, transfer: &Transfer) -> Result<()> {
+        self.fetch_files(files, transfer, None).await
+    }
+
+    /// The same for a replica that has started, whose `reads` of the files come first.
+    pub async fn fetch_behind(&self, reads: &StoredFiles, files: Vec<Arc<Segment>>, transfer: &Transfer) -> Result<()> {
+        self.fetch_files(files, transfer, Some(reads.requests())).await
+    }
+
+    async fn fetch_files(&self, files: Vec<Arc<Segment>>, transfer: &Transfer, reads: Option<&Requests>) -> Result<()> {
         transfer.begin(files.iter().map(|file| file.info().size_bytes).sum());
-        let downloads = Vec::from_iter(files.into_iter().map(|file| self.fetch_file(file, transfer)));
+        let downloads = Vec::from_iter(files.into_iter().map(|file| self.fetch_file(file, transfer, reads)));
         stream::iter(downloads).buffer_unordered(TRANSFERS_MAX).try_collect().await
     }
 
-    async fn fetch_file(&self, segment: Arc<Segment>, transfer: &Transfer) -> Result<()> {
+    async fn fetch_file(&self, segment: Arc<Segment>, transfer: &Transfer, reads: Option<&Requests>) -> Result<()> {
         let wanted = Listed::of(&segment);
         let file = self.file(&wanted.name).filter(|(listed, _)| *listed == wanted);
         let file = file.ok_or_else(|| self.malformed(&format!("does not say where its file {} is", wanted.name)))?;
         let incoming = blocking(move || Ok(segment.receive()?)).await?;
-        let incoming = self.pour(file, incoming, |incoming, piece| Ok(incoming.write(piece)?), transfer).await?;
+        let incoming = self.pour(file, incoming, |incoming, piece| Ok(incoming.write(piece)?), transfer, reads).await?;
         blocking(move || Ok(incoming.finish()?)).await
     }
 
@@ -117,6 +133,7 @@ impl StoredPart {
         mut output: Output,
         write: fn(&mut Output, &[u8]) -> Result<()>,
         transfer: &Transfer,
+        reads: Option<&Requests>,
     ) -> Result<Output> {
         let add = |mut output: Output, piece: Bytes, checksum| {
             transfer.advance(piece.len());
@@ -132,6 +149,9 @@ impl StoredPart {
         // Turns are given in the order in which they were asked for, so no piece waits for one that a later piece holds.
         let get = |range| async move {
             let turn = store.downloads.acquire().await;
+            if let Some(reads) = reads {
+                reads.make_way().await;
+            }
             store.read_range(object, range).await.map(|piece| (piece, turn))
         };
         // A request advances only while it is polled, so the next pieces must not wait behind this one's writing. The turns
@@ -156,12 +176,12 @@ impl StoredPart {
     }
 
     /// Reads some bytes of a file, unchecked, if it has an object for that file.
-    pub(super) fn read(&self, name: Name, range: Range<u64>) -> Option<impl Future<Output = Result<Bytes>> + use<>> {
+    pub(crate) fn read(&self, name: Name, range: Range<u64>) -> Option<impl Future<Output = Result<Bytes>> + use<>> {
         let (object, store) = (self.store.file_path(self.object_of(name)?), self.store.clone());
         Some(async move { store.read_range(&object, range).await })
     }
 
-    fn object_of(&self, name: Name) -> Option<&str> {
+    pub(super) fn object_of(&self, name: Name) -> Option<&str> {
         if let (_, Contents::Object(object)) = self.file(&name.to_string())? { Some(object) } else { None }
     }
 

@@ -18,6 +18,9 @@ use std::time::{Duration, Instant};
 const ROWS_MAX: usize = 1024;
 /// And they may take this fraction of the pool's memory.
 const BUDGET_DIVISOR: usize = 64;
+/// The same while files are missing. A store takes 20 ms over a read and now and then 150, and input is taken in order.
+const DEEP_ROWS_MAX: usize = 8192;
+const DEEP_BUDGET_DIVISOR: usize = 16;
 /// So many reads may overlap, however large the rows.
 const ROWS_MIN: usize = 16;
 /// Rows are taken to be this large until some have been loaded.
@@ -63,12 +66,14 @@ impl Ahead {
 impl State {
     /// Whether it has rows on disk, and room to [`read_ahead`](State::read_ahead) some more.
     pub fn can_read_ahead(&self) -> bool {
-        !self.holds_all() && self.ahead.rows <= self.affordable_rows().min(ROWS_MAX)
+        let rows_max = || if self.has_all_files() { ROWS_MAX } else { DEEP_ROWS_MAX };
+        !self.holds_all() && self.ahead.rows <= self.affordable_rows().min(rows_max())
     }
 
     fn affordable_rows(&self) -> usize {
         let row_bytes = self.cache.usual_row_bytes().max(self.ahead.row_bytes.unwrap_or(FIRST_ROW_BYTES));
-        self.account.pool.budget_bytes() / BUDGET_DIVISOR / row_bytes.max(1)
+        let divisor = if self.has_all_files() { BUDGET_DIVISOR } else { DEEP_BUDGET_DIVISOR };
+        self.account.pool.budget_bytes() / divisor / row_bytes.max(1)
     }
 
     /// Starts reading the rows that the next `size_bytes` of input will probably resolve. A wrong guess costs only time.
@@ -105,13 +110,21 @@ impl State {
     pub fn ready_bytes(&self, most_bytes: usize) -> usize {
         let mut ready_bytes = 0;
         for input in &self.ahead.inputs {
-            let is_overdue = || input.since.elapsed() >= PATIENCE && self.has_all_files();
-            if ready_bytes >= most_bytes || !input.reading.is_done() && !is_overdue() {
+            if ready_bytes >= most_bytes || !self.is_ready(input) {
                 break;
             }
             ready_bytes += input.size_bytes;
         }
         if self.ahead.inputs.is_empty() { most_bytes } else { ready_bytes.min(most_bytes) }
+    }
+
+    /// Whether a step that must take the next `count` inputs would wait for none of the rows that are being read for those.
+    pub fn are_inputs_ready(&self, count: usize) -> bool {
+        self.ahead.inputs.iter().take(count).all(|input| self.is_ready(input))
+    }
+
+    fn is_ready(&self, input: &Input) -> bool {
+        input.reading.is_done() || input.since.elapsed() >= PATIENCE && self.has_all_files()
     }
 
     /// The oldest `size_bytes` of that input have been taken, so what they did not use is dropped.

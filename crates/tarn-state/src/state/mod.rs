@@ -248,10 +248,10 @@ impl State {
         (self.counts.awaited_reads, self.counts.awaited_time)
     }
 
-    /// Whether its files are all on the local disk. Until they are, any read of a row may wait for the object store, so the
-    /// event loop must not step, cut or scan it. A standby's work reads no row.
+    /// Whether its files are all on the local disk. Until they are, a row that has not been read ahead may keep the
+    /// caller waiting for another machine, and a scan for minutes. A standby's work reads no row.
     pub fn has_all_files(&self) -> bool {
-        self.store.view().0.has_all_files()
+        self.store.has_all_files()
     }
 
     /// A number that rises whenever a row is written.

@@ -7,6 +7,7 @@ mod trail;
 
 pub use purges::Purge;
 pub(crate) use reading::Reading;
+pub use reading::with_keep_alive;
 pub(crate) use trail::Place;
 
 use crate::Chore;
@@ -80,6 +81,8 @@ struct Shared {
     merged: Condvar,
     /// The view is exactly what the counts say.
     published: Mutex<(Written, Arc<View>)>,
+    /// False only if that view has all its files.
+    may_lack_files: AtomicBool,
     readings: Mutex<reading::Queue>,
     trail: Arc<Mutex<Trail>>,
     /// Whether the state is a primary's.
@@ -135,6 +138,7 @@ impl Store {
             changing: Mutex::default(),
             merged: Condvar::new(),
             published: Mutex::new((written, Arc::new(view))),
+            may_lack_files: AtomicBool::new(false),
             readings: Mutex::default(),
             trail: Arc::default(),
             leads: AtomicBool::new(false),
@@ -205,6 +209,16 @@ impl Store {
     pub fn view(&self) -> (Arc<View>, u64) {
         let (written, view) = &*self.0.published.lock();
         (view.clone(), written.pieces)
+    }
+
+    /// It costs next to nothing once they are all here.
+    pub fn has_all_files(&self) -> bool {
+        !self.0.may_lack_files.load(Relaxed) || {
+            let (_, view) = &*self.0.published.lock();
+            let has_all = view.has_all_files();
+            self.0.may_lack_files.store(!has_all, Relaxed);
+            has_all
+        }
     }
 
     /// The first failure of a job, if there has been one.
@@ -339,8 +353,10 @@ impl Shared {
         let view = Arc::new(self.segments.view());
         let mut written = Written { stats: view.stats(), ..self.written() };
         note(&mut written);
-        let former = std::mem::replace(&mut *self.published.lock(), (written, view.clone()));
-        drop(former);
+        let (lacks_files, mut published) = (!view.has_all_files(), self.published.lock());
+        self.may_lack_files.store(lacks_files, Relaxed);
+        let former = std::mem::replace(&mut *published, (written, view.clone()));
+        drop((published, former));
         Ok(view.folder().remove_released()?)
     }
 }

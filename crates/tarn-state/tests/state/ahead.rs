@@ -4,7 +4,7 @@ use crate::support::*;
 use bytes::Bytes;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, mpsc};
-use tarn_state::{FileInfo, Pool, Remote, Snapshot, State};
+use tarn_state::{Pool, Remote, RemoteRange, Reply, Snapshot, State};
 
 /// Rows that have long left the cache of a [`spilled`] state.
 const COLD: Range<u32> = 0..10;
@@ -98,12 +98,12 @@ fn so_is_one_that_is_made_while_every_row_is_back_in_memory() {
 struct Witness(Snapshot, Pool, mpsc::Sender<bool>);
 
 impl Remote for Witness {
-    fn read(&self, ranges: &[(&FileInfo, Range<u64>)]) -> tarn_segments::Result<Vec<Bytes>> {
+    fn fetch(&self, ranges: Vec<RemoteRange>, _: bool, reply: Reply) {
         let Witness(snapshot, pool, seen) = self;
         seen.send(pool.is_awaiting_rows()).unwrap();
         let files = snapshot.view().segments();
         let find = |info| files.iter().find(|file| file.info() == info).unwrap();
-        ranges.iter().map(|(info, range)| find(*info).read(range.clone())).collect()
+        reply(ranges.iter().map(|it| find(it.segment.info()).read(it.range.clone())).collect());
     }
 }
 
@@ -125,9 +125,9 @@ fn a_step_that_waits_for_the_object_store_can_be_told_from_one_that_hangs() {
 struct SlowStore(Witness, Arc<Mutex<Option<mpsc::Receiver<()>>>>);
 
 impl Remote for SlowStore {
-    fn read(&self, ranges: &[(&FileInfo, Range<u64>)]) -> tarn_segments::Result<Vec<Bytes>> {
+    fn fetch(&self, ranges: Vec<RemoteRange>, is_awaited: bool, reply: Reply) {
         self.1.lock().unwrap().iter().for_each(|gate| _ = gate.recv());
-        self.0.read(ranges)
+        self.0.fetch(ranges, is_awaited, reply);
     }
 }
 

@@ -8,6 +8,7 @@ mod claims;
 mod copies;
 mod corruption;
 mod local;
+mod missing;
 mod model;
 mod purges;
 #[path = "../../../tarn-connectors/tests/servers/saboteur.rs"]

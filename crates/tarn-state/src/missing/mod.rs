@@ -1,0 +1,81 @@
+//! Reading the files that a replica has started without.
+//!
+//! A read tries the local disk, which the file may have reached meanwhile, then each [`Holder`] in turn, and then the object
+//! store. It outlasts an outage of any of them, and fails only if the store has lost the bytes or nobody wants them any more.
+
+mod batch;
+mod holder;
+mod requests;
+
+pub use holder::{Holder, Holders};
+pub(crate) use requests::Requests;
+
+use crate::{Name, Remote, Segment, StoredPart};
+use parking_lot::Mutex;
+use std::sync::{Arc, OnceLock, Weak};
+use tarn_segments::{RemoteRange, Reply};
+use tokio::runtime::Handle;
+
+/// Serves a [`Folder`](crate::Folder)'s missing files out of checkpoints.
+pub struct StoredFiles {
+    sources: Arc<Sources>,
+    runtime: Handle,
+}
+
+#[derive(Default)]
+struct Sources {
+    parts: Mutex<Vec<Weak<StoredPart>>>,
+    holders: OnceLock<Arc<dyn Holders>>,
+    requests: Requests,
+}
+
+impl StoredFiles {
+    /// Its requests are made on `runtime`.
+    pub fn new(runtime: Handle) -> StoredFiles {
+        StoredFiles { sources: Arc::default(), runtime }
+    }
+
+    /// Has reads try other workers before the store. Only the first call counts.
+    pub fn set_holders(&self, holders: Arc<dyn Holders>) {
+        let _ = self.sources.holders.set(holders);
+    }
+
+    /// Serves the files of `part` until that is dropped, which whoever fetches them does once they are all here.
+    pub fn add(&self, part: &Arc<StoredPart>) {
+        self.sources.parts.lock().push(Arc::downgrade(part));
+    }
+
+    /// Whether it serves any file.
+    pub fn are_in_use(&self) -> bool {
+        !self.sources.parts().is_empty()
+    }
+
+    /// Whether it serves this one.
+    pub fn has(&self, file: &Segment) -> bool {
+        self.sources.part_with(file.info().name).is_some()
+    }
+
+    pub(crate) fn requests(&self) -> &Requests {
+        &self.sources.requests
+    }
+}
+
+impl Sources {
+    fn parts(&self) -> Vec<Arc<StoredPart>> {
+        let mut parts = self.parts.lock();
+        parts.retain(|part| part.strong_count() > 0);
+        parts.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// The latest, since an earlier checkpoint's object may be pruned sooner.
+    fn part_with(&self, file: Name) -> Option<Arc<StoredPart>> {
+        self.parts().into_iter().rfind(|part| part.has_object_of(file))
+    }
+}
+
+impl Remote for StoredFiles {
+    fn fetch(&self, ranges: Vec<RemoteRange>, is_awaited: bool, reply: Reply) {
+        let sources = self.sources.clone();
+        self.runtime.spawn(async move { reply(batch::fetch(&sources, &ranges, is_awaited).await) });
+    }
+}

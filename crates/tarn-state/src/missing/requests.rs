@@ -1,0 +1,120 @@
+//! How reads of missing files use the object store: how many at once, when one is repeated, and how downloads make way.
+
+use super::Sources;
+use super::batch::unwanted;
+use crate::{Error, Segment};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use std::ops::Range;
+use std::time::Duration;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+/// Catching up at three times Kestrel's rate has 300 under way on average. Each takes a connection.
+const BLOCKS_AT_ONCE: usize = 512;
+/// Larger requests are limited by the link, and more of them at once would only make each slower.
+const BLOCK_BYTES_MAX: u64 = 64 << 10;
+const LARGE_AT_ONCE: usize = 32;
+/// Input is taken in order, so the slowest of many reads sets the pace. A read of a block is therefore made again once it has
+/// taken this many times the mean. With S3's spread of delays, that is one in nine.
+const REPEAT_FACTOR: u32 = 2;
+const REPEAT_AFTER_MIN: Duration = Duration::from_millis(10);
+const COPIES_MAX: usize = 3;
+/// The mean is of about this many reads, and starts at S3's.
+const MEAN_READS: u32 = 64;
+const FIRST_MEAN: Duration = Duration::from_millis(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A download waits this long at most before each piece, since only its end ends the slow reads.
+const YIELDING_MAX: Duration = Duration::from_secs(1);
+
+/// One worker's reads of missing files.
+pub(crate) struct Requests {
+    /// Turns are given in order, so the earliest input gets its rows first. Awaited reads have a queue of their own.
+    blocks_ahead: Semaphore,
+    blocks_awaited: Semaphore,
+    large: Semaphore,
+    mean: Mutex<Duration>,
+    /// How many batches a thread is waiting for.
+    awaited: watch::Sender<usize>,
+}
+
+impl Default for Requests {
+    fn default() -> Requests {
+        Requests {
+            blocks_ahead: Semaphore::new(BLOCKS_AT_ONCE),
+            blocks_awaited: Semaphore::new(BLOCKS_AT_ONCE / 4),
+            large: Semaphore::new(LARGE_AT_ONCE),
+            mean: FIRST_MEAN.into(),
+            awaited: watch::Sender::new(0),
+        }
+    }
+}
+
+/// Lasts as long as a batch that is awaited.
+pub(super) struct Awaited<'a>(&'a watch::Sender<usize>);
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
+}
+
+impl Requests {
+    pub(super) fn note_read(&self, is_awaited: bool) -> Option<Awaited<'_>> {
+        is_awaited.then(|| {
+            self.awaited.send_modify(|count| *count += 1);
+            Awaited(&self.awaited)
+        })
+    }
+
+    /// Holds a download's next piece back while a thread waits for a read.
+    pub async fn make_way(&self) {
+        let _ = timeout(YIELDING_MAX, self.awaited.subscribe().wait_for(|count| *count == 0)).await;
+    }
+
+    fn note_time(&self, took: Duration) {
+        let mut mean = self.mean.lock();
+        // An outage says nothing of the usual delay.
+        *mean = (*mean * (MEAN_READS - 1) + took.min(*mean * 8)) / MEAN_READS;
+    }
+}
+
+impl Sources {
+    /// Some bytes of a file's object, unchecked. It goes on through an outage, for as long as some part has the file.
+    pub(super) async fn read_stored(
+        &self,
+        segment: &Segment,
+        range: Range<u64>,
+        is_awaited: bool,
+    ) -> tarn_segments::Result<Bytes> {
+        let (requests, name) = (&self.requests, segment.info().name);
+        let is_block = range.end - range.start <= BLOCK_BYTES_MAX;
+        let queue = match (is_block, is_awaited) {
+            (true, false) => &requests.blocks_ahead,
+            (true, true) => &requests.blocks_awaited,
+            (false, _) => &requests.large,
+        };
+        let _turn = queue.acquire().await;
+        let (began, mut copies) = (Instant::now(), FuturesUnordered::new());
+        loop {
+            let read = self.part_with(name).and_then(|part| part.read(name, range.clone()));
+            let read = read.ok_or_else(|| unwanted(segment))?;
+            copies.extend((copies.len() < if is_block { COPIES_MAX } else { 1 }).then_some(read));
+            let patience = (*requests.mean.lock() * REPEAT_FACTOR).max(REPEAT_AFTER_MIN).max(began.elapsed());
+            match timeout(patience.min(YIELDING_MAX), copies.next()).await {
+                Ok(Some(Ok(bytes))) => {
+                    is_block.then(|| requests.note_time(began.elapsed()));
+                    return Ok(bytes);
+                }
+                Ok(Some(Err(Error::Checkpoint { file, reason }))) => {
+                    return Err(segment.damaged(&format!("it has not come, and checkpoint file {file} {reason}")));
+                }
+                // The download meets the same failure, and reports it.
+                Ok(_) => sleep(RETRY_PAUSE).await,
+                Err(_) => {}
+            }
+        }
+    }
+}
