@@ -165,7 +165,11 @@ fn a_sound_holder_is_asked_after_a_wrong_one_and_the_store_is_not_needed() {
     let mut state = scene.open();
     verify(&mut state, 0..200, 1).unwrap();
     let mut rows = 0;
-    state.scan(|_, _, _| Ok::<_, Error>(rows += 1)).unwrap();
+    let count = |_: &[u8], _, _: &[u8]| {
+        rows += 1;
+        Ok::<_, Error>(())
+    };
+    state.scan(count).unwrap();
     assert_eq!((rows, sound.verdicts.lock().len()), (KEYS, 0));
 }
 
