@@ -705,3 +705,7 @@ The reproducers are kept outside the repository. These need a declaration now, a
 All but the job of the group stress ran once at 17725928, which lacks the second readers' fixes. Of the 185 earlier reproducers, 183 were right and none showed its bug, and all 185 controls passed.
 Those of known-115 and known-120-absent could not tell, since each meets an error that it does not expect: the job stops at two writers that race, and the erasure names a disk that is out of reach.
 The eight later reproducers of wrong answers were right. Seven of their controls passed, and that of skeptic-1 is now refused, since it writes after a stage with state and names no call.
+
+## A bucket's 404
+
+A 404 with no body is now [confirmed by a listing](slow-buckets.md#a-404-is-not-always-the-stores). Four stand-ins for a bucket answered so, and now give the store's error code as the real ones do: in `bucket.rs`, `checkpoints.rs` and `claims.rs` of `tarn-state`, and in `test_backfill_tables.py`. What they assert is unchanged.

@@ -58,7 +58,7 @@ class Handler(BaseHTTPRequestHandler):
         if code := lake.refusal(key or prefix):
             status, body = 403, f"<Error><Code>{code}</Code></Error>".encode()
         elif key:
-            status, body = (200, CONTENTS) if key in lake.keys else (404, b"")
+            status, body = (200, CONTENTS) if key in lake.keys else (404, b"<Error><Code>NoSuchKey</Code></Error>")
         else:
             entry = "<Contents><Key>{}</Key><Size>5</Size><LastModified>2024-03-01T00:00:00Z</LastModified></Contents>"
             entries = "".join(entry.format(it) for it in lake.keys if it.startswith(prefix))

@@ -1,5 +1,6 @@
 //! Stores that are buckets: S3's, Google's and Azure's.
 
+use super::absences::Confirming;
 use super::connections::ByPriority;
 use super::unfinished::UnfinishedUploads;
 use super::{Checkpoints, refusal, root_under};
@@ -59,7 +60,7 @@ impl<'a> Address<'a> {
     ) -> Result<Checkpoints> {
         let Address { url, prefix, .. } = *self;
         let [store, patient] =
-            [quick_retries(), PATIENT_RETRIES].map(|it| build(it).map_err(|error| refusal(url, error)));
+            [quick_retries(), PATIENT_RETRIES].map(|it| build(it).map(Confirming).map_err(|error| refusal(url, error)));
         let root = root_under(ObjectPath::parse(prefix).map_err(|error| refusal(url, error))?, job, instance);
         let origin = format!("{}/", url[..url.len() - prefix.len()].trim_end_matches('/'));
         Ok(Checkpoints { patient_store: Arc::new(patient?), ..Checkpoints::on(store?, &origin, root, None) })

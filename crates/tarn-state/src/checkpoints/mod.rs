@@ -32,6 +32,8 @@
 //! Standbys fetch their files from their primaries. Only a new one may count on objects, until its own files have come, and for
 //! so long its primary's parts *reserve* those objects.
 
+#[cfg(feature = "s3")]
+mod absences;
 mod backups;
 mod base;
 #[cfg(feature = "s3")]

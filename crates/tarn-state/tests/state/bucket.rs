@@ -299,7 +299,7 @@ fn a_download_never_uses_a_connection_that_was_opened_at_low_priority() {
             std::thread::spawn(move || {
                 for _ in std::io::BufReader::new(&client).lines().map_while(|line| line.ok()).filter(String::is_empty) {
                     note.send(client.peer_addr().unwrap()).unwrap();
-                    (&client).write_all(b"HTTP/1.1 404 \r\ncontent-length: 0\r\n\r\n").unwrap();
+                    (&client).write_all(b"HTTP/1.1 404 \r\ncontent-length: 22\r\n\r\n<Code>NoSuchKey</Code>").unwrap();
                 }
             });
         }

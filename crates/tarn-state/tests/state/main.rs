@@ -7,6 +7,7 @@ mod checkpoints;
 mod claims;
 mod copies;
 mod corruption;
+mod links;
 mod local;
 mod missing;
 mod model;
@@ -14,6 +15,7 @@ mod purges;
 #[path = "../../../tarn-connectors/tests/servers/saboteur.rs"]
 mod saboteur;
 mod scan;
+mod scripted;
 mod scrubs;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;
