@@ -13,9 +13,9 @@ No cloud's S3 was used. The figures are from a small S3 in memory, whose request
 | The library's `read_timeout` for everything | Right for downloads. But its timer runs from a request's start until the answer's head, so it would end slow uploads just as before |
 | Watch an upload's progress | The library hands a body to its client whole, and shows no socket. A client of our own would have to repeat all its settings for proxies and certificates, and would still not see the megabytes in the kernel's buffer |
 | Move fewer pieces at once after a timeout | It helps only checkpoints, and only down to one piece |
-| **`read_timeout` for requests without a large body. For the others, one more silence for each MiB, doubled after each timeout** | Chosen. It is in the one place where clients are made, so savepoints and backfills have it too |
+| **`read_timeout` for requests without a large body. For the others, one more silence for each 4 MiB, doubled after each timeout** | Chosen. It is in the one place where clients are made, so savepoints and backfills have it too |
 
-So an upload's limit is not a true limit on silence. The kernel supplies most of that: it ends a connection that takes no bytes for 30 s. What is left is a store that takes a whole piece and never answers, which is noticed after 270 s where it was 30.
+So an upload's limit is not a true limit on silence. The kernel supplies most of that: it ends a connection that takes no bytes for 30 s. What is left is a store that takes a whole piece and never answers, which is noticed after 90 s where it was 30. One silence for each MiB was tried first, and made a hung request for a file of 2 MB cost 90 s.
 
 A download of a user's file also goes on from where it broke off, under `If-Match`. The library does that only in a request's first minute.
 

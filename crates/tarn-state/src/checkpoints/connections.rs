@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 /// The library does not show how much of a body has been sent. The kernel ends a connection that takes no bytes for 30 s, but
 /// cannot tell that a store which has them all will never answer. So a request may take one more silence for each so many bytes.
-const SENT_BYTES_PER_SILENCE: usize = 1 << 20;
+const SENT_BYTES_PER_SILENCE: u32 = 4 << 20;
 /// A body up to this size is as good as sent at once.
 const SMALL_BODY_BYTES_MAX: usize = 16 << 10;
 /// That time doubles whenever it runs out, so that any link which moves at all is enough in the end.
@@ -73,9 +73,8 @@ impl HttpService for Pools {
 
 impl Pools {
     async fn send(&self, client: &HttpClient, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let silences = 1 + request.body().content_length().div_ceil(SENT_BYTES_PER_SILENCE) as u32;
-        let (usual, stretch, began) =
-            (self.silence.saturating_mul(silences), self.stretch.load(Relaxed), Instant::now());
+        let silences = 1.0 + request.body().content_length() as f64 / f64::from(SENT_BYTES_PER_SILENCE);
+        let (usual, stretch, began) = (self.silence.mul_f64(silences), self.stretch.load(Relaxed), Instant::now());
         let exchange = async {
             let (head, body) = client.execute(request).await?.into_parts();
             Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))

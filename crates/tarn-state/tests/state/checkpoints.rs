@@ -377,7 +377,10 @@ async fn an_azure_container_is_asked_for_the_part_under_the_prefix() {
         let mut client = server.accept().unwrap().0;
         let lines = std::io::BufRead::lines(std::io::BufReader::new(&client)).map(Result::unwrap);
         let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
-        client.write_all(b"HTTP/1.1 404 \r\ncontent-length: 25\r\n\r\n<Code>BlobNotFound</Code>").map(|()| head).unwrap()
+        client
+            .write_all(b"HTTP/1.1 404 \r\ncontent-length: 25\r\n\r\n<Code>BlobNotFound</Code>")
+            .map(|()| head)
+            .unwrap()
     });
     let store = Checkpoints::with_azure_settings("az://container/prefix", "job", 1, settings).unwrap();
     let part = "container/prefix/job/0000000000000001/parts/000001.00000001.0_7";

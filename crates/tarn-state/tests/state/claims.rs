@@ -43,7 +43,9 @@ fn serve(objects: &Objects, socket: TcpStream) {
         ("PUT", _) if header("if-none-match: ").is_some() => ("501 Not Implemented", Vec::new()),
         ("PUT", Some(key)) => ("200 OK", objects.insert(key.to_owned(), sent).unwrap_or_default()),
         ("DELETE", Some(key)) => ("200 OK", objects.remove(key).unwrap_or_default()),
-        (_, Some(key)) => objects.get(key).map_or(("404 Not Found", b"<Code>NoSuchKey</Code>".into()), |bytes| ("200 OK", bytes.clone())),
+        (_, Some(key)) => objects
+            .get(key)
+            .map_or(("404 Not Found", b"<Code>NoSuchKey</Code>".into()), |bytes| ("200 OK", bytes.clone())),
     };
     let head = format!("HTTP/1.1 {status}\r\nConnection: close\r\nETag: 1\r\nContent-Length: {}\r\n\r\n", body.len());
     let _ = socket.get_mut().write_all(&[head.into_bytes(), body].concat());
