@@ -705,3 +705,12 @@ The reproducers are kept outside the repository. These need a declaration now, a
 All but the job of the group stress ran once at 17725928, which lacks the second readers' fixes. Of the 185 earlier reproducers, 183 were right and none showed its bug, and all 185 controls passed.
 Those of known-115 and known-120-absent could not tell, since each meets an error that it does not expect: the job stops at two writers that race, and the erasure names a disk that is out of reach.
 The eight later reproducers of wrong answers were right. Seven of their controls passed, and that of skeptic-1 is now refused, since it writes after a stage with state and names no call.
+
+## Two tests that raced
+
+Each failed once in a whole run on a busy machine. Neither asks for less now.
+
+| test | the race | the change |
+| --- | --- | --- |
+| `unfinished_bodies_share_one_room_whatever_their_routes` | Its probe of 8 MiB could hold room while the last of 60 bodies were still arriving. Those were then refused for good, and the room never filled | It first waits until the server has read all 60 |
+| `clock-jumps` | It read a restarted spare coordinator's log 1.5 s after the spare was listed. A spare learns the job's time from workers, and those may look for it only every 2 s | It waits for the same line in the log |

@@ -40,3 +40,17 @@ If an id repeats only among later rows, the live job goes by id and time.
 
 `test_backfill_boundary.py` exports random records through eight writers, of which three change times, amounts or case. It sends them with no keys, with twins, under each declaration, at a parallelism of 1 and 3.
 `test_saved_starts.py` goes on from boundaries that 519d9e4a made with a guessed id, with `--until`, and with neither.
+
+## An update in the last unit of time
+
+One loss outlived that design. Under `--until`, with ids that no two rows share, a record of the last second was skipped if any row had its id. If it was the id's first update, and the export had rounded its time up to `--until`, no row had counted it.
+
+| option | verdict |
+| --- | --- |
+| Set every such record aside | Right, but a truncating export is the usual one, and its whole last second would become dead letters |
+| Compare the record with the row apart from its time | An export rounds other times too, and an update may change nothing else |
+| Spend a row on each skipped record, so that a second one finds it spent | It hashes the whole backlog, and fails where the stream begins after the first record |
+| **Note which ids have a row at the last time (kept)** | Only such a row can be a last-second record's own. The first record that could have made it spends the note |
+
+The notes are more hashes among the known rows, so no layout changed. One more says that a boundary has them. An earlier release's boundary does not, and sets such a record aside.
+The test tries every pair of times around the end, with both ways of rounding.

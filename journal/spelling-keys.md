@@ -36,8 +36,14 @@ Typed text has *readings*: all the keys of the stage that it could stand for. Th
 | Show keys in Python's own notation, such as `UUID('…')` | Exact, but the id that an operator pastes from a request would still miss |
 | **Go by which have state, and ask if several do (kept)** | One more query to each task concerned, before the edit |
 
-An erasure still takes every reading, because a query does not see timers or collections that are not `queryable`. So one case is left in which it takes too much: two keys have the same text,
-and at most one of them has state that can be shown. The answer then says that two keys were erased. A dry run of the erasure would close that, but operators erase from their memory too, and cannot undo it.
+A query does not see timers, sorts, broadcast state or collections that are not `queryable`. So at first an erasure took two keys with one text, unless both had state that could be shown.
+
+| option for that | why not, or what it costs |
+| --- | --- |
+| Ask wherever a stage could have hidden state | It refuses every number in a Python stage with timers and no hint |
+| A dry run of the erasure | Operators erase from their memory too, so one that forgot to check a flag would lose state outside any logged step |
+| Scan the task's rows | Minutes for a large task, and timers are in memory |
+| **`Operator::find`, which takes `&self` (kept)** | The primary looks through its timers once more, and answers pings meanwhile. One request to each task covers all stages |
 
 A setting changes which keys have state, so its ticket carries the reading that was chosen. Otherwise a repeat at a new leader could set another key.
 

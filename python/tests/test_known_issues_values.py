@@ -52,29 +52,3 @@ def test_a_nested_type_between_a_map_and_another_is_read() -> None:
         records, reasons = read(tarn.Protobuf(item, schemas), message)
     names_both = ["Order.Item" in it and "Order.Note" in it for it in reasons]
     expect((records, names_both), ([repr(item(cents=5))], []), symptom=([], [True]))
-
-
-REMINDERS = """
-from typing import Any
-class Nothing(tarn.State):
-    pass
-def remind(key: Any, _: Nothing, cx: tarn.Context) -> list[str]:
-    cx.set_timer(3600)
-    return [type(key).__name__]
-job = tarn.Job("reminders")
-job.source("in", Any).key_by(lambda it: it).process(remind, on_timer=lambda _, cx: 0).sink("out")
-"""
-
-
-@known_issue("two readings")
-def test_an_erasure_takes_no_two_keys_that_have_only_timers_for_one_text(tmp_path: Path) -> None:
-    with launch(tmp_path, REMINDERS) as job:
-        job.await_protection()
-        job.send("in", 4000, '"4000"')
-        assert sorted(job.values("out", 2)) == [["int"], ["str"]]
-        try:
-            said = job.tarn("erase", "--all-stages", "--key=4000")
-        except AssertionError as refusal:
-            said = str(refusal)
-        expect("erased 2 keys" in said, False, symptom=True)
-        assert "--type" in said

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from known_issues import launch
 from support import EXAMPLES, JOBS, Launcher, wait_for
 
 FLAGS = ["--disk-reserve", "1MiB", "--partitions", "1", "--parallelism", "1"]
@@ -81,3 +82,38 @@ def test_the_leader_goes_on_leading_while_it_reads_the_keys_of_an_erasure(tmp_pa
         assert not erasure.done()
         (tmp_path / "go").touch()
         assert 'erased "gold" from ["tier"]' in erasure.result()
+
+
+HIDDEN = """
+from typing import Any
+class Nothing(tarn.State):
+    pass
+kept = tarn.ListState("kept", int)
+def remind(_: Any, state: Nothing, cx: tarn.Context) -> list[int]:
+    cx.set_timer(3600)
+    return []
+def keep(_: Any, state: Nothing, cx: tarn.Context) -> list[int]:
+    cx.list(kept).append(1)
+    return []
+job = tarn.Job("hidden")
+keys = job.source("in", Any, time=lambda _: 1_700_000_000_000_000, lag=3600)
+keyed = keys.key_by(lambda it: it)
+keyed.process(remind, on_timer=lambda _, cx: [0], name="timers").sink("never")
+keyed.process(keep, name="lists").sink("never-1")
+keyed.sort_by_time(name="sort")[0].sink("never-2")
+keyed.map(lambda it: type(it).__name__).sink("out")
+"""
+
+
+def test_an_erasure_takes_no_two_keys_for_one_text_though_their_state_cannot_be_shown(tmp_path: Path) -> None:
+    with launch(tmp_path, HIDDEN, parallelism=2) as job:
+        job.await_protection()
+        job.send("in", 4000, '"4000"', 5000, '"6000"')
+        assert sorted(job.values("out", 4)) == ["int", "int", "str", "str"]
+        for stage in ["timers", "lists", "sort"]:
+            with pytest.raises(AssertionError, match="has state for both .*--type"):
+                job.tarn("erase", "--stages", stage, "--key=4000", "--state-only")
+        said = job.tarn("erase", "--all-stages", "--key=4000", "--type=int", "--state-only")
+        assert 'erased 4000 from ["lists", "sort", "timers"]' in said
+        said = job.tarn("erase", "--all-stages", "--key=4000", "--key=5000", "--key=6000", "--state-only")
+        assert 'erased 3 keys from ["lists", "sort", "timers"]' in said

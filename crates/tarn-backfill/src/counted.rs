@@ -52,9 +52,8 @@ impl Counted {
             hashes.sort_unstable();
             hashes.windows(2).all(|pair| pair[0].0 != pair[1].0 || pair[0] == pair[1])
         };
-        let known_row = |it: &Examined| matching.known_row(it.time_us, it.identity, it.likeness);
-        let mut rows = Vec::from_iter(self.known.iter().map(known_row));
-        rows.sort_unstable();
+        let rows =
+            matching.known_rows(edge.until_us, self.known.iter().map(|it| (it.time_us, it.identity, it.likeness)));
         (edge, matching, rows)
     }
 }

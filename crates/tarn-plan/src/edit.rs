@@ -145,6 +145,9 @@ pub enum Errand {
     Purge(EditId, Vec<Role>),
     /// It is to drop its local copies from before this checkpoint. The answer is its disk's place, and [`Leftovers`].
     DropCopies(Tick),
+    /// What would this primary find, if it made this erasure? The answer says that for each key of each change, unless the
+    /// primary cannot tell yet.
+    Find(Role, Edit),
 }
 
 /// The files on a worker's disk that no local copy names, unless one of its standbys has yet to follow such a copy.

@@ -158,7 +158,11 @@ impl EventLoop {
                 }
             }
             Note::Borrow(borrower) => self.queries.waiting.push(borrower),
-            Note::Visit(visit) => visit(worker.record(), &mut driver.replicas),
+            Note::Visit(visit) => {
+                let (intake, links) = (&mut driver.intake, &mut driver.links);
+                let answer_pings = std::cell::RefCell::new(|| intake.answer_pings(links, driver.process.me.id));
+                visit(worker.record(), &mut driver.replicas, &|| answer_pings.borrow_mut()());
+            }
             Note::Done(event) => worker.on_event(now, driver, event),
             Note::Halt(role, reason) => worker.halt(role, reason),
             Note::Dismissed => self.is_dismissed = true,

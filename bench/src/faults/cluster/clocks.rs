@@ -3,6 +3,7 @@
 use super::{conduct, expect_no_recovery};
 use crate::faults::RUN_UP;
 use crate::faults::workers::expect_takeover;
+use crate::patience::wait_for;
 use crate::rig::Machine;
 use crate::run::{Options, Report, Run};
 use anyhow::{Result, ensure};
@@ -45,6 +46,8 @@ fn jump(run: &Run, machines: &[&Machine], error_seconds: i64) -> Result<()> {
 /// Shows that the fault was real: the process warns of a clock that far from the job's.
 fn expect_false_clock(machine: &Machine, error_seconds: i64) -> Result<()> {
     let warning = format!("clock is {error_seconds:+} s from the job's");
-    ensure!(machine.read_log().contains(&warning), "{} never said that its {warning}", machine.name);
-    Ok(())
+    // A spare coordinator learns the job's time from workers, which may take two seconds to look for a new one.
+    wait_for(&format!("{} to say that its {warning}", machine.name), || {
+        Ok(machine.read_log().contains(&warning).then_some(()))
+    })
 }

@@ -137,6 +137,7 @@ fn no_other_user_may_read_the_log_the_workers_files_or_the_checkpoints() {
 
 #[test]
 fn the_launcher_runs_no_program_that_another_user_may_have_named() {
+    use procfs::net::{TcpNetEntry, TcpState};
     use std::os::unix::fs::{PermissionsExt, chown};
     const NOBODY: u32 = 65534;
     let dir = TempDir::new().unwrap();
@@ -184,6 +185,15 @@ fn unfinished_bodies_share_one_room_whatever_their_routes() {
     };
     let append = || launcher.request("POST /streams/in/messages", &[LINES], &vec![b'\n'; 8 << 20]).0;
     let unfinished = Vec::from_iter(paths.iter().cycle().take(60).map(begin));
+    // A body that finds the room full gives up what it holds, so no other request may compete until these are in.
+    let port = unfinished[0].peer_addr().unwrap().port();
+    eventually("the server has read them", || {
+        let mut sockets = procfs::net::tcp().unwrap().into_iter();
+        let is_ours = |it: &TcpNetEntry| [it.local_address, it.remote_address].iter().any(|end| end.port() == port);
+        sockets
+            .all(|it| !is_ours(&it) || it.state != TcpState::Established || it.tx_queue + it.rx_queue == 0)
+            .then_some(())
+    });
     eventually("the room is full", || (append() == 429).then_some(()));
     drop(unfinished);
     eventually("it is free again", || (append() == 200).then_some(()));

@@ -40,7 +40,7 @@ const NAMED_MAX: usize = 100;
 pub(super) type Refusal = (StatusCode, String);
 
 /// By stage, the keys that had anything to change.
-type Found = BTreeMap<String, BTreeSet<Vec<u8>>>;
+pub(super) type Found = BTreeMap<String, BTreeSet<Vec<u8>>>;
 
 #[derive(Default)]
 pub(crate) struct Edits {
@@ -99,14 +99,19 @@ async fn check(process: Arc<Process>, request: EditRequest) -> Outcome {
     }
     let id = EditId { run: run_of(&record), cut: record.progress.cut, nonce: rand::random() };
     let course = Course { process: process.clone(), id };
-    let prepared = aside(move || course.check_size(&prepared).map(|()| prepared)).await?;
+    let (course, mut prepared) = aside(move || course.check_size(&prepared).map(|()| (course, prepared))).await?;
     // The edit itself changes which keys have state, so the ticket says which reading it was found to mean.
     let reading = match request {
         EditRequest::Set(_) => meaning::of_setting(&process, &prepared[0]).await?,
         EditRequest::Erase(_) => {
-            for of_stage in &prepared {
-                meaning::check_erasure(&process, of_stage).await?;
-            }
+            let (course, edits, prepared) = aside(move || {
+                prepared.iter_mut().for_each(meaning::keep_doubtful);
+                let edits = course.by_task(&prepared);
+                (course, edits, prepared)
+            })
+            .await;
+            let found = course.find(&edits).await?;
+            aside(move || prepared.iter().try_for_each(|it| meaning::check_erasure(it, &found))).await?;
             0
         }
     };
@@ -180,6 +185,16 @@ fn describe_erasure(prepared: &[Prepared], found: &Found) -> String {
         news.push(format!("no stage had {}", enumerate(unknown)));
     }
     news.join("; ")
+}
+
+/// `has` says, for each key of each of the edit's changes, whether its stage has anything for it.
+fn note_found(found: &mut Found, edit: &Edit, has: Vec<bool>) {
+    let mut has = has.into_iter();
+    for Change { stage, keys, .. } in &edit.changes {
+        for key in keys.iter().filter(|_| has.next() == Some(true)) {
+            found.entry(stage.clone()).or_default().insert(key.clone());
+        }
+    }
 }
 
 fn enumerate(mut names: Vec<String>) -> String {
@@ -272,28 +287,45 @@ impl Course {
         }
     }
 
+    /// What these erasures would find. Like the erasures themselves, it waits out any recovery.
+    async fn find(&self, edits: &BTreeMap<TaskId, Edit>) -> Result<Found, Refusal> {
+        let (mut left, mut found) = (BTreeSet::from_iter(edits.keys().copied()), Found::new());
+        while !left.is_empty() {
+            let record = self.next_record().await?;
+            for (task, answer) in self.ask_primaries(&record, (&left, edits), Errand::Find).await {
+                let Some(has): Option<Result<_, String>> = answer.flatten() else { continue };
+                note_found(&mut found, &edits[&task], has.map_err(|why| (StatusCode::INTERNAL_SERVER_ERROR, why))?);
+                left.remove(&task);
+            }
+        }
+        Ok(found)
+    }
+
+    async fn ask_primaries<T: DeserializeOwned>(
+        &self,
+        record: &Record,
+        (tasks, edits): (&BTreeSet<TaskId>, &BTreeMap<TaskId, Edit>),
+        errand: fn(Role, Edit) -> Errand,
+    ) -> Vec<(TaskId, Option<T>)> {
+        let by_worker = primaries(record, tasks.iter().copied()).unwrap_or_default().into_iter();
+        let roles = by_worker.flat_map(|(worker, roles)| roles.into_iter().map(move |role| (worker, role)));
+        let ask = async |(worker, role): (&Member, Role)| {
+            (role.task, self.ask(worker, errand(role, edits[&role.task].clone())).await)
+        };
+        join_all(Vec::from_iter(roles).into_iter().map(&ask).collect::<Vec<_>>()).await
+    }
+
     /// Returns once a complete checkpoint has every task's edit.
     async fn make(&self, edits: &BTreeMap<TaskId, Edit>) -> Result<Found, Refusal> {
         let (mut left, mut found) = (BTreeSet::from_iter(edits.keys().copied()), Found::new());
         while !left.is_empty() {
-            let (record, mut asked) = (self.next_record().await?, Vec::new());
-            for (worker, roles) in primaries(&record, left.iter().copied()).unwrap_or_default() {
-                asked.extend(roles.into_iter().map(|role| async move {
-                    (role.task, self.ask(worker, Errand::Make(role, edits[&role.task].clone())).await)
-                }));
-            }
-            let mut wanted = None;
-            for (task, standing) in join_all(asked).await {
+            let (record, mut wanted) = (self.next_record().await?, None);
+            for (task, standing) in self.ask_primaries(&record, (&left, edits), Errand::Make).await {
                 match standing {
                     None | Some(Standing::Waiting) => {}
                     // The primary that a record names descends from that record's checkpoint, which therefore has this step.
                     Some(Standing::Made(tick, had)) if tick < record.progress.checkpoint => {
-                        let mut had = had.into_iter();
-                        for Change { stage, keys, .. } in &edits[&task].changes {
-                            for key in keys.iter().filter(|_| had.next() == Some(true)) {
-                                found.entry(stage.clone()).or_default().insert(key.clone());
-                            }
-                        }
+                        note_found(&mut found, &edits[&task], had);
                         left.remove(&task);
                     }
                     Some(Standing::Staged(tick) | Standing::Made(tick, _)) => wanted = wanted.max(Some(tick)),

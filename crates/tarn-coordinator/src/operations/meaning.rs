@@ -2,7 +2,7 @@
 //!
 //! It goes by which of them have state. Where that does not decide, the operator is asked.
 
-use super::edit::Refusal;
+use super::edit::{Found, Refusal};
 use super::query::keys_with_state;
 use crate::Process;
 use axum::http::StatusCode;
@@ -21,10 +21,15 @@ pub(super) async fn of_setting(process: &Process, prepared: &Prepared) -> Result
     }
 }
 
-/// An erasure takes every reading, since one that it missed would be a leak, and not all state can be seen. But it must not take
-/// two keys that are both seen to have state.
-pub(super) async fn check_erasure(process: &Process, prepared: &Prepared) -> Result<(), Refusal> {
-    let found = find(process, prepared).await?;
+/// Leaves of an erasure only the keys that were given by a text with several readings.
+pub(super) fn keep_doubtful(Prepared { change, given, .. }: &mut Prepared) {
+    given.retain(|(_, readings)| readings.len() > 1);
+    change.keys = given.iter().flat_map(|(_, readings)| readings).map(|it| it.key.clone()).collect();
+}
+
+/// An erasure takes every reading, since one that it missed would be a leak. So no two of a text's readings may have anything.
+pub(super) fn check_erasure(prepared: &Prepared, found: &Found) -> Result<(), Refusal> {
+    let Some(found) = found.get(&prepared.change.stage) else { return Ok(()) };
     let with_state = |readings| <[Reading]>::iter(readings).filter(|it| found.contains(&it.key));
     let clash = prepared.given.iter().map(|(_, readings)| with_state(readings)).find(|it| it.clone().count() > 1);
     clash.map_or(Ok(()), |readings| Err(ask(prepared, "has state for both", readings)))

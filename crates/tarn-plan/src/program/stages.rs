@@ -27,6 +27,9 @@ pub trait Stages: Restoring + Inheriting + Asking + Timekeeping + Framing + Coun
         keep_alive: &dyn Fn(),
     ) -> Result<Vec<bool>, Failure>;
 
+    /// Gives, for each key of an erasure, whether the stage has anything to erase. It changes nothing, and needs no step.
+    fn find(&mut self, erasure: &Change, state: &mut State, keep_alive: &dyn Fn()) -> Result<Vec<bool>, Failure>;
+
     /// Whether its steps can read [`StepInput::secret`].
     fn uses_secret(&self) -> bool;
 }

@@ -3,7 +3,7 @@
 use super::Replica;
 use crate::Process;
 use crate::inbox::Note;
-use crate::task::edits::Edits;
+use crate::task::TaskRunner;
 use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
@@ -25,26 +25,33 @@ const PASSING_FILES: [&str; 2] = ["log", "spool"];
 
 type Replicas = BTreeMap<Role, Replica>;
 
-/// Work for the event loop, between two rounds.
-pub(crate) type Visit = Box<dyn FnOnce(&Record, &mut Replicas) + Send>;
+/// Work for the event loop, between two rounds. If it takes long, it calls its last argument now and then, to answer pings.
+pub(crate) type Visit = Box<dyn FnOnce(&Record, &mut Replicas, &dyn Fn()) + Send>;
 
 /// Answers the one errand that a connection brings.
 pub(crate) async fn serve(process: Arc<Process>, mut stream: Socket) -> Result<()> {
     match tokio::time::timeout(READ_PATIENCE, net::read(&mut stream, net::CONTROL_BYTES_MAX)).await?? {
         Errand::Make(primary, edit) => {
-            let standing = visit(&process, move |record, replicas| match live(replicas, primary) {
-                Some((edits, state)) => edits.advance(edit, record.progress.checkpoint, state),
+            let standing = visit(&process, move |record, replicas, _| match live(replicas, primary) {
+                Some((running, state)) => running.edits.advance(edit, record.progress.checkpoint, state),
                 None => Standing::Waiting,
             });
             net::write(&mut stream, &standing.await?).await
         }
         Errand::Purge(id, primaries) => {
-            let are_done = visit(&process, move |_, replicas| {
-                let is_done =
-                    |role: &&Role| live(replicas, **role).is_some_and(|(edits, state)| edits.purge(id, state));
+            let are_done = visit(&process, move |_, replicas, _| {
+                let is_done = |role: &&Role| {
+                    live(replicas, **role).is_some_and(|(running, state)| running.edits.purge(id, state))
+                };
                 primaries.iter().filter(is_done).count() == primaries.len()
             });
             net::write(&mut stream, &are_done.await?).await
+        }
+        Errand::Find(primary, erasure) => {
+            let found = visit(&process, move |_, replicas, answer_pings| {
+                live(replicas, primary).map(|(running, state)| running.find(&erasure, state, answer_pings))
+            });
+            net::write(&mut stream, &found.await?).await
         }
         Errand::DropCopies(checkpoint) => {
             let place = Disk::of(&process.job.settings).place;
@@ -55,21 +62,23 @@ pub(crate) async fn serve(process: Arc<Process>, mut stream: Socket) -> Result<(
 
 async fn visit<T: Send + 'static>(
     process: &Process,
-    work: impl FnOnce(&Record, &mut Replicas) -> T + Send + 'static,
+    work: impl FnOnce(&Record, &mut Replicas, &dyn Fn()) -> T + Send + 'static,
 ) -> Result<T> {
     let (reply, answer) = oneshot::channel();
-    process.inbox.offer(Note::Visit(Box::new(|record, replicas| drop(reply.send(work(record, replicas))))));
+    process.inbox.offer(Note::Visit(Box::new(|record, replicas, answer_pings| {
+        drop(reply.send(work(record, replicas, answer_pings)))
+    })));
     Ok(answer.await?)
 }
 
 /// A primary that has replayed all its log, and so knows of every edit that its task has made.
-fn live(replicas: &mut Replicas, primary: Role) -> Option<(&mut Edits, &mut State)> {
+fn live(replicas: &mut Replicas, primary: Role) -> Option<(&mut TaskRunner, &mut State)> {
     let (running, state) = replicas.get_mut(&primary)?.at_work()?;
-    running.is_live.then_some((&mut running.edits, state))
+    running.is_live.then_some((running, state))
 }
 
 async fn leftovers(process: Arc<Process>, checkpoint: Tick) -> Result<Leftovers> {
-    let standbys = visit(&process, |_, replicas| {
+    let standbys = visit(&process, |_, replicas, _| {
         // No snapshot names a trail's files, so they would be taken for old ones.
         replicas.values().filter_map(|replica| replica.state.as_ref()).for_each(State::clear_trail);
         let passive = replicas.iter().filter(|(_, replica)| !replica.startup.is_running());

@@ -4,7 +4,7 @@
 //! A step then logs only the edit's id, makes the changes, and leaves a *receipt* in their place. So the ledger, whose disks
 //! Tarn cannot purge, never has the key. And the receipt shares the fate of the changes, so a request may be repeated freely.
 
-use super::stop_job;
+use super::{TaskRunner, stop_job};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tarn_plan::edit::{Change, Edit, EditId, Standing};
@@ -44,6 +44,8 @@ pub(crate) struct Edits {
     /// One at a time, so that the row is still as it was when this was decided.
     next: Option<Box<Next>>,
     purges: BTreeMap<EditId, Purge>,
+    /// The last search's outcome. A long one outlasts the leader's patience, and is asked for again.
+    found: Option<(EditId, Vec<bool>)>,
 }
 
 enum Next {
@@ -127,6 +129,23 @@ impl Edits {
         }
         book.write(state);
         Ok(())
+    }
+}
+
+impl TaskRunner {
+    /// See [`Errand::Find`](tarn_plan::edit::Errand::Find).
+    pub fn find(&mut self, erasure: &Edit, state: &mut State, answer_pings: &dyn Fn()) -> Result<Vec<bool>, String> {
+        if let Some((_, found)) = self.edits.found.as_ref().filter(|(id, _)| *id == erasure.id) {
+            return Ok(found.clone());
+        }
+        let keep_alive = || {
+            self.process.activity.note_progress();
+            answer_pings();
+        };
+        let of_changes = erasure.changes.iter().map(|it| self.stages.find(it, state, &keep_alive));
+        let found = of_changes.collect::<Result<Vec<_>, _>>().map_err(|failure| failure.to_string())?.concat();
+        self.edits.found = Some((erasure.id, found.clone()));
+        Ok(found)
     }
 }
 

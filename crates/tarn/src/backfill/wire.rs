@@ -200,7 +200,26 @@ impl Matching {
         self.unit_us == Matching::FOR_REQUESTS
     }
 
-    pub fn known_row(&self, time_us: u64, identity: u64, likeness: u64) -> KnownRow {
+    /// What a source keeps of `rows`, in order. Each is a time, an identity and a likeness.
+    pub fn known_rows(&self, until_us: u64, rows: impl Iterator<Item = (u64, u64, u64)>) -> Vec<KnownRow> {
+        let last_unit_us = self.last_unit_us(until_us);
+        let mut known = Vec::from_iter(last_unit_us.map(|_| KnownRow::in_last_unit(0)));
+        for (time_us, identity, likeness) in rows {
+            known.push(self.known_row(time_us, identity, likeness));
+            known.extend((Some(time_us) == last_unit_us).then(|| KnownRow::in_last_unit(likeness)));
+        }
+        known.sort_unstable();
+        known
+    }
+
+    /// The latest time that a row can have, if rows go by their ids alone and an export may have rounded others up to `--until`.
+    pub(super) fn last_unit_us(&self, until_us: u64) -> Option<u64> {
+        let before_us =
+            until_us.checked_sub(1).filter(|_| self.ignores_time && self.unit_us > 1 && !self.is_for_requests())?;
+        Some(before_us - before_us % self.unit_us)
+    }
+
+    pub(super) fn known_row(&self, time_us: u64, identity: u64, likeness: u64) -> KnownRow {
         let words = [likeness, if self.ignores_time { 0 } else { time_us / self.unit_us }].map(u64::to_le_bytes);
         KnownRow::new(xxhash_rust::xxh3::xxh3_64(words.as_flattened()), identity as u32)
     }
@@ -226,6 +245,11 @@ impl Fields {
 }
 
 impl KnownRow {
+    /// Says that a row with this id has the [last time](Matching::last_unit_us). The id 0 says that a boundary has such notes.
+    pub(super) fn in_last_unit(likeness: u64) -> KnownRow {
+        KnownRow::new(xxhash_rust::xxh3::xxh3_64(&likeness.to_le_bytes()), 0)
+    }
+
     fn new(likeness: u64, identity: u32) -> KnownRow {
         let bytes = (u128::from(likeness) | u128::from(identity) << 64).to_le_bytes();
         KnownRow(*bytes.first_chunk().expect("it has 16"))

@@ -283,6 +283,13 @@ impl<T: Data, B: Data + Ord, V: Data> Operator for BroadcastState<T, B, V> {
         self.winners.purge(step, count)
     }
 
+    fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        for key in it.keys {
+            it.found.extend(self.copy.numbers.contains_key(&decode_key(key)?).then(|| key.clone()));
+        }
+        Ok(())
+    }
+
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         for key in it.keys {
             let count = self.copy.keys.len();

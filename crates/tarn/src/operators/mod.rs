@@ -94,6 +94,12 @@ pub(crate) trait Operator {
         Ok(())
     }
 
+    /// Notes the keys that [`erase`](Self::erase) would find, apart from those with a value in their own rows. No step logs
+    /// this, so it must change nothing.
+    fn find(&self, _it: &mut Editing<'_>) -> Result<()> {
+        Ok(())
+    }
+
     /// Removes all that it has for some keys, so that no row is left with their bytes after the next cut.
     fn erase(&mut self, _it: &mut Editing<'_>) -> Result<()> {
         unreachable!("only a stage that keeps state is edited")

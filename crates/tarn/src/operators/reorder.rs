@@ -180,6 +180,11 @@ impl<T: Data, F> Operator for Reorder<T, F> {
         if Losses::has_row(row_key) { Ok(()) } else { Slot::check_record::<Shelf<T>>(shelf) }
     }
 
+    fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        it.found.extend(it.keys.iter().filter(|key| self.lines.decoded.contains_key(&key[..])).cloned());
+        Ok(())
+    }
+
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         self.long_waits.forget(|key| it.keys.contains(key));
         self.holds.erase(it)?;

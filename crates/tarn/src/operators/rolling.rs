@@ -247,6 +247,11 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
         self.queues.purge(step, self.sorter.deadlines.passed_us(), allowance)
     }
 
+    fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        it.keys.iter().try_for_each(|key| it.find_value(key, &row_key(key, HEAD)))?;
+        self.sorter.find(it)
+    }
+
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         for key in it.keys {
             let Some(head) = it.take(&row_key(key, HEAD), self.queues.slot)? else { continue };

@@ -234,6 +234,11 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         Slot::check_record::<(T, E)>(postcard::take_from_bytes::<Header>(value)?.1)
     }
 
+    /// Notes the keys that have a record waiting.
+    pub fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        self.deadlines.timers.find(it, &|timer| key_and_time(timer).ok().map(|(key, _)| key))
+    }
+
     /// Drops the records that wait.
     pub fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         let keys = it.keys;
@@ -284,6 +289,10 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
             catch(|| records.try_for_each(|(tag, record, _)| self.pipes.output.emit(step, tag, &mut Held::new(record))))
                 .map_err(|fault| step.stop_at(fault))
         })
+    }
+
+    fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        self.sorter.find(it)
     }
 
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {

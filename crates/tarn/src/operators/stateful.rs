@@ -470,6 +470,10 @@ where
         memory.purges.end_step(step)
     }
 
+    fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        self.memory.find(it)
+    }
+
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         self.memory.erase(it)
     }

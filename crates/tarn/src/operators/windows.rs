@@ -118,6 +118,10 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
         rows.extend(guesses.take(keys.len().max(GUESSES_MAX)));
     }
 
+    fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        self.deadlines.timers.find(it, &|row_key| Some(key_of_row(row_key)))
+    }
+
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         let keys = it.keys;
         let row_keys = self.deadlines.timers.remove(it, &|row_key| keys.contains(key_of_row(row_key)))?;

@@ -279,6 +279,12 @@ impl Stages for Task {
         blame(stage, || crate::task::editing::make(&mut *operator, (change, &self.slots), clock_us, state, keep_alive))
     }
 
+    fn find(&mut self, erasure: &Change, state: &mut State, keep_alive: &dyn Fn()) -> Result<Vec<bool>, Failure> {
+        let own = Member::stages(&mut self.members).find(|(stage, _)| *stage == erasure.stage);
+        let (stage, operator) = own.expect("an edit goes to a task of its stage");
+        blame(stage, || crate::task::editing::find(&*operator, (erasure, &self.slots), state, keep_alive))
+    }
+
     fn run(&mut self, mut input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure> {
         if self.interpreter.is_some() {
             let occasion = Occasion::Step { clock_us: input.clock_us, secret: input.secret };

@@ -34,6 +34,8 @@ const NO_ID: &str = "it has no id, and its time is among the files'";
 const REMEDY: &str = "Run the backfill again, and give --until a time before which the files have every record";
 const JUST_BEFORE_UNTIL: &str = "it has no id of its own, and is from so shortly before --until that its row may have been \
     rounded up to that time and left out. Run the backfill again, with --id or with files that have the times unrounded";
+const MAY_BE_UPDATE: &str = "it has the id of a row, but is from so shortly before --until that it may be an update \
+    whose own row was rounded up to that time and left out. Run the backfill again with this release";
 const SENT_LATE: &str = "it is from before --until, but equals no row, and was sent after the backfill began. Run the \
     backfill again. If the record is a copy, send it with the timestamp of its first message";
 
@@ -148,13 +150,24 @@ impl Boundary {
         let may_be_left_out = !is_request
             && time_us >= edge.known_from_us
             && time_us.checked_next_multiple_of(unit_us).is_none_or(|rounded_us| rounded_us >= edge.until_us);
+        let hashed = LazyCell::new(|| matching.map(|it| shown.hashed_as(it)));
+        let last_unit_us = matching.and_then(|it| it.last_unit_us(edge.until_us));
+        let take_last_row = |rows: &mut KnownRows| {
+            let id = hashed.as_ref().map(|it| it.likeness).filter(|id| *id != 0);
+            let Some(Found::Equal(place)) = id.map(|id| rows.find(KnownRow::in_last_unit(id))) else { return false };
+            rows.spend(place);
+            true
+        };
         if is_vouched_for && is_backlog && !may_be_left_out {
+            // Its row may have been rounded up to the last time, and must then stand for no later record with its id.
+            if last_unit_us.is_some_and(|last_us| time_us.saturating_add(unit_us) > last_us) {
+                take_last_row(&mut self.rows);
+            }
             return Ok(true);
         }
         let is_near = |from_us: u64, to_us: u64| {
             time_us.saturating_add(unit_us) > from_us && time_us < to_us.saturating_add(unit_us)
         };
-        let hashed = LazyCell::new(|| matching.map(|it| shown.hashed_as(it)));
         let lacks_id =
             || matching.is_some_and(|it| it.id_field.is_none() || hashed.as_ref().is_some_and(|it| it.likeness == 0));
         // Only `--until` lets rows share an id, and that may then be a mere default.
@@ -176,11 +189,17 @@ impl Boundary {
                 Found::Equal(_) | Found::Alike if (may_be_left_out || !is_vouched_for) && !has_own_id() => {
                     return Err(doubt());
                 }
+                // The id's row is this record's only if it has the last time. Otherwise this is an update that was left out.
+                Found::Equal(_) | Found::Alike if is_vouched_for && is_backlog && knows_last_rows(&self.rows) => {
+                    if take_last_row(&mut self.rows) {
+                        return Ok(true);
+                    }
+                }
                 Found::Equal(place) => {
                     self.rows.spend(place);
                     return Ok(true);
                 }
-                Found::Alike if is_vouched_for && is_backlog => return Ok(true),
+                Found::Alike if is_vouched_for && is_backlog => return Err(MAY_BE_UPDATE.into()),
                 // It may be an update, or another record, that no file could have had.
                 Found::Alike if is_vouched_for => return Err(doubt()),
                 Found::Alike => {
@@ -230,6 +249,10 @@ impl Boundary {
         let count = self.rows.cut(state)? as u64;
         Ok(postcard::to_stdvec(&(&self.meta, &self.matching, false, count))?)
     }
+}
+
+fn knows_last_rows(rows: &KnownRows) -> bool {
+    matches!(rows.find(KnownRow::in_last_unit(0)), Found::Equal(_))
 }
 
 /// Looks for the record's row.

@@ -40,12 +40,12 @@ fn boundary_of(rows: &[Value], edge: Edge, matching: Matching) -> Boundary {
     let shown = || rows.iter().map(|row| (Shown::of(&Json, row, None), time_of(row)));
     let id_field = rows[0].get("id").map(|_| "id".to_owned());
     let mut matching = Matching { id_field, unit_us: matching.unit_us.max(1), ..matching };
-    let mut known = Vec::from_iter(shown().map(|(shown, time_us)| {
+    let hashed = Vec::from_iter(shown().map(|(shown, time_us)| {
         let hashed = shown.hashed(matching.id_field.as_deref());
         matching.fields.add_paths(&hashed.paths);
-        matching.known_row(time_us, hashed.identity, hashed.likeness)
+        (time_us, hashed.identity, hashed.likeness)
     }));
-    known.sort();
+    let known = matching.known_rows(edge.until_us, hashed.into_iter());
     Boundary::new(edge, matching, &known)
 }
 
@@ -261,15 +261,36 @@ fn a_boundary_of_stored_format_23_goes_on() {
     assert_eq!(skipped, [true, false, true].map(Some));
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The export has rounded the update's time up to `--until`, so the backfill has left its row out.
-    #[test]
-    #[should_panic(expected = "the update is lost")]
-    fn the_first_update_of_an_id_just_before_until_is_not_skipped() {
-        let matching = Matching { unit_us: 10, ignores_time: true, ..Matching::default() };
-        let mut task = boundary_of(&[json!({"id": 1, "at": 100, "cents": 1})], until(110), matching);
-        assert_ne!(fate(&mut task, json!({"id": 1, "at": 106, "cents": 2}), BEFORE_MS), Skipped, "the update is lost");
+/// An order is made at any time and updated at any later one, and the export rounds or truncates times to tens.
+#[test]
+fn an_update_just_before_until_is_counted_exactly_if_its_row_was_left_out() {
+    for (nudge, made, updated) in
+        [0, 5].into_iter().flat_map(|it| (80..110).flat_map(move |made| (made..112).map(move |at| (it, made, at))))
+    {
+        let records = [(made, 1), (updated, 2)].map(|(at, cents)| json!({"id": 1, "at": at, "cents": cents}));
+        let row_us = |record: &Value| (time_of(record) + nudge) / 10 * 10;
+        let [has_first, has_second] = records.each_ref().map(|it| row_us(it) < 110);
+        // Rows that share an id are another matter.
+        if has_second {
+            continue;
+        }
+        let mut rows = vec![json!({"id": 2, "at": 100, "cents": 1})];
+        rows.extend(has_first.then(|| json!({"id": 1, "at": row_us(&records[0]), "cents": 1})));
+        let task =
+            || boundary_of(&rows, until(110), Matching { unit_us: 10, ignores_time: true, ..Matching::default() });
+        let (mut whole, expected) = (task(), [if has_first { Skipped } else { Counted }, Counted]);
+        assert_eq!(records.clone().map(|it| fate(&mut whole, it, BEFORE_MS)), expected, "{records:?}");
+        if row_us(&records[0]) < 100 {
+            assert_eq!(fate(&mut task(), records[1].clone(), BEFORE_MS), Counted, "the stream begins after {made}");
+        }
     }
+}
+
+#[test]
+fn an_earlier_releases_boundary_sets_aside_what_may_be_such_an_update() {
+    let matching = Matching { unit_us: 10, ignores_time: true, id_field: Some("id".into()), ..Matching::default() };
+    let hashed = Shown::of(&Json, &json!({"id": 1, "at": 100}), None).hashed(Some("id"));
+    let row = matching.known_row(100, hashed.identity, hashed.likeness);
+    let mut task = Boundary::new(until(110), matching, &[row]);
+    assert_eq!(fate(&mut task, json!({"id": 1, "at": 106}), BEFORE_MS), SetAside);
 }

@@ -233,6 +233,10 @@ impl<L: Data + Timed, R: Data + Timed> Operator for IntervalJoin<L, R> {
         }
     }
 
+    fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        self.buckets.deadlines.timers.find(it, &|name| chain::owner_of(name).map(|(_, key)| key))
+    }
+
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         for name in self.buckets.deadlines.timers.remove_chains(it)? {
             if is_open_page(&name) { it.take(&name, ENGINE_SLOT).map(drop)? } else { it.clear_chain(&name)? }

@@ -254,6 +254,10 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
         }
     }
 
+    fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        self.store.deadlines.timers.find(it, &|timer| Some(key_of_row(timer)))
+    }
+
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         self.store.erase(it)
     }

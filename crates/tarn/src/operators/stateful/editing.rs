@@ -9,12 +9,16 @@ use crate::stored::label_of_collection;
 use crate::task::editing::{Editing, NewTimers, Setting};
 
 impl<K, S> Memory<K, S> {
+    pub(super) fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        self.chains(it).try_for_each(|name| it.find_chain(&name))?;
+        let mut both = [&self.timers].into_iter().chain(self.deadlines.as_ref().map(|deadlines| &deadlines.timers));
+        both.try_for_each(|timers| {
+            timers.find(it, &|timer| Some(Lineage::of_stored_timer(timer, self.keeps_lineage).1))
+        })
+    }
+
     pub(super) fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
-        let mut labels = std::mem::take(&mut it.collections);
-        labels.extend(self.catalog.entries.iter().filter_map(|entry| label_of_collection(&entry.part)));
-        for key in it.keys {
-            labels.iter().try_for_each(|label| it.clear_chain(&chain_name(self.slot, key, &[label.as_bytes()])))?;
-        }
+        self.chains(it).try_for_each(|name| it.clear_chain(&name))?;
         self.purges.timers.remove_chains(it)?;
         self.remove_timers(it)?;
         it.clear_values()
@@ -49,6 +53,15 @@ impl<K, S> Memory<K, S> {
             }
             Setting::Value(_) | Setting::Window { .. } => it.set_value(key, setting.value()),
         }
+    }
+
+    /// The name of each collection that one of the keys could have.
+    fn chains<'a>(&self, it: &Editing<'a>) -> impl Iterator<Item = Vec<u8>> + use<'a, K, S> {
+        let (mut labels, slot) = (it.collections.clone(), self.slot);
+        labels.extend(self.catalog.entries.iter().filter_map(|entry| label_of_collection(&entry.part)));
+        let names_of =
+            move |key: &Vec<u8>| Vec::from_iter(labels.iter().map(|label| chain_name(slot, key, &[label.as_bytes()])));
+        it.keys.iter().flat_map(names_of)
     }
 
     fn remove_timers(&mut self, it: &mut Editing<'_>) -> Result<()> {

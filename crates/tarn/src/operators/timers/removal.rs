@@ -1,4 +1,4 @@
-//! Taking some keys' timers out, for an edit. Nothing finds a timer by its key, so this looks through them all.
+//! Finding some keys' timers and taking them out, for an edit. Nothing finds a timer by its key, so this looks through them all.
 
 use super::{Fired, Run, Timers, Turn};
 use crate::step::fault::Result;
@@ -9,6 +9,23 @@ use std::cmp::Reverse;
 const RUNS_PER_PAUSE: usize = 64;
 
 impl Timers {
+    /// Notes which of the edit's keys have a timer. `key_of` gives the key that a timer belongs to.
+    pub fn find(&self, it: &mut Editing<'_>, key_of: &dyn Fn(&[u8]) -> Option<&[u8]>) -> Result<()> {
+        let note = |it: &mut Editing<'_>, timer: &[u8]| {
+            it.found.extend(key_of(timer).and_then(|key| it.keys.get(key)).cloned());
+        };
+        let search = |it: &mut Editing<'_>, run: &Run| {
+            run.unfired().for_each(|(_, timer)| note(it, timer.key));
+            it.pause()
+        };
+        self.strays.iter().for_each(|Reverse((.., timer))| note(it, timer));
+        self.changed.values().chain(self.stored.values()).chain([&self.open]).try_for_each(|run| search(it, run))?;
+        for number in self.unread.values().cloned().flatten() {
+            Run::load(self.owner, number, it.state)?.map_or(Ok(()), |run| search(it, &run))?;
+        }
+        Ok(())
+    }
+
     /// Removes the timers that are `unwanted`, and gives them in no set order. The others keep their turns.
     ///
     /// A run keeps the bytes of the timers that have fired, so one in which an unwanted timer has fired is replaced too.

@@ -82,21 +82,7 @@ pub(crate) fn make(
     state: &mut State,
     keep_alive: &dyn Fn(),
 ) -> Result<Vec<bool>> {
-    let (keys, slots) = (&change.keys, all_slots.of(&change.stage).map(|(slot, _)| slot).collect());
-    let (collections, has_changed, found, emptied, watch, row_count) = Default::default();
-    let mut it = Editing {
-        keys,
-        state,
-        clock_us,
-        collections,
-        has_changed,
-        found,
-        emptied,
-        slots,
-        keep_alive,
-        watch,
-        row_count,
-    };
+    let (keys, mut it) = (&change.keys, Editing::new((change, all_slots), clock_us, state, keep_alive));
     let found = match postcard::from_bytes(&change.action)? {
         Action::Erase(collections) => {
             it.collections = collections;
@@ -113,7 +99,35 @@ pub(crate) fn make(
     Ok(found)
 }
 
-impl Editing<'_> {
+/// See [`Stages::find`](tarn_plan::program::Stages::find).
+pub(crate) fn find(
+    operator: &dyn Operator,
+    (change, all_slots): (&Change, &Slots),
+    state: &mut State,
+    keep_alive: &dyn Fn(),
+) -> Result<Vec<bool>> {
+    let Action::Erase(collections) = postcard::from_bytes(&change.action)? else {
+        unreachable!("the leader asks this only before an erasure")
+    };
+    let mut it = Editing { collections, ..Editing::new((change, all_slots), 0, state, keep_alive) };
+    change.keys.iter().try_for_each(|key| it.find_value(key, key))?;
+    operator.find(&mut it)?;
+    it.state.end_step();
+    Ok(change.keys.iter().map(|key| it.found.contains(key)).collect())
+}
+
+impl<'a> Editing<'a> {
+    fn new(
+        (change, slots): (&'a Change, &Slots),
+        clock_us: u64,
+        state: &'a mut State,
+        keep_alive: &'a dyn Fn(),
+    ) -> Self {
+        let (keys, slots) = (&change.keys, slots.of(&change.stage).map(|(slot, _)| slot).collect());
+        let (collections, has_changed, found, emptied, watch, row_count) = Default::default();
+        Editing { keys, state, clock_us, collections, has_changed, found, emptied, slots, keep_alive, watch, row_count }
+    }
+
     /// The slot that the stage's chains are named after, and that has its rows unless it has been migrated.
     pub fn slot(&self) -> u8 {
         self.slots[0]
@@ -140,12 +154,31 @@ impl Editing<'_> {
         })
     }
 
+    fn count_row(&mut self) -> Result<()> {
+        self.row_count += 1;
+        if self.row_count.is_multiple_of(ROWS_PER_PAUSE) { self.pause() } else { Ok(()) }
+    }
+
+    /// Notes `key` if the stage has a value in this row.
+    pub fn find_value(&mut self, key: &[u8], row_key: &[u8]) -> Result<()> {
+        self.count_row()?;
+        let row = self.state.resolve_one(row_key)?;
+        self.found.extend(self.slots.iter().any(|slot| self.state.get(row, *slot).is_some()).then(|| key.to_vec()));
+        Ok(())
+    }
+
+    /// Notes the chain's key if it has an entry.
+    pub fn find_chain(&mut self, name: &[u8]) -> Result<()> {
+        self.count_row()?;
+        if Chain::open(self.rows(), name.to_vec())?.len() > 0 {
+            self.note_owner(name);
+        }
+        Ok(())
+    }
+
     /// Clears one slot of a row, and gives what it held.
     pub fn take(&mut self, row_key: &[u8], slot: u8) -> Result<Option<Vec<u8>>> {
-        self.row_count += 1;
-        if self.row_count.is_multiple_of(ROWS_PER_PAUSE) {
-            self.pause()?;
-        }
+        self.count_row()?;
         let row = self.state.resolve_one(row_key)?;
         let value = self.state.get(row, slot).map(<[u8]>::to_vec);
         self.state.clear(row, slot);
