@@ -2,12 +2,14 @@
 
 import os
 import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import duckdb
 import pytest
-from known_issues import launch, settled, stop
-from support import wait_for
+from known_issues import launch, script, settled, stop
+from support import PROGRAMS, wait_for
 
 SERVICE = """
 import asyncio, os
@@ -115,3 +117,21 @@ def test_copies_of_a_savepoints_timer_have_keys_of_their_own(tmp_path: Path) -> 
         job.await_protection()
         assert sorted(job.values("out", 3)) == [2, 3, 3]
         assert len({call.split()[1] for call in calls(tmp_path)}) == 3
+
+
+def test_a_backfill_makes_no_call_that_may_write_unless_it_is_told_to(tmp_path: Path) -> None:
+    def backfill(flags: str) -> "subprocess.CompletedProcess[str]":
+        flags += f" --input in=in.jsonl --output out=out-{len(flags)} --parallelism 1"
+        command = [f"{PROGRAMS}/tarn", "backfill", *flags.split(), "--", sys.executable, str(program)]
+        return subprocess.run(command, capture_output=True, text=True, cwd=tmp_path)
+
+    code = 'job.dead_letters("failed")\npay(job.source("in", int).key_by(lambda it: it), name="pay")'
+    program = script(tmp_path, SERVICE + code)
+    (tmp_path / "in.jsonl").write_text("1\n2\n")
+    (tmp_path / "answer").touch()
+    refused = backfill("--output failed=failed")
+    assert refused.returncode and "--stub pay=JSON" in refused.stderr and "--allow-writes pay" in refused.stderr
+    assert not backfill("--stub pay=true").returncode
+    assert not calls(tmp_path)
+    assert not backfill("--allow-writes pay").returncode
+    assert sorted(call.split()[0] for call in calls(tmp_path)) == ["1", "2"]

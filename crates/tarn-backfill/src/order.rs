@@ -26,6 +26,8 @@ pub struct Order {
     pub without_overlap: Vec<String>,
     /// Lookups and their answers.
     pub stubs: Vec<(String, String)>,
+    /// The lookups that may make calls that write.
+    pub writers: Vec<String>,
     /// That of the times that name none.
     pub zone: Option<String>,
     /// What CSV files have for a null.
@@ -74,7 +76,13 @@ impl Order {
         check_names("--id", &self.ids, "input", &streams)?;
         let without_overlap = Vec::from_iter(self.without_overlap.iter().map(|it| (it.clone(), String::new())));
         check_names("--no-overlap", &without_overlap, "input", &streams)?;
-        check_names("--stub", &self.stubs, "lookup", &Vec::from_iter(job.lookups.iter().map(String::as_str)))?;
+        let lookups = Vec::from_iter(job.lookups.iter().map(String::as_str));
+        check_names("--stub", &self.stubs, "lookup", &lookups)?;
+        let writers = Vec::from_iter(self.writers.iter().map(|it| (it.clone(), String::new())));
+        check_names("--allow-writes", &writers, "lookup", &lookups)?;
+        if let Some(lookup) = self.writers.iter().find(|lookup| find(&self.stubs, lookup).is_some()) {
+            bail!("lookup {lookup:?} has both --stub and --allow-writes; leave one of those out");
+        }
         for source @ Source { stream, .. } in &job.sources {
             let has_column = find(&self.times, stream).is_some();
             ensure!(
@@ -165,9 +173,10 @@ impl Order {
         job.sources.iter().filter_map(columns).collect()
     }
 
-    pub(crate) fn stubs(&self) -> BTreeMap<String, Stub> {
+    pub(crate) fn stubs(&self, job: &Profile) -> BTreeMap<String, Stub> {
         let stub = |answer: &str| if answer == "timeout" { Stub::TimedOut } else { Stub::Answer(answer.into()) };
-        self.stubs.iter().map(|(stage, answer)| (stage.clone(), stub(answer))).collect()
+        let limited = job.lookups.iter().filter(|lookup| !self.writers.contains(lookup));
+        limited.map(|lookup| (lookup.clone(), find(&self.stubs, lookup).map_or(Stub::ReadsOnly, stub))).collect()
     }
 }
 

@@ -48,7 +48,7 @@ impl Workers {
             dir: std::path::absolute(dir)?,
             zone: order.zone.clone(),
             key_columns: order.key_columns(&profile),
-            stubs: order.stubs(),
+            stubs: order.stubs(&profile),
         };
         let plans: Vec<String> = ask_each(&all, (0..).map(|number| Request::Start(Setup { number, ..setup.clone() })))?;
         ensure!(

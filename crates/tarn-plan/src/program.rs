@@ -301,6 +301,8 @@ pub struct TaskSetting {
     pub vertex: VertexId,
     /// Its index among that vertex's tasks.
     pub index: u32,
+    /// The memory of the process that runs it, which it shares with other tasks.
+    pub memory_bytes: usize,
     /// Where lookups run.
     pub runtime: tokio::runtime::Handle,
     /// Call this, from any thread, when [`Asking::has_answers`] becomes true, or a registry has answered. It is cheap.

@@ -219,7 +219,8 @@ impl Pool {
         self.0.store_reads.fetch_add(rows as u64, Relaxed);
     }
 
-    pub(crate) fn budget_bytes(&self) -> usize {
+    /// The memory that it shares out.
+    pub fn budget_bytes(&self) -> usize {
         self.0.budget_bytes
     }
 

@@ -33,6 +33,9 @@ pub struct Options {
     /// Give each call of this lookup the same answer, as JSON, or `timeout`, and do not call its service
     #[arg(long = "stub", value_name = "LOOKUP=ANSWER", value_parser = parse_pair)]
     stubs: Vec<(String, String)>,
+    /// Let this lookup make calls that may write. Each run of a backfill makes them anew, with idempotency keys of its own
+    #[arg(long = "allow-writes", value_name = "LOOKUP")]
+    writers: Vec<String>,
     /// The column that has the times of a stream whose source is not timed
     #[arg(long = "time", value_name = "STREAM=COLUMN", value_parser = parse_pair)]
     times: Vec<(String, String)>,
@@ -100,6 +103,7 @@ pub fn run(options: Options) -> Result<()> {
         ids: options.ids,
         without_overlap: options.without_overlap,
         stubs: options.stubs,
+        writers: options.writers,
         zone: options.time_zone,
         null: options.null,
         until_us: options.until,

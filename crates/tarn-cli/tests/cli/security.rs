@@ -137,7 +137,6 @@ fn no_other_user_may_read_the_log_the_workers_files_or_the_checkpoints() {
 
 #[test]
 fn the_launcher_runs_no_program_that_another_user_may_have_named() {
-    use procfs::net::{TcpNetEntry, TcpState};
     use std::os::unix::fs::{PermissionsExt, chown};
     const NOBODY: u32 = 65534;
     let dir = TempDir::new().unwrap();

@@ -736,7 +736,15 @@ pub(crate) fn setting_of(process: &Arc<Process>, instance: &Instance, role: Role
     let ((vertex, index), waker) = (process.job.topology.locate(role.task), process.clone());
     let (plan, runtime, wake) =
         (process.job.plan.clone(), process.lookups.clone(), Arc::new(move || waker.inbox.call(Call::Input)));
-    TaskSetting { plan, instance: instance.call_salt, vertex, index, runtime, wake }
+    TaskSetting {
+        plan,
+        instance: instance.call_salt,
+        vertex,
+        index,
+        memory_bytes: process.pool.budget_bytes(),
+        runtime,
+        wake,
+    }
 }
 
 /// A stage's failure would happen again on a standby. A disk's would not.

@@ -4,6 +4,7 @@ use crate::api::call_ids::Naming;
 use crate::api::context::{Context, StateContext, TimerContext};
 use crate::api::service::{IdUse, Lookup, Outcome, Service};
 use crate::api::stream::Stream;
+use crate::backfill::wire::Stub;
 use crate::encoding::Data;
 use crate::operators::lookup::LookupStage;
 use crate::operators::reorder::{self, Reorder};
@@ -306,7 +307,8 @@ impl<T: Data, K: Data> Stream<T, K> {
         drop(graph);
         let stage = name.to_owned();
         let answered = self.add_stage(name, move |input, output, wiring| {
-            is_stubbed.store(wiring.graph.backfill.stub(&stage).is_some(), Relaxed);
+            is_stubbed
+                .store(wiring.graph.backfill.stub(&stage).is_some_and(|it| !matches!(it, Stub::ReadsOnly)), Relaxed);
             Roles::lookup(
                 input,
                 LookupStage::new(output, functions.clone(), &stage, lookup.clone(), naming.clone(), wiring),

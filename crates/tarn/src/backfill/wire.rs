@@ -106,6 +106,8 @@ pub enum Stub {
     /// As JSON.
     Answer(String),
     TimedOut,
+    /// The service's answer if the call only reads, and otherwise the end of the backfill.
+    ReadsOnly,
 }
 
 /// Where a source that is not timed has its times.

@@ -127,6 +127,7 @@ impl<'a> Worker<'a> {
                 instance: setup.instance,
                 vertex,
                 index,
+                memory_bytes: setup.memory_bytes as usize,
                 runtime,
                 wake: wake.clone(),
             };

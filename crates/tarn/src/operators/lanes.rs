@@ -23,6 +23,8 @@ pub(super) struct Lanes<T, A> {
     /// The place of each unanswered call's record. Numbers rise with time, so the earliest call comes first.
     unanswered: BTreeMap<u64, usize>,
     pub next_call: u64,
+    /// The sum over all places.
+    size_bytes: usize,
 }
 
 struct Place<T, A> {
@@ -30,6 +32,8 @@ struct Place<T, A> {
     ahead: Option<usize>,
     behind: Option<usize>,
     waiting: Waiting<T, A>,
+    /// What its record and any answer take when they are encoded.
+    size_bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,12 +78,16 @@ pub(super) struct Freed(usize);
 
 impl<T, A> Lanes<T, A> {
     pub fn new() -> Self {
-        let (places, backs, unanswered, next_call) = Default::default();
-        Lanes { places, backs, unanswered, next_call }
+        let (places, backs, unanswered, next_call, size_bytes) = Default::default();
+        Lanes { places, backs, unanswered, next_call, size_bytes }
     }
 
     pub fn waiting_count(&self) -> usize {
         self.places.len()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
     }
 
     #[inline]
@@ -88,14 +96,15 @@ impl<T, A> Lanes<T, A> {
     }
 
     #[inline]
-    pub fn join(&mut self, key: &[u8], waiting: Waiting<T, A>) {
+    pub fn join(&mut self, key: &[u8], waiting: Waiting<T, A>, size_bytes: usize) {
         let (place, key) = (self.places.vacant_key(), KeyBytes::from_slice(key));
         if waiting.progress.asked().is_some() {
             self.unanswered.insert(waiting.call, place);
         }
         let ahead = self.backs.insert(KeyBytes::from_slice(&key), place);
         ahead.into_iter().for_each(|ahead| self.places[ahead].behind = Some(place));
-        self.places.insert(Place { key, ahead, behind: None, waiting });
+        self.places.insert(Place { key, ahead, behind: None, waiting, size_bytes });
+        self.size_bytes += size_bytes;
     }
 
     /// The records whose calls are unanswered, earliest first, each with its key and the clock of the step that asked.
@@ -128,6 +137,7 @@ impl<T, A> Lanes<T, A> {
         &mut self,
         call: u64,
         ending: Ending<A>,
+        encoded_bytes: impl FnOnce(&Progress<A>) -> usize,
         mut leave: impl FnMut(&[u8], &Waiting<T, A>, Freed),
     ) -> Result<(u64, Option<u64>)> {
         let mut front = self.unanswered.remove(&call).ok_or_else(|| {
@@ -137,6 +147,9 @@ impl<T, A> Lanes<T, A> {
         let progress = std::mem::replace(&mut own.waiting.progress, Progress::Done(ending));
         let (since_us, request) = progress.asked().expect(LISTED);
         if own.ahead.is_some() {
+            let answer_bytes = encoded_bytes(&own.waiting.progress);
+            own.size_bytes += answer_bytes;
+            self.size_bytes += answer_bytes;
             return Ok((since_us, Some(request)));
         }
         while let Place { key, behind, waiting: waiting @ Waiting { progress: Progress::Done(_), .. }, .. } =
@@ -155,7 +168,9 @@ impl<T, A> Lanes<T, A> {
 
     #[inline]
     pub fn take(&mut self, Freed(place): Freed) -> (Ending<A>, T) {
-        match self.places.remove(place).waiting {
+        let Place { waiting, size_bytes, .. } = self.places.remove(place);
+        self.size_bytes -= size_bytes;
+        match waiting {
             Waiting { record, progress: Progress::Done(ending), .. } => (ending, record),
             _ => unreachable!("a record is freed only once it is done"),
         }
@@ -164,6 +179,7 @@ impl<T, A> Lanes<T, A> {
     /// Ends a step.
     pub fn tidy(&mut self) {
         if self.places.is_empty() {
+            assert_eq!(self.size_bytes, 0);
             // Numbers need only tell apart calls that wait together. So an idle stage has nothing to put in a meta.
             self.next_call = 0;
             if self.places.capacity() > SPARE_PLACES_MAX {

@@ -36,8 +36,15 @@ impl Bench {
 
     pub fn unloaded_task(&self, vertex: usize, meta: &[u8], state: &mut State) -> Result<Box<dyn Stages>, Failure> {
         let (plan, runtime) = (Arc::new(self.program.plan(1)), self.runtime.handle().clone());
-        let setting =
-            TaskSetting { plan, instance: 0, vertex: VertexId(vertex), index: 0, runtime, wake: Arc::new(|| ()) };
+        let setting = TaskSetting {
+            plan,
+            instance: 0,
+            vertex: VertexId(vertex),
+            index: 0,
+            memory_bytes: usize::MAX,
+            runtime,
+            wake: Arc::new(|| ()),
+        };
         let mut stages = self.program.instantiate(setting);
         stages.restore(meta, state).map(|()| stages)
     }

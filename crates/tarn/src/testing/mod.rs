@@ -77,7 +77,15 @@ impl TestRun {
         for task in topology.tasks() {
             let (vertex, index) = topology.locate(task);
             let (plan, runtime) = (plan.clone(), runtime.handle().clone());
-            let setting = TaskSetting { plan, instance: 0, vertex, index, runtime, wake: Arc::new(|| ()) };
+            let setting = TaskSetting {
+                plan,
+                instance: 0,
+                vertex,
+                index,
+                memory_bytes: usize::MAX,
+                runtime,
+                wake: Arc::new(|| ()),
+            };
             let (consumers, dir) = (topology.consumers(task), dir.path().join(task.to_string()));
             tasks.push(Replicated::start(program.clone(), setting, consumers, pool.clone(), dir)?);
         }

@@ -162,6 +162,29 @@ fn too_many_waiting_records_push_back() -> Outcome {
 }
 
 #[test]
+fn so_do_a_few_large_ones_also_after_a_takeover() -> Outcome {
+    let (job, gate) = (Job::new("test"), Gate::default());
+    let lookup = Lookup::new(gate.clone()).timeout(Duration::from_secs(600));
+    job.source("read", "in", Json)
+        .key_by(|number: &u64| *number)
+        .map("pad", |number, _| (number, " ".repeat(if number == 1 { 16 << 20 } else { 0 })))
+        .lookup("ask", lookup, |(number, _)| (*number == 1).then_some(1), |(number, _), outcome| (number, outcome))
+        .sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    send(&mut run, "in", [1]);
+    run.step()?;
+    run.cut()?;
+    send(&mut run, "in", [2]);
+    run.step()?;
+    run.crash()?;
+    run.step()?;
+    assert_eq!(run.written("out"), 0);
+    gate.release([1]);
+    assert_eq!(BTreeSet::from_iter(next_numbers(&mut run, 2)?), [1, 2].into());
+    Ok(())
+}
+
+#[test]
 fn a_service_that_panics_stops_the_job_by_name() -> Outcome {
     let (mut run, _gate) = start(|lookup| lookup)?;
     send(&mut run, "in", [('a', PANICS)]);

@@ -81,6 +81,7 @@ fn a_frame_that_is_cut_short_is_an_error_and_no_panic() -> Outcome {
         instance: 0,
         vertex: VertexId(1),
         index: 0,
+        memory_bytes: usize::MAX,
         runtime: runtime.handle().clone(),
         wake: Arc::new(|| ()),
     };

@@ -152,7 +152,15 @@ fn state_is_found_by_name_when_new_code_puts_a_stage_in_front() -> Outcome {
         counted.sink("out", Json);
         let program = job.build()?;
         let (plan, runtime) = (Arc::new(program.plan(1)), runtime.handle().clone());
-        let setting = TaskSetting { plan, instance: 0, vertex: VertexId(0), index: 0, runtime, wake: Arc::new(|| ()) };
+        let setting = TaskSetting {
+            plan,
+            instance: 0,
+            vertex: VertexId(0),
+            index: 0,
+            memory_bytes: usize::MAX,
+            runtime,
+            wake: Arc::new(|| ()),
+        };
         let mut source = program.instantiate(setting.clone());
         let mut task = program.instantiate(TaskSetting { vertex: VertexId(1), ..setting });
         source.restore(&[], &mut state)?;
