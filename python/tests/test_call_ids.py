@@ -125,7 +125,9 @@ def test_a_backfill_makes_no_call_that_may_write_unless_it_is_told_to(tmp_path: 
         command = [f"{PROGRAMS}/tarn", "backfill", *flags.split(), "--", sys.executable, str(program)]
         return subprocess.run(command, capture_output=True, text=True, cwd=tmp_path)
 
-    code = 'job.dead_letters("failed")\npay(job.source("in", int).key_by(lambda it: it), name="pay")'
+    code = (
+        'job = tarn.Job("charges", dead_letters="failed")\npay(job.source("in", int).key_by(lambda it: it), name="pay")'
+    )
     program = script(tmp_path, SERVICE + code)
     (tmp_path / "in.jsonl").write_text("1\n2\n")
     (tmp_path / "answer").touch()

@@ -88,12 +88,12 @@ HIDDEN = """
 from typing import Any
 class Nothing(tarn.State):
     pass
-kept = tarn.ListState("kept", int)
+kept = tarn.ListState[int]("kept")
 def remind(_: Any, state: Nothing, cx: tarn.Context) -> list[int]:
     cx.set_timer(3600)
     return []
 def keep(_: Any, state: Nothing, cx: tarn.Context) -> list[int]:
-    cx.list(kept).append(1)
+    kept.append(1)
     return []
 job = tarn.Job("hidden")
 keys = job.source("in", Any, time=lambda _: 1_700_000_000_000_000, lag=3600)
@@ -101,7 +101,7 @@ keyed = keys.key_by(lambda it: it)
 keyed.process(remind, on_timer=lambda _, cx: [0], name="timers").sink("never")
 keyed.process(keep, name="lists").sink("never-1")
 keyed.sort_by_time(name="sort")[0].sink("never-2")
-keyed.map(lambda it: type(it).__name__).sink("out")
+keyed.map(lambda it: [type(it).__name__]).sink("out")
 """
 
 
@@ -109,7 +109,7 @@ def test_an_erasure_takes_no_two_keys_for_one_text_though_their_state_cannot_be_
     with launch(tmp_path, HIDDEN, parallelism=2) as job:
         job.await_protection()
         job.send("in", 4000, '"4000"', 5000, '"6000"')
-        assert sorted(job.values("out", 4)) == ["int", "int", "str", "str"]
+        assert sorted(job.values("out", 4)) == [["int"], ["int"], ["str"], ["str"]]
         for stage in ["timers", "lists", "sort"]:
             with pytest.raises(AssertionError, match="has state for both .*--type"):
                 job.tarn("erase", "--stages", stage, "--key=4000", "--state-only")

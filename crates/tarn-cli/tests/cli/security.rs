@@ -169,6 +169,7 @@ fn certs_are_private_and_never_overwritten() {
 
 #[test]
 fn unfinished_bodies_share_one_room_whatever_their_routes() {
+    use procfs::net::{TcpNetEntry, TcpState};
     let dir = TempDir::new().unwrap();
     let launcher = Launcher::start(&dir, "");
     let paths = ["/state", "/admin/erase", "/admin/state/set", "/admin/checkpoint", "/streams/in/messages"];
