@@ -17,6 +17,9 @@ Under a container's cap the job never came back from an outage of etcd: each rol
 Whether a task has room only decides which step it takes next, and that is logged. So a replay needs no such limit, and workers may differ in memory.
 The size is that of the encoded record, which the stage makes anyway. An answer that must wait behind an earlier call counts too.
 
+With the bound, the same hung service left the largest worker at 86 MiB, and none was evicted. Under a cap of 400 MiB, the job came back as soon as etcd did, and no worker was killed.
+Each is one run of an unoptimised build, and the job named its write with `lookup_with_id`, as it now must.
+
 ## What it costs
 
 A task's lookups pass at most 16 MiB in the time that a call takes. For calls of 200 ms that is 80 MB a second. A step may overshoot the allowance by its own size.
