@@ -32,6 +32,8 @@
 //! Standbys fetch their files from their primaries. Only a new one may count on objects, until its own files have come, and for
 //! so long its primary's parts *reserve* those objects.
 
+#[cfg(feature = "s3")]
+mod absences;
 mod backups;
 mod base;
 #[cfg(feature = "s3")]
@@ -47,7 +49,6 @@ mod marker;
 mod meta;
 mod passwords;
 mod prune;
-mod remote;
 mod scrub;
 mod send;
 mod spread;
@@ -58,7 +59,6 @@ mod upload;
 pub use download::StoredPart;
 pub use inventory::Flaw;
 pub use passwords::{check_address, holds_password};
-pub use remote::StoredFiles;
 pub use scrub::Scrub;
 pub use spread::SpreadCheckpoints;
 pub use upload::ReadyPart;

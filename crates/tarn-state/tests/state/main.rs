@@ -7,12 +7,15 @@ mod checkpoints;
 mod claims;
 mod copies;
 mod corruption;
+mod links;
 mod local;
+mod missing;
 mod model;
 mod purges;
 #[path = "../../../tarn-connectors/tests/servers/saboteur.rs"]
 mod saboteur;
 mod scan;
+mod scripted;
 mod scrubs;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;
