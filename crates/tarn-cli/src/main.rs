@@ -38,6 +38,9 @@ enum Command {
     /// Read a savepoint for a job that starts from it. The job runs this, and gives its request on standard input
     #[command(hide = true)]
     ImportState,
+    /// Look at a job in SQL without running it
+    #[command(subcommand)]
+    Sql(commands::sql::Command),
     /// Make certificates and tokens for trying a job on several machines
     Certs(commands::certs::Options),
     /// Build a job in Rust with a profile of its own work, which makes it faster
@@ -74,6 +77,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
             Command::Savepoint(options) => commands::savepoint::run(options).await,
             Command::Backfill(options) => commands::backfill::run(options),
             Command::ImportState => commands::import::run().await,
+            Command::Sql(command) => commands::sql::run(command),
             Command::Certs(options) => commands::certs::run(options),
             Command::Optimize(options) => commands::optimize::run(options),
         }

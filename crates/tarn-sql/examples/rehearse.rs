@@ -42,7 +42,9 @@ fn rehearse(orders: Vec<Order>) -> Result<Value, Error> {
     for order in orders {
         let mut next = match (order, run) {
             (Order::Start { sql, parallelism, seed: None }, _) => TestRun::new(compile(&sql)?, parallelism)?,
-            (Order::Start { sql, parallelism, seed: Some(seed) }, _) => TestRun::with_faults(compile(&sql)?, parallelism, seed)?,
+            (Order::Start { sql, parallelism, seed: Some(seed) }, _) => {
+                TestRun::with_faults(compile(&sql)?, parallelism, seed)?
+            }
             (_, None) => return Err("the first order must start a job".into()),
             (Order::Restart { sql, parallelism }, Some(run)) => run.restart_as(compile(&sql)?, parallelism)?,
             (Order::Send(messages), Some(mut run)) => {

@@ -43,5 +43,9 @@ pub fn compile(name: &str, text: &str) -> Result<Compiled, Refusal> {
 /// The names of all functions, for the oracle to check that it covers them.
 #[doc(hidden)]
 pub fn function_names() -> impl Iterator<Item = &'static str> {
-    expression::functions::ALL.iter().flat_map(|it| it.names).copied().chain(plan::aggregates::NAMES.iter().map(|it| it.0))
+    expression::functions::ALL
+        .iter()
+        .flat_map(|it| it.names)
+        .copied()
+        .chain(plan::aggregates::NAMES.iter().map(|it| it.0))
 }

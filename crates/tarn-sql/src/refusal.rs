@@ -1,5 +1,6 @@
 //! Why a file cannot run, and where in it the cause is.
 
+use crate::syntax::split_place;
 use datafusion_common::{DataFusionError, SchemaError};
 use datafusion_expr::Expr;
 use datafusion_sql::sqlparser::parser::ParserError;
@@ -34,8 +35,13 @@ impl Refusal {
         Refusal { place: self.place.or((line > 0).then_some((line, column))), ..self }
     }
 
-    /// The same for the first column that `expr` names. The planner keeps the place of nothing else.
+    /// The same for the first column that `expr` names. The planner keeps the place of nothing else, but an aggregate brings its own.
     pub(crate) fn near(self, expr: &Expr) -> Refusal {
+        match expr {
+            Expr::AggregateFunction(call) => return self.at(split_place(&call.params.args).1),
+            Expr::WindowFunction(call) => return self.at(split_place(&call.params.args).1),
+            _ => {}
+        }
         let spans = expr.column_refs().into_iter().filter_map(|column| column.spans.first());
         Refusal { place: self.place.or(spans.map(|span| (span.start.line, span.start.column)).min()), ..self }
     }
@@ -70,7 +76,8 @@ impl From<DataFusionError> for Refusal {
         if let DataFusionError::SchemaError(error, _) = cause
             && let SchemaError::FieldNotFound { field, valid_fields } = &**error
         {
-            let names = Vec::from_iter(valid_fields.iter().map(|it| it.name.as_str()).filter(|it| !it.starts_with('#')));
+            let names =
+                Vec::from_iter(valid_fields.iter().map(|it| it.name.as_str()).filter(|it| !it.starts_with('#')));
             reason = format!("there is no column {} here, only {}", field.flat_name(), names.join(", "));
             span = span.or(field.spans.first());
         }

@@ -34,7 +34,8 @@ fn name_of(term: &Term) -> String {
 }
 
 fn hints_of(kept: &Kept) -> impl Iterator<Item = (String, String)> {
-    let marks = kept.after.iter().map(|stage| format!("{AFTER}{stage}")).chain(kept.holds_rows.then(|| HOLDS_ROWS.to_owned()));
+    let marks =
+        kept.after.iter().map(|stage| format!("{AFTER}{stage}")).chain(kept.holds_rows.then(|| HOLDS_ROWS.to_owned()));
     kept.terms.iter().map(|(term, words)| (name_of(term), words.clone())).chain(marks.map(|mark| (mark, String::new())))
 }
 
@@ -44,7 +45,9 @@ fn vet(kept: &[Kept], discards: &[Discard], former: &Plan) -> Result<(), String>
         former.state.contains_key(stage) && !discards.iter().any(|it| it.stage == stage && it.version > former.version)
     };
     if let Some(Discard { stage, version }) = discards.iter().find(|it| {
-        it.version <= former.version && is_inherited(&it.stage) && !former.changes.iter().any(|made| made.stage == it.stage && made.since == it.version)
+        it.version <= former.version
+            && is_inherited(&it.stage)
+            && !former.changes.iter().any(|made| made.stage == it.stage && made.since == it.version)
     }) {
         return Err(format!("version {version} has run without discarding {stage}; say IN VERSION {next}"));
     }
@@ -52,14 +55,19 @@ fn vet(kept: &[Kept], discards: &[Discard], former: &Plan) -> Result<(), String>
     for stage in former.state.keys().filter(|stage| is_inherited(stage)) {
         let has_hint = |name: &str| hints.get(stage).is_some_and(|it| it.contains_key(name));
         let loss = if has_hint(HOLDS_ROWS) { ", and what waits there for the watermark," } else { "" };
-        let discard = format!("give up its state{loss} with DISCARD STATE '{}' IN VERSION {next};", stage.replace('\'', "''"));
+        let discard =
+            format!("give up its state{loss} with DISCARD STATE '{}' IN VERSION {next};", stage.replace('\'', "''"));
         let Some(own) = kept.iter().find(|it| it.stage == *stage) else {
             reasons.push(format!("{stage} has state, but is gone or has another name. Put it back, or {discard}"));
             continue;
         };
         let stored = |term: &Term| hints.get(stage).and_then(|it| it.get(&name_of(term)));
-        let is_changed = |(term, words): &(&Term, &String)| stored(term).map_or(**term == Term::Definition, |it| it != *words);
-        let is_moved = |other: &&Kept| is_inherited(&other.stage) && own.after.contains(&other.stage) != has_hint(&format!("{AFTER}{}", other.stage));
+        let is_changed =
+            |(term, words): &(&Term, &String)| stored(term).map_or(**term == Term::Definition, |it| it != *words);
+        let is_moved = |other: &&Kept| {
+            is_inherited(&other.stage)
+                && own.after.contains(&other.stage) != has_hint(&format!("{AFTER}{}", other.stage))
+        };
         reasons.extend(match (own.terms.iter().find(is_changed), kept.iter().find(is_moved)) {
             (Some((Term::Definition, _)), _) => Some(format!(
                 "the definition of {stage}, or of the rows that it reads, has changed, so its state would be misread. Put it back, or {discard}"

@@ -15,8 +15,13 @@ pub enum Type {
     /// Of a bare `NULL`.
     Null,
     Boolean,
-    Integer { bits: u8 },
-    Decimal { digits: u8, scale: u8 },
+    Integer {
+        bits: u8,
+    },
+    Decimal {
+        digits: u8,
+        scale: u8,
+    },
     Double,
     Text,
     /// Microseconds since 1970, in UTC.
@@ -46,7 +51,9 @@ impl Type {
                 ExactNumberInfo::PrecisionAndScale(digits @ 1..=38, scale) if (0..=digits as i64).contains(&scale) => {
                     Type::Decimal { digits: digits as u8, scale: scale as u8 }
                 }
-                _ => refuse!("{written} needs 1 to 38 digits, and how many of them follow the point, as in DECIMAL(18, 2)"),
+                _ => refuse!(
+                    "{written} needs 1 to 38 digits, and how many of them follow the point, as in DECIMAL(18, 2)"
+                ),
             },
             Sql::Double(ExactNumberInfo::None) | Sql::DoublePrecision => Type::Double,
             Sql::Text | Sql::Varchar(_) | Sql::String(None) => Type::Text,

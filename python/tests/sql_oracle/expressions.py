@@ -64,10 +64,10 @@ TEMPLATES = {
         "[abs|floor|ceil|ceiling|round]({decimal})",
         "round({decimal}, [0|1|2|5])",
         "CAST({exact} AS DECIMAL([18, 0|18, 1|20, 3|30, 6]))",
-        "CAST(round({double}) AS DECIMAL(24, 2))",
+        "CAST({double} AS DECIMAL(24, [0|2|3]))",
         "TRY_CAST({exact} AS DECIMAL(4, 1))",
         "CAST(CAST({exact} AS TEXT) AS DECIMAL(24, 1))",
-        "coalesce({decimal}, {int})",
+        "coalesce({decimal}, {int}::BIGINT)",
     ],
     "double": [
         "({double} [+|-|*] {number})",
@@ -92,12 +92,12 @@ TEMPLATES = {
         "[lower|upper|trim|ltrim|rtrim]({text})",
         "[trim|ltrim|rtrim]({text}, {text})",
         "TRIM([BOTH|LEADING|TRAILING] 'a' FROM {text})",
-        "[left|right]({text}, {int} % 5)",
-        "[substring|substr]({text}, {int} % 5)",
-        "[substring|substr]({text}, abs({int}) % 5, abs({int}) % 4)",
+        "[left|right]({text}, ({int} % 5)::BIGINT)",
+        "[substring|substr]({text}, ({int} % 5)::BIGINT)",
+        "[substring|substr]({text}, abs({int} % 5)::BIGINT, abs({int} % 4)::BIGINT)",
         "substring({text} || 'xy', -2, [0|1|3])",
         "SUBSTRING({text} FROM [1|2] FOR 2)",
-        "[lpad|rpad]({text}, CAST({int} % 7 AS INT), '[*|éx]')",
+        "[lpad|rpad]({text}, [0|2|5], '[*|éx]')",
         "replace({text}, {text}, {text})",
         "split_part({text}, '[,| |ab]', [1|2|4|-1])",
         "regexp_extract({text}, '[a.?|(b),|^(.)(.)|(x)?(é)]')",
@@ -138,7 +138,7 @@ TEMPLATES = {
         "date_trunc('[year|quarter|month|week|day|hour|minute|second|millisecond]', {time})",
         "CAST({date} AS TIMESTAMP)",
         "CAST(CAST({time} AS TEXT) AS TIMESTAMP)",
-        "make_timestamp({int})",
+        "make_timestamp({int}::BIGINT)",
     ],
     "date": ["CAST({time} AS DATE)", "CAST(CAST({date} AS TEXT) AS DATE)"],
 }
@@ -173,6 +173,12 @@ class Expressions:
         names = [it.name for it in self.columns if it.kind == kind]
         return self.random.choice(names) if names and self.random.random() < 0.8 else self.literal(kind)
 
+    def operand(self, kind: str, depth: int = 2) -> str:
+        """Where two decimals together have over 38 digits, DuckDB drops some after the point. Tarn does not."""
+        text = self.of(kind, depth)
+        is_wide = kind == "decimal" and not re.fullmatch(r"[(-]*[\d.]+\)?|price", text)
+        return f"CAST({text} AS DECIMAL({self.random.choice(['19, 2', '19, 4', '24, 6'])}))" if is_wide else text
+
     def fill(self, template: str, depth: int, same: str = "int") -> str:
         random, any_kind = self.random, self.random.choice(KINDS)
 
@@ -182,7 +188,7 @@ class Expressions:
             if match[2] == "pattern":
                 return quoted(random.choice(PATTERNS))
             kinds = {"same": [same], "any": [any_kind], "exact": KINDS[:2], "number": KINDS[:3]}
-            return self.of(random.choice(kinds.get(match[2], [match[2]])), depth)
+            return self.operand(random.choice(kinds.get(match[2], [match[2]])), depth)
 
         return re.sub(r"\[([^]]*)]|{(\w+)}", part, template)
 

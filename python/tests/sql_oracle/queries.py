@@ -83,6 +83,8 @@ class Queries:
         keys = {it.name: (it.name, it) for it in self.random.choices(plain, k=self.random.choice([0, 1, 1, 1, 2]))}
         if self.random.random() < 0.2 and (numbers := [it.name for it in plain if it.kind == "int"]):
             keys[""] = (f"{self.random.choice(numbers)} % 3", Column(self.name("g"), "int"))
+        elif self.random.random() < 0.1 and (times := [it.name for it in plain if it.kind == "time"]):
+            keys[""] = (f"CAST({self.random.choice(times)} AS DATE)", Column(self.name("g"), "date"))
         return list(keys.values())
 
     def over(self, depth: int, _: bool) -> Query:
@@ -165,7 +167,7 @@ class Queries:
             texts = [f"concat({number}, {', '.join(f'{it} IS NULL, {it}, 1 = 1' for it in parts)})", *([str(source.time)] if is_timed else [])]
             # A later branch may have a narrower type than the first.
             narrower = {"decimal": ["decimal", "int"], "double": ["double", "int"], "time": ["time", "date"]} if number else {}
-            texts += [Expressions(self.random, source.columns).of(self.random.choice(narrower.get(it, [it]))) for it in kinds]
+            texts += [Expressions(self.random, source.columns).operand(self.random.choice(narrower.get(it, [it]))) for it in kinds]
             branches.append(source.around(f"SELECT {listed(list(zip(texts, columns, strict=True)))} FROM ", self.where(source.columns)))
         tarn, duck = (" UNION ALL ".join(texts) for texts in zip(*((it.tarn, it.duck) for it in branches), strict=True))
         return Query(tarn, duck, columns, [columns[0].name], columns[1].name if is_timed else None)

@@ -38,6 +38,7 @@ pub enum Command {
         target: Target,
     },
     /// Replace the running job with new code or another parallelism, with only a short pause in its output
+    #[command(group(clap::ArgGroup::new("code").args(["sql", "job"])))]
     Upgrade {
         /// Under `tarn run`: the new parallelism
         #[arg(long, value_name = "N")]
@@ -46,12 +47,14 @@ pub enum Command {
         #[arg(long, env = "TARN_DIR", default_value = "tarn-data", value_parser = tarn_runtime::settings::path_parser())]
         dir: PathBuf,
         /// Under `tarn run`: allow a lower Job::version, if the running one has not migrated, discarded or added any state
-        #[arg(long, requires = "job")]
+        #[arg(long, requires = "code")]
         downgrade: bool,
         #[command(flatten)]
         revert: revert::Options,
         #[command(flatten)]
         target: Target,
+        #[command(flatten)]
+        sql: crate::run::sql::Argument,
         /// Under `tarn run`: the new binary, and its own arguments. On a cluster, start its processes with --upgrade
         #[arg(last = true, value_name = "JOB-BINARY")]
         job: Vec<OsString>,
@@ -89,7 +92,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Stop { verify, no_verify, target } => {
             end(&target, &format!("/admin/stop?verify={}", verify || !no_verify), JobState::Stopped).await
         }
-        Command::Upgrade { parallelism: None, target, job, revert, .. } if job.is_empty() => {
+        Command::Upgrade { parallelism: None, target, job, revert, sql, .. } if job.is_empty() && sql.is_none() => {
             upgrade_cluster(&target).await?;
             keep_or_revert(&target, &revert, || {
                 eprintln!("if they are not waiting yet, start the old version's processes with --upgrade --downgrade");
@@ -97,7 +100,8 @@ pub async fn run(command: Command) -> Result<()> {
             })
             .await
         }
-        Command::Upgrade { parallelism, dir, downgrade, target, revert, mut job } => {
+        Command::Upgrade { parallelism, dir, downgrade, target, revert, sql, job } => {
+            let mut job = sql.or(job);
             Shell::find_program(&mut job)?;
             let shell = Shell::of_this_process()?;
             old_launcher::translate(&target, &shell, &mut job).await?;

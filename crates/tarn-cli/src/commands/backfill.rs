@@ -72,8 +72,10 @@ pub struct Options {
     /// Move the watermark at least this often, by the records' times
     #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = parse_duration)]
     watermark_step: Duration,
+    #[command(flatten)]
+    sql: crate::run::sql::Argument,
     /// The job's binary, or `python SCRIPT`, and its own arguments
-    #[arg(last = true, required = true, value_name = "JOB")]
+    #[arg(last = true, required_unless_present = "sql", value_name = "JOB")]
     job: Vec<OsString>,
 }
 
@@ -112,7 +114,7 @@ pub fn run(options: Options) -> Result<()> {
         parallelism,
         memory_bytes: options.memory,
     };
-    let job = Job::new(options.job)?;
+    let job = Job::new(options.sql.or(options.job))?;
     let command = || job.command("backfill-worker", &Given::default()).into_std();
     let style = ProgressStyle::with_template("{msg:24} {wide_bar} {percent:>3}%  {eta:>3} left")?;
     let display = Display { bar: ProgressBar::no_length().with_style(style), started: Instant::now() };

@@ -10,6 +10,7 @@ pub mod optimize;
 pub mod revert;
 pub mod savepoint;
 pub mod send;
+pub mod sql;
 pub mod state;
 pub mod status;
 pub mod tail;

@@ -2,6 +2,7 @@
 
 use super::Shell;
 use super::kept_code::KeptCode;
+use super::sql::{self, KeptSql};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::Access;
 use std::ffi::OsString;
@@ -30,12 +31,19 @@ pub struct Job {
     original: Option<Arc<File>>,
     /// A Python job's files, once it has been checked.
     kept_code: Option<Arc<KeptCode>>,
+    /// The statements of a job in SQL, as they were at its start.
+    kept_sql: Option<Arc<KeptSql>>,
     /// Whether a trial has gone back to it, so that its paths may name the code that was rejected.
     is_taken_back: bool,
 }
 
 impl Job {
-    pub fn new(words: Vec<OsString>) -> Result<Job> {
+    pub fn new(mut words: Vec<OsString>) -> Result<Job> {
+        let file = words.first().map(Path::new).filter(|it| sql::is_sql(it));
+        let kept_sql = file.map(KeptSql::of).transpose()?.map(Arc::new);
+        if kept_sql.is_some() {
+            words.insert(0, sql::binary()?.into());
+        }
         let (binary, arguments) = words.split_first().context("name the job's binary after --")?;
         let original = open_binary(binary.as_ref());
         Ok(Job {
@@ -44,6 +52,7 @@ impl Job {
             variables: Vec::new(),
             original,
             kept_code: None,
+            kept_sql,
             is_taken_back: false,
         })
     }
@@ -62,11 +71,13 @@ impl Job {
     }
 
     /// The same command, with whatever files its paths name now, unless it has been taken back.
-    pub fn reopened(&self) -> Job {
+    pub fn reopened(&self) -> Result<Job> {
         if self.is_taken_back {
-            return self.clone();
+            return Ok(self.clone());
         }
-        Job { original: open_binary(&self.binary), kept_code: None, ..self.clone() }
+        let kept_sql =
+            self.kept_sql.as_ref().map(|_| KeptSql::of(self.arguments[0].as_ref())).transpose()?.map(Arc::new);
+        Ok(Job { original: open_binary(&self.binary), kept_code: None, kept_sql, ..self.clone() })
     }
 
     /// A rebuild puts another file at the binary's path, and the running job would refuse a process of that.
@@ -87,6 +98,7 @@ impl Job {
         // Variables, unlike flags, are not shown to the machine's other users, and a setting may be a password.
         command.env_remove("TARN_CONFIG").envs(given.variables()).envs(self.variables.iter().cloned());
         self.kept_code.iter().for_each(|kept| kept.impose_on(&mut command));
+        self.kept_sql.iter().for_each(|kept| kept.impose_on(&mut command));
         command.args(&self.arguments).arg(subcommand).kill_on_drop(true);
         command
     }
@@ -138,6 +150,11 @@ impl Job {
             .with_context(|| not_a_job("did not end"))?
             .with_context(|| format!("cannot run {binary}; give the path of a built job after --"))?;
         let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(
+            output.status.success() || self.kept_sql.is_none(),
+            "{}",
+            complaint.trim().trim_start_matches("error: ")
+        );
         ensure!(output.status.success(), "{binary} refused to start ({})\n{}", output.status, complaint.trim_end());
         // A script may have printed something of its own first.
         let start = output.stdout.windows(3).rposition(|bytes| bytes == b"\n{\n").unwrap_or(0);

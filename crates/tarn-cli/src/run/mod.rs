@@ -11,6 +11,7 @@ mod narrator;
 mod port;
 mod retired;
 mod shell;
+pub mod sql;
 mod supervisor;
 mod upgrade;
 
@@ -65,8 +66,10 @@ pub struct Options {
     /// With --from: consent to repeat output without being asked
     #[arg(long)]
     yes: bool,
+    #[command(flatten)]
+    sql: sql::Argument,
     /// The job's binary, and its own arguments
-    #[arg(last = true, required = true, value_name = "JOB-BINARY")]
+    #[arg(last = true, required_unless_present = "sql", value_name = "JOB-BINARY")]
     job: Vec<OsString>,
 }
 
@@ -95,7 +98,7 @@ pub async fn run(options: Options) -> Result<()> {
     // Whatever can be refused without touching the folder comes first.
     let (security, transport) = (settings.security.clone(), settings.security.transport()?);
     security.refuse_gateway_tls()?;
-    let mut job = Job::new(options.job)?;
+    let mut job = Job::new(options.sql.or(options.job))?;
     let Description { plan, mut endpoints, skipping_sources } = job.describe(&given).await?;
     let folder = Folder::lock(&settings.dir)?;
     ensure!(

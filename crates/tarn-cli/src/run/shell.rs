@@ -34,6 +34,9 @@ impl Shell {
 
     /// Names the program by its full path, which the launcher of any release understands.
     pub fn find_program(words: &mut [OsString]) -> Result<()> {
+        if let Some(file) = words.first_mut().filter(|it| super::sql::is_sql(it.as_ref())) {
+            *file = path::absolute(&file)?.into();
+        }
         // A name that is not found here is for the launcher to find.
         if let Some(found) = words.first().map(|it| locate(it.as_ref())).filter(|it| *it != Path::new("")) {
             words[0] = path::absolute(found)?.into();

@@ -150,7 +150,7 @@ impl Running<'_> {
     async fn replace(&mut self, order: Order, tell: impl Fn(Answer)) -> Result<Answer> {
         ensure!(!self.supervisor.ending().is_known(), ENDED);
         let (mut job, mut given) = match (order.reverts, &self.way_back) {
-            (None, _) if order.job.is_empty() => (self.job.reopened(), self.given.clone()),
+            (None, _) if order.job.is_empty() => (self.job.reopened()?, self.given.clone()),
             (None, _) if let Some(shell) = &order.shell => (Job::typed_in(shell, order.job)?, self.given.clone()),
             (None, _) => (Job::new(order.job)?, self.given.clone()),
             (Some(wanted), Some((trial, job, given))) if wanted == *trial => (job.taken_back(), given.clone()),

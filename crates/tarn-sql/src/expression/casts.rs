@@ -34,22 +34,38 @@ impl Typed {
             _ if from == to || from.widened() == to => (expr, false),
             (Type::Null, _) => (lit(ScalarValue::try_from(&to.arrow())?), false),
             (Type::Integer { bits }, Type::Integer { bits: wanted }) if bits <= wanted => (expr, false),
-            (Type::Integer { .. } | Type::Decimal { .. }, Type::Double) | (Type::Date, Type::Timestamp) => (convert(expr, to), false),
+            (Type::Integer { .. } | Type::Decimal { .. }, Type::Double) | (Type::Date, Type::Timestamp) => {
+                (convert(expr, to), false)
+            }
             (Type::Boolean, Type::Integer { .. }) | (Type::Integer { .. }, Type::Boolean) => (convert(expr, to), false),
-            (Type::Boolean | Type::Integer { .. } | Type::Decimal { .. } | Type::Date, Type::Text) => (convert(expr, to), false),
+            (Type::Boolean | Type::Integer { .. } | Type::Decimal { .. } | Type::Date, Type::Text) => {
+                (convert(expr, to), false)
+            }
             // Arrow would cut the fraction off, or refuse it.
-            (Type::Decimal { .. } | Type::Text, Type::Integer { .. }) => (convert(convert(expr, Type::decimal(0)), to), true),
-            (Type::Double, Type::Integer { .. }) => (convert(convert(doubles::rounded_to_even(expr), BIGINT), to), true),
+            (Type::Decimal { .. } | Type::Text, Type::Integer { .. }) => {
+                (convert(convert(expr, Type::decimal(0)), to), true)
+            }
+            (Type::Double, Type::Integer { .. }) => {
+                (convert(convert(doubles::rounded_to_even(expr), BIGINT), to), true)
+            }
             (Type::Integer { .. }, Type::Integer { .. }) | (Type::Timestamp, Type::Date) => (convert(expr, to), true),
-            (Type::Integer { .. } | Type::Decimal { .. } | Type::Double, Type::Decimal { .. }) => (convert(expr, to), true),
-            (Type::Text, Type::Decimal { .. } | Type::Boolean | Type::Timestamp | Type::Date) => (convert(expr, to), true),
+            // Arrow would multiply by a power of ten, and so make up digits. Text has the shortest that the double stands for.
+            (Type::Double, Type::Decimal { scale, .. }) => {
+                (convert(convert(doubles::rounded(expr, scale), Type::Text), to), true)
+            }
+            (Type::Integer { .. } | Type::Decimal { .. }, Type::Decimal { .. }) => (convert(expr, to), true),
+            (Type::Text, Type::Decimal { .. } | Type::Boolean | Type::Timestamp | Type::Date) => {
+                (convert(expr, to), true)
+            }
             (Type::Text, Type::Double) if is_lenient => (doubles::finite_or_null(convert(expr, to)), false),
             (Type::Text, Type::Double) => (doubles::finite(convert(expr, to)), true),
             (Type::Timestamp, Type::Text) => {
                 let text = datetime::to_char().call(vec![expr, lit("%Y-%m-%d %H:%M:%S%.6f")]);
                 (["0", "."].into_iter().fold(text, |text, end| string::rtrim().call(vec![text, lit(end)])), true)
             }
-            (Type::Double, Type::Text) => refuse!("a CAST from DOUBLE to TEXT is not supported; cast it to a DECIMAL first"),
+            (Type::Double, Type::Text) => {
+                refuse!("a CAST from DOUBLE to TEXT is not supported; cast it to a DECIMAL first")
+            }
             _ => refuse!("a CAST from {from} to {to} is not supported"),
         };
         let label = format!("{}cast {to}", if is_lenient { "try_" } else { "" });

@@ -31,8 +31,14 @@ const fn function(names: &'static [&'static str], rule: Rule) -> Function {
 }
 
 /// Each unit of time that has a fixed length, in microseconds.
-const UNITS: [(&str, i64); 6] =
-    [("microsecond", 1), ("millisecond", 1000), ("second", 1_000_000), ("minute", 60_000_000), ("hour", 3_600_000_000), ("day", super::DAY_US)];
+const UNITS: [(&str, i64); 6] = [
+    ("microsecond", 1),
+    ("millisecond", 1000),
+    ("second", 1_000_000),
+    ("minute", 60_000_000),
+    ("hour", 3_600_000_000),
+    ("day", super::DAY_US),
+];
 
 pub const ALL: &[Function] = &[
     function(&["now", "current_timestamp"], Own(Some(Timestamp), no_arguments)),
@@ -75,8 +81,8 @@ pub const ALL: &[Function] = &[
     function(&["left"], Fixed(&[Text, BIGINT], 2, Text, |it| unicode::left().call(it))),
     function(&["right"], Fixed(&[Text, BIGINT], 2, Text, |it| unicode::right().call(it))),
     function(&["substring", "substr"], Fixed(&[Text, BIGINT, BIGINT], 2, Text, substring)),
-    function(&["lpad"], Fixed(&[Text, BIGINT, Text], 3, Text, |it| unicode::lpad().call(it))),
-    function(&["rpad"], Fixed(&[Text, BIGINT, Text], 3, Text, |it| unicode::rpad().call(it))),
+    function(&["lpad"], Own(Some(Text), |name, all| pad(name, all, unicode::lpad()))),
+    function(&["rpad"], Own(Some(Text), |name, all| pad(name, all, unicode::rpad()))),
     function(&["replace"], Fixed(&[Text, Text, Text], 3, Text, |it| string::replace().call(it))),
     function(&["split_part"], Own(Some(Text), split_part)),
     function(&["strpos", "instr"], Fixed(&[Text, Text], 2, BIGINT, |it| integer(unicode::strpos().call(it)))),
@@ -97,7 +103,10 @@ pub const ALL: &[Function] = &[
     function(&["date_diff"], Own(Some(BIGINT), date_diff)),
     function(&["strftime"], Own(Some(Text), strftime)),
     function(&["epoch_us"], Fixed(&[Timestamp], 1, BIGINT, |mut it| integer(it.remove(0)))),
-    function(&["epoch"], Fixed(&[Timestamp], 1, Double, |mut it| cast(integer(it.remove(0)), Double.arrow()) / lit(1e6))),
+    function(
+        &["epoch"],
+        Fixed(&[Timestamp], 1, Double, |mut it| cast(integer(it.remove(0)), Double.arrow()) / lit(1e6)),
+    ),
     function(&["make_timestamp"], Fixed(&[BIGINT], 1, Timestamp, |mut it| cast(it.remove(0), Timestamp.arrow()))),
 ];
 
@@ -124,7 +133,8 @@ pub fn call(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
     if !(needed_count..=parameters.len()).contains(&arguments.len()) {
         refuse!("{name} takes ({})", Vec::from_iter(parameters.iter().map(Type::to_string)).join(", "));
     }
-    let arguments = arguments.into_iter().zip(parameters).map(|(it, kind)| it.expect(*kind, name)).collect::<Result<Vec<_>>>()?;
+    let arguments =
+        arguments.into_iter().zip(parameters).map(|(it, kind)| it.expect(*kind, name)).collect::<Result<Vec<_>>>()?;
     made(function.names[0], &arguments, result, make(exprs(&arguments)))
 }
 
@@ -138,7 +148,9 @@ fn exprs(arguments: &[Typed]) -> Vec<Expr> {
 }
 
 fn exactly<const N: usize>(name: &str, arguments: Vec<Typed>) -> Result<[Typed; N]> {
-    arguments.try_into().map_err(|_| Refusal::new(format!("{name} takes {N} argument{}", if N == 1 { "" } else { "s" })))
+    arguments
+        .try_into()
+        .map_err(|_| Refusal::new(format!("{name} takes {N} argument{}", if N == 1 { "" } else { "s" })))
 }
 
 fn infix(operands: Vec<Expr>, op: Operator) -> Expr {
@@ -214,7 +226,9 @@ fn whole(name: &str, arguments: Vec<Typed>, function: Arc<ScalarUDF>) -> Result<
     let arguments = [number(name, argument)?];
     match arguments[0].kind {
         Double => made(name, &arguments, Double, function.call(exprs(&arguments))),
-        Type::Decimal { .. } => made(name, &arguments, Type::decimal(0), cast(function.call(exprs(&arguments)), Type::decimal(0).arrow())),
+        Type::Decimal { .. } => {
+            made(name, &arguments, Type::decimal(0), cast(function.call(exprs(&arguments)), Type::decimal(0).arrow()))
+        }
         _ => Ok(arguments[0].clone()),
     }
 }
@@ -224,10 +238,12 @@ fn round(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         arguments.push(Typed::literal(0i64.into(), BIGINT));
     }
     let [argument, digits] = exactly(name, arguments)?;
-    let Some(scale @ 0..=38) = digits.as_integer() else { refuse!("{name} takes a constant number of digits, from 0 to 38") };
+    let Some(scale @ 0..=38) = digits.as_integer() else {
+        refuse!("{name} takes a constant number of digits, from 0 to 38")
+    };
     let argument = number(name, argument)?;
     match argument.kind {
-        Double => made(name, &[argument.clone(), digits], Double, math::round().call(vec![argument.expr, lit(scale as i32)])),
+        Double => made(name, &[argument.clone(), digits], Double, doubles::rounded(argument.expr, scale as u8)),
         kind if kind.scale() > scale as u8 => argument.cast(Type::decimal(scale as u8), false),
         _ => Ok(argument),
     }
@@ -251,6 +267,16 @@ fn substring(arguments: Vec<Expr>) -> Expr {
     let mut backwards = arguments.clone();
     backwards[1] = length + arguments[1].clone() + lit(1i64);
     either(arguments[1].clone().lt(lit(0i64)), unicode::substr().call(backwards), forwards)
+}
+
+/// A length from a row could ask for any amount of memory.
+fn pad(name: &str, arguments: Vec<Typed>, function: Arc<ScalarUDF>) -> Result<Typed> {
+    let [subject, length, filling] = exactly(name, arguments)?;
+    if !matches!(length.as_integer(), Some(0..=1000)) || filling.as_text().is_none_or(str::is_empty) {
+        refuse!("{name} takes a constant length of up to 1000, and a constant filling that is not empty");
+    }
+    let arguments = [subject.expect(Text, name)?, length, filling];
+    made(name, &arguments, Text, function.call(exprs(&arguments)))
 }
 
 fn split_part(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
@@ -285,7 +311,8 @@ fn regexp_extract(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
     let Some(number @ 0..=9) = group.as_integer() else { refuse!("{name} takes a constant group, from 0 to 9") };
     let whole = format!(r"\A(?:(?s:.*?)({})(?s:.*)|(?s:.*))\z", pattern_of(name, &pattern)?);
     let subject = subject.expect(Text, name)?;
-    let expr = regex::regexp_replace().call(vec![subject.expr.clone(), lit(whole), lit(format!("${{{}}}", number + 1))]);
+    let expr =
+        regex::regexp_replace().call(vec![subject.expr.clone(), lit(whole), lit(format!("${{{}}}", number + 1))]);
     made(name, &[subject, pattern, group], Text, expr)
 }
 
@@ -293,12 +320,18 @@ fn regexp_extract(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
 fn unit_of<'a>(name: &str, unit: &Typed, known: &[&'a str]) -> Result<&'a str> {
     let written = unit.as_text().unwrap_or_default().to_ascii_lowercase();
     let found = known.iter().find(|it| **it == written.strip_suffix('s').unwrap_or(&written));
-    found.copied().ok_or_else(|| Refusal::new(format!("{name} does not support the unit '{written}', only {}", known.join(", "))))
+    found
+        .copied()
+        .ok_or_else(|| Refusal::new(format!("{name} does not support the unit '{written}', only {}", known.join(", "))))
 }
 
 fn date_part(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
     let [unit, time] = exactly(name, arguments)?;
-    match unit_of(name, &unit, &["year", "quarter", "month", "week", "day", "doy", "dow", "hour", "minute", "second", "epoch"])? {
+    match unit_of(
+        name,
+        &unit,
+        &["year", "quarter", "month", "week", "day", "doy", "dow", "hour", "minute", "second", "epoch"],
+    )? {
         "epoch" => call("epoch", vec![time]),
         unit => named_part(unit, vec![time]),
     }
@@ -312,7 +345,8 @@ fn named_part(unit: &str, arguments: Vec<Typed>) -> Result<Typed> {
 
 fn date_trunc(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
     let [unit, time] = exactly(name, arguments)?;
-    let unit = unit_of(name, &unit, &["year", "quarter", "month", "week", "day", "hour", "minute", "second", "millisecond"])?;
+    let unit =
+        unit_of(name, &unit, &["year", "quarter", "month", "week", "day", "hour", "minute", "second", "millisecond"])?;
     let arguments = [text(unit), time.expect(Timestamp, name)?];
     made(name, &arguments, Timestamp, datetime::date_trunc().call(exprs(&arguments)))
 }
@@ -329,7 +363,8 @@ fn date_diff(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
 
 fn strftime(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
     let [time, format] = exactly(name, arguments)?;
-    let is_known = |format: &str| format.split('%').skip(1).all(|rest| rest.starts_with(['Y', 'm', 'd', 'H', 'M', 'S']));
+    let is_known =
+        |format: &str| format.split('%').skip(1).all(|rest| rest.starts_with(['Y', 'm', 'd', 'H', 'M', 'S']));
     if !format.as_text().is_some_and(is_known) {
         refuse!("{name} takes a constant format, with no fields but %Y, %m, %d, %H, %M and %S");
     }

@@ -131,7 +131,9 @@ fn fixed_part_us(interval: &IntervalMonthDayNano) -> i64 {
 pub fn duration_of(words: &str) -> Result<Duration> {
     let has_unit = words.contains(|it: char| it.is_ascii_alphabetic());
     match parse_interval_month_day_nano(words) {
-        Ok(it) if has_unit && it.months == 0 && fixed_part_us(&it) >= 0 => Ok(Duration::from_micros(fixed_part_us(&it) as u64)),
+        Ok(it) if has_unit && it.months == 0 && fixed_part_us(&it) >= 0 => {
+            Ok(Duration::from_micros(fixed_part_us(&it) as u64))
+        }
         _ => refuse!("{} is no length of time; give days or a shorter unit, as in INTERVAL '5' SECOND", words.trim()),
     }
 }
@@ -190,19 +192,32 @@ impl<'a> Scope<'a> {
                 Typed::made(if *negated { "not in" } else { "in" }, &operands, Type::Boolean, expr, false)
             }
             Expr::Like(Like { negated, expr, pattern, case_insensitive, .. }) => {
-                let operands = [self.visit(expr)?.expect(Type::Text, "LIKE")?, self.visit(pattern)?.expect(Type::Text, "LIKE")?];
+                let operands =
+                    [self.visit(expr)?.expect(Type::Text, "LIKE")?, self.visit(pattern)?.expect(Type::Text, "LIKE")?];
                 // To Arrow a backslash is an escape, and to SQL it is not.
-                let pattern = datafusion_functions::string::replace().call(vec![operands[1].expr.clone(), lit("\\"), lit("\\\\")]);
+                let pattern = datafusion_functions::string::replace().call(vec![
+                    operands[1].expr.clone(),
+                    lit("\\"),
+                    lit("\\\\"),
+                ]);
                 let pattern = Typed::made("", &[], Type::Text, pattern, false)?.expr;
-                let like = Like::new(*negated, operands[0].expr.clone().into(), pattern.into(), None, *case_insensitive);
-                Typed::made(&format!("like {negated} {case_insensitive}"), &operands, Type::Boolean, Expr::Like(like), false)
+                let like =
+                    Like::new(*negated, operands[0].expr.clone().into(), pattern.into(), None, *case_insensitive);
+                Typed::made(
+                    &format!("like {negated} {case_insensitive}"),
+                    &operands,
+                    Type::Boolean,
+                    Expr::Like(like),
+                    false,
+                )
             }
             Expr::Case(Case { expr, when_then_expr, else_expr }) => {
                 let subject = expr.as_deref().map(|it| self.visit(it)).transpose()?;
                 let mut branches = Vec::new();
                 for (when, then) in when_then_expr {
                     let when = self.visit(when)?;
-                    let when = if let Some(subject) = &subject { binary(subject.clone(), Operator::Eq, when)? } else { when };
+                    let when =
+                        if let Some(subject) = &subject { binary(subject.clone(), Operator::Eq, when)? } else { when };
                     branches.push((when, self.visit(then)?));
                 }
                 case(branches, else_expr.as_deref().map(|it| self.visit(it)).transpose()?)
@@ -219,7 +234,9 @@ impl<'a> Scope<'a> {
                 }
                 (name, _) => functions::call(name, self.visit_all(args)?),
             },
-            Expr::AggregateFunction(_) | Expr::WindowFunction(_) => refuse!("an aggregate cannot stand here; compute it in a subquery"),
+            Expr::AggregateFunction(_) | Expr::WindowFunction(_) => {
+                refuse!("an aggregate cannot stand here; compute it in a subquery")
+            }
             other => refuse!("{other} is not supported"),
         }
     }
@@ -231,7 +248,11 @@ pub fn unify(what: &str, operands: Vec<Typed>) -> Result<(Type, Vec<Typed>)> {
     let mut kind = Type::Null;
     for operand in operands.iter().filter(|it| !(has_times && it.as_text().is_some())) {
         let Some(common) = kind.common(operand.kind).filter(|it| *it != Type::Interval) else {
-            refuse!("{what} cannot mix {} with {}; add a CAST", if kind == Type::Null { operand.kind } else { kind }, operand.kind)
+            refuse!(
+                "{what} cannot mix {} with {}; add a CAST",
+                if kind == Type::Null { operand.kind } else { kind },
+                operand.kind
+            )
         };
         kind = common;
     }
@@ -247,7 +268,8 @@ fn case(branches: Vec<(Typed, Typed)>, otherwise: Option<Typed>) -> Result<Typed
         return Ok(results.swap_remove(0));
     }
     let (kind, results) = unify("CASE", results)?;
-    let pairs = conditions.iter().zip(&results).map(|(when, then)| (when.expr.clone().into(), then.expr.clone().into()));
+    let pairs =
+        conditions.iter().zip(&results).map(|(when, then)| (when.expr.clone().into(), then.expr.clone().into()));
     let expr = Expr::Case(Case::new(None, pairs.collect(), results.last().map(|it| it.expr.clone().into())));
     Typed::made("case", &[conditions, results].concat(), kind, expr, false)
 }

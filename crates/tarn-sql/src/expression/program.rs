@@ -65,11 +65,17 @@ impl Compiled {
         };
         let (inputs, fields): (Vec<_>, Vec<_>) = names.iter().map(input_of).unzip();
         let schema = Arc::new(Schema::new(fields));
-        let expr = create_physical_expr(expr, &DFSchema::try_from(schema.clone())?, &ExecutionProps::new(), &Default::default())?;
+        let expr = create_physical_expr(
+            expr,
+            &DFSchema::try_from(schema.clone())?,
+            &ExecutionProps::new(),
+            &Default::default(),
+        )?;
         let checked = expr.transform_up(|node| {
             Ok(match node.downcast_ref::<BinaryExpr>() {
                 Some(it) => {
-                    let checked = BinaryExpr::new(it.left().clone(), *it.op(), it.right().clone()).with_fail_on_overflow(true);
+                    let checked =
+                        BinaryExpr::new(it.left().clone(), *it.op(), it.right().clone()).with_fail_on_overflow(true);
                     Transformed::yes(Arc::new(checked) as _)
                 }
                 None => Transformed::no(node),
@@ -80,27 +86,40 @@ impl Compiled {
 
     fn evaluate(&self, arrays: Vec<ArrayRef>, count: usize) -> Result<ArrayRef, DataFusionError> {
         let options = RecordBatchOptions::new().with_row_count(Some(count));
-        self.expr.evaluate(&RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options)?)?.into_array(count)
+        self.expr
+            .evaluate(&RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options)?)?
+            .into_array(count)
     }
 }
 
 pub fn evaluate_constant(expr: &Expr) -> Result<ScalarValue> {
-    let array = Compiled::new(expr, &[])?.evaluate(Vec::new(), 1).map_err(|error| crate::Refusal::new(reason(error)))?;
+    let array =
+        Compiled::new(expr, &[])?.evaluate(Vec::new(), 1).map_err(|error| crate::Refusal::new(reason(error)))?;
     Ok(ScalarValue::try_from_array(&array, 0)?)
 }
 
 fn reason(error: DataFusionError) -> String {
     match error.find_root() {
-        DataFusionError::ArrowError(error, _) if let ArrowError::DivideByZero = **error => "division by zero".to_owned(),
+        DataFusionError::ArrowError(error, _) if let ArrowError::DivideByZero = **error => {
+            "division by zero".to_owned()
+        }
         cause => cause.message().into_owned(),
     }
 }
 
 impl Program {
-    pub fn new(slots: &[Slot], filters: &[Typed], outputs: &[(Slot, Typed)], kept: Option<Vec<u32>>) -> Result<Program> {
+    pub fn new(
+        slots: &[Slot],
+        filters: &[Typed],
+        outputs: &[(Slot, Typed)],
+        kept: Option<Vec<u32>>,
+    ) -> Result<Program> {
         Ok(Program {
             filters: filters.iter().map(|it| Compiled::new(&it.expr, slots)).collect::<Result<_>>()?,
-            outputs: outputs.iter().map(|(slot, it)| Ok((slot.clone(), Compiled::new(&it.expr, slots)?))).collect::<Result<_>>()?,
+            outputs: outputs
+                .iter()
+                .map(|(slot, it)| Ok((slot.clone(), Compiled::new(&it.expr, slots)?)))
+                .collect::<Result<_>>()?,
             slots: slots.to_vec(),
             kept,
         })
@@ -112,10 +131,16 @@ impl Program {
         let mut results = vec![Row { time_us: DROPPED_US, ..Row::default() }; rows.len()];
         let mut places = Vec::from_iter(0..rows.len());
         for filter in &self.filters {
-            let verdicts = self.evaluate(filter, &mut batch, cx).map_err(|error| format!("in a condition: {}", reason(error)))?;
+            let verdicts =
+                self.evaluate(filter, &mut batch, cx).map_err(|error| format!("in a condition: {}", reason(error)))?;
             let verdicts = verdicts.as_boolean();
             if verdicts.true_count() < places.len() {
-                places = places.into_iter().zip(verdicts).filter(|(_, it)| *it == Some(true)).map(|(place, _)| place).collect();
+                places = places
+                    .into_iter()
+                    .zip(verdicts)
+                    .filter(|(_, it)| *it == Some(true))
+                    .map(|(place, _)| place)
+                    .collect();
                 batch.rows = places.iter().map(|place| &rows[*place]).collect();
                 batch.arrays.fill(None);
             }
@@ -127,7 +152,8 @@ impl Program {
             true => reason(error),
             false => format!("in column {}: {}", slot.name, reason(error)),
         };
-        let arrays = self.outputs.iter().map(|(slot, it)| self.evaluate(it, &mut batch, cx).map_err(|error| blame(slot, error)));
+        let arrays =
+            self.outputs.iter().map(|(slot, it)| self.evaluate(it, &mut batch, cx).map_err(|error| blame(slot, error)));
         let arrays = arrays.collect::<Result<Vec<_>, _>>()?;
         let cells = self.outputs.iter().zip(&arrays).map(|((slot, _), array)| {
             Cells::of(array, slot.kind).map(|cells| (slot.tag, cells)).map_err(|error| blame(slot, error.into()))
@@ -139,7 +165,9 @@ impl Program {
                     None => fields.extend_from_slice(&row.fields),
                     Some(tags) => row.copy(tags, fields),
                 }
-                cells.iter().for_each(|(tag, cells)| cells.get(index).into_iter().for_each(|value| put(*tag, value, fields)));
+                cells
+                    .iter()
+                    .for_each(|(tag, cells)| cells.get(index).into_iter().for_each(|value| put(*tag, value, fields)));
                 Ok(row.time_us)
             });
             results[place] = result;
@@ -147,7 +175,12 @@ impl Program {
         Ok(results)
     }
 
-    fn evaluate(&self, compiled: &Compiled, batch: &mut Batch<'_>, cx: &mut Context<Unkeyed>) -> Result<ArrayRef, DataFusionError> {
+    fn evaluate(
+        &self,
+        compiled: &Compiled,
+        batch: &mut Batch<'_>,
+        cx: &mut Context<Unkeyed>,
+    ) -> Result<ArrayRef, DataFusionError> {
         let (count, mut arrays) = (batch.rows.len(), Vec::with_capacity(compiled.inputs.len()));
         for input in &compiled.inputs {
             arrays.push(match *input {

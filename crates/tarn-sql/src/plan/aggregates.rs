@@ -23,7 +23,10 @@ pub enum Function {
     Mean,
     Min,
     Max,
-    Spread { is_sample: bool, is_root: bool },
+    Spread {
+        is_sample: bool,
+        is_root: bool,
+    },
     /// No aggregate, but it is planned as one.
     Lag,
 }
@@ -127,7 +130,8 @@ impl Function {
 
 impl Call {
     pub fn new(name: &str, is_distinct: bool, arguments: Vec<Typed>, filter: Option<Typed>) -> Result<Call> {
-        let function = if is_distinct { Function::CountDistinct } else { Function::named(name).expect("it has been vetted") };
+        let function =
+            if is_distinct { Function::CountDistinct } else { Function::named(name).expect("it has been vetted") };
         let Ok([mut argument]) = <[Typed; 1]>::try_from(arguments) else { refuse!("{name} takes one argument") };
         let takes_numbers = matches!(function, Function::Sum | Function::Mean | Function::Spread { .. });
         if takes_numbers && !argument.kind.is_number() && argument.kind != Type::Null {
@@ -212,9 +216,13 @@ impl Aggregate {
             (Function::CountDistinct, _) => Value::Word(0),
             (Function::Mean, Rest::Exact(sum, wraps)) => {
                 let scale = self.argument.as_ref().map_or(0, |it| it.kind.scale());
-                Value::double((*wraps as f64 * 2f64.powi(128) + *sum as f64) / (*count as f64 * 10f64.powi(scale.into())))
+                Value::double(
+                    (*wraps as f64 * 2f64.powi(128) + *sum as f64) / (*count as f64 * 10f64.powi(scale.into())),
+                )
             }
-            (_, Rest::Exact(sum, 0)) if self.result.kind == BIGINT => Value::Word((*sum).try_into().map_err(|_| overflow())?),
+            (_, Rest::Exact(sum, 0)) if self.result.kind == BIGINT => {
+                Value::Word((*sum).try_into().map_err(|_| overflow())?)
+            }
             (_, Rest::Exact(sum, 0)) if sum.unsigned_abs() < 10u128.pow(DIGITS_MAX.into()) => Value::Wide(*sum),
             (_, Rest::Exact(..)) => return Err(overflow().into()),
             (Function::Mean, Rest::Double(sum)) => Value::double(sum.value() / *count as f64),

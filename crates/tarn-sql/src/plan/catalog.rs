@@ -12,13 +12,17 @@ use datafusion_common::config::ConfigOptions;
 use datafusion_common::{DataFusionError, Diagnostic, ScalarValue, Span, TableReference, internal_err, plan_err};
 use datafusion_expr::function::AccumulatorArgs;
 use datafusion_expr::logical_plan::builder::LogicalTableSource;
-use datafusion_expr::planner::{ContextProvider, PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
+use datafusion_expr::planner::{
+    ContextProvider, PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
+};
 use datafusion_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, HigherOrderUDF, LogicalPlan, LogicalPlanBuilder,
     ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TableSource, TypeSignature, Volatility, WindowUDF, lit,
 };
 use datafusion_sql::planner::{NullOrdering, ParserOptions, SqlToRel};
-use datafusion_sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, ObjectName, Query, Spanned, Statement, TableFactor};
+use datafusion_sql::sqlparser::ast::{
+    self, FunctionArg, FunctionArgExpr, ObjectName, Query, Spanned, Statement, TableFactor,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -122,7 +126,7 @@ impl Declared {
     fn result(&self, arguments: &[DataType]) -> DataType {
         let mut kinds = arguments.iter().filter_map(Type::of);
         let common = match &*self.name {
-            "lag" => kinds.next(),
+            name if aggregates::Function::named(name).is_some() => kinds.next(),
             "if" => kinds.skip(1).reduce(|one, other| one.common(other).unwrap_or(one)),
             _ => kinds.reduce(|one, other| one.common(other).unwrap_or(one)),
         };
@@ -171,14 +175,19 @@ impl AggregateUDFImpl for Declared {
 struct Windowing;
 
 impl RelationPlanner for Windowing {
-    fn plan_relation(&self, mut factor: TableFactor, cx: &mut dyn RelationPlannerContext) -> Result<RelationPlanning, DataFusionError> {
+    fn plan_relation(
+        &self,
+        mut factor: TableFactor,
+        cx: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning, DataFusionError> {
         let span = Span::try_from_sqlparser_span(factor.span());
         let TableFactor::Table { name, alias, args: arguments @ Some(_), .. } = &mut factor else {
             return Ok(RelationPlanning::Original(factor.into()));
         };
         let function = name.to_string().to_lowercase();
         assert!(WINDOWINGS.contains(&&*function), "other table functions have been refused");
-        let plain = |argument| if let FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) = argument { Some(it) } else { None };
+        let plain =
+            |argument| if let FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) = argument { Some(it) } else { None };
         let arguments: Option<Vec<_>> = arguments.take().into_iter().flat_map(|it| it.args).map(plain).collect();
         let Some([ast::Expr::Identifier(table), arguments @ ..]) = arguments.as_deref() else {
             let reason = format!("{name} takes the name of a table or a view, and then arguments without names");
@@ -187,12 +196,14 @@ impl RelationPlanner for Windowing {
         let alias = alias.take();
         *name = ObjectName::from(vec![table.clone()]);
         let input = cx.plan(factor)?;
-        let arguments = arguments.iter().map(|it| cx.sql_to_expr(it.clone(), input.schema())).collect::<Result<_, _>>()?;
+        let arguments =
+            arguments.iter().map(|it| cx.sql_to_expr(it.clone(), input.schema())).collect::<Result<_, _>>()?;
         let call = ScalarUDF::from(Declared::new(&function, Some(Type::Timestamp))).call(arguments);
         let unknown = || lit(ScalarValue::TimestampMicrosecond(None, None));
         let added = [call, unknown(), unknown()].into_iter().zip(WINDOW_COLUMNS).map(|(it, name)| it.alias(name));
         // Those of an earlier window give way.
-        let own = input.schema().columns().into_iter().filter(|it| !WINDOW_COLUMNS.contains(&it.name())).map(Expr::Column);
+        let own =
+            input.schema().columns().into_iter().filter(|it| !WINDOW_COLUMNS.contains(&it.name())).map(Expr::Column);
         let plan = LogicalPlanBuilder::from(input).project(own.chain(added))?.build()?;
         Ok(RelationPlanning::Planned(PlannedRelation::new(plan, alias).into()))
     }

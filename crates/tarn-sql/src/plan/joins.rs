@@ -41,7 +41,8 @@ impl Compiler {
         for condition in &all {
             conditions.add(&mut sides, condition, is_left).map_err(|refusal| refusal.near(condition))?;
         }
-        let (least_us, most_us) = conditions.check(is_left).map_err(|refusal| all.iter().fold(refusal, |it, expr| it.near(expr)))?;
+        let (least_us, most_us) =
+            conditions.check(is_left).map_err(|refusal| all.iter().fold(refusal, |it, expr| it.near(expr)))?;
 
         let mut keys = Vec::new();
         for (index, (side, own)) in sides.iter_mut().zip(&conditions.keys).enumerate() {
@@ -54,21 +55,25 @@ impl Compiler {
         let [left, right] = sides.map(|it| it.relation);
         let parts = conditions.keys.iter().flatten().map(|it| it.meaning).chain([left.rows, right.rows]);
         let rows = Meaning::of(format_args!("join {is_left} {least_us} {most_us}"), parts);
-        let qualifiers = [&plan.left, &plan.right].map(|it| it.schema().iter().last().and_then(|it| it.0).map(ToString::to_string).unwrap_or_default());
+        let qualifiers = [&plan.left, &plan.right]
+            .map(|it| it.schema().iter().last().and_then(|it| it.0).map(ToString::to_string).unwrap_or_default());
         let stage = self.claim(format!("{}.join-{}", site.scope, qualifiers[1]), rows);
-        let (left_joined, right_joined) = (left.joined(Side::Left, &qualifiers[0])?, right.joined(Side::Right, &qualifiers[1])?);
+        let (left_joined, right_joined) =
+            (left.joined(Side::Left, &qualifiers[0])?, right.joined(Side::Right, &qualifiers[1])?);
         let slots = [&left_joined.slots[..], &right_joined.slots].concat();
         let longest = Duration::from_micros(least_us.unsigned_abs().max(most_us.unsigned_abs()));
         let kept = Kept::new(&stage, format!("the rows of both sides, for {}", spoken(longest)), rows).holding(&slots);
 
         // The stage's bounds have 0 between them. To get that, one side is taken to be later than it is.
         let (left_shift_us, right_shift_us) = (least_us.max(0), (-most_us).max(0));
-        let [before, after] = [left_shift_us - right_shift_us - least_us, most_us - left_shift_us + right_shift_us].map(|it| Duration::from_micros(it as u64));
+        let [before, after] = [left_shift_us - right_shift_us - least_us, most_us - left_shift_us + right_shift_us]
+            .map(|it| Duration::from_micros(it as u64));
         let node = Node::new(vec![left.node, right.node], vec![kept], move |builder, inputs| {
-            let mut streams = inputs.into_iter().zip([left_shift_us, right_shift_us]).zip(&keys).map(|((flow, shift_us), keys)| {
-                let shift = move |row: Row| Row { time_us: row.time_us + shift_us as u64, ..row };
-                if shift_us == 0 { flow } else { each_branch!(flow, |stream| stream.convert(shift)) }.key_by(keys)
-            });
+            let mut streams =
+                inputs.into_iter().zip([left_shift_us, right_shift_us]).zip(&keys).map(|((flow, shift_us), keys)| {
+                    let shift = move |row: Row| Row { time_us: row.time_us + shift_us as u64, ..row };
+                    if shift_us == 0 { flow } else { each_branch!(flow, |stream| stream.convert(shift)) }.key_by(keys)
+                });
             let [left, right] = [(); 2].map(|()| streams.next().expect("it has two sides"));
             let (pairs, late) = left.interval_join(&stage, right, before, after);
             builder.late(&stage, late);
@@ -79,12 +84,21 @@ impl Compiler {
             _ if is_left => Vec::new(),
             (0.., _) => right_joined.times,
             (_, ..=0) => left_joined.times,
-            _ => left_joined.times.iter().flat_map(|one| right_joined.times.iter().map(|other| functions::greatest_of(*one, *other))).collect(),
+            _ => left_joined
+                .times
+                .iter()
+                .flat_map(|one| right_joined.times.iter().map(|other| functions::greatest_of(*one, *other)))
+                .collect(),
         };
-        let mut output = Relation { columns: [left_joined.columns, right_joined.columns].concat(), ..Relation::of(node, Vec::new(), rows, times) };
+        let mut output = Relation {
+            columns: [left_joined.columns, right_joined.columns].concat(),
+            ..Relation::of(node, Vec::new(), rows, times)
+        };
         output.set_slots(slots)?;
         for condition in &conditions.others {
-            output.filter(Scope::typed(&plan.schema, &output.columns, condition)?).map_err(|refusal| refusal.near(condition))?;
+            output
+                .filter(Scope::typed(&plan.schema, &output.columns, condition)?)
+                .map_err(|refusal| refusal.near(condition))?;
         }
         Ok(output)
     }
@@ -111,9 +125,11 @@ impl Relation {
     /// As one side of a join shows it. Its columns must all be slots.
     fn joined(&self, side: Side, qualifier: &str) -> Result<Relation> {
         let slots = Vec::from_iter(self.slots.iter().map(|it| it.joined(side, qualifier)));
-        let place_of = |column: &Typed| self.slots.iter().position(|it| Some(&*it.id) == column.slot_id()).expect("it is a slot");
+        let place_of =
+            |column: &Typed| self.slots.iter().position(|it| Some(&*it.id) == column.slot_id()).expect("it is a slot");
         let columns = Vec::from_iter(self.columns.iter().map(|it| Typed::of_slot(&slots[place_of(it)])));
-        let times = self.columns.iter().zip(&columns).filter(|(own, _)| self.is_time(own)).map(|(_, it)| it.meaning).collect();
+        let times =
+            self.columns.iter().zip(&columns).filter(|(own, _)| self.is_time(own)).map(|(_, it)| it.meaning).collect();
         Ok(Relation { slots, columns, times, ..self.clone() })
     }
 }
@@ -133,7 +149,10 @@ impl Operand<'_> {
         {
             let length_us = Scope::typed(self.schema, &[], right)?.as_fixed_us();
             let sign = if *op == Operator::Plus { 1 } else { -1 };
-            return Ok(self.offset_us(left)?.zip(length_us).and_then(|(offset_us, length_us)| offset_us.checked_add(sign * length_us)));
+            return Ok(self
+                .offset_us(left)?
+                .zip(length_us)
+                .and_then(|(offset_us, length_us)| offset_us.checked_add(sign * length_us)));
         }
         Ok(self.typed(expr)?.filter(|it| self.relation.is_time(it)).map(|_| 0))
     }
@@ -158,14 +177,22 @@ impl Conditions {
             }
         }
         if is_left {
-            refuse!("in a LEFT JOIN, ON supports only equal keys, bounds on the times, and conditions on the right side alone");
+            refuse!(
+                "in a LEFT JOIN, ON supports only equal keys, bounds on the times, and conditions on the right side alone"
+            );
         }
         self.others.push(condition.clone());
         Ok(())
     }
 
     /// Takes `of_right op of_left`, if that is a bound on the times or an equality of keys.
-    fn compare(&mut self, [left, right]: &[Operand<'_>; 2], of_right: &Expr, op: Operator, of_left: &Expr) -> Result<bool> {
+    fn compare(
+        &mut self,
+        [left, right]: &[Operand<'_>; 2],
+        of_right: &Expr,
+        op: Operator,
+        of_left: &Expr,
+    ) -> Result<bool> {
         if let Some((right_us, left_us)) = right.offset_us(of_right)?.zip(left.offset_us(of_left)?) {
             let bound_us = left_us.saturating_sub(right_us);
             let (least_us, most_us) = match op {
@@ -180,7 +207,10 @@ impl Conditions {
             self.most_us = self.most_us.into_iter().chain(most_us).min();
             return Ok(true);
         }
-        let Some((left, right)) = left.typed(of_left)?.zip(right.typed(of_right)?).filter(|_| op == Operator::Eq) else { return Ok(false) };
+        let Some((left, right)) = left.typed(of_left)?.zip(right.typed(of_right)?).filter(|_| op == Operator::Eq)
+        else {
+            return Ok(false);
+        };
         self.keys.iter_mut().zip(unify("=", vec![left, right])?.1).for_each(|(keys, key)| keys.push(key));
         Ok(true)
     }
@@ -193,7 +223,9 @@ impl Conditions {
                  as in b.at BETWEEN a.at AND a.at + INTERVAL '1' HOUR"
             ),
             Some((least_us, most_us)) if least_us > most_us => refuse!("no times are within the bounds of this {name}"),
-            Some(_) if self.keys[0].is_empty() => refuse!("a {name} without equal keys is not supported; add some, as in a.card = b.card"),
+            Some(_) if self.keys[0].is_empty() => {
+                refuse!("a {name} without equal keys is not supported; add some, as in a.card = b.card")
+            }
             Some(bounds) => Ok(bounds),
         }
     }

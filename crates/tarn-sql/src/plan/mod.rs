@@ -78,7 +78,9 @@ impl Compiler {
                 let (mut relation, windowing) = self.lower(site, &filter.input)?;
                 for condition in conditions {
                     let typed = Scope::typed(filter.input.schema(), &relation.columns, condition)?;
-                    refuse_pending(&typed).and_then(|()| relation.filter(typed)).map_err(|refusal| refusal.near(condition))?;
+                    refuse_pending(&typed)
+                        .and_then(|()| relation.filter(typed))
+                        .map_err(|refusal| refusal.near(condition))?;
                 }
                 return Ok((relation, windowing));
             }
@@ -86,7 +88,9 @@ impl Compiler {
                 // The planner has one of these for each order.
                 let (mut calls, mut input) = (Vec::new(), plan);
                 while let LogicalPlan::Window(window) = input {
-                    let names = window.schema.fields()[window.input.schema().fields().len()..].iter().map(|it| it.name().as_str());
+                    let names = window.schema.fields()[window.input.schema().fields().len()..]
+                        .iter()
+                        .map(|it| it.name().as_str());
                     calls.splice(..0, names.zip(&window.window_expr));
                     input = &window.input;
                 }
@@ -101,7 +105,9 @@ impl Compiler {
                          been written. Use OVER, or group by window_start and window_end of TUMBLE, HOP or SESSION",
                     )),
                 };
-                grouped.map_err(|refusal| aggregate.group_expr.iter().chain(&aggregate.aggr_expr).fold(refusal, |it, expr| it.near(expr)))?
+                grouped.map_err(|refusal| {
+                    aggregate.group_expr.iter().chain(&aggregate.aggr_expr).fold(refusal, |it, expr| it.near(expr))
+                })?
             }
             LogicalPlan::Union(union) => self.union(site, union)?,
             LogicalPlan::Join(join) => self.join(site, join, &[])?,
@@ -112,7 +118,9 @@ impl Compiler {
 
     fn project(&mut self, site: &Site, Projection { expr: exprs, input, schema, .. }: &Projection) -> Result<Lowered> {
         let aliases = exprs.iter().rev().filter_map(|expr| match expr {
-            Expr::Alias(it) if !it.name.starts_with(UNNAMED) => Some((it.expr.try_as_col()?.name.clone(), it.name.clone())),
+            Expr::Alias(it) if !it.name.starts_with(UNNAMED) => {
+                Some((it.expr.try_as_col()?.name.clone(), it.name.clone()))
+            }
             _ => None,
         });
         let (mut relation, mut windowing) = self.lower(&Site { aliases: aliases.collect(), ..site.clone() }, input)?;
@@ -125,7 +133,8 @@ impl Compiler {
                 if windowing.is_some() {
                     refuse!("rows that are in windows must be grouped before they are put in others");
                 }
-                let (read, added) = Windowing::read(&relation, input.schema(), call).map_err(|refusal| refusal.near(expr))?;
+                let (read, added) =
+                    Windowing::read(&relation, input.schema(), call).map_err(|refusal| refusal.near(expr))?;
                 windowing = Some(read);
                 columns.extend(added);
                 break;
@@ -138,7 +147,11 @@ impl Compiler {
         if !wanted.is_empty() {
             wanted.iter().try_for_each(|(_, it)| refuse_pending(it))?;
             let slots = relation.settle_named(&site.scope, wanted, Keeping::All)?;
-            columns.iter_mut().filter(|it| is_computed_now(it)).zip(&slots).for_each(|(it, slot)| *it = Typed::of_slot(slot));
+            columns
+                .iter_mut()
+                .filter(|it| is_computed_now(it))
+                .zip(&slots)
+                .for_each(|(it, slot)| *it = Typed::of_slot(slot));
         }
         Ok((Relation { columns, ..relation }, windowing))
     }
@@ -150,17 +163,21 @@ impl Compiler {
         for (index, field) in plan.schema.fields().iter().enumerate() {
             let mut kind = Type::Null;
             for other in branches.iter().map(|it| it.columns[index].kind) {
-                let Some(common) = kind.common(other) else { refuse!("column {} of this UNION ALL mixes {kind} with {other}; add a CAST", index + 1) };
+                let Some(common) = kind.common(other) else {
+                    refuse!("column {} of this UNION ALL mixes {kind} with {other}; add a CAST", index + 1)
+                };
                 kind = common;
             }
             let meaning = Meaning::of("union", branches.iter().map(|it| it.columns[index].meaning));
-            let name = if field.name().starts_with(UNNAMED) { format!("{UNNAMED}{index}") } else { field.name().clone() };
+            let name =
+                if field.name().starts_with(UNNAMED) { format!("{UNNAMED}{index}") } else { field.name().clone() };
             let twin_count = slots.iter().filter(|it: &&Slot| *it.name == *name).count();
             slots.push(Slot::new(&format!("union {name}{}", "'".repeat(twin_count)), &name, kind, meaning));
             times.extend(branches.iter().all(|it| it.is_time(&it.columns[index])).then_some(meaning));
         }
         for branch in &mut branches {
-            let outputs = slots.iter().zip(&branch.columns).map(|(slot, it)| Ok((slot.clone(), it.clone().widen(slot.kind)?)));
+            let outputs =
+                slots.iter().zip(&branch.columns).map(|(slot, it)| Ok((slot.clone(), it.clone().widen(slot.kind)?)));
             branch.compute(&site.scope, Vec::new(), outputs.collect::<Result<_>>()?)?;
         }
         let inputs = branches.into_iter().map(|it| it.node).collect();

@@ -11,7 +11,7 @@ use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
 use crate::rows::text::Key;
 use crate::rows::{Row, Slot};
-use crate::syntax::UNNAMED;
+use crate::syntax::{UNNAMED, split_place};
 use datafusion_common::{DFSchema, ScalarValue};
 use datafusion_expr::expr::WindowFunction;
 use datafusion_expr::{Expr, WindowFrameBound, WindowFrameUnits};
@@ -60,7 +60,13 @@ enum Tie {
 
 impl Compiler {
     /// Adds a column to `input` for each of `calls`, which come with the planner's names for them.
-    pub(super) fn over(&mut self, site: &Site, mut input: Relation, schema: &DFSchema, calls: &[(&str, &Expr)]) -> Result<Relation> {
+    pub(super) fn over(
+        &mut self,
+        site: &Site,
+        mut input: Relation,
+        schema: &DFSchema,
+        calls: &[(&str, &Expr)],
+    ) -> Result<Relation> {
         // By name, so that the stages keep their order when the author moves a column.
         let mut sorts = BTreeMap::<(String, Meaning), (Order, Vec<Column>)>::new();
         for (index, (planned_name, expr)) in calls.iter().enumerate() {
@@ -78,10 +84,18 @@ impl Compiler {
     }
 
     /// Gives each column's index and result.
-    fn sort(&mut self, site: &Site, input: &mut Relation, name: &str, order: Order, mut columns: Vec<Column>) -> Result<Vec<(usize, Typed)>> {
+    fn sort(
+        &mut self,
+        site: &Site,
+        input: &mut Relation,
+        name: &str,
+        order: Order,
+        mut columns: Vec<Column>,
+    ) -> Result<Vec<(usize, Typed)>> {
         let wanted = Vec::from_iter(order.keys.iter().chain(order.ties.iter().map(|it| &it.0)).cloned());
         let mut keys = input.settle(&site.scope, &wanted, Keeping::All)?;
-        let ties = keys.split_off(order.keys.len()).into_iter().zip(&order.ties).map(|(slot, it)| (slot.tag, it.1, it.2));
+        let ties =
+            keys.split_off(order.keys.len()).into_iter().zip(&order.ties).map(|(slot, it)| (slot.tag, it.1, it.2));
         let (ties, order) = (Vec::from_iter(ties), order.meaning());
         let stage = self.claim(format!("{}.{name}", site.scope), Meaning::of("", [order, input.rows]));
         let kept = Kept::new(&stage, "each row, until the watermark passes it".to_owned(), order).holding(&input.slots);
@@ -93,13 +107,19 @@ impl Compiler {
         });
 
         // A range releases rows of equal time in an order of its own.
-        columns.sort_by_key(|it| matches!(it.frame, Frame::Range(_)));
+        columns.sort_by_key(|it| (matches!(it.frame, Frame::Range(_)), it.alias.is_none()));
         let wanted = Vec::from_iter(columns.iter().filter_map(|it| it.call.needed().cloned()));
         let mut arguments = input.settle(&site.scope, &wanted, Keeping::All)?.into_iter();
-        let (mut results, mut kept, mut stages) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut results, mut kept, mut stages) = (Vec::<(usize, Typed)>::new(), Vec::new(), Vec::new());
         for Column { index, alias, call, frame } in columns {
             let meaning = Meaning::of(frame.definition(), [call.meaning, order, input.rows]);
-            let name = alias.unwrap_or_else(|| format!("{}-{}", call.function.name().replace(' ', "-"), meaning.short()));
+            if let Some((_, same)) = results.iter().find(|it| it.1.meaning == meaning && alias.is_none()) {
+                results.push((index, same.clone()));
+                call.needed().and_then(|_| arguments.next());
+                continue;
+            }
+            let name =
+                alias.unwrap_or_else(|| format!("{}-{}", call.function.name().replace(' ', "-"), meaning.short()));
             let stage = self.claim(format!("{}.{name}", site.scope), meaning);
             let slot = Slot::new(&format!("{stage} {meaning}"), &name, call.result, meaning);
             results.push((index, Typed::of_slot(&slot)));
@@ -108,29 +128,43 @@ impl Compiler {
             stages.push((stage, call.aggregate(&mut arguments, slot), frame));
         }
         input.node = Node::new(vec![input.node.clone()], kept, move |builder, mut inputs| {
-            let add = |stream, (stage, aggregate, frame): &(String, Aggregate, Frame)| frame.build(builder, stream, stage, aggregate.clone());
+            let add = |stream, (stage, aggregate, frame): &(String, Aggregate, Frame)| {
+                frame.build(builder, stream, stage, aggregate.clone())
+            };
             Flow::keyed(stages.iter().fold(inputs.remove(0).into_keyed(), add))
         });
         Ok(results)
     }
 }
 
-fn read(input: &Relation, schema: &DFSchema, WindowFunction { fun, params }: &WindowFunction) -> Result<(Order, Call, Frame)> {
+fn read(
+    input: &Relation,
+    schema: &DFSchema,
+    WindowFunction { fun, params }: &WindowFunction,
+) -> Result<(Order, Call, Frame)> {
     let typed = |expr: &Expr| Scope::typed(schema, &input.columns, expr);
     let Some((time, ties)) = params.order_by.split_first().filter(|(time, _)| time.asc) else {
-        refuse!("OVER needs ORDER BY the event time, ascending; anything else would have to take back rows that have been written")
+        refuse!(
+            "OVER needs ORDER BY the event time, ascending; anything else would have to take back rows that have been written"
+        )
     };
     input.expect_time(&typed(&time.expr)?, "ORDER BY in OVER").map_err(|refusal| refusal.near(&time.expr))?;
-    let mut arguments = params.args.iter().map(typed).collect::<Result<Vec<_>>>()?;
+    let mut arguments = split_place(&params.args).0.iter().map(typed).collect::<Result<Vec<_>>>()?;
     let frame = match (&params.window_frame.units, &params.window_frame.start_bound) {
-        _ if Function::named(fun.name()) == Some(Function::Lag) => match &arguments.split_off(arguments.len().min(1))[..] {
-            [] => Frame::Lag(1),
-            [offset] if let Some(offset @ 1..) = offset.as_integer() => Frame::Lag(offset as usize),
-            _ => refuse!("lag takes a value, and perhaps a constant offset from 1; for a default, use coalesce"),
-        },
-        (WindowFrameUnits::Range, WindowFrameBound::Preceding(ScalarValue::Utf8(Some(words)))) => Frame::Range(duration_of(words)?),
+        _ if Function::named(fun.name()) == Some(Function::Lag) => {
+            match &arguments.split_off(arguments.len().min(1))[..] {
+                [] => Frame::Lag(1),
+                [offset] if let Some(offset @ 1..) = offset.as_integer() => Frame::Lag(offset as usize),
+                _ => refuse!("lag takes a value, and perhaps a constant offset from 1; for a default, use coalesce"),
+            }
+        }
+        (WindowFrameUnits::Range, WindowFrameBound::Preceding(ScalarValue::Utf8(Some(words)))) => {
+            Frame::Range(duration_of(words)?)
+        }
         (WindowFrameUnits::Range, WindowFrameBound::CurrentRow) => Frame::Range(Duration::ZERO),
-        (WindowFrameUnits::Rows, WindowFrameBound::Preceding(ScalarValue::UInt64(Some(count)))) => Frame::Rows(*count as usize),
+        (WindowFrameUnits::Rows, WindowFrameBound::Preceding(ScalarValue::UInt64(Some(count)))) => {
+            Frame::Rows(*count as usize)
+        }
         (WindowFrameUnits::Rows, WindowFrameBound::CurrentRow) => Frame::Rows(0),
         _ => refuse!(
             "OVER without a frame means UNBOUNDED PRECEDING, which is not supported: its state would have no bound. Add one \
@@ -150,7 +184,10 @@ fn read(input: &Relation, schema: &DFSchema, WindowFunction { fun, params }: &Wi
 
 impl Order {
     fn meaning(&self) -> Meaning {
-        let ties = self.ties.iter().map(|(it, ascends, nulls_first)| Meaning::of(format_args!("tie {ascends} {nulls_first}"), [it.meaning]));
+        let ties = self
+            .ties
+            .iter()
+            .map(|(it, ascends, nulls_first)| Meaning::of(format_args!("tie {ascends} {nulls_first}"), [it.meaning]));
         Meaning::of("sort", self.keys.iter().map(|it| it.meaning).chain(ties))
     }
 
@@ -160,7 +197,11 @@ impl Order {
             let slot = input.slots.iter().find(|it| Some(&*it.id) == value.slot_id() && !it.name.starts_with(UNNAMED));
             slot.map_or_else(|| value.meaning.short(), |it| it.name.to_lowercase())
         };
-        let keys = if self.keys.is_empty() { "-time".to_owned() } else { self.keys.iter().map(|it| format!("-{}", name_of(it))).collect() };
+        let keys = if self.keys.is_empty() {
+            "-time".to_owned()
+        } else {
+            self.keys.iter().map(|it| format!("-{}", name_of(it))).collect()
+        };
         format!("by{keys}{}", String::from_iter(self.ties.iter().map(|it| format!("-then-{}", name_of(&it.0)))))
     }
 }
@@ -187,7 +228,9 @@ impl Frame {
     fn words(self, function: Function) -> String {
         match self {
             Frame::Range(range) => format!("each row's part in a {}, for {}", function.name(), spoken(range)),
-            Frame::Rows(count) => format!("a {} of each key's last {} rows, for good", function.name(), count.saturating_add(1)),
+            Frame::Rows(count) => {
+                format!("a {} of each key's last {} rows, for good", function.name(), count.saturating_add(1))
+            }
             Frame::Lag(count) => format!("a value of each key's last {count} rows, for good"),
         }
     }

@@ -81,9 +81,14 @@ impl Relation {
     pub fn settle_named(&mut self, scope: &str, wanted: Vec<(String, Typed)>, keeping: Keeping) -> Result<Vec<Slot>> {
         let (mut found, mut outputs) = (Vec::new(), Vec::<(Slot, Typed)>::new());
         for (name, value) in wanted {
-            let meaning = Meaning::of(if value.is_ambient() { format!("{scope}.{name}") } else { String::new() }, [value.meaning]);
-            let mut id = value.slot_id().map_or_else(|| format!("{UNNAMED}{meaning} {}", value.kind.widened()), str::to_owned);
-            let find = |id: &str| self.slots.iter().chain(outputs.iter().map(|it| &it.0)).find(|it| *it.id == *id).cloned();
+            let meaning = Meaning::of(
+                if value.is_ambient() { format!("{scope}.{name}") } else { String::new() },
+                [value.meaning],
+            );
+            let mut id =
+                value.slot_id().map_or_else(|| format!("{UNNAMED}{meaning} {}", value.kind.widened()), str::to_owned);
+            let find =
+                |id: &str| self.slots.iter().chain(outputs.iter().map(|it| &it.0)).find(|it| *it.id == *id).cloned();
             // Each draw is a new one.
             while value.is_ambient() && find(&id).is_some() {
                 id.push('\'');
@@ -97,7 +102,10 @@ impl Relation {
         }
         let is_wanted = |slot: &&Slot| found.iter().any(|it| it.id == slot.id);
         let kept = Vec::from_iter(self.slots.iter().filter(|it| keeping == Keeping::All || is_wanted(it)).cloned());
-        if !self.filters.is_empty() || !outputs.is_empty() || (keeping == Keeping::NoMore && kept.len() < self.slots.len()) {
+        if !self.filters.is_empty()
+            || !outputs.is_empty()
+            || (keeping == Keeping::NoMore && kept.len() < self.slots.len())
+        {
             self.compute(scope, kept, outputs)?;
         }
         Ok(found)
@@ -116,7 +124,11 @@ impl Relation {
             each_branch!(inputs.remove(0), |stream| {
                 let (program, name) = (program.clone(), builder.name(&scope, "select"));
                 let stream = stream.map_batch(&name, BatchSize::Step, move |rows, cx| program.run(rows, cx));
-                if has_filters { stream.filter(&builder.name(&scope, "where"), |row, _| row.time_us != DROPPED_US) } else { stream }
+                if has_filters {
+                    stream.filter(&builder.name(&scope, "where"), |row, _| row.time_us != DROPPED_US)
+                } else {
+                    stream
+                }
             })
         });
         Ok(())

@@ -113,8 +113,14 @@ impl Compiler {
     }
 
     fn refuse_loops(&self) -> Result<()> {
-        match self.inserts.iter().find(|it| it.table.postgres_table.is_none() && self.read_streams.contains(&it.table.stream)) {
-            Some(Insert { table, .. }) => refuse!("the job both writes and reads table {}; make it a view, and insert that", table.name),
+        match self
+            .inserts
+            .iter()
+            .find(|it| it.table.postgres_table.is_none() && self.read_streams.contains(&it.table.stream))
+        {
+            Some(Insert { table, .. }) => {
+                refuse!("the job both writes and reads table {}; make it a view, and insert that", table.name)
+            }
             None => Ok(()),
         }
     }
@@ -132,11 +138,14 @@ impl Compiler {
         let definition = Meaning::of(format_args!("table {}", table.stream), []);
         let kept = Kept::new(&table.name, format!("its place in the stream {}", table.stream), definition);
         let own = table.clone();
-        let node = Node::new(Vec::new(), vec![kept], move |builder, _| Flow(vec![Branch::Unkeyed(source(&builder.job, &own))]));
+        let node = Node::new(Vec::new(), vec![kept], move |builder, _| {
+            Flow(vec![Branch::Unkeyed(source(&builder.job, &own))])
+        });
         let slots = Vec::from_iter(table.columns.iter().map(|it| it.slot.clone()));
         let times = Vec::from_iter(table.watermark.as_ref().map(|it| slots[it.column].meaning));
         let names = slots.iter().map(|it| it.name.to_ascii_lowercase()).collect();
-        let mut relation = Relation::of(node, slots.clone(), Meaning::of("rows", times.iter().copied().chain([definition])), times);
+        let mut relation =
+            Relation::of(node, slots.clone(), Meaning::of("rows", times.iter().copied().chain([definition])), times);
         relation.set_slots(slots)?;
         self.declare(&table.name, relation, names)?;
         self.tables.insert(table.name.clone(), table);
@@ -158,7 +167,10 @@ impl Compiler {
         let mut places = if listed.is_empty() { Vec::from_iter(0..table.columns.len()) } else { Vec::new() };
         for column in listed {
             let place = table.position(&column.value).filter(|it| !places.contains(it));
-            let reason = || Refusal::new(format!("table {name} has no column {column}, or it is listed twice")).at(column.span.start);
+            let reason = || {
+                Refusal::new(format!("table {name} has no column {column}, or it is listed twice"))
+                    .at(column.span.start)
+            };
             places.push(place.ok_or_else(reason)?);
         }
         let (mut relation, _) = self.query(&table.name, query)?;
@@ -175,7 +187,10 @@ impl Compiler {
             };
             let is_written_time = matches!(kind, Type::Timestamp | Type::Date) && value.as_text().is_some();
             if value.kind.common(*kind).is_none() && !is_written_time {
-                refuse!("column {name} is {kind}, and the query gives it {}; columns go by position, so reorder them or add a CAST", value.kind);
+                refuse!(
+                    "column {name} is {kind}, and the query gives it {}; columns go by position, so reorder them or add a CAST",
+                    value.kind
+                );
             }
             wanted.push((name.to_string(), value.cast(*kind, false)?));
         }

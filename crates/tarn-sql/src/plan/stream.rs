@@ -72,7 +72,12 @@ pub struct Builder {
 
 impl Kept {
     pub fn new(stage: &str, words: String, definition: Meaning) -> Kept {
-        Kept { stage: stage.to_owned(), words, terms: [(Term::Definition, definition.to_string())].into(), ..Kept::default() }
+        Kept {
+            stage: stage.to_owned(),
+            words,
+            terms: [(Term::Definition, definition.to_string())].into(),
+            ..Kept::default()
+        }
     }
 
     /// Says that rows with these columns wait in it.
@@ -84,7 +89,11 @@ impl Kept {
 
 impl Node {
     /// `build` is given the flow of each input. The stages in `kept` follow one another.
-    pub fn new(inputs: Vec<Rc<Node>>, mut kept: Vec<Kept>, build: impl Fn(&Builder, Vec<Flow>) -> Flow + 'static) -> Rc<Node> {
+    pub fn new(
+        inputs: Vec<Rc<Node>>,
+        mut kept: Vec<Kept>,
+        build: impl Fn(&Builder, Vec<Flow>) -> Flow + 'static,
+    ) -> Rc<Node> {
         let mut after = BTreeSet::new();
         inputs.iter().for_each(|input| input.find_holders(&mut after));
         for stage in &mut kept {

@@ -10,6 +10,7 @@ use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
 use crate::rows::text::Key;
 use crate::rows::{Row, Slot, Value, put};
+use crate::syntax::split_place;
 use crate::types::Type;
 use bytes::Bytes;
 use datafusion_common::DFSchema;
@@ -59,14 +60,19 @@ struct Grouping {
 impl Windowing {
     /// Reads a call of `TUMBLE`, `HOP` or `SESSION`, and gives the columns that it adds.
     pub fn read(input: &Relation, schema: &DFSchema, call: &ScalarFunction) -> Result<(Windowing, [Typed; 3])> {
-        let arguments = call.args.iter().map(|it| Scope::typed(schema, &input.columns, it)).collect::<Result<Vec<_>>>()?;
+        let arguments =
+            call.args.iter().map(|it| Scope::typed(schema, &input.columns, it)).collect::<Result<Vec<_>>>()?;
         let length_of = |interval: &Typed| match interval.as_fixed_us() {
             Some(us @ 1..) => Ok(Duration::from_micros(us as u64)),
             _ => refuse!("a window's length, step or gap must be an INTERVAL above 0, in days or a shorter unit"),
         };
         let (time, shape) = match (call.name(), &arguments[..]) {
-            ("tumble", [time, length]) => (time, Shape::Hopping { length: length_of(length)?, step: length_of(length)? }),
-            ("hop", [time, step, length]) => (time, Shape::Hopping { length: length_of(length)?, step: length_of(step)? }),
+            ("tumble", [time, length]) => {
+                (time, Shape::Hopping { length: length_of(length)?, step: length_of(length)? })
+            }
+            ("hop", [time, step, length]) => {
+                (time, Shape::Hopping { length: length_of(length)?, step: length_of(step)? })
+            }
             ("session", [keys @ .., time, gap]) => (time, Shape::Sessions { gap: length_of(gap)?, keys: sorted(keys) }),
             ("tumble", _) => refuse!("write TUMBLE(TABLE t, DESCRIPTOR(time), length)"),
             ("hop", _) => refuse!("write HOP(TABLE t, DESCRIPTOR(time), step, length)"),
@@ -99,7 +105,13 @@ fn sorted<'a>(values: impl IntoIterator<Item = &'a Typed>) -> Vec<Meaning> {
 }
 
 impl Compiler {
-    pub(super) fn group(&mut self, site: &Site, mut input: Relation, windowing: Windowing, plan: &logical_plan::Aggregate) -> Result<Relation> {
+    pub(super) fn group(
+        &mut self,
+        site: &Site,
+        mut input: Relation,
+        windowing: Windowing,
+        plan: &logical_plan::Aggregate,
+    ) -> Result<Relation> {
         let typed = |expr: &Expr| Scope::typed(plan.input.schema(), &input.columns, expr);
         let groups = plan.group_expr.iter().map(typed).collect::<Result<Vec<_>>>()?;
         let bound_of = |value: &Typed| WINDOW_COLUMNS.iter().position(|name| pending(name).meaning == value.meaning);
@@ -111,14 +123,20 @@ impl Compiler {
             refuse!("GROUP BY must have window_start and window_end as they are, and no aggregate may read those");
         }
         let (definition, words) = match &windowing.shape {
-            Shape::Hopping { length, step } => {
-                (format!("hop {} {}", length.as_micros(), step.as_micros()), format!("each key's open windows, for {}", spoken(*length)))
+            Shape::Hopping { length, step } => (
+                format!("hop {} {}", length.as_micros(), step.as_micros()),
+                format!("each key's open windows, for {}", spoken(*length)),
+            ),
+            Shape::Sessions { keys: own, .. } if *own != sorted(&keys) => {
+                refuse!("GROUP BY must have the same keys as the SESSION's PARTITION BY")
             }
-            Shape::Sessions { keys: own, .. } if *own != sorted(&keys) => refuse!("GROUP BY must have the same keys as the SESSION's PARTITION BY"),
-            Shape::Sessions { .. } if windowing.rows != input.rows => refuse!("WHERE is not supported after SESSION; filter its rows in a view"),
-            Shape::Sessions { gap, .. } => {
-                (format!("session {}", gap.as_micros()), format!("each key's open session, until {} after its last row", spoken(*gap)))
+            Shape::Sessions { .. } if windowing.rows != input.rows => {
+                refuse!("WHERE is not supported after SESSION; filter its rows in a view")
             }
+            Shape::Sessions { gap, .. } => (
+                format!("session {}", gap.as_micros()),
+                format!("each key's open session, until {} after its last row", spoken(*gap)),
+            ),
         };
         let rows = Meaning::of(definition, keys.iter().map(|it| it.meaning).chain([input.rows]));
         let stage = self.claim(format!("{}.windows", site.scope), rows);
@@ -132,29 +150,40 @@ impl Compiler {
         };
         let bounds = WINDOW_COLUMNS.map(|name| result(name, Type::Timestamp, Meaning::of(name, [])));
         let mut remaining_keys = key_slots.iter();
-        let slot_of = |group| bound_of(group).map_or_else(|| remaining_keys.next().expect("each key has one"), |it| &bounds[it]);
+        let slot_of =
+            |group| bound_of(group).map_or_else(|| remaining_keys.next().expect("each key has one"), |it| &bounds[it]);
         let mut columns = Vec::from_iter(groups.iter().map(slot_of).map(Typed::of_slot));
         let mut aggregates = Vec::<Aggregate>::new();
         for (call, field) in calls.iter().zip(&plan.schema.fields()[groups.len()..]) {
             let alias = site.aliases.get(field.name());
             kept.terms.extend(alias.map(|alias| (Term::Aggregate(alias.clone()), call.meaning.to_string())));
-            let aggregate = call.aggregate(&mut arguments, result(alias.map_or(call.function.name(), |it| it), call.result, call.meaning));
+            let aggregate = call.aggregate(
+                &mut arguments,
+                result(alias.map_or(call.function.name(), |it| it), call.result, call.meaning),
+            );
             columns.push(Typed::of_slot(&aggregate.result));
             if aggregates.iter().all(|it| it.result.id != aggregate.result.id) {
                 aggregates.push(aggregate);
             }
         }
 
-        let mut slots = Vec::from_iter(key_slots.iter().chain(&bounds).chain(aggregates.iter().map(|it| &it.result)).cloned());
+        let mut slots =
+            Vec::from_iter(key_slots.iter().chain(&bounds).chain(aggregates.iter().map(|it| &it.result)).cloned());
         slots.sort_by(|one, other| one.id.cmp(&other.id));
         slots.dedup_by(|one, other| one.id == other.id);
-        let grouping = Grouping { keys: key_slots.iter().map(|it| it.tag).collect(), aggregates, bounds: bounds.each_ref().map(|it| it.tag) };
+        let grouping = Grouping {
+            keys: key_slots.iter().map(|it| it.tag).collect(),
+            aggregates,
+            bounds: bounds.each_ref().map(|it| it.tag),
+        };
         let grouping = Arc::new(grouping);
         let node = Node::new(vec![input.node], vec![kept], move |builder, mut inputs| {
             let (keyed, folder, finisher) = (inputs.remove(0).key_by(&key_slots), grouping.clone(), grouping.clone());
             let fold = move |group: &mut Group, row: &Row| folder.fold(group, row);
             let (windows, late) = match windowing.shape {
-                Shape::Hopping { length, step } => keyed.window_with_merge(&stage, Windows::sliding(length, step), fold, Group::merge),
+                Shape::Hopping { length, step } => {
+                    keyed.window_with_merge(&stage, Windows::sliding(length, step), fold, Group::merge)
+                }
                 Shape::Sessions { gap, .. } => keyed.session_window(&stage, gap, fold, Group::merge),
             };
             builder.late(&stage, late);
@@ -170,7 +199,7 @@ fn read(expr: &Expr, typed: impl Fn(&Expr) -> Result<Typed>) -> Result<Call> {
     if func.name() == "lag" {
         refuse!("lag needs OVER");
     }
-    let arguments = params.args.iter().map(&typed).collect::<Result<_>>()?;
+    let arguments = split_place(&params.args).0.iter().map(&typed).collect::<Result<_>>()?;
     Call::new(func.name(), params.distinct, arguments, params.filter.as_deref().map(typed).transpose()?)
 }
 

@@ -26,7 +26,8 @@ pub fn array_of(rows: &[&Row], slot: &Slot) -> Result<ArrayRef, ArrowError> {
         }
         Type::Text => {
             let mut texts = BinaryBuilder::with_capacity(rows.len(), 16 * rows.len());
-            values.for_each(|value| texts.append_option(if let Some(Value::Text(it)) = value { Some(it) } else { None }));
+            values
+                .for_each(|value| texts.append_option(if let Some(Value::Text(it)) = value { Some(it) } else { None }));
             Arc::new(StringArray::try_from_binary(texts.finish())?)
         }
     })

@@ -27,10 +27,14 @@ pub fn parse(text: &str, kind: Type, unit_us: Option<i64>) -> Option<Value<'stat
             let number: i64 = text.strip_suffix(".0").unwrap_or(text).parse().ok()?;
             Value::Word(Some(number).filter(|number| matches!(number >> (bits - 1), 0 | -1))?)
         }
-        Type::Decimal { digits, scale } => Value::Wide(parse_decimal::<Decimal128Type>(text, digits, scale as i8).ok()?),
+        Type::Decimal { digits, scale } => {
+            Value::Wide(parse_decimal::<Decimal128Type>(text, digits, scale as i8).ok()?)
+        }
         Type::Double => Value::double(text.parse().ok().filter(|number: &f64| number.is_finite())?),
         Type::Timestamp => Value::Word(match unit_us.and_then(|unit_us| Some((text.parse::<i64>().ok()?, unit_us))) {
-            Some((count, unit_us)) => count.checked_mul(unit_us).filter(|us| Timestamp::from_microsecond(*us).is_ok())?,
+            Some((count, unit_us)) => {
+                count.checked_mul(unit_us).filter(|us| Timestamp::from_microsecond(*us).is_ok())?
+            }
             None => {
                 let pieces = pieces_of(text)?;
                 let time = pieces.date().to_datetime(pieces.time().unwrap_or_default());

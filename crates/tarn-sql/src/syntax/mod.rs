@@ -7,6 +7,8 @@ pub use vetting::{UNNAMED, WINDOWINGS};
 
 use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
+use datafusion_common::ScalarValue;
+use datafusion_expr::Expr;
 use datafusion_sql::sqlparser::ast::{Ident, Query};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::keywords::Keyword;
@@ -40,10 +42,12 @@ impl Script {
         for tokens in tokens.split(|it| it.token == Token::SemiColon).filter(|it| !it.is_empty()) {
             let (start, end) = (tokens[0].span.start, tokens[tokens.len() - 1].span.end);
             let mut parser = Parser::new(&GenericDialect).with_tokens_with_locations(prepared(tokens));
-            let statement = parse_statement(&mut parser).map_err(|refusal| refusal.at(parser.peek_token().span.start).at(end))?;
+            let statement =
+                parse_statement(&mut parser).map_err(|refusal| refusal.at(parser.peek_token().span.start).at(end))?;
             let rest = parser.peek_token();
             if rest.token != Token::EOF {
-                return Err(Refusal::new(format!("{rest} is not supported here; is a comma or a semicolon missing?")).at(rest.span.start));
+                return Err(Refusal::new(format!("{rest} is not supported here; is a comma or a semicolon missing?"))
+                    .at(rest.span.start));
             }
             statements.push((start, statement));
         }
@@ -68,7 +72,8 @@ fn parse_statement(parser: &mut Parser<'_>) -> Result<Statement> {
         let table = parser.parse_identifier()?;
         let is_query = matches!(&parser.peek_nth_token(1).token, Token::Word(it) if [Keyword::SELECT, Keyword::WITH].contains(&it.keyword));
         let has_columns = !is_query && parser.peek_nth_token(1).token != Token::LParen;
-        let columns = if has_columns { parser.parse_parenthesized_column_list(IsOptional::Optional, false)? } else { Vec::new() };
+        let columns =
+            if has_columns { parser.parse_parenthesized_column_list(IsOptional::Optional, false)? } else { Vec::new() };
         Statement::Insert { table, columns, query: query(parser)? }
     } else if parser.parse_keyword(Keyword::SET) {
         let setting = parser.parse_identifier()?;
@@ -85,6 +90,15 @@ fn parse_statement(parser: &mut Parser<'_>) -> Result<Statement> {
         let known = "CREATE TABLE, CREATE VIEW, INSERT INTO, SET or DISCARD STATE";
         return Err(Refusal::new(format!("{words} is not supported as a statement; use {known}")).at(start));
     })
+}
+
+/// An aggregate's own arguments, and its place in the file. Without that, the planner would give `sum((a + b) * c)` and
+/// `sum(a + b * c)` one name, and refuse to have both.
+pub fn split_place(arguments: &[Expr]) -> (&[Expr], Location) {
+    let (own, place) = arguments.split_last_chunk::<2>().expect("each aggregate has been given its place");
+    let [line, column] =
+        place.each_ref().map(|it| if let Expr::Literal(ScalarValue::Int64(Some(it)), _) = it { *it as u64 } else { 0 });
+    (own, Location::new(line, column))
 }
 
 fn is_word(token: &Token, word: &str) -> bool {
@@ -108,14 +122,19 @@ fn prepared(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
     while let [first, later @ ..] = rest {
         let is_windowing_at = |back: usize| {
             let call = prepared.len().checked_sub(back).map(|at| &prepared[at..]);
-            call.is_some_and(|it| WINDOWINGS.iter().any(|name| is_word(&it[0].token, name)) && it[1].token == Token::LParen)
+            call.is_some_and(|it| {
+                WINDOWINGS.iter().any(|name| is_word(&it[0].token, name)) && it[1].token == Token::LParen
+            })
         };
         rest = later;
         if is_word(&first.token, "TABLE") && is_windowing_at(2) {
             continue;
         }
         let mut token = first.clone();
-        if is_word(&first.token, "PARTITION") && is_windowing_at(3) && rest.first().is_some_and(|it| is_word(&it.token, "BY")) {
+        if is_word(&first.token, "PARTITION")
+            && is_windowing_at(3)
+            && rest.first().is_some_and(|it| is_word(&it.token, "BY"))
+        {
             (token.token, rest) = (Token::Comma, &rest[1..]);
         }
         if let Token::Word(word) = &mut token.token

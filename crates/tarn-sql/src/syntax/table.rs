@@ -87,8 +87,12 @@ impl Table {
 
     fn add_column(&mut self, parser: &mut Parser<'_>) -> Result<()> {
         match parser.peek_tokens() {
-            [_, second] if is_word(&second, "KEY") => refuse!("PRIMARY KEY is not supported, since rows are only appended"),
-            [_, second] if is_word(&second, "AS") => refuse!("a computed column is not supported; compute it in a view"),
+            [_, second] if is_word(&second, "KEY") => {
+                refuse!("PRIMARY KEY is not supported, since rows are only appended")
+            }
+            [_, second] if is_word(&second, "AS") => {
+                refuse!("a computed column is not supported; compute it in a view")
+            }
             _ => {}
         }
         let written = parser.parse_column_def()?;
@@ -111,10 +115,12 @@ impl Table {
     }
 
     fn add_watermark(&mut self, column: &Ident, expr: &Expr) -> Result<()> {
-        let Some(index) = self.position(&column.value).filter(|it| self.columns[*it].slot.kind == Type::Timestamp) else {
+        let Some(index) = self.position(&column.value).filter(|it| self.columns[*it].slot.kind == Type::Timestamp)
+        else {
             refuse!("table {} has no TIMESTAMP column {column} to have a watermark", self.name)
         };
-        let is_column = |expr: &Expr| matches!(expr, Expr::Identifier(it) if it.value.eq_ignore_ascii_case(&column.value));
+        let is_column =
+            |expr: &Expr| matches!(expr, Expr::Identifier(it) if it.value.eq_ignore_ascii_case(&column.value));
         let lag = match expr {
             _ if is_column(expr) => Duration::ZERO,
             Expr::BinaryOp { left, op: BinaryOperator::Minus, right }

@@ -1,17 +1,20 @@
 //! Lets through only the syntax that the oracle covers, while each word still has its place in the file.
 //!
 //! It also spells as plain calls what has a syntax of its own, such as `EXTRACT`, so that one table has all functions.
+//! And it gives each aggregate its [place](super::split_place) as two more arguments.
 
 use crate::expression::functions;
 use crate::plan::aggregates;
 use crate::refusal::{Refusal, Result, refuse};
 use crate::types::Type;
 use datafusion_sql::sqlparser::ast::{
-    BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Distinct, DuplicateTreatment, ExactNumberInfo, Expr, Function,
-    FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, GroupByExpr, Ident, JoinConstraint, JoinOperator,
-    NamedWindowExpr, ObjectName, Query, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, Spanned, TableFactor,
-    TableFunctionArgs, UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
+    BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Distinct, DuplicateTreatment, ExactNumberInfo,
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, GroupByExpr, Ident,
+    JoinConstraint, JoinOperator, NamedWindowExpr, ObjectName, Query, Select, SelectItem, SetExpr, SetOperator,
+    SetQuantifier, Spanned, TableFactor, TableFunctionArgs, UnaryOperator, Value, VisitMut, VisitorMut,
+    WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
 };
+use datafusion_sql::sqlparser::tokenizer::Location;
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
@@ -62,7 +65,8 @@ impl VisitorMut for Vetting {
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Refusal> {
         self.depth += 1;
         if self.depth > DEPTH_MAX {
-            let reason = format!("an expression is over {DEPTH_MAX} operators deep; use IN, or name a part of it in a view");
+            let reason =
+                format!("an expression is over {DEPTH_MAX} operators deep; use IN, or name a part of it in a view");
             return ControlFlow::Break(Refusal::new(reason));
         }
         flow(vet_expr(expr).map_err(|refusal| refusal.at(expr.span().start)))
@@ -124,7 +128,9 @@ fn vet_body(body: &SetExpr) -> Result<()> {
         SetExpr::SetOperation { op: SetOperator::Union, set_quantifier, right, .. } => {
             Err(unsupported(format!("UNION {set_quantifier}").trim(), "use UNION ALL", &**right))
         }
-        SetExpr::SetOperation { op: SetOperator::Intersect, right, .. } => Err(unsupported("INTERSECT", IS_UNBOUNDED, &**right)),
+        SetExpr::SetOperation { op: SetOperator::Intersect, right, .. } => {
+            Err(unsupported("INTERSECT", IS_UNBOUNDED, &**right))
+        }
         SetExpr::SetOperation { op, right, .. } => Err(unsupported(&op.to_string(), RETRACTS, &**right)),
         _ => Err(unsupported(body.to_string().split(' ').next().unwrap_or_default(), "", body)),
     }
@@ -172,7 +178,9 @@ fn vet_select(select: &Select) -> Result<()> {
     }
     select.named_window.iter().try_for_each(|named| match &named.1 {
         NamedWindowExpr::WindowSpec(window) => vet_window(window).map_err(|refusal| refusal.at(named.0.span.start)),
-        NamedWindowExpr::NamedWindow(other) => Err(unsupported("a window that names another", "", &Expr::Identifier(other.clone()))),
+        NamedWindowExpr::NamedWindow(other) => {
+            Err(unsupported("a window that names another", "", &Expr::Identifier(other.clone())))
+        }
     })
 }
 
@@ -184,7 +192,9 @@ fn vet_window(window: &WindowSpec) -> Result<()> {
     match (&frame.units, &frame.start_bound, &frame.end_bound) {
         (WindowFrameUnits::Groups, ..) => refuse!("GROUPS is not supported; use RANGE or ROWS"),
         (_, WindowFrameBound::Preceding(None), _) => refuse!("UNBOUNDED PRECEDING is not supported: {IS_UNBOUNDED}"),
-        (_, WindowFrameBound::Following(_), _) | (.., Some(WindowFrameBound::Following(_))) => refuse!("FOLLOWING is not supported"),
+        (_, WindowFrameBound::Following(_), _) | (.., Some(WindowFrameBound::Following(_))) => {
+            refuse!("FOLLOWING is not supported")
+        }
         (.., Some(WindowFrameBound::Preceding(_))) => refuse!("a frame that ends before CURRENT ROW is not supported"),
         _ => Ok(()),
     }
@@ -211,9 +221,17 @@ fn vet_table(factor: &mut TableFactor) -> Result<()> {
         TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
             refuse!("TABLESAMPLE is not supported; use WHERE random() < 0.1")
         }
-        TableFactor::Table { name, args, with_hints, version: None, with_ordinality: false, partitions, json_path: None, index_hints, .. }
-            if with_hints.is_empty() && partitions.is_empty() && index_hints.is_empty() =>
-        {
+        TableFactor::Table {
+            name,
+            args,
+            with_hints,
+            version: None,
+            with_ordinality: false,
+            partitions,
+            json_path: None,
+            index_hints,
+            ..
+        } if with_hints.is_empty() && partitions.is_empty() && index_hints.is_empty() => {
             let Some(TableFunctionArgs { args, .. }) = args else { return Ok(()) };
             if !WINDOWINGS.contains(&&*name.to_string().to_lowercase()) {
                 refuse!("the table function {name} is not supported; there are TUMBLE, HOP and SESSION");
@@ -235,11 +253,11 @@ fn vet_table(factor: &mut TableFactor) -> Result<()> {
 fn unwrapped(argument: FunctionArg) -> Vec<FunctionArg> {
     match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Tuple(columns))) => columns.into_iter().map(unnamed).collect(),
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Function(Function { name, args: FunctionArguments::List(list), .. })))
-            if name.to_string().eq_ignore_ascii_case("descriptor") =>
-        {
-            list.args
-        }
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Function(Function {
+            name,
+            args: FunctionArguments::List(list),
+            ..
+        }))) if name.to_string().eq_ignore_ascii_case("descriptor") => list.args,
         other => vec![other],
     }
 }
@@ -261,7 +279,13 @@ fn vet_expr(expr: &mut Expr) -> Result<()> {
         Expr::Like { any: false, .. } | Expr::ILike { any: false, .. } => refuse!("ESCAPE is not supported"),
         Expr::UnaryOp { op: UnaryOperator::Not | UnaryOperator::Minus, .. } => {}
         Expr::BinaryOp { op, .. } => match op {
-            Op::Plus | Op::Minus | Op::Multiply | Op::Divide | Op::DuckIntegerDivide | Op::Modulo | Op::StringConcat => {}
+            Op::Plus
+            | Op::Minus
+            | Op::Multiply
+            | Op::Divide
+            | Op::DuckIntegerDivide
+            | Op::Modulo
+            | Op::StringConcat => {}
             Op::Eq | Op::NotEq | Op::Lt | Op::LtEq | Op::Gt | Op::GtEq | Op::And | Op::Or => {}
             _ => refuse!("the operator {op} is not supported"),
         },
@@ -270,7 +294,12 @@ fn vet_expr(expr: &mut Expr) -> Result<()> {
             _ => refuse!("the literal {literal} is not supported"),
         },
         Expr::TypedString(typed) => drop(Type::parse(&typed.data_type)?),
-        Expr::Cast { kind: CastKind::Cast | CastKind::TryCast | CastKind::DoubleColon, data_type, format: None, .. } => {
+        Expr::Cast {
+            kind: CastKind::Cast | CastKind::TryCast | CastKind::DoubleColon,
+            data_type,
+            format: None,
+            ..
+        } => {
             Type::parse(data_type)?;
         }
         Expr::Interval(interval) if interval.last_field.is_none() && matches!(*interval.value, Expr::Value(_)) => {}
@@ -293,13 +322,18 @@ fn vet_call(call: &Function) -> Result<()> {
     let name = call.name.to_string().to_lowercase();
     let is_aggregate = aggregates::Function::named(&name).is_some();
     if WINDOWINGS.contains(&&*name) {
-        refuse!("{}() belongs in FROM, as in FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(at), INTERVAL '1' MINUTE))", call.name);
+        refuse!(
+            "{}() belongs in FROM, as in FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(at), INTERVAL '1' MINUTE))",
+            call.name
+        );
     }
     if !is_aggregate && functions::named(&name).is_none() {
         refuse!("the function {name} is not supported");
     }
     let (is_distinct, has_clauses, arguments) = match &call.args {
-        FunctionArguments::List(it) => (it.duplicate_treatment == Some(DuplicateTreatment::Distinct), !it.clauses.is_empty(), &it.args[..]),
+        FunctionArguments::List(it) => {
+            (it.duplicate_treatment == Some(DuplicateTreatment::Distinct), !it.clauses.is_empty(), &it.args[..])
+        }
         FunctionArguments::Subquery(_) => refuse!("a subquery outside FROM is not supported"),
         FunctionArguments::None => (false, false, &[][..]),
     };
@@ -348,19 +382,23 @@ fn respell(place: &mut Expr) {
     use BinaryOperator::{Divide, DuckIntegerDivide, StringConcat};
     let text = |text: String| Expr::value(Value::SingleQuotedString(text));
     *place = match std::mem::replace(place, Expr::value(Value::Null)) {
-        Expr::BinaryOp { left, op: op @ (Divide | DuckIntegerDivide | StringConcat), right } => call(&op.to_string(), [*left, *right]),
+        Expr::BinaryOp { left, op: op @ (Divide | DuckIntegerDivide | StringConcat), right } => {
+            call(&op.to_string(), [*left, *right])
+        }
         Expr::Position { expr, r#in } => call("strpos", [*r#in, *expr]),
         Expr::Extract { field, expr, .. } => call("date_part", [text(field.to_string().replace('\'', "")), *expr]),
         Expr::Substring { expr, substring_from, substring_for, .. } => {
             call("substring", [Some(expr), substring_from, substring_for].into_iter().flatten().map(|it| *it))
         }
         // The planner would make it a decimal.
-        Expr::Value(literal) if matches!(&literal.value, Value::Number(digits, _) if digits.contains(['e', 'E'])) => Expr::Cast {
-            kind: CastKind::Cast,
-            expr: text(literal.to_string()).into(),
-            data_type: DataType::Double(ExactNumberInfo::None),
-            format: None,
-        },
+        Expr::Value(literal) if matches!(&literal.value, Value::Number(digits, _) if digits.contains(['e', 'E'])) => {
+            Expr::Cast {
+                kind: CastKind::Cast,
+                expr: text(literal.to_string()).into(),
+                data_type: DataType::Double(ExactNumberInfo::None),
+                format: None,
+            }
+        }
         Expr::Interval(mut interval) => {
             if let Expr::Value(amount) = &*interval.value
                 && let Value::Number(digits, _) = &amount.value
@@ -374,6 +412,12 @@ fn respell(place: &mut Expr) {
                 && let [star @ FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] = &mut list.args[..]
             {
                 *star = unnamed(Expr::value(Value::Number("1".into(), false)));
+            }
+            if let FunctionArguments::List(list) = &mut function.args
+                && aggregates::Function::named(&function.name.to_string().to_lowercase()).is_some()
+            {
+                let Location { line, column } = function.name.span().start;
+                list.args.extend([line, column].map(|it| unnamed(Expr::value(Value::Number(it.to_string(), false)))));
             }
             Expr::Function(function)
         }
