@@ -64,7 +64,7 @@ TEMPLATES = {
         "[abs|floor|ceil|ceiling|round]({decimal})",
         "round({decimal}, [0|1|2|5])",
         "CAST({exact} AS DECIMAL([18, 0|18, 1|20, 3|30, 6]))",
-        "CAST({double} AS DECIMAL(24, [0|2|3]))",
+        "CAST({double} AS DECIMAL(30, [0|2|3|8]))",
         "TRY_CAST({exact} AS DECIMAL(4, 1))",
         "CAST(CAST({exact} AS TEXT) AS DECIMAL(24, 1))",
         "coalesce({decimal}, {int}::BIGINT)",

@@ -38,7 +38,7 @@ class Queries:
         return f"{start}{self.count}"
 
     def query(self, depth: int, is_timed: bool = False) -> Query:
-        makers = [self.select, self.select, self.over, self.over, self.windows, self.windows, self.union, self.join]
+        makers = [self.select, self.select, self.over, self.over, self.windows, self.windows, self.periods, self.union, self.join]
         return self.random.choice(makers)(depth - 1, is_timed)
 
     def source(self, depth: int, is_timed: bool, needs_name: bool = False) -> Query:
@@ -87,20 +87,50 @@ class Queries:
             keys[""] = (f"CAST({self.random.choice(times)} AS DATE)", Column(self.name("g"), "date"))
         return list(keys.values())
 
+    def period(self, source: Query) -> tuple[str, Column]:
+        unit = self.random.choice(["second", "minute", "minute", "hour", "day", None])
+        text = f"date_trunc('{unit}', {source.time})" if unit else f"CAST({source.time} AS DATE)"
+        return text, Column(self.name("p"), "time" if unit else "date")
+
+    def periods(self, depth: int, is_timed: bool) -> Query:
+        if is_timed:
+            return self.windows(depth, is_timed)
+        source = self.source(depth, is_timed=True)
+        period, column = self.period(source)
+        keys = [*(it for it in self.keys(source.columns) if it[0] != period), (period, column)]
+        aggregates = [Expressions(self.random, source.columns).aggregate(self.name("a")) for _ in range(2)]
+        groups = [self.random.choice([text, column.name, str(index + 1)]) for index, (text, column) in enumerate(keys)]
+        query = source.around(f"SELECT {listed(keys + aggregates)} FROM ", f"{self.where(source.columns)} GROUP BY {', '.join(groups)}")
+        return replace(query, columns=[it for _, it in keys + aggregates], unique=[it.name for _, it in keys], time=None)
+
     def over(self, depth: int, _: bool) -> Query:
-        random, source = self.random, self.source(depth, is_timed=True)
+        random, has_windows = self.random, self.random.random() < 0.15
+        source = self.source(depth, is_timed=True, needs_name=has_windows)
         expressions, items, named = Expressions(random, source.columns), self.passed_on(source), []
-        partitions = [", ".join(text for text, _ in self.keys(source.columns)) for _ in range(2)]
+        period = self.period(source)[0]
+        if has_windows:
+            period, start = "window_start, window_end", f"time_bucket(INTERVAL 20 SECOND, {source.time})"
+            tarn = f"TABLE(TUMBLE(TABLE {source.tarn}, DESCRIPTOR({source.time}), INTERVAL '20' SECOND))"
+            duck = f"(SELECT *, {start} AS window_start, window_start + INTERVAL 20 SECOND AS window_end FROM {source.duck})"
+            source = replace(source, tarn=tarn, duck=duck)
+            items.append(("window_end", Column(self.name("e"), "time")))
+        partitions = [", ".join([text for text, _ in self.keys(source.columns)] + it) for it in [[], [], [period]]]
         for _index in range(random.randint(1, 4)):
             call, column = expressions.aggregate(self.name("a"))
             keys, form = random.choice(partitions), random.choice(["range", "range", "rows", "lag"])
+            has_period = keys == partitions[2]
+            form = "number" if has_period and random.random() < 0.3 else form
             window = f"{'PARTITION BY ' if keys else ''}{keys} ORDER BY {source.time}"
             if form != "range":
-                self.keeps_state_for_good = True
+                self.keeps_state_for_good |= not has_period
                 window += "".join(f", {it}{random.choice(['', '', ' DESC', ' NULLS FIRST'])}" for it in source.unique)
             if form == "lag":
                 column = Column(column.name, random.choice(KINDS))
                 call = f"lag({expressions.of(column.kind, 1)}{random.choice(['', ', 1', ', 3'])})"
+            elif form == "number":
+                call, column = "row_number()", Column(column.name, "int")
+            elif has_period and random.random() < 0.6:
+                window += random.choice([f" {form.upper()} UNBOUNDED PRECEDING", *([""] if form == "range" else [])])
             else:
                 lengths = ["INTERVAL '1' SECOND", "INTERVAL '10' SECOND", "INTERVAL '1' MINUTE", "INTERVAL '2.5 seconds'"]
                 start = random.choice([f"{it} PRECEDING" for it in (lengths if form == "range" else "0125")] + ["CURRENT ROW"])

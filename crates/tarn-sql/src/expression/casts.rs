@@ -49,11 +49,9 @@ impl Typed {
                 (convert(convert(doubles::rounded_to_even(expr), BIGINT), to), true)
             }
             (Type::Integer { .. }, Type::Integer { .. }) | (Type::Timestamp, Type::Date) => (convert(expr, to), true),
-            // Arrow would multiply by a power of ten, and so make up digits. Text has the shortest that the double stands for.
-            (Type::Double, Type::Decimal { scale, .. }) => {
-                (convert(convert(doubles::rounded(expr, scale), Type::Text), to), true)
+            (Type::Integer { .. } | Type::Decimal { .. } | Type::Double, Type::Decimal { .. }) => {
+                (convert(expr, to), true)
             }
-            (Type::Integer { .. } | Type::Decimal { .. }, Type::Decimal { .. }) => (convert(expr, to), true),
             (Type::Text, Type::Decimal { .. } | Type::Boolean | Type::Timestamp | Type::Date) => {
                 (convert(expr, to), true)
             }

@@ -9,6 +9,7 @@ use datafusion_expr::expr::Case;
 use datafusion_expr::{Expr, Operator, ScalarUDF, binary_expr, cast, lit};
 use datafusion_functions::{core, datetime, math, regex, string, unicode};
 use std::sync::Arc;
+use std::time::Duration;
 
 use Rule::{Fixed, Own};
 use Type::{Boolean, Double, Text, Timestamp};
@@ -349,6 +350,23 @@ fn date_trunc(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
         unit_of(name, &unit, &["year", "quarter", "month", "week", "day", "hour", "minute", "second", "millisecond"])?;
     let arguments = [text(unit), time.expect(Timestamp, name)?];
     made(name, &arguments, Timestamp, datetime::date_trunc().call(exprs(&arguments)))
+}
+
+/// What each expression means that cuts `time` down to a period of a fixed length, with that length.
+pub fn periods_of(time: Meaning) -> impl Iterator<Item = (Meaning, Duration)> {
+    let truncated = UNITS.map(|(unit, us)| (Meaning::of("date_trunc", [text(unit).meaning, time]), us));
+    let date = (Meaning::of(format_args!("cast {}", Type::Date), [time]), super::DAY_US);
+    truncated.into_iter().chain([date]).map(|(meaning, us)| (meaning, Duration::from_micros(us as u64)))
+}
+
+/// The first microsecond of the tumbling window that an event time is in, the first after it, and its last.
+pub fn tumbling_bounds(time: &Typed, length: Duration) -> Result<[Typed; 3]> {
+    let (us, length_us) = (integer(time.expr.clone()), length.as_micros() as i64);
+    let bound = |offset_us: i64| {
+        let expr = cast(us.clone() / lit(length_us) * lit(length_us) + lit(offset_us), Timestamp.arrow());
+        Typed::made(&format!("tumble {length_us} {offset_us}"), std::slice::from_ref(time), Timestamp, expr, false)
+    };
+    Ok([bound(0)?, bound(length_us)?, bound(length_us - 1)?])
 }
 
 /// How many boundaries of the unit lie between two times.

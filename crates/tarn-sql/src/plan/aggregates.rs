@@ -32,8 +32,10 @@ pub enum Function {
 }
 
 /// State goes by the first name that a function has here.
-pub const NAMES: [(&str, Function); 13] = [
+pub const NAMES: [(&str, Function); 14] = [
     ("count", Function::Count),
+    // Its frame has all the rows up to the current one.
+    ("row_number", Function::Count),
     ("count distinct", Function::CountDistinct),
     ("sum", Function::Sum),
     ("avg", Function::Mean),

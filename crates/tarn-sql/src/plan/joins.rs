@@ -130,7 +130,7 @@ impl Relation {
         let columns = Vec::from_iter(self.columns.iter().map(|it| Typed::of_slot(&slots[place_of(it)])));
         let times =
             self.columns.iter().zip(&columns).filter(|(own, _)| self.is_time(own)).map(|(_, it)| it.meaning).collect();
-        Ok(Relation { slots, columns, times, ..self.clone() })
+        Ok(Relation { slots, columns, times, periods: Vec::new(), ..self.clone() })
     }
 }
 

@@ -28,6 +28,9 @@ use windows::Windowing;
 /// A larger column is computed once, and not wherever it is named. Otherwise a chain of views could double it at each.
 const INLINED_SIZE_MAX: usize = 200;
 
+const UNGROUPED: &str =
+    "HOP and SESSION are supported only with GROUP BY window_start, window_end, in the same statement";
+
 /// Where in the file a part of a plan is.
 #[derive(Clone, Default)]
 struct Site {
@@ -49,8 +52,8 @@ fn spoken(duration: Duration) -> String {
 impl Compiler {
     fn relation(&mut self, site: &Site, plan: &LogicalPlan) -> Result<Relation> {
         match self.lower(site, plan)? {
-            (relation, None) => Ok(relation),
-            _ => refuse!("TUMBLE, HOP and SESSION are supported only with GROUP BY window_start, window_end"),
+            (_, Some(windowing)) if windowing.needs_grouping() => refuse!("{UNGROUPED}"),
+            (relation, _) => Ok(relation),
         }
     }
 
@@ -98,13 +101,8 @@ impl Compiler {
                 self.over(site, relation, input.schema(), &calls)?
             }
             LogicalPlan::Aggregate(aggregate) => {
-                let grouped = match self.lower(site, &aggregate.input)? {
-                    (relation, Some(windowing)) => self.group(site, relation, windowing, aggregate),
-                    _ => Err(crate::Refusal::new(
-                        "an aggregate or GROUP BY without a window is not supported: it would have to take back rows that have \
-                         been written. Use OVER, or group by window_start and window_end of TUMBLE, HOP or SESSION",
-                    )),
-                };
+                let (relation, windowing) = self.lower(site, &aggregate.input)?;
+                let grouped = self.group(site, relation, windowing, aggregate);
                 grouped.map_err(|refusal| {
                     aggregate.group_expr.iter().chain(&aggregate.aggr_expr).fold(refusal, |it, expr| it.near(expr))
                 })?
@@ -130,11 +128,11 @@ impl Compiler {
                 && let Expr::ScalarFunction(call) = &*alias.expr
                 && WINDOWINGS.contains(&call.name())
             {
-                if windowing.is_some() {
-                    refuse!("rows that are in windows must be grouped before they are put in others");
+                if windowing.is_some_and(|it| it.needs_grouping()) {
+                    refuse!("{UNGROUPED}");
                 }
                 let (read, added) =
-                    Windowing::read(&relation, input.schema(), call).map_err(|refusal| refusal.near(expr))?;
+                    Windowing::read(&mut relation, input.schema(), call).map_err(|refusal| refusal.near(expr))?;
                 windowing = Some(read);
                 columns.extend(added);
                 break;
@@ -188,7 +186,7 @@ impl Compiler {
 
 fn refuse_pending(value: &Typed) -> Result<()> {
     if Windowing::is_pending(value) {
-        refuse!("window_start, window_end and window_time have values only after GROUP BY; use HAVING");
+        refuse!("the bounds of a HOP or a SESSION have values only after GROUP BY; use HAVING");
     }
     Ok(())
 }

@@ -14,14 +14,16 @@ use crate::rows::{Row, Slot};
 use crate::syntax::{UNNAMED, split_place};
 use datafusion_common::{DFSchema, ScalarValue};
 use datafusion_expr::expr::WindowFunction;
-use datafusion_expr::{Expr, WindowFrameBound, WindowFrameUnits};
+use datafusion_expr::{Expr, WindowFrameBound, WindowFrameUnits, lit};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tarn::collections::ListState;
-use tarn::{Accumulator, Rolling, Stream};
+use tarn::interpreter::fail_record;
+use tarn::{Accumulator, Rolling, Stream, TimerContext};
 
+const PERIODS: &str = "Add a period to PARTITION BY, such as date_trunc('day', time) or the window_start of a TUMBLE";
 const SHARES: ListState<Share> = ListState::new("frame");
 const EARLIER: ListState<Option<Scalar>> = ListState::new("earlier");
 
@@ -30,7 +32,18 @@ enum Frame {
     Range(Duration),
     /// How many come before the current one.
     Rows(usize),
+    /// Up to the current one.
+    AllRows,
     Lag(usize),
+}
+
+#[derive(Clone)]
+struct Stage {
+    name: String,
+    aggregate: Aggregate,
+    frame: Frame,
+    /// If each key has rows only for this long.
+    period: Option<Duration>,
 }
 
 /// One call with `OVER`.
@@ -93,6 +106,7 @@ impl Compiler {
         mut columns: Vec<Column>,
     ) -> Result<Vec<(usize, Typed)>> {
         let wanted = Vec::from_iter(order.keys.iter().chain(order.ties.iter().map(|it| &it.0)).cloned());
+        let period = input.period(&order.keys);
         let mut keys = input.settle(&site.scope, &wanted, Keeping::All)?;
         let ties =
             keys.split_off(order.keys.len()).into_iter().zip(&order.ties).map(|(slot, it)| (slot.tag, it.1, it.2));
@@ -124,14 +138,11 @@ impl Compiler {
             let slot = Slot::new(&format!("{stage} {meaning}"), &name, call.result, meaning);
             results.push((index, Typed::of_slot(&slot)));
             input.set_slots([&input.slots[..], std::slice::from_ref(&slot)].concat())?;
-            kept.push(Kept::new(&stage, frame.words(call.function), meaning));
-            stages.push((stage, call.aggregate(&mut arguments, slot), frame));
+            kept.push(Kept::new(&stage, frame.words(call.function, period), meaning));
+            stages.push(Stage { name: stage, aggregate: call.aggregate(&mut arguments, slot), frame, period });
         }
         input.node = Node::new(vec![input.node.clone()], kept, move |builder, mut inputs| {
-            let add = |stream, (stage, aggregate, frame): &(String, Aggregate, Frame)| {
-                frame.build(builder, stream, stage, aggregate.clone())
-            };
-            Flow::keyed(stages.iter().fold(inputs.remove(0).into_keyed(), add))
+            Flow::keyed(stages.iter().fold(inputs.remove(0).into_keyed(), |stream, it| it.build(builder, stream)))
         });
         Ok(results)
     }
@@ -150,7 +161,17 @@ fn read(
     };
     input.expect_time(&typed(&time.expr)?, "ORDER BY in OVER").map_err(|refusal| refusal.near(&time.expr))?;
     let mut arguments = split_place(&params.args).0.iter().map(typed).collect::<Result<Vec<_>>>()?;
+    let keys = params.partition_by.iter().map(typed).collect::<Result<Vec<_>>>()?;
+    let (period, is_row_number) = (input.period(&keys), fun.name() == "row_number");
     let frame = match (&params.window_frame.units, &params.window_frame.start_bound) {
+        _ if is_row_number && !arguments.is_empty() => refuse!("row_number takes no arguments"),
+        _ if is_row_number && period.is_some() => {
+            arguments.push(typed(&lit(1i64))?);
+            Frame::AllRows
+        }
+        _ if is_row_number => {
+            refuse!("row_number without a period is not supported: its state would have no bound. {PERIODS}")
+        }
         _ if Function::named(fun.name()) == Some(Function::Lag) => {
             match &arguments.split_off(arguments.len().min(1))[..] {
                 [] => Frame::Lag(1),
@@ -166,16 +187,18 @@ fn read(
             Frame::Rows(*count as usize)
         }
         (WindowFrameUnits::Rows, WindowFrameBound::CurrentRow) => Frame::Rows(0),
+        (WindowFrameUnits::Rows, _) if period.is_some() => Frame::AllRows,
+        (_, _) if let Some(period) = period => Frame::Range(period),
         _ => refuse!(
-            "OVER without a frame means UNBOUNDED PRECEDING, which is not supported: its state would have no bound. Add one \
-             such as RANGE INTERVAL '1' HOUR PRECEDING"
+            "UNBOUNDED PRECEDING, which OVER means without a frame, is not supported here: its state would have no bound. \
+             {PERIODS}, or a frame such as RANGE INTERVAL '1' HOUR PRECEDING"
         ),
     };
     if matches!(frame, Frame::Range(_)) && !ties.is_empty() {
         refuse!("with RANGE, ORDER BY takes the event time alone");
     }
     let order = Order {
-        keys: params.partition_by.iter().map(typed).collect::<Result<_>>()?,
+        keys,
         ties: ties.iter().map(|it| Ok((typed(&it.expr)?, it.asc, it.nulls_first))).collect::<Result<_>>()?,
     };
     let call = Call::new(fun.name(), params.distinct, arguments, params.filter.as_deref().map(typed).transpose()?)?;
@@ -221,46 +244,69 @@ impl Frame {
         match self {
             Frame::Range(range) => format!("range {}", range.as_micros()),
             Frame::Rows(count) => format!("rows {count}"),
+            Frame::AllRows => "all rows".to_owned(),
             Frame::Lag(count) => format!("lag {count}"),
         }
     }
 
-    fn words(self, function: Function) -> String {
+    fn words(self, function: Function, period: Option<Duration>) -> String {
+        let (name, how_long) = (function.name(), period.map_or("good".to_owned(), spoken));
         match self {
-            Frame::Range(range) => format!("each row's part in a {}, for {}", function.name(), spoken(range)),
+            Frame::Range(range) => format!("each row's part in the {name}, for {}", spoken(range)),
             Frame::Rows(count) => {
-                format!("a {} of each key's last {} rows, for good", function.name(), count.saturating_add(1))
+                format!("the {name} of each key's last {} rows, for {how_long}", count.saturating_add(1))
             }
-            Frame::Lag(count) => format!("a value of each key's last {count} rows, for good"),
+            Frame::AllRows => format!("the {name} of each key's rows, for {how_long}"),
+            Frame::Lag(count) => format!("a value of each key's last {count} rows, for {how_long}"),
         }
     }
+}
 
-    fn build(self, builder: &Builder, sorted: Stream<Row, Key>, stage: &str, aggregate: Aggregate) -> Stream<Row, Key> {
-        let tag = aggregate.result.tag;
-        match self {
-            Frame::Range(range) => {
-                let sharer = aggregate.clone();
-                let (totals, late) = sorted.rolling_with::<Total, Share>(stage, [range], move |row| sharer.share(row));
-                builder.late(stage, late);
-                totals.try_map(&builder.name(stage, "result"), move |Rolling { record, aggregates }, _| {
-                    Ok(record.with(tag, aggregate.finish(&aggregates[0])?))
-                })
+impl Stage {
+    fn build(&self, builder: &Builder, sorted: Stream<Row, Key>) -> Stream<Row, Key> {
+        let (own, name) = (self.clone(), &self.name);
+        let Frame::Range(range) = self.frame else {
+            return sorted.process_with_timers(name, move |row, count, cx| [own.count(row, count, cx)], forget);
+        };
+        let sharer = self.aggregate.clone();
+        let (totals, late) = sorted.rolling_with::<Total, Share>(name, [range], move |row| sharer.share(row));
+        builder.late(name, late);
+        totals.try_map(&builder.name(name, "result"), move |Rolling { record, aggregates }, _| {
+            Ok(record.with(own.aggregate.result.tag, own.aggregate.finish(&aggregates[0])?))
+        })
+    }
+
+    /// For the frames that go by the number of rows.
+    fn count(&self, row: Row, total: &mut Option<Total>, cx: &mut TimerContext<Key>) -> Row {
+        if let (None, Some(period)) = (&total, self.period) {
+            cx.set_event_timer_at_us(row.time_us.saturating_add(period.as_micros() as u64));
+        }
+        let (total, tag) = (total.get_or_insert_default(), self.aggregate.result.tag);
+        match self.frame {
+            Frame::Lag(count) => {
+                let mut earlier = cx.list(EARLIER);
+                let lagging = if earlier.len() >= count { earlier.pop_front().flatten() } else { None };
+                earlier.push(&self.aggregate.argument(&row).map(Scalar::from));
+                return row.with(tag, lagging.as_ref().map(Scalar::value));
             }
-            Frame::Rows(count) => sorted.try_process(stage, move |row, total: &mut Total, cx| {
-                let (share, mut shares) = (aggregate.share(&row), cx.list(SHARES));
+            Frame::Rows(count) => {
+                let (share, mut shares) = (self.aggregate.share(&row), cx.list(SHARES));
                 if shares.len() > count {
                     shares.pop_front().iter().for_each(|oldest| total.retract(oldest));
                 }
                 shares.push(&share);
                 total.add(&share);
-                Ok([row.with(tag, aggregate.finish(total)?)])
-            }),
-            Frame::Lag(count) => sorted.process(stage, move |row, (): &mut (), cx| {
-                let mut earlier = cx.list(EARLIER);
-                let lagging = if earlier.len() >= count { earlier.pop_front().flatten() } else { None };
-                earlier.push(&aggregate.argument(&row).map(Scalar::from));
-                [row.with(tag, lagging.as_ref().map(Scalar::value))]
-            }),
+            }
+            Frame::AllRows | Frame::Range(_) => total.add_for_good(&self.aggregate.share(&row)),
         }
+        row.with(tag, self.aggregate.finish(total).unwrap_or_else(|error| fail_record(error.to_string())))
     }
+}
+
+/// The key's period is over, so it gets no more rows.
+fn forget(total: &mut Option<Total>, cx: &mut TimerContext<Key>) -> Option<Row> {
+    *total = None;
+    cx.list(EARLIER).clear();
+    cx.list(SHARES).clear();
+    None
 }

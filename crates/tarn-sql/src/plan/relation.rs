@@ -5,8 +5,8 @@
 //! version of the job can compute whatever it likes.
 
 use super::stream::{Node, each_branch};
-use crate::expression::Typed;
 use crate::expression::program::{DROPPED_US, Program};
+use crate::expression::{Typed, functions};
 use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
 use crate::rows::Slot;
@@ -14,6 +14,7 @@ use crate::syntax::UNNAMED;
 use crate::types::Type;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 use tarn::BatchSize;
 
 #[derive(Clone)]
@@ -28,6 +29,8 @@ pub struct Relation {
     pub rows: Meaning,
     /// The meanings of the expressions that equal a row's event time.
     pub times: Vec<Meaning>,
+    /// The columns that `TUMBLE` has added, with the length of its windows.
+    pub periods: Vec<(Meaning, Duration)>,
 }
 
 /// Which of the rows' fields go on past [`Relation::settle`].
@@ -43,7 +46,15 @@ pub enum Keeping {
 impl Relation {
     /// One whose columns are its slots.
     pub fn of(node: Rc<Node>, slots: Vec<Slot>, rows: Meaning, times: Vec<Meaning>) -> Relation {
-        Relation { node, columns: slots.iter().map(Typed::of_slot).collect(), slots, filters: Vec::new(), rows, times }
+        Relation {
+            node,
+            columns: slots.iter().map(Typed::of_slot).collect(),
+            slots,
+            filters: Vec::new(),
+            rows,
+            times,
+            periods: Vec::new(),
+        }
     }
 
     pub fn filter(&mut self, condition: Typed) -> Result<()> {
@@ -54,6 +65,13 @@ impl Relation {
 
     pub fn is_time(&self, column: &Typed) -> bool {
         self.times.contains(&column.meaning)
+    }
+
+    /// The shortest tumbling window that rows must share in order to have the same `keys`.
+    pub fn period(&self, keys: &[Typed]) -> Option<Duration> {
+        let periods =
+            self.times.iter().flat_map(|time| functions::periods_of(*time)).chain(self.periods.iter().copied());
+        periods.filter(|(start, _)| keys.iter().any(|key| key.meaning == *start)).map(|(_, length)| length).min()
     }
 
     /// Fails unless `column` is the event time, which `what` needs.

@@ -5,7 +5,7 @@ use super::catalog::WINDOW_COLUMNS;
 use super::relation::{Keeping, Relation};
 use super::stream::{Flow, Kept, Node, Term};
 use super::{Compiler, Site, spoken};
-use crate::expression::{Scope, Typed};
+use crate::expression::{Scope, Typed, functions};
 use crate::meaning::Meaning;
 use crate::refusal::{Result, refuse};
 use crate::rows::text::Key;
@@ -23,7 +23,7 @@ use tarn::{Window, Windows};
 
 /// As [`Windows`] has it.
 const OVERLAP_MAX: u128 = 1000;
-/// Stands for each of the [`WINDOW_COLUMNS`] until the rows are grouped. No row has such a field.
+/// Stands for each of the [`WINDOW_COLUMNS`] of `HOP` or `SESSION` until the rows are grouped. No row has such a field.
 const PENDING: &str = "pending ";
 
 /// A windowing function whose rows have yet to be grouped.
@@ -32,6 +32,8 @@ pub struct Windowing {
     shape: Shape,
     /// Of the rows that the function was given.
     rows: Meaning,
+    /// Of the columns that it has added.
+    bounds: Vec<Meaning>,
 }
 
 #[derive(Clone)]
@@ -59,7 +61,7 @@ struct Grouping {
 
 impl Windowing {
     /// Reads a call of `TUMBLE`, `HOP` or `SESSION`, and gives the columns that it adds.
-    pub fn read(input: &Relation, schema: &DFSchema, call: &ScalarFunction) -> Result<(Windowing, [Typed; 3])> {
+    pub fn read(input: &mut Relation, schema: &DFSchema, call: &ScalarFunction) -> Result<(Windowing, [Typed; 3])> {
         let arguments =
             call.args.iter().map(|it| Scope::typed(schema, &input.columns, it)).collect::<Result<Vec<_>>>()?;
         let length_of = |interval: &Typed| match interval.as_fixed_us() {
@@ -84,7 +86,20 @@ impl Windowing {
         {
             refuse!("HOP takes the step and then the length, which must be from 1 to {OVERLAP_MAX} steps");
         }
-        Ok((Windowing { shape, rows: input.rows }, WINDOW_COLUMNS.map(pending)))
+        let added = match shape {
+            Shape::Hopping { length, step } if step == length => {
+                let added = functions::tumbling_bounds(time, length)?;
+                input.periods.extend(added.iter().map(|it| (it.meaning, length)));
+                added
+            }
+            _ => WINDOW_COLUMNS.map(pending),
+        };
+        Ok((Windowing { shape, rows: input.rows, bounds: added.iter().map(|it| it.meaning).collect() }, added))
+    }
+
+    /// A row is in just one tumbling window, whose bounds are columns like any others. Only `GROUP BY` can use the rest.
+    pub fn needs_grouping(&self) -> bool {
+        !matches!(self.shape, Shape::Hopping { length, step } if step == length)
     }
 
     /// Whether `value` is computed from one of the [`WINDOW_COLUMNS`], which have no value yet.
@@ -109,18 +124,39 @@ impl Compiler {
         &mut self,
         site: &Site,
         mut input: Relation,
-        windowing: Windowing,
+        windowing: Option<Windowing>,
         plan: &logical_plan::Aggregate,
     ) -> Result<Relation> {
         let typed = |expr: &Expr| Scope::typed(plan.input.schema(), &input.columns, expr);
         let groups = plan.group_expr.iter().map(typed).collect::<Result<Vec<_>>>()?;
-        let bound_of = |value: &Typed| WINDOW_COLUMNS.iter().position(|name| pending(name).meaning == value.meaning);
+        let is_grouped = |windowing: &Windowing| groups.iter().any(|it| windowing.bounds.contains(&it.meaning));
+        let windowing = match (windowing, input.period(&groups)) {
+            (Some(windowing), _) if is_grouped(&windowing) => windowing,
+            (windowing, Some(length)) if !windowing.as_ref().is_some_and(|it| it.needs_grouping()) => {
+                // They may be those of a `TUMBLE` in a view.
+                let bounds = input
+                    .periods
+                    .iter()
+                    .filter(|it| it.1 == length)
+                    .take(WINDOW_COLUMNS.len())
+                    .map(|it| it.0)
+                    .collect();
+                Windowing { shape: Shape::Hopping { length, step: length }, rows: input.rows, bounds }
+            }
+            _ => refuse!(
+                "an aggregate or GROUP BY without a window is not supported: it would have to take back rows that have been \
+                 written. Use OVER, or group by window_start and window_end of TUMBLE, HOP or SESSION"
+            ),
+        };
+        let bound_of = |value: &Typed| windowing.bounds.iter().position(|bound| *bound == value.meaning);
         let keys = Vec::from_iter(groups.iter().filter(|it| bound_of(it).is_none()).cloned());
         let calls = plan.aggr_expr.iter().map(|expr| read(expr, typed).map_err(|refusal| refusal.near(expr)));
         let calls = calls.collect::<Result<Vec<_>>>()?;
         let wanted = Vec::from_iter(keys.iter().chain(calls.iter().filter_map(Call::needed)).cloned());
-        if keys.len() == groups.len() || wanted.iter().any(Windowing::is_pending) {
-            refuse!("GROUP BY must have window_start and window_end as they are, and no aggregate may read those");
+        if wanted.iter().any(Windowing::is_pending) {
+            refuse!(
+                "the bounds of a HOP or a SESSION can be grouped by only as they are, and no aggregate may read them"
+            );
         }
         let (definition, words) = match &windowing.shape {
             Shape::Hopping { length, step } => (
@@ -196,9 +232,6 @@ impl Compiler {
 
 fn read(expr: &Expr, typed: impl Fn(&Expr) -> Result<Typed>) -> Result<Call> {
     let Expr::AggregateFunction(AggregateFunction { func, params }) = expr else { refuse!("{expr} is not supported") };
-    if func.name() == "lag" {
-        refuse!("lag needs OVER");
-    }
     let arguments = split_place(&params.args).0.iter().map(&typed).collect::<Result<_>>()?;
     Call::new(func.name(), params.distinct, arguments, params.filter.as_deref().map(typed).transpose()?)
 }

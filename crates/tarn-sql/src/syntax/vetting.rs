@@ -191,7 +191,6 @@ fn vet_window(window: &WindowSpec) -> Result<()> {
     let Some(frame) = &window.window_frame else { return Ok(()) };
     match (&frame.units, &frame.start_bound, &frame.end_bound) {
         (WindowFrameUnits::Groups, ..) => refuse!("GROUPS is not supported; use RANGE or ROWS"),
-        (_, WindowFrameBound::Preceding(None), _) => refuse!("UNBOUNDED PRECEDING is not supported: {IS_UNBOUNDED}"),
         (_, WindowFrameBound::Following(_), _) | (.., Some(WindowFrameBound::Following(_))) => {
             refuse!("FOLLOWING is not supported")
         }
@@ -343,8 +342,9 @@ fn vet_call(call: &Function) -> Result<()> {
     };
     let others = [
         ("DISTINCT", is_distinct && name != "count"),
-        ("FILTER", call.filter.is_some() && (!is_aggregate || name == "lag")),
+        ("FILTER", call.filter.is_some() && (!is_aggregate || name == "lag" || name == "row_number")),
         ("OVER", call.over.is_some() && !is_aggregate),
+        ("a call without OVER", call.over.is_none() && (name == "lag" || name == "row_number")),
         ("WITHIN GROUP", !call.within_group.is_empty()),
         ("IGNORE NULLS or RESPECT NULLS", call.null_treatment.is_some()),
         ("a clause among the arguments", has_clauses || call.parameters != FunctionArguments::None),
