@@ -39,11 +39,11 @@ class Table:
         return f"CREATE TABLE {self.name} ({DEFINITIONS}, WATERMARK FOR ts AS {watermark});"
 
 
-def random_table(random: Random, name: str) -> Table:
+def random_table(random: Random, name: str, count: int | None = None) -> Table:
     lag_s, null_share = random.choice([0, 2, 10]), random.choice([0, 0.1, 0.4])
     grain = random.choice([timedelta(seconds=1), timedelta(seconds=5), timedelta(microseconds=250_001)])
     rows = []
-    for number in range(random.choice([3, 30, 80])):
+    for number in range(count or random.choice([3, 30, 80])):
         values = {
             "k": min(int(random.paretovariate(1)), 9),
             "name": TEXTS[min(int(random.paretovariate(0.7)), len(TEXTS) - 1)],

@@ -1,0 +1,96 @@
+"""SQL jobs as real processes, from the wheel."""
+
+import os
+import re
+import subprocess
+import tempfile
+from collections import Counter
+from pathlib import Path
+from random import Random
+
+import duckdb
+from sql_oracle import cases
+from sql_oracle.tables import message, random_table
+from support import PROGRAMS, ROOT, Launcher, reserve_port, server, wait_for
+
+OVER = "SELECT id, sum(n) OVER (PARTITION BY k ORDER BY ts RANGE INTERVAL '30' SECOND PRECEDING) AS total FROM one"
+
+
+def test_the_manuals_walk_through_works_as_pasted(tmp_path: Path) -> None:
+    section = (ROOT / "docs/sql.md").read_text().split("\n## ")[1]
+    with reserve_port() as port:
+        address = f"127.0.0.1:{port.getsockname()[1]}"
+        settings = {"TARN_HTTP": address, "TARN_URL": f"http://{address}", "TARN_DISK_RESERVE": "1MiB"}
+        variables = os.environ | settings | {"PATH": f"{PROGRAMS}:{os.environ['PATH']}"}
+        script = "".join(re.findall(r"```sh\n(.*?)```", section, re.DOTALL))
+        printed = subprocess.check_output(["timeout", "180", "bash", "-ec", script], env=variables, cwd=tmp_path, text=True)
+    assert re.search(r"alerts\.spent +each row's part in the sum, for 1h", printed)
+    assert re.findall(r'"spent":(\d+)', printed) == ["110000", "120000", "120000", "145000"]
+    assert '{"id":6,"euros":999.99}' in printed
+
+
+def test_a_mistake_is_shown_in_its_line_before_anything_starts(tmp_path: Path) -> None:
+    (tmp_path / "job.sql").write_bytes("\ufeffCREATE TABLE t (n INT); CREATE TABLE o (n INT);\r\nINSERT INTO o SELECT m FROM t".encode())
+    for words in [["run"], ["sql", "check"]]:
+        done = subprocess.run([PROGRAMS / "tarn", *words, "job.sql"], cwd=tmp_path, capture_output=True, text=True)
+        assert done.returncode == 1
+        assert done.stderr.splitlines() == [
+            "error: job.sql, line 2, column 22: there is no column m here, only n",
+            "    INSERT INTO o SELECT m FROM t",
+            "                         ^",
+        ]
+    assert os.listdir(tmp_path) == ["job.sql"]
+
+
+def test_answers_are_exact_through_kills_an_edited_file_and_a_rescale(tmp_path: Path) -> None:
+    random, file = Random(5), tmp_path / "job.sql"
+    table = random_table(random, "one", count=600)
+    sql = f"{table.declaration()} CREATE TABLE o (id BIGINT, total BIGINT); INSERT INTO o {OVER};"
+    file.write_text(sql)
+    rows = [row for _, row in sorted(table.rows, key=lambda it: it[0])]
+    # Every partition must get a later row, for the watermark to pass the others.
+    rows += [{"id": -it, "ts": "2025-01-01 00:00:00"} for it in range(1, 60)]
+    lines = [f'{{"key": "{row["id"]}", "value": {message(random, row)}}}\n' for row in rows]
+    with Launcher(tmp_path, flags=["--parallelism=2"], program="job.sql") as job:
+        job.await_protection()
+        for part in range(3):
+            job.tarn("send", "one", input="".join(lines[200 * part : 200 * part + 200]))
+            # The worker that takes the dead one's place must not read this.
+            file.write_text("half an edit")
+            job.kill(part)
+            job.await_protection()
+            if part == 0:
+                file.write_text(sql.replace("'30'", "'40'"))
+                refused = subprocess.run(["tarn", "upgrade", file], env=job.variables, cwd=tmp_path, capture_output=True, text=True)
+                assert "DISCARD STATE 'o.total' IN VERSION 1;" in refused.stderr
+            elif part == 1:
+                file.write_text(sql)
+                job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--parallelism=3")
+        job.await_protection()
+        job.tarn("send", "one", input="".join(lines[600:]))
+        written = [(it["id"], it["total"]) for it in job.values("o", 600)]
+    with duckdb.connect() as database:
+        cases.load(database, table)
+        expected = database.execute(OVER).fetchall()
+    assert Counter(written) == Counter(expected)
+
+
+def test_rows_go_to_postgresql(tmp_path: Path) -> None:
+    (tmp_path / "job.sql").write_text(
+        """CREATE TABLE t (d DECIMAL(30, 2), at TIMESTAMP);
+        CREATE TABLE o (d DECIMAL(30, 2), at TIMESTAMP, note TEXT) WITH (postgres_table = 'public.sales');
+        INSERT INTO o SELECT d * 3, at, NULL FROM t"""
+    )
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder).chmod(0o755)
+        with server("postgres", Path(folder), 27660) as address:
+            url = f"postgres://tarn:tarn-secret@{address}/tarn"
+
+            def query(sql: str) -> str:
+                return subprocess.check_output(["psql", url, "-XAtqc", sql], text=True)
+
+            query("CREATE TABLE sales (d numeric, at timestamp, note text DEFAULT 'none')")
+            with Launcher(tmp_path, flags=["--postgres", url], program="job.sql") as job:
+                job.await_protection()
+                job.send("t", {"d": "11111111111111111111111.11", "at": "2024-01-01T02:00:00+02:00"})
+                assert wait_for(lambda: query("TABLE sales")) == "33333333333333333333333.33|2024-01-01 00:00:00|\n"
