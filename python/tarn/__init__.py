@@ -13,11 +13,11 @@ from tarn._errors import NotRepeatable
 from tarn._native import PlanError
 from tarn.context import Context, ListState, MapState, Timer, ValueState
 from tarn.features import Count, Distinct, Feature, Featured, Max, Mean, Min, Quantile, Sum
-from tarn.formats import Changelog, Format, Json, KafkaKey, Raw, Text, WithMetadata
+from tarn.formats import Changelog, Format, Json, KafkaKey, Raw, Text, TimedChangelog, WithMetadata
 from tarn.job import Job, main
 from tarn.lookups import NOT_ASKED, TIMED_OUT, Http, Refusal, Request, Unanswered
 from tarn.models import Model
-from tarn.records import NULL, Envelope, Joined, Null, Record, Rejected, Rolling, State, Totals, Window
+from tarn.records import NULL, Change, Envelope, Joined, Null, Record, Rejected, Rolling, State, Totals, Window
 from tarn.schemas import Avro, Protobuf, SchemaRegistry
 from tarn.stream import Broadcast, Stream
 
@@ -27,6 +27,7 @@ __all__ = [
     "TIMED_OUT",
     "Avro",
     "Broadcast",
+    "Change",
     "Changelog",
     "Context",
     "Count",
@@ -62,6 +63,7 @@ __all__ = [
     "Stream",
     "Sum",
     "Text",
+    "TimedChangelog",
     "Timer",
     "Totals",
     "Unanswered",

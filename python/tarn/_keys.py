@@ -15,6 +15,7 @@ from typing import Any
 
 import msgspec
 from tarn import _hints, _native
+from tarn.records import Change
 
 # A key of a class that derives from one of these is not equal to a key of the class itself.
 EXACT = (int, float, str, bytes, tuple, dict, date)
@@ -34,7 +35,7 @@ class Origin:
     @staticmethod
     def of_changelog(record_type: Any) -> "Origin":
         parts = typing.get_args(record_type)
-        return Origin(parts[0] if typing.get_origin(record_type) is tuple and parts else Any)
+        return Origin(parts[0] if typing.get_origin(record_type) in (tuple, Change) and parts else Any)
 
     def __call__(self, key: object) -> None:
         if not self.meetings or key is None or len(self.known) >= SAMPLED_TYPES_MAX:

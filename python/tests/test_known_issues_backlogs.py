@@ -93,6 +93,11 @@ def own_table():
 def sort():
     return payments.sort_by_time(name="sort")[0]
 """
+AS_OF = """
+def join(stream, table=limits):
+    joined = stream.filter(lambda it: it.number == 2).key_by(lambda _: 0)
+    joined.join_as_of(table, lambda _, row: {"row": row.number if row else -1}, name="join")[0].sink("rows")
+"""
 WAITS = {
     "timer": "join(payments.process(wait, on_timer=lambda _: Row(0, 2)))",
     "reorder": "join(payments.reorder(lambda it: 9 - it.number, first=0, name='backwards'))",
@@ -123,6 +128,11 @@ def test_otherwise_a_backfill_meets_the_row_of_the_records_time(tmp_path: Path, 
 @pytest.mark.parametrize("wait", WAITS)
 def test_what_has_waited_in_a_backfill_meets_no_later_row(tmp_path: Path, wait: str) -> None:
     expect(row_that_was_met(tmp_path, WAITS[wait]), 2, symptom=9)
+
+
+@pytest.mark.parametrize("code", [*WAITS.values(), "join(sort().filter(lambda _: False).union(payments))"])
+def test_a_join_as_of_meets_the_row_of_the_records_time_whatever_has_waited(tmp_path: Path, code: str) -> None:
+    assert row_that_was_met(tmp_path, AS_OF + code) == 2
 
 
 @known_issue("a table's future")

@@ -14,11 +14,12 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::PyBytes;
 use std::sync::Arc;
 use std::time::Duration;
+use tarn::Change;
 use tarn::Error;
 use tarn::backfill::Wanted;
 use tarn::format::{
     Avro, Changelog, Decode, Draft, Encode, Envelope, Header, Message, Protobuf, ProtobufReader,
-    ProtobufWithoutRegistry, ProtobufWriter, Rejected, Row, SchemaRegistry, Schemas, WithMetadata,
+    ProtobufWithoutRegistry, ProtobufWriter, Rejected, Row, SchemaRegistry, Schemas, TimedChangelog, WithMetadata,
     without_byte_order_mark,
 };
 use tarn::interpreter::fail_job;
@@ -71,6 +72,8 @@ enum Kind {
     ProtobufWriter(ProtobufWriter, Arc<Object>),
     WithMetadata(WithMetadata<Format>, Arc<Envelopes>),
     Changelog(Changelog<Format, Format>),
+    /// With the class `Change`.
+    TimedChangelog(TimedChangelog<Format, Format>, Arc<Object>),
     /// A source's format, with what its records want of a file's row, and the function that decodes that row's JSON.
     WithRows(Format, Arc<(Wanted, Object)>),
 }
@@ -153,6 +156,11 @@ impl Format {
     fn changelog(keys: &Format, values: &Format) -> Format {
         Kind::Changelog(Changelog(keys.clone(), values.clone())).into()
     }
+
+    #[staticmethod]
+    fn timed_changelog(keys: &Format, values: &Format, class: Object) -> Format {
+        Kind::TimedChangelog(TimedChangelog(keys.clone(), values.clone()), Arc::new(class)).into()
+    }
 }
 
 fn headers_of(headers: Vec<Header>) -> Vec<(String, Option<Vec<u8>>)> {
@@ -200,6 +208,10 @@ fn change_of(py: Python<'_>, change: (Object, Option<Object>)) -> PyResult<Objec
     change.into_pyobject(py).map(|pair| pair.into_any().unbind())
 }
 
+fn timed_change_of(py: Python<'_>, class: &Object, change: Change<Object, Object>) -> PyResult<Object> {
+    class.call1(py, (change.key, change.value, change.time_us))
+}
+
 fn json_of(value: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
     static ENCODE: PyOnceLock<Object> = PyOnceLock::new();
     Ok(ENCODE.import(value.py(), "tarn._json", "encode")?.call1((value,))?.cast::<PyBytes>()?.as_bytes().to_vec())
@@ -225,6 +237,7 @@ impl Decode<Object> for Format {
                     envelopes.incoming(py, format.decode(message)?, place)
                 }
                 Kind::Changelog(format) => change_of(py, format.decode(message)?),
+                Kind::TimedChangelog(format, class) => timed_change_of(py, class, format.decode(message)?),
             };
             decoded.or_reason(py)
         })
@@ -243,6 +256,7 @@ impl Decode<Object> for Format {
                     envelopes.incoming(py, format.decode_row(row)?, || "a row".into())
                 }
                 Kind::Changelog(format) => change_of(py, format.decode_row(row)?),
+                Kind::TimedChangelog(format, class) => timed_change_of(py, class, format.decode_row(row)?),
                 _ => return Err("its format cannot read the rows of files".into()),
             };
             decoded.or_reason(py)
@@ -263,6 +277,9 @@ impl Decode<Object> for Format {
                 Kind::WithMetadata(Decode::<Envelope<Object>>::for_task(format, schemas)?, envelopes.clone())
             }
             Kind::Changelog(format) => Kind::Changelog(Decode::<(Object, Option<Object>)>::for_task(format, schemas)?),
+            Kind::TimedChangelog(format, class) => {
+                Kind::TimedChangelog(Decode::<Change<Object, Object>>::for_task(format, schemas)?, class.clone())
+            }
             _ => return None,
         };
         Some(kind.into())
@@ -341,7 +358,7 @@ impl Decode<Record> for Reading {
 
     fn is_changelog(&self) -> bool {
         let format = if let Kind::WithRows(format, _) = &*self.0.0 { format } else { &self.0 };
-        matches!(*format.0, Kind::Changelog(_))
+        matches!(*format.0, Kind::Changelog(_) | Kind::TimedChangelog(..))
     }
 
     fn json_of(&self, record: &Record) -> Option<Vec<u8>> {

@@ -6,10 +6,15 @@ use crate::key_samples::KeySampler;
 use crate::keys::{BroadcastKey, Key};
 use crate::record::{Encoded, Initial, NO_TIME, Record};
 use crate::stream::{Keyed, Stream, any_key};
+use crate::timed::WithLate;
 use pyo3::exceptions::PyTypeError;
+use pyo3::intern;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
 use std::sync::Arc;
+use std::time::Duration;
+use tarn::{Change, Timed};
 
 /// Calls a function with the record, if there is one, and the key's state, which it changes in place.
 fn update(
@@ -93,21 +98,48 @@ pub fn process_with_broadcast(
 }
 
 pub fn join_table(stream: Keyed, name: &str, table: &Stream, sampler: KeySampler, join: Function) -> Stream {
-    let join = move |record: Record, value: Option<&Encoded>| {
+    any_key!(table, it => stream.join_table(name, it.convert(move |record| change(record, &sampler)), joining(join)).into())
+}
+
+pub fn join_as_of(
+    stream: Keyed,
+    name: &str,
+    table: &Stream,
+    sampler: KeySampler,
+    history: Duration,
+    join: Function,
+) -> WithLate {
+    let timed_change = move |record: Record| {
+        let time_us = record.event_time_us();
+        let (key, value) = change(record, &sampler);
+        Change { key, value, time_us }
+    };
+    let (joined, late) =
+        any_key!(table, it => stream.join_as_of(name, it.convert(timed_change), history, joining(join)));
+    (joined.into(), late.into())
+}
+
+fn joining(join: Function) -> impl Fn(Record, Option<&Encoded>) -> Record {
+    move |record, value| {
         python(|py| {
             let value = value.map_or_else(|| py.None().into_bound(py), |value| value.open(py));
             Record::new(record.time_us, join.call(py, &[&record.into_object(py), &value])).or_fail(py)
         })
-    };
-    any_key!(table, it => stream.join_table(name, it.convert(move |record| change(record, &sampler)), join).into())
+    }
 }
 
-/// A changelog's record: a key, and its new value or `None`.
+/// A changelog's record: a key and its new value or `None`, as a pair or as a `Change`.
 fn change(record: Record, sampler: &KeySampler) -> (Key, Option<Encoded>) {
     let split = |pair: Bound<'_, PyAny>| {
         let no_pair = || PyTypeError::new_err("a changelog's records must be pairs of a key and its value, or None");
-        let (key, value): (Bound<'_, PyAny>, Option<Bound<'_, PyAny>>) =
-            pair.cast::<PyTuple>().map_err(|_| no_pair())?.extract()?;
+        static CHANGE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let (key, value): (Bound<'_, PyAny>, Option<Bound<'_, PyAny>>) = match pair.cast::<PyTuple>() {
+            Ok(pair) => pair.extract()?,
+            Err(_) if pair.is_instance(CHANGE.import(pair.py(), "tarn.records", "Change")?)? => {
+                (pair.getattr(intern!(pair.py(), "key"))?, pair.getattr(intern!(pair.py(), "value"))?.extract()?)
+            }
+            Err(_) => return Err(no_pair()),
+        };
         Ok((sampler.encode(&key)?, value.as_ref().map(Encoded::of).transpose()?))
     };
     python(|py| split(record.open(py)).or_fail(py))

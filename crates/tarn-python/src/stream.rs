@@ -177,6 +177,17 @@ impl Stream {
         Ok(crate::keyed::join_table(self.keyed()?, name, table, KeySampler::new(origin), join))
     }
 
+    fn join_as_of(
+        &self,
+        name: &str,
+        table: &Stream,
+        origin: Py<PyAny>,
+        history: Duration,
+        join: Function,
+    ) -> PyResult<WithLate> {
+        Ok(crate::keyed::join_as_of(self.keyed()?, name, table, KeySampler::new(origin), history, join))
+    }
+
     fn reorder(&self, name: &str, first: u64, number_of: Function) -> PyResult<Stream> {
         let number_of =
             move |record: &Record| python(|py| number_of.call(py, &[&record.open(py)]).extract().or_fail(py));
@@ -228,6 +239,10 @@ impl Stream {
 
     fn interval_join(&self, name: &str, other: &Stream, before: Duration, after: Duration) -> PyResult<WithLate> {
         Ok(crate::timed::interval_join(self.keyed()?, name, other.keyed()?, before, after))
+    }
+
+    fn left_interval_join(&self, name: &str, other: &Stream, before: Duration, after: Duration) -> PyResult<WithLate> {
+        Ok(crate::timed::left_interval_join(self.keyed()?, name, other.keyed()?, before, after))
     }
 
     fn sort_by_time(&self, name: &str, tie_break: Option<Function>) -> PyResult<WithLate> {

@@ -77,6 +77,7 @@ pub use api::service::{CallId, IdUse, Lookup, Outcome, Service};
 pub use api::sorted::{Accumulator, Rolling, Totals};
 pub use api::stream::{Stream, Unkeyed};
 pub use api::table::Table;
+pub use api::temporal::{Change, LeftJoined};
 pub use api::time::{Timed, Watermarks};
 pub use api::windowed::{Joined, Window, Windows, WithLate};
 pub use dead_letter::DeadLetter;

@@ -153,6 +153,10 @@ pub trait Timekeeping {
     /// For a source, the partitions that have had no message since they were [idle](super::Share::is_idle).
     fn dormant_partitions(&self) -> BTreeSet<u32>;
 
+    /// What its next step is to be told in place of the watermark that it has `heard`, given every vertex's. That is lower
+    /// while an input with a long lag is idle. The answer is a decision.
+    fn restrain(&self, heard: Watermark, all: &Watermarks) -> Watermark;
+
     /// For a source that [goes by event time](Timekeeping::event_time): what it may read, given every vertex's watermark. The
     /// answer only guides decisions, so a replay does not ask.
     fn pace(&mut self, all: &Watermarks) -> Pace;

@@ -337,6 +337,7 @@ impl TaskRunner {
             return None;
         }
         self.source.iter_mut().for_each(|source| source.follow_checkpoints(&offer));
+        watermark = watermark.map(|heard| self.stages.restrain(heard, watermarks));
         if let Some(source) = self.source.as_mut().filter(|_| self.timing.is_some()) {
             watermark = source.set_pace(self.stages.pace(watermarks), &offer);
         }

@@ -13,6 +13,7 @@ pub(crate) mod service;
 pub(crate) mod sorted;
 pub(crate) mod stream;
 pub(crate) mod table;
+pub(crate) mod temporal;
 pub(crate) mod time;
 pub(crate) mod wall_clock;
 pub(crate) mod windowed;

@@ -44,8 +44,11 @@ impl Watermarks {
         Watermarks { lag, idle_after: None, ahead_max: AHEAD_MAX }
     }
 
-    /// Stops waiting for a partition that has been read to its end and has had nothing new for this long. When it wakes,
-    /// its records may be late. Without this, one quiet partition keeps every window open.
+    /// Stops waiting for a partition that has been read to its end and has had nothing new for this long. Without this, one
+    /// quiet partition keeps every window open.
+    ///
+    /// The stream keeps its lag meanwhile. So when it wakes, a record is late only if it is more than that lag behind the
+    /// latest of the streams that it meets.
     ///
     /// Time counts only while the partition's store answers that it has nothing more, so an outage makes none idle. A
     /// partition that is idle stays so when its task moves to another worker. Any other's count starts again.

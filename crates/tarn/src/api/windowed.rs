@@ -319,12 +319,12 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         (pairs, late)
     }
 
-    pub(crate) fn add_timed_stage<U: Data, O: Into<Roles>>(
+    pub(crate) fn add_timed_stage<U: Data, L: Data, O: Into<Roles>>(
         self,
         name: &str,
         mistake: Option<String>,
-        recipe: impl Fn(Pipes<T, U, T>, &Wiring<'_>) -> O + Send + Sync + 'static,
-    ) -> WithLate<U, T, K> {
+        recipe: impl Fn(Pipes<T, U, L>, &Wiring<'_>) -> O + Send + Sync + 'static,
+    ) -> WithLate<U, L, K> {
         let mut graph = self.graph.borrow_mut();
         let feed = self.flow.place(&mut graph);
         graph.vertices[feed.port.vertex.0].reads_watermark = true;

@@ -75,8 +75,7 @@ fn profile(graph: &Graph) -> Profile {
             false if graph.backfill.tables.contains(&stage) => SourceKind::Table,
             false => SourceKind::Events,
         };
-        let met = graph.timed_sources_met(id, |_| true);
-        let hands_over = met.iter().any(|other| graph.vertices[other.0].turn.number > vertex.turn.number);
+        let hands_over = graph.hands_over(id);
         let timing = |it: crate::Watermarks| Timing {
             lag_us: micros(it.lag),
             ahead_max_us: micros(it.ahead_max),

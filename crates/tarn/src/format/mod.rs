@@ -57,7 +57,7 @@ mod rejected;
 pub(crate) mod row;
 mod wide_integers;
 
-pub use changelog::Changelog;
+pub use changelog::{Changelog, TimedChangelog};
 pub use envelope::{Envelope, WithMetadata};
 pub use kafka_key::KafkaKey;
 pub use message::{Header, Message, RawMessage};

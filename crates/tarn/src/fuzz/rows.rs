@@ -3,7 +3,7 @@
 use crate::collections::{ListState, MapState};
 use crate::format::Json;
 use crate::task::workbench::{Bench, nothing};
-use crate::{Job, Timed, Watermarks, Windows};
+use crate::{Change, Job, Timed, Watermarks, Windows};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tarn_fuzz::Fuzz;
@@ -27,7 +27,7 @@ impl Timed for Moment {
 fn job() -> Job {
     let job = Job::new("fuzz");
     let read = job.timed_source::<Moment>("read", "in", Json, Watermarks::lagging(SPAN));
-    let (moments, deletions) = (read.clone().key_by(|_| 0u8), read.map("delete", |_, _| (0u8, None::<u8>)));
+    let (moments, deletions) = (read.clone().key_by(|_| 0u8), read.clone().map("delete", |_, _| (0u8, None::<u8>)));
     moments.clone().join_table("table", deletions, |_, value| value.copied()).sink("values", Json);
     let count = |count: &mut u8, _: &Moment| *count = count.wrapping_add(1);
     let collected = moments.clone().process_with_timers(
@@ -48,6 +48,9 @@ fn job() -> Job {
     moments.clone().window_with_merge("panes", sliding, count, |_, _| ()).0.sink("windows", Json);
     moments.clone().session_window("session", SPAN, count, |_, _| ()).0.sink("sessions", Json);
     moments.clone().interval_join("join", moments.clone(), SPAN, SPAN).0.sink("pairs", Json);
+    moments.clone().left_interval_join("left", moments.clone(), SPAN, SPAN).0.sink("left-pairs", Json);
+    let changes = read.map("change", |moment, _| Change { key: 0u8, value: Some(1u8), time_us: moment.0 });
+    moments.clone().join_as_of("as-of", changes, SPAN, |_, value| value.copied()).0.sink("versions", Json);
     moments.clone().sort_by_time("sort", |_| ()).0.reorder("gaps", 0, |moment| moment.0).sink("sorted", Json);
     moments.clone().rolling("roll", [SPAN], |_| 1).0.sink("rolled", Json);
     moments.reorder("reorder", 19, |moment| moment.0).sink("in-order", Json);

@@ -3,6 +3,7 @@
 //! Given the same state and the same step, an operator must do the same thing, whether it was restored a moment ago or
 //! has run for hours. So nothing here may depend on when cuts were taken, or on the order of a hash map.
 
+pub(crate) mod as_of;
 pub(crate) mod batch;
 pub(crate) mod broadcast;
 mod caller;
@@ -11,6 +12,7 @@ pub(crate) mod deadlines;
 mod hold;
 pub(crate) mod join;
 mod lanes;
+pub(crate) mod left_join;
 pub(crate) mod lookup;
 mod losses;
 pub(crate) mod merge;
@@ -30,6 +32,7 @@ pub(crate) mod stateful;
 pub(crate) mod stateless;
 pub(crate) mod table;
 pub(crate) mod time_unit;
+mod timeline;
 pub(crate) mod timers;
 mod unsettled;
 mod values;

@@ -54,7 +54,7 @@ impl Pacing {
         let (graph, own) = (wiring.graph, wiring.setting.vertex);
         let (turn, turn_of) = (graph.vertices[own.0].turn, |source: &VertexId| graph.vertices[source.0].turn.number);
         let (met, mut group) = (graph.timed_sources_met(own, |_| true), graph.timed_sources_met(own, |it| it.sorts));
-        let hands_over = met.iter().any(|source| turn_of(source) > turn.number);
+        let hands_over = graph.hands_over(own);
         let has_own_readers = hands_over && keeps_own_readers(graph, own);
         // Unless it hands over, a partition that has been loaded and is quiet would keep the rest from their end.
         group.retain(|source| turn_of(source) == turn.number && hands_over == turn.is_awaited);

@@ -112,11 +112,22 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         late: &Pipe<T>,
         extract: &Arc<impl Fn(&T) -> E + 'static>,
     ) -> Result<usize> {
-        let records = input.read();
+        self.admit_from(step, input.read(), |_, watermark_us| watermark_us, late, extract)
+    }
+
+    /// The same, but `oldest_us` makes of a key and its watermark the earliest time that is not late.
+    pub fn admit_from(
+        &mut self,
+        step: &mut Step<'_>,
+        records: impl ExactSizeIterator<Item = (Tag, T)>,
+        oldest_us: impl Fn(&[u8], u64) -> u64,
+        late: &Pipe<T>,
+        extract: &Arc<impl Fn(&T) -> E + 'static>,
+    ) -> Result<usize> {
         let (count, mut row_keys, mut values) = (records.len(), Packed::default(), Packed::default());
         step.attempt_each(records, &mut late.write(), |step, late, tag, record| {
             let time_us = time_of(&record);
-            if time_us < self.deadlines.watermark_of(step, tag.key) {
+            if time_us < oldest_us(step.keys.bytes(tag.key), self.deadlines.watermark_of(step, tag.key)) {
                 step.count_late();
                 late.push(tag, record);
                 return Ok(());

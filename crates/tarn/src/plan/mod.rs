@@ -3,6 +3,7 @@
 mod branches;
 pub(crate) mod flow;
 pub(crate) mod graph;
+pub(crate) mod idle_lags;
 pub(crate) mod loading;
 mod outline;
 mod ports;

@@ -76,7 +76,16 @@ impl Ports {
 
     /// The sources from which records come to `feeds` by a way that passes no port that `is_barred`.
     pub fn sources_of<T>(&self, feeds: &[Feed<T>], is_barred: impl Fn(&usize) -> bool) -> BTreeSet<VertexId> {
-        let mut ahead = BTreeMap::from_iter(feeds.iter().map(|feed| (feed.port.number, feed.port.vertex)));
+        self.sources_up_to(feeds.iter().map(|feed| (feed.port.number, feed.port.vertex)), is_barred)
+    }
+
+    /// The same for ports, each with its vertex.
+    pub fn sources_up_to(
+        &self,
+        ports: impl IntoIterator<Item = (usize, VertexId)>,
+        is_barred: impl Fn(&usize) -> bool,
+    ) -> BTreeSet<VertexId> {
+        let mut ahead = BTreeMap::from_iter(ports);
         let mut sources = BTreeSet::new();
         while let Some((port, vertex)) = ahead.pop_last() {
             if !is_barred(&port) {

@@ -30,6 +30,7 @@ use crate::operators::roles::{Calling, Reading, Roles, Shared};
 use crate::operators::shuffle::Entry;
 use crate::operators::{Operator, Portion, Restore};
 use crate::plan::graph::{Label, Wiring};
+use crate::plan::idle_lags::IdleLags;
 use crate::plan::loading::LoadedBefore;
 use crate::step::fault::{Result, blame, catch};
 use crate::step::fusion::Inflow;
@@ -78,6 +79,7 @@ pub(crate) struct Task {
     portion: Portion,
     succession: Succession,
     loading: LoadedBefore,
+    idle_lags: IdleLags,
     /// After a reshaping, see [`awaited_turn`](tarn_plan::program::Timekeeping::awaited_turn).
     awaited_turn: u8,
     /// Until anything may have changed a timer. The runtime asks for it several times in each of its rounds.
@@ -185,6 +187,7 @@ impl Task {
             },
             succession: graph.succession.clone(),
             loading: graph.loaded_before(wiring.setting.vertex),
+            idle_lags: IdleLags::of(graph, wiring.setting.vertex),
             awaited_turn: 0,
             next_timer_us: OnceCell::new(),
             keeps_lineage: wiring.keeps_lineage(),

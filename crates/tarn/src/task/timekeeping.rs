@@ -34,6 +34,10 @@ impl Timekeeping for Task {
         self.source.as_ref().map(|source| source.borrow().dormant_partitions()).unwrap_or_default()
     }
 
+    fn restrain(&self, heard: Watermark, all: &Watermarks) -> Watermark {
+        self.idle_lags.restrain(heard, all)
+    }
+
     fn pace(&mut self, all: &Watermarks) -> Pace {
         self.next_timer_us.take();
         self.source.as_ref().map(|source| source.borrow_mut().pace(all)).unwrap_or_default()

@@ -286,7 +286,9 @@ impl TestRun {
         let held = if pace.allows(partition) { Vec::new() } else { std::mem::take(&mut inbox.messages) };
         let is_at_end = event_time.is_loaded_first && held.is_empty();
         inbox.share = (self.topology.input_count(id) == 0).then_some(Share { partition, is_idle, is_at_end });
-        let news = if let Pace::Waiting(news) = pace { news } else { watermarks.before(&self.topology, id) };
+        let heard =
+            watermarks.before(&self.topology, id).map(|it| self.tasks[id.index()].stages().restrain(it, watermarks));
+        let news = if let Pace::Waiting(news) = pace { news } else { heard };
         inbox.watermark = news.unwrap_or_default();
         if inbox.share.is_some() {
             inbox.watermark.read_us = if event_time.has_read_mark && held.is_empty() { self.clock_us } else { 0 };

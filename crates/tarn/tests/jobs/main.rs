@@ -33,6 +33,7 @@ mod sliding;
 mod sorted;
 mod state;
 mod tables;
+mod temporal;
 mod time_units;
 mod time_zones;
 mod timers;
