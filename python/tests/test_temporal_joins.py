@@ -6,6 +6,7 @@ import random
 import signal
 import subprocess
 import sys
+import time
 from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
@@ -101,11 +102,11 @@ def test_live_through_a_takeover_a_rollback_a_rescale_and_a_savepoint(
         wait_for(lambda: job.status().get("rollbacks", 0) > status["rollbacks"])
         send(job, parts[2])
         job.await_protection()
-        job.tarn("scale", "--parallelism", "2")
+        job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--parallelism", "2")
         send(job, parts[3])
         job.await_protection()
-        assert json.loads(job.tarn("state", "limit", "0", "--json"))
-        job.tarn("savepoint", "--stop", "saved")
+        assert job.tarn("state", "limit", "0").strip()
+        job.tarn("savepoint", "--stop", str(tmp_path / "saved"))
         job.process.wait()
     with Launcher(tmp_path, JOB, flags=[*FLAGS, "--from", "saved", "--yes", "--parallelism", "4"]) as job:
         job.await_protection()
@@ -117,7 +118,9 @@ def test_from_a_backlog(tmp_path: Path, expected: Counter[tuple[Any, ...]]) -> N
     with Launcher(tmp_path, JOB, "--unread", flags=FLAGS) as job:
         job.await_protection()
         send(job, ARRIVALS)
-        job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--", "python", str(JOB))
+        # Input is a backlog once it has waited for a second.
+        time.sleep(1)
+        job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--", "python", str(JOB), "--added")
         job.kill(1)
         finish(job, expected)
 

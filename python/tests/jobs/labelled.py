@@ -16,9 +16,9 @@ class Event(tarn.Record):
 
 def describe(arguments: argparse.Namespace) -> tarn.Job:
     job = tarn.Job("labels", version=int(not arguments.unread))
+    for stream in ("payments", "limits", "chargebacks") if arguments.unread or arguments.added else ():
+        job.source(stream, tarn.WithMetadata(tarn.Raw()), name=f"old-{stream}").filter(lambda _: False).sink("labels")
     if arguments.unread:
-        for stream in ("payments", "limits", "chargebacks"):
-            job.source(stream, tarn.Raw(), name=f"old-{stream}").filter(lambda _: False).sink("labels")
         return job
 
     def read(stream: str, **timing: Any) -> tarn.Stream[Event]:
@@ -35,5 +35,6 @@ def describe(arguments: argparse.Namespace) -> tarn.Job:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser()
-    parser.add_argument("--unread", action="store_true")
+    parser.add_argument("--unread", action="store_true", help="only make the streams, so that a backlog can gather")
+    parser.add_argument("--added", action="store_true", help="as the next version of such a job")
     tarn.main(describe, parser)
