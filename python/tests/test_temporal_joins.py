@@ -130,7 +130,16 @@ def test_in_a_backfill(tmp_path: Path, expected: Counter[tuple[Any, ...]], flags
     for stream in "payments", "limits", "chargebacks":
         (tmp_path / f"{stream}.jsonl").write_text("".join(json.dumps(it) + "\n" for it in rows_of(stream)))
         flags += f" --input {stream}={stream}.jsonl"
-    command = [f"{PROGRAMS}/tarn", "backfill", *flags.split(), "--output", "labels=labels", "--", sys.executable, str(JOB)]
+    command = [
+        f"{PROGRAMS}/tarn",
+        "backfill",
+        *flags.split(),
+        "--output",
+        "labels=labels",
+        "--",
+        sys.executable,
+        str(JOB),
+    ]
     subprocess.run(command, cwd=tmp_path, check=True)
     query = f"SELECT id, cents, chargeback FROM '{tmp_path}/labels/*.parquet'"
     assert Counter(duckdb.execute(query).fetchall()) == expected

@@ -28,7 +28,9 @@ def describe(arguments: argparse.Namespace) -> tarn.Job:
     limited, late = read("payments", lag=LAG_S).join_as_of(limits, lambda it, limit: (it.id, limit), name="limit")
     chargebacks = read("chargebacks", lag=10 * LAG_S)
     labelled, later = limited.left_interval_join(chargebacks, before=BEFORE_S, after=AFTER_S, name="label")
-    labelled.map(lambda it: {"id": it.left[0], "cents": it.left[1], "chargeback": it.right and it.right.id}).sink("labels")
+    labelled.map(lambda it: {"id": it.left[0], "cents": it.left[1], "chargeback": it.right and it.right.id}).sink(
+        "labels"
+    )
     late.union(later).sink("late")
     return job
 

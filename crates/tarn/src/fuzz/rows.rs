@@ -27,7 +27,7 @@ impl Timed for Moment {
 fn job() -> Job {
     let job = Job::new("fuzz");
     let read = job.timed_source::<Moment>("read", "in", Json, Watermarks::lagging(SPAN));
-    let (moments, deletions) = (read.clone().key_by(|_| 0u8), read.clone().map("delete", |_, _| (0u8, None::<u8>)));
+    let (moments, deletions) = (read.clone().key_by(|_| 0u8), read.map("delete", |_, _| (0u8, None::<u8>)));
     moments.clone().join_table("table", deletions, |_, value| value.copied()).sink("values", Json);
     let count = |count: &mut u8, _: &Moment| *count = count.wrapping_add(1);
     let collected = moments.clone().process_with_timers(
@@ -49,11 +49,18 @@ fn job() -> Job {
     moments.clone().session_window("session", SPAN, count, |_, _| ()).0.sink("sessions", Json);
     moments.clone().interval_join("join", moments.clone(), SPAN, SPAN).0.sink("pairs", Json);
     moments.clone().left_interval_join("left", moments.clone(), SPAN, SPAN).0.sink("left-pairs", Json);
-    let changes = read.map("change", |moment, _| Change { key: 0u8, value: Some(1u8), time_us: moment.0 });
-    moments.clone().join_as_of("as-of", changes, SPAN, |_, value| value.copied()).0.sink("versions", Json);
     moments.clone().sort_by_time("sort", |_| ()).0.reorder("gaps", 0, |moment| moment.0).sink("sorted", Json);
     moments.clone().rolling("roll", [SPAN], |_| 1).0.sink("rolled", Json);
     moments.reorder("reorder", 19, |moment| moment.0).sink("in-order", Json);
+    job
+}
+
+/// A second table would be in another task.
+fn job_with_versions() -> Job {
+    let job = Job::new("fuzz");
+    let read = job.timed_source::<Moment>("read", "in", Json, Watermarks::lagging(SPAN));
+    let changes = read.clone().map("change", |moment, _| Change { key: 0u8, value: Some(1u8), time_us: moment.0 });
+    read.key_by(|_| 0u8).join_as_of("as-of", changes, SPAN, |_, value| value.copied()).0.sink("versions", Json);
     job
 }
 
@@ -108,10 +115,19 @@ impl Sound {
 
 #[test]
 fn rows() {
-    let bench = Bench::of(job());
+    fuzz_rows(job(), "rows of timers, windows, joins, shelves and collections");
+}
+
+#[test]
+fn versions() {
+    fuzz_rows(job_with_versions(), "rows of a table's versions");
+}
+
+fn fuzz_rows(job: Job, name: &'static str) {
+    let bench = Bench::of(job);
     // The second record lets the shelved ones go.
     let (sound, frame) = (Sound::new(&bench), [bench.frame(b"22"), bench.frame(b"19")].concat());
-    let fuzz = Fuzz::new("rows of timers, windows, joins, shelves and collections").examples(sound.examples());
+    let fuzz = Fuzz::new(name).examples(sound.examples());
     bench.run(fuzz, |input, state| {
         let meta = sound.forge(input, state);
         // At the earlier time only some timers are due and some elements expired.
