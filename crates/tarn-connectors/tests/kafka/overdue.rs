@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use socket2::{SockFilter, SockRef};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tarn_connectors::kafka::Kafka;
 use tarn_connectors::{Input, Ledger, Output};
@@ -44,6 +45,8 @@ struct Proxy {
     is_frozen: watch::Sender<bool>,
     /// The marked write of a frozen broker is answered only once this is set.
     may_confirm: watch::Sender<bool>,
+    /// Whether every write is answered only once it has been prodded.
+    awaits_prods: AtomicBool,
     /// How many fetches have been answered.
     fetches: watch::Sender<u32>,
 }
@@ -54,8 +57,17 @@ impl Proxy {
         (0..2).for_each(|stream| job.outsider.create_topic(job.output(stream), 1, &[]));
         let broker: SocketAddr = SHARED.endpoints.parse().unwrap();
         let listener = TcpListener::bind((broker.ip(), 0)).await.unwrap();
-        let (address, (is_frozen, may_confirm, fetches)) = (listener.local_addr().unwrap(), Default::default());
-        let proxy = Arc::new(Proxy { broker, address, mishap: Some(mishap).into(), is_frozen, may_confirm, fetches });
+        let (address, (is_frozen, may_confirm, awaits_prods, fetches)) =
+            (listener.local_addr().unwrap(), Default::default());
+        let proxy = Arc::new(Proxy {
+            broker,
+            address,
+            mishap: Some(mishap).into(),
+            is_frozen,
+            may_confirm,
+            awaits_prods,
+            fetches,
+        });
         let serving = proxy.clone();
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
@@ -88,6 +100,9 @@ impl Proxy {
                 }
             }
             self.is_frozen.subscribe().wait_for(|is_frozen| !is_frozen).await.unwrap();
+            if request[5] == ApiKey::Produce as u8 && self.awaits_prods.load(Relaxed) {
+                client.peek(&mut [0]).await?;
+            }
             redirect(&mut response, self.broker, self.address);
             client.write_all(&response).await?;
             self.fetches.send_modify(|count| *count += u32::from(request[5] == ApiKey::Fetch as u8));
@@ -177,4 +192,16 @@ async fn a_write_is_kept_while_its_broker_freezes_and_answers_again() {
     commit(&mut writer, frame(0, b"key", ["next"]), 2).await.unwrap();
     assert_eq!(job.outsider.consume(job.output(0), "%s"), [MARK, "next"]);
     assert_eq!(trips(&job), [], "a write was given up");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sink_writes_though_every_write_is_prodded_and_so_is_the_probe_of_its_broker() {
+    let (proxy, job) = Proxy::start(Mishap::Swallowed).await;
+    let kafka = job.claim().await;
+    proxy.awaits_prods.store(true, Relaxed);
+    let (mut writer, _) = settled(async || kafka.open(role(0, 1)).await).await.unwrap();
+    for count in 1..=2 {
+        timeout(PATIENCE, commit(&mut writer, frame(0, b"key", [count.to_string()]), count)).await.unwrap().unwrap();
+    }
+    assert_eq!(job.outsider.consume(job.output(0), "%s"), ["1", "2"]);
 }

@@ -123,6 +123,9 @@ impl Pool {
                 return Ok(Err(failure));
             }
             self.vetted.lock().insert(broker);
+            if connection.is_prodded() {
+                Box::pin(connection.finish_prod()).await?;
+            }
         }
         Ok(match terms.deadline.has_passed() {
             true => Err(Failure::Stale(format!("a request to the Kafka broker {address} was held up for too long"))),
