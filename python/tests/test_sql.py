@@ -45,7 +45,7 @@ def test_the_generator_and_the_manual_have_every_function() -> None:
     with duckdb.connect() as database:
         text = "".join(cases.case_of(seed, database).sql for seed in range(400)).lower()
     manual = (ROOT / "docs/sql.md").read_text()
-    names = set(json.loads(subprocess.check_output([cases.REHEARSE, "functions"]))) - {"count distinct"}
+    names = set(json.loads(subprocess.check_output([cases.REHEARSE, "functions"]))) - {"count distinct", "for system_time as of"}
     # No oracle can know what these give. They have a test of their own.
     logged = {"now", "current_timestamp", "random"}
     assert {it for it in names - logged if not re.search(rf"\b{it}\(| {re.escape(it)} ".replace("||", r"\|\|"), text)} == set()
@@ -185,6 +185,10 @@ REFUSED = {
     "SELECT max(k) FROM t GROUP BY ¤TUMBLE(ts, INTERVAL '1' MINUTE)": "belongs in FROM",
     "SELECT t.k FROM t JOIN t AS u ON ¤t.k = u.k": "without bounds",
     "SELECT t.k FROM t JOIN t AS u ON ¤t.ts = u.ts": "without equal keys",
+    "SELECT t.k FROM t ¤ASOF JOIN t AS u ON t.k = u.k AND t.ts >= u.ts": "FOR SYSTEM_TIME AS OF",
+    "SELECT t.k FROM t JOIN plain FOR SYSTEM_TIME AS OF ¤t.ts ON t.k = plain.k": "needs a WATERMARK",
+    "SELECT t.k FROM t JOIN t FOR SYSTEM_TIME AS OF t.ts u ON t.k = u.k AND ¤u.n > 0": "only equal keys",
+    "SELECT t.k FROM t LEFT JOIN t u ON t.k = u.k AND t.ts = u.ts AND ¤t.n > u.n": "in a LEFT JOIN",
     "SELECT t.k FROM t FULL JOIN ¤t AS u ON t.k = u.k": "FULL JOIN",
 }
 REFUSED_STATEMENTS = {f"INSERT INTO o {query}": words for query, words in REFUSED.items()} | {

@@ -38,7 +38,7 @@ class Queries:
         return f"{start}{self.count}"
 
     def query(self, depth: int, is_timed: bool = False) -> Query:
-        makers = [self.select, self.select, self.over, self.over, self.windows, self.windows, self.periods, self.union, self.join]
+        makers = [self.select, self.select, self.over, self.over, self.windows, self.windows, self.periods, self.union, self.join, self.join, self.as_of]
         return self.random.choice(makers)(depth - 1, is_timed)
 
     def source(self, depth: int, is_timed: bool, needs_name: bool = False) -> Query:
@@ -202,12 +202,33 @@ class Queries:
         tarn, duck = (" UNION ALL ".join(texts) for texts in zip(*((it.tarn, it.duck) for it in branches), strict=True))
         return Query(tarn, duck, columns, [columns[0].name], columns[1].name if is_timed else None)
 
+    def as_of(self, depth: int, _: bool) -> Query:
+        random, left, source = self.random, self.source(depth, is_timed=True), self.source(depth, is_timed=True)
+        keys = [random.choice([it.name for it in side.columns if it.name == "k"] or [f"second({side.time}) % 2"]) for side in (left, source)]
+        # Of two versions with one time, either may hold. So only the first of each second is kept.
+        first = f"row_number() OVER (PARTITION BY {keys[1]}, date_trunc('second', {source.time}) ORDER BY {', '.join([str(source.time), *source.unique])})"
+        name, constant = self.name("v"), Column(self.name("c"), "int")
+        versions = source.around(f"SELECT *, 7 AS {constant.name} FROM ", f" QUALIFY {first} = 1")
+        self.named.append((name, replace(versions, columns=[*source.columns, constant])))
+        columns = [replace(it, name=f"{side}.{it.name}") for side, own in [("l", left.columns), ("r", [*source.columns, constant])] for it in own]
+        names = {it.name: self.name("j") for it in columns if it.name[2:] in [*left.unique, left.time] or random.random() < 0.4}
+        items = [(it.name, replace(it, name=names[it.name])) for it in columns if it.name in names]
+        on = " = ".join(key.replace("(", f"({side}.") if "(" in key else f"{side}.{key}" for side, key in zip("lr", keys, strict=True))
+        word, self.keeps_state_for_good = random.choice(["JOIN", "LEFT JOIN"]), True
+        return Query(
+            f"{left.tarn} AS l {word} {name} FOR SYSTEM_TIME AS OF l.{left.time} {random.choice(['r', 'AS r'])} ON {on}",
+            f"{left.duck} AS l ASOF {word} {name} AS r ON {on} AND l.{left.time} >= r.{source.time}",
+            [column for _, column in items],
+            [names[f"l.{it}"] for it in left.unique],
+            names[f"l.{left.time}"],
+        ).around(f"SELECT {listed(items)} FROM ", self.where(columns))
+
     def join(self, depth: int, is_timed: bool) -> Query:
         random, sides = self.random, {it: self.source(depth, is_timed=True) for it in "lr"}
         columns = {side: [replace(it, name=f"{side}.{it.name}") for it in sides[side].columns] for side in sides}
         expressions = {side: Expressions(random, columns[side]) for side in sides}
         left, right = (f"{side}.{sides[side].time}" for side in sides)
-        is_left = False
+        is_left = not is_timed and random.random() < 0.5
 
         def key(side: str, kinds: list[str]) -> str:
             names = [it.name for it in expressions[side].columns if it.kind in kinds]

@@ -3,6 +3,7 @@
 use super::{Typed, binary, case, doubles, program, unify};
 use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
+use crate::syntax::AS_OF;
 use crate::types::{BIGINT, Type};
 use datafusion_common::ScalarValue;
 use datafusion_expr::expr::Case;
@@ -43,6 +44,10 @@ const UNITS: [(&str, i64); 6] = [
 
 pub const ALL: &[Function] = &[
     function(&["now", "current_timestamp"], Own(Some(Timestamp), no_arguments)),
+    function(
+        &[AS_OF],
+        Own(Some(Boolean), |_, _| refuse!("with FOR SYSTEM_TIME AS OF, ON supports only equal keys, joined by AND")),
+    ),
     function(&["random"], Own(Some(Double), no_arguments)),
     function(&["coalesce", "ifnull"], Own(None, coalesce)),
     function(&["nullif"], Own(None, nullif)),

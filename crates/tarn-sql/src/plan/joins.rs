@@ -1,24 +1,28 @@
-//! Interval joins: equal keys, and times that are within some bounds of each other.
+//! Joins on equal keys: of rows whose times are within some bounds of each other, or with a table as it was.
 
 use super::relation::{Keeping, Relation};
-use super::stream::{Flow, Kept, Node, each_branch};
+use super::stream::{Builder, Flow, Kept, Node, each_branch};
 use super::{Compiler, Site, spoken};
+use crate::expression::program::DROPPED_US;
 use crate::expression::{Scope, Typed, functions, unify};
 use crate::meaning::Meaning;
-use crate::refusal::{Result, refuse};
-use crate::rows::{Row, Side};
-use datafusion_common::DFSchema;
+use crate::refusal::{Refusal, Result, refuse};
+use crate::rows::text::{Key, key_of};
+use crate::rows::{Row, Side, Slot};
+use crate::syntax::AS_OF;
+use datafusion_common::tree_node::{Transformed, TreeNode};
+use datafusion_common::{Column, DFSchemaRef};
 use datafusion_expr::expr::{Between, BinaryExpr};
 use datafusion_expr::utils::split_conjunction;
 use datafusion_expr::{Expr, JoinType, LogicalPlan, Operator, logical_plan};
 use std::convert::Infallible;
 use std::time::Duration;
-use tarn::Timed;
+use tarn::{Change, Stream, Timed};
 
 /// One of the two relations, with what the planner knows of it.
-struct Operand<'a> {
+struct Operand {
     relation: Relation,
-    schema: &'a DFSchema,
+    schema: DFSchemaRef,
 }
 
 /// What the conditions of a join say.
@@ -31,18 +35,27 @@ struct Conditions {
     others: Vec<Expr>,
 }
 
+/// How rows are matched, beside their keys.
+#[derive(Clone, Copy)]
+enum Matching {
+    /// The least and the most that the right time may be after the left.
+    Interval(i64, i64),
+    /// With the last right row that is no later.
+    AsOf,
+}
+
 impl Compiler {
-    /// `also` are the conditions of a `WHERE`, which an inner join may take as its own.
+    /// `also` are the conditions of a `WHERE`, which an inner interval join may take as its own.
     pub(super) fn join(&mut self, site: &Site, plan: &logical_plan::Join, also: &[&Expr]) -> Result<Relation> {
         let is_left = plan.join_type == JoinType::Left;
-        let mut sides = [self.operand(site, &plan.left)?, self.operand(site, &plan.right)?];
-        let all = Vec::from_iter(plan.filter.iter().flat_map(split_conjunction).chain(also.iter().copied()));
+        let mut operand = |plan: &'_ LogicalPlan| {
+            self.relation(site, plan).map(|relation| Operand { relation, schema: plan.schema().clone() })
+        };
+        let mut sides = [operand(&plan.left)?, operand(&plan.right)?];
+        let on = Vec::from_iter(plan.filter.iter().flat_map(split_conjunction));
         let mut conditions = Conditions::default();
-        for condition in &all {
-            conditions.add(&mut sides, condition, is_left).map_err(|refusal| refusal.near(condition))?;
-        }
-        let (least_us, most_us) =
-            conditions.check(is_left).map_err(|refusal| all.iter().fold(refusal, |it, expr| it.near(expr)))?;
+        let matching = conditions.read(&mut sides, &on, also, is_left);
+        let matching = matching.map_err(|refusal| on.iter().chain(also).fold(refusal, |it, expr| it.near(expr)))?;
 
         let mut keys = Vec::new();
         for (index, (side, own)) in sides.iter_mut().zip(&conditions.keys).enumerate() {
@@ -52,48 +65,46 @@ impl Compiler {
             }
             keys.push(side.relation.settle(&site.scope, own, Keeping::All)?);
         }
+        let qualifiers = sides
+            .each_ref()
+            .map(|it| it.schema.iter().last().and_then(|it| it.0).map(ToString::to_string).unwrap_or_default());
         let [left, right] = sides.map(|it| it.relation);
         let parts = conditions.keys.iter().flatten().map(|it| it.meaning).chain([left.rows, right.rows]);
-        let rows = Meaning::of(format_args!("join {is_left} {least_us} {most_us}"), parts);
-        let qualifiers = [&plan.left, &plan.right]
-            .map(|it| it.schema().iter().last().and_then(|it| it.0).map(ToString::to_string).unwrap_or_default());
+        let (definition, words) = matching.words();
+        let rows = Meaning::of(format_args!("{definition} {is_left}"), parts);
         let stage = self.claim(format!("{}.join-{}", site.scope, qualifiers[1]), rows);
-        let (left_joined, right_joined) =
-            (left.joined(Side::Left, &qualifiers[0])?, right.joined(Side::Right, &qualifiers[1])?);
-        let slots = [&left_joined.slots[..], &right_joined.slots].concat();
-        let longest = Duration::from_micros(least_us.unsigned_abs().max(most_us.unsigned_abs()));
-        let kept = Kept::new(&stage, format!("the rows of both sides, for {}", spoken(longest)), rows).holding(&slots);
-
-        // The stage's bounds have 0 between them. To get that, one side is taken to be later than it is.
-        let (left_shift_us, right_shift_us) = (least_us.max(0), (-most_us).max(0));
-        let [before, after] = [left_shift_us - right_shift_us - least_us, most_us - left_shift_us + right_shift_us]
-            .map(|it| Duration::from_micros(it as u64));
-        let node = Node::new(vec![left.node, right.node], vec![kept], move |builder, inputs| {
-            let mut streams =
-                inputs.into_iter().zip([left_shift_us, right_shift_us]).zip(&keys).map(|((flow, shift_us), keys)| {
-                    let shift = move |row: Row| Row { time_us: row.time_us + shift_us as u64, ..row };
-                    if shift_us == 0 { flow } else { each_branch!(flow, |stream| stream.convert(shift)) }.key_by(keys)
-                });
-            let [left, right] = [(); 2].map(|()| streams.next().expect("it has two sides"));
-            let (pairs, late) = left.interval_join(&stage, right, before, after);
-            builder.late(&stage, late);
-            Flow::keyed(pairs.convert(|pair| joined(&pair.left, Some(&pair.right), pair.event_time_us())))
-        });
-
-        let times = match (least_us, most_us) {
+        let (left, mut right) = (left.joined(Side::Left, &qualifiers[0])?, right.joined(Side::Right, &qualifiers[1])?);
+        if is_left {
+            // For a row with no match, even a constant must be null.
+            let has_match = Typed::of_slot(&keys[1][0].joined(Side::Right, &qualifiers[1])).is_not_null()?;
+            for column in right.columns.iter_mut().filter(|it| it.slot_id().is_none()) {
+                *column = column.clone().only_if(has_match.clone())?;
+            }
+        }
+        let times = match matching {
+            Matching::AsOf => left.times,
             _ if is_left => Vec::new(),
-            (0.., _) => right_joined.times,
-            (_, ..=0) => left_joined.times,
-            _ => left_joined
+            Matching::Interval(0.., _) => right.times,
+            Matching::Interval(_, ..=0) => left.times,
+            _ => left
                 .times
                 .iter()
-                .flat_map(|one| right_joined.times.iter().map(|other| functions::greatest_of(*one, *other)))
+                .flat_map(|one| right.times.iter().map(|other| functions::greatest_of(*one, *other)))
                 .collect(),
         };
-        let mut output = Relation {
-            columns: [left_joined.columns, right_joined.columns].concat(),
-            ..Relation::of(node, Vec::new(), rows, times)
-        };
+        let slots = [left.slots, right.slots].concat();
+        let kept = Kept::new(&stage, words, rows).holding(&slots);
+        let node = Node::new(vec![left.node, right.node], vec![kept], move |builder, inputs| {
+            let sides = inputs.into_iter().zip(matching.shifts_us()).zip(&keys).map(|((flow, shift_us), keys)| {
+                let shift = move |row: Row| Row { time_us: row.time_us + shift_us as u64, ..row };
+                if shift_us == 0 { flow } else { each_branch!(flow, |stream| stream.convert(shift)) }.key_by(keys)
+            });
+            let Ok(sides) = <[_; 2]>::try_from(Vec::from_iter(sides)) else { unreachable!("a join has two sides") };
+            Flow::keyed(matching.build(builder, &stage, sides, keys[1].clone(), is_left))
+        });
+
+        let mut output =
+            Relation { columns: [left.columns, right.columns].concat(), ..Relation::of(node, Vec::new(), rows, times) };
         output.set_slots(slots)?;
         for condition in &conditions.others {
             output
@@ -102,13 +113,57 @@ impl Compiler {
         }
         Ok(output)
     }
+}
 
-    fn operand<'a>(&mut self, site: &Site, plan: &'a LogicalPlan) -> Result<Operand<'a>> {
-        let mut relation = self.relation(site, plan)?;
-        // Each column becomes a slot, since for a row with no match even a constant must be null.
-        let slots = relation.settle(&site.scope, &relation.columns.clone(), Keeping::All)?;
-        relation.columns = slots.iter().map(Typed::of_slot).collect();
-        Ok(Operand { relation, schema: plan.schema() })
+impl Matching {
+    /// Its part of the join's definition, and what the stage keeps.
+    fn words(self) -> (String, String) {
+        let Matching::Interval(least_us, most_us) = self else {
+            let kept = "each key's last right row, for good, and other rows until the watermark passes them";
+            return ("as of".to_owned(), kept.to_owned());
+        };
+        let longest = Duration::from_micros(least_us.unsigned_abs().max(most_us.unsigned_abs()));
+        (format!("join {least_us} {most_us}"), format!("the rows of both sides, for {}", spoken(longest)))
+    }
+
+    /// The stage's bounds have 0 between them. To get that, one side is taken to be later than it is.
+    fn shifts_us(self) -> [i64; 2] {
+        if let Matching::Interval(least_us, most_us) = self { [least_us.max(0), (-most_us).max(0)] } else { [0, 0] }
+    }
+
+    fn build(
+        self,
+        builder: &Builder,
+        stage: &str,
+        [left, right]: [Stream<Row, Key>; 2],
+        right_keys: Vec<Slot>,
+        is_left: bool,
+    ) -> Stream<Row, Key> {
+        let Matching::Interval(least_us, most_us) = self else {
+            let changes = right.convert(move |row| Change {
+                key: key_of(&row, &right_keys),
+                time_us: row.time_us,
+                value: Some(row),
+            });
+            let join = move |left: Row, right: Option<&Row>| {
+                joined(&left, right, if is_left || right.is_some() { left.time_us } else { DROPPED_US })
+            };
+            let (rows, late) = left.join_as_of(stage, changes, Duration::ZERO, join);
+            builder.late(stage, late);
+            return rows.filter(&builder.name(stage, "result"), |row, _| row.time_us != DROPPED_US);
+        };
+        let [left_shift_us, right_shift_us] = self.shifts_us();
+        let offset_us = left_shift_us - right_shift_us;
+        let [before, after] = [offset_us - least_us, most_us - offset_us].map(|it| Duration::from_micros(it as u64));
+        let (rows, late) = if is_left {
+            let (pairs, late) = left.left_interval_join(stage, right, before, after);
+            (pairs.convert(|pair| joined(&pair.left, pair.right.as_ref(), pair.time_us)), late)
+        } else {
+            let (pairs, late) = left.interval_join(stage, right, before, after);
+            (pairs.convert(|pair| joined(&pair.left, Some(&pair.right), pair.event_time_us())), late)
+        };
+        builder.late(stage, late.convert(|row| row.into_inner()));
+        rows
     }
 }
 
@@ -122,24 +177,31 @@ fn joined(left: &Row, right: Option<&Row>, time_us: u64) -> Row {
 }
 
 impl Relation {
-    /// As one side of a join shows it. Its columns must all be slots.
-    fn joined(&self, side: Side, qualifier: &str) -> Result<Relation> {
-        let slots = Vec::from_iter(self.slots.iter().map(|it| it.joined(side, qualifier)));
-        let place_of =
-            |column: &Typed| self.slots.iter().position(|it| Some(&*it.id) == column.slot_id()).expect("it is a slot");
-        let columns = Vec::from_iter(self.columns.iter().map(|it| Typed::of_slot(&slots[place_of(it)])));
-        let times =
-            self.columns.iter().zip(&columns).filter(|(own, _)| self.is_time(own)).map(|(_, it)| it.meaning).collect();
-        Ok(Relation { slots, columns, times, periods: Vec::new(), ..self.clone() })
+    /// As one side of a join shows it.
+    fn joined(self, side: Side, qualifier: &str) -> Result<Relation> {
+        let rename = |expr| match expr {
+            Expr::Column(column) => Ok(Transformed::yes(Expr::Column(Column::new_unqualified(side.id(&column.name))))),
+            other => Ok(Transformed::no(other)),
+        };
+        let columns = self
+            .columns
+            .into_iter()
+            .map(|it| Ok(Typed { expr: it.expr.transform_up(rename)?.data, meaning: side.meaning(it.meaning), ..it }));
+        Ok(Relation {
+            slots: self.slots.iter().map(|it| it.joined(side, qualifier)).collect(),
+            columns: columns.collect::<Result<_>>()?,
+            times: self.times.into_iter().map(|it| side.meaning(it)).collect(),
+            ..self
+        })
     }
 }
 
-impl Operand<'_> {
+impl Operand {
     /// The expression's value, if it has columns and they are all of this side.
     fn typed(&self, expr: &Expr) -> Result<Option<Typed>> {
         let columns = expr.column_refs();
         let is_own = !columns.is_empty() && columns.iter().all(|it| self.schema.has_column(it));
-        is_own.then(|| Scope::typed(self.schema, &self.relation.columns, expr)).transpose()
+        is_own.then(|| Scope::typed(&self.schema, &self.relation.columns, expr)).transpose()
     }
 
     /// How far the expression is after this side's event time, if it is that time give or take an interval.
@@ -147,7 +209,7 @@ impl Operand<'_> {
         if let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Plus | Operator::Minus), right }) = expr
             && !right.any_column_refs()
         {
-            let length_us = Scope::typed(self.schema, &[], right)?.as_fixed_us();
+            let length_us = Scope::typed(&self.schema, &[], right)?.as_fixed_us();
             let sign = if *op == Operator::Plus { 1 } else { -1 };
             return Ok(self
                 .offset_us(left)?
@@ -159,7 +221,55 @@ impl Operand<'_> {
 }
 
 impl Conditions {
-    fn add(&mut self, sides: &mut [Operand<'_>; 2], condition: &Expr, is_left: bool) -> Result<()> {
+    fn read(&mut self, sides: &mut [Operand; 2], on: &[&Expr], also: &[&Expr], is_left: bool) -> Result<Matching> {
+        let matching = match on {
+            [Expr::ScalarFunction(call), rest @ ..] if call.name() == AS_OF => {
+                self.others.extend(also.iter().copied().cloned());
+                self.read_as_of(sides, &call.args[0], rest)?
+            }
+            _ => {
+                on.iter()
+                    .chain(also)
+                    .try_for_each(|it| self.add(sides, it, is_left).map_err(|refusal| refusal.near(it)))?;
+                match self.least_us.zip(self.most_us) {
+                    None => refuse!(
+                        "a JOIN without bounds on both sides' event times is not supported: its state would have no bound. Add \
+                         some, as in b.at BETWEEN a.at AND a.at + INTERVAL '1' HOUR, or use FOR SYSTEM_TIME AS OF"
+                    ),
+                    Some((least_us, most_us)) if least_us > most_us => {
+                        refuse!("no times are within the bounds of this JOIN")
+                    }
+                    Some((least_us, most_us)) => Matching::Interval(least_us, most_us),
+                }
+            }
+        };
+        if self.keys[0].is_empty() {
+            refuse!("a JOIN without equal keys is not supported; add some, as in a.card = b.card");
+        }
+        Ok(matching)
+    }
+
+    fn read_as_of(&mut self, sides: &[Operand; 2], time: &Expr, on: &[&Expr]) -> Result<Matching> {
+        if sides[0].offset_us(time)? != Some(0) || sides[1].relation.times.is_empty() {
+            refuse!("FOR SYSTEM_TIME AS OF takes the left side's event time, and the right side needs a WATERMARK too");
+        }
+        for condition in on {
+            let is_key = match condition {
+                Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
+                    self.equate(sides, right, left)? || self.equate(sides, left, right)?
+                }
+                _ => false,
+            };
+            if !is_key {
+                return Err(
+                    Refusal::new("with FOR SYSTEM_TIME AS OF, ON supports only equal keys; use WHERE").near(condition)
+                );
+            }
+        }
+        Ok(Matching::AsOf)
+    }
+
+    fn add(&mut self, sides: &mut [Operand; 2], condition: &Expr, is_left: bool) -> Result<()> {
         if let Expr::Between(Between { expr, negated: false, low, high }) = condition {
             let halves = [(**expr).clone().gt_eq((**low).clone()), (**expr).clone().lt_eq((**high).clone())];
             return halves.iter().try_for_each(|half| self.add(sides, half, is_left));
@@ -188,7 +298,7 @@ impl Conditions {
     /// Takes `of_right op of_left`, if that is a bound on the times or an equality of keys.
     fn compare(
         &mut self,
-        [left, right]: &[Operand<'_>; 2],
+        sides @ [left, right]: &[Operand; 2],
         of_right: &Expr,
         op: Operator,
         of_left: &Expr,
@@ -207,26 +317,15 @@ impl Conditions {
             self.most_us = self.most_us.into_iter().chain(most_us).min();
             return Ok(true);
         }
-        let Some((left, right)) = left.typed(of_left)?.zip(right.typed(of_right)?).filter(|_| op == Operator::Eq)
-        else {
+        Ok(op == Operator::Eq && self.equate(sides, of_right, of_left)?)
+    }
+
+    fn equate(&mut self, [left, right]: &[Operand; 2], of_right: &Expr, of_left: &Expr) -> Result<bool> {
+        let keys = left.typed(of_left)?.zip(right.typed(of_right)?);
+        let Some((left, right)) = keys.filter(|(left, right)| !left.is_ambient() && !right.is_ambient()) else {
             return Ok(false);
         };
         self.keys.iter_mut().zip(unify("=", vec![left, right])?.1).for_each(|(keys, key)| keys.push(key));
         Ok(true)
-    }
-
-    fn check(&self, is_left: bool) -> Result<(i64, i64)> {
-        let name = if is_left { "LEFT JOIN" } else { "JOIN" };
-        match self.least_us.zip(self.most_us) {
-            None => refuse!(
-                "a {name} without bounds on both sides' event times is not supported: its state would have no bound. Add some, \
-                 as in b.at BETWEEN a.at AND a.at + INTERVAL '1' HOUR"
-            ),
-            Some((least_us, most_us)) if least_us > most_us => refuse!("no times are within the bounds of this {name}"),
-            Some(_) if self.keys[0].is_empty() => {
-                refuse!("a {name} without equal keys is not supported; add some, as in a.card = b.card")
-            }
-            Some(bounds) => Ok(bounds),
-        }
     }
 }

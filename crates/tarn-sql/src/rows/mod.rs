@@ -92,13 +92,12 @@ impl Slot {
 
     /// The same column in the rows that a join makes, where it is shown with the `qualifier` of its side.
     pub fn joined(&self, side: Side, qualifier: &str) -> Slot {
-        let word = ["left", "right"][side as usize];
         Slot {
             tag: side.tag(self.tag),
-            id: format!("{word} {}", self.id).into(),
+            id: side.id(&self.id).into(),
             name: format!("{qualifier}.{}", self.name).into(),
             kind: self.kind,
-            meaning: Meaning::of(word, [self.meaning]),
+            meaning: side.meaning(self.meaning),
         }
         .registered()
     }
@@ -110,6 +109,18 @@ impl Slot {
 }
 
 impl Side {
+    fn word(self) -> &'static str {
+        ["left", "right"][self as usize]
+    }
+
+    pub fn id(self, id: &str) -> String {
+        format!("{} {id}", self.word())
+    }
+
+    pub fn meaning(self, meaning: Meaning) -> Meaning {
+        Meaning::of(self.word(), [meaning])
+    }
+
     /// Both sides may be of one table, so each maps its tags one to one in its own way.
     fn tag(self, tag: u32) -> u32 {
         let factor = [0x9e37_79b1, 0x85eb_ca6b][self as usize];

@@ -16,6 +16,9 @@ use datafusion_sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion_sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use table::Table;
 
+/// The call that stands for `FOR SYSTEM_TIME AS OF` among a join's conditions.
+pub const AS_OF: &str = "for system_time as of";
+
 pub enum Statement {
     Table(Table),
     View { name: Ident, query: Box<Query> },
@@ -41,7 +44,14 @@ impl Script {
         let mut statements = Vec::new();
         for tokens in tokens.split(|it| it.token == Token::SemiColon).filter(|it| !it.is_empty()) {
             let (start, end) = (tokens[0].span.start, tokens[tokens.len() - 1].span.end);
-            let mut parser = Parser::new(&GenericDialect).with_tokens_with_locations(prepared(tokens));
+            if let Some(pair) = tokens.windows(2).find(|it| {
+                is_word(&it[0].token, "ASOF") && ["JOIN", "LEFT"].iter().any(|word| is_word(&it[1].token, word))
+            }) {
+                let reason = "ASOF JOIN is not supported; write a JOIN b FOR SYSTEM_TIME AS OF a.time ON a.key = b.key";
+                return Err(Refusal::new(reason).at(pair[0].span.start));
+            }
+            let mut parser =
+                Parser::new(&GenericDialect).with_tokens_with_locations(prepared(&with_versions_in_on(tokens)));
             let statement =
                 parse_statement(&mut parser).map_err(|refusal| refusal.at(parser.peek_token().span.start).at(end))?;
             let rest = parser.peek_token();
@@ -146,4 +156,24 @@ fn prepared(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
         prepared.push(token);
     }
     prepared
+}
+
+/// Makes `t FOR SYSTEM_TIME AS OF a.at ON ...` into `t ON` [`AS_OF`]`(a.at) AND ...`, which the planner lets through.
+fn with_versions_in_on(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
+    let mut tokens = tokens.to_vec();
+    let is_clause =
+        |words: &[TokenWithSpan]| words.iter().zip(AS_OF.split(' ')).all(|(it, word)| is_word(&it.token, word));
+    while let Some(start) = tokens.windows(4).position(is_clause)
+        && let Some(on) = (start + 5..tokens.len()).take(5).find(|at| is_word(&tokens[*at].token, "ON"))
+    {
+        let end = start + if tokens[start + 5].token == Token::Period { 7 } else { 5 };
+        let span = tokens[start].span;
+        let made = |token| TokenWithSpan::new(token, span);
+        let call = [made(Token::make_word(AS_OF, None)), made(Token::LParen)]
+            .into_iter()
+            .chain(tokens[start + 4..end.min(on)].to_vec());
+        tokens.splice(on + 1..on + 1, call.chain([made(Token::RParen), made(Token::make_keyword("AND"))]));
+        tokens.drain(start..end.min(on));
+    }
+    tokens
 }
