@@ -45,7 +45,7 @@ def test_the_generator_and_the_manual_have_every_function() -> None:
     with duckdb.connect() as database:
         text = "".join(cases.case_of(seed, database).sql for seed in range(400)).lower()
     manual = (ROOT / "docs/sql.md").read_text()
-    names = set(json.loads(subprocess.check_output([cases.REHEARSE, "functions"]))) - {"count distinct", "for system_time as of"}
+    names = set(json.loads(subprocess.check_output([cases.REHEARSE, "functions"])))
     # No oracle can know what these give. They have a test of their own.
     logged = {"now", "current_timestamp", "random"}
     assert {it for it in names - logged if not re.search(rf"\b{it}\(| {re.escape(it)} ".replace("||", r"\|\|"), text)} == set()

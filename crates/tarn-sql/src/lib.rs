@@ -43,9 +43,10 @@ pub fn compile(name: &str, text: &str) -> Result<Compiled, Refusal> {
 /// The names of all functions, for the oracle to check that it covers them.
 #[doc(hidden)]
 pub fn function_names() -> impl Iterator<Item = &'static str> {
-    expression::functions::ALL
+    let all = expression::functions::ALL
         .iter()
         .flat_map(|it| it.names)
         .copied()
-        .chain(plan::aggregates::NAMES.iter().map(|it| it.0))
+        .chain(plan::aggregates::NAMES.iter().map(|it| it.0));
+    all.filter(|name| !name.contains(' '))
 }

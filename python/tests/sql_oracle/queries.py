@@ -252,7 +252,7 @@ class Queries:
         )
         both = Expressions(random, columns["l"] + columns["r"])
         if random.random() < 0.3:
-            conditions.append(f"({random.choice([expressions['r']] if is_left else [both, *expressions.values()]).of('bool')}) IS NOT FALSE")
+            conditions.append(f"({random.choice([*expressions.values(), *([] if is_left else [both])]).of('bool')}) IS NOT FALSE")
         random.shuffle(conditions)
         unique = [f"{side}.{name}" for side in sides for name in sides[side].unique]
         items = [(it.name, replace(it, name=self.name("j"))) for it in columns["l"] + columns["r"] if it.name in unique or random.random() < 0.3]

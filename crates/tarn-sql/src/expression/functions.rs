@@ -42,7 +42,12 @@ const UNITS: [(&str, i64); 6] = [
     ("day", super::DAY_US),
 ];
 
+/// Gives its first argument. The second is only for the planner to tell expressions apart by.
+pub const LABELLED: &str = "with label";
+
+/// The syntax is respelt with those that have a space in their names.
 pub const ALL: &[Function] = &[
+    function(&[LABELLED], Own(None, |name, all| exactly(name, all).map(|[value, _]| value))),
     function(&["now", "current_timestamp"], Own(Some(Timestamp), no_arguments)),
     function(
         &[AS_OF],

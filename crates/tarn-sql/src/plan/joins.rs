@@ -32,6 +32,8 @@ struct Conditions {
     /// The least and the most that the right time may be after the left.
     least_us: Option<i64>,
     most_us: Option<i64>,
+    /// A left join keeps the rows that fail these, but they match nothing.
+    left_guards: Vec<Typed>,
     others: Vec<Expr>,
 }
 
@@ -246,6 +248,9 @@ impl Conditions {
         if self.keys[0].is_empty() {
             refuse!("a JOIN without equal keys is not supported; add some, as in a.card = b.card");
         }
+        for guard in self.left_guards.drain(..) {
+            self.keys[0][0] = self.keys[0][0].clone().only_if(guard)?;
+        }
         Ok(matching)
     }
 
@@ -280,18 +285,20 @@ impl Conditions {
         {
             return Ok(());
         }
-        // A condition on one side spares the join some rows. But a left join keeps every left row.
-        for side in sides.iter_mut().skip(usize::from(is_left)) {
-            if let Some(own) = side.typed(condition)?.filter(|it| !it.is_ambient()) {
-                return side.relation.filter(own);
+        let of_right = match condition.any_column_refs() {
+            true => sides[1].typed(condition)?,
+            false => Some(Scope::typed(&sides[1].schema, &[], condition)?),
+        };
+        // A condition on one side spares the join some rows. But a draw must be made for each pair.
+        match [sides[0].typed(condition)?, of_right].map(|own| own.filter(|it| !it.is_ambient())) {
+            [_, Some(own)] => sides[1].relation.filter(own)?,
+            [Some(own), _] if is_left => self.left_guards.push(own),
+            [Some(own), _] => sides[0].relation.filter(own)?,
+            _ if is_left => {
+                refuse!("in a LEFT JOIN, ON supports only equal keys, bounds on the times, and conditions on one side")
             }
+            _ => self.others.push(condition.clone()),
         }
-        if is_left {
-            refuse!(
-                "in a LEFT JOIN, ON supports only equal keys, bounds on the times, and conditions on the right side alone"
-            );
-        }
-        self.others.push(condition.clone());
         Ok(())
     }
 

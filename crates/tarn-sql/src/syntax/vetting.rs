@@ -399,6 +399,13 @@ fn respell(place: &mut Expr) {
                 format: None,
             }
         }
+        // The planner would give `x` and `CAST(x AS DATE)` one name, and refuse to group by both.
+        Expr::Cast { kind, expr, data_type, format } => Expr::Cast {
+            kind,
+            expr: call(functions::LABELLED, [*expr, text(data_type.to_string())]).into(),
+            data_type,
+            format,
+        },
         Expr::Interval(mut interval) => {
             if let Expr::Value(amount) = &*interval.value
                 && let Value::Number(digits, _) = &amount.value
