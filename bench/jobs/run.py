@@ -30,7 +30,7 @@ PATIENCE_S = 300
 
 
 class Case(NamedTuple):
-    """A command starts with a binary's name, or with a script's path in the repository."""
+    """A command starts with a binary's name, with a script's path in the repository, or with the full path of a file of SQL."""
 
     command: str
     load: Callable[[random.Random, int, int], loads.Load]

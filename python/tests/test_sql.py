@@ -5,12 +5,16 @@ import re
 import subprocess
 from collections.abc import Iterator
 from datetime import UTC, datetime
+from random import Random
 from typing import Any
 
 import duckdb
 import pytest
 from sql_oracle import cases
 from sql_oracle.cases import Rehearsal
+from sql_oracle.expressions import Column
+from sql_oracle.queries import Queries
+from sql_oracle.tables import Table
 from support import ROOT
 
 SEEDS_EACH = 60
@@ -42,19 +46,19 @@ def test_random_queries_agree_with_duckdb(first: int) -> None:
 
 
 def test_the_generator_and_the_manual_have_every_function() -> None:
-    with duckdb.connect() as database:
-        text = "".join(cases.case_of(seed, database).sql for seed in range(400)).lower()
+    randoms = map(Random, range(3000))
+    text = "".join(Queries(it, [Table("t", 0, [])]).query(1).tarn for it in randoms).lower()
     manual = (ROOT / "docs/sql.md").read_text()
     names = set(json.loads(subprocess.check_output([cases.REHEARSE, "functions"])))
     # No oracle can know what these give. They have a test of their own.
     logged = {"now", "current_timestamp", "random"}
     assert {it for it in names - logged if not re.search(rf"\b{it}\(| {re.escape(it)} ".replace("||", r"\|\|"), text)} == set()
-    other_spellings = {"current_timestamp", "ceiling", "pow", "char_length", "btrim", "substr", "instr", "||"}
+    other_spellings = {"current_timestamp", "ceiling", "pow", "char_length", "substr", "instr", "||"}
     assert {it for it in names - other_spellings if not re.search(rf"`{it}[`(]", manual)} == set()
 
 
 def test_a_wrong_row_is_noticed() -> None:
-    columns = [cases.Column("n", "int"), cases.Column("x", "double", is_exact=False)]
+    columns = [Column("n", "int"), Column("x", "double", is_exact=False)]
     rows = [(1, 0.5), (1, 0.5), (None, None)]
     assert cases.difference(columns, rows, [(None, None), (1, 0.5 + 1e-12), (1, 0.5)]) is None
     for written in [rows[1:], [*rows, rows[0]], [(1, 0.501), *rows[1:]], [(2, 0.5), *rows[1:]], [*rows[:2], (None, 0.0)]]:
@@ -156,6 +160,7 @@ REFUSED = {
     "SELECT k FROM t WHERE ¤)": "Expected: an expression",
     "SELECT ¤md5(k) FROM t": "the function md5 is not supported",
     "SELECT ¤median(n) OVER (ORDER BY ts) FROM t": "the function median",
+    "SELECT k FROM (SELECT * FROM t) WHERE ¤k > 1": "cannot mix",
     "SELECT k FROM t WHERE ¤k = 1": "cannot mix TEXT with BIGINT",
     "SELECT upper(¤n) FROM t": "upper takes TEXT",
     "SELECT ¤x::TEXT FROM t": "CAST from DOUBLE to TEXT",

@@ -19,6 +19,9 @@ mod types;
 
 pub use refusal::Refusal;
 
+/// A chain of operators or of `UNION ALL` is as deep as it is long, and the parser and the planner recurse over it.
+const STACK_BYTES: usize = 1 << 29;
+
 /// What a file comes to.
 pub struct Compiled {
     /// The job.
@@ -31,8 +34,13 @@ pub struct Compiled {
 
 /// Compiles `text` into a job, which has this `name` unless it sets another.
 pub fn compile(name: &str, text: &str) -> Result<Compiled, Refusal> {
-    let script = syntax::Script::parse(text)?;
+    stacker::grow(STACK_BYTES, || compile_here(name, text))
+}
+
+fn compile_here(name: &str, text: &str) -> Result<Compiled, Refusal> {
+    let mut script = syntax::Script::parse(text)?;
     let mut compiler = plan::Compiler::new(name);
+    script.statements.sort_by_key(|(_, it)| !matches!(it, syntax::Statement::Set { .. }));
     for (start, statement) in script.statements {
         compiler.add(statement).map_err(|refusal| refusal.at(start))?;
     }

@@ -140,6 +140,11 @@ impl Job {
         self.graph.borrow_mut().succession.hints = hints;
     }
 
+    /// Like [`Interpreter::names`], for a language that is compiled and needs no interpreter.
+    pub fn reword(&self, names: &'static [(&'static str, &'static str)]) {
+        self.graph.borrow_mut().wording = names;
+    }
+
     /// Has `vet` look at the plan of the version that this one is to go on from, before any other check. It may refuse,
     /// in the words of the job's own language.
     pub fn vet_former(&self, vet: impl Fn(&Plan) -> Result<(), String> + Send + Sync + 'static) {

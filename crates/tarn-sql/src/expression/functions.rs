@@ -86,7 +86,7 @@ pub const ALL: &[Function] = &[
     function(&["length", "char_length"], Fixed(&[Text], 1, BIGINT, |it| integer(unicode::character_length().call(it)))),
     function(&["lower"], Fixed(&[Text], 1, Text, |it| string::lower().call(it))),
     function(&["upper"], Fixed(&[Text], 1, Text, |it| string::upper().call(it))),
-    function(&["trim", "btrim"], Fixed(&[Text, Text], 1, Text, |it| string::btrim().call(it))),
+    function(&["trim"], Fixed(&[Text, Text], 1, Text, |it| string::btrim().call(it))),
     function(&["ltrim"], Fixed(&[Text, Text], 1, Text, |it| string::ltrim().call(it))),
     function(&["rtrim"], Fixed(&[Text, Text], 1, Text, |it| string::rtrim().call(it))),
     function(&["left"], Fixed(&[Text, BIGINT], 2, Text, |it| unicode::left().call(it))),

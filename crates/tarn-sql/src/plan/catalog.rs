@@ -199,8 +199,12 @@ impl RelationPlanner for Windowing {
         let arguments =
             arguments.iter().map(|it| cx.sql_to_expr(it.clone(), input.schema())).collect::<Result<_, _>>()?;
         let call = ScalarUDF::from(Declared::new(&function, Some(Type::Timestamp))).call(arguments);
+        let qualifier = input.schema().iter().find_map(|(qualifier, _)| qualifier.cloned());
         let unknown = || lit(ScalarValue::TimestampMicrosecond(None, None));
-        let added = [call, unknown(), unknown()].into_iter().zip(WINDOW_COLUMNS).map(|(it, name)| it.alias(name));
+        let added = [call, unknown(), unknown()]
+            .into_iter()
+            .zip(WINDOW_COLUMNS)
+            .map(|(it, name)| it.alias_qualified(qualifier.clone(), name));
         // Those of an earlier window give way.
         let own =
             input.schema().columns().into_iter().filter(|it| !WINDOW_COLUMNS.contains(&it.name())).map(Expr::Column);

@@ -9,7 +9,7 @@ use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
 use crate::rows::text::{Key, key_of};
 use crate::rows::{Row, Side, Slot};
-use crate::syntax::AS_OF;
+use crate::syntax::{AS_OF, UNNAMED};
 use datafusion_common::tree_node::{Transformed, TreeNode};
 use datafusion_common::{Column, DFSchemaRef};
 use datafusion_expr::expr::{Between, BinaryExpr};
@@ -67,9 +67,15 @@ impl Compiler {
             }
             keys.push(side.relation.settle(&site.scope, own, Keeping::All)?);
         }
-        let qualifiers = sides
-            .each_ref()
-            .map(|it| it.schema.iter().last().and_then(|it| it.0).map(ToString::to_string).unwrap_or_default());
+        let qualifiers = sides.each_ref().map(|it| {
+            it.schema
+                .iter()
+                .last()
+                .and_then(|it| it.0)
+                .map(ToString::to_string)
+                .filter(|it| !it.starts_with(UNNAMED))
+                .unwrap_or_else(|| "subquery".to_owned())
+        });
         let [left, right] = sides.map(|it| it.relation);
         let parts = conditions.keys.iter().flatten().map(|it| it.meaning).chain([left.rows, right.rows]);
         let (definition, words) = matching.words();

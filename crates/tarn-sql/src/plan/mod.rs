@@ -60,6 +60,9 @@ impl Compiler {
     fn lower(&mut self, site: &Site, plan: &LogicalPlan) -> Result<Lowered> {
         let relation = match plan {
             LogicalPlan::TableScan(scan) => self.read(scan.table_name.table())?,
+            LogicalPlan::SubqueryAlias(alias) if alias.alias.table().starts_with(UNNAMED) => {
+                return self.lower(site, &alias.input);
+            }
             LogicalPlan::SubqueryAlias(alias) => {
                 // A query of `WITH` is planned anew wherever it is named.
                 if let Some((_, lowered)) = self.subqueries.iter().find(|(known, _)| known == plan) {

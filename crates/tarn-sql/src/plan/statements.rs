@@ -20,6 +20,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 use tarn::{Job, Stream, Watermarks};
 
+/// What the engine's advice is called in SQL.
+const WORDING: &[(&str, &str)] = &[
+    ("call Job::dead_letters", "add SET dead_letters = 'failed';"),
+    ("Watermarks::idle_after", "WITH (idle_after = '30s')"),
+];
+
 pub struct Compiler {
     catalog: Catalog,
     tables: BTreeMap<String, Arc<Table>>,
@@ -32,7 +38,7 @@ pub struct Compiler {
     read_streams: BTreeSet<String>,
     inserts: Vec<Insert>,
     name: String,
-    dead_letters: Option<String>,
+    pub(super) dead_letters: Option<String>,
     discards: Vec<Discard>,
 }
 
@@ -77,6 +83,7 @@ impl Compiler {
             refuse!("it writes nothing; add an INSERT INTO");
         }
         let job = Job::new(self.name);
+        job.reword(WORDING);
         self.dead_letters.iter().for_each(|stream| job.dead_letters(stream));
         let (kept, name_counts) = Default::default();
         let builder = Builder { job, has_dead_letters: self.dead_letters.is_some(), kept, name_counts };

@@ -178,7 +178,9 @@ impl Compiler {
         let stage = self.claim(format!("{}.windows", site.scope), rows);
         let mut kept = Kept { holds_rows: true, ..Kept::new(&stage, words, rows) };
 
-        let mut key_slots = input.settle(&site.scope, &wanted, Keeping::NoMore)?;
+        // A late row's dead letter is of little use without all its columns.
+        let keeping = if self.dead_letters.is_some() { Keeping::All } else { Keeping::NoMore };
+        let mut key_slots = input.settle(&site.scope, &wanted, keeping)?;
         let mut arguments = key_slots.split_off(keys.len()).into_iter();
         let result = |name: &str, kind, meaning| {
             let meaning = Meaning::of("group", [meaning, rows]);

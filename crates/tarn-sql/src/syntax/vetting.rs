@@ -11,8 +11,8 @@ use datafusion_sql::sqlparser::ast::{
     BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Distinct, DuplicateTreatment, ExactNumberInfo,
     Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, GroupByExpr, Ident,
     JoinConstraint, JoinOperator, NamedWindowExpr, ObjectName, Query, Select, SelectItem, SetExpr, SetOperator,
-    SetQuantifier, Spanned, TableFactor, TableFunctionArgs, UnaryOperator, Value, VisitMut, VisitorMut,
-    WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
+    SetQuantifier, Spanned, TableAlias, TableFactor, TableFunctionArgs, TrimWhereField, UnaryOperator, Value, VisitMut,
+    VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
 };
 use datafusion_sql::sqlparser::tokenizer::Location;
 use std::collections::BTreeSet;
@@ -20,7 +20,7 @@ use std::ops::ControlFlow;
 
 /// The table functions that put rows in windows.
 pub const WINDOWINGS: [&str; 3] = ["tumble", "hop", "session"];
-/// Begins the name of a column that its author has not named.
+/// Begins the name of a column or a subquery that its author has not named.
 pub const UNNAMED: char = '#';
 /// Planning and evaluating an expression recurse, on stacks of a fixed size.
 const DEPTH_MAX: usize = 200;
@@ -59,6 +59,10 @@ impl VisitorMut for Vetting {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Refusal> {
+        // The planner forgets the place of a column that has no table's name.
+        if let TableFactor::Derived { alias: alias @ None, .. } = factor {
+            *alias = Some(TableAlias { explicit: true, name: self.made_up_name(), columns: Vec::new(), at: None });
+        }
         flow(vet_table(factor).map_err(|refusal| refusal.at(factor.span().start)))
     }
 
@@ -80,6 +84,11 @@ impl VisitorMut for Vetting {
 }
 
 impl Vetting {
+    fn made_up_name(&mut self) -> Ident {
+        self.unnamed_count += 1;
+        Ident::new(format!("{UNNAMED}{}", self.unnamed_count))
+    }
+
     /// The planner wants a different name for each column, and SQL does not.
     fn name_columns(&mut self, select: &mut Select) {
         let mut seen = BTreeSet::new();
@@ -91,9 +100,8 @@ impl Vetting {
                 _ => None,
             };
             if !name.is_some_and(|name| seen.insert(name.value.to_ascii_lowercase())) {
-                self.unnamed_count += 1;
-                let alias = Ident::new(format!("{UNNAMED}{}", self.unnamed_count));
-                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+                let expr = std::mem::replace(expr, Expr::value(Value::Null));
+                *item = SelectItem::ExprWithAlias { expr, alias: self.made_up_name() };
             }
         }
     }
@@ -384,6 +392,10 @@ fn respell(place: &mut Expr) {
     *place = match std::mem::replace(place, Expr::value(Value::Null)) {
         Expr::BinaryOp { left, op: op @ (Divide | DuckIntegerDivide | StringConcat), right } => {
             call(&op.to_string(), [*left, *right])
+        }
+        // The planner would call a function that DuckDB lacks.
+        Expr::Trim { trim_where: Some(TrimWhereField::Both), trim_what, expr, trim_characters } => {
+            Expr::Trim { trim_where: None, trim_what, expr, trim_characters }
         }
         Expr::Position { expr, r#in } => call("strpos", [*r#in, *expr]),
         Expr::Extract { field, expr, .. } => call("date_part", [text(field.to_string().replace('\'', "")), *expr]),

@@ -67,6 +67,8 @@ pub(crate) struct Graph {
     /// For each sink, what notes the schema whose id it needs, if any.
     pub sink_schemas: Vec<NoteSchema>,
     pub interpreter: Option<Arc<dyn Interpreter>>,
+    /// See [`Job::reword`](crate::Job::reword).
+    pub wording: &'static [(&'static str, &'static str)],
     /// Makes witnesses cover every record and every write to state, at a cost that only a test can bear.
     pub is_scrutinized: bool,
     /// For each stage whose state can be asked for, how it is shown.
@@ -456,7 +458,7 @@ impl Program for Graph {
     }
 
     fn reword(&self, message: &mut String) {
-        for (in_rust, own) in self.interpreter.iter().flat_map(|it| it.names()) {
+        for (in_rust, own) in self.interpreter.iter().flat_map(|it| it.names()).chain(self.wording) {
             *message = message.replace(in_rust, own);
         }
     }
