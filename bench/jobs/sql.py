@@ -19,7 +19,11 @@ START, END = datetime(2025, 1, 1), datetime(2025, 2, 1)
 TEN_SECONDS = "DESCRIPTOR(date_time), INTERVAL '10' SECOND"
 # The columns that each writes, its query, and DuckDB's if that differs.
 QUERIES = {
-    "q0": ("auction BIGINT, bidder BIGINT, price BIGINT, extra TEXT", "SELECT auction, bidder, price, extra FROM bid", None),
+    "q0": (
+        "auction BIGINT, bidder BIGINT, price BIGINT, extra TEXT",
+        "SELECT auction, bidder, price, extra FROM bid",
+        None,
+    ),
     "q1": (
         "auction BIGINT, bidder BIGINT, price DECIMAL(23, 3), extra TEXT",
         "SELECT auction, bidder, 0.908 * price, extra FROM bid",

@@ -1,4 +1,4 @@
-"""SQL's answers, its failing rows and its refusals. Changes are in test_sql_changes.py, and real processes in test_sql_processes.py."""
+"""SQL's answers, its failing rows and its refusals."""
 
 import json
 import re
@@ -52,7 +52,9 @@ def test_the_generator_and_the_manual_have_every_function() -> None:
     names = set(json.loads(subprocess.check_output([cases.REHEARSE, "functions"])))
     # No oracle can know what these give. They have a test of their own.
     logged = {"now", "current_timestamp", "random"}
-    assert {it for it in names - logged if not re.search(rf"\b{it}\(| {re.escape(it)} ".replace("||", r"\|\|"), text)} == set()
+    assert {
+        it for it in names - logged if not re.search(rf"\b{it}\(| {re.escape(it)} ".replace("||", r"\|\|"), text)
+    } == set()
     other_spellings = {"current_timestamp", "ceiling", "pow", "char_length", "substr", "instr", "||"}
     assert {it for it in names - other_spellings if not re.search(rf"`{it}[`(]", manual)} == set()
 
@@ -61,13 +63,34 @@ def test_a_wrong_row_is_noticed() -> None:
     columns = [Column("n", "int"), Column("x", "double", is_exact=False)]
     rows = [(1, 0.5), (1, 0.5), (None, None)]
     assert cases.difference(columns, rows, [(None, None), (1, 0.5 + 1e-12), (1, 0.5)]) is None
-    for written in [rows[1:], [*rows, rows[0]], [(1, 0.501), *rows[1:]], [(2, 0.5), *rows[1:]], [*rows[:2], (None, 0.0)]]:
+    for written in [
+        rows[1:],
+        [*rows, rows[0]],
+        [(1, 0.501), *rows[1:]],
+        [(2, 0.5), *rows[1:]],
+        [*rows[:2], (None, 0.0)],
+    ]:
         assert cases.difference(columns, rows, written)
 
 
 @pytest.mark.parametrize(
     "expression",
-    ["n + n", "n - 2", "n * n", "-n", "abs(n)", "n // -1", "7 // n", "7 % n", "7 / n", "n::INT", "x * x", "x::BIGINT", "sqrt(x)", "ln(x)"]
+    [
+        "n + n",
+        "n - 2",
+        "n * n",
+        "-n",
+        "abs(n)",
+        "n // -1",
+        "7 // n",
+        "7 % n",
+        "7 / n",
+        "n::INT",
+        "x * x",
+        "x::BIGINT",
+        "sqrt(x)",
+        "ln(x)",
+    ]
     + ["d + d", "d * 10", "d::DECIMAL(5, 1)", "d::BIGINT", "x::DECIMAL(9, 2)", "k::BIGINT", "k::DOUBLE", "k::DATE"],
 )
 def test_just_the_rows_that_fail_in_duckdb_are_dead_letters(rehearsal: Rehearsal, expression: str) -> None:
@@ -77,7 +100,10 @@ def test_just_the_rows_that_fail_in_duckdb_are_dead_letters(rehearsal: Rehearsal
         "d": ["0", "1.25", "9" * 36, "-" + "9" * 36, "10000", "-3"],
         "k": ["7", "seven", "2024-02-29", "2024-02-30", "1e400", ""],
     }
-    rows = [{"id": id} | dict(zip(columns, values, strict=True)) for id, values in enumerate(zip(*columns.values(), strict=True))]
+    rows = [
+        {"id": id} | dict(zip(columns, values, strict=True))
+        for id, values in enumerate(zip(*columns.values(), strict=True))
+    ]
     declared = "CREATE TABLE t (id INT, n BIGINT, x DOUBLE, d DECIMAL(38, 2), k TEXT);"
     with duckdb.connect() as database:
         database.execute(declared).executemany("INSERT INTO t VALUES ($id, $n, $x, $d, $k)", rows)
@@ -108,7 +134,9 @@ def test_sums_are_exact_and_checked(rehearsal: Rehearsal) -> None:
     sql = f"""{TABLES} SET dead_letters = 'failed'; CREATE TABLE xs (x DOUBLE); CREATE TABLE ns (n BIGINT);
         INSERT INTO xs SELECT sum(x) {frame} FROM t; INSERT INTO ns SELECT sum(n) {frame} AS total FROM t"""
     values = [(1e20, 2**63 - 1), (1.0, 1), (1.0, 1)]
-    written = outputs(rehearsal, sql, [{"x": x, "n": n, "ts": f"2024-01-01 00:00:0{at}"} for at, (x, n) in enumerate(values)])
+    written = outputs(
+        rehearsal, sql, [{"x": x, "n": n, "ts": f"2024-01-01 00:00:0{at}"} for at, (x, n) in enumerate(values)]
+    )
     assert [it["x"] for it in written["xs"]] == [1e20, 1e20, 2.0]
     assert [it["n"] for it in written["ns"]] == [2**63 - 1, 2]
     assert [it["reason"] for it in written["failed"]] == ["the sum in total does not fit in a BIGINT"]
@@ -118,22 +146,38 @@ def test_bad_and_late_messages_are_dead_letters_that_name_the_cause(rehearsal: R
     sql = f"{TABLES} SET dead_letters = 'failed'; INSERT INTO o SELECT max(k) FROM {WINDOWS} GROUP BY window_start"
     at = "2024-01-01 00:05:00"
     bad = ["[1]", {"k": "a"}, {"n": 1.5, "ts": at}, {"ts": 1704067500000}, {"ts": "1969-01-01 00:00:00"}]
-    written = outputs(rehearsal, sql, [*bad, '\ufeff{"K": "b", "n": 2.0, "ts": "2024-01-01T00:05:00Z"}'], [{"k": "z", "ts": "2024-01-01"}])
+    written = outputs(
+        rehearsal,
+        sql,
+        [*bad, '\ufeff{"K": "b", "n": 2.0, "ts": "2024-01-01T00:05:00Z"}'],
+        [{"k": "z", "ts": "2024-01-01"}],
+    )
     assert written["o"] == [{"v": "b"}]
-    causes = ["expected an object", "column ts is null", "1.5, which is no BIGINT", "timestamp_unit = 'ms'", "before 1970", "it is late"]
+    causes = [
+        "expected an object",
+        "column ts is null",
+        "1.5, which is no BIGINT",
+        "timestamp_unit = 'ms'",
+        "before 1970",
+        "it is late",
+    ]
     assert all(cause in letter["reason"] for cause, letter in zip(causes, written["failed"], strict=True))
     assert written["failed"][-1]["record"] == {"k": "z", "ts": "2024-01-01T00:00:00Z"}
 
 
 def test_options_and_listed_columns(rehearsal: Rehearsal) -> None:
     sql = """CREATE TABLE bids (`dateTime` TIMESTAMP) WITH ('stream' = 't', 'format' = 'json', 'timestamp_unit' = 'ms');
-        CREATE TABLE o (rest INT, seenAt TIMESTAMP) WITH (stream = 'Out.1'); INSERT INTO o (seenat) (SELECT "DateTime" FROM Bids)"""
-    assert outputs(rehearsal, sql, [{"dateTime": 1704067500250}]) == {"Out.1": [{"rest": None, "seenAt": "2024-01-01T00:05:00.25Z"}]}
+        CREATE TABLE o (rest INT, seenAt TIMESTAMP) WITH (stream = 'Out.1');
+        INSERT INTO o (seenat) (SELECT "DateTime" FROM Bids)"""
+    assert outputs(rehearsal, sql, [{"dateTime": 1704067500250}]) == {
+        "Out.1": [{"rest": None, "seenAt": "2024-01-01T00:05:00.25Z"}]
+    }
 
 
 def test_now_and_random_are_logged_and_drawn_once_for_a_row(rehearsal: Rehearsal) -> None:
     """Each step is replayed, and would fail if it drew other numbers."""
-    sql = """CREATE TABLE t (n INT); CREATE TABLE o (a DOUBLE, b DOUBLE, c DOUBLE, at TIMESTAMP, is_same BOOLEAN, is_middling BOOLEAN);
+    sql = """CREATE TABLE t (n INT);
+        CREATE TABLE o (a DOUBLE, b DOUBLE, c DOUBLE, at TIMESTAMP, is_same BOOLEAN, is_middling BOOLEAN);
         INSERT INTO o SELECT r, r, s, now(), now() = current_timestamp, random() BETWEEN 0.4 AND 0.6
         FROM (SELECT random() AS r, random() AS s FROM t) WHERE r < 0.5"""
     rows = outputs(rehearsal, sql, *[[{}] * 200] * 10)["o"]
@@ -147,8 +191,12 @@ def test_long_expressions_and_chains_of_views_run_or_are_refused(rehearsal: Rehe
     views = "".join(f"CREATE VIEW v{it + 1} AS SELECT n + n AS n FROM v{it};" for it in range(60))
     start = "CREATE TABLE t (n INT); CREATE TABLE o (n BIGINT); CREATE VIEW v0 AS SELECT n FROM t;"
     assert outputs(rehearsal, f"{start} {views} INSERT INTO o SELECT n FROM v60", [{"n": 1}])["o"] == [{"n": 2**60}]
-    assert outputs(rehearsal, f"{start} INSERT INTO o SELECT {' + '.join('n' * 190)} FROM t", [{"n": 1}])["o"] == [{"n": 190}]
-    reply = rehearsal.run([{"start": {"sql": f"{start} INSERT INTO o SELECT {' + '.join('n' * 5000)} FROM t", "parallelism": 1}}])
+    assert outputs(rehearsal, f"{start} INSERT INTO o SELECT {' + '.join('n' * 190)} FROM t", [{"n": 1}])["o"] == [
+        {"n": 190}
+    ]
+    reply = rehearsal.run(
+        [{"start": {"sql": f"{start} INSERT INTO o SELECT {' + '.join('n' * 5000)} FROM t", "parallelism": 1}}]
+    )
     assert "operators deep" in reply["error"]
 
 

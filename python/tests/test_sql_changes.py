@@ -30,12 +30,18 @@ def change(rehearsal: Rehearsal, *versions: str) -> Any:
     """Each version is sent four payments, ten seconds apart, and two of them still wait when the next takes over."""
     orders: list[Any] = []
     for index, sql in enumerate(versions):
-        orders.append({"restart": {"sql": sql, "parallelism": 1}} if index else {"start": {"sql": sql, "parallelism": 1, "seed": 0}})
+        orders.append(
+            {"restart": {"sql": sql, "parallelism": 1}}
+            if index
+            else {"start": {"sql": sql, "parallelism": 1, "seed": 0}}
+        )
         for number in range(4 * index, 4 * index + 4):
             row = {"card": "a", "shop": "b", "cents": 1, "tip": 5, "at": f"2024-01-01 00:0{number // 6}:{number % 6}0"}
             orders.append({"send": [["t", "", json.dumps(row)]]})
     reply = rehearsal.run([*orders, "end"])
-    return reply.get("error") or {name: [tuple(json.loads(it).values()) for it in rows] for name, rows in reply["outputs"].items()}
+    return reply.get("error") or {
+        name: [tuple(json.loads(it).values()) for it in rows] for name, rows in reply["outputs"].items()
+    }
 
 
 def test_new_columns_and_rules_keep_all_other_state(rehearsal: Rehearsal) -> None:
@@ -48,7 +54,8 @@ def test_new_columns_and_rules_keep_all_other_state(rehearsal: Rehearsal) -> Non
 
 
 def test_columns_may_move_and_be_spelt_otherwise(rehearsal: Rehearsal) -> None:
-    respelt = "SUM(t.Cents) OVER (PARTITION BY card ORDER BY at RANGE BETWEEN INTERVAL '60' MINUTE PRECEDING AND CURRENT ROW) AS spent"
+    frame = "RANGE BETWEEN INTERVAL '60' MINUTE PRECEDING AND CURRENT ROW"
+    respelt = f"SUM(t.Cents) OVER (PARTITION BY card ORDER BY at {frame}) AS spent"
     written = change(rehearsal, job(SPENT, SEEN), job(SEEN, respelt, rest="FROM t QUALIFY spent > 0"))
     assert written == {"o": [(it, it) for it in range(1, 9)]}
 
@@ -56,7 +63,9 @@ def test_columns_may_move_and_be_spelt_otherwise(rehearsal: Rehearsal) -> None:
 @pytest.mark.parametrize("windows", [MINUTES, HOPS])
 def test_a_new_aggregate_is_null_in_the_windows_that_were_open(rehearsal: Rehearsal, windows: str) -> None:
     first, second = job("sum(cents) AS spent", rest=windows), job("count(*) AS n", "sum(cents) AS spent", rest=windows)
-    expected = [(None, 6), (2, 2)] if windows == MINUTES else [(None, 2), (None, 4), (None, 6), (None, 6), (4, 4), (2, 2)]
+    expected = (
+        [(None, 6), (2, 2)] if windows == MINUTES else [(None, 2), (None, 4), (None, 6), (None, 6), (4, 4), (2, 2)]
+    )
     assert [(None, *it)[-2:] for it in change(rehearsal, first, second)["o"]] == expected
 
 
@@ -76,7 +85,9 @@ def test_an_aggregate_that_comes_back_does_not_find_what_it_had(rehearsal: Rehea
         job(SPENT, rest="FROM t WHERE cents > 0"),
     ],
 )
-def test_a_changed_column_is_refused_until_it_is_discarded_and_no_row_is_lost(rehearsal: Rehearsal, changed: str) -> None:
+def test_a_changed_column_is_refused_until_it_is_discarded_and_no_row_is_lost(
+    rehearsal: Rehearsal, changed: str
+) -> None:
     [discard] = re.findall(r"DISCARD STATE .*?;", change(rehearsal, job(SPENT), changed))
     assert discard == "DISCARD STATE 'o.spent' IN VERSION 1;"
     written = change(rehearsal, job(SPENT), changed + discard, changed + discard)
@@ -87,17 +98,34 @@ def test_a_changed_column_is_refused_until_it_is_discarded_and_no_row_is_lost(re
     ("first", "second", "words"),
     [
         (job(SPENT), job(SPENT.replace("BY card", "BY shop")), "o.by-card has state, but is gone"),
-        (job(SPENT), job(SPENT, table=TABLE.replace("shop TEXT", "shop INT")), "column t.shop was TEXT and is now BIGINT"),
+        (
+            job(SPENT),
+            job(SPENT, table=TABLE.replace("shop TEXT", "shop INT")),
+            "column t.shop was TEXT and is now BIGINT",
+        ),
         (job(SPENT), job(SPENT, table=TABLE.replace(");", ") WITH (stream = 'u');")), "the definition of t,"),
-        (job("sum(cents) AS v", rest=MINUTES), job("max(cents) AS v", rest=MINUTES), "the definition of v in o.windows"),
+        (
+            job("sum(cents) AS v", rest=MINUTES),
+            job("max(cents) AS v", rest=MINUTES),
+            "the definition of v in o.windows",
+        ),
         (job("sum(cents) AS v", rest=MINUTES), job("sum(cents) AS v", rest=HOPS), "the definition of o.windows"),
-        (job("sum(cents) AS v", rest=MINUTES), job("sum(cents) AS v", rest=MINUTES.replace("card", "shop")), "what waits there"),
+        (
+            job("sum(cents) AS v", rest=MINUTES),
+            job("sum(cents) AS v", rest=MINUTES.replace("card", "shop")),
+            "what waits there",
+        ),
         (
             job(SPENT, "seen", rest="FROM v", table=f"{TABLE} CREATE VIEW v AS SELECT *, {SEEN} FROM t;"),
-            job(SPENT, table=f"{TABLE} CREATE TABLE p (n INT); CREATE VIEW v AS SELECT {SEEN} FROM t; INSERT INTO p SELECT * FROM v;"),
+            job(
+                SPENT,
+                table=f"{TABLE} CREATE TABLE p (n INT); CREATE VIEW v AS SELECT {SEEN} FROM t; INSERT INTO p SELECT * FROM v;",
+            ),
             "would miss the rows that wait in v.by-shop",
         ),
     ],
 )
-def test_a_change_that_would_misread_state_is_refused(rehearsal: Rehearsal, first: str, second: str, words: str) -> None:
+def test_a_change_that_would_misread_state_is_refused(
+    rehearsal: Rehearsal, first: str, second: str, words: str
+) -> None:
     assert words in change(rehearsal, first, second)

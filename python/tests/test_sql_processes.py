@@ -1,16 +1,20 @@
 """SQL jobs as real processes, from the wheel."""
 
+import json
 import os
 import re
 import subprocess
 import tempfile
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 from random import Random
 
 import duckdb
+import pytest
 from sql_oracle import cases
-from sql_oracle.tables import message, random_table
+from sql_oracle.expressions import Column
+from sql_oracle.tables import Table, message, random_table
 from support import PROGRAMS, ROOT, Launcher, reserve_port, server, wait_for
 
 OVER = "SELECT id, sum(n) OVER (PARTITION BY k ORDER BY ts RANGE INTERVAL '30' SECOND PRECEDING) AS total FROM one"
@@ -23,14 +27,18 @@ def test_the_manuals_walk_through_works_as_pasted(tmp_path: Path) -> None:
         settings = {"TARN_HTTP": address, "TARN_URL": f"http://{address}", "TARN_DISK_RESERVE": "1MiB"}
         variables = os.environ | settings | {"PATH": f"{PROGRAMS}:{os.environ['PATH']}"}
         script = "".join(re.findall(r"```sh\n(.*?)```", section, re.DOTALL))
-        printed = subprocess.check_output(["timeout", "180", "bash", "-ec", script], env=variables, cwd=tmp_path, text=True)
+        printed = subprocess.check_output(
+            ["timeout", "180", "bash", "-ec", script], env=variables, cwd=tmp_path, text=True
+        )
     assert re.search(r"alerts\.spent +each row's part in the sum, for 1h", printed)
     assert re.findall(r'"spent":(\d+)', printed) == ["110000", "120000", "120000", "145000"]
     assert '{"id":6,"euros":999.99}' in printed
 
 
 def test_a_mistake_is_shown_in_its_line_before_anything_starts(tmp_path: Path) -> None:
-    (tmp_path / "job.sql").write_bytes("\ufeffCREATE TABLE t (n INT); CREATE TABLE o (n INT);\r\nINSERT INTO o SELECT m FROM t".encode())
+    (tmp_path / "job.sql").write_bytes(
+        "\ufeffCREATE TABLE t (n INT); CREATE TABLE o (n INT);\r\nINSERT INTO o SELECT m FROM t".encode()
+    )
     for words in [["run"], ["sql", "check"]]:
         done = subprocess.run([PROGRAMS / "tarn", *words, "job.sql"], cwd=tmp_path, capture_output=True, text=True)
         assert done.returncode == 1
@@ -61,7 +69,9 @@ def test_answers_are_exact_through_kills_an_edited_file_and_a_rescale(tmp_path: 
             job.await_protection()
             if part == 0:
                 file.write_text(sql.replace("'30'", "'40'"))
-                refused = subprocess.run(["tarn", "upgrade", file], env=job.variables, cwd=tmp_path, capture_output=True, text=True)
+                refused = subprocess.run(
+                    ["tarn", "upgrade", file], env=job.variables, cwd=tmp_path, capture_output=True, text=True
+                )
                 assert "DISCARD STATE 'o.total' IN VERSION 1;" in refused.stderr
             elif part == 1:
                 file.write_text(sql)
@@ -73,6 +83,73 @@ def test_answers_are_exact_through_kills_an_edited_file_and_a_rescale(tmp_path: 
         cases.load(database, table)
         expected = database.execute(OVER).fetchall()
     assert Counter(written) == Counter(expected)
+
+
+def write_parquet(folder: Path, table: Table) -> str:
+    with duckdb.connect() as database:
+        cases.load(database, table)
+        database.execute(f"COPY {table.name} TO '{folder}/{table.name}.parquet'")
+    return f"--input={table.name}={folder}/{table.name}.parquet"
+
+
+def backfilled(folder: Path, *flags: str) -> None:
+    command = [str(PROGRAMS / "tarn"), "backfill", "--parallelism=2", "--format=jsonl", *flags, "job.sql"]
+    subprocess.run(command, cwd=folder, check=True)
+
+
+def lines_in(folder: Path) -> list[str]:
+    return [line for file in folder.glob("*.jsonl") for line in file.read_text().split("\n") if line]
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_random_backfill_agrees_with_duckdb(tmp_path: Path, seed: int) -> None:
+    with duckdb.connect() as database:
+        case = cases.case_of(seed, database)
+    (tmp_path / "job.sql").write_text(case.sql)
+    stages = subprocess.check_output([PROGRAMS / "tarn", "sql", "check", "job.sql"], cwd=tmp_path, text=True)
+    inputs = [write_parquet(tmp_path, it) for it in case.tables if f"in the stream {it.name}" in stages]
+    backfilled(tmp_path, *inputs, *(f"--output={it}={it}" for it in case.expected))
+    for name, (columns, rows) in case.expected.items():
+        assert not cases.difference(columns, rows, [cases.parsed(columns, it) for it in lines_in(tmp_path / name)])
+
+
+def test_every_kind_of_state_goes_from_a_backfill_to_a_live_job(tmp_path: Path) -> None:
+    random, recent = Random(3), "(PARTITION BY k ORDER BY ts RANGE INTERVAL '30' SECOND PRECEDING)"
+    calls = ["count(DISTINCT name)", "sum(price)", "length(min(note))", "max(n)", "sum(x)", "var_pop(n)"]
+    ranged = [re.sub(r"\w+\([\w ]+\)", rf"\g<0> OVER {recent}", it) for it in calls]
+    counted = [
+        "lag(price, 2) OVER (PARTITION BY k ORDER BY ts, id)",
+        "sum(price) OVER (PARTITION BY k ORDER BY ts, id ROWS 3 PRECEDING)",
+    ]
+    queries = [
+        f"SELECT {', '.join(ranged)} FROM known",
+        f"SELECT id, {', '.join(counted)}, 0, 0, 0 FROM known",
+        f"SELECT {', '.join(calls)} FROM known GROUP BY k, date_trunc('minute', ts)",
+        "SELECT a.id, b.id, 0, 0, 0, 0 FROM known a LEFT JOIN known b "
+        "ON a.n = b.k AND b.ts > a.ts AND b.ts < a.ts + INTERVAL '3' SECOND",
+    ]
+    table, columns = random_table(random, "one", count=200), [Column(it, "double", is_exact=False) for it in "abcdef"]
+    view, union = "CREATE VIEW known AS SELECT * FROM one WHERE id >= 0;", " UNION ALL ".join(queries)
+    output = f"CREATE TABLE o ({', '.join(f'{it.name} DOUBLE' for it in columns)}); INSERT INTO o {union}"
+    (tmp_path / "job.sql").write_text(table.declaration() + view + output)
+    with duckdb.connect() as database:
+        cases.load(database, table)
+        expected = database.execute(f"{view} {output}; FROM o").fetchall()
+    rows = sorted(table.rows, key=lambda it: it[0])
+    backfilled(
+        tmp_path,
+        write_parquet(tmp_path, replace(table, rows=rows[:100])),
+        "--output=o=o",
+        "--save=warm",
+        "--no-overlap=one",
+    )
+    early = lines_in(tmp_path / "o")
+    with Launcher(tmp_path, flags=["--from=warm", "--parallelism=1"], program="job.sql") as job:
+        job.await_protection()
+        live = [message(random, row) for _, row in rows[100:]] + ['{"id": -1, "ts": "2025-01-01"}']
+        job.tarn("send", "one", input="".join(f'{{"value": {it}}}\n' for it in live))
+        later = [json.dumps(it) for it in job.values("o", len(expected) - len(early))]
+    assert early and not cases.difference(columns, expected, [cases.parsed(columns, it) for it in early + later])
 
 
 def test_rows_go_to_postgresql(tmp_path: Path) -> None:

@@ -17,7 +17,9 @@ if __name__ == "__main__":
     arguments = parser.parse_args()
     seeds, totals = range(arguments.first, arguments.first + arguments.seeds), Counter[str]()
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        for complaints, counts in pool.map(check, [seeds[at : at + SEEDS_EACH] for at in range(0, len(seeds), SEEDS_EACH)]):
+        for complaints, counts in pool.map(
+            check, [seeds[at : at + SEEDS_EACH] for at in range(0, len(seeds), SEEDS_EACH)]
+        ):
             totals += counts + Counter(failed_jobs=len(complaints))
             for complaint in complaints:
                 print(complaint, end="\n\n", flush=True)

@@ -5,6 +5,7 @@ import math
 import os
 import subprocess
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import date, datetime
 from decimal import Decimal
@@ -20,7 +21,15 @@ from .queries import Queries, Query
 from .tables import DEFINITIONS, Table, message, random_table
 
 REHEARSE = Path(os.environ.get("TARN_REHEARSE", Path(__file__).parents[3] / "target/release/examples/rehearse"))
-WRITTEN = {"int": "BIGINT", "decimal": "DECIMAL(38, 12)", "double": "DOUBLE", "text": "TEXT", "bool": "BOOLEAN", "time": "TIMESTAMP", "date": "DATE"}
+WRITTEN = {
+    "int": "BIGINT",
+    "decimal": "DECIMAL(38, 12)",
+    "double": "DOUBLE",
+    "text": "TEXT",
+    "bool": "BOOLEAN",
+    "time": "TIMESTAMP",
+    "date": "DATE",
+}
 Row = tuple[Any, ...]
 
 
@@ -81,7 +90,7 @@ def draw(random: Random, database: duckdb.DuckDBPyConnection) -> Case:
 
 
 def case_of(seed: int, database: duckdb.DuckDBPyConnection) -> Case:
-    """DuckDB has narrower integers and decimals than Tarn. A query that overflows those has no answer, and gives way to another."""
+    """DuckDB has narrower integers and decimals than Tarn. A query that overflows those gives way to another."""
     random = Random(seed)
     while True:
         try:
@@ -105,10 +114,16 @@ def orders_of(seed: int, case: Case) -> list[Any]:
 
 
 def parsed(columns: list[Column], text: str) -> Row:
-    readers = {"double": float, "time": lambda it: datetime.fromisoformat(it.removesuffix("Z")), "date": date.fromisoformat}
+    readers: dict[str, Callable[[Any], Any]] = {
+        "double": float,
+        "time": lambda it: datetime.fromisoformat(it.removesuffix("Z")),
+        "date": date.fromisoformat,
+    }
     fields = json.loads(text, parse_float=Decimal)
     assert list(fields) == [it.name for it in columns], text
-    return tuple(None if (value := fields[it.name]) is None else readers.get(it.kind, lambda it: it)(value) for it in columns)
+    return tuple(
+        None if (value := fields[it.name]) is None else readers.get(it.kind, lambda it: it)(value) for it in columns
+    )
 
 
 def difference(columns: list[Column], expected: list[Row], written: list[Row]) -> str | None:
@@ -136,7 +151,11 @@ def difference(columns: list[Column], expected: list[Row], written: list[Row]) -
     if not missing or not extra:
         return f"{summary}, such as {(missing + extra)[0]}"
     nearest = max(extra, key=lambda row: sum(a == b for a, b in zip(row, missing[0], strict=True)))
-    differing = [f"{it.name} is {b!r} and should be {a!r}" for it, a, b in zip(columns, missing[0], nearest, strict=True) if a != b]
+    differing = [
+        f"{it.name} is {b!r} and should be {a!r}"
+        for it, a, b in zip(columns, missing[0], nearest, strict=True)
+        if a != b
+    ]
     return f"{summary}; in {missing[0]}, {', '.join(differing)}"
 
 
@@ -149,7 +168,9 @@ def check(seeds: range) -> tuple[list[str], Counter[str]]:
             reply = rehearsal.run(orders_of(seed, case))
             complaint = reply.get("error")
             for name, (columns, rows) in case.expected.items():
-                complaint = complaint or difference(columns, rows, [parsed(columns, it) for it in reply["outputs"][name]])
+                complaint = complaint or difference(
+                    columns, rows, [parsed(columns, it) for it in reply["outputs"][name]]
+                )
                 counts.update(queries=1, queries_with_rows=bool(rows), rows=len(rows))
             if not complaint and reply["rows"] and not case.keeps_state_for_good:
                 complaint = f"{reply['rows']} rows of state are left at the end of time"

@@ -5,7 +5,25 @@ from dataclasses import dataclass
 from random import Random
 
 KINDS = ["int", "decimal", "double", "text", "bool", "time", "date"]
-TEXTS = ["", "a", "ab", "Ab", "b a", " a ", "a,b,,c", "a%", "a_b", "a\\b", 'q"', "it's", "é", "Æble", "日本語", "x\ny", "42"]
+TEXTS = [
+    "",
+    "a",
+    "ab",
+    "Ab",
+    "b a",
+    " a ",
+    "a,b,,c",
+    "a%",
+    "a_b",
+    "a\\b",
+    'q"',
+    "it's",
+    "é",
+    "Æble",
+    "日本語",
+    "x\ny",
+    "42",
+]
 PATTERNS = ["%", "a%", "%b", "_", "a_b", "%a%", "a\\b", "A%", "%é%", "__%", "x_y", ""]
 
 
@@ -154,7 +172,11 @@ AGGREGATES = {
     "decimal": ["[sum|min|max]({decimal})"],
     **{kind: [f"[min|max]({{{kind}}})"] for kind in ["double", "text", "bool", "time", "date"]},
 }
-INEXACT_AGGREGATES = ["sum({double})", "avg({number})", "[stddev|stddev_samp|stddev_pop|variance|var_samp|var_pop]({number} % 1000)"]
+INEXACT_AGGREGATES = [
+    "sum({double})",
+    "avg({number})",
+    "[stddev|stddev_samp|stddev_pop|variance|var_samp|var_pop]({number} % 1000)",
+]
 
 
 def quoted(text: str) -> str:
@@ -169,7 +191,9 @@ class Expressions:
 
     def of(self, kind: str, depth: int = 2) -> str:
         if depth > 0 and self.random.random() < 0.75:
-            return self.fill(self.random.choice(GENERIC if self.random.random() < 0.2 else TEMPLATES[kind]), depth - 1, kind)
+            return self.fill(
+                self.random.choice(GENERIC if self.random.random() < 0.2 else TEMPLATES[kind]), depth - 1, kind
+            )
         names = [it.name for it in self.columns if it.kind == kind]
         return self.random.choice(names) if names and self.random.random() < 0.8 else self.literal(kind)
 
@@ -199,7 +223,11 @@ class Expressions:
             "double": ["0e0", "2.5e0", "(-1.5e0)", "1e2", "1e-1"],
             "text": [quoted(it) for it in TEXTS],
             "bool": ["TRUE", "FALSE"],
-            "time": ["TIMESTAMP '2024-02-29 00:00:10'", "TIMESTAMP '2023-12-31 23:59:59.25'", "TIMESTAMP '1969-07-20 20:17:40.5'"],
+            "time": [
+                "TIMESTAMP '2024-02-29 00:00:10'",
+                "TIMESTAMP '2023-12-31 23:59:59.25'",
+                "TIMESTAMP '1969-07-20 20:17:40.5'",
+            ],
             "date": ["DATE '2024-02-29'", "DATE '2021-01-03'"],
         }
         return self.random.choice(choices[kind])

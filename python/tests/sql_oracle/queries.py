@@ -38,7 +38,19 @@ class Queries:
         return f"{start}{self.count}"
 
     def query(self, depth: int, is_timed: bool = False) -> Query:
-        makers = [self.select, self.select, self.over, self.over, self.windows, self.windows, self.periods, self.union, self.join, self.join, self.as_of]
+        makers = [
+            self.select,
+            self.select,
+            self.over,
+            self.over,
+            self.windows,
+            self.windows,
+            self.periods,
+            self.union,
+            self.join,
+            self.join,
+            self.as_of,
+        ]
         return self.random.choice(makers)(depth - 1, is_timed)
 
     def source(self, depth: int, is_timed: bool, needs_name: bool = False) -> Query:
@@ -66,15 +78,21 @@ class Queries:
             return ""
         # Most conditions would keep too few rows to test anything.
         condition = Expressions(self.random, columns).of("bool", 2)
-        return f" {word} " + self.random.choice([condition, f"({condition}) IS NOT FALSE", f"({condition}) IS NOT TRUE"])
+        return f" {word} " + self.random.choice(
+            [condition, f"({condition}) IS NOT FALSE", f"({condition}) IS NOT TRUE"]
+        )
 
     def select(self, depth: int, is_timed: bool) -> Query:
         source = self.source(depth, is_timed)
-        items = [Expressions(self.random, source.columns).column(self.name("c")) for _ in range(self.random.randint(1, 5))]
+        items = [
+            Expressions(self.random, source.columns).column(self.name("c")) for _ in range(self.random.randint(1, 5))
+        ]
         has_star = self.random.random() < 0.2
         passed = [(it.name, it) for it in source.columns] if has_star else self.passed_on(source)
         alias = self.random.choice(["", f" AS {self.name('s')}"])
-        query = source.around(f"SELECT {'*' if has_star else listed(passed)}, {listed(items)} FROM ", alias + self.where(source.columns))
+        query = source.around(
+            f"SELECT {'*' if has_star else listed(passed)}, {listed(items)} FROM ", alias + self.where(source.columns)
+        )
         return replace(query, columns=[column for _, column in passed + items])
 
     def keys(self, columns: list[Column]) -> list[tuple[str, Column]]:
@@ -100,8 +118,12 @@ class Queries:
         keys = [*(it for it in self.keys(source.columns) if it[0] != period), (period, column)]
         aggregates = [Expressions(self.random, source.columns).aggregate(self.name("a")) for _ in range(2)]
         groups = [self.random.choice([text, column.name, str(index + 1)]) for index, (text, column) in enumerate(keys)]
-        query = source.around(f"SELECT {listed(keys + aggregates)} FROM ", f"{self.where(source.columns)} GROUP BY {', '.join(groups)}")
-        return replace(query, columns=[it for _, it in keys + aggregates], unique=[it.name for _, it in keys], time=None)
+        query = source.around(
+            f"SELECT {listed(keys + aggregates)} FROM ", f"{self.where(source.columns)} GROUP BY {', '.join(groups)}"
+        )
+        return replace(
+            query, columns=[it for _, it in keys + aggregates], unique=[it.name for _, it in keys], time=None
+        )
 
     def over(self, depth: int, _: bool) -> Query:
         random, has_windows = self.random, self.random.random() < 0.15
@@ -132,8 +154,15 @@ class Queries:
             elif has_period and random.random() < 0.6:
                 window += random.choice([f" {form.upper()} UNBOUNDED PRECEDING", *([""] if form == "range" else [])])
             else:
-                lengths = ["INTERVAL '1' SECOND", "INTERVAL '10' SECOND", "INTERVAL '1' MINUTE", "INTERVAL '2.5 seconds'"]
-                start = random.choice([f"{it} PRECEDING" for it in (lengths if form == "range" else "0125")] + ["CURRENT ROW"])
+                lengths = [
+                    "INTERVAL '1' SECOND",
+                    "INTERVAL '10' SECOND",
+                    "INTERVAL '1' MINUTE",
+                    "INTERVAL '2.5 seconds'",
+                ]
+                start = random.choice(
+                    [f"{it} PRECEDING" for it in (lengths if form == "range" else "0125")] + ["CURRENT ROW"]
+                )
                 window += f" {form.upper()} " + random.choice([start, f"BETWEEN {start} AND CURRENT ROW"])
             if random.random() < 0.2:
                 named.append(f"w{column.name} AS ({window})")
@@ -142,7 +171,11 @@ class Queries:
                 call += f" OVER ({window})"
             items.append((f"{call} + 1" if column.kind == "int" and random.random() < 0.2 else call, column))
         # In QUALIFY, DuckDB would take a table's column before an alias, so only the new names are used.
-        qualify = self.where([column for text, column in items if text != column.name], "QUALIFY") if random.random() < 0.3 else ""
+        qualify = (
+            self.where([column for text, column in items if text != column.name], "QUALIFY")
+            if random.random() < 0.3
+            else ""
+        )
         qualify += f" AND {items[-1][1].name} IS NOT NULL" if qualify else ""
         clauses = self.where(source.columns) + (f" WINDOW {', '.join(named)}" if named else "") + qualify
         return replace(source.around(f"SELECT {listed(items)} FROM ", clauses), columns=[column for _, column in items])
@@ -160,14 +193,17 @@ class Queries:
             by = f"PARTITION BY {names}" if keys else ""
             run = f"PARTITION BY {names}{', ' if keys else ''}run"
             gap = f"INTERVAL {step} SECOND"
-            starts = f"SELECT *, coalesce({time} >= lag({time}) OVER ({by} ORDER BY {time}) + {gap}, true) AS is_first FROM {source.duck}"
+            is_first = f"coalesce({time} >= lag({time}) OVER ({by} ORDER BY {time}) + {gap}, true)"
+            starts = f"SELECT *, {is_first} AS is_first FROM {source.duck}"
             runs = f"SELECT *, sum(is_first::INT) OVER ({by} ORDER BY {time}) AS run FROM ({starts})"
-            duck = f"SELECT *, min({time}) OVER ({run}) AS window_start, max({time}) OVER ({run}) + {gap} AS window_end FROM ({runs})"
+            edges = f"min({time}) OVER ({run}) AS window_start, max({time}) OVER ({run}) + {gap} AS window_end"
+            duck = f"SELECT *, {edges} FROM ({runs})"
         else:
             intervals += f", INTERVAL '{length}' SECOND" if form == "HOP" else ""
             start = f"make_timestamp((epoch_us({time}) // {step}000000 - back) * {step}000000)"
             all_starts = f"SELECT *, {start} AS window_start FROM {source.duck}, range(10) AS steps(back)"
-            duck = f"SELECT *, window_start + INTERVAL {length} SECOND AS window_end FROM ({all_starts}) WHERE {time} < window_end"
+            end = f"window_start + INTERVAL {length} SECOND"
+            duck = f"SELECT *, {end} AS window_end FROM ({all_starts}) WHERE {time} < window_end"
         call = f"{form}({table}, DESCRIPTOR({time}), {intervals})"
         names_of = {it: self.name(it[7]) for it in ["window_start", "window_end", "window_time"]}
         bounds = [(it, Column(name, "time")) for it, name in names_of.items()]
@@ -175,8 +211,13 @@ class Queries:
         aggregates = [expressions.aggregate(self.name("a")) for _ in range(random.randint(0, 4))]
         groups = [text for text, _ in bounds + keys]
         random.shuffle(groups)
-        having = random.choice(["", "", " HAVING count(*) > 1", self.where([column for _, column in aggregates + bounds], "HAVING")])
-        before, after = f"SELECT {listed(keys + bounds + aggregates)} FROM ", f"{where} GROUP BY {', '.join(groups)}{having}"
+        having = random.choice(
+            ["", "", " HAVING count(*) > 1", self.where([column for _, column in aggregates + bounds], "HAVING")]
+        )
+        before, after = (
+            f"SELECT {listed(keys + bounds + aggregates)} FROM ",
+            f"{where} GROUP BY {', '.join(groups)}{having}",
+        )
         return Query(
             random.choice([f"TABLE({call})", call]),
             f"(SELECT *, window_end - INTERVAL 1 MICROSECOND AS window_time FROM ({duck}))",
@@ -193,27 +234,57 @@ class Queries:
         for number in range(self.random.choice([2, 2, 3])):
             source = self.source(depth, is_timed)
             by_name = {it.name: it for it in source.columns}
-            parts = [f"CAST({it} AS DECIMAL(38, 12))" if by_name[it].kind in ("double", "decimal") else it for it in source.unique]
-            texts = [f"concat({number}, {', '.join(f'{it} IS NULL, {it}, 1 = 1' for it in parts)})", *([str(source.time)] if is_timed else [])]
+            parts = [
+                f"CAST({it} AS DECIMAL(38, 12))" if by_name[it].kind in ("double", "decimal") else it
+                for it in source.unique
+            ]
+            texts = [
+                f"concat({number}, {', '.join(f'{it} IS NULL, {it}, 1 = 1' for it in parts)})",
+                *([str(source.time)] if is_timed else []),
+            ]
             # A later branch may have a narrower type than the first.
-            narrower = {"decimal": ["decimal", "int"], "double": ["double", "int"], "time": ["time", "date"]} if number else {}
-            texts += [Expressions(self.random, source.columns).operand(self.random.choice(narrower.get(it, [it]))) for it in kinds]
-            branches.append(source.around(f"SELECT {listed(list(zip(texts, columns, strict=True)))} FROM ", self.where(source.columns)))
+            narrower = (
+                {"decimal": ["decimal", "int"], "double": ["double", "int"], "time": ["time", "date"]} if number else {}
+            )
+            texts += [
+                Expressions(self.random, source.columns).operand(self.random.choice(narrower.get(it, [it])))
+                for it in kinds
+            ]
+            branches.append(
+                source.around(
+                    f"SELECT {listed(list(zip(texts, columns, strict=True)))} FROM ", self.where(source.columns)
+                )
+            )
         tarn, duck = (" UNION ALL ".join(texts) for texts in zip(*((it.tarn, it.duck) for it in branches), strict=True))
         return Query(tarn, duck, columns, [columns[0].name], columns[1].name if is_timed else None)
 
     def as_of(self, depth: int, _: bool) -> Query:
         random, left, source = self.random, self.source(depth, is_timed=True), self.source(depth, is_timed=True)
-        keys = [random.choice([it.name for it in side.columns if it.name == "k"] or [f"second({side.time}) % 2"]) for side in (left, source)]
+        keys = [
+            random.choice([it.name for it in side.columns if it.name == "k"] or [f"second({side.time}) % 2"])
+            for side in (left, source)
+        ]
         # Of two versions with one time, either may hold. So only the first of each second is kept.
-        first = f"row_number() OVER (PARTITION BY {keys[1]}, date_trunc('second', {source.time}) ORDER BY {', '.join([str(source.time), *source.unique])})"
+        order = ", ".join([str(source.time), *source.unique])
+        first = f"row_number() OVER (PARTITION BY {keys[1]}, date_trunc('second', {source.time}) ORDER BY {order})"
         name, constant = self.name("v"), Column(self.name("c"), "int")
         versions = source.around(f"SELECT *, 7 AS {constant.name} FROM ", f" QUALIFY {first} = 1")
         self.named.append((name, replace(versions, columns=[*source.columns, constant])))
-        columns = [replace(it, name=f"{side}.{it.name}") for side, own in [("l", left.columns), ("r", [*source.columns, constant])] for it in own]
-        names = {it.name: self.name("j") for it in columns if it.name[2:] in [*left.unique, left.time] or random.random() < 0.4}
+        columns = [
+            replace(it, name=f"{side}.{it.name}")
+            for side, own in [("l", left.columns), ("r", [*source.columns, constant])]
+            for it in own
+        ]
+        names = {
+            it.name: self.name("j")
+            for it in columns
+            if it.name[2:] in [*left.unique, left.time] or random.random() < 0.4
+        }
         items = [(it.name, replace(it, name=names[it.name])) for it in columns if it.name in names]
-        on = " = ".join(key.replace("(", f"({side}.") if "(" in key else f"{side}.{key}" for side, key in zip("lr", keys, strict=True))
+        on = " = ".join(
+            key.replace("(", f"({side}.") if "(" in key else f"{side}.{key}"
+            for side, key in zip("lr", keys, strict=True)
+        )
         word, self.keeps_state_for_good = random.choice(["JOIN", "LEFT JOIN"]), True
         return Query(
             f"{left.tarn} AS l {word} {name} FOR SYSTEM_TIME AS OF l.{left.time} {random.choice(['r', 'AS r'])} ON {on}",
@@ -252,16 +323,30 @@ class Queries:
         )
         both = Expressions(random, columns["l"] + columns["r"])
         if random.random() < 0.3:
-            conditions.append(f"({random.choice([*expressions.values(), *([] if is_left else [both])]).of('bool')}) IS NOT FALSE")
+            conditions.append(
+                f"({random.choice([*expressions.values(), *([] if is_left else [both])]).of('bool')}) IS NOT FALSE"
+            )
         random.shuffle(conditions)
         unique = [f"{side}.{name}" for side in sides for name in sides[side].unique]
-        items = [(it.name, replace(it, name=self.name("j"))) for it in columns["l"] + columns["r"] if it.name in unique or random.random() < 0.3]
+        items = [
+            (it.name, replace(it, name=self.name("j")))
+            for it in columns["l"] + columns["r"]
+            if it.name in unique or random.random() < 0.3
+        ]
         unique = [column.name for text, column in items if text in unique]
         time = Column(self.name("t"), "time")
-        items += [(right if least >= 0 else left if most <= 0 else f"greatest({left}, {right})", time), both.column(self.name("c"))]
+        items += [
+            (right if least >= 0 else left if most <= 0 else f"greatest({left}, {right})", time),
+            both.column(self.name("c")),
+        ]
         on, where = " AND ".join(conditions), self.where(both.columns)
         word, clauses = "LEFT JOIN" if is_left else random.choice(["JOIN", "INNER JOIN"]), f"ON {on}{where}"
         if not is_left and random.random() < 0.2:
             word, clauses = ",", f"WHERE {on}"
-        tarn, duck = (f"{one} AS l {word} {other} AS r {clauses}" for one, other in zip(*((it.tarn, it.duck) for it in sides.values()), strict=True))
-        return Query(tarn, duck, [column for _, column in items], unique, None if is_left else time.name).around(f"SELECT {listed(items)} FROM ", "")
+        tarn, duck = (
+            f"{one} AS l {word} {other} AS r {clauses}"
+            for one, other in zip(*((it.tarn, it.duck) for it in sides.values()), strict=True)
+        )
+        return Query(tarn, duck, [column for _, column in items], unique, None if is_left else time.name).around(
+            f"SELECT {listed(items)} FROM ", ""
+        )

@@ -52,11 +52,14 @@ def random_table(random: Random, name: str, count: int | None = None) -> Table:
             "x": random.choice([0.0, -0.0, 0.5, -2.5, 0.1, round(random.uniform(-100, 100), 3)]),
             "note": random.choice(TEXTS),
             "ok": random.random() < 0.5,
-            "seen": START + timedelta(days=random.choice([0, 1, -29, 307, -21_000]), milliseconds=random.randint(0, 99_999)),
+            "seen": START
+            + timedelta(days=random.choice([0, 1, -29, 307, -21_000]), milliseconds=random.randint(0, 99_999)),
             "born": date(2024, 1, 31) + timedelta(days=random.choice([0, 29, random.randint(-30_000, 900)])),
         }
         time = START + grain * random.randrange(timedelta(seconds=120) // grain)
-        row = {"id": number, "ts": time} | {it: None if random.random() < null_share else value for it, value in values.items()}
+        row = {"id": number, "ts": time} | {
+            it: None if random.random() < null_share else value for it, value in values.items()
+        }
         rows.append((time + timedelta(seconds=random.choice([0, lag_s, random.uniform(0, lag_s)])), row))
     return Table(name, lag_s, rows)
 
@@ -72,7 +75,9 @@ def message(random: Random, row: dict[str, Any]) -> str:
             return random.choice([str(value), f'"{value}"'])
         return json.dumps(value, default=str, ensure_ascii=random.random() < 0.5)
 
-    fields = [f'"{name}": {written(value)}' for name, value in row.items() if value is not None or random.random() < 0.5]
+    fields = [
+        f'"{name}": {written(value)}' for name, value in row.items() if value is not None or random.random() < 0.5
+    ]
     if random.random() < 0.2:
         fields.append('"other": {"id": [1, "}"]}')
         random.shuffle(fields)
