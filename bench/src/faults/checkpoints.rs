@@ -103,12 +103,12 @@ fn with_slow_copies(name: &str, mut options: Options, story: impl FnOnce(&mut Ru
     })
 }
 
-fn count(run: &Run, counter: &str) -> u64 {
+pub fn count(run: &Run, counter: &str) -> u64 {
     run.engine.watch().counter(counter)
 }
 
 /// The first complete checkpoint that began after this time, once the workers' counters have it.
-fn await_checkpoint_after(run: &mut Run, time_us: u64) -> Result<Completion> {
+pub fn await_checkpoint_after(run: &mut Run, time_us: u64) -> Result<Completion> {
     run.engine.await_status("a checkpoint", |_| run.engine.watch().completion_after(time_us).is_some())?;
     run.hold(RUN_UP)?;
     run.engine.watch().completion_after(time_us).cloned().context("a checkpoint has been forgotten")

@@ -3,6 +3,7 @@
 
 mod checkpoints;
 mod cluster;
+mod far_bucket;
 mod finality;
 mod garbage;
 mod hidden_clock;
@@ -50,6 +51,7 @@ const fn long(name: &'static str, run: fn(&str, Options) -> Result<Report>, prom
 const CASES: &[Case] = &[
     short("local-recovery", local::recovery, "a rollback or a restart downloads only the tasks that have no copy left"),
     short("lazy-copies", checkpoints::lazy_copies, "a standby that has yet to get all its files takes over, with no rollback"),
+    short("lazy-reads", far_bucket::lazy_reads, "a takeover and a rollback catch up long before their downloads end"),
     short("shared-files", checkpoints::shared_files, "a new primary uploads what has changed, and a rollback restores that"),
     short("kill-each-role", workers::kill_each_role, "a standby takes over, and no other task is restarted"),
     short("pause-each-worker", workers::pause_each, "a worker that wakes after its takeover is fenced"),

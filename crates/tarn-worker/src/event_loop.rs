@@ -65,6 +65,7 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
         failed_starts: Vec::new(),
         needs_cut: false,
         lacks_room: false,
+        is_polling: false,
         is_stopping: false,
         is_verifying_stop: false,
         checkpoint: Default::default(),
@@ -236,7 +237,9 @@ impl EventLoop {
             kafka.set_fetch_times(next, period);
         }
         driver.scheduler.begin_round(heard_until, worker);
+        driver.is_polling = true;
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
+        driver.is_polling = false;
         let round = driver.pacing.end_steps(started, has_more, process.counters.records.get());
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
         let least = driver.pacing.take_turn_to_write(round, worker.awaits_standbys());

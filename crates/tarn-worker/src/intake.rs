@@ -4,12 +4,32 @@
 //! worker as unreachable, and its standby would only replay the same slow records. So between two records the worker
 //! answers pings, and keeps all else for its next round. A stage that never returns does not come here.
 
+use super::Process;
 use super::inbox::Note;
 use super::net::links::Links;
 use super::net::urgency::Urgency;
+use std::cell::Cell;
 use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
 use tarn_protocol::message::{Message, Path};
 use tarn_protocol::{Assignment, WorkerId};
+
+/// While a step waits for rows from another machine, it answers pings this often.
+const PING_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Does `work` with a task's state. While that waits for rows of files that have not come, the worker counts as alive: any
+/// other that took the task over would have even fewer of them.
+pub(crate) fn stay_in_touch<T>(process: &Process, answer_pings: &dyn Fn(), work: impl FnOnce() -> T) -> T {
+    let answered_at = Cell::new(None::<Instant>);
+    let keep_alive = || {
+        if answered_at.get().is_none_or(|at| at.elapsed() >= PING_INTERVAL) {
+            answered_at.set(Some(Instant::now()));
+            process.activity.note_progress();
+            answer_pings();
+        }
+    };
+    tarn_state::with_keep_alive(&keep_alive, work)
+}
 
 /// What is kept needs no bound of its own: frames have credit, and ticks and probes come a hundred times a second.
 pub(crate) struct Intake {

@@ -19,8 +19,9 @@ pub trait Stepping {
     /// Shows the frame that steps will probably take after those shown before, so that its rows can be read meanwhile.
     fn preview(&mut self, primary: Role, producer: TaskId, frame: &[u8]);
 
-    /// Whether a logged step could be run now. It could not if, say, its source messages are still being fetched.
-    fn can_replay(&mut self, primary: Role, decisions: &[u8]) -> bool;
+    /// Whether a logged step could be run now. It could not if, say, its source messages are still being fetched,
+    /// or the rows of any of its `frames`, which are the earliest that have been shown.
+    fn can_replay(&mut self, primary: Role, decisions: &[u8], frames: usize) -> bool;
 
     /// Replay is over, so services may be called.
     fn go_live(&mut self, primary: Role, record: &Record);

@@ -1,7 +1,7 @@
 //! Fetching the files of a task's part that a worker lacks: several at once, and several ranges of each.
 
 use super::layout::{Contents, LIST_FILE, Listed, Part};
-use super::{Checkpoints, TRANSFERS_MAX, blocking, pieces};
+use super::{Checkpoints, LOOKS_MAX, TRANSFERS_MAX, blocking, pieces};
 use crate::error::{At, Error, Result};
 use crate::missing::Requests;
 use crate::{Folder, List, Segment, Snapshot, StoredFiles, Transfer};
@@ -99,6 +99,14 @@ impl StoredPart {
 
     pub(crate) fn has_object_of(&self, file: Name) -> bool {
         self.object_of(file).is_some()
+    }
+
+    /// Fails unless the store has the objects of these files, at their full lengths.
+    pub async fn find(&self, files: Vec<Arc<Segment>>) -> Result<()> {
+        let objects = files.iter().filter_map(|file| Some((self.object_of(file.info().name)?, file.info().size_bytes)));
+        let find =
+            |(object, size_bytes)| async move { self.store.find(&self.store.file_path(object), size_bytes).await };
+        stream::iter(Vec::from_iter(objects.map(find))).buffer_unordered(LOOKS_MAX).map_ok(drop).try_collect().await
     }
 
     /// Copies some of its files to the local disk, and keeps `transfer` up to date.

@@ -12,10 +12,14 @@ use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::io::{Read, Write};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tarn_segments::{Fingerprint, Name};
 
 /// More runs than this are joined as they arrive. On top of a base's own, they would make a new primary wait for merges.
 const RUNS_APART_MAX: usize = 8;
+/// After this long without a file, the standby asks again or turns to the object store.
+const ARRIVAL_WAIT_MAX: Duration = Duration::from_secs(50);
+const ARRIVAL_GLANCE: Duration = Duration::from_millis(20);
 
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -47,6 +51,7 @@ impl Snapshot {
             for name in wanted {
                 let file =
                     files.get(&name).ok_or_else(|| Error::transfer(format!("the snapshot has no file {name}")))?;
+                await_arrival(file)?;
                 let send = |piece: &[u8]| {
                     precedence.give_way();
                     stream.write_all(piece).map_err(Error::transfer)
@@ -56,6 +61,19 @@ impl Snapshot {
             stream.flush().map_err(Error::transfer)?;
         }
     }
+}
+
+/// A primary that is still downloading a file sends it when it has come. To relay it would be to fetch it twice, over the link
+/// that steps are waiting on.
+fn await_arrival(file: &Segment) -> Result<()> {
+    let began = Instant::now();
+    while !file.is_here() {
+        if began.elapsed() > ARRIVAL_WAIT_MAX {
+            return Err(Error::transfer(format!("file {} has not reached the primary yet", file.info().name)));
+        }
+        std::thread::sleep(ARRIVAL_GLANCE);
+    }
+    Ok(())
 }
 
 /// The standby's side. All its methods block.

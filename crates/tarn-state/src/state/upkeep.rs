@@ -39,6 +39,7 @@ impl State {
         self.account.pool.restock();
         let written = self.store.written();
         self.store.set_leads(self.leads);
+        self.store.look_for_arrival();
         self.tend_backlog(&written);
         self.report_memory();
         if self.sweeps.is_spilled {

@@ -48,6 +48,8 @@ pub(crate) enum Job {
     Snapshot(Promise, Chore),
     /// Fold until every file has been replaced.
     Purge(Purge),
+    /// The last missing file has come, so the merges that were put off may start.
+    Arrival,
 }
 
 impl Job {
@@ -213,11 +215,18 @@ impl Store {
 
     /// It costs next to nothing once they are all here.
     pub fn has_all_files(&self) -> bool {
-        !self.0.may_lack_files.load(Relaxed) || {
-            let (_, view) = &*self.0.published.lock();
-            let has_all = view.has_all_files();
-            self.0.may_lack_files.store(!has_all, Relaxed);
-            has_all
+        !self.0.may_lack_files.load(Relaxed) || self.view().0.has_all_files()
+    }
+
+    /// Files come by another way than its jobs, so this must be called now and then.
+    pub fn look_for_arrival(&self) {
+        if self.0.may_lack_files.load(Relaxed) {
+            let published = self.0.published.lock();
+            if published.1.has_all_files() {
+                self.0.may_lack_files.store(false, Relaxed);
+                drop(published);
+                self.submit(Job::Arrival);
+            }
         }
     }
 
@@ -300,6 +309,7 @@ impl Shared {
                 self.trail.lock().clear();
                 changing.purges.add(purge);
             }
+            Job::Arrival => {}
             Job::Load => {
                 self.segments.load()?;
                 self.publish(|written| written.loads += 1)?;

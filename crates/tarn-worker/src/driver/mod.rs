@@ -9,7 +9,7 @@ mod stepping;
 
 use super::Process;
 use super::checkpoint::uploads::Uploads;
-use super::intake::Intake;
+use super::intake::{Intake, stay_in_touch};
 use super::metrics::gauges::Gauges;
 use super::net::coordinator_client::CoordinatorClient;
 use super::net::links::Links;
@@ -21,6 +21,7 @@ use super::sink::Sink;
 use super::task::TaskRunner;
 use crate::schedule::{Scheduler, Work};
 use bytes::Bytes;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -54,6 +55,8 @@ pub(crate) struct WorkerDriver {
     pub needs_cut: bool,
     /// Whether the disk has no room for more of its standbys' changes.
     pub lacks_room: bool,
+    /// Whether the round has delivered all its messages. Until then, any that were read and kept could be overtaken.
+    pub is_polling: bool,
     /// Whether the job is on its way to a stopping point.
     pub is_stopping: bool,
     /// Whether an operator has asked that the stopping point be read back from the store.
@@ -126,19 +129,29 @@ impl WorkerDriver {
         let replica = self.replicas.get_mut(&primary).expect("a primary starts once its state is here");
         replica.apply_until(deadline);
         let meta = if let Startup::Applying(meta) = &replica.startup { Some(meta.clone()) } else { None };
-        if let Some(meta) = meta.filter(|_| replica.is_readable())
+        if let Some(meta) = meta.filter(|_| replica.can_start())
             && self.caches.follow_until(primary.task, replica, &meta, deadline)
         {
             replica.startup = Startup::Passive;
             let (process, instance) = (self.process.clone(), self.instance());
-            let replica = self.replica(primary);
-            let cache = replica.cache.take();
-            let state = replica.state.as_mut().expect("a primary starts once its state is here");
-            let mut stages = TaskRunner::start(&process, &instance, primary, &meta, &replica.repairs, state)?;
-            cache.into_iter().for_each(|cache| stages.use_cache(cache));
-            replica.startup = Startup::Loading(stages);
+            self.in_touch(primary, |replica| {
+                let cache = replica.cache.take();
+                let state = replica.state.as_mut().expect("a primary starts once its state is here");
+                let mut stages = TaskRunner::start(&process, &instance, primary, &meta, &replica.repairs, state)?;
+                cache.into_iter().for_each(|cache| stages.use_cache(cache));
+                replica.startup = Startup::Loading(stages);
+                Ok::<(), String>(())
+            })?;
         }
-        self.replica(primary).load_until(deadline)
+        self.in_touch(primary, |replica| replica.load_until(deadline))
+    }
+
+    /// For work that may read rows. See [`stay_in_touch`].
+    fn in_touch<T>(&mut self, role: Role, work: impl FnOnce(&mut Replica) -> T) -> T {
+        let WorkerDriver { replicas, intake, links, process, is_polling, .. } = self;
+        let replica = replicas.get_mut(&role).expect("the protocol speaks only of roles that it has begun");
+        let answer_pings = RefCell::new(|| is_polling.then(|| intake.answer_pings(links, process.me.id)));
+        stay_in_touch(process, &|| _ = answer_pings.borrow_mut()(), || work(replica))
     }
 
     /// Only a cut makes this room, so a replay, which takes none, does not wait for it.

@@ -38,9 +38,11 @@ impl Replication for WorkerDriver {
     }
 
     fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String> {
-        self.replica(primary).end_loan();
-        let (running, state) = self.at_work(primary).ok_or(NOT_STARTED)?;
-        running.cut(state, wanted)
+        self.in_touch(primary, |replica| {
+            replica.end_loan();
+            let (running, state) = replica.at_work().ok_or(NOT_STARTED)?;
+            running.cut(state, wanted)
+        })
     }
 
     fn early_changes(&mut self, primary: Role) -> Vec<Bytes> {

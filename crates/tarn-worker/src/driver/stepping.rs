@@ -2,6 +2,7 @@
 
 use super::{NOT_STARTED, WorkerDriver};
 use crate::inbox::Note;
+use crate::intake::stay_in_touch;
 use crate::replica::{Replica, Startup};
 use crate::schedule::Work;
 use crate::task::TaskRunner;
@@ -31,7 +32,7 @@ impl Stepping for WorkerDriver {
         self.at_work(primary).into_iter().for_each(|(running, state)| running.read_ahead(state, producer, frame));
     }
 
-    fn can_replay(&mut self, primary: Role, decisions: &[u8]) -> bool {
+    fn can_replay(&mut self, primary: Role, decisions: &[u8], frames: usize) -> bool {
         let slice = self.scheduler.slice(Work::Recover);
         // Steps that were quick with a warm cache may be slow with a cold one.
         if self.at_work(primary).is_some_and(|(running, _)| running.has_replayed_for(slice)) {
@@ -42,7 +43,7 @@ impl Stepping for WorkerDriver {
             && !self.archive.is_behind()
             && self
                 .at_work(primary)
-                .is_some_and(|(running, state)| state.ready_bytes(1) > 0 && running.can_replay(decisions))
+                .is_some_and(|(running, state)| state.are_inputs_ready(frames) && running.can_replay(decisions))
     }
 
     fn go_live(&mut self, primary: Role, record: &Record) {
@@ -91,7 +92,9 @@ impl Stepping for WorkerDriver {
         let (running, state) = self.replicas.get_mut(&primary).and_then(Replica::at_work).ok_or(NOT_STARTED)?;
         let (intake, links) = (&mut self.intake, &mut self.links);
         let answer_pings = RefCell::new(|| intake.answer_pings(links, self.process.me.id));
-        let made = running.run(state, decisions, frames, &|| answer_pings.borrow_mut()())?;
+        let answer_pings = || answer_pings.borrow_mut()();
+        let step = || running.run(state, decisions, frames, &answer_pings);
+        let made = stay_in_touch(&self.process, &answer_pings, step)?;
         let (is_live, was_full) = (running.is_live, running.was_full);
         self.pacing.note_backlog(was_full);
         if is_live && !was_full && std::mem::take(&mut self.replica(primary).is_catching_up) {

@@ -65,9 +65,9 @@ impl Meter {
         outcome
     }
 
-    /// Keeps the waits for this many rows from counting as lost.
-    pub fn excuse_reads(&mut self, rows: u64) {
-        self.idle += READ_TIME.mul_f64(rows as f64);
+    /// Keeps the waits for this many rows from counting as lost, and all the wait for files that have not come.
+    pub fn excuse_reads(&mut self, rows: u64, remote_wait: Duration) {
+        self.idle += READ_TIME.mul_f64(rows as f64) + remote_wait;
     }
 
     /// Ends the period. The thread's processor time is shared out by how long each task's steps took. So is the time

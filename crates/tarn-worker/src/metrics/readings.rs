@@ -35,7 +35,7 @@ pub(crate) fn take(
     process.counters.checkpoint_ms.set(spent_ms(Chore::Checkpoint));
     process.counters.compaction_ms.set(spent_ms(Chore::Compaction));
     process.counters.certificate_expiry_timestamp_seconds.set(first_expiry_unix_seconds().unwrap_or(0));
-    meter.excuse_reads(process.pool.take_awaited_reads());
+    meter.excuse_reads(process.pool.take_awaited_reads(), process.pool.take_remote_wait());
     let primaries = || driver.replicas.values().filter_map(|replica| replica.startup.running());
     let timer_bytes: usize = primaries().map(TaskRunner::timer_bytes).sum();
     process.pool.leave_room_for(timer_bytes + headroom.review(resident_bytes().unwrap_or(0)));

@@ -183,9 +183,14 @@ impl Replica {
         self.state.is_some() && self.pending_changes.complete_bytes() == 0
     }
 
-    /// Whether the event loop may read its rows: they are up to date, and no read would wait for the object store.
+    /// Whether the event loop may read all its rows: they are up to date, and no read would wait for the object store.
     pub fn is_readable(&self) -> bool {
         self.is_up_to_date() && !self.lacks_files()
+    }
+
+    /// Whether a primary's stages may be started. Broadcast state is decoded whole, so that waits for its files.
+    pub fn can_start(&self) -> bool {
+        if self.cache.is_some() { self.is_readable() } else { self.is_up_to_date() }
     }
 
     fn lacks_files(&self) -> bool {

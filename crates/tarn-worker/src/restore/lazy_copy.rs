@@ -1,8 +1,7 @@
-//! A new standby of a large state joins before it has the files that a checkpoint has too.
+//! A replica of a large state starts before it has the files that a checkpoint has too.
 //!
-//! It reads only those files' indexes from the object store, and never a row. If it is promoted meanwhile, it downloads the rest
-//! and takes no step until then, since a step cannot say beforehand which rows it will read. That takeover is slow, and needs
-//! the store. But without the standby, the same failure would mean the same download and a rollback.
+//! It first reads only those files' tails. A standby needs no more. A primary, restored or promoted, reads each row that it
+//! needs from [elsewhere](tarn_state::StoredFiles) while it downloads the rest behind those reads.
 
 use crate::Process;
 use crate::checkpoint::store_io::off_the_loop;
@@ -19,23 +18,31 @@ const AWAITED_SECONDS: u64 = 2;
 pub(crate) struct LazyCopy {
     part: Arc<StoredPart>,
     snapshot: Snapshot,
+    /// Whether it was restored, and not copied to a standby.
+    is_primary: bool,
 }
 
-/// Whether to start without those of the missing files that `are_stored`. Rows that fit in memory are better loaded first.
-pub(crate) fn is_worthwhile(process: &Process, snapshot: &Snapshot, are_stored: impl Fn(&Segment) -> bool) -> bool {
+/// Whether to start without those of the missing files that `are_stored`. A standby whose rows fit in memory had better load
+/// them first, but the whole job waits for a primary.
+pub(crate) fn is_worthwhile(
+    process: &Process,
+    snapshot: &Snapshot,
+    is_primary: bool,
+    are_stored: impl Fn(&Segment) -> bool,
+) -> bool {
     let stored = snapshot.view().missing().into_iter().filter(|file| are_stored(file));
     let awaited_bytes = AWAITED_SECONDS.saturating_mul(process.job.settings.rebuild_bytes_per_second);
     !process.local.was_marked
         && stored.map(|file| file.info().size_bytes).sum::<u64>() > awaited_bytes
-        && !process.pool.has_room_for(snapshot.list().row_bytes() as usize)
+        && (is_primary || !process.pool.has_room_for(snapshot.list().row_bytes() as usize))
 }
 
 impl LazyCopy {
     /// Gives `None` if it is better to wait for the files.
-    pub fn begin(process: &Process, part: &Arc<StoredPart>, snapshot: &Snapshot) -> Option<LazyCopy> {
-        is_worthwhile(process, snapshot, |file| part.stores(file)).then(|| {
+    pub fn begin(process: &Process, part: &Arc<StoredPart>, snapshot: &Snapshot, is_primary: bool) -> Option<LazyCopy> {
+        is_worthwhile(process, snapshot, is_primary, |file| part.stores(file)).then(|| {
             process.stored_files.add(part);
-            LazyCopy { part: part.clone(), snapshot: snapshot.clone() }
+            LazyCopy { part: part.clone(), snapshot: snapshot.clone(), is_primary }
         })
     }
 
@@ -49,7 +56,8 @@ impl LazyCopy {
         let transfer = process.pending_metrics.lock().begin(id.task, Work::Download);
         let (_tally, mut wanted) = (Tally(process, &transfer), self.snapshot.view().missing());
         loop {
-            let fetch = || self.part.fetch(wanted.iter().filter(|file| !file.is_here()).cloned().collect(), &transfer);
+            let missing = || wanted.iter().filter(|file| !file.is_here()).cloned().collect();
+            let fetch = || self.part.fetch_behind(&process.stored_files, missing(), &transfer);
             let Err(reason) = download(process, id, "download a checkpoint", fetch).await else { break };
             // A file that a later checkpoint does without may have been pruned.
             let (latest, count) = (process.local.latest(id.task).ok_or_else(|| reason.clone())?, wanted.len());
@@ -61,7 +69,7 @@ impl LazyCopy {
         }
         process.inbox.wake();
         let local = process.local.clone();
-        off_the_loop(process, move || local.keep_durably(id, false, &self.snapshot)).await;
+        off_the_loop(process, move || local.keep_durably(id, self.is_primary, &self.snapshot)).await;
         Ok(())
     }
 }

@@ -5,6 +5,7 @@ use crate::checkpoint::store_io::{off_the_loop, sort};
 use crate::inbox::Note;
 use crate::ledger::pages::LedgerPages;
 use crate::ledger::scan_ledger;
+use crate::restore::lazy_copy::LazyCopy;
 use crate::restore::salvage;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -20,7 +21,8 @@ use tarn_runtime::threads::{die, run_on};
 use tarn_state::{Snapshot, SnapshotId, State, StoredPart, Transfer};
 
 /// Rule 9: loads the checkpoint and the ledger side by side. Under a waiver, which has `repairs`, it needs no ledger.
-/// `former` is the plan that made the checkpoint, if that was other code.
+/// `former` is the plan that made the checkpoint, if that was other code. A large task [starts](LazyCopy) before its files
+/// have come, and this ends only when they have.
 pub(crate) async fn restore(
     process: Arc<Process>,
     instance: Instance,
@@ -38,6 +40,8 @@ pub(crate) async fn restore(
         let scan = || scan_ledger(&scanner, &*store, primary, key);
         if replays { persist("read the ledger", scan).await.map(Some) } else { Ok(None) }
     });
+    // Other code and a waiver may have to look at every row first.
+    let (may_be_lazy, mut lazy) = (replays && former.is_none(), None);
     let loaded = async {
         let of_lost = || salvage::siblings::state_of_lost(&process, &instance, primary, id, &repairs);
         if id.tick == Tick::ZERO {
@@ -48,7 +52,7 @@ pub(crate) async fn restore(
             return Ok((state, Some(salvage::part_anew(&process, &instance, id, &repairs, stages).await?)));
         }
         let may_be_given_up = repairs.lost_states.contains(&id.task);
-        match open(&process, &instance, id, &transfer, may_be_given_up).await {
+        match open(&process, &instance, id, &transfer, may_be_given_up, may_be_lazy.then_some(&mut lazy)).await {
             Err(_) if may_be_given_up => {
                 let part = read_part(&process, &instance, id).await?;
                 let (state, stages) = of_lost().await?;
@@ -67,7 +71,13 @@ pub(crate) async fn restore(
             ledger.into_iter().for_each(|ledger| process.inbox.post(Note::LedgerScanned(primary, Box::new(ledger))));
             process.inbox.done(Event::Restored { primary, part, pages });
         }
-        Err(reason) => process.inbox.post(Note::Halt(primary, reason)),
+        Err(reason) => return process.inbox.post(Note::Halt(primary, reason)),
+    }
+    drop(transfer);
+    if let Some(lazy) = lazy
+        && let Err(reason) = lazy.fill(&process, id).await
+    {
+        process.inbox.post(Note::Halt(primary, reason));
     }
 }
 
@@ -112,7 +122,7 @@ async fn locate(
     Ok((part.into(), snapshot))
 }
 
-/// A task's own state as of a checkpoint, and its part.
+/// A task's own state as of a checkpoint, and its part. Given a place for a `lazy` copy, it may leave files to that.
 ///
 /// One that `is_suspect` has every row read first. A state that starts cold would otherwise take its bad blocks into the
 /// waiver's checkpoint, and fail the job again.
@@ -122,6 +132,7 @@ async fn open(
     id: SnapshotId,
     transfer: &Transfer,
     is_suspect: bool,
+    lazy: Option<&mut Option<LazyCopy>>,
 ) -> Result<(State, Bytes), String> {
     let (part, snapshot) = locate(process, instance, id, transfer).await?;
     let keep = || {
@@ -129,10 +140,43 @@ async fn open(
         off_the_loop(process, move || drop(local.keep(id, true, &snapshot)))
     };
     keep().await;
+    if let Some(place) = lazy
+        && let Some(lazy) = LazyCopy::begin(process, &part, &snapshot, true)
+        && let Some(opened) = open_lazily(process, id, &part, &snapshot, &lazy, transfer).await?
+    {
+        *place = Some(lazy);
+        return Ok(opened);
+    }
     let opened = fetch_and_open(process, id, &part, &snapshot, transfer, is_suspect).await?;
     // Only now may it be whole.
     keep().await;
     Ok(opened)
+}
+
+/// Gives `None` if anything is damaged, which a whole download then mends or names.
+async fn open_lazily(
+    process: &Arc<Process>,
+    id: SnapshotId,
+    part: &StoredPart,
+    snapshot: &Snapshot,
+    lazy: &LazyCopy,
+    transfer: &Transfer,
+) -> Result<Option<(State, Bytes)>, String> {
+    tracing::info!("task {}'s checkpoint is not all on this disk, and it starts before the rest has come", id.task);
+    let _tally = Tally(process, transfer);
+    let missing = |is_awaited| snapshot.view().missing().into_iter().filter(move |it| lazy.awaits(it) == is_awaited);
+    let opened = async {
+        download(process, id, "download a checkpoint", || part.fetch(missing(true).collect(), transfer)).await?;
+        let (local, pool, snapshot) = (process.local.clone(), process.pool.clone(), snapshot.clone());
+        let open = move || local.open(&snapshot, || State::open_cold(&pool, &snapshot)).ok().flatten();
+        Ok(off_the_loop(process, open).await)
+    };
+    // A lost object must fail the job before it steps. And reads of a store that is away say nothing, whereas these do.
+    let found = download(process, id, "download a checkpoint", || part.find(missing(false).collect()));
+    let meta = download(process, id, "read a checkpoint", || part.meta());
+    let (state, (), meta) = tokio::try_join!(opened, found, meta)?;
+    process.counters.lazy_starts.add(state.is_some().into());
+    Ok(state.map(|state| (state, meta)))
 }
 
 /// Downloads the files that this disk lacks, and opens the state.

@@ -178,7 +178,9 @@ impl LocalCopies {
     /// All that it has whole.
     pub fn whole(&self) -> Vec<message::LocalCopies> {
         let kept = self.kept.lock();
-        let whole = Vec::from_iter(kept.values().filter(|(_, is_whole)| *is_whole).map(|(copy, _)| copy));
+        // A primary may make checkpoints before its files have come.
+        let is_whole = |(copy, was_whole): &&(LocalCopy, bool)| *was_whole || copy.snapshot.view().has_all_files();
+        let whole = Vec::from_iter(kept.values().filter(is_whole).map(|(copy, _)| copy));
         let cuts = whole.chunk_by(|one, other| (one.id.instance, one.id.tick) == (other.id.instance, other.id.tick));
         let describe = |copies: &[&LocalCopy]| message::LocalCopies {
             instance: copies[0].id.instance,

@@ -209,8 +209,9 @@ fn begin_lazily(
     snapshot: &Snapshot,
 ) -> Option<LazyCopy> {
     let read = async { tokio::time::timeout(STORE_PATIENCE, store.part(task, tick)).await.ok()?.ok() };
-    let part = lazy_copy::is_worthwhile(process, snapshot, |_| true).then(|| process.transfers.block_on(read))??;
-    LazyCopy::begin(process, &part.into(), snapshot)
+    let part =
+        lazy_copy::is_worthwhile(process, snapshot, false, |_| true).then(|| process.transfers.block_on(read))??;
+    LazyCopy::begin(process, &part.into(), snapshot, false)
 }
 
 fn open(

@@ -91,7 +91,7 @@ impl Primary {
             if self.lacks_room_to_replay(cx, step.tick)
                 || self.should_pause_replay(cx)
                 || !self.inputs.has(&step.inputs)
-                || !cx.driver.can_replay(self.role, &step.decisions)
+                || !cx.driver.can_replay(self.role, &step.decisions, step.inputs.len())
             {
                 return Ok(false);
             }

@@ -33,7 +33,7 @@ impl Stepping for SimDriver<'_> {
 
     fn preview(&mut self, _: Role, _: TaskId, _: &[u8]) {}
 
-    fn can_replay(&mut self, primary: Role, _: &[u8]) -> bool {
+    fn can_replay(&mut self, primary: Role, _: &[u8], _: usize) -> bool {
         assert!(!self.replica(primary).is_live, "a live task replays nothing");
         !self.world.chance(self.world.setup.balk_permille)
     }
