@@ -169,6 +169,7 @@ fn certs_are_private_and_never_overwritten() {
 
 #[test]
 fn unfinished_bodies_share_one_room_whatever_their_routes() {
+    use procfs::net::{TcpNetEntry, TcpState};
     let dir = TempDir::new().unwrap();
     let launcher = Launcher::start(&dir, "");
     let paths = ["/state", "/admin/erase", "/admin/state/set", "/admin/checkpoint", "/streams/in/messages"];
@@ -184,6 +185,15 @@ fn unfinished_bodies_share_one_room_whatever_their_routes() {
     };
     let append = || launcher.request("POST /streams/in/messages", &[LINES], &vec![b'\n'; 8 << 20]).0;
     let unfinished = Vec::from_iter(paths.iter().cycle().take(60).map(begin));
+    // A body that finds the room full gives up what it holds, so no other request may compete until these are in.
+    let port = unfinished[0].peer_addr().unwrap().port();
+    eventually("the server has read them", || {
+        let mut sockets = procfs::net::tcp().unwrap().into_iter();
+        let is_ours = |it: &TcpNetEntry| [it.local_address, it.remote_address].iter().any(|end| end.port() == port);
+        sockets
+            .all(|it| !is_ours(&it) || it.state != TcpState::Established || it.tx_queue + it.rx_queue == 0)
+            .then_some(())
+    });
     eventually("the room is full", || (append() == 429).then_some(()));
     drop(unfinished);
     eventually("it is free again", || (append() == 200).then_some(()));
