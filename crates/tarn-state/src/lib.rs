@@ -64,7 +64,7 @@ pub use checkpoints::{
 };
 pub use error::{Error, Result};
 pub use migrate::{LACK_OF_ROCKSDB, migrate};
-pub use missing::{Holder, Holders, StoredFiles};
+pub use missing::{Awaited, Holder, Holders, StoredFiles};
 pub use pool::Pool;
 pub use priority::give_way;
 pub use slack::{Precedence, Slack, Turn, pace};

@@ -126,6 +126,9 @@ impl StoredPart {
     }
 
     async fn fetch_file(&self, segment: Arc<Segment>, transfer: &Transfer, reads: Option<&Requests>) -> Result<()> {
+        if let Some(reads) = reads {
+            reads.await_restores().await;
+        }
         let wanted = Listed::of(&segment);
         let file = self.file(&wanted.name).filter(|(listed, _)| *listed == wanted);
         let file = file.ok_or_else(|| self.malformed(&format!("does not say where its file {} is", wanted.name)))?;

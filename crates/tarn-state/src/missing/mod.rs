@@ -8,6 +8,7 @@ mod holder;
 mod requests;
 
 pub use holder::{Holder, Holders};
+pub use requests::Awaited;
 pub(crate) use requests::Requests;
 
 use crate::{Name, Remote, Segment, StoredPart};
@@ -53,6 +54,11 @@ impl StoredFiles {
     /// Whether it serves this one.
     pub fn has(&self, file: &Segment) -> bool {
         self.sources.part_with(file.info().name).is_some()
+    }
+
+    /// No task steps until all are restored. So while the result is kept, [`StoredPart::fetch_behind`] starts no file.
+    pub fn note_restore(&self) -> Awaited<'_> {
+        self.sources.requests.note_restore()
     }
 
     pub(crate) fn requests(&self) -> &Requests {

@@ -38,6 +38,8 @@ pub(crate) struct Requests {
     mean: Mutex<Duration>,
     /// How many batches a thread is waiting for.
     awaited: watch::Sender<usize>,
+    /// How many of the worker's primaries have yet to be restored.
+    restores: watch::Sender<usize>,
 }
 
 impl Default for Requests {
@@ -48,12 +50,20 @@ impl Default for Requests {
             large: Semaphore::new(LARGE_AT_ONCE),
             mean: FIRST_MEAN.into(),
             awaited: watch::Sender::new(0),
+            restores: watch::Sender::new(0),
         }
     }
 }
 
-/// Lasts as long as a batch that is awaited.
-pub(super) struct Awaited<'a>(&'a watch::Sender<usize>);
+/// Downloads make way for as long as this lasts.
+pub struct Awaited<'a>(&'a watch::Sender<usize>);
+
+impl Awaited<'_> {
+    fn among(count: &watch::Sender<usize>) -> Awaited<'_> {
+        count.send_modify(|count| *count += 1);
+        Awaited(count)
+    }
+}
 
 impl Drop for Awaited<'_> {
     fn drop(&mut self) {
@@ -63,10 +73,16 @@ impl Drop for Awaited<'_> {
 
 impl Requests {
     pub(super) fn note_read(&self, is_awaited: bool) -> Option<Awaited<'_>> {
-        is_awaited.then(|| {
-            self.awaited.send_modify(|count| *count += 1);
-            Awaited(&self.awaited)
-        })
+        is_awaited.then(|| Awaited::among(&self.awaited))
+    }
+
+    pub(super) fn note_restore(&self) -> Awaited<'_> {
+        Awaited::among(&self.restores)
+    }
+
+    /// Holds a download's next file back until the job can step.
+    pub async fn await_restores(&self) {
+        let _ = self.restores.subscribe().wait_for(|count| *count == 0).await;
     }
 
     /// Holds a download's next piece back while a thread waits for a read.

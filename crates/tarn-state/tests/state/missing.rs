@@ -80,6 +80,7 @@ struct Scene {
     lazy: Snapshot,
     part: Arc<StoredPart>,
     peers: Arc<Peers>,
+    stored: Arc<StoredFiles>,
     worker: Worker,
     store: TempDir,
     runtime: Runtime,
@@ -100,11 +101,11 @@ impl Scene {
             part.fetch(inline, &Transfer::default()).await.unwrap();
             (part, lazy)
         });
-        let stored = StoredFiles::new(runtime.handle().clone());
+        let stored = Arc::new(StoredFiles::new(runtime.handle().clone()));
         stored.add(&part);
         stored.set_holders(peers.clone());
-        worker.folder.set_remote(Arc::new(stored));
-        Scene { whole, lazy, part, peers, worker, store, runtime, _primary: primary }
+        worker.folder.set_remote(stored.clone());
+        Scene { whole, lazy, part, peers, stored, worker, store, runtime, _primary: primary }
     }
 
     fn open(&self) -> State {
@@ -214,6 +215,61 @@ fn a_step_that_waits_for_a_missing_file_shows_that_it_is_alive() {
     scene.runtime.block_on(scene.part.fetch(scene.lazy.view().missing(), &Transfer::default())).unwrap();
     with_keep_alive(&|| panic!("a slow disk is no excuse"), || verify(&mut state, 10..200, 1)).unwrap();
     assert!(scene.worker.pool.take_remote_wait().is_zero());
+}
+
+#[test]
+fn a_download_waits_for_the_workers_restores() {
+    let (scene, transfer) = (Scene::new(), Transfer::default());
+    let restoring = scene.stored.note_restore();
+    scene.runtime.block_on(async {
+        let mut download =
+            std::pin::pin!(scene.part.fetch_behind(&scene.stored, scene.lazy.view().missing(), &transfer));
+        // A download that did not wait would end first, since it has started first.
+        let other = Worker::new(ROOMY);
+        let restore = async {
+            for _ in 0..3 {
+                let files = scene.part.snapshot(&other.folder, &Transfer::default()).await.unwrap().view().missing();
+                scene.part.fetch(files.clone(), &Transfer::default()).await.unwrap();
+                files.iter().for_each(|file| file.discard().unwrap());
+            }
+        };
+        tokio::select! { biased; _ = &mut download => panic!("it did not wait"), () = restore => {} }
+        assert_eq!(transfer.done_bytes.load(Relaxed), 0);
+        drop(restoring);
+        download.await.unwrap();
+    });
+    assert!(scene.lazy.view().has_all_files());
+}
+
+#[test]
+fn a_purge_waits_for_the_files_and_starts_by_itself_when_they_have_come() {
+    let scene = Scene::new();
+    let mut state = scene.open();
+    verify(&mut state, 0..10, 1).unwrap();
+    let purge = state.purge();
+    state.settle().unwrap();
+    assert!(!state.poll_purge(&purge) && scene.worker.pool.compacted_bytes() == 0);
+    scene.worker.receive(&scene.whole).unwrap();
+    eventually(|| (state.maintain().unwrap(), state.poll_purge(&purge)).1.then_some(()));
+    verify(&mut state, 0..KEYS, 1).unwrap();
+}
+
+#[test]
+fn a_primary_sends_its_standby_a_missing_file_when_that_has_come_and_does_not_relay_it() {
+    let (scene, standby) = (Scene::new(), Worker::new(ROOMY));
+    let ((mut near, far), asked) = (std::os::unix::net::UnixStream::pair().unwrap(), scene.add_peer(Conduct::Sound));
+    let transfer = Transfer::default();
+    std::thread::scope(|scope| {
+        scope.spawn(|| scene.lazy.serve(&mut near).unwrap());
+        scope.spawn(|| {
+            let mut fetch = Fetch::begin(far, &standby.folder).unwrap();
+            fetch.take(|_| true, &transfer).unwrap();
+            assert!(fetch.end().view().has_all_files());
+        });
+        eventually(|| (transfer.total_bytes.load(Relaxed) > 0).then_some(()));
+        scene.runtime.block_on(scene.part.fetch(scene.lazy.view().missing(), &Transfer::default())).unwrap();
+    });
+    assert_eq!(asked.ranges_asked.load(Relaxed), 0);
 }
 
 /// Answers only when it is told to.

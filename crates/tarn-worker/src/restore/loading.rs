@@ -34,6 +34,7 @@ pub(crate) async fn restore(
 ) {
     let (replays, repairs) = (repairs.is_none(), repairs.unwrap_or_default());
     let transfer = process.pending_metrics.lock().begin(primary.task, Work::Restore);
+    let restoring = process.stored_files.note_restore();
     let (scanner, store) = (process.clone(), instance.stores.ledger.clone());
     // Every commit will wait for the connection that this opens.
     let ledger = run_on(&process.ledger, async move {
@@ -73,7 +74,7 @@ pub(crate) async fn restore(
         }
         Err(reason) => return process.inbox.post(Note::Halt(primary, reason)),
     }
-    drop(transfer);
+    drop((transfer, restoring));
     if let Some(lazy) = lazy
         && let Err(reason) = lazy.fill(&process, id).await
     {
