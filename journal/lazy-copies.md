@@ -2,7 +2,7 @@
 
 **The problem.** At 200 MiB a second, 13 GB take over a minute (computed). For that long a task that has lost a machine has no standby, and a rollback has no output.
 
-**The first choice,** which [the last section](#why-a-task-no-longer-runs-without-its-files) narrows. Most of those bytes are in the last checkpoint. A replica fetches first the files that are not, and the runs of patches, and then starts. It reads any other row from the object store until that row's file has come.
+**The first choice,** which [the last section](#why-a-task-then-took-no-step-without-its-files) narrowed. Most of those bytes are in the last checkpoint. A replica fetches first the files that are not, and the runs of patches, and then starts. It reads any other row from the object store until that row's file has come.
 
 | question | answer, and why |
 | --- | --- |
@@ -23,7 +23,7 @@ In an earlier trial MinIO served 750 to 960 small reads a second, so a busy task
 
 **Not done.** Files come in the list's order, and not those first that steps are waiting for. A task's objects are all in one store. A reshaping still waits for its downloads.
 
-## Why a task no longer runs without its files
+## Why a task then took no step without its files
 
 **The problem** was [state-48](bugs/state-48-lazy-restore-holds-the-loop.md). A step that needed a row from the store made its worker's event loop wait. The worker then answered no peer, and was evicted or exited.
 
@@ -40,4 +40,4 @@ A rollback at 4,200 payments a second replays up to 126,000 rows of a task, whic
 **A new standby still joins early,** since its work reads no row. If it is promoted meanwhile, it downloads what it lacks. That spares a rollback and the part that it has copied already. But it is not the two seconds.
 So the status says `promotable` from then on, and `protected` only once the files have come. A worker is not ready until then, a drain waits, and a takeover prefers a standby that is whole.
 
-**No longer true above:** a restored primary is never lazy, and no step reads from the store. Only a file's index is read from there, and a row for a query.
+**This choice was later undone.** With [deep reads](deep-reads.md), a restored primary is lazy again, and steps read from the store.

@@ -146,7 +146,7 @@ impl Coordinator {
         );
         self.reseat_newcomers(&mut next);
         changed |= drain::note(&mut next, &self.contacts, epoch);
-        // A standby that lacks files could take no step as a primary, so only a failure promotes it.
+        // A standby that lacks files would be a slow primary, so only a failure promotes it.
         let have_files = self.workers_lacking_files().is_empty();
         changed |= have_files && drain::advance(&mut next, &self.topology, &self.placer.loads, tolerate, cut);
         let is_protected =

@@ -1,0 +1,39 @@
+# Stepping before the files have come
+
+**The problem.** With 10 GB for each worker, [a rollback took 50 s, and a takeover by a standby that lacked files 38 s](../bench/results/density.md). Both waited for a download, because [a task took no step without its files](lazy-copies.md#why-a-task-then-took-no-step-without-its-files).
+
+## The options
+
+A probe ran the real store, with 12.7 GB of aged state, against a modelled bucket: a median of 20 ms, a p99 of 150 ms, 5,500 requests a second and a link of 200 MB/s. It had no protocol, and ran each case once or twice.
+
+| rows come from | a rollback's replay ends after, s | a takeover's worst wait, s |
+| --- | --- | --- |
+| A download first | 75.8 | 38 to 45, in the real engine |
+| The store, with only the rule against steps removed | 69.1 | 44 |
+| The store, 8,192 rows ahead and in any order | 21.8 | 1.0 |
+| The same, from a store that serves 900 a second | 59.7 | 30 |
+| The same, with no limit, and slow requests repeated | 14.3 | |
+| 64 other workers, which each fetch a share | 13.3 | 0.8 |
+
+So removing the rule gains nothing by itself. The old reader finished one batch before it began the next, and took 64 answers in order, which came to 400 rows a second. With 1,024, 2,048, 4,096 and 8,192 rows ahead, the replay took 35, 23, 17 and 14 s.
+The store alone is enough only if it serves thousands of requests a second, so the reader asks other workers first, through `Holder`.
+
+## The design
+
+| question | answer, and why |
+| --- | --- |
+| How readings overlap | The store's one reader does what the local disk allows, and sets aside the keys whose blocks are elsewhere. Each such reading goes on by itself when its blocks have come. The probe had a thread for each reading, which will not do when a wide job's frames hold one record |
+| What is kept between the two passes | Only the blocks. A key starts again from the newest run, which costs a few looks at filters, and spares a lookup that owns its place in a view |
+| Where a block is checked | In the reader, before it is handed on. A bad block then blames its source, and the next is asked. Before, it counted as a failure of the local disk |
+| A store that is away | The read goes on trying, and its input is held back. An error would end the step, and with it the worker |
+| An object that is lost | A restore looks for every object before its task starts, and fails the job by name as it always did. Bad bytes that only a read finds end the worker, whose successor downloads and checks everything |
+| When a request is repeated | At twice the mean delay, which the reader measures, and at most twice. A fixed time would double the load on a store that is slow because it is overloaded. The clock starts when a request gets its turn, for the same reason |
+| A logged step | It cannot shrink, so it waits until the rows of all its frames have come. Before, only the first frame counted |
+| A row that nothing foretold | The step waits, and answers pings every 10 ms. The wait is not counted as lost time, since any heir would be colder. After ten seconds on one read the worker falls silent, so that one with a better way to the store gets its turn |
+| Timers and collections | They step too. Each such row costs a request, one after another, so the task may fall behind. But the download goes on meanwhile, so it catches up no later than if it had waited |
+| Merges | None while files are missing, as before. A purge that was put off starts when the last file comes |
+| A new standby of a lazy primary | It is sent each file once the primary has it. Relaying would fetch the file twice over the link that steps wait on |
+
+**A trap that was seen in time.** Answering pings means reading every link, and keeping the other messages for later. A primary's start can run in the middle of a round's deliveries, where later messages would overtake those that were kept. So pings are answered only once the round has delivered everything.
+
+**A deadlock that was seen in time.** A download's pieces get their turns in order, and are written in order. If a piece made way before it asked for its turn, later pieces could hold every turn. So a download waits for restores only between files, and for a step only once it has its turn.
