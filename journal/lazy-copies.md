@@ -10,7 +10,7 @@
 | A standby that is only being moved | It waits. The task is protected meanwhile, and its next primary should be fast |
 | Trades for the sake of balance | They wait while any worker lacks files, for the same reason |
 | Where the rest comes from | The primary, at the rebuild rate. From the store once that primary has been replaced, without waiting for the connection to time out |
-| If the store is away | A new standby waits a second for it, and then copies everything from its primary |
+| If the store is away | A new standby waits for an eighth of the time that the copy would take, from one to ten seconds, and then copies everything from its primary |
 | Pruning | A primary's parts reserve the objects of the files that its new standbys are fetching. A restored primary needs nothing, since its own parts name every file that it still uses |
 | An object that turns out to be lost | A restored primary fails the job by name, as it would have at the start. A standby's worker exits, since other copies may be whole |
 

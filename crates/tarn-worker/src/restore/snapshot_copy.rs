@@ -30,8 +30,10 @@ use tarn_state::{
 
 /// A copy that stands still for this long starts again.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
-/// If the object store takes longer to answer, a new standby does without it.
-const STORE_PATIENCE: Duration = Duration::from_secs(1);
+/// A new standby does without the object store if that takes longer to answer than this fraction of the whole copy's time,
+/// within these bounds. Its worker's link may be full of a download.
+const STORE_PATIENCE_DIVISOR: f64 = 8.0;
+const STORE_PATIENCE_SECONDS: (f64, f64) = (1.0, 10.0);
 
 pub(crate) type Kept = Shared<BoxFuture<'static, tarn_state::Result<Snapshot>>>;
 
@@ -208,7 +210,10 @@ fn begin_lazily(
     (store, tick): (Checkpoints, Tick),
     snapshot: &Snapshot,
 ) -> Option<LazyCopy> {
-    let read = async { tokio::time::timeout(STORE_PATIENCE, store.part(task, tick)).await.ok()?.ok() };
+    let (seconds, (least, most)) =
+        (snapshot.size_bytes() as f64 / process.snapshots.bytes_per_second, STORE_PATIENCE_SECONDS);
+    let patience = Duration::from_secs_f64((seconds / STORE_PATIENCE_DIVISOR).max(least).min(most));
+    let read = async { tokio::time::timeout(patience, store.part(task, tick)).await.ok()?.ok() };
     let part =
         lazy_copy::is_worthwhile(process, snapshot, false, |_| true).then(|| process.transfers.block_on(read))??;
     LazyCopy::begin(process, &part.into(), snapshot, false)
