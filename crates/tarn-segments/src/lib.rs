@@ -54,6 +54,7 @@ pub mod varint;
 mod versions;
 mod view;
 
+pub use disk::WriteBack;
 pub use error::{Error, Result};
 pub use folder::{Folder, Sieve};
 pub use hashes::{FAMILY_MARKER, SERIES_PREFIX};

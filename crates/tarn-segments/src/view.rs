@@ -4,6 +4,7 @@ use crate::error::Result;
 use crate::folder::{Folder, Sieve};
 use crate::hashes::Hashes;
 use crate::list::{List, ListedRun, ListedSlice, Marker, Share, Sizes};
+use crate::remote::{Contents, RemoteRange, Reply};
 use crate::segment::{Resident, Segment};
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
@@ -190,6 +191,12 @@ impl View {
     /// Those of its files that are not on the local disk.
     pub fn missing(&self) -> Vec<Arc<Segment>> {
         self.segments().into_iter().filter(|segment| !segment.is_here()).collect()
+    }
+
+    /// Fetches a byte of the last of those, to see whether the [`Remote`](crate::Remote) answers.
+    pub fn probe(&self, reply: Reply) {
+        let byte = |segment| RemoteRange { segment, range: 0..1, contents: Contents::Unchecked };
+        self.folder.fetch(Vec::from_iter(self.missing().pop().map(byte)), false, reply);
     }
 
     /// Whether none is [missing](View::missing).

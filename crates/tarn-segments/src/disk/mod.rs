@@ -4,10 +4,12 @@ mod batch;
 mod kept;
 mod output;
 mod ring;
+mod write_back;
 
 pub(crate) use batch::{Wanted, read_batch};
 pub(crate) use kept::Kept;
 pub(crate) use output::{Output, TEMPORARY_EXTENSION};
+pub use write_back::WriteBack;
 
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};
 use std::fs::{File, Metadata, OpenOptions};
@@ -89,8 +91,11 @@ impl LocalFile {
 
     /// Makes the file durable, and then read-only. So a read-only file is whole even after a loss of power.
     pub fn sync(&self) -> io::Result<()> {
-        let mut permissions = self.metadata()?.permissions();
+        let found = self.metadata()?;
+        let mut permissions = found.permissions();
         if !permissions.readonly() {
+            static LOCAL_DISK: WriteBack = WriteBack::new();
+            LOCAL_DISK.write(&self.cached.file, 0..found.len())?;
             self.cached.file.sync_data()?;
             permissions.set_readonly(true);
             // A file system that refuses this only has the file checked again when it is next found.

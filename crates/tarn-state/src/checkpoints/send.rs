@@ -14,9 +14,13 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use tarn_segments::WriteBack;
 
 /// Pages that wait to be written cannot be reclaimed, so a worker that is short of memory would stall on them.
-const UNSYNCED_BYTES_MAX: usize = 4 << 20;
+const UNWRITTEN_BYTES_MAX: u64 = 1 << 20;
+
+/// Apart from the worker's own disk, whose syncs must go on if a store that is a shared folder hangs.
+static FOLDER_DISK: WriteBack = WriteBack::new();
 
 impl Checkpoints {
     /// Makes the object of this `name` hold the file.
@@ -71,15 +75,16 @@ fn copy_file(file: FileReader, to: &Path) -> Result<()> {
     let failed = |error: io::Error| Error::Unavailable(format!("cannot write {}: {error}", to.display()));
     let folder = to.parent().expect("files have a folder of their own");
     let staged = PathBuf::from(format!("{}#{}", to.display(), random_word()));
-    let (mut copy, mut unsynced_bytes) =
-        (fs::create_dir_all(folder).and_then(|()| File::create(&staged)).map_err(failed)?, 0);
+    let (mut copy, mut unwritten) =
+        (fs::create_dir_all(folder).and_then(|()| File::create(&staged)).map_err(failed)?, 0..0);
     let copied = file.forward(|piece| {
-        unsynced_bytes += piece.len();
-        if unsynced_bytes > UNSYNCED_BYTES_MAX {
-            unsynced_bytes = 0;
-            copy.sync_data().map_err(failed)?;
+        copy.write_all(piece).map_err(failed)?;
+        unwritten.end += piece.len() as u64;
+        if unwritten.end - unwritten.start >= UNWRITTEN_BYTES_MAX {
+            FOLDER_DISK.write(&copy, unwritten.clone()).map_err(failed)?;
+            unwritten.start = unwritten.end;
         }
-        copy.write_all(piece).map_err(failed)
+        Ok(())
     });
     // The job's own folder is synced as the part is written.
     let sync_folders = || folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all());

@@ -4,6 +4,7 @@
 //! store. It outlasts an outage of any of them, and fails only if the store has lost the bytes or nobody wants them any more.
 
 mod batch;
+mod depth;
 mod holder;
 mod requests;
 
@@ -43,6 +44,9 @@ impl StoredFiles {
 
     /// Serves the files of `part` until that is dropped, which whoever fetches them does once they are all here.
     pub fn add(&self, part: &Arc<StoredPart>) {
+        if !self.are_in_use() {
+            self.sources.requests.forget_delays();
+        }
         self.sources.parts.lock().push(Arc::downgrade(part));
     }
 

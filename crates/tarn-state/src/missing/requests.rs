@@ -2,6 +2,7 @@
 
 use super::Sources;
 use super::batch::unwanted;
+use super::depth::{DEPTH, Depth};
 use crate::{Error, Segment};
 use bytes::Bytes;
 use futures::StreamExt;
@@ -12,8 +13,7 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-/// Catching up at three times Kestrel's rate has 300 under way on average. Each takes a connection.
-const BLOCKS_AT_ONCE: usize = 512;
+const AWAITED_BLOCKS_AT_ONCE: usize = 128;
 /// Larger requests are limited by the link, and more of them at once would only make each slower.
 const BLOCK_BYTES_MAX: u64 = 64 << 10;
 const LARGE_AT_ONCE: usize = 32;
@@ -22,12 +22,9 @@ const LARGE_AT_ONCE: usize = 32;
 const REPEAT_FACTOR: u32 = 2;
 const REPEAT_AFTER_MIN: Duration = Duration::from_millis(10);
 const COPIES_MAX: usize = 3;
-/// The mean is of about this many reads, and starts at S3's.
-const MEAN_READS: u32 = 64;
-const FIRST_MEAN: Duration = Duration::from_millis(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A download waits this long at most before each piece, since only its end ends the slow reads.
-const YIELDING_MAX: Duration = Duration::from_secs(1);
+const YIELDING_MAX: Duration = Duration::from_millis(200);
 
 /// One worker's reads of missing files.
 pub(crate) struct Requests {
@@ -35,7 +32,7 @@ pub(crate) struct Requests {
     blocks_ahead: Semaphore,
     blocks_awaited: Semaphore,
     large: Semaphore,
-    mean: Mutex<Duration>,
+    depth: Mutex<Depth>,
     /// How many batches a thread is waiting for.
     awaited: watch::Sender<usize>,
     /// How many of the worker's primaries have yet to be restored.
@@ -45,10 +42,10 @@ pub(crate) struct Requests {
 impl Default for Requests {
     fn default() -> Requests {
         Requests {
-            blocks_ahead: Semaphore::new(BLOCKS_AT_ONCE),
-            blocks_awaited: Semaphore::new(BLOCKS_AT_ONCE / 4),
+            blocks_ahead: Semaphore::new(*DEPTH.start()),
+            blocks_awaited: Semaphore::new(AWAITED_BLOCKS_AT_ONCE),
             large: Semaphore::new(LARGE_AT_ONCE),
-            mean: FIRST_MEAN.into(),
+            depth: Mutex::default(),
             awaited: watch::Sender::new(0),
             restores: watch::Sender::new(0),
         }
@@ -85,15 +82,15 @@ impl Requests {
         let _ = self.restores.subscribe().wait_for(|count| *count == 0).await;
     }
 
-    /// Holds a download's next piece back while a thread waits for a read.
+    /// Holds a download's next piece back while a thread waits for a read. If the store is saturated, only the download helps.
     pub async fn make_way(&self) {
-        let _ = timeout(YIELDING_MAX, self.awaited.subscribe().wait_for(|count| *count == 0)).await;
+        if !self.depth.lock().is_saturated() {
+            let _ = timeout(YIELDING_MAX, self.awaited.subscribe().wait_for(|count| *count == 0)).await;
+        }
     }
 
-    fn note_time(&self, took: Duration) {
-        let mut mean = self.mean.lock();
-        // An outage says nothing of the usual delay.
-        *mean = (*mean * (MEAN_READS - 1) + took.min(*mean * 8)) / MEAN_READS;
+    pub(super) fn forget_delays(&self) {
+        self.depth.lock().forget_delays();
     }
 }
 
@@ -112,16 +109,19 @@ impl Sources {
             (true, true) => &requests.blocks_awaited,
             (false, _) => &requests.large,
         };
-        let _turn = queue.acquire().await;
+        let turn = queue.acquire().await.expect("no queue is closed");
         let (began, mut copies) = (Instant::now(), FuturesUnordered::new());
         loop {
             let read = self.part_with(name).and_then(|part| part.read(name, range.clone()));
             let read = read.ok_or_else(|| unwanted(segment))?;
             copies.extend((copies.len() < if is_block { COPIES_MAX } else { 1 }).then_some(read));
-            let patience = (*requests.mean.lock() * REPEAT_FACTOR).max(REPEAT_AFTER_MIN).max(began.elapsed());
-            match timeout(patience.min(YIELDING_MAX), copies.next()).await {
+            let patience = (requests.depth.lock().mean() * REPEAT_FACTOR).max(REPEAT_AFTER_MIN).max(began.elapsed());
+            match timeout(patience, copies.next()).await {
                 Ok(Some(Ok(bytes))) => {
-                    is_block.then(|| requests.note_time(began.elapsed()));
+                    if is_block && !is_awaited {
+                        turn.forget();
+                        queue.add_permits(requests.depth.lock().note(began.elapsed()));
+                    }
                     return Ok(bytes);
                 }
                 Ok(Some(Err(Error::Checkpoint { file, reason }))) => {

@@ -254,6 +254,12 @@ impl State {
         self.store.has_all_files()
     }
 
+    /// Whether it has all its files, or has lately been able to read those that it lacks. Take no step otherwise, since that
+    /// might wait for as long as the object store is away. The pool's [waker](Pool::wake_with) is called when that ends.
+    pub fn can_reach_files(&self) -> bool {
+        self.store.can_reach_files()
+    }
+
     /// A number that rises whenever a row is written.
     pub fn writes(&self) -> u64 {
         self.writes

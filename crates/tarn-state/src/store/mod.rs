@@ -1,5 +1,6 @@
 //! A state's files, which [`tarn_segments`] keeps. They are written in the background, one job at a time and in order.
 
+mod contact;
 mod merging;
 mod purges;
 mod reading;
@@ -85,6 +86,7 @@ struct Shared {
     published: Mutex<(Written, Arc<View>)>,
     /// False only if that view has all its files.
     may_lack_files: AtomicBool,
+    contact: Arc<contact::Contact>,
     readings: Mutex<reading::Queue>,
     trail: Arc<Mutex<Trail>>,
     /// Whether the state is a primary's.
@@ -141,6 +143,7 @@ impl Store {
             merged: Condvar::new(),
             published: Mutex::new((written, Arc::new(view))),
             may_lack_files: AtomicBool::new(false),
+            contact: Arc::default(),
             readings: Mutex::default(),
             trail: Arc::default(),
             leads: AtomicBool::new(false),

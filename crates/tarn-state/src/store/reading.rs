@@ -5,6 +5,7 @@
 //! fetched, and goes on by itself when they have come, so no reading waits for another.
 
 use super::Store;
+use super::contact::Contact;
 use crate::backlog::Backlog;
 use crate::error::{Error, Result};
 use crate::pool::Pool;
@@ -35,6 +36,7 @@ pub(crate) struct Reading {
     changes: BTreeMap<usize, Vec<u8>>,
     outcome: OnceLock<Result<Found>>,
     pool: Pool,
+    contact: Arc<Contact>,
 }
 
 enum Stage {
@@ -85,6 +87,7 @@ impl Store {
             changes,
             outcome: OnceLock::new(),
             pool: self.0.pool.clone(),
+            contact: self.0.contact.clone(),
         })
     }
 
@@ -151,6 +154,7 @@ impl Unfinished {
             (Lacking::blocks(&self.lacking), self.view.folder().clone(), self.is_awaited);
         let asked = blocks.clone();
         let reply = move |answers: tarn_segments::Result<_>| {
+            self.reading.contact.note_answer();
             let pool = self.reading.pool.clone();
             pool.clone().read_in_background(move || {
                 let read = answers.map(|answers| self.fetched.add(&asked, answers)).and_then(|()| self.read_lacking());

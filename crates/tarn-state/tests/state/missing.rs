@@ -194,6 +194,18 @@ fn a_read_that_waits_for_the_store_is_ended_by_its_return_by_a_new_holder_or_by_
 }
 
 #[test]
+fn no_step_is_taken_until_the_store_has_answered() {
+    let scene = Scene::new();
+    let (state, empty, bring_back) = (scene.open(), scene.add_peer(Conduct::Empty), scene.take_store_away());
+    eventually(|| {
+        assert!(!state.can_reach_files());
+        (empty.ranges_asked.load(Relaxed) > 0).then_some(())
+    });
+    bring_back();
+    eventually(|| state.can_reach_files().then_some(()));
+}
+
+#[test]
 fn an_object_that_is_lost_or_spoilt_fails_the_read_and_gives_no_wrong_row() {
     for damage in [flip_all, remove] {
         let scene = Scene::new();

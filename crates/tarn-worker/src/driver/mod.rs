@@ -120,7 +120,9 @@ impl WorkerDriver {
         }
         let replica = &self.replicas[&primary];
         self.pacing.note_backlog(
-            matches!(replica.startup, Startup::Loading(_)) || replica.is_cache_behind() && replica.is_readable(),
+            matches!(replica.startup, Startup::Loading(_))
+                && replica.state.as_ref().is_some_and(State::can_reach_files)
+                || replica.is_cache_behind() && replica.is_readable(),
         );
     }
 

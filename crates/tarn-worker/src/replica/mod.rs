@@ -127,7 +127,11 @@ impl Replica {
         self.startup = match std::mem::take(&mut self.startup) {
             Startup::Loading(mut stages) => {
                 let state = self.state.as_mut().expect("a primary starts once its state is here");
-                if stages.load_until(deadline, state)? { Startup::Running(stages) } else { Startup::Loading(stages) }
+                if state.can_reach_files() && stages.load_until(deadline, state)? {
+                    Startup::Running(stages)
+                } else {
+                    Startup::Loading(stages)
+                }
             }
             other => other,
         };
@@ -166,7 +170,7 @@ impl Replica {
 
     /// Whether its state lets a primary step.
     pub fn may_step(&self) -> bool {
-        self.state.as_ref().is_some_and(|state| !state.is_congested())
+        self.state.as_ref().is_some_and(|state| !state.is_congested() && state.can_reach_files())
     }
 
     /// Whether there are changes that could be applied now.
@@ -190,7 +194,8 @@ impl Replica {
 
     /// Whether a primary's stages may be started. Broadcast state is decoded whole, so that waits for its files.
     pub fn can_start(&self) -> bool {
-        if self.cache.is_some() { self.is_readable() } else { self.is_up_to_date() }
+        let can_read = if self.cache.is_some() { State::has_all_files } else { State::can_reach_files };
+        self.state.as_ref().is_some_and(can_read) && self.is_up_to_date()
     }
 
     fn lacks_files(&self) -> bool {
