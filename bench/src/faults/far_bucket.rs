@@ -25,6 +25,8 @@ pub fn lazy_reads(name: &str, options: Options) -> Result<Report> {
         judge(run, "the takeover")?;
 
         await_checkpoint_after(run, now_us())?;
+        // The rollback has most of an interval to replay.
+        run.hold((run.options.engine.checkpoint_interval * 3 / 4).saturating_sub(run.checkpoint_age()))?;
         let status = run.engine.status()?;
         ensure!(run.destroy(&Vec::from_iter(&status.workers))?.rollbacks() > 0, "the job did not roll back");
         judge(run, "the rollback")?;
