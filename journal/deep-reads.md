@@ -26,6 +26,8 @@ The store alone is enough only if it serves thousands of requests a second, so t
 | What is kept between the two passes | Only the blocks. A key starts again from the newest run, which costs a few looks at filters, and spares a lookup that owns its place in a view |
 | Where a block is checked | In the reader, before it is handed on. A bad block then blames its source, and the next is asked. Before, it counted as a failure of the local disk |
 | A store that is away | The read goes on trying, and its input is held back. An error would end the step, and with it the worker |
+| A step while the store is away | None is begun unless a read has been answered within a second. A state with nothing to read asks for one byte four times a second |
+| How many reads at once | From 16 up to 512, until the mean delay is three times its lowest. The download then stops making way |
 | An object that is lost | A restore looks for every object before its task starts, and fails the job by name as it always did. Bad bytes that only a read finds end the worker, whose successor downloads and checks everything |
 | When a request is repeated | At twice the mean delay, which the reader measures, and at most twice. A fixed time would double the load on a store that is slow because it is overloaded. The clock starts when a request gets its turn, for the same reason |
 | A logged step | It cannot shrink, so it waits until the rows of all its frames have come. Before, only the first frame counted |
@@ -37,3 +39,13 @@ The store alone is enough only if it serves thousands of requests a second, so t
 **A trap that was seen in time.** Answering pings means reading every link, and keeping the other messages for later. A primary's start can run in the middle of a round's deliveries, where later messages would overtake those that were kept. So pings are answered only once the round has delivered everything.
 
 **A deadlock that was seen in time.** A download's pieces get their turns in order, and are written in order. If a piece made way before it asked for its turn, later pieces could hold every turn. So a download waits for restores only between files, and for a step only once it has its turn.
+
+## What failed first
+
+**A step hung on a store that was away.** We had supposed that holding input back would cover an outage. But a new primary's first step releases the lookups that its predecessor left waiting, and no frame names their keys. The case `lazy-copies-no-store` showed the worker standing still for a minute, and then a rollback. Hence the probe.
+
+**512 reads at once starved the download.** Against moto, which serves a few hundred reads a second, a rollback had fetched 39% of 294 MB after 70 s. Reads and pieces of the download wait in the same queue there. Hence the depth that follows the delay.
+
+**A new standby gave the store up after one second.** Its link was full of a download, so it copied everything from a primary that lacked the files too, and the job was unprotected for minutes. It now waits for up to an eighth of the copy's time.
+
+**Small tasks queued behind large downloads.** All downloads share eight turns, and a lazy one took them all while the job still waited for a small task's files. Hence the wait for restores.

@@ -1,0 +1,20 @@
+# Checkpoints must leave the disk to others
+
+**The problem.** Eight workers with `--memory 1GiB` took 8,000 payments a second over millions of large profiles, beside a broker on the same disk. Around checkpoints the broker took over 9 s to acknowledge input, in three runs of three at 519d9e4a. Two runs of dd40b911 had 1.1 s at worst. `tarn run` keeps its own log on that disk too.
+
+## Where the writes bunch up
+
+A worker counts on half of the machine's other memory as page cache. So on a large machine, even a state that is several times the worker's memory is written through the page cache, and nothing reaches the disk until a checkpoint syncs it.
+We sampled every file's dirty pages twice a second, with four workers and 1.6 GB of profiles. They grew to 2.8 GB before the first checkpoint, and 1.3 GB of that was handed to the disk within three seconds. Every replica syncs at the same moment, and a sync queues all of a file at once.
+A store that is a folder added eight copies for each worker, each with up to 4 MiB on its way.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Direct I/O for all large files | Reads that the page cache serves today would go to the disk |
+| Have writers wait for the disk as they write | A new standby, a restore and a backfill would slow to the disk's speed, and files that are merged away before a checkpoint would be written for nothing |
+| An I/O priority for the syncs | Only some schedulers heed it, and none on a cloud's volumes |
+| **Write each file back a MiB at a time before its sync, with one piece on its way for each process** | Chosen. It writes no more bytes, and nobody waits who did not wait for the sync already |
+
+Copies to a folder do the same, in a queue of their own, since that folder may be on another machine and hang.
