@@ -719,3 +719,5 @@ Each failed once in a whole run on a busy machine. Neither asks for less now.
 ## A bucket's 404
 
 A 404 with no body is now [confirmed by a listing](slow-buckets.md#a-404-is-not-always-the-stores). Four stand-ins for a bucket answered so, and now give the store's error code as the real ones do: in `bucket.rs`, `checkpoints.rs` and `claims.rs` of `tarn-state`, and in `test_backfill_tables.py`. What they assert is unchanged.
+
+The lookup of `python/tests/jobs/backfilled.py` now says that it only reads, since a backfill otherwise refuses its calls.

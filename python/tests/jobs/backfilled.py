@@ -71,7 +71,7 @@ cards.process(nag, on_timer=nag_again).sink("nags")
 (
     cards.features({"count": tarn.Count()}, over=["1h"], name="card")
     .join_table(owners, lambda it, owner: {"id": it.record.id, **it.features, "owner": owner}, name="owner")
-    .lookup(risk, ask=lambda it: "", finish=lambda it, answer: {**it, "risk": repr(answer)})
+    .lookup(risk, ask=lambda it: "", finish=lambda it, answer: {**it, "risk": repr(answer)}, read_only=True)
     .sink("scores")
 )
 job.source("refunds", Refund).key_by(lambda it: 0).process(count, name="count-refunds").sink("refund-counts")
