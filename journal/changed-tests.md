@@ -347,7 +347,7 @@ The tests of protocol-6, wide-33, wide-34, wide-39, audit-65, waits-42, waits-43
 
 | test | what changed, and why | second reader |
 | --- | --- | --- |
-| The fault case `lazy-copies` | It waits for `promotable`, which is computed as `protected` was, so its faults strike at the same moments. Its workload and assertions are the same. But its last wait is now met by new standbys alone, since [a rollback no longer starts before its files have come](lazy-copies.md#why-a-task-no-longer-runs-without-its-files) | Accepted, by reading |
+| The fault case `lazy-copies` | It waits for `promotable`, which is computed as `protected` was, so its faults strike at the same moments. Its workload and assertions are the same. But its last wait is now met by new standbys alone, since [a rollback no longer starts before its files have come](lazy-copies.md#why-a-task-then-took-no-step-without-its-files) | Accepted, by reading |
 | `test_a_source_that_had_not_begun_…` | With `latest` it expects the right output, where it expected a refusal, since a savepoint now has those offsets. A new case with `earliest` expects that refusal | As strict. A repeat after its third output could go unseen |
 | `graphs`: `branches_keep_their_order_or_fail_…` | A `split` halves the records, since a fused `filter` no longer uses ranks up. The same assertions | As strict |
 | `event_time`: `a_joins_great_bucket_…` | Its records have 1 KB, so that 10,000 are still 10,000 rows. The same assertions | As strict |
@@ -719,3 +719,5 @@ Each failed once in a whole run on a busy machine. Neither asks for less now.
 ## A bucket's 404
 
 A 404 with no body is now [confirmed by a listing](slow-buckets.md#a-404-is-not-always-the-stores). Four stand-ins for a bucket answered so, and now give the store's error code as the real ones do: in `bucket.rs`, `checkpoints.rs` and `claims.rs` of `tarn-state`, and in `test_backfill_tables.py`. What they assert is unchanged.
+
+The lookup of `python/tests/jobs/backfilled.py` now says that it only reads, since a backfill otherwise refuses its calls.

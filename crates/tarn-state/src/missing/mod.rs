@@ -4,10 +4,12 @@
 //! store. It outlasts an outage of any of them, and fails only if the store has lost the bytes or nobody wants them any more.
 
 mod batch;
+mod depth;
 mod holder;
 mod requests;
 
 pub use holder::{Holder, Holders};
+pub use requests::Awaited;
 pub(crate) use requests::Requests;
 
 use crate::{Name, Remote, Segment, StoredPart};
@@ -42,6 +44,9 @@ impl StoredFiles {
 
     /// Serves the files of `part` until that is dropped, which whoever fetches them does once they are all here.
     pub fn add(&self, part: &Arc<StoredPart>) {
+        if !self.are_in_use() {
+            self.sources.requests.forget_delays();
+        }
         self.sources.parts.lock().push(Arc::downgrade(part));
     }
 
@@ -53,6 +58,11 @@ impl StoredFiles {
     /// Whether it serves this one.
     pub fn has(&self, file: &Segment) -> bool {
         self.sources.part_with(file.info().name).is_some()
+    }
+
+    /// No task steps until all are restored. So while the result is kept, [`StoredPart::fetch_behind`] starts no file.
+    pub fn note_restore(&self) -> Awaited<'_> {
+        self.sources.requests.note_restore()
     }
 
     pub(crate) fn requests(&self) -> &Requests {
