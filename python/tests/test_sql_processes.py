@@ -1,20 +1,27 @@
 """SQL jobs as real processes, from the wheel."""
 
+import base64
+import http.server
+import io
 import json
 import os
 import re
 import subprocess
 import tempfile
+import threading
 from collections import Counter
 from dataclasses import replace
+from datetime import UTC, datetime
 from pathlib import Path
 from random import Random
+from typing import Any
 
 import duckdb
+import fastavro
 import pytest
 from sql_oracle import cases
 from sql_oracle.expressions import Column
-from sql_oracle.tables import Table, message, random_table
+from sql_oracle.tables import DEFINITIONS, Table, message, random_table
 from support import PROGRAMS, ROOT, Launcher, reserve_port, server, wait_for
 
 OVER = "SELECT id, sum(n) OVER (PARTITION BY k ORDER BY ts RANGE INTERVAL '30' SECOND PRECEDING) AS total FROM one"
@@ -150,6 +157,63 @@ def test_every_kind_of_state_goes_from_a_backfill_to_a_live_job(tmp_path: Path) 
         job.tarn("send", "one", input="".join(f'{{"value": {it}}}\n' for it in live))
         later = [json.dumps(it) for it in job.values("o", len(expected) - len(early))]
     assert early and not cases.difference(columns, expected, [cases.parsed(columns, it) for it in early + later])
+
+
+def avro_schema(clock: str, *more: Any) -> Any:
+    types = {
+        "id": "long",
+        "ts": {"type": "long", "logicalType": "timestamp-micros"},
+        "k": "int",
+        "name": "string",
+        "n": "long",
+        "price": {"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 2},
+        "x": "double",
+        "note": "string",
+        "ok": "boolean",
+        "seen": {"type": "long", "logicalType": clock},
+        "born": {"type": "int", "logicalType": "date"},
+    }
+    fields = [{"name": name, "type": ["null", kind]} for name, kind in types.items()]
+    return {"type": "record", "name": "Row", "fields": [*more, *fields]}
+
+
+class Registry(http.server.BaseHTTPRequestHandler):
+    """Has one schema, and gives any other the id 2."""
+
+    schema = avro_schema("timestamp-millis", {"name": "tags", "type": {"type": "array", "items": "bytes"}})
+
+    def do_GET(self) -> None:
+        self.rfile.read(int(self.headers["Content-Length"] or 0))
+        self.send_response_only(200)
+        self.end_headers()
+        self.wfile.write(json.dumps({"schema": json.dumps(self.schema)} if self.command == "GET" else {"id": 2}).encode())
+
+    do_POST = do_GET
+
+
+def test_rows_of_every_type_go_through_avro(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    table, written = random_table(Random(7), "one", count=200), avro_schema("local-timestamp-micros")
+    options = "WITH (format = 'avro', avro_schema = '{}');".format
+    (tmp_path / "job.sql").write_text(
+        f"""{table.declaration().removesuffix(";")} {options(json.dumps(Registry.schema))}
+        CREATE TABLE o ({DEFINITIONS}) {options(json.dumps(written))} INSERT INTO o SELECT * FROM one"""
+    )
+    lines = []
+    for _, row in table.rows:
+        zoned = {name: it.replace(tzinfo=UTC) if isinstance(it, datetime) else it for name, it in row.items()}
+        fastavro.schemaless_writer(datum := io.BytesIO(), Registry.schema, zoned | {"tags": [b"a"]})
+        lines.append(json.dumps({"value_base64": base64.b64encode(b"\0\0\0\0\1" + datum.getvalue()).decode()}))
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Registry) as registry:
+        threading.Thread(target=registry.serve_forever, daemon=True).start()
+        monkeypatch.setenv("SCHEMA_REGISTRY_URL", f"http://127.0.0.1:{registry.server_port}")
+        with Launcher(tmp_path, program="job.sql") as job:
+            job.await_protection()
+            job.tarn("send", "one", input="\n".join(lines))
+            messages = [json.loads(it) for it in job.lines("o", 200)]
+        registry.shutdown()
+    values = [base64.b64decode(it["value_base64"]) if "value_base64" in it else it["value"].encode() for it in messages]
+    rows: list[Any] = [fastavro.schemaless_reader(io.BytesIO(it.removeprefix(b"\0\0\0\0\2")), written) for it in values]
+    assert sorted(rows, key=lambda it: it["id"]) == [row | {"ts": row["ts"].replace(tzinfo=UTC)} for _, row in table.rows]
 
 
 def test_rows_go_to_postgresql(tmp_path: Path) -> None:

@@ -7,7 +7,7 @@ use super::{Lowered, Site};
 use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
 use crate::rows::json::{Reader, Writer};
-use crate::rows::{Row, Slot};
+use crate::rows::{Row, Slot, avro};
 use crate::succession::{self, Discard};
 use crate::syntax::Statement;
 use crate::syntax::table::Table;
@@ -18,6 +18,7 @@ use serde_json::value::RawValue;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
+use tarn::format::Decode;
 use tarn::{Job, Stream, Watermarks};
 
 /// What the engine's advice is called in SQL.
@@ -209,13 +210,22 @@ impl Compiler {
 
 fn source(job: &Job, table: &Arc<Table>) -> Stream<Row> {
     table.starting_offsets.iter().for_each(|offsets| job.starting_offsets(&table.name, offsets.clone()));
-    let format = Reader::new(table.clone());
+    match (&table.avro, Reader::new(table.clone())) {
+        (Some(schema), json) => source_in(job, table, avro::Reader::new(schema, json)),
+        (None, json) => source_in(job, table, json),
+    }
+}
+
+fn source_in(job: &Job, table: &Table, format: impl Decode<Row>) -> Stream<Row> {
     let Some(watermark) = &table.watermark else { return job.source(&table.name, &table.stream, format) };
     let watermarks = table.idle_after.into_iter().fold(Watermarks::lagging(watermark.lag), Watermarks::idle_after);
     job.timed_source(&table.name, &table.stream, format, watermarks)
 }
 
 fn write<K: 'static>(builder: &Builder, stream: Stream<Row, K>, table: &Table, slots: &[Slot]) {
+    if let Some(schema) = &table.avro {
+        return stream.sink(&table.stream, avro::Writer::new(schema, table, slots));
+    }
     let format = Writer::new(table, slots);
     let Some(postgres_table) = &table.postgres_table else { return stream.sink(&table.stream, format) };
     let objects = stream.try_map(&builder.name(&table.name, "insert"), move |row, _| {

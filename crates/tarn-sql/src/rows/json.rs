@@ -42,7 +42,7 @@ impl Reader {
         Reader { wanted: Wanted::Fields(fields.collect()), table }
     }
 
-    fn read(&self, json: &[u8]) -> Result<Row, Error> {
+    pub fn read(&self, json: &[u8]) -> Result<Row, Error> {
         let mut parser = serde_json::Deserializer::from_str(str::from_utf8(json)?);
         let mut found: Found<'_> = smallvec![None; self.table.columns.len()];
         parser.deserialize_map(Object { columns: &self.table.columns, found: &mut found })?;
@@ -179,13 +179,10 @@ impl Writer {
 
     pub fn write(&self, row: &Row, out: &mut Vec<u8>) -> Result<(), Error> {
         let fields = SmallVec::<[_; 24]>::from_iter(row.iter());
-        for (start, tag, Column { slot, is_required }) in &self.columns {
+        for (start, tag, column) in &self.columns {
             let value = fields.iter().find(|(own, _)| own == tag).map(|(_, value)| *value);
-            if *is_required && value.is_none() {
-                return Err(format!("column {} is null, and must not be", slot.name).into());
-            }
             out.extend_from_slice(start.as_bytes());
-            write_json(value, slot.kind, out)?;
+            write_json(column.checked(value)?, column.slot.kind, out)?;
         }
         out.push(b'}');
         Ok(())

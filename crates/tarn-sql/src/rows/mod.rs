@@ -5,6 +5,7 @@
 //! the job adds, drops or reorders columns.
 
 pub mod arrays;
+pub mod avro;
 pub mod json;
 pub mod text;
 

@@ -4,7 +4,7 @@ use super::{is_word, take_word};
 use crate::expression::duration_of;
 use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
-use crate::rows::Slot;
+use crate::rows::{Slot, avro};
 use crate::types::Type;
 use datafusion_sql::sqlparser::ast::{BinaryOperator, ColumnOption, Expr, Ident, Value};
 use datafusion_sql::sqlparser::keywords::Keyword;
@@ -13,7 +13,7 @@ use datafusion_sql::sqlparser::tokenizer::Token;
 use std::time::Duration;
 use tarn::StartingOffsets;
 
-const OPTIONS: &str = "stream, format, timestamp_unit, idle_after, starting_offsets and postgres_table";
+const OPTIONS: &str = "stream, avro_schema, timestamp_unit, idle_after, starting_offsets and postgres_table";
 
 #[derive(Default)]
 pub struct Table {
@@ -26,6 +26,8 @@ pub struct Table {
     pub unit_us: Option<i64>,
     pub idle_after: Option<Duration>,
     pub starting_offsets: Option<StartingOffsets>,
+    /// Unless it is in JSON.
+    pub avro: Option<avro::Schema>,
     /// Where its rows go, instead of to a stream.
     pub postgres_table: Option<String>,
 }
@@ -39,6 +41,17 @@ pub struct Column {
 pub struct Watermark {
     pub column: usize,
     pub lag: Duration,
+}
+
+impl Column {
+    /// A value that is about to be written.
+    #[inline]
+    pub fn checked<T>(&self, value: Option<T>) -> Result<Option<T>, String> {
+        match value {
+            None if self.is_required => Err(format!("column {} is null, and must not be", self.slot.name)),
+            value => Ok(value),
+        }
+    }
 }
 
 impl Table {
@@ -74,7 +87,17 @@ impl Table {
                 Ok((option, parser.parse_literal_string()?))
             })?;
             parser.expect_token(&Token::RParen)?;
+            let has_schema = options.iter().any(|(option, _)| option.value.eq_ignore_ascii_case("avro_schema"));
             for (option, value) in options {
+                match (&*option.value.to_ascii_lowercase(), &*value) {
+                    ("format", "avro") if has_schema => continue,
+                    ("format" | "postgres_table", _) if has_schema => {
+                        return Err(
+                            Refusal::new(format!("this {option} does not go with avro_schema")).at(option.span.start)
+                        );
+                    }
+                    _ => {}
+                }
                 table.set(&option.value, value).map_err(|refusal| refusal.at(option.span.start))?;
             }
         }
@@ -147,7 +170,10 @@ impl Table {
             ("stream", _) => self.stream = value,
             ("postgres_table", _) => self.postgres_table = Some(value),
             ("format", "json") => {}
-            ("format", _) => refuse!("the format '{value}' is not supported; use 'json'"),
+            ("format", _) => {
+                refuse!("the format '{value}' is not supported; a table is in JSON, unless it has an avro_schema")
+            }
+            ("avro_schema", _) => self.avro = Some(avro::Schema::new(&value, &self.columns)?),
             ("timestamp_unit", "s") => self.unit_us = Some(1_000_000),
             ("timestamp_unit", "ms") => self.unit_us = Some(1000),
             ("timestamp_unit", "us") => self.unit_us = Some(1),
