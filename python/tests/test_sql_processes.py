@@ -186,7 +186,9 @@ class Registry(http.server.BaseHTTPRequestHandler):
         self.rfile.read(int(self.headers["Content-Length"] or 0))
         self.send_response_only(200)
         self.end_headers()
-        self.wfile.write(json.dumps({"schema": json.dumps(self.schema)} if self.command == "GET" else {"id": 2}).encode())
+        self.wfile.write(
+            json.dumps({"schema": json.dumps(self.schema)} if self.command == "GET" else {"id": 2}).encode()
+        )
 
     do_POST = do_GET
 
@@ -213,7 +215,9 @@ def test_rows_of_every_type_go_through_avro(tmp_path: Path, monkeypatch: pytest.
         registry.shutdown()
     values = [base64.b64decode(it["value_base64"]) if "value_base64" in it else it["value"].encode() for it in messages]
     rows: list[Any] = [fastavro.schemaless_reader(io.BytesIO(it.removeprefix(b"\0\0\0\0\2")), written) for it in values]
-    assert sorted(rows, key=lambda it: it["id"]) == [row | {"ts": row["ts"].replace(tzinfo=UTC)} for _, row in table.rows]
+    assert sorted(rows, key=lambda it: it["id"]) == [
+        row | {"ts": row["ts"].replace(tzinfo=UTC)} for _, row in table.rows
+    ]
 
 
 def test_rows_go_to_postgresql(tmp_path: Path) -> None:

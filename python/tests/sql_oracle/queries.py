@@ -16,6 +16,8 @@ class Query:
     unique: list[str]
     # The column that has the event time.
     time: str | None
+    # The bounds of windows that a join may go by instead, if they are still among the columns.
+    edges: tuple[str, ...] = ()
 
     def around(self, before: str, after: str) -> "Query":
         return replace(self, tarn=before + self.tarn + after, duck=before + self.duck + after)
@@ -224,6 +226,7 @@ class Queries:
             [column for _, column in keys + bounds + aggregates],
             [column.name for _, column in keys + bounds[:1]],
             names_of["window_time"],
+            (names_of["window_end"], *([] if form == "SESSION" else [names_of["window_start"]])),
         ).around(before, after)
 
     def union(self, depth: int, is_timed: bool) -> Query:
@@ -298,7 +301,11 @@ class Queries:
         random, sides = self.random, {it: self.source(depth, is_timed=True) for it in "lr"}
         columns = {side: [replace(it, name=f"{side}.{it.name}") for it in sides[side].columns] for side in sides}
         expressions = {side: Expressions(random, columns[side]) for side in sides}
-        left, right = (f"{side}.{sides[side].time}" for side in sides)
+        times = [f"{side}.{sides[side].time}" for side in sides]
+        edges = [
+            [it.name for it in columns[side] if it.name[2:] in sides[side].edges and not is_timed] for side in sides
+        ]
+        left, right = (random.choice([time, *own]) for time, own in zip(times, edges, strict=True))
         is_left = not is_timed and random.random() < 0.5
 
         def key(side: str, kinds: list[str]) -> str:
@@ -321,6 +328,9 @@ class Queries:
                 [f"{shifted(left, least)} <= {right}", f"{right} < {shifted(left, most)}"],
             ]
         )
+        if all(edges) and random.random() < 0.5:
+            left, right = edges[0][0], edges[1][0]
+            conditions = [f"{left} = {right}", *conditions[: random.randint(0, 1)]]
         both = Expressions(random, columns["l"] + columns["r"])
         if random.random() < 0.3:
             conditions.append(
@@ -347,6 +357,10 @@ class Queries:
             f"{one} AS l {word} {other} AS r {clauses}"
             for one, other in zip(*((it.tarn, it.duck) for it in sides.values()), strict=True)
         )
-        return Query(tarn, duck, [column for _, column in items], unique, None if is_left else time.name).around(
-            f"SELECT {listed(items)} FROM ", ""
-        )
+        return Query(
+            tarn,
+            duck,
+            [column for _, column in items],
+            unique,
+            None if is_left or [left, right] != times else time.name,
+        ).around(f"SELECT {listed(items)} FROM ", "")

@@ -224,7 +224,7 @@ impl Operand {
                 .zip(length_us)
                 .and_then(|(offset_us, length_us)| offset_us.checked_add(sign * length_us)));
         }
-        Ok(self.typed(expr)?.filter(|it| self.relation.is_time(it)).map(|_| 0))
+        Ok(self.typed(expr)?.and_then(|it| self.relation.offset_us(&it)))
     }
 }
 
@@ -328,7 +328,9 @@ impl Conditions {
             };
             self.least_us = self.least_us.max(least_us);
             self.most_us = self.most_us.into_iter().chain(most_us).min();
-            return Ok(true);
+            if op != Operator::Eq {
+                return Ok(true);
+            }
         }
         Ok(op == Operator::Eq && self.equate(sides, of_right, of_left)?)
     }

@@ -31,6 +31,8 @@ pub struct Relation {
     pub times: Vec<Meaning>,
     /// The columns that `TUMBLE` has added, with the length of its windows.
     pub periods: Vec<(Meaning, Duration)>,
+    /// The bounds of the windows that the rows are results of, with how far each is after the event time.
+    pub edges_us: Vec<(Meaning, i64)>,
 }
 
 /// Which of the rows' fields go on past [`Relation::settle`].
@@ -54,6 +56,7 @@ impl Relation {
             rows,
             times,
             periods: Vec::new(),
+            edges_us: Vec::new(),
         }
     }
 
@@ -65,6 +68,12 @@ impl Relation {
 
     pub fn is_time(&self, column: &Typed) -> bool {
         self.times.contains(&column.meaning)
+    }
+
+    /// How far `column` is after the event time, if that is the same for all rows.
+    pub fn offset_us(&self, column: &Typed) -> Option<i64> {
+        let edge = self.edges_us.iter().find(|(edge, _)| *edge == column.meaning);
+        edge.map(|(_, offset_us)| *offset_us).or(self.is_time(column).then_some(0))
     }
 
     /// The shortest tumbling window that rows must share in order to have the same `keys`.

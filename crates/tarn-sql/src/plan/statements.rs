@@ -60,7 +60,7 @@ impl Compiler {
 
     pub fn add(&mut self, statement: Statement) -> Result<()> {
         match statement {
-            Statement::Table(table) => self.add_table(Arc::new(table))?,
+            Statement::Table(table) => self.add_table(table)?,
             Statement::View { name, query } => {
                 let name = name.value.to_ascii_lowercase();
                 let (relation, columns) = self.query(&name, query)?;
@@ -136,6 +136,9 @@ impl Compiler {
     fn declare(&mut self, name: &str, relation: Relation, columns: Vec<String>) -> Result<()> {
         if self.relations.contains_key(name) {
             refuse!("there is already a table or view named {name}");
+        }
+        if let Some((_, twin)) = columns.iter().enumerate().find(|(index, it)| columns[..*index].contains(it)) {
+            refuse!("{name} has two columns named {twin}; give one another name with AS");
         }
         self.catalog.add(name, columns.into_iter().zip(relation.columns.iter().map(|it| it.kind)));
         self.relations.insert(name.to_owned(), relation);

@@ -8,11 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use tarn::{Data, Job, Stream};
 
+type Build = Box<dyn Fn(&Builder, Vec<Flow>) -> Flow>;
+
 pub struct Node {
     inputs: Vec<Rc<Node>>,
     /// Those of its stages that keep state.
     kept: Vec<Kept>,
-    build: Box<dyn Fn(&Builder, Vec<Flow>) -> Flow>,
+    build: Build,
     built: OnceCell<Flow>,
 }
 

@@ -215,6 +215,10 @@ impl Compiler {
             bounds: bounds.each_ref().map(|it| it.tag),
         };
         let grouping = Arc::new(grouping);
+        let mut edges_us = vec![(bounds[1].meaning, 1)];
+        if let Shape::Hopping { length, .. } = windowing.shape {
+            edges_us.push((bounds[0].meaning, 1 - length.as_micros() as i64));
+        }
         let node = Node::new(vec![input.node], vec![kept], move |builder, mut inputs| {
             let (keyed, folder, finisher) = (inputs.remove(0).key_by(&key_slots), grouping.clone(), grouping.clone());
             let fold = move |group: &mut Group, row: &Row| folder.fold(group, row);
@@ -227,7 +231,8 @@ impl Compiler {
             builder.late(&stage, late);
             Flow::keyed(windows.try_map(&builder.name(&stage, "result"), move |window, _| finisher.finish(&window)))
         });
-        let mut output = Relation { columns, ..Relation::of(node, Vec::new(), rows, vec![bounds[2].meaning]) };
+        let mut output =
+            Relation { columns, edges_us, ..Relation::of(node, Vec::new(), rows, vec![bounds[2].meaning]) };
         output.set_slots(slots).map(|()| output)
     }
 }

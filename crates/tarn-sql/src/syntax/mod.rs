@@ -14,13 +14,14 @@ use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::keywords::Keyword;
 use datafusion_sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion_sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use std::sync::Arc;
 use table::Table;
 
 /// The call that stands for `FOR SYSTEM_TIME AS OF` among a join's conditions.
 pub const AS_OF: &str = "for system_time as of";
 
 pub enum Statement {
-    Table(Table),
+    Table(Arc<Table>),
     View { name: Ident, query: Box<Query> },
     Insert { table: Ident, columns: Vec<Ident>, query: Box<Query> },
     Set { setting: Ident, value: String },
@@ -73,7 +74,7 @@ fn parse_statement(parser: &mut Parser<'_>) -> Result<Statement> {
         Ok(query)
     };
     Ok(if parser.parse_keywords(&[Keyword::CREATE, Keyword::TABLE]) {
-        Statement::Table(Table::parse(parser)?)
+        Statement::Table(Table::parse(parser)?.into())
     } else if parser.parse_keywords(&[Keyword::CREATE, Keyword::VIEW]) {
         let name = parser.parse_identifier()?;
         parser.expect_keyword(Keyword::AS)?;
