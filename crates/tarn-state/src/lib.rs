@@ -43,6 +43,7 @@ mod error;
 mod folder;
 mod marks;
 mod migrate;
+mod notes;
 mod pool;
 mod priority;
 mod sealed;
@@ -63,6 +64,7 @@ pub use checkpoints::{
 };
 pub use error::{Error, Result};
 pub use migrate::{LACK_OF_ROCKSDB, migrate};
+pub use notes::hash_of_note;
 pub use pool::Pool;
 pub use priority::give_way;
 pub use slack::{Precedence, Slack, Turn, pace};

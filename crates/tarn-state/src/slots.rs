@@ -9,7 +9,7 @@ pub(crate) struct Span {
     pub value: Range<usize>,
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn find(body: &[u8], slot: u8) -> Option<Span> {
     let mut rest = body;
     loop {
@@ -39,6 +39,7 @@ pub(crate) struct Label {
 }
 
 impl Label {
+    #[inline]
     pub fn new(slot: u8, value: &[u8]) -> Label {
         let mut label = Label { bytes: [slot; _], length: 1 };
         varint::write(value.len(), |byte| {
@@ -48,6 +49,7 @@ impl Label {
         label
     }
 
+    #[inline]
     pub fn bytes(&self) -> &[u8] {
         &self.bytes[..self.length]
     }

@@ -101,6 +101,7 @@ impl Sweeps {
         generation <= self.swept
     }
 
+    #[inline]
     pub fn is_idle(&self) -> bool {
         self.pending.is_empty()
     }

@@ -6,13 +6,21 @@ use crate::cache::{Address, Area, BATCH_KEYS, Flag, Hash, Header, Row, RowMut, c
 use crate::changes::HEAD_BYTES;
 use crate::error::Result;
 use crate::marks::STRIDE_BYTES;
+use crate::notes::{hash_of_note, hash_of_words};
 use crate::slots::{self, Label};
 use std::ops::Range;
 use std::time::Instant;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Rows of this size start loading whole as they are resolved. Larger ones would push each other out of the processor's cache.
 const LOADED_WHOLE_BYTES_MAX: usize = 640;
+
+/// What a write did to a slot.
+enum Written {
+    Nothing,
+    /// The old value had the same length.
+    InPlace,
+    Spliced,
+}
 
 impl State {
     /// Appends one handle to `rows` for each key, whether or not it has a row yet. Within a step, equal keys give equal
@@ -137,7 +145,7 @@ impl State {
     }
 
     /// The key that a row was resolved by.
-    #[inline]
+    #[inline(always)]
     pub fn key(&self, row: Row) -> &[u8] {
         self.cache.row(row).key()
     }
@@ -148,36 +156,48 @@ impl State {
         self.write(row, slot, value, |_, _| ());
     }
 
-    /// As [`set`](State::set), and gives a hash of the key and the *change*. Where the old value is the same, it tells one
-    /// new value from another as well as a hash of the whole would.
-    pub fn set_and_hash(&mut self, row: Row, slot: u8, value: &[u8]) -> u64 {
-        let mut sum = 0u64;
-        let is_in_place = self.write(row, slot, value, |place, stride| {
-            // Seeds that are so alike could cancel a small difference between two strides.
-            sum = sum.wrapping_add(xxh3_64_with_seed(stride, xxh3_64(&(place as u64).to_le_bytes())));
-        });
-        xxh3_64_with_seed(self.key(row), if is_in_place && value.len() >= STRIDE_BYTES { sum } else { xxh3_64(value) })
+    /// As [`set`](State::set), but compiled for one length.
+    #[inline]
+    pub fn set_small<const SIZE: usize>(&mut self, row: Row, slot: u8, value: &[u8; SIZE]) {
+        self.write(row, slot, value, |_, _| ());
     }
 
-    /// True if the slot had a value of the same length. Only then is `on_change` [used](crate::marks::Marks::overwrite).
+    /// As [`set`](State::set), and gives a hash of the key and the *change*, or 0 if there is none. Where the old value is
+    /// the same, it tells one new value from another as well as a hash of the whole would.
+    ///
+    /// It is inlined, so that a value whose length the compiler knows is handled as a few words.
     #[inline(always)]
-    fn write(&mut self, row: Row, slot: u8, value: &[u8], on_change: impl FnMut(usize, &[u8; STRIDE_BYTES])) -> bool {
+    pub fn set_and_hash(&mut self, row: Row, slot: u8, value: &[u8]) -> u64 {
+        let mut sum = 0u64;
+        let add = |place, stride: &[u8; STRIDE_BYTES]| sum = sum.wrapping_add(hash_of_words(stride, place as u64));
+        let change = match self.write(row, slot, value, add) {
+            Written::Nothing => return 0,
+            Written::InPlace if value.len() >= STRIDE_BYTES => sum,
+            _ => hash_of_words(value, 0),
+        };
+        hash_of_note(self.key(row), change)
+    }
+
+    /// Only for a value that is written in place is `on_change` [used](crate::marks::Marks::overwrite).
+    #[inline(always)]
+    fn write(&mut self, row: Row, slot: u8, value: &[u8], on_change: impl FnMut(usize, &[u8; STRIDE_BYTES])) -> Written {
         let address = self.cache.handles.address_of(row);
         let body = self.cache.arena.row(address).body();
         let old = match slots::find(body, slot) {
             Some(span) if span.value.len() == value.len() => {
-                if !same_bytes(&body[span.value.clone()], value) {
-                    let mut cached = self.begin_write(address);
-                    let (mut marks, body) = cached.marks_and_body();
-                    marks.overwrite(body, span.value.start, value, on_change);
+                if same_bytes(value, &body[span.value.start..][..value.len()]) {
+                    return Written::Nothing;
                 }
-                return true;
+                let mut cached = self.begin_write(address);
+                let (mut marks, body) = cached.marks_and_body();
+                marks.overwrite(body, span.value.start, value, on_change);
+                return Written::InPlace;
             }
             Some(span) => span.start..span.value.end,
             None => body.len()..body.len(),
         };
         self.splice(row, old, Label::new(slot, value).bytes(), value);
-        false
+        Written::Spliced
     }
 
     /// Takes the value out of one slot of a row. A row with no values left is deleted.

@@ -134,7 +134,13 @@ pub(crate) fn encode_measured<T: Serialize>(value: &T, measure: Measure, bytes: 
     let start = bytes.len();
     // Unlike `resize`, this is compiled for each type and so inlined. Zeros that are surely overwritten are then left out.
     bytes.extend((0..measure.size_bytes).map(|_| 0));
-    encoder::write(value, &mut bytes[start..]).map_err(|error| unfit::<T>("encode", &error))
+    encode_into(value, &mut bytes[start..])
+}
+
+/// Fills `room`, which must be as large as the value was measured to be.
+#[inline(always)]
+pub(crate) fn encode_into<T: Serialize>(value: &T, room: &mut [u8]) -> Result<()> {
+    encoder::write(value, room).map_err(|error| unfit::<T>("encode", &error))
 }
 
 #[inline]

@@ -149,7 +149,7 @@ thread_local!(static LISTING_TYPE: Cell<Option<&'static str>> = const { Cell::ne
 /// but no replay could write it alike.
 #[inline]
 pub(crate) fn take_type_in_hash_order() -> Option<&'static str> {
-    LISTING_TYPE.take()
+    LISTING_TYPE.get().inspect(|_| LISTING_TYPE.set(None))
 }
 
 /// Gives the `T` that is read from `encoded`. It fails unless that is the `value` which has just been written so.

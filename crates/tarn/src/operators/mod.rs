@@ -127,6 +127,10 @@ pub(crate) trait Operator {
         None
     }
 
+    fn as_merge(&self) -> Option<&dyn merge::Merging> {
+        None
+    }
+
     fn order(&self) -> Order {
         Order::Keeps
     }

@@ -92,13 +92,40 @@ impl<T: Data, F> Reorder<T, F> {
 
 impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
     #[inline(always)]
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
-        let (lines, lineage) = (&mut self.lines, step.lineage_to_store(tag.lineage));
+    fn receive(&mut self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()> {
+        let (lines, lineage) = (&self.lines, step.lineage_to_store(tag.lineage));
         let (key, Resolved { row, upcoming, .. }) = (step.keys.bytes(tag.key), step.keys.resolved(tag.key));
         step.rows.prefetch(upcoming);
         // If the job's code fails on this record, it does so before the line is touched.
         let number = (self.number_of)(record.get());
         step.rows.note_kept(key, number);
+        // Mostly it is this record's turn, and none waits.
+        if let Some(next) = Line::next_if_empty(lines.slot.value(&step.rows, row)).map(|next| next.max(lines.first))
+            && number <= next
+            && !lines.decoded.contains_key(key)
+        {
+            step.rows.put_small(row, lines.shelves.slot, &Line::empty_after(next, number));
+            return self.output.emit_last(step, tag, record);
+        }
+        self.pass_line(step, tag, record, (row, number, lineage))
+    }
+
+    fn find_rows(&mut self, step: &mut Step<'_>) -> Result<()> {
+        step.resolve_keys()
+    }
+}
+
+impl<T: Data, F> Reorder<T, F> {
+    /// Puts a record in its key's line, or else emits it with those whose turn that brings.
+    #[inline(never)]
+    fn pass_line(
+        &mut self,
+        step: &mut Step<'_>,
+        tag: &Tag,
+        record: &mut Held<T>,
+        (row, number, lineage): (Row, u64, Lineage),
+    ) -> Result<()> {
+        let (lines, key) = (&mut self.lines, step.keys.bytes(tag.key));
         let mut line = lines.take(&step.rows, key, row)?;
         if number > line.next {
             let record = record.get();
@@ -124,15 +151,11 @@ impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
         self.released.clear();
         if line.is_waiting() {
             let shelf = |number| lines.shelves.take::<T>(step.rows.unwatched(), key, number);
-            line.release(shelf, |lineage, other| self.released.push((Tag { lineage, ..tag }, other)))?;
+            line.release(shelf, |lineage, other| self.released.push((Tag { lineage, ..*tag }, other)))?;
         }
         lines.put_back(&mut step.rows, key, row, line)?;
         self.output.emit_last(step, tag, record)?;
         if self.released.is_empty() { Ok(()) } else { emit_released(step, &mut self.released, &self.output) }
-    }
-
-    fn find_rows(&mut self, step: &mut Step<'_>) -> Result<()> {
-        step.resolve_keys()
     }
 }
 

@@ -20,11 +20,10 @@ use crate::encoding::{
 use crate::plan::graph::{Port, Wiring};
 use crate::step::fault::{Fault, Result, catch};
 use crate::step::fusion::{Held, Receiver};
-use crate::step::lineage::{Cause, Lineage};
+use crate::step::lineage::{Cause, HAS_CAUSE, Lineage};
 use crate::step::pipe::{Pipe, Rank, Tag};
-use crate::step::{Step, rank};
+use crate::step::{KeyId, Step, rank};
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::partition_of;
@@ -83,6 +82,8 @@ pub(crate) struct Exit<T> {
 struct Channels {
     /// Its number among the edges to the same vertex, if there are several.
     edge: Option<u64>,
+    /// Whether a record has only its key and its length in front.
+    is_plain: bool,
     sends_lineage: bool,
     /// Only a reply needs that, and a request gets its cause as it is admitted.
     sends_cause: bool,
@@ -95,25 +96,19 @@ struct Channels {
 
 impl Channels {
     #[inline(always)]
-    fn put<T: Data>(&self, output: &mut StepOutput, consumer: u32, key: &[u8], tag: Tag, record: &T) -> Result<()> {
+    fn put<T: Data>(&self, output: &mut StepOutput, consumer: u32, key: &[u8], tag: &Tag, record: &T) -> Result<()> {
         let measure = measure(record).map_err(Fault::blame_record)?;
         let channel = self.first + consumer as usize;
         let frame = output.channel(channel);
-        if let Some(edge) = self.edge {
-            put_number(edge, frame);
-            put_number(tag.rank.place(), frame);
-        }
-        put_field(key, frame);
-        put_number((self.stamp.len() + measure.size_bytes) as u64, frame);
-        if !self.stamp.is_empty() {
-            frame.extend(&self.stamp);
+        match (self.is_plain, <&[u8; 8]>::try_from(key), measure.size_bytes) {
+            (true, Ok(key), ..0x4000) => put_short_head(key, measure.size_bytes, frame),
+            _ => self.put_head(key, tag, measure.size_bytes, frame),
         }
         encode_measured(record, measure, frame)?;
         let end = frame.len();
-        if self.sends_lineage {
-            (if self.sends_cause { tag.lineage } else { tag.lineage.with_cause(Cause::UNKNOWN) }).put(frame);
+        if self.sends_lineage || self.place.is_some() {
+            self.put_tail(tag, frame);
         }
-        self.place.into_iter().for_each(|place| place.put(frame));
         if measure.may_have_unordered
             && let print = fingerprint::of(record, Tolerance::Sent)
             && print.has_unordered
@@ -123,8 +118,30 @@ impl Channels {
         Ok(())
     }
 
+    /// What goes before a record of this size.
+    #[inline(never)]
+    fn put_head(&self, key: &[u8], tag: &Tag, size_bytes: usize, frame: &mut Vec<u8>) {
+        if let Some(edge) = self.edge {
+            put_number(edge, frame);
+            put_number(tag.rank.place(), frame);
+        }
+        put_field(key, frame);
+        put_number((self.stamp.len() + size_bytes) as u64, frame);
+        if !self.stamp.is_empty() {
+            frame.extend(&self.stamp);
+        }
+    }
+
+    #[inline(never)]
+    fn put_tail(&self, tag: &Tag, frame: &mut Vec<u8>) {
+        if self.sends_lineage {
+            (if self.sends_cause { tag.lineage } else { tag.lineage.with_cause(Cause::UNKNOWN) }).put(frame);
+        }
+        self.place.into_iter().for_each(|place| place.put(frame));
+    }
+
     #[cold]
-    fn put_in_all<T: Data>(&self, output: &mut StepOutput, consumers: u32, tag: Tag, record: &T) -> Result<()> {
+    fn put_in_all<T: Data>(&self, output: &mut StepOutput, consumers: u32, tag: &Tag, record: &T) -> Result<()> {
         (0..consumers).try_for_each(|consumer| self.put(output, consumer, &[], tag, record))
     }
 
@@ -145,16 +162,32 @@ impl Channels {
     }
 }
 
+/// What [`Channels::put_head`] writes for a key of one word, in a piece whose length the compiler mostly knows.
+#[inline(always)]
+fn put_short_head(key: &[u8; 8], size_bytes: usize, frame: &mut Vec<u8>) {
+    let mut head = [key.len() as u8; 11];
+    head[1..9].copy_from_slice(key);
+    if size_bytes < 0x80 {
+        head[9] = size_bytes as u8;
+        frame.extend_from_slice(&head[..10]);
+    } else {
+        (head[9], head[10]) = (size_bytes as u8 | 0x80, (size_bytes >> 7) as u8);
+        frame.extend_from_slice(&head);
+    }
+}
+
 impl<T: Data> Exit<T> {
     pub fn new(route: Route<T>, wiring: &Wiring<'_>, arrival: Port<T>, edge: usize) -> Self {
         let to = wiring.graph.renumbered[arrival.vertex.0];
         let (from, planned) = (wiring.setting.vertex, &wiring.setting.plan.vertices);
         let edges = wiring.graph.vertices[to.0].edges_in.iter().filter(|edge| edge.from == from).count();
         let earlier = planned[..to.0].iter().filter(|vertex| vertex.shape.upstreams.contains(&from));
+        let stamper = wiring.graph.ports.carries_changelog(arrival.number).then(|| Stamper::new(wiring));
         Exit {
             route,
             channels: Channels {
                 edge: (edges > 1).then_some(edge as u64),
+                is_plain: edges == 1 && stamper.is_none(),
                 sends_lineage: wiring.graph.needs_lineage(to),
                 sends_cause: wiring.graph.onward_from(to).any(|later| later.has_answers)
                     && !wiring.graph.reads_requests(from),
@@ -166,7 +199,7 @@ impl<T: Data> Exit<T> {
             own_index: wiring.setting.index,
             is_doubtful: is_doubtful::<T>(),
             key: Vec::new(),
-            stamper: wiring.graph.ports.carries_changelog(arrival.number).then(|| Stamper::new(wiring)),
+            stamper,
             reorders: wiring.graph.reorders_after(arrival),
         }
     }
@@ -196,7 +229,7 @@ impl<T: Data> Receiver<T> for Exit<T> {
     }
 
     #[inline(always)]
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
+    fn receive(&mut self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()> {
         let record = record.get();
         step.attempt_lent(tag.key, record, |step| {
             if step.wants_spot_check()
@@ -212,17 +245,17 @@ impl<T: Data> Receiver<T> for Exit<T> {
                 encode_checked(record, &mut Vec::new()).map_err(Fault::blame_record)?;
             }
             if let Some(stamper) = &self.stamper {
-                stamper.encode(step, tag, &mut self.channels.stamp)?;
+                stamper.encode(step, *tag, &mut self.channels.stamp)?;
             }
             if let Some(place) = &mut self.channels.place {
-                *place = Place::of(step, tag, self.own_index);
+                *place = Place::of(step, *tag, self.own_index);
             }
-            let lineage = if self.channels.sends_lineage {
-                tag.lineage.leaving(|| step.keys.bytes(tag.key))
-            } else {
-                tag.lineage
-            };
-            let tag = Tag { rank: tag.rank.raised(step.rank_offset), lineage, ..tag };
+            let (mut tag, leaving) = (tag, &mut None);
+            if self.channels.sends_lineage || self.channels.edge.is_some() {
+                let key = || step.keys.bytes(tag.key);
+                let lineage = if self.channels.sends_lineage { tag.lineage.leaving(key) } else { tag.lineage };
+                tag = leaving.insert(Tag { rank: tag.rank.raised(step.rank_offset), lineage, ..*tag });
+            }
             let key = match &self.route {
                 Route::Forward | Route::SameKey => step.keys.bytes(tag.key),
                 Route::NewKey(key_of, ..) => {
@@ -240,28 +273,43 @@ impl<T: Data> Receiver<T> for Exit<T> {
 
 /// The receiving end of an edge.
 pub(crate) trait Inlet {
-    /// Decodes and emits the records that came over it in this step, in its frames or among those that were `released`.
-    fn emit_arrivals(&self, step: &mut Step<'_>, arrivals: &[Arrival], released: &[u8]) -> Result<()>;
+    /// Decodes and emits some records that came over it in this step, in its frames or among those that were `released`.
+    fn emit_runs(&self, step: &mut Step<'_>, runs: &[Run], released: &[u8], has_lineage: bool) -> Result<()>;
 }
 
 impl<T: Data> Inlet for Rc<Pipe<T>> {
-    fn emit_arrivals(&self, step: &mut Step<'_>, arrivals: &[Arrival], released: &[u8]) -> Result<()> {
-        for Arrival { tag, frame, span } in arrivals {
-            let bytes = &step.input.frames.get(*frame).map_or(released, |(_, frame)| frame)[span.clone()];
-            let mut record = Held(None);
-            decode_into(bytes, &mut record.0)?;
-            self.emit_decoded(step, *tag, &mut record, Some(&|| decode_or_escape(bytes).ok()))?;
+    fn emit_runs(&self, step: &mut Step<'_>, runs: &[Run], released: &[u8], has_lineage: bool) -> Result<()> {
+        let mut tag = Tag { rank: Rank::FIRST, key: runs[0].first_key, lineage: Lineage::default() };
+        for &Run { frame, start, size_bytes, stride, count, first_key, first_index, .. } in runs {
+            let run = &step.input.frames.get(frame).map_or(released, |(_, frame)| frame)[start..];
+            for place in 0..count {
+                let (bytes, mut after) = run[place as usize * stride..].split_at(size_bytes);
+                (tag.rank, tag.key) = (Rank::of_input(first_index + u64::from(place)), first_key.plus(place));
+                if has_lineage {
+                    tag.lineage = Lineage::take(&mut after).expect("it has been unpacked");
+                }
+                let mut record = Held(None);
+                decode_into(bytes, &mut record.0)?;
+                self.emit_decoded(step, &tag, &mut record, Some(&|| decode_or_escape(bytes).ok()))?;
+            }
         }
         Ok(())
     }
 }
 
-/// A record of the step that has not been decoded yet.
-pub(crate) struct Arrival {
-    tag: Tag,
-    /// Which of the step's frames it is in, and where. The records that the lanes have released count as one more.
+/// Records of the step that have not been decoded yet. They follow one another in a frame, and are laid out alike.
+pub(crate) struct Run {
+    inlet: usize,
+    /// Which of the step's frames they are in. The records that the lanes have released count as one more.
     frame: usize,
-    span: Range<usize>,
+    /// Where the first record is, without its key. If it has a lineage, that is behind it.
+    start: usize,
+    size_bytes: usize,
+    stride: usize,
+    count: u32,
+    first_key: KeyId,
+    /// Among the step's inputs.
+    first_index: u64,
 }
 
 /// The first operator of every task but a source's.
@@ -269,8 +317,10 @@ pub(crate) struct Entry {
     inlets: Vec<Box<dyn Inlet>>,
     /// For each upstream vertex, the inlets of its edges.
     edges: BTreeMap<VertexId, Vec<usize>>,
-    /// For each inlet.
-    arrivals: Vec<Vec<Arrival>>,
+    /// In the order of their ranks.
+    runs: Vec<Run>,
+    /// Whether it must emit them in that order. Otherwise it takes one inlet after another.
+    pub is_merged: bool,
     gets_lineage: bool,
     /// For each inlet, whether its records start with a stamp.
     stamped: Vec<bool>,
@@ -291,41 +341,69 @@ struct Packed<'a> {
 }
 
 impl Packed<'_> {
-    /// Adds it to `arrivals`, as the step's next record. It is a part of `bytes`, the step's frame with the number `frame`.
+    /// Adds it to `runs`, as the step's next record. It is a part of `bytes`, the step's frame with the number `frame`.
     #[inline(always)]
     fn arrive(
         mut self,
         step: &mut Step<'_>,
         (frame, bytes): (usize, &[u8]),
-        is_stamped: bool,
-        arrivals: &mut Vec<Arrival>,
+        (inlet, is_stamped): (usize, bool),
+        runs: &mut Vec<Run>,
     ) -> Option<()> {
         if self.is_notice {
             return step.notices.receive(self.record);
         }
-        let tag =
-            Tag { rank: Rank::of_input(step.output.records), key: step.keys.add(self.key), lineage: self.lineage };
+        let (first_key, first_index) = (step.keys.add(self.key), step.output.records);
         step.output.records += 1;
         if is_stamped {
-            step.stamps.take(tag.key, &mut self.record)?;
+            step.stamps.take(first_key, &mut self.record)?;
         }
-        let start = self.record.as_ptr().addr() - bytes.as_ptr().addr();
-        arrivals.push(Arrival { tag, frame, span: start..start + self.record.len() });
+        let (start, size_bytes) = (self.record.as_ptr().addr() - bytes.as_ptr().addr(), self.record.len());
+        runs.push(Run { inlet, frame, start, size_bytes, stride: 0, count: 1, first_key, first_index });
         Some(())
+    }
+}
+
+impl Run {
+    /// Takes on the records at the front of `rest` that are laid out as its `first` is, which is all the bytes of that.
+    ///
+    /// No such record's place depends on what is read of the one before, so their loads overlap.
+    #[inline(always)]
+    fn extend(&mut self, step: &mut Step<'_>, first: &[u8], has_lineage: bool, rest: &mut &[u8]) {
+        let &[key_bytes @ ..0x80, ..] = first else { return };
+        let length_at = 1 + usize::from(key_bytes);
+        let record_at = match self.size_bytes {
+            ..0x80 => length_at + 1,
+            0x80..0x4000 => length_at + 2,
+            _ => return,
+        };
+        let lineage_at = record_at + self.size_bytes;
+        let layout_of = |bytes: &[u8]| {
+            let has_cause = has_lineage && bytes[lineage_at..].starts_with(&HAS_CAUSE.to_le_bytes());
+            (bytes[0], bytes[length_at], bytes[record_at - 1], has_cause)
+        };
+        let (layout, mut count) = (layout_of(first), 0);
+        while let Some((next, after)) = rest.split_at_checked(first.len())
+            && layout_of(next) == layout
+        {
+            step.keys.add(&next[1..length_at]);
+            (*rest, count) = (after, count + 1);
+        }
+        (self.stride, self.count) = (first.len(), self.count + count);
+        step.output.records += u64::from(count);
     }
 }
 
 impl Entry {
     pub fn new(wiring: &mut Wiring<'_>) -> Entry {
-        let (inlets, edges, arrivals, stamped, shared, released) = Default::default();
+        let (inlets, edges, runs, is_merged, stamped, shared, released) = Default::default();
         let lanes = wiring.graph.has_lanes(wiring.setting.vertex).then(Lanes::default);
-        let mut entry =
-            Entry { inlets, edges, arrivals, gets_lineage: wiring.keeps_lineage(), stamped, shared, lanes, released };
+        let gets_lineage = wiring.keeps_lineage();
+        let mut entry = Entry { inlets, edges, runs, is_merged, gets_lineage, stamped, shared, lanes, released };
         for edge in &wiring.graph.vertices[wiring.setting.vertex.0].edges_in {
             entry.edges.entry(edge.from).or_default().push(entry.inlets.len());
             entry.stamped.push(wiring.graph.ports.carries_changelog(edge.port));
             entry.shared.push(edge.is_broadcast);
-            entry.arrivals.push(Vec::new());
             entry.inlets.push((edge.inlet)(wiring));
         }
         entry
@@ -334,9 +412,9 @@ impl Entry {
     /// Finds the step's records and mentions all their keys, before any operator has begun, so that their rows can be
     /// found together.
     pub fn unpack_frames(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let (mut arrivals, mut lanes) = (std::mem::take(&mut self.arrivals), self.lanes.as_mut().map(std::mem::take));
+        let (mut runs, mut lanes) = (std::mem::take(&mut self.runs), self.lanes.as_mut().map(std::mem::take));
         for number in 0..step.input.frames.len() {
-            match self.unpack(step, number, &mut arrivals, lanes.as_mut()) {
+            match self.unpack(step, number, &mut runs, lanes.as_mut()) {
                 Some(true) => {}
                 Some(false) => return Err(rank::order_lost()),
                 None => return Err(unreadable()),
@@ -347,23 +425,25 @@ impl Entry {
             lanes.release(step, |step, waiting| {
                 let ((key, record), start) = (waiting.key_and_record(), self.released.len());
                 self.released.extend_from_slice(record);
-                let (record, lineage, place) = (&self.released[start..], waiting.lineage, Place::default());
+                waiting.lineage.put(&mut self.released);
+                let (record, lineage, place) =
+                    (&self.released[start..][..record.len()], waiting.lineage, Place::default());
                 let (frame, inlet) = ((step.input.frames.len(), &self.released[..]), waiting.inlet);
                 let packed = Packed { key, record, lineage, is_notice: false, place };
-                packed.arrive(step, frame, self.stamped[inlet], &mut arrivals[inlet]).ok_or_else(unreadable)
+                packed.arrive(step, frame, (inlet, self.stamped[inlet]), &mut runs).ok_or_else(unreadable)
             })?;
         }
-        (self.arrivals, self.lanes) = (arrivals, lanes);
+        (self.runs, self.lanes) = (runs, lanes);
         Ok(())
     }
 
-    /// Adds each record of a frame to its inlet's arrivals, ranked in the order in which they were made.
+    /// Adds each record of a frame to `runs`, ranked in the order in which they were made.
     /// Gives whether that order is known.
     fn unpack(
         &self,
         step: &mut Step<'_>,
         number: usize,
-        arrivals: &mut [Vec<Arrival>],
+        runs: &mut Vec<Run>,
         mut lanes: Option<&mut Lanes>,
     ) -> Option<bool> {
         let (from, whole) = step.input.frames[number];
@@ -374,10 +454,15 @@ impl Entry {
             lanes.map(|lanes| lanes.hold(step, (from, it.place), inlet, (it.key, it.record, it.lineage))).is_some()
         };
         if let [inlet] = inlets[..] {
-            while !frame.is_empty() {
+            let is_plain = self.lanes.is_none() && !self.stamped[inlet];
+            while let start @ [_, ..] = *frame {
                 let packed = self.take(frame)?;
+                let may_extend = is_plain && !packed.is_notice;
                 if self.lanes.is_none() || !holds(step, inlet, &packed) {
-                    packed.arrive(step, (number, whole), self.stamped[inlet], &mut arrivals[inlet])?;
+                    packed.arrive(step, (number, whole), (inlet, self.stamped[inlet]), runs)?;
+                }
+                if may_extend {
+                    runs.last_mut()?.extend(step, &start[..start.len() - frame.len()], self.gets_lineage, frame);
                 }
             }
             return Some(true);
@@ -393,7 +478,7 @@ impl Entry {
         });
         for (_, inlet, packed) in records {
             if !holds(step, inlet, &packed) {
-                packed.arrive(step, (number, whole), self.stamped[inlet], &mut arrivals[inlet])?;
+                packed.arrive(step, (number, whole), (inlet, self.stamped[inlet]), runs)?;
             }
         }
         Some(is_ordered)
@@ -472,12 +557,15 @@ impl Entry {
 impl Operator for Entry {
     fn run(&mut self, step: &mut Step<'_>) -> Result<()> {
         let own = step.station;
-        for (inlet, arrivals) in self.inlets.iter().zip(&mut self.arrivals) {
-            // A record that cannot even be decoded would make no dead letter.
-            catch(|| inlet.emit_arrivals(step, arrivals, &self.released))
-                .map_err(|fault| if std::ptr::eq(step.station, own) { fault } else { step.stop_at(fault) })?;
-            arrivals.clear();
+        if !self.is_merged && !self.runs.is_sorted_by_key(|run| run.inlet) {
+            self.runs.sort_by_key(|run| run.inlet);
         }
+        for runs in self.runs.chunk_by(|one, next| one.inlet == next.inlet) {
+            // A record that cannot even be decoded would make no dead letter.
+            catch(|| self.inlets[runs[0].inlet].emit_runs(step, runs, &self.released, self.gets_lineage))
+                .map_err(|fault| if std::ptr::eq(step.station, own) { fault } else { step.stop_at(fault) })?;
+        }
+        self.runs.clear();
         Ok(())
     }
 }

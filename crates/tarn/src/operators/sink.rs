@@ -50,7 +50,7 @@ impl<T: Data, F: Encode<T>> Receiver<T> for Sink<T, F> {
     }
 
     #[inline(always)]
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
+    fn receive(&mut self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()> {
         let record = record.get();
         let unfit = |why: &dyn Display| {
             Fault::of_record(format!("one of its records cannot be written to stream \"{}\": {why}", self.stream))
@@ -93,7 +93,7 @@ impl<T: Data, F: Encode<T>> Receiver<T> for Sink<T, F> {
             let stand_in =
                 has_unordered.then(|| stand_in(written, &|draft| self.format.encode(record, draft))).flatten();
             if self.has_siblings {
-                step.keep_unranked(tag, written, stand_in);
+                step.keep_unranked(*tag, written, stand_in);
                 return Ok(());
             }
             let start = step.output.sink.len();

@@ -150,7 +150,7 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                     }
                     self.records.emit_decoded(
                         step,
-                        tag,
+                        &tag,
                         &mut Held::new(record),
                         Some(&|| decode_again(&*self.format, fetched)),
                     )?;

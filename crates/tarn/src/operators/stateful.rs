@@ -11,7 +11,7 @@ use super::values::Values;
 use super::{Bequest, Operator, Order, Restore};
 use crate::api::context::{Context, StateContext, Timer, TimerContext, TimerProgress};
 use crate::collections::{Catalog, Purges, Store, catalog};
-use crate::encoding::{Data, afresh, decode, fingerprint};
+use crate::encoding::{Data, afresh, decode};
 use crate::features::Forgotten;
 use crate::plan::graph::Wiring;
 use crate::step::fault::{Fault, Result};
@@ -140,7 +140,7 @@ impl<K, S: Data + Default> Memory<K, S> {
     fn open<'a>(
         &'a mut self,
         step: &'a mut Step<'_>,
-        tag: Tag,
+        tag: &Tag,
         fired: Option<Dated>,
     ) -> Result<(&'a mut S, TimerContext<'a, K>)> {
         let watermark_us = self.watermark_us(step, tag);
@@ -148,7 +148,7 @@ impl<K, S: Data + Default> Memory<K, S> {
         let context = Context::new(
             step.input.clock_us,
             &mut step.randoms[step.station.index],
-            step.keys.bytes(tag.key),
+            step.keys.bytes_if_asked(tag.key),
             &step.station.counters,
         );
         let store = Store {
@@ -166,24 +166,24 @@ impl<K, S: Data + Default> Memory<K, S> {
     }
 
     #[inline(always)]
-    fn watermark_us(&self, step: &Step<'_>, tag: Tag) -> u64 {
+    fn watermark_us(&self, step: &Step<'_>, tag: &Tag) -> u64 {
         self.deadlines.as_ref().map_or(0, |deadlines| deadlines.watermark_of(step, tag.key))
     }
 
     #[inline(always)]
-    fn may_answer(&self, tag: Tag) -> bool {
+    fn may_answer(&self, tag: &Tag) -> bool {
         self.timers_give_records && tag.lineage.cause().is_request()
     }
 
     /// Keeps what a call that succeeded has done.
     #[inline(always)]
-    fn close(&mut self, step: &mut Step<'_>, tag: Tag, time_us: u64) -> Result<()> {
+    fn close(&mut self, step: &mut Step<'_>, tag: &Tag, time_us: u64) -> Result<()> {
         self.values.close(&mut step.rows, step.keys.resolved(tag.key))?;
         if self.new_timers.is_empty() { Ok(()) } else { self.set_timers(step, tag, time_us) }
     }
 
     #[inline(never)]
-    fn set_timers(&mut self, step: &mut Step<'_>, tag: Tag, time_us: u64) -> Result<()> {
+    fn set_timers(&mut self, step: &mut Step<'_>, tag: &Tag, time_us: u64) -> Result<()> {
         for (index, timer) in (0..).zip(&self.new_timers) {
             let key = step.keys.bytes(tag.key);
             let (timers, due_us, time_us) = match (*timer, &mut self.deadlines) {
@@ -196,7 +196,7 @@ impl<K, S: Data + Default> Memory<K, S> {
                 }
                 (Timer::EventTime(_), None) => return Err(Fault::new(UNTIMED)),
             };
-            step.rows.note_kept(key, fingerprint::of_value(timer));
+            step.rows.note_kept(key, if let Timer::EventTime(_) = timer { !due_us } else { due_us });
             match self.keeps_lineage {
                 true => timers.set_dated(due_us, time_us, &tag.lineage.timer(self.salt, index).before(key)),
                 false => timers.set_dated(due_us, time_us, key),
@@ -210,7 +210,7 @@ impl<K, S: Data + Default> Memory<K, S> {
     fn spot_check<I: IntoIterator<Item: Data>>(
         &mut self,
         step: &mut Step<'_>,
-        tag: Tag,
+        tag: &Tag,
         fired: Option<Dated>,
         call: impl Fn(&mut S, &mut TimerContext<K>) -> Result<I> + 'static,
     ) -> Result<()> {
@@ -293,23 +293,25 @@ impl<K, S: Data + Default> Memory<K, S> {
     ) -> Result<()> {
         self.values.begin_step(step)?;
         step.attempt_each(due.drain(..), &mut (), |step, (), (tag, timer), ()| {
-            let tag = if self.may_answer(tag) { recurring::fire(step, self.slot, tag)? } else { tag };
+            let tag = if self.may_answer(&tag) { recurring::fire(step, self.slot, tag)? } else { tag };
             if step.wants_spot_check() {
                 let functions = functions.clone();
-                self.spot_check(step, tag, Some(timer), move |value, cx| Ok((functions.1)(value, cx)))?;
+                self.spot_check(step, &tag, Some(timer), move |value, cx| Ok((functions.1)(value, cx)))?;
             }
-            let (value, mut cx) = self.open(step, tag, Some(timer))?;
+            let (value, mut cx) = self.open(step, &tag, Some(timer))?;
             let records = (functions.1)(value, &mut cx);
             let time_us = cx.time_us;
             // Or else a timer that always sets another would keep a backfill from ending.
             if step.input.watermark.time_us == crate::backfill::END_US {
                 self.new_timers.clear();
             }
-            if self.may_answer(tag) && !self.new_timers.is_empty() {
+            if self.may_answer(&tag) && !self.new_timers.is_empty() {
                 recurring::note_timers(step, self.slot, tag, self.salt, self.new_timers.len())?;
             }
             let own = step.station;
-            output.emit_all(step, tag, records, |step| self.close(step, tag, time_us)).map(|()| step.enter(own))
+            output.emit_all(step, &tag, &mut Held::<()>(None), records, |step| self.close(step, &tag, time_us))?;
+            step.enter(own);
+            Ok(())
         })
     }
 }
@@ -334,9 +336,9 @@ where
     J: IntoIterator<Item = U>,
 {
     #[inline(always)]
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
+    fn receive(&mut self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()> {
         if self.caught_up.is_some() {
-            self.fire_before_record(step, tag)?;
+            self.fire_before_record(step, *tag)?;
         }
         let memory = &mut self.memory;
         self.record_count += 1;
@@ -345,12 +347,17 @@ where
             memory.spot_check(step, tag, None, move |value, cx| (functions.0)(afresh(&record), value, cx))?;
         }
         if memory.may_answer(tag) {
-            recurring::note_request(step, memory.slot, tag)?;
+            recurring::note_request(step, memory.slot, *tag)?;
         }
         let (value, mut cx) = memory.open(step, tag, None)?;
         let records = (self.functions.0)(record.take(), value, &mut cx)?;
-        let (onward, time_us) = (Tag { lineage: tag.lineage.with_cause(cx.cause), ..tag }, cx.time_us);
-        self.output.emit_all(step, onward, records, |step| memory.close(step, tag, time_us))
+        // Hardly any stage changes the cause, and the compiler then sees that the tag goes on as it is.
+        let (cause, time_us, changed) = (cx.cause, cx.time_us, &mut None);
+        let onward = match cause == tag.lineage.cause() {
+            true => tag,
+            false => changed.insert(Tag { lineage: tag.lineage.with_cause(cause), ..*tag }),
+        };
+        self.output.emit_all(step, onward, record, records, |step| memory.close(step, tag, time_us))
     }
 
     fn find_rows(&mut self, step: &mut Step<'_>) -> Result<()> {

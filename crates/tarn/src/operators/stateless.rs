@@ -26,7 +26,7 @@ where
     I: IntoIterator<Item = U>,
 {
     #[inline(always)]
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
+    fn receive(&mut self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()> {
         if step.wants_spot_check() {
             let (map, record) = (self.map.clone(), record.get().clone());
             step.spot_check(tag.key, move |sandbox| {
@@ -35,7 +35,7 @@ where
         }
         let mut cx = step.context(tag.key);
         let records = (self.map)(record.take(), &mut cx)?;
-        self.output.emit_all(step, tag, records, |_| Ok(()))
+        self.output.emit_all(step, tag, record, records, |_| Ok(()))
     }
 }
 
@@ -51,7 +51,7 @@ impl<T: Data, K, F: Fn(&T, &mut Context<K>) -> bool + 'static> Receiver<T> for F
     const LENDS_RECORDS: bool = true;
 
     #[inline(always)]
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
+    fn receive(&mut self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()> {
         let mut is_kept = false;
         step.attempt_lent(tag.key, record.get(), |step| {
             if step.wants_spot_check() {

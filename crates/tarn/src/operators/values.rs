@@ -10,7 +10,7 @@
 
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
-    Data, ReadVariants, decode, decode_over, encode, encode_measured, has_own_reader, has_steady_bytes, is_doubtful,
+    Data, ReadVariants, decode, decode_over, encode, encode_into, encode_measured, has_own_reader, has_steady_bytes, is_doubtful,
     is_foreign, is_in_hash_order, measure, read_back, reads_hash_table,
 };
 use crate::step::fault::{Fault, Result};
@@ -20,6 +20,9 @@ use crate::upgrade::migration::Migration;
 use std::any::type_name;
 use tarn_state::{Row, same_bytes};
 use xxhash_rust::xxh3::xxh3_64;
+
+/// A value that is no larger, and owns no memory, is *small*.
+const SMALL_BYTES_MAX: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Values<S> {
@@ -95,7 +98,7 @@ impl<S: Data + Default> Values<S> {
     }
 
     /// The first half of [`update`](Self::update). Unless [`close`](Self::close) follows, a change may be lost.
-    #[inline]
+    #[inline(always)]
     pub fn open(&mut self, rows: &Rows<'_>, key: Resolved) -> Result<&mut S> {
         rows.prefetch(key.upcoming);
         let (value, is_decoded) = match key.repeated {
@@ -111,7 +114,7 @@ impl<S: Data + Default> Values<S> {
         if !is_decoded {
             match self.slot.value(rows, key.row) {
                 // An old hash set would keep its room, and so give another order than a replay's, even with a fixed hasher.
-                stored if self.slot.has_hash_table => *value = decode(stored)?,
+                stored if const { std::mem::needs_drop::<S>() } && self.slot.has_hash_table => *value = decode(stored)?,
                 stored => decode_over(stored, value)?,
             }
         }
@@ -132,7 +135,7 @@ impl<S: Data + Default> Values<S> {
         encode(self.open(rows, key)?, &mut bytes).map(|()| bytes)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn close(&mut self, rows: &mut Rows<'_>, key: Resolved) -> Result<()> {
         let value = match key.repeated {
             None => self.scratch.as_mut(),
@@ -189,18 +192,54 @@ impl Slot {
         rows.get(row, self.number).unwrap_or(&self.default)
     }
 
-    /// The value is noted even if it is unchanged, since its bytes may be the same in one process and not in another.
-    #[inline]
+    /// Stores a value, and notes it for a replay. A small one is encoded on the stack. The compiler then mostly knows its
+    /// length, and compares, copies and hashes it as a few words.
+    #[inline(never)]
     fn keep<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &mut S) -> Result<()> {
+        if const { size_of::<S>() <= SMALL_BYTES_MAX && !std::mem::needs_drop::<S>() } && self.is_checked_by_changes {
+            let (measure, mut room) = (measure(value)?, [0; SMALL_BYTES_MAX]);
+            if let Some(bytes) = room.get_mut(..measure.size_bytes).filter(|_| !measure.may_have_unordered) {
+                encode_into(value, bytes)?;
+                self.variants.check::<S>(measure, bytes)?;
+                self.keep_changes(rows, row, bytes);
+                return Ok(());
+            }
+        }
+        self.keep_any(rows, row, value)
+    }
+
+    #[inline(never)]
+    fn keep_any<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &mut S) -> Result<()> {
         let may_have_unordered = self.encode(value)?;
-        if self.is_checked_by_changes && !may_have_unordered && !same_bytes(&self.buffer, &self.default) {
-            rows.put_kept(row, self.number, &self.buffer);
+        if self.is_checked_by_changes && !may_have_unordered {
+            self.keep_changes_in_buffer(rows, row);
         } else {
             self.keep_whole(rows, row, value, may_have_unordered);
         }
         Ok(())
     }
 
+    #[inline(never)]
+    fn keep_changes_in_buffer(&self, rows: &mut Rows<'_>, row: Row) {
+        self.keep_changes(rows, row, &self.buffer);
+    }
+
+    #[inline(always)]
+    fn keep_changes(&self, rows: &mut Rows<'_>, row: Row, encoded: &[u8]) {
+        if !same_bytes(encoded, &self.default) {
+            rows.put_kept(row, self.number, encoded);
+        } else if rows.get(row, self.number).is_some_and(|stored| stored != self.default) {
+            self.clear(rows, row);
+        }
+    }
+
+    #[inline(never)]
+    fn clear(&self, rows: &mut Rows<'_>, row: Row) {
+        rows.put(row, self.number, None);
+        rows.note_kept_in(row, 0);
+    }
+
+    /// The value is noted even if it is unchanged, since its bytes may be the same in one process and not in another.
     #[inline(never)]
     fn keep_whole<S: Data>(&self, rows: &mut Rows<'_>, row: Row, value: &S, may_have_unordered: bool) {
         self.write(rows, row, value, may_have_unordered);

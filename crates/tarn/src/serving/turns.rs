@@ -105,7 +105,7 @@ struct Numbering<T> {
 impl<T: Data> Receiver<Request<T>> for Numbering<T> {
     const LENDS_RECORDS: bool = true;
 
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, held: &mut Held<Request<T>>) -> Result<()> {
+    fn receive(&mut self, step: &mut Step<'_>, tag: &Tag, held: &mut Held<Request<T>>) -> Result<()> {
         // One that cannot be sent must become a dead letter before it has a number, for which others would wait.
         let mut can_be_sent = false;
         step.attempt_lent(tag.key, held.get(), |_| {
@@ -165,7 +165,7 @@ struct Line {
 impl<T: Data> Receiver<Passed<T>> for Reordering<T> {
     const LENDS_RECORDS: bool = true;
 
-    fn receive(&mut self, _: &mut Step<'_>, Tag { lineage, .. }: Tag, held: &mut Held<Passed<T>>) -> Result<()> {
+    fn receive(&mut self, _: &mut Step<'_>, &Tag { lineage, .. }: &Tag, held: &mut Held<Passed<T>>) -> Result<()> {
         let Passed { turn, admitted } = held.take();
         let admitted = admitted.map(|(id, record)| Admitted { lineage, id, record });
         self.arrivals.push((turn.ticket.expect("it has been numbered"), admitted));

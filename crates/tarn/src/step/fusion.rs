@@ -6,6 +6,9 @@
 //!
 //! A record that has been emitted cannot be taken back. So an operator emits only once the job's code has had its last
 //! chance to fail on the record at hand.
+//!
+//! A receiver's code is compiled once, and knows nothing of dead letters, witnesses or the finding of rows. A [`Hop`] does those
+//! around it, for as long as any is needed. In most steps that is for the first record alone.
 
 use crate::encoding::Data;
 use crate::operators::timers::STEP_TIMERS_MAX;
@@ -35,6 +38,16 @@ impl<T> Held<T> {
     pub fn take(&mut self) -> T {
         self.0.take().expect("a receiver takes its record once")
     }
+
+    /// Once it has been taken: where to put what comes of it. That is this place again if the type is the same, so that
+    /// only the fields that change are written.
+    #[inline(always)]
+    pub fn place_for<'a, U: 'static>(&'a mut self, otherwise: &'a mut Held<U>) -> &'a mut Held<U>
+    where
+        T: 'static,
+    {
+        castaway::cast!(self, &mut Held<U>).unwrap_or(otherwise)
+    }
 }
 
 /// An operator that takes one record at a time, after its [`begin`](crate::operators::Operator::begin) and before its
@@ -43,7 +56,7 @@ pub(crate) trait Receiver<T> {
     /// Whether it only lends its records to the job's code. Then it makes its own dead letters, and needs no copy for that.
     const LENDS_RECORDS: bool = false;
 
-    fn receive(&mut self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()>;
+    fn receive(&mut self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()>;
 
     /// Called before the first record, and before any later one if the step has mentioned more keys since.
     fn find_rows(&mut self, _step: &mut Step<'_>) -> Result<()> {
@@ -67,124 +80,132 @@ pub(crate) trait Receiver<T> {
     }
 }
 
-/// The way to a receiver of any type. Both methods leave the step at the last station that the record has reached, which
-/// after a fault is the one to blame.
-pub(crate) trait Link<T> {
-    /// Has the receiver take a record.
-    fn deliver(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()>;
+/// A receiver of any type, with its station. Both methods leave the step at the last station that the record has reached,
+/// which after a fault is the one to blame.
+trait Link<T> {
+    fn deliver(&self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()>;
 
-    /// The same in a job with dead letters.
-    fn attempt(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()>;
-}
-
-/// Makes a record once more from the bytes that it came in, if a dead letter needs it.
-pub(crate) type Remake<'a, T> = Option<&'a dyn Fn() -> Option<T>>;
-
-impl<T> dyn Link<T> {
-    #[inline(always)]
-    pub fn pass(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()> {
-        if step.dead_letters.is_none() {
-            self.deliver(step, tag, record)
-        } else {
-            self.attempt(step, tag, record, remake)
-        }
-    }
+    fn find_rows(&self, step: &mut Step<'_>) -> Result<()>;
 }
 
 struct LinkTo<R> {
     receiver: Rc<RefCell<R>>,
     /// The receiver's place among the step's stations.
-    station: Cell<usize>,
-    /// How many keys the step had mentioned when the receiver last found its rows.
-    known_keys: Cell<usize>,
+    station: usize,
 }
 
-impl<R> LinkTo<R> {
-    #[inline(always)]
-    fn begin_turn<T>(&self, step: &mut Step<'_>) -> Result<()>
-    where
-        R: Receiver<T>,
-    {
-        step.enter(&step.stations[self.station.get()]);
+impl<T, R: Receiver<T>> Link<T> for LinkTo<R> {
+    fn deliver(&self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()> {
+        step.enter(&step.stations[self.station]);
         step.keep_alive();
-        if self.known_keys.replace(step.keys.count()) == step.keys.count() {
-            return Ok(());
-        }
-        find_rows(&*self.receiver, step)
-    }
-}
-
-#[cold]
-#[inline(never)]
-fn find_rows<T>(receiver: &RefCell<impl Receiver<T>>, step: &mut Step<'_>) -> Result<()> {
-    catch(|| receiver.borrow_mut().find_rows(step)).map_err(Fault::blame_job)
-}
-
-impl<T: Data, R: Receiver<T>> Link<T> for LinkTo<R> {
-    #[inline(never)]
-    fn deliver(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
-        self.begin_turn(step)?;
         self.receiver.borrow_mut().receive(step, tag, record)
     }
 
-    fn attempt(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()> {
-        if R::LENDS_RECORDS {
-            return self.deliver(step, tag, record);
-        }
-        self.begin_turn(step)?;
-        attempt(self, step, tag, record, remake)
+    #[cold]
+    fn find_rows(&self, step: &mut Step<'_>) -> Result<()> {
+        step.enter(&step.stations[self.station]);
+        catch(|| self.receiver.borrow_mut().find_rows(step)).map_err(Fault::blame_job)
     }
 }
 
-/// Delivers a record, which becomes a dead letter if the receiver's code fails on it.
-#[inline(never)]
-fn attempt<T: Data>(
-    link: &dyn Link<T>,
-    step: &mut Step<'_>,
-    tag: Tag,
-    record: &mut Held<T>,
-    remake: Remake<'_, T>,
-) -> Result<()> {
-    step.rows.start_undo();
-    let mut copy = None;
-    let outcome = catch(|| {
-        if remake.is_none() {
-            copy = Some(record.get().clone());
+/// Makes a record once more from the bytes that it came in, if a dead letter needs it.
+pub(crate) type Remake<'a, T> = Option<&'a dyn Fn() -> Option<T>>;
+
+/// The way to a receiver.
+pub(crate) struct Hop<T> {
+    link: Box<dyn Link<T>>,
+    station: usize,
+    lends_records: bool,
+    /// How many keys the round had mentioned when the receiver last found its rows. A record has one, so 0 means never.
+    known_keys: Cell<usize>,
+    /// The same if the round's records need nothing done around them, and otherwise 0.
+    routine_keys: Cell<usize>,
+}
+
+impl<T> Hop<T> {
+    pub fn to<R: Receiver<T> + 'static>(receiver: Rc<RefCell<R>>, station: usize) -> Hop<T> {
+        let (link, (known_keys, routine_keys)) = (Box::new(LinkTo { receiver, station }), Default::default());
+        Hop { link, station, lends_records: R::LENDS_RECORDS, known_keys, routine_keys }
+    }
+
+    /// Whether the next record may be [delivered](Self::deliver) as it is.
+    #[inline(always)]
+    pub fn is_routine(&self, step: &Step<'_>) -> bool {
+        self.routine_keys.get() == step.keys.count()
+    }
+
+    #[inline(always)]
+    pub fn deliver(&self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()> {
+        self.link.deliver(step, tag, record)
+    }
+
+    pub fn end_round(&self) {
+        self.known_keys.set(0);
+        self.routine_keys.set(0);
+    }
+}
+
+impl<T: Data> Hop<T> {
+    /// Delivers any record. It becomes a dead letter if the job has those, and the receiver's code fails on it.
+    #[inline(never)]
+    pub fn pass(&self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()> {
+        let is_guarded = step.dead_letters.is_some() && !self.lends_records;
+        if self.known_keys.replace(step.keys.count()) != step.keys.count() {
+            self.routine_keys.set(if is_guarded || step.checks.is_scrutinized { 0 } else { step.keys.count() });
+            self.link.find_rows(step)?;
         }
-        link.deliver(step, tag, record)
-    });
-    let Err(fault) = outcome else { return Ok(()) };
-    match copy.or_else(|| catch(|| Ok(remake.and_then(|remake| remake()))).ok()?) {
-        Some(record) => step.set_record_aside(fault, tag.key, &record),
-        None => Err(fault.blame_job()),
+        if !is_guarded {
+            return self.deliver(step, tag, record);
+        }
+        // What the sender has noted stands, whatever becomes of the record here.
+        step.enter(&step.stations[self.station]);
+        step.rows.start_undo();
+        let mut copy = None;
+        let outcome = catch(|| {
+            if remake.is_none() {
+                copy = Some(record.get().clone());
+            }
+            self.deliver(step, tag, record)
+        });
+        let Err(fault) = outcome else { return Ok(()) };
+        match copy.or_else(|| catch(|| Ok(remake.and_then(|remake| remake()))).ok()?) {
+            Some(record) => step.set_record_aside(fault, tag.key, &record),
+            None => Err(fault.blame_job()),
+        }
     }
 }
 
 /// A receiver's input, of any type.
 pub(crate) trait Inflow {
     /// Says where the receiver's station is, once the task has all its operators. Fuses the pipe if it `may`, and can.
-    fn connect(&self, station: usize, may_fuse: bool);
+    fn connect(&mut self, station: usize, may_fuse: bool);
 
     /// Gives the receiver the records that have gathered in the pipe. Those are the last of the round.
     fn drain(&mut self, step: &mut Step<'_>) -> Result<()>;
 }
 
 pub(crate) fn inflow<T: Data>(input: Reader<T>, receiver: Rc<RefCell<impl Receiver<T> + 'static>>) -> Box<dyn Inflow> {
-    Box::new((input, Rc::new(LinkTo { receiver, station: Cell::new(0), known_keys: Cell::new(0) })))
+    Box::new(InflowTo { input, hop: Hop::to(receiver.clone(), 0), receiver })
 }
 
-impl<T: Data, R: Receiver<T> + 'static> Inflow for (Reader<T>, Rc<LinkTo<R>>) {
-    fn connect(&self, station: usize, may_fuse: bool) {
-        let (input, link) = self;
-        link.station.set(station);
-        if may_fuse && !link.receiver.borrow().needs_batch() {
-            input.fuse(link.clone());
+struct InflowTo<T, R> {
+    input: Reader<T>,
+    receiver: Rc<RefCell<R>>,
+    /// For the records of batches.
+    hop: Hop<T>,
+}
+
+impl<T: Data, R: Receiver<T> + 'static> Inflow for InflowTo<T, R> {
+    fn connect(&mut self, station: usize, may_fuse: bool) {
+        self.hop = Hop::to(self.receiver.clone(), station);
+        if may_fuse && !self.receiver.borrow().needs_batch() {
+            self.input.fuse(Hop::to(self.receiver.clone(), station));
         }
     }
 
     fn drain(&mut self, step: &mut Step<'_>) -> Result<()> {
-        let (records, link, own) = (self.0.read(), &*self.1, step.station);
-        let times_us = match link.receiver.borrow().follows_times() {
+        let (records, hop, own) = (self.input.read(), &self.hop, step.station);
+        let times_us = match self.receiver.borrow().follows_times() {
             true => step.keys.earliest_times(records.as_slice().iter().map(|(tag, _)| tag.key)),
             false => Vec::new(),
         };
@@ -192,14 +213,15 @@ impl<T: Data, R: Receiver<T> + 'static> Inflow for (Reader<T>, Rc<LinkTo<R>>) {
         let outcome = catch(|| {
             for (tag, record) in records {
                 if let Some(time_us) = times_us.next() {
-                    timers_left -= link.receiver.borrow_mut().reach(step, tag.key, time_us, timers_left)?;
+                    timers_left -= self.receiver.borrow_mut().reach(step, tag.key, time_us, timers_left)?;
                 }
-                <dyn Link<T>>::pass(link, step, tag, &mut Held::new(record), None)?;
+                let record = &mut Held::new(record);
+                if hop.is_routine(step) { hop.deliver(step, &tag, record) } else { hop.pass(step, &tag, record, None) }?;
                 step.enter(own);
             }
             Ok(())
         });
-        link.known_keys.set(0);
+        hop.end_round();
         outcome.map_err(|fault| step.stop_at(fault))
     }
 }

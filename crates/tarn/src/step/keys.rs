@@ -2,6 +2,7 @@
 
 use crate::step::fault::Result;
 use crate::step::rows::Rows;
+use std::cell::Cell;
 use std::hint::select_unpredictable;
 use std::ops::Range;
 use tarn_state::Row;
@@ -22,6 +23,12 @@ impl KeyId {
     #[inline]
     pub fn index(self) -> usize {
         self.0 as usize
+    }
+
+    /// The mention that is so many places later.
+    #[inline(always)]
+    pub fn plus(self, places: u32) -> KeyId {
+        KeyId(self.0 + places)
     }
 }
 
@@ -51,6 +58,7 @@ pub(crate) struct Keys {
     /// By each row's place: how the round has mentioned it.
     uses: Vec<u32>,
     repeated_count: u32,
+    last_resolved: Cell<u32>,
     /// How many of the `mentions` belong to earlier rounds.
     round_start: usize,
     /// By mention, as far as any has one: an event time that its records are no earlier than.
@@ -79,12 +87,12 @@ impl Keys {
     }
 
     /// How many mentions there are.
-    #[inline]
+    #[inline(always)]
     pub fn count(&self) -> usize {
         self.spans.len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, key: &[u8]) -> KeyId {
         let start = self.bytes.len();
         crate::encoding::append(key, &mut self.bytes);
@@ -124,9 +132,16 @@ impl Keys {
         times_us
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bytes(&self, key: KeyId) -> &[u8] {
         &self.bytes[self.spans[key.0 as usize].clone()]
+    }
+
+    /// The same for a context. It cannot panic, so nothing is left of it in a stage that never asks for its key.
+    #[inline(always)]
+    pub fn bytes_if_asked(&self, key: KeyId) -> &[u8] {
+        debug_assert!(key.index() < self.spans.len());
+        self.spans.get(key.index()).and_then(|span| self.bytes.get(span.clone())).unwrap_or_default()
     }
 
     /// The key of the mention at this place.
@@ -156,9 +171,11 @@ impl Keys {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn resolved(&self, key: KeyId) -> Resolved {
-        let upcoming = self.mentions.get(key.0 as usize + PREFETCH_MENTIONS).map(|later| later.row);
+        // Of the stages that one record passes, only the first need prefetch.
+        let is_first = self.last_resolved.replace(key.0) != key.0;
+        let upcoming = self.mentions.get(key.index() + PREFETCH_MENTIONS).filter(|_| is_first).map(|later| later.row);
         let Mention { row, place } = self.mentions[key.0 as usize];
         Resolved { row, repeated: self.uses[place as usize].checked_sub(USED_ONCE + 1), upcoming }
     }

@@ -112,12 +112,12 @@ impl Step<'_> {
         self.station.counters.late_records.update(|count| count + 1);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn context<K>(&mut self, key: KeyId) -> Context<'_, K> {
         Context::new(
             self.input.clock_us,
             &mut self.randoms[self.station.index],
-            self.keys.bytes(key),
+            self.keys.bytes_if_asked(key),
             &self.station.counters,
         )
     }

@@ -5,7 +5,7 @@
 
 use crate::encoding::{Data, fingerprint};
 use crate::step::fault::{Result, catch};
-use crate::step::fusion::{Held, Link, Remake};
+use crate::step::fusion::{Held, Hop, Remake};
 use crate::step::lineage::Lineage;
 pub(crate) use crate::step::rank::Rank;
 use crate::step::{KeyId, Step, rank};
@@ -37,9 +37,9 @@ pub(crate) struct Pipe<T> {
     batch: RefCell<Vec<(Tag, T)>>,
     spacing: Cell<Spacing>,
     /// If it is fused.
-    link: OnceCell<Rc<dyn Link<T>>>,
-    /// Of the records that have gone over the link in this round.
-    witness: Cell<Witness>,
+    hop: OnceCell<Hop<T>>,
+    /// Of the records that have taken the hop in this round.
+    witness: Witness,
     readers: Cell<usize>,
     watermark: Cell<Watermark>,
     /// The batches of a step's earlier rounds.
@@ -56,10 +56,10 @@ struct Spacing {
 }
 
 /// How many records a pipe has had in a round, and a hash of the first or, under scrutiny, of all.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Witness {
-    count: u64,
-    hash: u64,
+    count: Cell<u64>,
+    hash: Cell<u64>,
 }
 
 #[cold]
@@ -77,6 +77,8 @@ pub(crate) trait AnyPipe: Any {
     /// Called once the round has had all its records.
     fn close(&self);
 
+    fn reader_count(&self) -> usize;
+
     /// The watermark that comes after the batch.
     fn watermark(&self) -> &Cell<Watermark>;
 
@@ -92,7 +94,7 @@ pub(crate) trait AnyPipe: Any {
 
 impl<T: Data> AnyPipe for Pipe<T> {
     fn witness(&self, sample_count: usize) -> u64 {
-        let (batch, Witness { count, hash }) = (self.batch.borrow(), self.witness.get());
+        let (batch, count, hash) = (self.batch.borrow(), self.witness.count.get(), self.witness.hash.get());
         let hash = batch.iter().take(sample_count).fold(hash, |hash, (_, record)| add_sample(hash, record));
         match count + batch.len() as u64 {
             0 => 0,
@@ -101,7 +103,9 @@ impl<T: Data> AnyPipe for Pipe<T> {
     }
 
     fn close(&self) {
-        self.witness.take();
+        self.witness.count.set(0);
+        self.witness.hash.set(0);
+        self.hop.get().into_iter().for_each(Hop::end_round);
         let mut batch = self.batch.borrow_mut();
         if self.readers.get() == 0 {
             batch.clear();
@@ -109,6 +113,10 @@ impl<T: Data> AnyPipe for Pipe<T> {
         if self.spacing.take().is_crowded {
             rank::separate(&mut batch, |(tag, _)| &mut tag.rank);
         }
+    }
+
+    fn reader_count(&self) -> usize {
+        self.readers.get()
     }
 
     fn watermark(&self) -> &Cell<Watermark> {
@@ -131,8 +139,8 @@ impl<T: Data> AnyPipe for Pipe<T> {
 
 impl<T> Pipe<T> {
     pub fn new() -> Rc<Pipe<T>> {
-        let (batch, spacing, link, witness, readers, watermark, gathered) = Default::default();
-        Rc::new(Pipe { batch, spacing, link, witness, readers, watermark, gathered })
+        let (batch, spacing, hop, witness, readers, watermark, gathered) = Default::default();
+        Rc::new(Pipe { batch, spacing, hop, witness, readers, watermark, gathered })
     }
 
     /// For an operator that may take records back. They join the batch even if the pipe is fused.
@@ -152,7 +160,7 @@ impl<T: Data> Pipe<T> {
     /// Passes a record on for good. If the pipe is fused, the later stages have done with the record when this returns.
     #[inline(always)]
     pub fn emit(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
-        self.emit_decoded(step, tag, record, None)
+        self.emit_decoded(step, &tag, record, None)
     }
 
     /// The same for a record that can be made once more, so that no dead letter needs a copy.
@@ -160,7 +168,7 @@ impl<T: Data> Pipe<T> {
     pub fn emit_decoded(
         &self,
         step: &mut Step<'_>,
-        tag: Tag,
+        tag: &Tag,
         record: &mut Held<T>,
         remake: Remake<'_, T>,
     ) -> Result<()> {
@@ -172,28 +180,35 @@ impl<T: Data> Pipe<T> {
 
     /// The same for a receiver that will do nothing more for its record but emit, and so need not have its turn back.
     #[inline(always)]
-    pub fn emit_last(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>) -> Result<()> {
+    pub fn emit_last(&self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()> {
         self.hand_over(step, tag, record, None)
     }
 
     #[inline(always)]
-    fn hand_over(&self, step: &mut Step<'_>, tag: Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()> {
-        let Some(link) = self.link.get() else {
-            self.add_to_batch(tag, record);
-            return Ok(());
-        };
-        let Witness { count, hash } = self.witness.get();
-        let hash = if count == 0 || step.checks.is_scrutinized { add_sample(hash, record.get()) } else { hash };
-        self.witness.set(Witness { count: count + 1, hash });
-        link.pass(step, tag, record, remake)
+    fn hand_over(&self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()> {
+        match self.hop.get() {
+            Some(hop) if hop.is_routine(step) => {
+                self.witness.count.update(|count| count + 1);
+                hop.deliver(step, tag, record)
+            }
+            _ => self.hand_over_any(step, tag, record, remake),
+        }
     }
 
     #[inline(never)]
-    fn add_to_batch(&self, tag: Tag, record: &mut Held<T>) {
-        self.write().push(tag, record.take());
+    fn hand_over_any(&self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>, remake: Remake<'_, T>) -> Result<()> {
+        let Some(hop) = self.hop.get() else {
+            self.write().push(*tag, record.take());
+            return Ok(());
+        };
+        let Witness { count, hash } = &self.witness;
+        if count.replace(count.get() + 1) == 0 || step.checks.is_scrutinized {
+            hash.set(add_sample(hash.get(), record.get()));
+        }
+        hop.pass(step, tag, record, remake)
     }
 
-    /// [Emits](Self::emit_last) all that one record gave rise to.
+    /// [Emits](Self::emit_last) all that one record gave rise to. That record has been taken out of `spent`.
     ///
     /// The job's iterator may yet fail, so that is run to its end first, and then
     /// the operator gets to `keep` what else the record has done.
@@ -201,24 +216,26 @@ impl<T: Data> Pipe<T> {
     pub fn emit_all(
         &self,
         step: &mut Step<'_>,
-        tag: Tag,
+        tag: &Tag,
+        spent: &mut Held<impl Sized + 'static>,
         records: impl IntoIterator<Item = T>,
         keep: impl FnOnce(&mut Step<'_>) -> Result<()>,
     ) -> Result<()> {
-        let mut records = records.into_iter();
-        let first = records.next();
-        let (has_first, mut first) = (first.is_some(), Held(first));
+        let (mut records, mut own) = (records.into_iter(), Held(None));
+        let first = spent.place_for(&mut own);
+        first.0 = records.next();
+        let has_first = first.0.is_some();
         // For an `Option` or an array of one, the compiler sees that there are no others.
         let second = if has_first { records.next() } else { None };
         let others = second.map(|second| (second, Vec::from_iter(records)));
         keep(step)?;
         let salt = step.station.salt;
         if has_first {
-            self.emit_last(step, tag, &mut first)?;
+            self.emit_last(step, tag, first)?;
         }
         let Some((second, rest)) = others else { return Ok(()) };
         for (index, record) in (1..).zip(std::iter::once(second).chain(rest)) {
-            self.emit_last(step, tag.result(salt, index), &mut Held::new(record))?;
+            self.emit_last(step, &tag.result(salt, index), &mut Held::new(record))?;
         }
         Ok(())
     }
@@ -250,10 +267,10 @@ pub(crate) struct Reader<T> {
 }
 
 impl<T: Clone> Reader<T> {
-    /// Has the pipe's records go straight over `link`, unless it has other readers.
-    pub fn fuse(&self, link: Rc<dyn Link<T>>) {
+    /// Has the pipe's records take `hop` straight away, unless it has other readers.
+    pub fn fuse(&self, hop: Hop<T>) {
         if self.pipe.readers.get() == 1 {
-            self.pipe.link.get_or_init(|| link);
+            self.pipe.hop.get_or_init(|| hop);
         }
     }
 

@@ -4,8 +4,7 @@ use crate::encoding::append;
 use crate::operators::ENGINE_SLOT;
 use crate::step::fault::{Fault, Result};
 use std::collections::BTreeMap;
-use tarn_state::{Row, State};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use tarn_state::{Row, State, hash_of_note};
 
 /// A trial that uses more of its collections than this is given up, so that its cost does not grow with them.
 const SNAPSHOT_BYTES_MAX: usize = 32 << 10;
@@ -130,7 +129,7 @@ impl<'a> Rows<'a> {
         Ok(result.map(|result| (result, kept)))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, row: Option<Row>) {
         row.into_iter().for_each(|row| self.state.prefetch(row));
     }
@@ -149,8 +148,17 @@ impl<'a> Rows<'a> {
         put(self.state, row, slot, value);
     }
 
+    /// The same for a few words, whose length the compiler knows.
+    #[inline(always)]
+    pub fn put_small<const SIZE: usize>(&mut self, row: Row, slot: u8, value: &[u8; SIZE]) {
+        if self.watch.is_undoable {
+            self.note_overwritten(row, slot);
+        }
+        self.state.set_small(row, slot, value);
+    }
+
     /// Sets a slot and [notes](Self::note_kept) what that changes. A replay must have the same bytes, before and after.
-    #[inline]
+    #[inline(always)]
     pub fn put_kept(&mut self, row: Row, slot: u8, value: &[u8]) {
         if self.watch.is_undoable {
             self.note_overwritten(row, slot);
@@ -180,23 +188,24 @@ impl<'a> Rows<'a> {
     ///
     /// Rows themselves will not do for that. What is written to them, and when, depends on cuts, migrations and the order
     /// of hash maps. The notes are summed, so their own order does not matter.
-    #[inline]
+    #[inline(always)]
     pub fn note_kept(&mut self, key: &[u8], fingerprint: u64) {
-        self.watch.kept = self.watch.kept.wrapping_add(xxh3_64_with_seed(key, fingerprint));
+        self.watch.kept = self.watch.kept.wrapping_add(hash_of_note(key, fingerprint));
     }
 
     /// The same for the key of `row`.
     #[inline]
     pub fn note_kept_in(&mut self, row: Row, fingerprint: u64) {
-        self.watch.kept = self.watch.kept.wrapping_add(xxh3_64_with_seed(self.state.key(row), fingerprint));
+        self.watch.kept = self.watch.kept.wrapping_add(hash_of_note(self.state.key(row), fingerprint));
     }
 
     /// The opposite of [`note_kept`](Self::note_kept), so that what a step writes and then replaces counts for nothing.
     pub fn note_dropped(&mut self, key: &[u8], fingerprint: u64) {
-        self.watch.kept = self.watch.kept.wrapping_sub(xxh3_64_with_seed(key, fingerprint));
+        self.watch.kept = self.watch.kept.wrapping_sub(hash_of_note(key, fingerprint));
     }
 
     /// A checksum of the notes since the last call.
+    #[inline(always)]
     pub fn take_kept(&mut self) -> u32 {
         std::mem::take(&mut self.watch.kept) as u32
     }

@@ -162,7 +162,10 @@ impl Task {
         for node in &vertex.nodes {
             add(node.label.clone(), (node.operator)(&mut wiring), &mut wiring);
         }
-        circuit.connect(&members);
+        circuit.connect(&mut members);
+        if let Some(entry) = entry.as_ref().filter(|_| circuit.fuse_merges(&members)) {
+            entry.borrow_mut().is_merged = true;
+        }
         let salt = (wiring.setting.vertex.0 as u64) << 48 | u64::from(wiring.setting.index) << 32;
         let is_awaited = wiring.graph.has_watermarks(wiring.setting.vertex);
         let (graph, idle_after) = (wiring.graph, vertex.watermarks.and_then(|watermarks| watermarks.idle_after));

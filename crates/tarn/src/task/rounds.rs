@@ -63,12 +63,30 @@ impl Circuit {
     /// Called once it has all its members. None is fused if some run in rounds, since the others must not see those.
     ///
     /// Nor is the output of a stage with event-time timers. Only a batch ranks what those give behind the step's records.
-    pub fn connect(&self, members: &[Member]) {
-        for (station, (member, place)) in members.iter().zip(&self.places).enumerate() {
+    pub fn connect(&self, members: &mut [Member]) {
+        for (station, (member, place)) in members.iter_mut().zip(&self.places).enumerate() {
             let follows_timers = self.places.iter().any(|it| it.order == Order::Fires && place.reads(&it.outputs));
             let may_fuse = self.repeated.is_empty() && !follows_timers;
-            member.inflow.iter().for_each(|inflow| inflow.connect(station, may_fuse));
+            member.inflow.iter_mut().for_each(|inflow| inflow.connect(station, may_fuse));
         }
+    }
+
+    /// If the first member is an entry whose inlets all lead straight into one pipe, by the merges that follow it: fuses those.
+    /// The entry must then emit its records in the order of their ranks, which is all that the merges would restore.
+    pub fn fuse_merges(&self, members: &[Member]) -> bool {
+        let mut unmerged = self.places[0].outputs.clone();
+        let merges = 1..unmerged.len();
+        for index in merges.clone() {
+            let is_merge = members.get(index).is_some_and(|member| member.operator.borrow().as_merge().is_some());
+            let Some(place) = self.places.get(index).filter(|_| is_merge) else { return false };
+            unmerged.retain(|pipe| pipe.reader_count() > 1 || !place.inputs.iter().any(|it| Rc::ptr_eq(it, pipe)));
+            unmerged.extend_from_slice(&place.outputs);
+        }
+        let may_fuse = unmerged.len() == 1 && self.repeated.is_empty();
+        for index in merges.filter(|_| may_fuse) {
+            members[index].operator.borrow().as_merge().into_iter().for_each(|merge| merge.fuse(index));
+        }
+        may_fuse
     }
 
     /// Whether the member at `index` fires timers between the records that `gate` gives it in order.

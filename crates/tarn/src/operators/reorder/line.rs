@@ -54,6 +54,21 @@ pub(super) fn write_shelf(shelf: &Shelf) -> Result<Vec<u8>> {
 }
 
 impl Line {
+    /// Whose turn it is, if these are the bytes of a line in which nothing waits.
+    #[inline(always)]
+    pub fn next_if_empty(bytes: &[u8]) -> Option<u64> {
+        let (next, rest) = bytes.split_first_chunk()?;
+        (rest == [0; 16]).then_some(u64::from_le_bytes(*next))
+    }
+
+    /// The bytes of such a line, once `number` has [passed](Self::pass).
+    #[inline(always)]
+    pub fn empty_after(next: u64, number: u64) -> [u8; 24] {
+        let mut bytes = [0; 24];
+        bytes[..8].copy_from_slice(&next.max(number.saturating_add(1)).to_le_bytes());
+        bytes
+    }
+
     #[inline]
     pub fn read<T: Data>(mut bytes: &[u8]) -> Result<Line> {
         let (next, mut waiting) = (take_word(&mut bytes)?, VecDeque::new());

@@ -181,7 +181,7 @@ impl Lineage {
         self.put_as(Form::Sent, frame);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn take(frame: &mut &[u8]) -> Option<Lineage> {
         Lineage::take_as(Form::Sent, frame)
     }
