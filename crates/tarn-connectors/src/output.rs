@@ -199,6 +199,20 @@ impl<'a> Written<'a> {
 ///
 /// It is the choice that Kafka's Java producer makes. Using it for tasks as well means that a task which writes by
 /// its own key touches few partitions, and just one when the counts are equal.
+#[inline]
 pub fn partition_of(key: &[u8], count: u32) -> u32 {
-    (murmur2::murmur2(key, murmur2::KAFKA_SEED) & 0x7fff_ffff) % count
+    (key.try_into().map_or_else(|_| murmur2::murmur2(key, murmur2::KAFKA_SEED), murmur2_of_word) & 0x7fff_ffff) % count
+}
+
+/// The library's hash for the commonest length of key, with no call and no loop.
+#[inline(always)]
+fn murmur2_of_word(key: [u8; 8]) -> u32 {
+    const FACTOR: u32 = 0x5bd1_e995;
+    let round = |hash: u32, half: &[u8; 4]| {
+        let half = u32::from_le_bytes(*half).wrapping_mul(FACTOR);
+        hash.wrapping_mul(FACTOR) ^ (half ^ half >> 24).wrapping_mul(FACTOR)
+    };
+    let hash = key.as_chunks().0.iter().fold(murmur2::KAFKA_SEED ^ key.len() as u32, round);
+    let hash = (hash ^ hash >> 13).wrapping_mul(FACTOR);
+    hash ^ hash >> 15
 }

@@ -57,7 +57,7 @@ mod sweep;
 mod threads;
 mod transfer;
 
-pub use cache::{Row, same_bytes};
+pub use cache::{Row, prefetch_ahead, same_bytes};
 pub use changes::changed_keys;
 pub use checkpoints::{
     Checkpoints, Flaw, ReadyPart, Scrub, SpreadCheckpoints, StoredFiles, StoredPart, check_address, holds_password,

@@ -39,69 +39,69 @@ const FLAGS: u32 = ALIGN_BYTES as u32 - 1;
 
 impl Header {
     /// For a row with an empty body, and room for one of `room_bytes`.
-    #[inline]
+    #[inline(always)]
     pub fn new(key: &[u8], room_bytes: usize, generation: u32) -> Header {
         Header { key_bytes: narrow(key.len()), generation, ..Header::default() }.with_room(room_bytes)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn with_room(self, room_bytes: usize) -> Header {
         let unmarked_bytes = self.marks_offset() + room_bytes;
         let size_bytes = (unmarked_bytes + 2 * unmarked_bytes.div_ceil(LINE_BYTES - 2)).next_multiple_of(ALIGN_BYTES);
         Header { size_and_flags: narrow(size_bytes) | self.size_and_flags & FLAGS, ..self }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn size_bytes(&self) -> usize {
         (self.size_and_flags & !FLAGS) as usize
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn body_bytes(&self) -> usize {
         self.body_bytes as usize
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn marks_offset(&self) -> usize {
         HEADER_BYTES + self.key_bytes as usize
     }
 
     /// The length of each bitmap. It follows from the row's size, so the header needs no field for it.
-    #[inline]
+    #[inline(always)]
     pub(super) fn bitmap_bytes(&self) -> usize {
         self.size_bytes().div_ceil(LINE_BYTES)
     }
 
     /// Where the body starts, from the start of the header.
-    #[inline]
+    #[inline(always)]
     pub fn body_offset(&self) -> usize {
         self.marks_offset() + 2 * self.bitmap_bytes()
     }
 
     /// The longest body that fits here.
-    #[inline]
+    #[inline(always)]
     pub fn room_bytes(&self) -> usize {
         self.size_bytes() - self.body_offset()
     }
 
     /// Whether a body of this length fits here without wasting most of the room.
-    #[inline]
+    #[inline(always)]
     pub fn suits(&self, body_bytes: usize) -> bool {
         (body_bytes..=2 * body_bytes + 64).contains(&self.room_bytes())
     }
 
     /// Whether the row is deleted, and nothing needs to remember that.
-    #[inline]
+    #[inline(always)]
     pub fn is_void(&self) -> bool {
         self.body_bytes == 0 && !self.is(Flag::InStore)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn is(&self, flag: Flag) -> bool {
         self.size_and_flags & flag as u32 != 0
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn set(&mut self, flag: Flag, on: bool) {
         self.size_and_flags = self.size_and_flags & !(flag as u32) | if on { flag as u32 } else { 0 };
     }
@@ -126,30 +126,30 @@ pub(crate) struct RowMut<'a> {
 
 impl<'a> RowRef<'a> {
     /// The row with which `bytes` starts.
-    #[inline]
+    #[inline(always)]
     pub(super) fn new(bytes: &'a [u8]) -> RowRef<'a> {
         let (header, rest) = bytes.split_at(HEADER_BYTES);
         RowRef { header: bytemuck::from_bytes(header), rest }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn key(self) -> &'a [u8] {
         &self.rest[..self.header.key_bytes as usize]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn body(self) -> &'a [u8] {
         &self.rest[self.header.body_offset() - HEADER_BYTES..][..self.header.body_bytes()]
     }
 
     /// What has changed since the row got its entry among the [changes](crate::changes).
-    #[inline]
+    #[inline(always)]
     pub fn uncut(self) -> Bitmap<'a> {
         Bitmap(&self.rest[self.header.key_bytes as usize..][..self.header.bitmap_bytes()])
     }
 
     /// What may differ from the store.
-    #[inline]
+    #[inline(always)]
     pub fn unswept(self) -> Bitmap<'a> {
         let bitmap_bytes = self.header.bitmap_bytes();
         Bitmap(&self.rest[self.header.key_bytes as usize + bitmap_bytes..][..bitmap_bytes])
@@ -157,36 +157,36 @@ impl<'a> RowRef<'a> {
 }
 
 impl<'a> RowMut<'a> {
-    #[inline]
+    #[inline(always)]
     pub(super) fn new(bytes: &'a mut [u8]) -> RowMut<'a> {
         let (header, rest) = bytes.split_at_mut(HEADER_BYTES);
         RowMut { header: bytemuck::from_bytes_mut(header), rest }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn as_ref(&self) -> RowRef<'_> {
         RowRef { header: self.header, rest: self.rest }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn body_mut(&mut self) -> &mut [u8] {
         &mut self.rest[self.header.body_offset() - HEADER_BYTES..][..self.header.body_bytes()]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn marks_and_body(&mut self) -> (Marks<'_>, &mut [u8]) {
         let (uncut, rest) = self.rest[self.header.key_bytes as usize..].split_at_mut(self.header.bitmap_bytes());
         let (unswept, rest) = rest.split_at_mut(self.header.bitmap_bytes());
         (Marks { uncut, unswept }, &mut rest[..self.header.body_bytes()])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn marks(&mut self) -> Marks<'_> {
         self.marks_and_body().0
     }
 
     /// Changes the body's length, within its room. Bytes that it gains are arbitrary.
-    #[inline]
+    #[inline(always)]
     pub fn resize(&mut self, body_bytes: usize) -> &mut [u8] {
         assert!(body_bytes <= self.header.room_bytes(), "a body must not run into the next row");
         self.header.body_bytes = body_bytes as u32;

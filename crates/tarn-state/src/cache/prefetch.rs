@@ -16,7 +16,13 @@ pub(super) fn stretch(start: *const u8, length_bytes: usize) {
     line(start.wrapping_add(last));
 }
 
-#[inline]
+/// Starts loading the stretch that is as long as `bytes` and begins `lead_bytes` later, whatever lies there.
+#[inline(always)]
+pub fn prefetch_ahead(bytes: &[u8], lead_bytes: usize) {
+    stretch(bytes.as_ptr().wrapping_add(lead_bytes), bytes.len());
+}
+
+#[inline(always)]
 #[cfg(target_arch = "x86_64")]
 #[expect(unsafe_code)]
 fn line(address: *const u8) {

@@ -261,7 +261,7 @@ impl State {
 
     /// Whether a key that is not in the cache is nowhere.
     #[inline]
-    fn holds_all(&self) -> bool {
+    pub fn holds_all(&self) -> bool {
         self.rows_on_disk_alone == Some(0)
     }
 

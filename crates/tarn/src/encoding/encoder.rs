@@ -9,11 +9,11 @@ use std::marker::PhantomData;
 
 /// Fills `room`, which must be as large as the value was measured to be.
 #[inline(always)]
-pub(super) fn write<T: Serialize>(value: &T, room: &mut [u8]) -> Done {
-    value.serialize(&mut Encoder::<T> { room, whole: PhantomData })
+pub(super) fn write<W, T: Serialize>(value: &T, room: &mut [u8]) -> Done {
+    value.serialize(&mut Encoder::<W> { room, whole: PhantomData })
 }
 
-/// Each type `W` of whole values has an encoder of its own. So the code for each of its parts has one caller, and is inlined.
+/// Each `W`, which stands for a type of whole values and a caller, has an encoder of its own. So the code for each of its parts has one caller, and is inlined.
 struct Encoder<'a, W> {
     room: &'a mut [u8],
     whole: PhantomData<W>,

@@ -131,16 +131,22 @@ pub(crate) fn measure<T: Serialize>(value: &T) -> Result<Measure> {
 /// Making all the room first is far cheaper than making it for each field.
 #[inline]
 pub(crate) fn encode_measured<T: Serialize>(value: &T, measure: Measure, bytes: &mut Vec<u8>) -> Result<()> {
+    encode_inlined::<(), T>(value, measure, bytes)
+}
+
+/// The same with an encoder of the caller's own, for which `C` stands.
+#[inline(always)]
+pub(crate) fn encode_inlined<C, T: Serialize>(value: &T, measure: Measure, bytes: &mut Vec<u8>) -> Result<()> {
     let start = bytes.len();
     // Unlike `resize`, this is compiled for each type and so inlined. Zeros that are surely overwritten are then left out.
     bytes.extend((0..measure.size_bytes).map(|_| 0));
-    encode_into(value, &mut bytes[start..])
+    encode_into::<C, T>(value, &mut bytes[start..])
 }
 
 /// Fills `room`, which must be as large as the value was measured to be.
 #[inline(always)]
-pub(crate) fn encode_into<T: Serialize>(value: &T, room: &mut [u8]) -> Result<()> {
-    encoder::write(value, room).map_err(|error| unfit::<T>("encode", &error))
+pub(crate) fn encode_into<C, T: Serialize>(value: &T, room: &mut [u8]) -> Result<()> {
+    encoder::write::<(C, T), T>(value, room).map_err(|error| unfit::<T>("encode", &error))
 }
 
 #[inline]

@@ -10,12 +10,13 @@ mod editing;
 mod holds;
 mod line;
 mod long_waits;
+mod spares;
 
 use super::losses::{Losses, Overdue};
 use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Restore};
 use crate::collections::chain::chain_name;
-use crate::encoding::{Data, Keeper, decode, decode_or_escape, encode};
+use crate::encoding::{Data, Keeper, decode, decode_into, encode};
 use crate::plan::graph::Wiring;
 use crate::step::fault::{Result, catch};
 use crate::step::fusion::{Held, Receiver};
@@ -29,6 +30,7 @@ use foldhash::HashMap;
 use holds::{Hold, Holds};
 use line::{Encoded, Line, Shelf, read_shelf, write_shelf};
 use long_waits::LongWaits;
+use spares::Spares;
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn_state::{Row, State};
@@ -65,6 +67,7 @@ struct Lines<T> {
     decoded_bytes: usize,
     keeper: Keeper<T>,
     buffer: Vec<u8>,
+    spares: Spares,
 }
 
 /// Rows that are named like those of a collection, so that they follow their key when the job is reshaped.
@@ -83,8 +86,8 @@ impl<T: Data, F> Reorder<T, F> {
     /// `id` is what notices call it.
     pub fn new(output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, wiring: &Wiring<'_>, id: usize) -> Self {
         let (graph, long_waits) = (wiring.graph, LongWaits::new(wiring));
-        let ((slot, shelves, decoded, decoded_bytes, buffer), losses) = (Default::default(), Losses::new(graph, id));
-        let lines = Lines { first, slot, shelves, losses, decoded, decoded_bytes, keeper: Keeper::new(), buffer };
+        let ((slot, shelves, decoded, decoded_bytes, buffer, spares), losses) = (Default::default(), Losses::new(graph, id));
+        let lines = Lines { first, slot, shelves, losses, decoded, decoded_bytes, keeper: Keeper::new(), buffer, spares };
         let (holds, is_holding) = (Holds::default(), graph.feeds_watermark_reader(id));
         Reorder { output, number_of, lines, holds, is_holding, released: Vec::new(), freed: Vec::new(), long_waits }
     }
@@ -94,24 +97,23 @@ impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
     #[inline(always)]
     fn receive(&mut self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()> {
         let (lines, lineage) = (&self.lines, step.lineage_to_store(tag.lineage));
-        let (key, Resolved { row, upcoming, .. }) = (step.keys.bytes(tag.key), step.keys.resolved(tag.key));
+        let (Resolved { row, upcoming, .. }, key) = (step.resolve(tag.key)?, step.keys.bytes(tag.key));
         step.rows.prefetch(upcoming);
         // If the job's code fails on this record, it does so before the line is touched.
         let number = (self.number_of)(record.get());
         step.rows.note_kept(key, number);
         // Mostly it is this record's turn, and none waits.
-        if let Some(next) = Line::next_if_empty(lines.slot.value(&step.rows, row)).map(|next| next.max(lines.first))
+        if let Some(next) = lines.next_if_empty(&step.rows, key, row).map(|next| next.max(lines.first))
             && number <= next
-            && !lines.decoded.contains_key(key)
         {
-            step.rows.put_small(row, lines.shelves.slot, &Line::empty_after(next, number));
+            step.rows.put_small(row, lines.shelves.slot, &Line::empty(next.max(number.saturating_add(1))));
             return self.output.emit_last(step, tag, record);
         }
         self.pass_line(step, tag, record, (row, number, lineage))
     }
 
     fn find_rows(&mut self, step: &mut Step<'_>) -> Result<()> {
-        step.resolve_keys()
+        step.keys.prepare(&mut step.rows)
     }
 }
 
@@ -129,6 +131,7 @@ impl<T: Data, F> Reorder<T, F> {
         let mut line = lines.take(&step.rows, key, row)?;
         if number > line.next {
             let record = record.get();
+            lines.spares.give_room(&mut line.waiting);
             let position = line.waiting.partition_point(|(other, ..)| *other <= number);
             lines.buffer.clear();
             let kept = match catch(|| lines.keeper.encode(record, &mut lines.buffer)) {
@@ -136,7 +139,7 @@ impl<T: Data, F> Reorder<T, F> {
                 // Those that wait must not be set aside with it.
                 Err(fault) => return lines.put_back(&mut step.rows, key, row, line).and(Err(fault)),
             };
-            line.waiting.insert(position, (number, lineage, lines.buffer[..].into()));
+            line.waiting.insert(position, (number, lineage, lines.spares.record_of(&lines.buffer)));
             self.long_waits.note_waiting(step.input.clock_us, key, number);
             lines.decoded_bytes += lines.buffer.len();
             step.rows.note_kept(key, kept);
@@ -155,13 +158,19 @@ impl<T: Data, F> Reorder<T, F> {
         }
         lines.put_back(&mut step.rows, key, row, line)?;
         self.output.emit_last(step, tag, record)?;
-        if self.released.is_empty() { Ok(()) } else { emit_released(step, &mut self.released, &self.output) }
+        if self.released.is_empty() { Ok(()) } else { self.emit_released(step) }
     }
-}
 
-#[inline(never)]
-fn emit_released<T: Data>(step: &mut Step<'_>, released: &mut Vec<(Tag, Encoded)>, output: &Pipe<T>) -> Result<()> {
-    released.drain(..).try_for_each(|(tag, record)| output.emit(step, tag, &mut Held::new(decode_or_escape(&record)?)))
+    #[inline(never)]
+    fn emit_released(&mut self, step: &mut Step<'_>) -> Result<()> {
+        for (tag, encoded) in self.released.drain(..) {
+            let mut record = Held(None);
+            decode_into(&encoded, &mut record.0)?;
+            self.lines.spares.keep_record(encoded);
+            self.output.emit(step, tag, &mut record)?;
+        }
+        Ok(())
+    }
 }
 
 impl<T: Data, F> Operator for Reorder<T, F> {
@@ -177,7 +186,8 @@ impl<T: Data, F> Operator for Reorder<T, F> {
             let is_waiting = lines.end_wait(step, &overdue, &mut self.released)?;
             lines.losses.note_looked(step.input.clock_us, overdue, is_waiting);
         }
-        catch(|| emit_released(step, &mut self.released, &self.output)).map_err(|fault| step.stop_at(fault))?;
+        catch(|| self.emit_released(step)).map_err(|fault| step.stop_at(fault))?;
+        let lines = &mut self.lines;
         lines.losses.hold_read_mark(step);
         self.holds.hold_back(step, |step, Hold { key, number, read_us }| {
             Ok(lines.losses.may_hold(read_us) && lines.turn_of(&mut step.rows, key)? < number)
@@ -239,6 +249,9 @@ impl<T: Data> Lines<T> {
     fn end_wait(&mut self, step: &mut Step<'_>, overdue: &Overdue, released: &mut Vec<(Tag, Encoded)>) -> Result<bool> {
         let (key, number) = (&overdue.key[..], overdue.number);
         let row = step.rows.resolve(key)?;
+        if self.next_if_empty(&step.rows, key, row).is_some_and(|next| next >= number.max(self.first)) {
+            return Ok(false);
+        }
         let (mut line, mut id) = (self.take(&step.rows, key, row)?, None);
         let gap = number.saturating_sub(line.next);
         if (1..=GAP_MAX + self.losses.count).contains(&gap) && self.losses.gives_up(step.rows.unwatched(), overdue)? {
@@ -256,6 +269,12 @@ impl<T: Data> Lines<T> {
         }
         let is_waiting = line.next < number;
         self.put_back(&mut step.rows, key, row, line).map(|()| is_waiting)
+    }
+
+    /// The number that is stored as the next, if nothing waits.
+    #[inline(always)]
+    fn next_if_empty(&self, rows: &Rows<'_>, key: &[u8], row: Row) -> Option<u64> {
+        Line::next_if_empty(self.slot.value(rows, row)).filter(|_| !self.decoded.contains_key(key))
     }
 
     /// The number whose turn it is, which a stored line starts with.
@@ -281,7 +300,12 @@ impl<T: Data> Lines<T> {
     #[inline]
     fn put_back(&mut self, rows: &mut Rows<'_>, key: &[u8], row: Row, line: Line) -> Result<()> {
         if !line.is_waiting() {
-            return self.slot.store(rows, row, &mut Line::<()> { next: line.next, ..Line::default() });
+            match line.next {
+                0 => rows.put(row, self.shelves.slot, None),
+                next => rows.put_small(row, self.shelves.slot, &Line::empty(next)),
+            }
+            self.spares.keep_line(line.waiting);
+            return Ok(());
         }
         self.decoded.insert(KeyBytes::from_slice(key), line);
         Ok(())

@@ -14,7 +14,7 @@ use crate::backlog::lanes::Lanes;
 use crate::dead_letter::gaps::{Notice, Suspects};
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
-    Data, afresh, decode_into, decode_or_escape, encode_checked, encode_measured, is_doubtful, measure, put_field,
+    Data, afresh, decode_into, decode_or_escape, encode_checked, encode_inlined, is_doubtful, measure, put_field,
     put_number, take_field, take_number,
 };
 use crate::plan::graph::{Port, Wiring};
@@ -29,9 +29,13 @@ use std::sync::Arc;
 use tarn_connectors::partition_of;
 use tarn_plan::program::StepOutput;
 use tarn_protocol::VertexId;
+use tarn_state::prefetch_ahead;
 
 /// An empty key, with its length in two bytes. A record's key never has that.
 const NO_KEY: &[u8] = &[0x80, 0];
+
+/// How far ahead of a record its frame is loaded into the processor's cache, to be read or written.
+const PREFETCH_LEAD_BYTES: usize = 1 << 10;
 
 /// Replaces a buffer's contents with a record's encoded key.
 pub(crate) type KeyOf<T> = Arc<dyn Fn(&T, &mut Vec<u8>) -> Result<()> + Send + Sync>;
@@ -95,7 +99,8 @@ struct Channels {
 }
 
 impl Channels {
-    #[inline(always)]
+    /// It is the one caller of its encoder, which is therefore inlined here, where the record's size is mostly a constant.
+    #[inline(never)]
     fn put<T: Data>(&self, output: &mut StepOutput, consumer: u32, key: &[u8], tag: &Tag, record: &T) -> Result<()> {
         let measure = measure(record).map_err(Fault::blame_record)?;
         let channel = self.first + consumer as usize;
@@ -104,8 +109,9 @@ impl Channels {
             (true, Ok(key), ..0x4000) => put_short_head(key, measure.size_bytes, frame),
             _ => self.put_head(key, tag, measure.size_bytes, frame),
         }
-        encode_measured(record, measure, frame)?;
+        encode_inlined::<Self, T>(record, measure, frame)?;
         let end = frame.len();
+        prefetch_ahead(&frame[end - measure.size_bytes..], PREFETCH_LEAD_BYTES);
         if self.sends_lineage || self.place.is_some() {
             self.put_tail(tag, frame);
         }
@@ -284,6 +290,7 @@ impl<T: Data> Inlet for Rc<Pipe<T>> {
             let run = &step.input.frames.get(frame).map_or(released, |(_, frame)| frame)[start..];
             for place in 0..count {
                 let (bytes, mut after) = run[place as usize * stride..].split_at(size_bytes);
+                prefetch_ahead(bytes, PREFETCH_LEAD_BYTES);
                 (tag.rank, tag.key) = (Rank::of_input(first_index + u64::from(place)), first_key.plus(place));
                 if has_lineage {
                     tag.lineage = Lineage::take(&mut after).expect("it has been unpacked");
@@ -447,26 +454,30 @@ impl Entry {
         mut lanes: Option<&mut Lanes>,
     ) -> Option<bool> {
         let (from, whole) = step.input.frames[number];
-        load(whole);
         let (inlets, frame) = (self.edges.get(&from)?, &mut { whole });
         let mut holds = |step: &Step<'_>, inlet, it: &Packed<'_>| {
             let lanes = lanes.as_mut().filter(|lanes| !it.is_notice && lanes.must_hold(from, it.place));
             lanes.map(|lanes| lanes.hold(step, (from, it.place), inlet, (it.key, it.record, it.lineage))).is_some()
         };
         if let [inlet] = inlets[..] {
-            let is_plain = self.lanes.is_none() && !self.stamped[inlet];
+            let (is_plain, mut is_loaded) = (self.lanes.is_none() && !self.stamped[inlet], false);
             while let start @ [_, ..] = *frame {
                 let packed = self.take(frame)?;
                 let may_extend = is_plain && !packed.is_notice;
                 if self.lanes.is_none() || !holds(step, inlet, &packed) {
                     packed.arrive(step, (number, whole), (inlet, self.stamped[inlet]), runs)?;
                 }
+                let left_bytes = frame.len();
                 if may_extend {
                     runs.last_mut()?.extend(step, &start[..start.len() - frame.len()], self.gets_lineage, frame);
+                }
+                if frame.len() == left_bytes && !std::mem::replace(&mut is_loaded, true) {
+                    load(frame);
                 }
             }
             return Some(true);
         }
+        load(whole);
         let mut records = Vec::new();
         while !frame.is_empty() {
             let inlet = *inlets.get(take_number(frame)? as usize)?;

@@ -19,7 +19,7 @@ use crate::step::fusion::{Held, Receiver};
 use crate::step::lineage::Lineage;
 use crate::step::pipe::{Pipe, Rank, Tag};
 use crate::step::station::salt_of;
-use crate::step::{KeyBytes, KeyId, Step};
+use crate::step::{KeyBytes, KeyId, Resolved, Step};
 use crate::task::editing::{Editing, Setting};
 use crate::task::queryable::Inspection;
 use crate::upgrade::migration::Migration;
@@ -140,11 +140,11 @@ impl<K, S: Data + Default> Memory<K, S> {
     fn open<'a>(
         &'a mut self,
         step: &'a mut Step<'_>,
-        tag: &Tag,
+        (tag, key): (&Tag, Resolved),
         fired: Option<Dated>,
     ) -> Result<(&'a mut S, TimerContext<'a, K>)> {
         let watermark_us = self.watermark_us(step, tag);
-        let value = self.values.open(&step.rows, step.keys.resolved(tag.key))?;
+        let value = self.values.open(&step.rows, key)?;
         let context = Context::new(
             step.input.clock_us,
             &mut step.randoms[step.station.index],
@@ -177,8 +177,8 @@ impl<K, S: Data + Default> Memory<K, S> {
 
     /// Keeps what a call that succeeded has done.
     #[inline(always)]
-    fn close(&mut self, step: &mut Step<'_>, tag: &Tag, time_us: u64) -> Result<()> {
-        self.values.close(&mut step.rows, step.keys.resolved(tag.key))?;
+    fn close(&mut self, step: &mut Step<'_>, (tag, key): (&Tag, Resolved), time_us: u64) -> Result<()> {
+        self.values.close(&mut step.rows, key)?;
         if self.new_timers.is_empty() { Ok(()) } else { self.set_timers(step, tag, time_us) }
     }
 
@@ -214,7 +214,8 @@ impl<K, S: Data + Default> Memory<K, S> {
         fired: Option<Dated>,
         call: impl Fn(&mut S, &mut TimerContext<K>) -> Result<I> + 'static,
     ) -> Result<()> {
-        let (slot, stored) = (self.slot, self.values.encoded(&step.rows, step.keys.resolved(tag.key))?);
+        let key = step.resolve(tag.key)?;
+        let (slot, stored) = (self.slot, self.values.encoded(&step.rows, key)?);
         let (watermark_us, progress, cause) = (self.watermark_us(step, tag), self.progress, tag.lineage.cause());
         let (fired, time_us) = (fired.map(|it| it.0), fired.map_or(0, |it| it.1));
         let forgotten = self.forgotten.clone();
@@ -291,14 +292,15 @@ impl<K, S: Data + Default> Memory<K, S> {
         functions: &Arc<(F, G)>,
         output: &Pipe<U>,
     ) -> Result<()> {
-        self.values.begin_step(step)?;
+        self.values.begin_slices(step)?;
         step.attempt_each(due.drain(..), &mut (), |step, (), (tag, timer), ()| {
             let tag = if self.may_answer(&tag) { recurring::fire(step, self.slot, tag)? } else { tag };
             if step.wants_spot_check() {
                 let functions = functions.clone();
                 self.spot_check(step, &tag, Some(timer), move |value, cx| Ok((functions.1)(value, cx)))?;
             }
-            let (value, mut cx) = self.open(step, &tag, Some(timer))?;
+            let place = (&tag, step.resolve(tag.key)?);
+            let (value, mut cx) = self.open(step, place, Some(timer))?;
             let records = (functions.1)(value, &mut cx);
             let time_us = cx.time_us;
             // Or else a timer that always sets another would keep a backfill from ending.
@@ -309,7 +311,7 @@ impl<K, S: Data + Default> Memory<K, S> {
                 recurring::note_timers(step, self.slot, tag, self.salt, self.new_timers.len())?;
             }
             let own = step.station;
-            output.emit_all(step, &tag, &mut Held::<()>(None), records, |step| self.close(step, &tag, time_us))?;
+            output.emit_all(step, &tag, &mut Held::<()>(None), records, |step| self.close(step, place, time_us))?;
             step.enter(own);
             Ok(())
         })
@@ -349,7 +351,8 @@ where
         if memory.may_answer(tag) {
             recurring::note_request(step, memory.slot, *tag)?;
         }
-        let (value, mut cx) = memory.open(step, tag, None)?;
+        let place = (tag, step.resolve(tag.key)?);
+        let (value, mut cx) = memory.open(step, place, None)?;
         let records = (self.functions.0)(record.take(), value, &mut cx)?;
         // Hardly any stage changes the cause, and the compiler then sees that the tag goes on as it is.
         let (cause, time_us, changed) = (cx.cause, cx.time_us, &mut None);
@@ -357,11 +360,11 @@ where
             true => tag,
             false => changed.insert(Tag { lineage: tag.lineage.with_cause(cause), ..*tag }),
         };
-        self.output.emit_all(step, onward, record, records, |step| memory.close(step, tag, time_us))
+        self.output.emit_all(step, onward, record, records, |step| memory.close(step, place, time_us))
     }
 
     fn find_rows(&mut self, step: &mut Step<'_>) -> Result<()> {
-        self.memory.values.begin_step(step)
+        self.memory.values.begin_slices(step)
     }
 
     fn follows_times(&self) -> bool {
@@ -397,7 +400,7 @@ where
     /// Fires the timers by the clock that are due by `until_us`, or as many as one step may.
     fn fire_until(&mut self, step: &mut Step<'_>, until_us: u64) -> Result<()> {
         self.memory.progress.reached_us = until_us;
-        self.memory.values.begin_step(step)?;
+        self.memory.values.begin_slices(step)?;
         let (memory, most) = (&mut self.memory, step.timers_max(step.output.records as usize));
         let (is_sampled, mut count) = (step.input.is_sampled, 0);
         let mut circling = Circling::default();
@@ -451,7 +454,7 @@ where
 {
     fn begin(&mut self, step: &mut Step<'_>) -> Result<()> {
         match self.timer_kind {
-            Some(TimerKind::ReadMark) => self.memory.values.begin_step(step),
+            Some(TimerKind::ReadMark) => self.memory.values.begin_slices(step),
             _ => self.fire_until(step, step.input.clock_us),
         }
     }

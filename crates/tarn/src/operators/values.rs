@@ -77,13 +77,24 @@ impl<S: Data + Default> Values<S> {
     /// Finds the rows of all the keys that the step has mentioned so far.
     pub fn begin_step(&mut self, step: &mut Step<'_>) -> Result<()> {
         step.resolve_keys()?;
-        let writes_each = step.dead_letters.is_some() || self.slot.has_own_reader;
-        self.undo_count = writes_each.then(|| self.undo_count.unwrap_or(step.rows.undo_count()));
+        self.note_undo_count(step);
         let new_rows = step.keys.rows_from(self.migrated_count);
         self.migrated_count += new_rows.len();
-        self.migration.convert(step.rows.unwatched(), new_rows)?;
-        self.repeated.resize_with(self.repeated.len().max(step.keys.repeated_count()), Default::default);
-        Ok(())
+        self.migration.convert(step.rows.unwatched(), new_rows)
+    }
+
+    /// The same for a stage that [resolves](Step::resolve) each key as it comes to it.
+    pub fn begin_slices(&mut self, step: &mut Step<'_>) -> Result<()> {
+        if self.migration.may_convert() {
+            return self.begin_step(step);
+        }
+        self.note_undo_count(step);
+        step.keys.prepare(&mut step.rows)
+    }
+
+    fn note_undo_count(&mut self, step: &Step<'_>) {
+        let writes_each = step.dead_letters.is_some() || self.slot.has_own_reader;
+        self.undo_count = writes_each.then(|| self.undo_count.unwrap_or(step.rows.undo_count()));
     }
 
     #[inline]
@@ -107,6 +118,9 @@ impl<S: Data + Default> Values<S> {
                 if self.undo_count.is_some_and(|count| count != rows.undo_count()) {
                     self.forget_decoded(rows);
                 }
+                if number as usize >= self.repeated.len() {
+                    self.add_repeated(number);
+                }
                 let (row, value) = &mut self.repeated[number as usize];
                 (value, row.replace(key.row).is_some())
             }
@@ -119,6 +133,11 @@ impl<S: Data + Default> Values<S> {
             }
         }
         Ok(value)
+    }
+
+    #[cold]
+    fn add_repeated(&mut self, number: u32) {
+        self.repeated.resize_with(number as usize + 1, Default::default);
     }
 
     #[cold]
@@ -199,7 +218,7 @@ impl Slot {
         if const { size_of::<S>() <= SMALL_BYTES_MAX && !std::mem::needs_drop::<S>() } && self.is_checked_by_changes {
             let (measure, mut room) = (measure(value)?, [0; SMALL_BYTES_MAX]);
             if let Some(bytes) = room.get_mut(..measure.size_bytes).filter(|_| !measure.may_have_unordered) {
-                encode_into(value, bytes)?;
+                encode_into::<Self, S>(value, bytes)?;
                 self.variants.check::<S>(measure, bytes)?;
                 self.keep_changes(rows, row, bytes);
                 return Ok(());
@@ -247,12 +266,6 @@ impl Slot {
         rows.note_kept_in(row, if has_steady_bytes { xxh3_64(&self.buffer) } else { fingerprint::of_value(value) });
     }
 
-    /// Writes only what has changed, so that a stage which merely reads adds nothing to the next cut.
-    #[inline]
-    pub fn store<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &mut S) -> Result<()> {
-        self.encode(value).map(|may_have_unordered| self.write(rows, row, value, may_have_unordered))
-    }
-
     /// Leaves the encoding in the buffer, and gives whether an equal value may have other bytes.
     #[inline(always)]
     fn encode<S: Data>(&mut self, value: &mut S) -> Result<bool> {
@@ -276,7 +289,8 @@ impl Slot {
         Ok(())
     }
 
-    /// The buffer has the value's encoding.
+    /// Writes only what has changed, so that a stage which merely reads adds nothing to the next cut. The buffer has the
+    /// value's encoding.
     #[inline]
     fn write<S: Data>(&self, rows: &mut Rows<'_>, row: Row, value: &S, may_have_unordered: bool) {
         let is_same = |stored: &[u8], is_steady: bool| {

@@ -1,7 +1,7 @@
 //! Erasing a key's line, and setting the number whose turn it is.
 
 use super::line::read_shelf;
-use super::{Line, Lines, Reorder, emit_released};
+use super::{Line, Lines, Reorder};
 use crate::collections::chain::{self, chain_name};
 use crate::encoding::Data;
 use crate::operators::ENGINE_SLOT;
@@ -33,7 +33,7 @@ impl<T: Data, F> Reorder<T, F> {
         for (key, lineage, record) in self.freed.drain(..) {
             self.released.push((Tag { rank: Rank::FIRST, key: step.keys.add(&key), lineage }, record));
         }
-        catch(|| emit_released(step, &mut self.released, &self.output)).map_err(|fault| step.stop_at(fault))
+        catch(|| self.emit_released(step)).map_err(|fault| step.stop_at(fault))
     }
 }
 

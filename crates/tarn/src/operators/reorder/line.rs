@@ -61,11 +61,11 @@ impl Line {
         (rest == [0; 16]).then_some(u64::from_le_bytes(*next))
     }
 
-    /// The bytes of such a line, once `number` has [passed](Self::pass).
+    /// The bytes of such a line.
     #[inline(always)]
-    pub fn empty_after(next: u64, number: u64) -> [u8; 24] {
+    pub fn empty(next: u64) -> [u8; 24] {
         let mut bytes = [0; 24];
-        bytes[..8].copy_from_slice(&next.max(number.saturating_add(1)).to_le_bytes());
+        bytes[..8].copy_from_slice(&next.to_le_bytes());
         bytes
     }
 
