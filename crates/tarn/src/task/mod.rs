@@ -30,6 +30,7 @@ use crate::operators::roles::{Calling, Reading, Roles, Shared};
 use crate::operators::shuffle::Entry;
 use crate::operators::{Operator, Portion, Restore};
 use crate::plan::graph::{Label, Wiring};
+use crate::plan::idle_lags::IdleLags;
 use crate::plan::loading::LoadedBefore;
 use crate::step::fault::{Result, blame, catch};
 use crate::step::fusion::Inflow;
@@ -78,6 +79,7 @@ pub(crate) struct Task {
     portion: Portion,
     succession: Succession,
     loading: LoadedBefore,
+    idle_lags: IdleLags,
     /// After a reshaping, see [`awaited_turn`](tarn_plan::program::Timekeeping::awaited_turn).
     awaited_turn: u8,
     /// Until anything may have changed a timer. The runtime asks for it several times in each of its rounds.
@@ -188,6 +190,7 @@ impl Task {
             },
             succession: graph.succession.clone(),
             loading: graph.loaded_before(wiring.setting.vertex),
+            idle_lags: IdleLags::of(graph, wiring.setting.vertex),
             awaited_turn: 0,
             next_timer_us: OnceCell::new(),
             keeps_lineage: wiring.keeps_lineage(),
@@ -280,6 +283,12 @@ impl Stages for Task {
         let own = Member::stages(&mut self.members).find(|(stage, _)| *stage == change.stage);
         let (stage, mut operator) = own.expect("an edit goes to a task of its stage");
         blame(stage, || crate::task::editing::make(&mut *operator, (change, &self.slots), clock_us, state, keep_alive))
+    }
+
+    fn find(&mut self, erasure: &Change, state: &mut State, keep_alive: &dyn Fn()) -> Result<Vec<bool>, Failure> {
+        let own = Member::stages(&mut self.members).find(|(stage, _)| *stage == erasure.stage);
+        let (stage, operator) = own.expect("an edit goes to a task of its stage");
+        blame(stage, || crate::task::editing::find(&*operator, (erasure, &self.slots), state, keep_alive))
     }
 
     fn run(&mut self, mut input: StepInput<'_>, state: &mut State, output: &mut StepOutput) -> Result<(), Failure> {

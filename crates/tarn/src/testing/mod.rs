@@ -77,7 +77,15 @@ impl TestRun {
         for task in topology.tasks() {
             let (vertex, index) = topology.locate(task);
             let (plan, runtime) = (plan.clone(), runtime.handle().clone());
-            let setting = TaskSetting { plan, instance: 0, vertex, index, runtime, wake: Arc::new(|| ()) };
+            let setting = TaskSetting {
+                plan,
+                instance: 0,
+                vertex,
+                index,
+                memory_bytes: usize::MAX,
+                runtime,
+                wake: Arc::new(|| ()),
+            };
             let (consumers, dir) = (topology.consumers(task), dir.path().join(task.to_string()));
             tasks.push(Replicated::start(program.clone(), setting, consumers, pool.clone(), dir)?);
         }
@@ -286,7 +294,9 @@ impl TestRun {
         let held = if pace.allows(partition) { Vec::new() } else { std::mem::take(&mut inbox.messages) };
         let is_at_end = event_time.is_loaded_first && held.is_empty();
         inbox.share = (self.topology.input_count(id) == 0).then_some(Share { partition, is_idle, is_at_end });
-        let news = if let Pace::Waiting(news) = pace { news } else { watermarks.before(&self.topology, id) };
+        let heard =
+            watermarks.before(&self.topology, id).map(|it| self.tasks[id.index()].stages().restrain(it, watermarks));
+        let news = if let Pace::Waiting(news) = pace { news } else { heard };
         inbox.watermark = news.unwrap_or_default();
         if inbox.share.is_some() {
             inbox.watermark.read_us = if event_time.has_read_mark && held.is_empty() { self.clock_us } else { 0 };
