@@ -216,3 +216,15 @@ fn murmur2_of_word(key: [u8; 8]) -> u32 {
     let hash = (hash ^ hash >> 13).wrapping_mul(FACTOR);
     hash ^ hash >> 15
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_word_has_the_hash_that_the_library_gives_it() {
+        for key in (0..10_000u64).map(|number| number.wrapping_pow(5).to_le_bytes()).chain([[0xff; 8]]) {
+            assert_eq!(murmur2_of_word(key), murmur2::murmur2(&key, murmur2::KAFKA_SEED));
+        }
+    }
+}

@@ -184,7 +184,13 @@ impl State {
 
     /// Only for a value that is written in place is `on_change` [used](crate::marks::Marks::overwrite).
     #[inline(always)]
-    fn write(&mut self, row: Row, slot: u8, value: &[u8], on_change: impl FnMut(usize, &[u8; STRIDE_BYTES])) -> Written {
+    fn write(
+        &mut self,
+        row: Row,
+        slot: u8,
+        value: &[u8],
+        on_change: impl FnMut(usize, &[u8; STRIDE_BYTES]),
+    ) -> Written {
         let address = self.cache.handles.address_of(row);
         let body = self.cache.arena.row(address).body();
         let old = match slots::find(body, slot) {

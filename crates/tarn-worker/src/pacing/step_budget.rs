@@ -12,10 +12,10 @@ const STEP_TIME: Duration = Duration::from_millis(4);
 const PRIMARIES_AT_FULL_STEP: u32 = 8;
 /// A round that has lasted this long starts no more steps.
 pub(crate) const ROUND_TIME: Duration = STEP_TIME.saturating_mul(PRIMARIES_AT_FULL_STEP);
-/// Small enough that a step's records stay in the processor's cache, and less for a source, so that in a backlog the
-/// tasks downstream drain faster than it fills them.
-pub(crate) const STEP_BYTES_MAX: usize = 192 << 10;
-const SOURCE_STEP_BYTES_MAX: usize = 80 << 10;
+/// Large enough that a round's fixed cost is small, and less for a source, so that in a backlog the tasks downstream drain
+/// faster than it fills them. The source's step then sets the size of all the others.
+pub(crate) const STEP_BYTES_MAX: usize = 512 << 10;
+const SOURCE_STEP_BYTES_MAX: usize = 240 << 10;
 /// From this many on, the stages' own limit holds.
 pub(crate) const STEP_TIMERS_MAX: usize = 16_384;
 /// What a step may take after a lull.

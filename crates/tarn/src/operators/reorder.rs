@@ -86,8 +86,10 @@ impl<T: Data, F> Reorder<T, F> {
     /// `id` is what notices call it.
     pub fn new(output: Rc<Pipe<T>>, first: u64, number_of: Arc<F>, wiring: &Wiring<'_>, id: usize) -> Self {
         let (graph, long_waits) = (wiring.graph, LongWaits::new(wiring));
-        let ((slot, shelves, decoded, decoded_bytes, buffer, spares), losses) = (Default::default(), Losses::new(graph, id));
-        let lines = Lines { first, slot, shelves, losses, decoded, decoded_bytes, keeper: Keeper::new(), buffer, spares };
+        let ((slot, shelves, decoded, decoded_bytes, buffer, spares), losses) =
+            (Default::default(), Losses::new(graph, id));
+        let lines =
+            Lines { first, slot, shelves, losses, decoded, decoded_bytes, keeper: Keeper::new(), buffer, spares };
         let (holds, is_holding) = (Holds::default(), graph.feeds_watermark_reader(id));
         Reorder { output, number_of, lines, holds, is_holding, released: Vec::new(), freed: Vec::new(), long_waits }
     }

@@ -10,8 +10,8 @@
 
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
-    Data, ReadVariants, decode, decode_over, encode, encode_into, encode_measured, has_own_reader, has_steady_bytes, is_doubtful,
-    is_foreign, is_in_hash_order, measure, read_back, reads_hash_table,
+    Data, ReadVariants, decode, decode_over, encode, encode_into, encode_measured, has_own_reader, has_steady_bytes,
+    is_doubtful, is_foreign, is_in_hash_order, measure, read_back, reads_hash_table,
 };
 use crate::step::fault::{Fault, Result};
 use crate::step::rows::Rows;

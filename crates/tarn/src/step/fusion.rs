@@ -216,7 +216,11 @@ impl<T: Data, R: Receiver<T> + 'static> Inflow for InflowTo<T, R> {
                     timers_left -= self.receiver.borrow_mut().reach(step, tag.key, time_us, timers_left)?;
                 }
                 let record = &mut Held::new(record);
-                if hop.is_routine(step) { hop.deliver(step, &tag, record) } else { hop.pass(step, &tag, record, None) }?;
+                if hop.is_routine(step) {
+                    hop.deliver(step, &tag, record)
+                } else {
+                    hop.pass(step, &tag, record, None)
+                }?;
                 step.enter(own);
             }
             Ok(())

@@ -87,7 +87,10 @@ impl Keys {
 
     /// Has stages pass over the keys that have been resolved so far, or else each round would cost more than the last.
     pub fn begin_round(&mut self) {
-        self.mentions[self.round_start..].iter().flatten().for_each(|mention| self.uses[mention.place as usize] = UNUSED);
+        self.mentions[self.round_start..]
+            .iter()
+            .flatten()
+            .for_each(|mention| self.uses[mention.place as usize] = UNUSED);
         (self.repeated_count, self.round_start) = (0, self.mentions.len());
     }
 
