@@ -256,3 +256,35 @@ impl Keys {
         self.found[self.round_start + skipped..].iter().copied()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::step::rows::Watch;
+    use tarn_state::Pool;
+
+    /// A standby may have on disk the rows that its primary had in memory.
+    #[test]
+    fn the_same_mentions_count_as_repeated_whether_or_not_all_rows_were_found_first() {
+        let repeats = [false, true].map(|finds_all| {
+            let (dir, mut watch, mut keys) = (tempfile::tempdir().unwrap(), Watch::default(), Keys::default());
+            let mut state = State::create(&Pool::new(1 << 20).unwrap(), dir.path().into());
+            let key_at = |index: u32| (index * index % 251).to_le_bytes();
+            let ids = Vec::from_iter((0..500).map(|index| keys.add(&key_at(index))));
+            if finds_all {
+                keys.find_all(&mut state).ok().unwrap();
+            }
+            let mut rows = Rows::new(&mut state, &mut watch);
+            keys.prepare(&mut rows).ok().unwrap();
+            // Timers are mentioned after the records, and come before them.
+            let resolve = |id: &KeyId| {
+                let Resolved { row, repeated, .. } = keys.resolve(&mut rows, *id).ok().unwrap();
+                assert_eq!(rows.unwatched().key(row), key_at(id.0));
+                repeated
+            };
+            Vec::from_iter(ids[490..].iter().chain(&ids[..490]).map(resolve))
+        });
+        assert_eq!(repeats[0], repeats[1]);
+        assert!(repeats[0].contains(&None) && repeats[0].last().unwrap().is_some());
+    }
+}

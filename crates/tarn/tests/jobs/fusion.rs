@@ -138,3 +138,54 @@ fn what_a_timer_gives_stays_behind_the_record_that_set_it_though_a_filter_drops_
     assert_eq!(take::<u64>(&mut run, "out"), [1, 2, 3, 0]);
     Ok(())
 }
+
+/// Neighbours in a frame are taken together while they are laid out alike. Here some differ only in where their key ends,
+/// and some in the second byte of their length.
+#[test]
+fn records_cross_a_key_by_whole_whatever_the_sizes_of_their_neighbours() -> Outcome {
+    let job = Job::new("test");
+    job.source::<(usize, usize)>("read", "in", Json)
+        .map("pad", |(key_bytes, padding), _| (key_bytes, vec![8u8; padding]))
+        .key_by(|(key_bytes, _)| vec![8u8; *key_bytes])
+        .map("measure", |(_, padding), cx| (cx.key().len(), padding.len()))
+        .sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    let paddings = [0, 1, 110, 111, 112, 113, 240, 16_367, 16_368, 16_369];
+    let sizes = Vec::from_iter([0, 7, 8, 9, 127, 128].into_iter().flat_map(|key| paddings.map(|it| (key, it))));
+    let pairs = sizes.iter().flat_map(|one| sizes.iter().map(|other| [*one, *one, *other]));
+    let records = Vec::from_iter(pairs.filter(|[one, _, other]| one.1 + other.1 < 400 || one.0 == 8).flatten());
+    send(&mut run, "in", records.clone());
+    run.step()?;
+    assert!(take::<(usize, usize)>(&mut run, "out") == records);
+    Ok(())
+}
+
+#[test]
+fn a_keys_state_follows_its_records_through_a_step_of_many_slices() -> Outcome {
+    let job = Job::new("test");
+    job.source::<u64>("read", "in", Json)
+        .key_by(|key| *key)
+        .map_with_state("count", |key, count: &mut u64, _| {
+            *count = (*count + 1) % 3;
+            (key, *count)
+        })
+        .map_with_state("list", |(key, count), counts: &mut Vec<u64>, _| {
+            counts.push(count);
+            (key, counts.iter().sum::<u64>())
+        })
+        .sink("out", Json);
+    let mut run = TestRun::new(job, 1)?;
+    let keys = Vec::from_iter((0..3000u64).map(|index| index.pow(3) % (1 + index % 977)));
+    let mut seen = std::collections::BTreeMap::<u64, u64>::new();
+    let sums = Vec::from_iter(keys.iter().map(|key| {
+        let count = *seen.entry(*key).and_modify(|count| *count += 1).or_insert(1);
+        (*key, (1..=count).map(|count| count % 3).sum::<u64>())
+    }));
+    for keys in keys.chunks(1000) {
+        send(&mut run, "in", keys.iter().copied());
+        run.step()?;
+        run.crash()?;
+    }
+    assert!(take::<(u64, u64)>(&mut run, "out") == sums);
+    Ok(())
+}
