@@ -57,10 +57,22 @@ pub fn write_patch(out: &mut Vec<u8>, key: &[u8], body: &[u8], changed: impl Int
     }
 }
 
-#[inline]
+/// Many keys and stretches are one word, and copying a length that is known here needs no call.
+#[inline(always)]
+fn write_field(out: &mut Vec<u8>, bytes: &[u8]) {
+    if let Ok(word) = <&[u8; 8]>::try_from(bytes) {
+        let mut field = [word.len() as u8; 9];
+        field[1..].copy_from_slice(word);
+        out.extend_from_slice(&field);
+    } else {
+        varint::write(bytes.len(), |byte| out.push(byte));
+        out.extend_from_slice(bytes);
+    }
+}
+
+#[inline(always)]
 fn write_head(out: &mut Vec<u8>, key: &[u8], length_and_kind: usize) {
-    varint::write(key.len(), |byte| out.push(byte));
-    out.extend_from_slice(key);
+    write_field(out, key);
     varint::write(length_and_kind, |byte| out.push(byte));
 }
 
@@ -68,8 +80,7 @@ fn write_head(out: &mut Vec<u8>, key: &[u8], length_and_kind: usize) {
 fn write_stretch(out: &mut Vec<u8>, end_of_last: &mut usize, start: usize, bytes: &[u8]) {
     let gap = start.checked_sub(*end_of_last).expect("a patch's stretches are in order");
     varint::write(gap, |byte| out.push(byte));
-    varint::write(bytes.len(), |byte| out.push(byte));
-    out.extend_from_slice(bytes);
+    write_field(out, bytes);
     *end_of_last = start + bytes.len();
 }
 
@@ -126,7 +137,7 @@ impl<'a> Record<'a> {
                 known_bytes = known_bytes.max(start + bytes.len());
             }
         }
-        stretches.data.is_empty() && old_bytes > 0 && (1..=known_bytes).contains(&self.body_bytes)
+        stretches.is_finished() && old_bytes > 0 && (1..=known_bytes).contains(&self.body_bytes)
     }
 
     /// Makes `body`, which already has its new length, what this record says. The record must [fit](Record::fits).
@@ -195,6 +206,14 @@ pub struct Stretches<'a> {
     data: &'a [u8],
     end_of_last: usize,
     body_bytes: usize,
+}
+
+impl Stretches<'_> {
+    /// Whether all have been taken, so that none was malformed.
+    #[inline]
+    pub fn is_finished(&self) -> bool {
+        self.data.is_empty()
+    }
 }
 
 impl<'a> Iterator for Stretches<'a> {

@@ -4,7 +4,7 @@
 //! or sooner if the row is evicted or the list grows long, the entry is *retired* into a chunk. A chunk is a run of
 //! [records](tarn_segments::record) and their CRC-32C.
 
-use crate::cache::{Address, Arena, BATCH_KEYS, Header, RowMut};
+use crate::cache::{Address, Arena, BATCH_KEYS, Header, RowMut, prefetch_ahead};
 use crate::error::{Error, Result};
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -12,6 +12,8 @@ use std::num::NonZeroU32;
 use tarn_segments::Record;
 
 const CHUNK_BYTES: usize = 64 << 10;
+/// How far beyond its end a chunk's memory starts loading.
+const CHUNK_LEAD_BYTES: usize = 1 << 10;
 /// A row goes whole unless a patch saves more than this, since a whole row is quicker to write and to apply.
 const PATCH_SAVING_BYTES_MIN: usize = 8;
 /// This much of a row mostly holds its header, its key and its marks.
@@ -110,7 +112,9 @@ impl Changes {
             return;
         }
         let pays = |patch_bytes, row_bytes| patch_bytes + PATCH_SAVING_BYTES_MIN < row_bytes;
+        let start = self.open_chunk.len();
         row.uncut().write_record(&mut self.open_chunk, row.key(), body, pays);
+        prefetch_ahead(&self.open_chunk[start..], CHUNK_LEAD_BYTES);
         if self.open_chunk.len() >= CHUNK_BYTES {
             self.close_chunk();
             self.open_chunk.reserve(CHUNK_BYTES + CHUNK_BYTES / 16);

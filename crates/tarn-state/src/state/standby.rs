@@ -123,24 +123,28 @@ impl State {
                 return Ok(());
             }
         }
-        if !record.fits(found.map_or(0, |address| self.cache.arena.row(address).header.body_bytes())) {
-            return Err(Error::missed_chunk());
+        let old_bytes = found.map_or(0, |address| self.cache.arena.row(address).header.body_bytes());
+        let address = match found {
+            Some(address) if old_bytes == record.body_bytes && old_bytes > 0 => address,
+            _ => self.make_room_for(hash, record, found, old_bytes)?,
+        };
+        let mut row = match stored {
+            Stored::NotYet => self.make_dirty(address).0,
+            Stored::Already => self.cache.arena.row_mut(address),
+        };
+        if old_bytes != record.body_bytes {
+            row.resize(record.body_bytes);
         }
-        let mut address = found.unwrap_or_else(|| self.add_for(hash, record));
-        if stored == Stored::NotYet {
-            self.make_dirty(address);
-        }
-        if !self.cache.arena.row(address).header.suits(record.body_bytes) {
-            address = self.relocate(address, Area::Log, room_for(record.body_bytes));
-        }
-        let mut row = self.cache.arena.row_mut(address);
-        row.resize(record.body_bytes);
         let (mut marks, body) = row.marks_and_body();
         // A primary marks the end of a body whose length has changed, so no patch is without a stretch.
         if record.is_patch {
-            for (start, bytes) in record.stretches() {
+            let mut stretches = record.stretches();
+            for (start, bytes) in &mut stretches {
                 copy_bytes(&mut body[start..][..bytes.len()], bytes);
                 marks.mark(start..start + bytes.len());
+            }
+            if !stretches.is_finished() {
+                return Err(Error::missed_chunk());
             }
         } else {
             copy_bytes(body, record.data);
@@ -154,6 +158,23 @@ impl State {
             self.remove(address);
         }
         Ok(())
+    }
+
+    /// The row for a record that is not the size of the `old_bytes` that were `found`.
+    #[inline(never)]
+    fn make_room_for(
+        &mut self,
+        hash: Hash,
+        record: &Record<'_>,
+        found: Option<Address>,
+        old_bytes: usize,
+    ) -> Result<Address> {
+        if !record.fits(old_bytes) {
+            return Err(Error::missed_chunk());
+        }
+        let address = found.unwrap_or_else(|| self.add_for(hash, record));
+        let suits = self.cache.arena.row(address).header.suits(record.body_bytes);
+        Ok(if suits { address } else { self.relocate(address, Area::Log, room_for(record.body_bytes)) })
     }
 
     fn add_for(&mut self, hash: Hash, record: &Record<'_>) -> Address {
