@@ -1,6 +1,6 @@
 //! A connection that a thread drives without a runtime, blocking or not.
 
-use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::io::{self, BufReader, ErrorKind, IoSlice, Read, Write};
 use std::net::TcpStream;
 use tokio_rustls::rustls::Connection;
 
@@ -55,9 +55,16 @@ impl Read for HandedOver {
 
 impl Write for HandedOver {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self.session {
+            None => self.tcp.get_mut().write(bytes),
+            Some(_) => self.write_vectored(&[IoSlice::new(bytes)]),
+        }
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
         self.flush()?;
-        let Some(session) = &mut self.session else { return self.tcp.get_mut().write(bytes) };
-        let count = session.writer().write(bytes)?;
+        let Some(session) = &mut self.session else { return self.tcp.get_mut().write_vectored(slices) };
+        let count = session.writer().write_vectored(slices)?;
         match self.flush() {
             // The bytes have been taken, and must not be offered again.
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(count),

@@ -1,10 +1,10 @@
 //! One socket of a link, read without blocking.
 
+use super::incoming::Incoming;
 use std::io::{ErrorKind, Read, Write};
 use tarn_connectors::transport::HandedOver;
-use tarn_protocol::link_codec::LinkCodec;
 use tarn_protocol::message::Message;
-use tarn_protocol::wire::{self, Malformed};
+use tarn_protocol::wire::Malformed;
 
 /// A frame is whatever one step made, so there is no natural limit. Memory grows only as bytes really arrive.
 pub(crate) const PACKET_BYTES_MAX: usize = 1 << 30;
@@ -13,8 +13,7 @@ pub(crate) struct Connection {
     pub stream: HandedOver,
     /// Whether [awaited](super::urgency::marks_awaited_link) messages have come over it in this epoch.
     pub is_awaited: bool,
-    /// The start of a packet whose end has not arrived.
-    partial: Vec<u8>,
+    incoming: Incoming,
 }
 
 /// Why a connection has ended.
@@ -30,7 +29,7 @@ pub(crate) enum Ended {
 
 impl Connection {
     pub fn new(stream: HandedOver) -> Connection {
-        Connection { stream, is_awaited: false, partial: Vec::new() }
+        Connection { stream, is_awaited: false, incoming: Incoming::default() }
     }
 
     /// Delivers every whole message that has arrived. Unless the peer is `closing`, a short read of a plain socket
@@ -44,7 +43,7 @@ impl Connection {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 Err(error) => return Err(error.into()),
             };
-            self.take_in(&scratch[..count], deliver)?;
+            self.incoming.take_in(&scratch[..count], deliver)?;
             if count < scratch.len() && !closing && !self.stream.has_buffers() {
                 return Ok(());
             }
@@ -59,45 +58,21 @@ impl Connection {
         }
     }
 
-    /// Whether the peer is in the middle of a packet, as it is when the socket has been full.
+    /// Whether the peer is in the middle of a message, as it is when the socket has been full.
     pub fn expects_more(&self) -> bool {
-        !self.partial.is_empty()
+        self.incoming.expects_more()
     }
 
     pub fn shrink(&mut self) {
-        self.partial.shrink_to_fit();
+        self.incoming.shrink();
     }
-
-    fn take_in(&mut self, mut bytes: &[u8], deliver: &mut impl FnMut(Message)) -> Result<(), Malformed> {
-        // Only a packet that straddles two reads is copied.
-        while !self.partial.is_empty() && !bytes.is_empty() {
-            let whole = wire::HEADER_BYTES + wire::contents_length(&self.partial, PACKET_BYTES_MAX)?.unwrap_or(0);
-            let (more, rest) = bytes.split_at((whole - self.partial.len()).min(bytes.len()));
-            self.partial.extend_from_slice(more);
-            bytes = rest;
-            if decode_packets(&self.partial, deliver)?.is_empty() {
-                self.partial.clear();
-            }
-        }
-        self.partial.extend_from_slice(decode_packets(bytes, deliver)?);
-        Ok(())
-    }
-}
-
-/// Returns what is left over.
-fn decode_packets<'a>(mut bytes: &'a [u8], deliver: &mut impl FnMut(Message)) -> Result<&'a [u8], Malformed> {
-    while let Some(mut contents) = wire::take_packet(&mut bytes, PACKET_BYTES_MAX)? {
-        let mut codec = LinkCodec::default();
-        while !contents.is_empty() {
-            codec.read(wire::take_value(&mut contents)?).into_iter().for_each(&mut *deliver);
-        }
-    }
-    Ok(bytes)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tarn_protocol::link_codec::LinkCodec;
+    use tarn_protocol::wire;
 
     fn message(epoch: u32) -> Message {
         Message::ProgressReport(tarn_protocol::Epoch(epoch), Default::default())
@@ -120,7 +95,9 @@ mod tests {
         let bytes: Vec<u8> = sent.iter().flat_map(packet).collect();
         for size in 1..=bytes.len() {
             let (mut connection, mut got) = (connection(), Vec::new());
-            bytes.chunks(size).for_each(|chunk| connection.take_in(chunk, &mut |message| got.push(message)).unwrap());
+            bytes
+                .chunks(size)
+                .for_each(|chunk| connection.incoming.take_in(chunk, &mut |message| got.push(message)).unwrap());
             assert_eq!(got, sent);
         }
     }
@@ -131,7 +108,7 @@ mod tests {
         for bit in 0..bytes.len() * 8 {
             let mut damaged = bytes.to_vec();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            let _ = connection().take_in(&damaged, &mut |message| panic!("{message:?} was delivered"));
+            let _ = connection().incoming.take_in(&damaged, &mut |message| panic!("{message:?} was delivered"));
         }
     }
 }
@@ -149,8 +126,10 @@ mod fuzz {
         Fuzz::new("a link's bytes, split anywhere").run(|input| {
             let (size, contents) = (1 + usize::from(*input.last().unwrap_or(&0)), &input[..input.len().min(4096)]);
             let (bytes, mut delivered) = ([&tarn_protocol::wire::packet_of(contents), contents].concat(), 0);
-            connection.partial.clear();
-            let _ = bytes.chunks(size * 7).try_for_each(|chunk| connection.take_in(chunk, &mut |_| delivered += 1));
+            connection.incoming = Incoming::default();
+            let _ = bytes
+                .chunks(size * 7)
+                .try_for_each(|chunk| connection.incoming.take_in(chunk, &mut |_| delivered += 1));
             delivered > 0
         });
     }

@@ -6,6 +6,7 @@
 
 use super::connection::{Connection, Ended};
 use super::dialer::Dialer;
+use super::outgoing::{Outgoing, PACKET_BYTES};
 use super::sockets;
 use super::urgency::{Urgency, is_awaited, marks_awaited_link, serves_recovery};
 use crate::Process;
@@ -14,18 +15,14 @@ use crate::pacing::Size;
 use foldhash::{HashMap, HashMapExt};
 use mio::{Events, Poll, Token};
 use std::collections::BTreeSet;
-use std::io::{ErrorKind, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::{HandedOver, Socket};
-use tarn_protocol::link_codec::LinkCodec;
 use tarn_protocol::message::{Body, Message, TaskMessage, ToStandby};
-use tarn_protocol::wire::OpenPacket;
 use tarn_protocol::{Assignment, Epoch, WorkerId};
 use tarn_runtime::net::{self, Purpose};
 
-const PACKET_BYTES: usize = 64 << 10;
 const SCRATCH_BYTES: usize = 256 << 10;
 /// Credit keeps a link far below this. Beyond it, messages are lost.
 const OUTGOING_BYTES_MAX: usize = 256 << 20;
@@ -70,9 +67,7 @@ struct Link {
     dialed: Option<Token>,
     writing: Option<Token>,
     dialer: Option<Dialer>,
-    outgoing: Vec<u8>,
-    written: usize,
-    packet: Option<(OpenPacket, LinkCodec)>,
+    outgoing: Outgoing,
     dirty: bool,
     /// That of the most urgent message in `outgoing`.
     urgency: Urgency,
@@ -159,10 +154,10 @@ impl Links {
 
     fn queue(&mut self, peer: WorkerId, message: Message, is_own: bool) -> usize {
         let link = self.links.entry(peer).or_default();
-        if link.outgoing.len() > OUTGOING_BYTES_MAX {
+        if link.outgoing.size_bytes() > OUTGOING_BYTES_MAX {
             return 0;
         }
-        let before = link.outgoing.len();
+        let before = link.outgoing.size_bytes();
         if is_awaited(&message) || before >= PACKET_BYTES {
             link.urgency = Urgency::Awaited;
         } else if link.urgency < Urgency::Recovery && serves_recovery(&message, &self.assignment, self.final_epoch) {
@@ -170,13 +165,8 @@ impl Links {
         } else if is_own && link.urgency == Urgency::LastHop && self.relays.contains(&peer) {
             link.urgency = Urgency::FirstHop;
         }
-        let (packet, codec) =
-            link.packet.get_or_insert_with(|| (OpenPacket::new(&mut link.outgoing), LinkCodec::default()));
-        codec.write(message, |sign| packet.push(&mut link.outgoing, sign));
-        if let Some((full, _)) = link.packet.take_if(|(packet, _)| packet.size_bytes(&link.outgoing) >= PACKET_BYTES) {
-            full.close(&mut link.outgoing);
-        }
-        let size = link.outgoing.len() - before;
+        link.outgoing.push(message);
+        let size = link.outgoing.size_bytes() - before;
         if !std::mem::replace(&mut link.dirty, true) {
             self.dirty.push(peer);
         }
@@ -194,7 +184,6 @@ impl Links {
                 continue;
             }
             link.dirty = false;
-            link.packet.take().into_iter().for_each(|(packet, _)| packet.close(&mut link.outgoing));
             link.writing = link.writing.or(link.accepted).or(link.dialed);
             let Some((token, (_, connection))) = link.writing.and_then(|t| Some((t, self.connections.get_mut(&t)?)))
             else {
@@ -202,8 +191,9 @@ impl Links {
                 continue;
             };
             writes += 1;
-            match link.write_to(connection) {
-                Ok(()) => self.is_streaming |= !link.outgoing.is_empty(),
+            match link.outgoing.write_to(&mut connection.stream) {
+                Ok(()) if link.outgoing.is_empty() => link.urgency = Urgency::LastHop,
+                Ok(()) => self.is_streaming = true,
                 Err(error) => self.close(token, error.into()),
             }
         }
@@ -217,7 +207,7 @@ impl Links {
     pub fn shrink_now_and_then(&mut self) {
         if self.shrunk_at.elapsed() >= SHRINK_INTERVAL {
             self.shrunk_at = Instant::now();
-            self.links.values_mut().for_each(|link| link.outgoing.shrink_to_fit());
+            self.links.values_mut().for_each(|link| link.outgoing.shrink());
             self.connections.values_mut().for_each(|(_, connection)| connection.shrink());
         }
     }
@@ -316,7 +306,7 @@ impl Links {
         self.reset.extend(link.accepted.or(link.dialed).is_none().then_some(peer));
         if link.writing.take_if(|own| *own == token).is_some() {
             // The next connection must start at the start of a packet.
-            (link.outgoing, link.written, link.packet) = (Vec::new(), 0, None);
+            link.outgoing = Outgoing::default();
         }
         if self.process.me.id < peer && self.neighbours.contains(&peer) || self.address(peer).is_none() {
             self.dial(peer);
@@ -339,26 +329,6 @@ impl Links {
             }
             None => drop(self.links.remove(&peer)),
         }
-    }
-}
-
-impl Link {
-    fn write_to(&mut self, connection: &mut Connection) -> std::io::Result<()> {
-        while self.written < self.outgoing.len() {
-            match connection.stream.write(&self.outgoing[self.written..]) {
-                Ok(count) => self.written += count,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
-        if self.written == self.outgoing.len() {
-            self.outgoing.clear();
-            (self.written, self.urgency) = (0, Urgency::LastHop);
-        } else if self.written > self.outgoing.len() / 2 {
-            self.outgoing.drain(..std::mem::take(&mut self.written));
-        }
-        Ok(())
     }
 }
 
