@@ -40,13 +40,13 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
-    /// Must be called before a row's body changes.
+    /// Must be called before a change to a row is marked. It `existed` if its body was not empty.
     #[inline(always)]
-    pub fn note_write(&mut self, address: Address, row: &mut RowMut<'_>) {
-        if { row.header.change }.is_none() {
-            crate::marks::clear(row.marks().uncut);
-            row.header.change = NonZeroU32::new(self.first.wrapping_add(2 * self.entries.len() as u32) | 1);
-            self.entries.push_back(Change { address, existed: row.header.body_bytes() > 0, is_retired: false });
+    pub fn note_write(&mut self, address: Address, header: &mut Header, uncut: &mut [u8], existed: bool) {
+        if { header.change }.is_none() {
+            crate::marks::clear(uncut);
+            header.change = NonZeroU32::new(self.first.wrapping_add(2 * self.entries.len() as u32) | 1);
+            self.entries.push_back(Change { address, existed, is_retired: false });
         }
     }
 

@@ -24,8 +24,14 @@ pub(crate) fn clear(bitmap: &mut [u8]) {
     match bitmap {
         [only] => *only = 0,
         [first, second] => (*first, *second) = (0, 0),
-        longer => longer.fill(0),
+        longer => clear_long(longer),
     }
+}
+
+/// Inlined, it would have the compiler turn the short cases into that call too.
+#[inline(never)]
+fn clear_long(bitmap: &mut [u8]) {
+    bitmap.fill(0);
 }
 
 /// Both bitmaps of a row, to change.

@@ -1,6 +1,7 @@
 //! The hashes by which a replay's changes to state are compared with the original's. Only the same binary compares them, so
 //! they need not be the same in the next release.
 
+use crate::marks::STRIDE_BYTES;
 use foldhash::quality::FixedState;
 use std::hash::{BuildHasher, Hasher};
 
@@ -13,14 +14,20 @@ pub fn hash_of_note(key: &[u8], word: u64) -> u64 {
     hasher.finish()
 }
 
-/// The same for some bytes. A few, whose length the compiler knows, take no call.
+/// For a small value, and only as the `word` of a note. If the compiler knows its length, that is a multiplication for each two words.
 #[inline(always)]
-pub(crate) fn hash_of_words(bytes: &[u8], word: u64) -> u64 {
-    let mut hasher = FixedState::default().build_hasher();
-    match bytes.len() {
-        17..=32 => [&bytes[..16], &bytes[16..]].into_iter().for_each(|half| hasher.write(half)),
-        _ => hasher.write(bytes),
+pub(crate) fn hash_of_small(value: &[u8]) -> u64 {
+    let (mut hasher, (words, rest)) =
+        (foldhash::fast::FixedState::with_seed(value.len() as u64).build_hasher(), value.as_chunks());
+    words.iter().for_each(|word| hasher.write_u64(u64::from_le_bytes(*word)));
+    if !rest.is_empty() {
+        hasher.write_u64(rest.iter().fold(0, |word, byte| word << 8 | u64::from(*byte)));
     }
-    hasher.write_u64(word);
     hasher.finish()
+}
+
+/// For a stride that has changed, at this `place` in a larger value.
+#[inline(always)]
+pub(crate) fn hash_of_stride(stride: &[u8; STRIDE_BYTES], place: usize) -> u64 {
+    hash_of_note(&place.to_le_bytes(), hash_of_small(stride))
 }

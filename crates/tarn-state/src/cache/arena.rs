@@ -107,11 +107,11 @@ impl Arena {
         self.segments[address.segment()].area
     }
 
-    /// A row that is about to be made dirty in this generation.
+    /// A row that may be made dirty, and the latest generation in which one of its segment was.
     #[inline(always)]
-    pub fn row_to_dirty(&mut self, address: Address, generation: u32) -> RowMut<'_> {
-        self.segments[address.segment()].dirtied_in = generation;
-        self.row_mut(address)
+    pub fn row_and_generation(&mut self, address: Address) -> (RowMut<'_>, &mut u32) {
+        let Segment { bytes, dirtied_in, .. } = &mut self.segments[address.segment()];
+        (RowMut::new(&mut bytes[address.offset()..]), dirtied_in)
     }
 
     #[inline]

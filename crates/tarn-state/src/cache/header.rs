@@ -105,6 +105,14 @@ impl Header {
     pub fn set(&mut self, flag: Flag, on: bool) {
         self.size_and_flags = self.size_and_flags & !(flag as u32) | if on { flag as u32 } else { 0 };
     }
+
+    /// `marked` is the generation that the last [`Mark`](crate::Mark) ended.
+    #[inline(always)]
+    pub fn make_dirty(&mut self, generation: u32, marked: u32) {
+        // The row is in the primary's files of that mark, which may yet become this store's.
+        let in_store = if self.generation <= marked { Flag::InStore as u32 } else { 0 };
+        (self.size_and_flags, self.generation) = (self.size_and_flags | Flag::Dirty as u32 | in_store, generation);
+    }
 }
 
 fn narrow(size_bytes: usize) -> u32 {
@@ -175,9 +183,18 @@ impl<'a> RowMut<'a> {
 
     #[inline(always)]
     pub fn marks_and_body(&mut self) -> (Marks<'_>, &mut [u8]) {
-        let (uncut, rest) = self.rest[self.header.key_bytes as usize..].split_at_mut(self.header.bitmap_bytes());
+        let (_, _, marks, body) = self.parts();
+        (marks, body)
+    }
+
+    /// Its header, its key, its marks and its body.
+    #[inline(always)]
+    pub fn parts(&mut self) -> (&mut Header, &[u8], Marks<'_>, &mut [u8]) {
+        let (key, rest) = self.rest.split_at_mut(self.header.key_bytes as usize);
+        let (uncut, rest) = rest.split_at_mut(self.header.bitmap_bytes());
         let (unswept, rest) = rest.split_at_mut(self.header.bitmap_bytes());
-        (Marks { uncut, unswept }, &mut rest[..self.header.body_bytes()])
+        let body = &mut rest[..self.header.body_bytes()];
+        (self.header, key, Marks { uncut, unswept }, body)
     }
 
     #[inline(always)]

@@ -10,16 +10,18 @@ mod peek;
 mod purge;
 mod refill;
 mod scan;
+mod small;
 mod standby;
 mod step;
 mod upkeep;
 
 pub use peek::Peek;
+pub use small::{SMALL_BYTES_MAX, Spot, same_words};
 pub use standby::Mark;
 
 use crate::Chore;
 use crate::backlog::Backlog;
-use crate::cache::{Address, Area, Cache, Flag, Row, RowMut};
+use crate::cache::{Address, Area, Cache, Row, RowMut};
 use crate::changes::Changes;
 use crate::pool::{Account, Pool};
 use crate::snapshot::PendingSnapshot;
@@ -83,6 +85,8 @@ pub struct State {
     hand_offset: usize,
     counts: Stats,
     writes: u64,
+    /// How often a value has been added, removed or resized.
+    splices: u64,
 }
 
 /// A state's sizes, and its counts since it was created or opened.
@@ -141,6 +145,7 @@ impl State {
             hand_offset: 0,
             counts: Stats::default(),
             writes: 0,
+            splices: 0,
         }
     }
 
@@ -291,12 +296,9 @@ impl State {
     fn make_dirty(&mut self, address: Address) -> (RowMut<'_>, &mut Changes) {
         self.writes += 1;
         self.pay_sweeps(address);
-        let row = self.cache.arena.row_to_dirty(address, self.sweeps.generation());
-        // The row is in the primary's files of that mark, which may yet become this store's.
-        let was_marked = row.header.generation <= self.marked;
-        row.header.set(Flag::InStore, row.header.is(Flag::InStore) | was_marked);
-        row.header.set(Flag::Dirty, true);
-        row.header.generation = self.sweeps.generation();
+        let (row, dirtied_in) = self.cache.arena.row_and_generation(address);
+        *dirtied_in = self.sweeps.generation();
+        row.header.make_dirty(self.sweeps.generation(), self.marked);
         (row, &mut self.changes)
     }
 

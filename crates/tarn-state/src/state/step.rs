@@ -1,12 +1,12 @@
 //! What a primary's step does with its rows.
 
 use super::new_rows::SCRATCH_ROOM_BYTES;
-use super::{State, room_for};
+use super::{SMALL_BYTES_MAX, State, room_for};
 use crate::cache::{Address, Area, BATCH_KEYS, Flag, Hash, Header, Row, RowMut, copy_bytes, same_bytes};
 use crate::changes::HEAD_BYTES;
 use crate::error::Result;
 use crate::marks::STRIDE_BYTES;
-use crate::notes::{hash_of_note, hash_of_words};
+use crate::notes::{hash_of_note, hash_of_small, hash_of_stride};
 use crate::slots::{self, Label};
 use std::ops::Range;
 use std::time::Instant;
@@ -160,24 +160,16 @@ impl State {
         self.write(row, slot, value, |_, _| ());
     }
 
-    /// As [`set`](State::set), but compiled for one length.
-    #[inline]
-    pub fn set_small<const SIZE: usize>(&mut self, row: Row, slot: u8, value: &[u8; SIZE]) {
-        self.write(row, slot, value, |_, _| ());
-    }
-
     /// As [`set`](State::set), and gives a hash of the key and the *change*, or 0 if there is none. Where the old value is
     /// the same, it tells one new value from another as well as a hash of the whole would.
-    ///
-    /// It is inlined, so that a value whose length the compiler knows is handled as a few words.
-    #[inline(always)]
     pub fn set_and_hash(&mut self, row: Row, slot: u8, value: &[u8]) -> u64 {
         let mut sum = 0u64;
-        let add = |place, stride: &[u8; STRIDE_BYTES]| sum = sum.wrapping_add(hash_of_words(stride, place as u64));
+        let add = |place, stride: &[u8; STRIDE_BYTES]| sum = sum.wrapping_add(hash_of_stride(stride, place));
         let change = match self.write(row, slot, value, add) {
             Written::Nothing => return 0,
-            Written::InPlace if value.len() >= STRIDE_BYTES => sum,
-            _ => hash_of_words(value, 0),
+            _ if value.len() <= SMALL_BYTES_MAX => hash_of_small(value),
+            Written::InPlace => sum,
+            Written::Spliced => hash_of_note(value, 0),
         };
         hash_of_note(self.key(row), change)
     }
@@ -234,13 +226,15 @@ impl State {
     #[inline(always)]
     fn begin_write(&mut self, address: Address) -> RowMut<'_> {
         let (mut row, changes) = self.make_dirty(address);
-        changes.note_write(address, &mut row);
+        let (header, _, marks, body) = row.parts();
+        changes.note_write(address, header, marks.uncut, !body.is_empty());
         row
     }
 
     /// Replaces the stretch `old` of a body with a label and a value, of another length.
     #[inline(never)]
     fn splice(&mut self, row: Row, old: Range<usize>, label: &[u8], value: &[u8]) {
+        self.splices += 1;
         let old_bytes = self.begin_write(self.cache.handles.address_of(row)).header.body_bytes();
         let (value_start, new_end) = (old.start + label.len(), old.start + label.len() + value.len());
         let new_bytes = new_end + old_bytes - old.end;

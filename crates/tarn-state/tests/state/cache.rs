@@ -303,3 +303,36 @@ fn the_hash_of_a_change_tells_each_byte_apart_and_ignores_the_other_slots() {
         assert_eq!(std::collections::BTreeSet::from_iter(hashes).len(), length + 1);
     }
 }
+
+/// A replay may take either way where the original took the other.
+#[test]
+fn overwriting_a_small_value_does_what_setting_it_would() {
+    let worker = Worker::new(ROOMY);
+    let [(mut setter, mut its_standby), (mut overwriter, mut standby)] =
+        [(); 2].map(|()| (worker.create(), worker.create()));
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut overwritten = 0;
+    for turn in 0..4000 {
+        let (key, slot) = (random.u8(..70), random.u8(..3));
+        let mut value = vec![0; usize::from(key + slot * u8::from(random.u8(..9) == 0))];
+        value.get_mut(random.usize(..80)).into_iter().for_each(|byte| *byte = 1);
+        let [row, own_row] = [&mut setter, &mut overwriter].map(|state| state.resolve_one(&[key]).unwrap());
+        let spot = overwriter.find(own_row, slot).map(|(_, spot)| spot);
+        if turn % 7 == 0 {
+            let other = vec![9; random.usize(..200)];
+            setter.set(row, (slot + 1) % 3, &other);
+            overwriter.set(own_row, (slot + 1) % 3, &other);
+        }
+        let hash = spot.and_then(|spot| overwriter.overwrite(spot, &value)).inspect(|_| overwritten += 1);
+        let hash = hash.unwrap_or_else(|| overwriter.set_and_hash(own_row, slot, &value));
+        assert_eq!(hash, setter.set_and_hash(row, slot, &value));
+        if turn % 100 == 99 {
+            setter.cut(true).iter().for_each(|chunk| its_standby.apply(chunk).unwrap());
+            overwriter.cut(true).iter().for_each(|chunk| standby.apply(chunk).unwrap());
+            for (key, slot) in (0..70).flat_map(|key| (0..3).map(move |slot| (key, slot))) {
+                assert_eq!(standby.read(&[key], slot).unwrap(), its_standby.read(&[key], slot).unwrap());
+            }
+        }
+    }
+    assert!(overwritten > 1000, "{overwritten}");
+}

@@ -64,7 +64,12 @@ impl ReadVariants {
     /// Fails if a `T` that has just been `encoded` has a new variant, and cannot be read.
     #[inline]
     pub fn check<T: Data>(&self, measure: Measure, encoded: &[u8]) -> Result<()> {
-        if measure.variants & !self.0.get() == 0 { Ok(()) } else { self.add::<T>(measure.variants, encoded) }
+        if self.has_all(measure) { Ok(()) } else { self.add::<T>(measure.variants, encoded) }
+    }
+
+    #[inline(always)]
+    pub fn has_all(&self, measure: Measure) -> bool {
+        measure.variants & !self.0.get() == 0
     }
 
     #[cold]

@@ -33,7 +33,7 @@ use long_waits::LongWaits;
 use spares::Spares;
 use std::rc::Rc;
 use std::sync::Arc;
-use tarn_state::{Row, State};
+use tarn_state::{Row, Spot, State};
 
 /// Once this much has joined the decoded lines, they go back to their rows, where the memory budget counts them.
 const DECODED_BYTES_MAX: usize = 4 << 20;
@@ -105,10 +105,13 @@ impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
         let number = (self.number_of)(record.get());
         step.rows.note_kept(key, number);
         // Mostly it is this record's turn, and none waits.
-        if let Some(next) = lines.next_if_empty(&step.rows, key, row).map(|next| next.max(lines.first))
-            && number <= next
+        if let Some((next, spot)) = lines.next_if_empty(&step.rows, key, row)
+            && number <= next.max(lines.first)
         {
-            step.rows.put_small(row, lines.shelves.slot, &Line::empty(next.max(number.saturating_add(1))));
+            let (slot, line) = (lines.shelves.slot, Line::empty(next.max(lines.first).max(number.saturating_add(1))));
+            if spot.and_then(|spot| step.rows.overwrite(row, slot, spot, &line)).is_none() {
+                step.rows.put(row, slot, Some(&line));
+            }
             return self.output.emit_last(step, tag, record);
         }
         self.pass_line(step, tag, record, (row, number, lineage))
@@ -256,7 +259,7 @@ impl<T: Data> Lines<T> {
     fn end_wait(&mut self, step: &mut Step<'_>, overdue: &Overdue, released: &mut Vec<(Tag, Encoded)>) -> Result<bool> {
         let (key, number) = (&overdue.key[..], overdue.number);
         let row = step.rows.resolve(key)?;
-        if self.next_if_empty(&step.rows, key, row).is_some_and(|next| next >= number.max(self.first)) {
+        if self.next_if_empty(&step.rows, key, row).is_some_and(|(next, _)| next >= number.max(self.first)) {
             return Ok(false);
         }
         let (mut line, mut id) = (self.take(&step.rows, key, row)?, None);
@@ -278,10 +281,11 @@ impl<T: Data> Lines<T> {
         self.put_back(&mut step.rows, key, row, line).map(|()| is_waiting)
     }
 
-    /// The number that is stored as the next, if nothing waits.
+    /// The number that is stored as the next, and where, if nothing waits.
     #[inline(always)]
-    fn next_if_empty(&self, rows: &Rows<'_>, key: &[u8], row: Row) -> Option<u64> {
-        Line::next_if_empty(self.slot.value(rows, row)).filter(|_| !self.decoded.contains_key(key))
+    fn next_if_empty(&self, rows: &Rows<'_>, key: &[u8], row: Row) -> Option<(u64, Option<Spot>)> {
+        let (stored, spot) = self.slot.find(rows, row);
+        Some((Line::next_if_empty(stored)?, spot)).filter(|_| !self.decoded.contains_key(key))
     }
 
     /// The number whose turn it is, which a stored line starts with.
@@ -307,10 +311,7 @@ impl<T: Data> Lines<T> {
     #[inline]
     fn put_back(&mut self, rows: &mut Rows<'_>, key: &[u8], row: Row, line: Line) -> Result<()> {
         if !line.is_waiting() {
-            match line.next {
-                0 => rows.put(row, self.shelves.slot, None),
-                next => rows.put_small(row, self.shelves.slot, &Line::empty(next)),
-            }
+            rows.put(row, self.shelves.slot, (line.next > 0).then_some(&Line::empty(line.next)));
             self.spares.keep_line(line.waiting);
             return Ok(());
         }

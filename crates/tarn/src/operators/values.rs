@@ -18,11 +18,8 @@ use crate::step::rows::Rows;
 use crate::step::{Resolved, Step};
 use crate::upgrade::migration::Migration;
 use std::any::type_name;
-use tarn_state::{Row, same_bytes};
+use tarn_state::{Row, SMALL_BYTES_MAX, Spot, same_bytes, same_words};
 use xxhash_rust::xxh3::xxh3_64;
-
-/// A value that is no larger, and owns no memory, is *small*.
-const SMALL_BYTES_MAX: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Values<S> {
@@ -31,6 +28,8 @@ pub(super) struct Values<S> {
     /// How many of the step's mentions have had their values migrated.
     migrated_count: usize,
     scratch: Option<S>,
+    /// Where the value that was last decoded came from.
+    spot: Option<Spot>,
     /// By the key's number among the repeated ones: the row while its value is decoded, and the value.
     repeated: Vec<(Option<Row>, S)>,
     /// If they are written after each record: the [count of failures](Rows::undo_count) as of which those values are right.
@@ -126,7 +125,9 @@ impl<S: Data + Default> Values<S> {
             }
         };
         if !is_decoded {
-            match self.slot.value(rows, key.row) {
+            let stored;
+            (stored, self.spot) = self.slot.find(rows, key.row);
+            match stored {
                 // An old hash set would keep its room, and so give another order than a replay's, even with a fixed hasher.
                 stored if const { std::mem::needs_drop::<S>() } && self.slot.has_hash_table => *value = decode(stored)?,
                 stored => decode_over(stored, value)?,
@@ -156,11 +157,15 @@ impl<S: Data + Default> Values<S> {
 
     #[inline(always)]
     pub fn close(&mut self, rows: &mut Rows<'_>, key: Resolved) -> Result<()> {
-        let value = match key.repeated {
-            None => self.scratch.as_mut(),
-            Some(number) => self.undo_count.map(|_| &mut self.repeated[number as usize].1),
-        };
-        value.map_or(Ok(()), |value| self.slot.keep(rows, key.row, value))
+        match (key.repeated, &mut self.scratch) {
+            (None, Some(value)) if !self.slot.keep_small(rows, (key.row, self.spot), value)? => {
+                self.slot.keep(rows, key.row, value)
+            }
+            (Some(number), _) if self.undo_count.is_some() => {
+                self.slot.keep(rows, key.row, &mut self.repeated[number as usize].1)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn end_step(&mut self, rows: &mut Rows<'_>) -> Result<()> {
@@ -206,50 +211,48 @@ impl Slot {
         decode::<T>(value).map(drop).map_err(|_| Fault::new(unfit))
     }
 
+    /// The value in a row, and where it is unless it is the default.
+    #[inline(always)]
+    pub fn find<'a>(&'a self, rows: &'a Rows<'_>, row: Row) -> (&'a [u8], Option<Spot>) {
+        rows.find(row, self.number).map_or((&self.default, None), |(stored, spot)| (stored, Some(spot)))
+    }
+
     #[inline(always)]
     pub fn value<'a>(&'a self, rows: &'a Rows<'_>, row: Row) -> &'a [u8] {
         rows.get(row, self.number).unwrap_or(&self.default)
     }
 
-    /// Stores a value, and notes it for a replay. A small one is encoded on the stack. The compiler then mostly knows its
-    /// length, and compares, copies and hashes it as a few words.
+    /// Does what [`keep`](Self::keep) would for a small value that has been read from `spot`, or was absent. Gives whether it
+    /// could. It is inlined, so the value need not leave the registers.
+    #[inline(always)]
+    fn keep_small<S: Data>(&self, rows: &mut Rows<'_>, (row, spot): (Row, Option<Spot>), value: &S) -> Result<bool> {
+        if const { size_of::<S>() > SMALL_BYTES_MAX || std::mem::needs_drop::<S>() } || !self.is_checked_by_changes {
+            return Ok(false);
+        }
+        let (measure, mut room) = (measure(value)?, [0; SMALL_BYTES_MAX]);
+        let Some(bytes) = room.get_mut(..measure.size_bytes).filter(|_| !measure.may_have_unordered) else {
+            return Ok(false);
+        };
+        encode_into::<Self, S>(value, bytes)?;
+        Ok(match (same_words(&self.default, bytes), spot) {
+            (true, spot) => spot.is_none(),
+            (false, Some(spot)) => self.variants.has_all(measure) && rows.overwrite_kept(row, self.number, spot, bytes),
+            (false, None) => false,
+        })
+    }
+
+    /// Stores a value, and notes it for a replay.
     #[inline(never)]
     fn keep<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &mut S) -> Result<()> {
-        if const { size_of::<S>() <= SMALL_BYTES_MAX && !std::mem::needs_drop::<S>() } && self.is_checked_by_changes {
-            let (measure, mut room) = (measure(value)?, [0; SMALL_BYTES_MAX]);
-            if let Some(bytes) = room.get_mut(..measure.size_bytes).filter(|_| !measure.may_have_unordered) {
-                encode_into::<Self, S>(value, bytes)?;
-                self.variants.check::<S>(measure, bytes)?;
-                self.keep_changes(rows, row, bytes);
-                return Ok(());
-            }
-        }
-        self.keep_any(rows, row, value)
-    }
-
-    #[inline(never)]
-    fn keep_any<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &mut S) -> Result<()> {
         let may_have_unordered = self.encode(value)?;
-        if self.is_checked_by_changes && !may_have_unordered {
-            self.keep_changes_in_buffer(rows, row);
-        } else {
+        if !self.is_checked_by_changes || may_have_unordered {
             self.keep_whole(rows, row, value, may_have_unordered);
-        }
-        Ok(())
-    }
-
-    #[inline(never)]
-    fn keep_changes_in_buffer(&self, rows: &mut Rows<'_>, row: Row) {
-        self.keep_changes(rows, row, &self.buffer);
-    }
-
-    #[inline(always)]
-    fn keep_changes(&self, rows: &mut Rows<'_>, row: Row, encoded: &[u8]) {
-        if !same_bytes(encoded, &self.default) {
-            rows.put_kept(row, self.number, encoded);
+        } else if !same_bytes(&self.buffer, &self.default) {
+            rows.put_kept(row, self.number, &self.buffer);
         } else if rows.get(row, self.number).is_some_and(|stored| stored != self.default) {
             self.clear(rows, row);
         }
+        Ok(())
     }
 
     #[inline(never)]

@@ -4,7 +4,7 @@ use crate::encoding::append;
 use crate::operators::ENGINE_SLOT;
 use crate::step::fault::{Fault, Result};
 use std::collections::BTreeMap;
-use tarn_state::{Row, State, hash_of_note};
+use tarn_state::{Row, Spot, State, hash_of_note};
 
 /// A trial that uses more of its collections than this is given up, so that its cost does not grow with them.
 const SNAPSHOT_BYTES_MAX: usize = 32 << 10;
@@ -139,6 +139,11 @@ impl<'a> Rows<'a> {
         self.state.get(row, slot)
     }
 
+    #[inline(always)]
+    pub fn find(&self, row: Row, slot: u8) -> Option<(&[u8], Spot)> {
+        self.state.find(row, slot)
+    }
+
     /// Sets a slot, or with `None` clears it.
     #[inline]
     pub fn put(&mut self, row: Row, slot: u8, value: Option<&[u8]>) {
@@ -148,22 +153,30 @@ impl<'a> Rows<'a> {
         put(self.state, row, slot, value);
     }
 
-    /// The same for a few words, whose length the compiler knows.
-    #[inline(always)]
-    pub fn put_small<const SIZE: usize>(&mut self, row: Row, slot: u8, value: &[u8; SIZE]) {
-        if self.watch.is_undoable {
-            self.note_overwritten(row, slot);
-        }
-        self.state.set_small(row, slot, value);
-    }
-
     /// Sets a slot and [notes](Self::note_kept) what that changes. A replay must have the same bytes, before and after.
-    #[inline(always)]
+    #[inline]
     pub fn put_kept(&mut self, row: Row, slot: u8, value: &[u8]) {
         if self.watch.is_undoable {
             self.note_overwritten(row, slot);
         }
         self.watch.kept = self.watch.kept.wrapping_add(self.state.set_and_hash(row, slot, value));
+    }
+
+    /// Tries that for a small value, at the `spot` where the old one was [found](Self::find). Gives whether it could.
+    #[inline(always)]
+    pub fn overwrite_kept(&mut self, row: Row, slot: u8, spot: Spot, value: &[u8]) -> bool {
+        self.overwrite(row, slot, spot, value)
+            .map(|hash| self.watch.kept = self.watch.kept.wrapping_add(hash))
+            .is_some()
+    }
+
+    /// The same, but it notes nothing and gives the hash.
+    #[inline(always)]
+    pub fn overwrite(&mut self, row: Row, slot: u8, spot: Spot, value: &[u8]) -> Option<u64> {
+        if self.watch.is_undoable {
+            self.note_overwritten(row, slot);
+        }
+        self.state.overwrite(spot, value)
     }
 
     #[inline(never)]
