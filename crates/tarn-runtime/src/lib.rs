@@ -41,8 +41,6 @@ pub mod logs;
 #[doc(hidden)]
 pub mod migration;
 #[doc(hidden)]
-pub mod naps;
-#[doc(hidden)]
 pub mod net;
 #[doc(hidden)]
 pub mod polling;

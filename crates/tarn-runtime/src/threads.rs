@@ -1,6 +1,5 @@
 //! Background threads, and ending them and the process.
 
-use crate::naps;
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use rustix::process::{Signal, getpid, kill_process};
@@ -26,22 +25,16 @@ pub fn runtime(name: &str) -> Result<Handle> {
     start(name, Builder::new_multi_thread().thread_keep_alive(IDLE_THREAD_TIME_MAX))
 }
 
-/// The same for a worker's dealings with its stores, whose thread [naps] in a backlog.
-pub fn stores_runtime(name: &str) -> Result<Handle> {
-    let mut builder = Builder::new_multi_thread();
-    start(name, builder.thread_keep_alive(IDLE_THREAD_TIME_MAX).on_thread_park(naps::before_stores_wait))
-}
-
 /// The same for the job's own lookups. Their code may count on Tokio's usual settings.
 pub fn lookups_runtime() -> Result<Handle> {
-    start("lookups", Builder::new_multi_thread().on_thread_park(naps::before_lookups_wait))
+    start("lookups", &mut Builder::new_multi_thread())
 }
 
 /// The same for the ledger, whose writes another thread begins. A write's timeout would wake this thread if it were the
 /// runtime's earliest timer, so there is always an earlier one.
 pub fn ledger_runtime() -> Result<Handle> {
     const BELOW_ANY_TIMEOUT: Duration = Duration::from_millis(200);
-    let runtime = stores_runtime("ledger")?;
+    let runtime = runtime("ledger")?;
     runtime.spawn(async {
         loop {
             tokio::time::sleep(BELOW_ANY_TIMEOUT).await;

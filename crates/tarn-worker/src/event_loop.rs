@@ -22,7 +22,6 @@ use super::replica::queries::Queries;
 use super::schedule::Scheduler;
 use super::schedule::maintenance::Maintenance;
 use super::schedule::memory_limit::Headroom;
-use super::task::TaskRunner;
 use anyhow::{Result, ensure};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
@@ -31,7 +30,6 @@ use tarn_protocol::message::{Message, Order};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Record, Time, Worker, WorkerId};
 use tarn_runtime::admission::upgrade;
-use tarn_runtime::naps;
 use tarn_runtime::stores::Stores;
 use tarn_runtime::threads::{die, exit};
 
@@ -244,8 +242,6 @@ impl EventLoop {
         driver.scheduler.begin_round(heard_until, worker);
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
         let round = driver.pacing.end_steps(started, has_more, process.counters.records.get());
-        let mut runners = driver.replicas.values().filter_map(|replica| replica.startup.running());
-        naps::follow(round.is_swamped, || runners.any(TaskRunner::has_queued_calls));
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
         let least = driver.pacing.take_turn_to_write(round, worker.awaits_standbys());
         let writes = driver.links.flush(least);

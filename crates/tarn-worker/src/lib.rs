@@ -118,8 +118,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         // If it is refused, the worker only takes more memory.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
-    let (stores, lookups, bulk) =
-        (threads::stores_runtime("stores")?, threads::lookups_runtime()?, threads::bulk_runtime()?);
+    let (stores, lookups, bulk) = (threads::runtime("stores")?, threads::lookups_runtime()?, threads::bulk_runtime()?);
     let _inside = stores.enter();
     let job = Job::new(settings, program.clone())?;
     lookups.block_on(async { program.warm_up() });

@@ -1,6 +1,5 @@
 //! When a worker's rounds start, which of them take steps, and which write to its links.
 
-mod backlog;
 mod pacer;
 pub(crate) mod step_budget;
 mod trickle;
@@ -8,7 +7,6 @@ mod trickle;
 pub(crate) use pacer::Size;
 
 use super::net::urgency::Urgency;
-use backlog::Backlog;
 use pacer::{Intervals, Pacer};
 use std::time::{Duration, Instant};
 use step_budget::ROUND_TIME;
@@ -33,8 +31,6 @@ pub(crate) struct Round {
     has_stepped: bool,
     /// Whether there is more for the next round to do at once.
     pub is_busy: bool,
-    /// Whether that has been so for long.
-    pub is_swamped: bool,
 }
 
 /// The time between two rounds. Between its two ends, news starts the next.
@@ -59,7 +55,6 @@ pub(crate) struct Pacing {
     is_step_time: bool,
     first_step_at: Option<Instant>,
     has_backlog: bool,
-    backlog: Backlog,
 }
 
 impl Pacing {
@@ -81,7 +76,6 @@ impl Pacing {
             is_step_time: true,
             first_step_at: None,
             has_backlog: false,
-            backlog: Backlog::default(),
         }
     }
 
@@ -149,12 +143,7 @@ impl Pacing {
         if has_stepped && self.is_step_time {
             self.pacer.on_stepped(started, is_busy);
         }
-        Round {
-            started,
-            has_stepped,
-            is_busy,
-            is_swamped: self.backlog.note_round(started, is_busy, self.is_recovering),
-        }
+        Round { started, has_stepped, is_busy }
     }
 
     /// How urgent a link must be for the round to write to it.

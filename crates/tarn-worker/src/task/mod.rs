@@ -293,10 +293,6 @@ impl TaskRunner {
         Duration::from_micros(self.process.clock.unix_us().saturating_sub(asked_us))
     }
 
-    pub fn has_queued_calls(&self) -> bool {
-        self.stages.has_queued_calls()
-    }
-
     /// What keeps a source from reading any of its partitions.
     pub fn backpressure(&self) -> Option<Backpressure> {
         if self.stages.has_queued_calls() { Some(Backpressure::Lookups) } else { self.source.as_ref()?.backpressure() }
