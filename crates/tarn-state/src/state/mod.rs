@@ -266,7 +266,7 @@ impl State {
 
     /// Whether a key that is not in the cache is nowhere.
     #[inline]
-    pub fn holds_all(&self) -> bool {
+    fn holds_all(&self) -> bool {
         self.rows_on_disk_alone == Some(0)
     }
 

@@ -49,13 +49,9 @@ impl State {
         keys.chunks(BATCH_KEYS).for_each(|keys| self.prefetch_batch(keys, &mut [Hash::MIN; BATCH_KEYS]));
     }
 
-    /// Whether its rows are so small that resolving one loads all of it into the processor's cache.
-    pub fn loads_rows_whole(&self) -> bool {
-        self.usual_row_bytes <= LOADED_WHOLE_BYTES_MAX
-    }
-
     fn prefetch_batch(&self, keys: &[&[u8]], hashes: &mut [Hash; BATCH_KEYS]) {
-        let wanted_bytes = if self.loads_rows_whole() { self.usual_row_bytes } else { HEAD_BYTES };
+        let wanted_bytes =
+            if self.usual_row_bytes <= LOADED_WHOLE_BYTES_MAX { self.usual_row_bytes } else { HEAD_BYTES };
         hashes.iter_mut().zip(keys).for_each(|(hash, key)| *hash = self.cache.prepare(key));
         self.cache.guess_rows(&hashes[..keys.len()], |_, address| self.cache.arena.prefetch(address, 0..wanted_bytes));
     }

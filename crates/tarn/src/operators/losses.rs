@@ -15,6 +15,7 @@ use crate::step::Step;
 use crate::step::fault::Result;
 use crate::task::editing::Editing;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use tarn_state::{Row, State};
 
@@ -73,8 +74,8 @@ fn read_meta(bytes: &[u8]) -> Result<(Meta<'_>, u64, &[u8])> {
 
 /// The timer of a record that had to wait.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Overdue {
-    pub key: Vec<u8>,
+pub(super) struct Overdue<K = Vec<u8>> {
+    pub key: K,
     pub number: u64,
     doublings: u8,
     /// Where a [`Hold`] counts it, if one does.
@@ -108,7 +109,7 @@ impl Losses {
     pub fn note_waiting(&mut self, now_us: u64, key: &[u8], number: u64) -> Option<u64> {
         self.id?;
         let held_us = self.hold.as_mut().map(|hold| hold.add(hold.read_us));
-        self.set_timer(now_us, &Overdue { key: key.to_vec(), number, doublings: 0, held_us });
+        self.set_timer(now_us, &Overdue { key, number, doublings: 0, held_us });
         held_us
     }
 
@@ -137,8 +138,8 @@ impl Losses {
         }
     }
 
-    fn set_timer(&mut self, now_us: u64, overdue: &Overdue) {
-        let timer = postcard::to_stdvec(overdue).expect("it holds only bytes and numbers");
+    fn set_timer(&mut self, now_us: u64, overdue: &Overdue<impl Serialize>) {
+        let timer = postcard::to_extend(overdue, SmallVec::<[u8; 64]>::new()).expect("it holds only bytes and numbers");
         self.timers.set(now_us + (PATIENCE_US << overdue.doublings.min(DOUBLINGS_MAX)), &timer);
     }
 

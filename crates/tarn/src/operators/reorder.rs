@@ -99,7 +99,7 @@ impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
     #[inline(always)]
     fn receive(&mut self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()> {
         let (lines, lineage) = (&self.lines, step.lineage_to_store(tag.lineage));
-        let (Resolved { row, upcoming, .. }, key) = (step.resolve(tag.key)?, step.keys.bytes(tag.key));
+        let (Resolved { row, upcoming, .. }, key) = (step.keys.resolved(tag.key), step.keys.bytes(tag.key));
         step.rows.prefetch(upcoming);
         // If the job's code fails on this record, it does so before the line is touched.
         let number = (self.number_of)(record.get());
@@ -118,7 +118,7 @@ impl<T: Data, F: Fn(&T) -> u64> Receiver<T> for Reorder<T, F> {
     }
 
     fn find_rows(&mut self, step: &mut Step<'_>) -> Result<()> {
-        step.keys.prepare(&mut step.rows)
+        step.resolve_keys()
     }
 }
 

@@ -214,7 +214,7 @@ impl<K, S: Data + Default> Memory<K, S> {
         fired: Option<Dated>,
         call: impl Fn(&mut S, &mut TimerContext<K>) -> Result<I> + 'static,
     ) -> Result<()> {
-        let key = step.resolve(tag.key)?;
+        let key = step.keys.resolved(tag.key);
         let (slot, stored) = (self.slot, self.values.encoded(&step.rows, key)?);
         let (watermark_us, progress, cause) = (self.watermark_us(step, tag), self.progress, tag.lineage.cause());
         let (fired, time_us) = (fired.map(|it| it.0), fired.map_or(0, |it| it.1));
@@ -292,14 +292,14 @@ impl<K, S: Data + Default> Memory<K, S> {
         functions: &Arc<(F, G)>,
         output: &Pipe<U>,
     ) -> Result<()> {
-        self.values.begin_slices(step)?;
+        self.values.begin_step(step)?;
         step.attempt_each(due.drain(..), &mut (), |step, (), (tag, timer), ()| {
             let tag = if self.may_answer(&tag) { recurring::fire(step, self.slot, tag)? } else { tag };
             if step.wants_spot_check() {
                 let functions = functions.clone();
                 self.spot_check(step, &tag, Some(timer), move |value, cx| Ok((functions.1)(value, cx)))?;
             }
-            let place = (&tag, step.resolve(tag.key)?);
+            let place = (&tag, step.keys.resolved(tag.key));
             let (value, mut cx) = self.open(step, place, Some(timer))?;
             let records = (functions.1)(value, &mut cx);
             let time_us = cx.time_us;
@@ -351,7 +351,7 @@ where
         if memory.may_answer(tag) {
             recurring::note_request(step, memory.slot, *tag)?;
         }
-        let place = (tag, step.resolve(tag.key)?);
+        let place = (tag, step.keys.resolved(tag.key));
         let (value, mut cx) = memory.open(step, place, None)?;
         let records = (self.functions.0)(record.take(), value, &mut cx)?;
         // Hardly any stage changes the cause, and the compiler then sees that the tag goes on as it is.
@@ -364,7 +364,7 @@ where
     }
 
     fn find_rows(&mut self, step: &mut Step<'_>) -> Result<()> {
-        self.memory.values.begin_slices(step)
+        self.memory.values.begin_step(step)
     }
 
     fn follows_times(&self) -> bool {
@@ -400,7 +400,7 @@ where
     /// Fires the timers by the clock that are due by `until_us`, or as many as one step may.
     fn fire_until(&mut self, step: &mut Step<'_>, until_us: u64) -> Result<()> {
         self.memory.progress.reached_us = until_us;
-        self.memory.values.begin_slices(step)?;
+        self.memory.values.begin_step(step)?;
         let (memory, most) = (&mut self.memory, step.timers_max(step.output.records as usize));
         let (is_sampled, mut count) = (step.input.is_sampled, 0);
         let mut circling = Circling::default();
@@ -454,7 +454,7 @@ where
 {
     fn begin(&mut self, step: &mut Step<'_>) -> Result<()> {
         match self.timer_kind {
-            Some(TimerKind::ReadMark) => self.memory.values.begin_slices(step),
+            Some(TimerKind::ReadMark) => self.memory.values.begin_step(step),
             _ => self.fire_until(step, step.input.clock_us),
         }
     }

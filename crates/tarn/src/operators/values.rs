@@ -76,24 +76,13 @@ impl<S: Data + Default> Values<S> {
     /// Finds the rows of all the keys that the step has mentioned so far.
     pub fn begin_step(&mut self, step: &mut Step<'_>) -> Result<()> {
         step.resolve_keys()?;
-        self.note_undo_count(step);
-        let new_rows = step.keys.rows_from(self.migrated_count);
-        self.migrated_count += new_rows.len();
-        self.migration.convert(step.rows.unwatched(), new_rows)
-    }
-
-    /// The same for a stage that [resolves](Step::resolve) each key as it comes to it.
-    pub fn begin_slices(&mut self, step: &mut Step<'_>) -> Result<()> {
-        if self.migration.may_convert() {
-            return self.begin_step(step);
-        }
-        self.note_undo_count(step);
-        step.keys.prepare(&mut step.rows)
-    }
-
-    fn note_undo_count(&mut self, step: &Step<'_>) {
         let writes_each = step.dead_letters.is_some() || self.slot.has_own_reader;
         self.undo_count = writes_each.then(|| self.undo_count.unwrap_or(step.rows.undo_count()));
+        let new_rows = step.keys.rows_from(self.migrated_count);
+        self.migrated_count += new_rows.len();
+        self.migration.convert(step.rows.unwatched(), new_rows)?;
+        self.repeated.resize_with(self.repeated.len().max(step.keys.repeated_count()), Default::default);
+        Ok(())
     }
 
     #[inline]
@@ -117,9 +106,6 @@ impl<S: Data + Default> Values<S> {
                 if self.undo_count.is_some_and(|count| count != rows.undo_count()) {
                     self.forget_decoded(rows);
                 }
-                if number as usize >= self.repeated.len() {
-                    self.add_repeated(number);
-                }
                 let (row, value) = &mut self.repeated[number as usize];
                 (value, row.replace(key.row).is_some())
             }
@@ -134,11 +120,6 @@ impl<S: Data + Default> Values<S> {
             }
         }
         Ok(value)
-    }
-
-    #[cold]
-    fn add_repeated(&mut self, number: u32) {
-        self.repeated.resize_with(number as usize + 1, Default::default);
     }
 
     #[cold]

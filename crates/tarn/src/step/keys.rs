@@ -1,19 +1,14 @@
 //! The keys that a step mentions, and their rows.
-//!
-//! A fused stage has rows found a *slice* of mentions at a time, as its records come to them. They are then still in the
-//! processor's nearest caches when it uses them, however large the step is.
 
 use crate::step::fault::Result;
 use crate::step::rows::Rows;
+use std::cell::Cell;
 use std::hint::select_unpredictable;
 use std::ops::Range;
-use tarn_state::{Row, State};
+use tarn_state::Row;
 
 /// How far ahead of a stage its rows are loaded into the processor's cache.
 const PREFETCH_MENTIONS: usize = 8;
-
-/// How many mentions make a slice.
-const SLICE_MENTIONS: usize = 96;
 
 /// In [`Keys::uses`]. The first repeated row has the next number, and so on.
 const UNUSED: u32 = 0;
@@ -58,19 +53,12 @@ struct Mention {
 pub(crate) struct Keys {
     bytes: Vec<u8>,
     spans: Vec<Range<usize>>,
-    /// As far as `prepare` has come. Each is `None` until it has been resolved.
-    mentions: Vec<Option<Mention>>,
-    /// All that come before this have been.
-    resolved_count: usize,
-    /// The rows of the first mentions, if those were found all together.
-    found: Vec<Row>,
-    /// Those of the slice at hand.
-    slice: Vec<Row>,
-    /// Whether rows may have to be loaded into the processor's cache again before they are used.
-    must_prefetch: bool,
+    /// As far as `resolve` has come.
+    mentions: Vec<Mention>,
     /// By each row's place: how the round has mentioned it.
     uses: Vec<u32>,
     repeated_count: u32,
+    last_resolved: Cell<u32>,
     /// How many of the `mentions` belong to earlier rounds.
     round_start: usize,
     /// By mention, as far as any has one: an event time that its records are no earlier than.
@@ -87,18 +75,13 @@ impl Keys {
 
     /// Has stages pass over the keys that have been resolved so far, or else each round would cost more than the last.
     pub fn begin_round(&mut self) {
-        self.mentions[self.round_start..]
-            .iter()
-            .flatten()
-            .for_each(|mention| self.uses[mention.place as usize] = UNUSED);
+        self.mentions[self.round_start..].iter().for_each(|mention| self.uses[mention.place as usize] = UNUSED);
         (self.repeated_count, self.round_start) = (0, self.mentions.len());
     }
 
     /// Has all keys resolved afresh, for the stages that take the records of all rounds together.
     pub fn end_rounds(&mut self) {
         self.mentions.clear();
-        self.found.clear();
-        (self.resolved_count, self.must_prefetch) = (0, false);
         self.uses.clear();
         (self.repeated_count, self.round_start) = (0, 0);
     }
@@ -166,125 +149,43 @@ impl Keys {
         self.bytes(KeyId(index as u32))
     }
 
-    /// Gets ready to [resolve](Self::resolve) the keys added since the last call. If their rows may be on disk, it finds
-    /// them all now, so that those reads overlap.
-    pub fn prepare(&mut self, rows: &mut Rows<'_>) -> Result<()> {
-        let state = rows.unwatched();
-        self.mentions.resize(self.spans.len(), None);
-        self.must_prefetch |= !state.loads_rows_whole();
-        if state.holds_all() { Ok(()) } else { self.find_all(state) }
-    }
-
-    fn find_all(&mut self, state: &mut State) -> Result<()> {
-        let new_spans = &self.spans[self.found.len()..];
-        if !new_spans.is_empty() {
-            state.resolve(&Vec::from_iter(new_spans.iter().map(|span| &self.bytes[span.clone()])), &mut self.found)?;
-            self.must_prefetch = true;
+    /// Finds the rows of all keys added since the last call, together, so that their cache misses overlap.
+    pub fn resolve(&mut self, rows: &mut Rows<'_>) -> Result<()> {
+        let new_spans = &self.spans[self.mentions.len()..];
+        if new_spans.is_empty() {
+            return Ok(());
+        }
+        let keys: Vec<&[u8]> = new_spans.iter().map(|span| &self.bytes[span.clone()]).collect();
+        let (state, mut found) = (rows.unwatched(), Vec::with_capacity(keys.len()));
+        state.resolve(&keys, &mut found)?;
+        let start = self.mentions.len();
+        self.mentions.extend(found.into_iter().map(|row| Mention { row, place: state.place_in_step(row) as u32 }));
+        let places = self.mentions[start..].iter().map(|mention| mention.place as usize);
+        self.uses.resize(places.clone().fold(self.uses.len(), |length, place| length.max(place + 1)), UNUSED);
+        for place in places {
+            // No branch, since which keys are repeated cannot be predicted.
+            let uses = &mut self.uses[place];
+            self.repeated_count += u32::from(*uses == USED_ONCE);
+            *uses = select_unpredictable(*uses == USED_ONCE, USED_ONCE + self.repeated_count, USED_ONCE.max(*uses));
         }
         Ok(())
     }
 
-    /// Resolves all the keys of this round, for a stage that takes a batch.
-    pub fn resolve_all(&mut self, rows: &mut Rows<'_>) -> Result<()> {
-        self.mentions.resize(self.spans.len(), None);
-        let (state, start) = (rows.unwatched(), self.round_start.max(self.resolved_count));
-        self.find_all(state)?;
-        (start..self.spans.len()).for_each(|index| self.count_use(state, index, self.found[index]));
-        self.resolved_count = self.spans.len();
-        Ok(())
-    }
-
-    /// Resolves a key that has been [prepared](Self::prepare), with its slice if it is the first of that.
-    #[inline(always)]
-    pub fn resolve(&mut self, rows: &mut Rows<'_>, key: KeyId) -> Result<Resolved> {
-        if self.mentions[key.index()].is_none() {
-            self.resolve_slice(rows.unwatched(), key.index())?;
-        }
-        Ok(self.resolved(key))
-    }
-
-    /// Which keys count as repeated decides how often their values are written, and a replay must repeat that. So it goes
-    /// by slices even if the rows have all been found.
-    #[inline(never)]
-    fn resolve_slice(&mut self, state: &mut State, start: usize) -> Result<()> {
-        let count = self.mentions[start..].iter().take(SLICE_MENTIONS).take_while(|it| it.is_none()).count();
-        let mut slice = std::mem::take(&mut self.slice);
-        slice.clear();
-        match self.found.get(start..start + count) {
-            Some(found) => slice.extend_from_slice(found),
-            None => {
-                let mut keys = [&[][..]; SLICE_MENTIONS];
-                let spans = &self.spans[start..start + count];
-                keys.iter_mut().zip(spans).for_each(|(key, span)| *key = &self.bytes[span.clone()]);
-                state.resolve(&keys[..count], &mut slice)?;
-            }
-        }
-        (start..).zip(&slice).for_each(|(index, row)| self.count_use(state, index, *row));
-        self.slice = slice;
-        Ok(())
-    }
-
-    /// Gives a mention its row, unless it has that.
-    #[inline(always)]
-    fn count_use(&mut self, state: &State, index: usize, row: Row) {
-        let (mention @ None, place) = (&mut self.mentions[index], state.place_in_step(row)) else { return };
-        *mention = Some(Mention { row, place: place as u32 });
-        if place >= self.uses.len() {
-            self.uses.resize(place + SLICE_MENTIONS, UNUSED);
-        }
-        // No branch, since which keys are repeated cannot be predicted.
-        let uses = &mut self.uses[place];
-        self.repeated_count += u32::from(*uses == USED_ONCE);
-        *uses = select_unpredictable(*uses == USED_ONCE, USED_ONCE + self.repeated_count, USED_ONCE.max(*uses));
-    }
-
-    /// A key that has been resolved.
     #[inline(always)]
     pub fn resolved(&self, key: KeyId) -> Resolved {
-        let Mention { row, place } = self.mentions[key.index()].expect("a stage resolves its keys before it uses them");
-        let upcoming = if self.must_prefetch { self.row_at(key.index() + PREFETCH_MENTIONS) } else { None };
+        // Of the stages that one record passes, only the first need prefetch.
+        let is_first = self.last_resolved.replace(key.0) != key.0;
+        let upcoming = self.mentions.get(key.index() + PREFETCH_MENTIONS).filter(|_| is_first).map(|later| later.row);
+        let Mention { row, place } = self.mentions[key.0 as usize];
         Resolved { row, repeated: self.uses[place as usize].checked_sub(USED_ONCE + 1), upcoming }
     }
 
-    #[inline(always)]
-    fn row_at(&self, index: usize) -> Option<Row> {
-        self.found.get(index).copied().or_else(|| Some((*self.mentions.get(index)?)?.row))
-    }
-
-    /// After [`resolve_all`](Self::resolve_all): the row of each mention of this round, but for the first `skipped`.
+    /// The row of each mention that has been resolved in this round, but for the first `skipped`.
     pub fn rows_from(&self, skipped: usize) -> impl ExactSizeIterator<Item = Row> + Clone {
-        self.found[self.round_start + skipped..].iter().copied()
+        self.mentions[self.round_start + skipped..].iter().map(|mention| mention.row)
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::step::rows::Watch;
-    use tarn_state::Pool;
-
-    /// A standby may have on disk the rows that its primary had in memory.
-    #[test]
-    fn the_same_mentions_count_as_repeated_whether_or_not_all_rows_were_found_first() {
-        let repeats = [false, true].map(|finds_all| {
-            let (dir, mut watch, mut keys) = (tempfile::tempdir().unwrap(), Watch::default(), Keys::default());
-            let mut state = State::create(&Pool::new(1 << 20).unwrap(), dir.path().into());
-            let key_at = |index: u32| (index * index % 251).to_le_bytes();
-            let ids = Vec::from_iter((0..500).map(|index| keys.add(&key_at(index))));
-            if finds_all {
-                keys.find_all(&mut state).ok().unwrap();
-            }
-            let mut rows = Rows::new(&mut state, &mut watch);
-            keys.prepare(&mut rows).ok().unwrap();
-            // Timers are mentioned after the records, and come before them.
-            let resolve = |id: &KeyId| {
-                let Resolved { row, repeated, .. } = keys.resolve(&mut rows, *id).ok().unwrap();
-                assert_eq!(rows.unwatched().key(row), key_at(id.0));
-                repeated
-            };
-            Vec::from_iter(ids[490..].iter().chain(&ids[..490]).map(resolve))
-        });
-        assert_eq!(repeats[0], repeats[1]);
-        assert!(repeats[0].contains(&None) && repeats[0].last().unwrap().is_some());
+    pub fn repeated_count(&self) -> usize {
+        self.repeated_count as usize
     }
 }

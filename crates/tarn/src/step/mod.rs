@@ -66,13 +66,7 @@ pub(crate) struct Step<'a> {
 impl Step<'_> {
     /// Finds the rows of all the keys that have been mentioned so far.
     pub fn resolve_keys(&mut self) -> Result<()> {
-        self.keys.resolve_all(&mut self.rows)
-    }
-
-    /// Finds a key's row, for a receiver that has [prepared](Keys::prepare) the keys.
-    #[inline(always)]
-    pub fn resolve(&mut self, key: KeyId) -> Result<Resolved> {
-        self.keys.resolve(&mut self.rows, key)
+        self.keys.resolve(&mut self.rows)
     }
 
     /// The lineage to store with a record that has `own`. A later version may add a lookup while the record still waits,

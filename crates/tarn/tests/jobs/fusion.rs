@@ -161,7 +161,7 @@ fn records_cross_a_key_by_whole_whatever_the_sizes_of_their_neighbours() -> Outc
 }
 
 #[test]
-fn a_keys_state_follows_its_records_through_a_step_of_many_slices() -> Outcome {
+fn small_and_growing_values_share_rows_whether_their_keys_come_once_in_a_step_or_often() -> Outcome {
     let job = Job::new("test");
     job.source::<u64>("read", "in", Json)
         .key_by(|key| *key)
