@@ -27,11 +27,12 @@ export function showSummary({ status, history, chosen, stale, isKilling, killedP
   Object.assign(byId("kill"), { hidden: !status.kill_button, disabled, textContent });
 }
 
-function protection({ protected: isProtected, promotable, tolerate, job }) {
+function protection({ protected: isProtected, promotable, protected_share: share, tolerate, job }) {
   if (job && tolerate === 0) return html("span.pill", { title: "Any failure means a rollback" }, "no standbys");
   if (isProtected) return html("span.pill.good", `protected against the loss of ${counted(tolerate, "host")}`);
   if (promotable) return html("span.pill.warn", { title: "A takeover may have to wait for a download" }, "promotable, but standbys lack files");
-  return html("span.pill.warn", { title: "Some task lacks a standby that could take over" }, "not protected");
+  const rest = share > 0 ? `; ${Math.floor(share * 100)}% of the tasks have theirs` : "";
+  return html("span.pill.warn", { title: `Some task lacks a standby that could take over${rest}` }, "not protected");
 }
 
 const figure = (name, value, note, tone) => html("div.figure", { is: tone }, html("h2", name), html("b", value), html("small", note));

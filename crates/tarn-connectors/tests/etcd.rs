@@ -501,3 +501,87 @@ async fn any_one_fault_at_any_request_is_overcome() {
     let servers = Servers::start("etcd", &[]);
     Target::at(&servers.endpoints).sweep(errors, scenario).await;
 }
+
+/// A member that gives every call the same error.
+async fn refusing_member(code: u32, message: &str) -> String {
+    let (member, body) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), json!({ "code": code, "message": message }));
+    let (address, body) = (member.local_addr().unwrap().to_string(), body.to_string());
+    let answer = format!("HTTP/1.1 403 Forbidden\r\ncontent-length: {}\r\nconnection: close\r\n\r\n{body}", body.len());
+    tokio::spawn(async move {
+        let mut callers = Vec::new();
+        loop {
+            let caller = callers.push_mut(member.accept().await.unwrap().0);
+            _ = caller.peek(&mut [0]).await;
+            _ = caller.write_all(answer.as_bytes()).await;
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_refusal_is_believed_only_if_every_member_that_answers_gives_one() {
+    let (denying, job) = (refusing_member(7, "etcdserver: permission denied").await, unique("job"));
+    let beside = |other: &str| Etcd::new(&format!("{denying},{other}"), Access::default(), &job).unwrap();
+    // A machine that stands still can make any member seem silent, so each outcome is awaited.
+    let swap = async || beside(&SHARED.endpoints).swap(0, None, "a".into()).await.ok();
+    assert!(eventually("the sound member makes a swap", swap).await);
+    assert_eq!(eventually("it is read", async || beside(&SHARED.endpoints).read().await.ok()).await.version, 1);
+    let stale = beside(&SHARED.endpoints).swap(0, None, "b".into()).await;
+    assert_ne!(stale, Ok(true), "a failed comparison is final");
+
+    let leaderless = refusing_member(14, "etcdserver: no leader").await;
+    let is_put_off = async || matches!(beside(&leaderless).read().await, Err(Error::Unavailable(_))).then_some(());
+    eventually("a member that disagrees leaves the call open", is_put_off).await;
+    for other in [&denying, "127.0.0.1:1"] {
+        let is_denied = |outcome| matches!(outcome, Some(Error::Fatal(why)) if why.contains("permission denied"));
+        let are_denied = async || {
+            let (read, swap) = (beside(other).read().await, beside(other).swap(1, None, "b".into()).await);
+            (is_denied(read.err()) && is_denied(swap.err())).then_some(())
+        };
+        eventually("the refusal is believed", are_denied).await;
+    }
+}
+
+/// A call that only waited for its own connection could not succeed.
+#[tokio::test]
+async fn a_call_on_a_dead_connection_is_made_again_once_its_member_has_answered_a_later_one() {
+    let attempt = async || {
+        let (member, etcd) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), SHARED.endpoints.clone());
+        let store = Etcd::new(&member.local_addr().unwrap().to_string(), Access::default(), "job").unwrap();
+        let later = async {
+            let dead = member.accept().await.unwrap();
+            tokio::spawn(async move {
+                let _dead = dead;
+                loop {
+                    let (mut caller, mut server) =
+                        (member.accept().await.unwrap().0, TcpStream::connect(&etcd).await.unwrap());
+                    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut server).await });
+                }
+            });
+            store.notices().await
+        };
+        tokio::join!(store.read(), later).0.ok()
+    };
+    eventually("the first call is answered", attempt).await;
+}
+
+#[tokio::test]
+async fn the_connections_of_a_burst_of_calls_are_closed() {
+    const CALLS: usize = 20;
+    let (member, etcd) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), SHARED.endpoints.clone());
+    let store = Etcd::new(&member.local_addr().unwrap().to_string(), Access::default(), "job").unwrap();
+    // Each connection holds a clone, and none is answered until all calls have one.
+    let open = Arc::new(());
+    let pass_on = async {
+        let mut callers = Vec::new();
+        for _ in 0..CALLS {
+            callers.push((member.accept().await.unwrap().0, open.clone()));
+        }
+        for (mut caller, open) in callers {
+            let mut server = TcpStream::connect(&etcd).await.unwrap();
+            tokio::spawn(async move { (tokio::io::copy_bidirectional(&mut caller, &mut server).await, open).0 });
+        }
+    };
+    tokio::join!(futures::future::join_all((0..CALLS).map(|_| store.read())), pass_on);
+    eventually("few are left", async || (Arc::strong_count(&open) <= 5).then_some(())).await;
+}

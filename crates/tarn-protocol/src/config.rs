@@ -28,6 +28,8 @@ pub struct Config {
     pub silence: Duration,
     /// Whether less is, down to two fifths of it, while heartbeats come on time.
     pub adapts_silence: bool,
+    /// The longest that a worker goes without looking for new coordinators.
+    pub discovery_interval: Duration,
     /// How much each task may hold.
     pub limits: Limits,
     /// A safeguard to leave out, so that the simulator can show that it is needed. Nothing else sets this.
@@ -262,6 +264,7 @@ impl Default for Config {
             checkpoint_interval: Duration::from_secs(30),
             silence: Duration::from_millis(500),
             adapts_silence: true,
+            discovery_interval: Duration::from_secs(2),
             limits: Limits::default(),
             without: None,
         }

@@ -247,6 +247,7 @@ fn draw_config(rng: &mut Rng, tolerate: usize, workers: usize) -> Config {
         checkpoint_interval,
         silence: MILLI * pick(rng, &[100, 140]),
         adapts_silence: true,
+        discovery_interval: MILLI * 400,
         limits: if rng.bool() { Limits::default() } else { draw_limits(rng) },
         without: None,
     }

@@ -46,6 +46,9 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
         [] => writeln!(out, "{}, {protection}", status.state)?,
         troubles => writeln!(out, "{}, {protection}, but with {}", status.state, troubles.join(" and "))?,
     }
+    if !status.protected && status.protected_share > 0.0 {
+        writeln!(out, "{}% of its tasks are protected", (status.protected_share * 1000.0).floor() / 10.0)?;
+    }
     if let Some(error) = &status.error {
         writeln!(out, "error: {error}")?;
     }

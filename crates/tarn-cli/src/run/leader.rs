@@ -151,6 +151,7 @@ impl Leader {
             state,
             protected: false,
             promotable: false,
+            protected_share: 0.0,
             settled: false,
             workers,
             warnings,

@@ -24,6 +24,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
 /// The same, once every member has been asked. A takeover that has waited for an election has little time left.
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
+/// A process needs one connection to a member, or a few during a takeover. Those that a burst has left are closed.
+const IDLE_PER_MEMBER_MAX: usize = 4;
+const IDLE_TIME_MAX: Duration = Duration::from_secs(15);
 
 /// gRPC's status codes.
 const INVALID_ARGUMENT: u32 = 3;
@@ -75,6 +78,7 @@ pub enum Repeat<'a> {
 
 struct Failure {
     error: Error,
+    is_answer: bool,
     may_have_run: bool,
     needs_token: bool,
 }
@@ -84,6 +88,8 @@ pub struct Gateway {
     members: Vec<Url>,
     /// The member to try first: the last that has not failed.
     preferred: AtomicUsize,
+    /// For each member, when the latest try that it has answered was sent.
+    answered: Mutex<Vec<Option<Instant>>>,
     user: Option<(String, String)>,
     login: Mutex<Login>,
     login_ended: Notify,
@@ -100,7 +106,8 @@ impl Gateway {
             http_client(authorities, identity, is_plain)
         })?;
         let (login, login_ended) = (Mutex::new(Login::new(access.workers)), Notify::new());
-        Ok(Gateway { http, members, preferred: AtomicUsize::new(0), user: access.user, login, login_ended })
+        let answered = Mutex::new(vec![None; members.len()]);
+        Ok(Gateway { http, members, preferred: AtomicUsize::new(0), answered, user: access.user, login, login_ended })
     }
 
     /// Has later calls use new connections.
@@ -127,6 +134,9 @@ impl Gateway {
     ///
     /// If the silent one was etcd's leader, the others have lost the call, and would answer it only after the election. So the
     /// turns go round again, for as long as some member has not answered its first try.
+    ///
+    /// One member can refuse what the others allow, as etcd 3.5.5 does after it has loaded a snapshot. So a refusal is
+    /// believed only if every member that answers gives one.
     async fn call_members(
         self: &Arc<Self>,
         path: &str,
@@ -137,17 +147,23 @@ impl Gateway {
         let (first, count) = (self.preferred.load(Ordering::Relaxed), self.members.len());
         let member = |turn: usize| (first + turn) % count;
         let ask = |turn| async move { (turn, self.call_member(member(turn), path, request, urgency).await) };
-        let is_open = |open_turns: &[usize], turn| open_turns.iter().any(|open| member(*open) == member(turn));
-        let (mut asked, mut open_turns) = (FuturesUnordered::new(), Vec::new());
+        let (mut asked, mut open_turns) = (FuturesUnordered::new(), Vec::<(usize, Instant)>::new());
         let (mut next_turn, mut is_due, mut doubt) = (0, true, None);
+        let (mut refusal, mut dissent) = (None, None);
         let may_repeat = !matches!(repeat, Repeat::IfUnsent);
         let is_swap = matches!(repeat, Repeat::IfUnanswered { .. });
         loop {
             if is_due {
-                // Only a write is lost without a word. To repeat other calls would add to the load of an etcd that is slow.
-                if !is_open(&open_turns, next_turn) || is_swap && count > 1 {
+                let last_try = open_turns.iter().rfind(|(open, _)| member(*open) == member(next_turn));
+                // Only a write is lost in an election without a word. To repeat other calls would add to the load of an etcd
+                // that is slow, unless a later call has been answered: then this one's connection is at fault.
+                let is_lost = |(_, sent_at): &(usize, Instant)| {
+                    let is_overtaken = self.answered.lock()[member(next_turn)] > Some(*sent_at);
+                    is_swap && count > 1 || is_overtaken && sent_at.elapsed() >= HEDGE_AFTER
+                };
+                if last_try.is_none_or(is_lost) {
                     asked.push(ask(next_turn));
-                    open_turns.push(next_turn);
+                    open_turns.push((next_turn, Instant::now()));
                 }
                 next_turn += 1;
             }
@@ -157,12 +173,13 @@ impl Gateway {
                 continue;
             };
             let (turn, outcome) = answer.expect("the call ends with its last answer");
-            open_turns.retain(|open| *open != turn);
+            open_turns.retain(|(open, _)| *open != turn);
             self.preferred.store(member(turn + usize::from(outcome.is_err())), Ordering::Relaxed);
             match outcome {
                 Ok(response) if is_swap && !response.succeeded => {
+                    // Each member checks the rights anew as it applies a write, so the others may have made a refused one.
                     let unsure = || Error::Unavailable("another of etcd's members may have made this very swap".into());
-                    doubt = doubt.or((!asked.is_empty()).then(unsure));
+                    doubt = doubt.or((!asked.is_empty() || refusal.is_some()).then(unsure));
                     // The "yes" to another try may be on its way, or have been lost with etcd's leader.
                     if doubt.is_some() && matches!(repeat, Repeat::IfUnanswered { is_made } if is_made(&response)) {
                         return Ok(Response { succeeded: true, ..response });
@@ -171,12 +188,15 @@ impl Gateway {
                     return doubt.map_or(Ok(response), Err);
                 }
                 Ok(response) => return Ok(response),
-                Err(Failure { error, may_have_run, .. }) => {
-                    let is_in_doubt = may_have_run && !matches!(repeat, Repeat::Freely);
-                    is_due = next_turn < count && !is_in_doubt && doubt.is_none();
-                    let is_last = !is_due && open_turns.iter().all(|turn| *turn >= count);
-                    if is_last || matches!(error, Error::Fatal(_)) {
-                        return Err(error);
+                Err(Failure { error, is_answer, may_have_run, .. }) => {
+                    let is_refusal = may_repeat && matches!(error, Error::Fatal(_));
+                    let is_in_doubt = may_have_run && !is_refusal && !matches!(repeat, Repeat::Freely);
+                    if is_answer {
+                        (if is_refusal { &mut refusal } else { &mut dissent }).get_or_insert(error.clone());
+                    }
+                    is_due = next_turn < count && (refusal.is_some() || !is_in_doubt && doubt.is_none());
+                    if !is_due && open_turns.iter().all(|(turn, _)| *turn >= count) {
+                        return Err(refusal.map_or(error, |refusal| dissent.unwrap_or(refusal)));
                     }
                     doubt = doubt.or(is_in_doubt.then_some(error));
                 }
@@ -194,11 +214,14 @@ impl Gateway {
     ) -> std::result::Result<Response, Failure> {
         let post = |token| self.post(&self.members[member], path, request, token, CALL_TIMEOUT);
         let (login_ended, token) = (self.login_ended.notified(), self.login.lock().token());
+        let sent_at = Some(Instant::now());
         let refusal = match post(token.clone()).await {
             Err(failure) if failure.needs_token => failure,
             Err(failure) => return Err(failure),
             Ok(response) => {
                 self.log_in_if_due(member, Urgency::Routine);
+                let answered = &mut self.answered.lock()[member];
+                *answered = sent_at.max(*answered);
                 return Ok(response);
             }
         };
@@ -244,6 +267,7 @@ impl Gateway {
     ) -> std::result::Result<Response, Failure> {
         let unavailable = |why: String| Error::Unavailable(format!("cannot use etcd at {member}: {why}"));
         let lost = |why: reqwest::Error| Failure {
+            is_answer: false,
             may_have_run: !why.is_connect(),
             error: unavailable(causes(why)),
             needs_token: false,
@@ -264,7 +288,7 @@ impl Gateway {
                 Err(_) => unavailable(format!("it answered {status}; is this etcd 3.4 or later, with its gateway on?")),
             },
         };
-        Err(Failure { error, may_have_run: true, needs_token: false })
+        Err(Failure { error, is_answer: true, may_have_run: true, needs_token: false })
     }
 
     fn refused(&self, member: &Url, Refusal { code, message }: Refusal) -> Failure {
@@ -273,14 +297,14 @@ impl Gateway {
         let is_token_void = code == UNAUTHENTICATED || message.contains("revision of auth store is old");
         if is_token_void || self.user.is_some() && message.contains("user name is empty") {
             let error = Error::Unavailable(format!("{text}; it has not yet accepted a login"));
-            return Failure { error, may_have_run: false, needs_token: true };
+            return Failure { error, is_answer: true, may_have_run: false, needs_token: true };
         }
         let error = match code {
             INVALID_ARGUMENT | PERMISSION_DENIED => Error::Fatal(format!("{text}{REFUSAL_END}")),
             RESOURCE_EXHAUSTED => Error::Unavailable(format!("{text}; see docs/etcd.md")),
             _ => Error::Unavailable(text),
         };
-        Failure { error, may_have_run: true, needs_token: false }
+        Failure { error, is_answer: true, may_have_run: true, needs_token: false }
     }
 }
 
@@ -290,6 +314,7 @@ fn http_client(
     is_plain: bool,
 ) -> Result<reqwest::Client> {
     let mut http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+    http = http.pool_max_idle_per_host(IDLE_PER_MEMBER_MAX).pool_idle_timeout(IDLE_TIME_MAX);
     if let Some(path) = authorities {
         let found = Certificate::from_pem_bundle(&read(path)?).map_err(|why| unusable(path, why))?;
         if found.is_empty() {

@@ -37,13 +37,13 @@ impl CoordinatorLoop {
         let is_known_to_run =
             state == JobState::Running || state == JobState::Recovering && self.coordinator.frontier() > Tick::ZERO;
         // No standby can take over until the record says so.
-        let promotable = is_known_to_run
-            && !self.process.failing_swaps.have_lasted()
-            && record.is_protected(self.process.job.settings.tolerate as usize);
+        let can_take_over = is_known_to_run && !self.process.failing_swaps.have_lasted();
+        let promotable = can_take_over && record.is_protected(self.process.job.settings.tolerate as usize);
         let outline = Status {
             state,
             protected: promotable && self.coordinator.workers_lacking_files().is_empty(),
             promotable,
+            protected_share: if can_take_over { self.coordinator.protected_share() } else { 0.0 },
             settled: state == JobState::Running && self.coordinator.is_settled(),
             error: explain_failure(progress),
             waivers: assignment.waivers.iter().map(WaiverStatus::from).collect(),

@@ -16,7 +16,8 @@ const STALLED_SILENCES: u32 = 4;
 impl Coordinator {
     pub(crate) fn lead(&mut self, now: Time) {
         self.ticker.count_reports(now, &self.config, &self.contacts);
-        self.health.on_progress(now, self.ticker.have_all_reported(), self.age_of(now, self.ticker.lag.oldest));
+        let lag = self.age_of(now, self.ticker.lag.oldest);
+        self.health.on_progress(now, self.ticker.have_all_reported(), lag, self.queued());
         self.health.weigh_stalls(now, &self.record);
         if !self.store.is_busy
             && let Some(change) = self.decide(now)
@@ -133,7 +134,9 @@ impl Coordinator {
         changed |= !newcomers.is_empty();
         next.members.extend(newcomers);
         next.members.sort_by_key(|member| member.id);
-        changed |= cut_completes && balance::finish(&mut next, tolerate, cut);
+        let is_in_unrest = self.health.is_in_unrest(now);
+        let is_pressed = !next.leaving.is_empty() || self.placer.loads.disks.values().any(|disk| disk.is_full);
+        changed |= cut_completes && balance::finish(&mut next, tolerate, cut, is_pressed || !is_in_unrest);
         changed |= standbys::list(&mut next, &self.contacts, epoch, quiet >= silence);
         changed |= standbys::reuse_copies(
             &mut next,
@@ -157,9 +160,10 @@ impl Coordinator {
         // Balancing copies state, and would take that time from the standbys that are missing.
         let may_balance = !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2;
         if may_balance {
-            self.placer.displaced.forget_expired(now);
+            self.placer.displaced.review(now);
             let is_steady = quiet >= silence * STEADY_SILENCES;
-            changed = balance::plan(&mut next, &self.topology, &self.placer.loads, &self.placer.displaced, is_steady);
+            let occasion = balance::Occasion { is_in_unrest, is_steady };
+            changed = balance::plan(&mut next, &self.topology, &self.placer.loads, &self.placer.displaced, occasion);
         }
         let is_relieving = have_files && self.relieve_heirs(&mut next, cut);
         // A worker that is being restarted is the best home for the standbys that are missing, so it gets a moment.
@@ -168,7 +172,9 @@ impl Coordinator {
         }
         changed |= is_relieving;
         let is_moving = !next.leaving.is_empty() || next.tasks.iter().any(|task| task.moving.is_some());
-        let is_put_off = !self.placer.loads.on_probation.is_empty();
+        let is_put_off = is_in_unrest
+            || !self.placer.loads.on_probation.is_empty()
+            || self.placer.displaced.is_rest_ending(now, silence);
         self.placer.settled_in = (may_balance && !changed && !is_moving && !is_put_off).then_some(epoch);
         changed.then_some(next)
     }

@@ -1,4 +1,5 @@
-//! Writes the new steps of all a worker's primaries to the ledger together: once a tick, or under local finality once a round.
+//! Writes the new steps of all a worker's primaries to the ledger together: once a tick, or under local finality as soon as
+//! the last write has been confirmed.
 
 use super::Driver;
 use super::roles::Roles;
@@ -19,6 +20,8 @@ pub(super) struct LedgerWriter {
     pub tick_ends: Stamp,
     /// Whether a write has been made ahead of the end of `written_at`.
     has_written_ahead: bool,
+    /// When the last write was made.
+    sent_at: Time,
     first: u64,
     outstanding: VecDeque<Write>,
 }
@@ -31,7 +34,8 @@ struct Write {
 
 impl LedgerWriter {
     /// No tick can be reported before the next is heard, so one write serves all its steps. That write is made as soon as
-    /// no more of them are expected. But under local finality every frame waits for its write.
+    /// no more of them are expected. But under local finality every frame waits for its write. So one is made whenever none is in
+    /// flight, and a slow store gets one for each tick interval, as it would under global finality (`journal/default-finality.md`).
     pub fn poll(&mut self, now: Time, shared: &Shared, roles: &mut Roles, driver: &mut dyn Driver) {
         let Shared { config, heard, clock, .. } = shared;
         if *heard != self.written_at
@@ -42,16 +46,19 @@ impl LedgerWriter {
         }
         let is_ending = (clock.read(now)..clock.read(now + driver.until_next_steps())).contains(&self.tick_ends);
         let is_ahead = is_ending && !std::mem::replace(&mut self.has_written_ahead, true);
-        let mut is_due = *heard != self.written_at || is_ahead || config.finality == Finality::Local;
+        let mut is_due = match config.finality {
+            Finality::Global => *heard != self.written_at || is_ahead,
+            Finality::Local => self.outstanding.is_empty() || now >= self.sent_at + config.tick_interval,
+        };
         while is_due && self.outstanding.len() < WRITES_MAX {
-            if !self.write(config.limits.log_window_bytes(), roles, driver) {
+            if !self.write(now, config.limits.log_window_bytes(), roles, driver) {
                 (self.written_at, is_due) = (*heard, false);
             }
         }
     }
 
     /// Takes an entry from each primary in turn, so that one's long log holds up no other. Returns whether it was full.
-    fn write(&mut self, limit_bytes: usize, roles: &mut Roles, driver: &mut dyn Driver) -> bool {
+    fn write(&mut self, now: Time, limit_bytes: usize, roles: &mut Roles, driver: &mut dyn Driver) -> bool {
         let (mut ends, mut entries, mut size_bytes) = (Vec::new(), Vec::new(), 0);
         while size_bytes < limit_bytes {
             let before = entries.len();
@@ -68,6 +75,7 @@ impl LedgerWriter {
         if !entries.is_empty() {
             driver.write_ledger(self.first + self.outstanding.len() as u64, entries);
             self.outstanding.push_back(Write { ends, confirmed: false });
+            self.sent_at = now;
         }
         size_bytes >= limit_bytes
     }

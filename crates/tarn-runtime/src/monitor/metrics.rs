@@ -89,6 +89,11 @@ impl Page {
             "The same, though some standbys may still lack files.",
             u8::from(status.promotable),
         );
+        self.gauge(
+            "job_protected_share",
+            "The share of the tasks that have all their standbys.",
+            status.protected_share,
+        );
         self.gauge("job_warnings", "How many warnings the status has.", status.warnings.len());
         self.gauge("job_epoch", "The assignment's epoch.", status.epoch);
         self.gauge("workers", "The workers that are members of the job.", status.workers.len());

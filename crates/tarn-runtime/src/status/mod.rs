@@ -60,6 +60,8 @@ pub struct Status {
     pub protected: bool,
     /// Whether every task has all its standbys, though some may still lack files. A takeover by one of those waits for a download.
     pub promotable: bool,
+    /// From 0 to 1: the share of the tasks that are protected. A failure rolls the job back only if it strikes one of the rest.
+    pub protected_share: f64,
     /// How many standbys that is.
     pub tolerate: u32,
     /// Whether it runs, and the leader has looked for tasks to move in this epoch and found none.

@@ -204,3 +204,42 @@ fn a_leaders_host_that_loses_kafka_costs_under_two_seconds() {
     let stall = longest_stall_millis(&mut sim, 5000, Sim::committed);
     assert!(stall < 1500 && sim.count(Moment::Rollback) == 0, "output stood still for {stall} ms");
 }
+
+/// Starts the only coordinator again after eight seconds. The `late` worker does not find it until the barrier is lifted.
+fn return_unseen_by(sim: &mut Sim, late: Node) -> BarrierId {
+    let leader = sim.leader();
+    sim.crash(leader);
+    sim.run_for_millis(8000);
+    let unseen = sim.lose(move |packet| packet.from == late && packet.to.is_coordinator());
+    sim.restart(leader);
+    unseen
+}
+
+#[test]
+fn a_coordinator_that_returns_evicts_no_worker_that_has_yet_to_find_it() {
+    for (workers, is_idle) in [(2, false), (3, true), (5, false)] {
+        let mut sim = settled(Setup { coordinators: 1, ..packed(&[3, 3], 1, workers) });
+        sim.set_input_flowing(!is_idle);
+        let unseen = return_unseen_by(&mut sim, Node::Worker(1));
+        sim.run_for_millis(2100);
+        sim.lift(unseen);
+        sim.run_for_millis(5000);
+        assert_eq!((sim.count(Moment::Alarm), sim.count(Moment::NewLeader)), (0, 1), "of {workers} workers");
+        sim.finish();
+    }
+}
+
+#[test]
+fn it_waits_only_so_long_and_not_at_all_for_one_that_the_others_have_lost() {
+    for (is_lost, millis) in [(false, 2700), (true, 1000)] {
+        let mut sim = settled(Setup { coordinators: 1, ..packed(&[3, 3], 1, 5) });
+        let late = sim.primary(SOURCE);
+        return_unseen_by(&mut sim, late);
+        if is_lost {
+            sim.vanish(late);
+        }
+        sim.run_for_millis(millis);
+        assert_ne!(sim.primary(SOURCE), late);
+        sim.finish();
+    }
+}

@@ -299,3 +299,21 @@ fn output_is_right_however_failed_takeovers_late_seals_and_zombies_combine() {
         sim.finish();
     }
 }
+
+#[test]
+fn a_slow_ledger_gets_about_as_many_writes_under_local_finality_as_under_global() {
+    let writes = |finality| {
+        let mut setup = Setup { store_latency: Duration::from_millis(10), ..packed(&[4, 4, 4], 1, 4) };
+        (setup.config.finality, setup.input_interval) = (finality, Duration::from_micros(500));
+        let (mut sim, count) = (Sim::protected(setup), std::rc::Rc::new(std::cell::Cell::new(0)));
+        let counter = count.clone();
+        sim.lose(move |packet| {
+            counter.set(counter.get() + u32::from(packet.appends_to_ledger()));
+            false
+        });
+        sim.run_for_millis(2000);
+        count.get()
+    };
+    let [global, local] = [Finality::Global, Finality::Local].map(writes);
+    assert!(local * 2 <= global * 3, "there were {local} writes, against {global}");
+}

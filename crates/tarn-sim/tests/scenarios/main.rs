@@ -13,6 +13,7 @@ mod evictions;
 mod false_alarms;
 mod fencing;
 mod found;
+mod hand_backs;
 mod interrupted_restores;
 mod known_issues;
 mod lag;

@@ -34,8 +34,8 @@ use tokio::sync::{Notify, broadcast, watch};
 use tokio::time::{sleep, sleep_until, timeout};
 
 const COUNTERS_INTERVAL: Duration = Duration::from_millis(500);
-/// How often the notice board is read, from just after a coordinator was lost to when nothing has changed for long.
-const NOTICES_INTERVALS: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(2)];
+/// How often the notice board is read just after a coordinator was lost.
+const NOTICES_INTERVAL_MIN: Duration = Duration::from_millis(20);
 
 pub(crate) struct CoordinatorClient {
     outbox: Outbox,
@@ -198,8 +198,8 @@ impl CoordinatorClient {
 async fn find_coordinators(process: Arc<Process>, outbox: Outbox) {
     admission::check_worker(&process.job, &process.me).await.unwrap_or_else(|refusal| exit_refused(refusal));
     await_kafka(&process.job).await;
-    let (lost, mut polling) =
-        (Arc::new(Notify::new()), Polling::new(process.job.settings.workers, NOTICES_INTERVALS, 1.3));
+    let intervals = [NOTICES_INTERVAL_MIN, process.job.config().discovery_interval];
+    let (lost, mut polling) = (Arc::new(Notify::new()), Polling::new(process.job.settings.workers, intervals, 1.3));
     let mut known: HashMap<CoordinatorId, BackgroundTask> = HashMap::new();
     loop {
         // So a worker that has lost the control store is found out before it is given a sink, which it could not open.
@@ -269,7 +269,7 @@ async fn heed_refusal(job: &Job, why: String) {
 }
 
 async fn attend(process: Arc<Process>, outbox: Outbox, coordinator: Notice, lost: Arc<Notify>) {
-    let (Notice { id, name, address, .. }, mut pause) = (coordinator, NOTICES_INTERVALS[0]);
+    let (Notice { id, name, address, .. }, mut pause) = (coordinator, NOTICES_INTERVAL_MIN);
     loop {
         let purpose = Purpose::Control { to: id, from: process.me.clone(), identity: process.job.identity.clone() };
         match net::dial(&process.job, &address, purpose).await {
@@ -283,7 +283,7 @@ async fn attend(process: Arc<Process>, outbox: Outbox, coordinator: Notice, lost
                 tracing::warn!("lost coordinator {name}: {error:#}");
                 process.inbox.offer(Note::CoordinatorReset(id));
                 lost.notify_one();
-                pause = NOTICES_INTERVALS[0];
+                pause = NOTICES_INTERVAL_MIN;
             }
             Err(DialError::Incompatible(why)) => heed_refusal(&process.job, why).await,
             Err(DialError::Untrusted(error)) => tracing::warn!("cannot join coordinator {name}: {error:#}"),

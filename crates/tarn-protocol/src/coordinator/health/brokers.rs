@@ -79,6 +79,12 @@ impl Brokers {
         self.cut_off.contains_key(&worker)
     }
 
+    /// Whether some member is waiting for a broker's answer, whoever's fault that is.
+    pub fn is_any_missed(&self, assignment: &Assignment) -> bool {
+        let mut missed = self.with_reach(Reach::Unknown).chain(self.with_reach(Reach::Lost));
+        missed.any(|(worker, broker)| matches!(broker, Broker::Numbered(_)) && assignment.member(worker).is_some())
+    }
+
     /// What a worker has said within a silence.
     fn said_by(&self, now: Time, policy: &Policy, worker: WorkerId) -> impl Iterator<Item = (Broker, Reach)> {
         let hearing = self.hearings.get(&worker).filter(|(at, _)| now < *at + policy.silence);

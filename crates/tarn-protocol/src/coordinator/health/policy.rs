@@ -13,6 +13,8 @@ pub(in crate::coordinator) struct Policy {
     pub adapts_silence: bool,
     /// The time between heartbeats.
     pub heartbeat: Duration,
+    /// How long after the first worker has found a new coordinator the last will have.
+    pub discovery: Duration,
     /// The least waiting that a takeover is worth: as a rule, and in a job that is cold or overloaded.
     pub price: Duration,
     pub high_price: Duration,
@@ -37,6 +39,8 @@ pub(in crate::coordinator) struct Policy {
     /// The same by a worker's tally, which outlasts stalls and leaders. A new leader knows nothing of a start, of a broker's
     /// return or of earlier allowances, so this allows for them.
     pub last_resort_by_tally: Duration,
+    /// For how long one spell of trouble with a store puts off moves for balance.
+    pub unrest_max: Duration,
     /// A host that has not failed for this long has a clean record again.
     pub memory: Duration,
     /// How many hosts may fail together.
@@ -54,6 +58,7 @@ impl Policy {
             least_silence: config.least_silence(),
             adapts_silence: config.adapts_silence,
             heartbeat: config.heartbeat_interval(),
+            discovery: config.discovery_interval + silence,
             price: silence * 2 / 5,
             high_price: silence * 4 / 5,
             top_price: silence * 8 / 5,
@@ -65,6 +70,7 @@ impl Policy {
             aftermath: silence * 20,
             last_resort: silence * 60,
             last_resort_by_tally: silence * 88,
+            unrest_max: silence * 120,
             memory: silence * 600,
             tolerate: config.tolerate,
             ration: config.tolerate.max(1),

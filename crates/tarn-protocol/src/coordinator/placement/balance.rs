@@ -15,15 +15,24 @@ use std::collections::BTreeSet;
 /// Each standby is a copy of state to make, so only a difference of this many is worth mending.
 pub(crate) const STANDBY_SLACK: usize = 3;
 
+/// How the job has been of late.
+#[derive(Clone, Copy)]
+pub(crate) struct Occasion {
+    /// A store is in trouble, so only the moves for disks and zones are made.
+    pub is_in_unrest: bool,
+    /// The assignment has stood for long enough for its work to be measured.
+    pub is_steady: bool,
+}
+
 /// Plans the moves that would relieve disks or part copies by zone, or else take `displaced` tasks home, or else even out primaries and join partners,
-/// or failing that standbys, and if the job has been `steady` for long enough to be measured, its work.
+/// or failing that standbys, and if the job is steady, its work.
 /// Returns whether it planned any.
 pub(crate) fn plan(
     next: &mut Assignment,
     topology: &Topology,
     loads: &TaskLoads,
     displaced: &Displaced,
-    steady: bool,
+    Occasion { is_in_unrest, is_steady }: Occasion,
 ) -> bool {
     let mut load = Load::of(next, topology, loads);
     let is_moving = !next.leaving.is_empty() || next.tasks.iter().any(|placement| placement.moving.is_some());
@@ -33,8 +42,11 @@ pub(crate) fn plan(
     if disks::plan(next, &mut load) || zones::plan(next, &mut load) {
         return true;
     }
+    if is_in_unrest {
+        return false;
+    }
     if displaced.plan(next, &mut load) {
-        return next.tasks.iter().any(Placement::is_trading) || steady && hot_tasks::plan(next, &mut load);
+        return next.tasks.iter().any(Placement::is_trading) || is_steady && hot_tasks::plan(next, &mut load);
     }
     plan_primaries(next, topology, &mut load);
     pairs::plan_primaries(next, topology, &mut load)
@@ -42,7 +54,7 @@ pub(crate) fn plan(
         || plan_standbys(next, &mut load, true)
         || plan_standbys(next, &mut load, false)
         || pairs::plan_standbys(next, topology, &mut load)
-        || steady && hot_tasks::plan(next, &mut load)
+        || is_steady && hot_tasks::plan(next, &mut load)
 }
 
 /// Tasks of one vertex cost about the same and those of different vertices do not, so it evens out each vertex first,
@@ -204,9 +216,10 @@ pub(crate) fn finish_trades(next: &mut Assignment, cut: Tick) {
 }
 
 /// Makes the other moves that are ready, just as `cut` completes, when there is least to replay. Returns whether it made any.
-pub(crate) fn finish(next: &mut Assignment, tolerate: usize, cut: Tick) -> bool {
+pub(crate) fn finish(next: &mut Assignment, tolerate: usize, cut: Tick, may_hand_over: bool) -> bool {
     let (mut moved, mut handed_over) = (false, false);
-    for placement in next.tasks.iter_mut().filter(|placement| placement.promotable(cut).count() > tolerate) {
+    let is_allowed = |placement: &Placement| may_hand_over || !matches!(placement.moving, Some(Move::PrimaryTo(_)));
+    for placement in next.tasks.iter_mut().filter(|it| it.promotable(cut).count() > tolerate && is_allowed(it)) {
         match placement.moving.take() {
             Some(Move::PrimaryTo(worker)) if placement.seat(worker).is_some_and(|seat| seat.is_promotable(cut)) => {
                 promote(placement, worker, next.epoch, cut);

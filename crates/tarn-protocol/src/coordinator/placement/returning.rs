@@ -4,6 +4,9 @@
 //! the primaries that replaced its own. That is the spread from before the failure, so nothing else has to move.
 //!
 //! So for as long as the worker may return, the others are not evened out among themselves: those copies would be wasted.
+//!
+//! The trade is a second takeover, and what stalled a worker that is still alive may well do so again. So such a worker first
+//! *rests* as a standby, unless another has too much to do meanwhile.
 
 use super::balance::{move_standby, send_primary};
 use super::load::Load;
@@ -14,6 +17,9 @@ use std::time::Duration;
 
 /// In silences: for how long a worker is expected back. By default that is a minute, and time to rejoin.
 const EXPECTED_FOR: u32 = 140;
+/// In silences: for how long a worker rests, and how much of that is left when the job ceases to count as settled.
+const RESTS_FOR: u32 = 120;
+const NOTICE_OF_TRADE: u32 = 20;
 
 /// The tasks that were taken over lately. It is learned from the stored assignments, so a spare knows of them too.
 #[derive(Default)]
@@ -22,6 +28,9 @@ pub(crate) struct Displaced(BTreeMap<TaskId, Home>);
 struct Home {
     /// The worker's name, which outlasts a restart.
     name: String,
+    /// The process that had the task, and when its rest will end if it has come back.
+    worker: WorkerId,
+    rests_until: Option<Time>,
     /// How many members there were with it.
     members: usize,
     until: Time,
@@ -36,17 +45,37 @@ impl Displaced {
             new.member(new.tasks[task.index()].primary).is_some_and(|it| it.name == home.name)
         };
         self.0.retain(|task, home| now < home.until && !is_home(*task, home));
+        for home in self.0.values_mut() {
+            match (old.member(home.worker), new.member(home.worker)) {
+                (None, Some(_)) => {
+                    (home.rests_until, home.until) = (Some(now + silence * RESTS_FOR), now + silence * EXPECTED_FOR)
+                }
+                (_, None) => home.rests_until = None,
+                (Some(_), Some(_)) => {}
+            }
+        }
         let has_failed = |worker| new.member(worker).is_none() && !old.leaving.contains(&worker);
         for (task, placement) in old.placements().filter(|(_, placement)| has_failed(placement.primary)) {
             let Some(member) = old.member(placement.primary) else { continue };
-            let home =
-                Home { name: member.name.clone(), members: old.members.len(), until: now + silence * EXPECTED_FOR };
-            self.0.entry(task).or_insert(home);
+            self.0.entry(task).or_insert(Home {
+                name: member.name.clone(),
+                worker: member.id,
+                rests_until: None,
+                members: old.members.len(),
+                until: now + silence * EXPECTED_FOR,
+            });
         }
     }
 
-    pub fn forget_expired(&mut self, now: Time) {
+    /// Ends the rests and the waits that are over.
+    pub fn review(&mut self, now: Time) {
         self.0.retain(|_, home| now < home.until);
+        self.0.values_mut().for_each(|home| _ = home.rests_until.take_if(|until| now >= *until));
+    }
+
+    /// Whether some task will soon go home.
+    pub fn is_rest_ending(&self, now: Time, silence: Duration) -> bool {
+        self.0.values().filter_map(|home| home.rests_until).any(|until| now + silence * NOTICE_OF_TRADE >= until)
     }
 
     /// Whether a worker runs a task that was taken over lately.
@@ -67,6 +96,7 @@ impl Displaced {
                 None => is_pending |= can_wait && next.members.len() < home.members,
                 Some(worker) if placement.seat(*worker).is_none() => {}
                 Some(worker) if !load.is_trusted(load.index(*worker)) => is_pending |= can_wait,
+                Some(_) if can_wait && home.rests_until.is_some() => is_pending = true,
                 Some(worker) => {
                     send_primary(placement, *worker);
                     is_pending = true;

@@ -45,6 +45,10 @@ fn host_with(standbys: [Option<u64>; 2], percents: [u16; 6]) -> (Assignment, Top
     measured(&Vec::from_iter([(0, standbys[0], 30), (1, standbys[1], 30)].into_iter().chain(others)))
 }
 
+fn calm(is_steady: bool) -> balance::Occasion {
+    balance::Occasion { is_in_unrest: false, is_steady }
+}
+
 #[test]
 fn a_new_standby_goes_where_all_that_its_host_would_leave_still_fits() {
     // By counts, task 1's would go to worker 2, the next in line.
@@ -131,7 +135,7 @@ fn large_standbys_are_spread_though_the_counts_are_near_enough() {
         let (mut assignment, topology, mut loads) = measured(&tasks);
         loads.sizes_bytes = vec![size_bytes; 8];
         loads.footprints_bytes = loads.sizes_bytes.clone();
-        while balance::plan(&mut assignment, &topology, &loads, &Displaced::default(), true) {
+        while balance::plan(&mut assignment, &topology, &loads, &Displaced::default(), calm(true)) {
             for task in &mut assignment.tasks {
                 if let Some(Move::StandbyFrom(worker)) = task.moving.take() {
                     task.standbys.retain(|seat| seat.worker != worker);
@@ -206,7 +210,7 @@ fn so_they_do_as_hosts_come_and_go() {
             (task.primary, task.standbys) = (home, Vec::new());
         }
         standbys::fill(&mut assignment, &topology, &loads, 1);
-        while super::balance::plan(&mut assignment, &topology, &loads, &Displaced::default(), false) {
+        while super::balance::plan(&mut assignment, &topology, &loads, &Displaced::default(), calm(false)) {
             for task in &mut assignment.tasks {
                 if let Some(Move::StandbyFrom(worker)) = task.moving.take() {
                     task.standbys.retain(|seat| seat.worker != worker);
