@@ -16,6 +16,7 @@ pub mod kafka {
     pub mod usage;
 }
 pub mod local;
+pub mod lost_packets;
 #[cfg(feature = "postgres")]
 pub mod postgres;
 pub mod transport;

@@ -368,6 +368,7 @@ impl CoordinatorLoop {
                     FromWorker::LoadReport(effort) => self.coordinator.on_effort(now, worker, *effort),
                     FromWorker::StoreReach(hearing) => self.coordinator.on_hearing(now, worker, hearing),
                     FromWorker::Tallies(tallies) => self.coordinator.on_tallies(now, worker, tallies),
+                    FromWorker::Losses(losses) => self.coordinator.on_losses(now, worker, losses),
                     FromWorker::Counters(counters) => line.measures.counters = Arc::new(counters),
                     FromWorker::Stages(report) => line.measures.stages = report,
                     FromWorker::Readings(mut readings) => {

@@ -6,6 +6,7 @@ use crate::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use crate::cut::Piece;
@@ -368,6 +369,40 @@ pub enum Reach {
 /// From a worker to the leader, a few times in each silence: which brokers answer it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StoreReach(pub Vec<(Broker, Reach)>);
+
+/// The other end of one of a worker's connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Peer {
+    /// Another worker.
+    Worker(WorkerId),
+    /// A coordinator.
+    Coordinator(CoordinatorId),
+    /// A broker, by a hash of its address.
+    Broker(u64),
+}
+
+/// From a worker to every coordinator, in each heartbeat interval while it has any: when its connections to each peer have
+/// waited for a lost packet. Each bit is one interval, and the lowest is the latest.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Losses(pub Vec<(Peer, u32)>);
+
+impl Losses {
+    /// For how many intervals a loss is told of. That is two silences.
+    pub const INTERVALS: u32 = 20;
+
+    /// Begins the next interval, in which the connections to these peers are waiting.
+    pub fn advance(&mut self, waiting: impl IntoIterator<Item = Peer>) {
+        let mut all = BTreeMap::from_iter(self.after(1));
+        waiting.into_iter().for_each(|peer| *all.entry(peer).or_default() |= 1);
+        self.0 = Vec::from_iter(all);
+    }
+
+    /// What is left after so many intervals without a loss.
+    pub(crate) fn after(&self, intervals: u32) -> impl Iterator<Item = (Peer, u32)> {
+        let age = move |bits: u32| bits.unbounded_shl(intervals) % (1 << Losses::INTERVALS);
+        self.0.iter().map(move |(peer, bits)| (*peer, age(*bits))).filter(|(_, bits)| *bits != 0)
+    }
+}
 
 /// What holds the job up, and can be ended only by giving up a task's last copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

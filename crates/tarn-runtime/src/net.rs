@@ -14,7 +14,7 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 use tarn_connectors::transport::Socket;
 use tarn_plan::release::Release;
-use tarn_protocol::message::{LoadReport, Order, Report, StoreReach, Tallies};
+use tarn_protocol::message::{LoadReport, Losses, Order, Report, StoreReach, Tallies};
 use tarn_protocol::{CoordinatorId, Epoch, Member, TaskId, Tick, WorkerId, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -189,6 +189,7 @@ pub enum FromWorker {
     Tallies(Tallies),
     /// A stage ended an earlier worker in its folder, this long ago.
     EarlierDeath(Box<crate::death_note::DeathNote>, Duration),
+    Losses(Losses),
 }
 
 /// What a worker has measured for those who watch the job: first how things stand, then what is new since the last.

@@ -44,6 +44,13 @@ fn so_they_do_in_zones() {
 }
 
 #[test]
+fn so_they_do_while_packets_are_lost() {
+    for seed in (1_000_000_002..).step_by(3).take(200) {
+        assert_eq!(Trial::default().run(seed).failure, None, "replay it with `tarn-sim trace {seed}`");
+    }
+}
+
+#[test]
 fn watermarks_arrive_and_never_overtake_a_record() {
     let summary = Trial { event_time: true, ..Trial::default() }.run_all(0..2000);
     assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED --event-time`");

@@ -6,6 +6,7 @@ mod disks;
 mod growth;
 mod launcher;
 mod losses;
+mod lost_packets;
 mod operations;
 mod outages;
 mod overlaps;
@@ -40,6 +41,8 @@ pub const CASES: &[Case] = &[
     long("slow-disk", disks::slow, "a slow or stalled disk costs a takeover at most"),
     long("cut-each-role", roles::cut_off, "a worker that is cut off, even one way, is replaced while the cut lasts"),
     long("cut-from-kafka", roles::cut_from_kafka, "a worker that alone cannot reach Kafka is replaced, and kept out"),
+    long("lost-packets", lost_packets::one_host, "a machine that loses a quarter of its packets is replaced, and no other"),
+    long("lossy-brokers", lost_packets::brokers, "no worker is blamed for brokers that lose packets"),
     long("never-reached-kafka", roles::never_reached_kafka, "a worker that starts out of Kafka's reach gets no role meanwhile"),
     long("cut-between-two", roles::cut_between, "one of two workers that cannot talk is evicted"),
     long("cut-leader", roles::cut_leader, "a spare replaces a leader that is cut off, even one way"),

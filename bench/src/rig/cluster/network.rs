@@ -54,12 +54,18 @@ pub struct Cut {
 impl Cut {
     /// Loses all that goes between two sets of addresses.
     pub fn between(these: &[Ipv4Addr], those: &[Ipv4Addr]) -> Result<Cut> {
-        Cut::new(&[rule(these, those), rule(those, these)].concat())
+        Cut::new(&[rule(these, those, ""), rule(those, these, "")].concat())
+    }
+
+    /// Loses so many in a hundred of those packets, at random.
+    pub fn partly(percent: u32, these: &[Ipv4Addr], those: &[Ipv4Addr]) -> Result<Cut> {
+        let chance = format!("numgen random mod 100 < {percent}");
+        Cut::new(&[rule(these, those, &chance), rule(those, these, &chance)].concat())
     }
 
     /// Loses only what goes in one direction.
     pub fn one_way(from: &[Ipv4Addr], to: &[Ipv4Addr]) -> Result<Cut> {
-        Cut::new(&rule(from, to))
+        Cut::new(&rule(from, to, ""))
     }
 
     fn new(rules: &str) -> Result<Cut> {
@@ -73,9 +79,9 @@ impl Cut {
     }
 }
 
-fn rule(from: &[Ipv4Addr], to: &[Ipv4Addr]) -> String {
+fn rule(from: &[Ipv4Addr], to: &[Ipv4Addr], condition: &str) -> String {
     let set = |addresses: &[Ipv4Addr]| addresses.iter().map(Ipv4Addr::to_string).collect::<Vec<_>>().join(", ");
-    format!("ip saddr {{ {} }} ip daddr {{ {} }} drop;", set(from), set(to))
+    format!("ip saddr {{ {} }} ip daddr {{ {} }} {condition} drop;", set(from), set(to))
 }
 
 impl Drop for Cut {

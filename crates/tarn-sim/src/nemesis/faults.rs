@@ -151,6 +151,18 @@ impl Sim {
         self.obstruct(move |packet| packet.from == victim && stalled.contains(&packet.to))
     }
 
+    /// Has a worker, the leader or a broker lose some of its packets, on its ways to one kind of peer or to all.
+    pub(crate) fn thin_some_links(&mut self, worker: Node) -> Vec<Remedy> {
+        let victims = [worker, worker, self.leader(), Node::Store(Store::Ledger)];
+        let rng = &mut self.world.rng;
+        let (victim, percent) = (pick(rng, &victims), pick(rng, &[5, 25, 25, 60]));
+        let far = pick::<fn(Node) -> bool>(rng, &[|_| true, |_| true, Node::is_worker, Node::is_store]);
+        let barrier =
+            self.thin(percent, move |&Packet { from, to, .. }| from == victim && far(to) || to == victim && far(from));
+        self.world.trace(1, format_args!("{barrier:?} is raised, and {victim:?} loses {percent}% of some packets"));
+        vec![Remedy::Lift(barrier)]
+    }
+
     /// Any worker that has ever started, but a living one if there is one.
     pub(crate) fn any_worker(&mut self) -> Node {
         let workers: Vec<Node> = self.living().into_iter().filter(|node| node.is_worker()).collect();

@@ -58,6 +58,9 @@ impl CoordinatorNode {
             (Node::Worker(index), Cargo::Tallies(tallies)) => {
                 return self.machine.on_tallies(now, workers[index].member.id, tallies);
             }
+            (Node::Worker(index), Cargo::Losses(losses)) => {
+                return self.machine.on_losses(now, workers[index].member.id, losses);
+            }
             (Node::Worker(index), Cargo::StoreReach(hearing)) => {
                 self.machine.on_hearing(now, workers[index].member.id, hearing);
                 return self.act(world);

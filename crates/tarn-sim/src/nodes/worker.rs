@@ -8,7 +8,9 @@ use crate::FailureKind;
 use crate::world::{Cargo, Due, Node, Reply, Store, World};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tarn_protocol::message::{Broker, Disk, DiskWait, LoadReport, LocalCopies, Order, Reach, Report, StoreReach};
+use tarn_protocol::message::{
+    Broker, Disk, DiskWait, LoadReport, LocalCopies, Losses, Order, Peer, Reach, Report, StoreReach,
+};
 use tarn_protocol::worker::{Event, Tally};
 use tarn_protocol::{CoordinatorId, Member, TaskId, Time, Worker, WorkerId};
 
@@ -46,6 +48,7 @@ pub(crate) struct WorkerNode {
     unanswered_beats: [u32; BROKERS.len()],
     greetings: Greetings,
     tally: Tally,
+    losses: Losses,
     processor: Processor,
 }
 
@@ -78,6 +81,7 @@ impl WorkerNode {
             unanswered_beats: [GOOD_BEATS + 1; BROKERS.len()],
             greetings: Greetings::new(),
             tally: Tally::default(),
+            losses: Losses::default(),
             processor: Processor::default(),
         }
     }
@@ -135,6 +139,11 @@ impl WorkerNode {
         if self.process.life != Life::Running {
             return;
         }
+        let coordinators = Vec::from_iter(coordinators);
+        if self.heartbeat_is_due {
+            self.tell_of_losses(world, ids, &coordinators);
+        }
+        let coordinators = coordinators.into_iter();
         if let Some(hung_at) = self.hung_at {
             self.has_lost_time = true;
             return self.repeat_report(world, hung_at, coordinators);
@@ -209,6 +218,18 @@ impl WorkerNode {
         }
         if busy || self.processor.has_work() {
             self.wake(world);
+        }
+    }
+
+    fn tell_of_losses(&mut self, world: &mut World, ids: &[WorkerId], coordinators: &[Node]) {
+        let me = Node::Worker(self.index);
+        self.losses.advance(world.waits_of(me).filter_map(|node| match node {
+            Node::Worker(index) => Some(Peer::Worker(ids[index])),
+            Node::Coordinator(index) => Some(Peer::Coordinator(CoordinatorId(index as u64))),
+            Node::Store(store) => BROKERS.contains(&store).then_some(Peer::Broker(store as u64)),
+        }));
+        for to in coordinators.iter().filter(|_| !self.losses.0.is_empty()) {
+            world.send_plainly(me, *to, Cargo::Losses(self.losses.clone()));
         }
     }
 

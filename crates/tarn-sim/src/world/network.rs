@@ -2,9 +2,10 @@
 
 use super::{Cargo, Due, Node, Packet, Reply, Store, World};
 use serde::{Serialize, de::DeserializeOwned};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
-use tarn_protocol::wire;
+use tarn_protocol::{Time, wire};
 
 /// The share of messages that go through their wire format. All would only make runs slower.
 const WIRE_PERMILLE: u32 = 30;
@@ -37,6 +38,8 @@ pub(crate) enum Effect {
     Hold,
     /// Messages are lost, and the first on each connection is answered with a reset, as by a firewall's reject rule.
     Reject,
+    /// So many packets in a thousand are lost, and sent again as TCP would. Later ones wait behind them.
+    Thin(u32),
 }
 
 struct Barrier {
@@ -45,6 +48,18 @@ struct Barrier {
     stops: Box<dyn Fn(&Packet) -> bool>,
     held: Vec<Packet>,
     rejected: BTreeSet<(Node, Node)>,
+    /// For each sender and receiver, their latest wait for a lost packet.
+    waits: BTreeMap<(Node, Node), Range<Time>>,
+}
+
+impl Barrier {
+    fn is_thin(&self) -> bool {
+        matches!(self.effect, Effect::Thin(_))
+    }
+
+    fn stops_greeting(&self, from: Node, to: Node) -> bool {
+        (self.stops)(&Packet { from, to, cargo: Cargo::Greeting })
+    }
 }
 
 #[derive(Default)]
@@ -76,9 +91,13 @@ impl World {
         }
     }
 
-    /// It draws no random number, and takes as long as the slowest link.
     pub fn send_reset(&mut self, from: Node, to: Node) {
-        self.schedule(self.setup.link_latency, Due::Arrival(Packet { from, to, cargo: Cargo::Reset }));
+        self.send_plainly(from, to, Cargo::Reset);
+    }
+
+    /// It draws no random number, and takes as long as the slowest link.
+    pub fn send_plainly(&mut self, from: Node, to: Node, cargo: Cargo) {
+        self.schedule(self.setup.link_latency, Due::Arrival(Packet { from, to, cargo }));
     }
 
     pub fn reply(&mut self, from: Node, to: Node, reply: Reply) {
@@ -107,10 +126,30 @@ impl World {
     /// Gives back a packet that no barrier stops. Barriers act on arrival, so they also catch what was in flight.
     pub fn pass_barriers(&mut self, packet: Packet) -> Option<Packet> {
         let stops = |barrier: &&mut Barrier| packet.from != packet.to && (barrier.stops)(&packet);
-        let Some(barrier) = self.barriers.standing.iter_mut().find(stops) else {
+        let Some(barrier) = self.barriers.standing.iter_mut().filter(stops).min_by_key(|it| it.is_thin()) else {
             return Some(packet);
         };
+        let Packet { from, to, .. } = packet;
+        // A barrier that picks only some kinds of message stands for no fault of the network.
+        if matches!(barrier.effect, Effect::Lose | Effect::Hold) && barrier.stops_greeting(from, to) {
+            barrier.waits.entry((from, to)).or_insert(self.now..Time::MAX);
+        }
         match (barrier.effect, packet) {
+            (Effect::Thin(permille), packet) => {
+                let wait = barrier.waits.entry((from, to)).or_default();
+                if wait.end < self.now {
+                    let is_for_store = from.is_store() || to.is_store();
+                    let time = time_to_resend(&mut self.rng, permille, self.setup.config.silence, is_for_store);
+                    if time.is_zero() {
+                        return Some(packet);
+                    }
+                    *wait = self.now..self.now + time;
+                }
+                match wait.end - self.now {
+                    Duration::ZERO => return Some(packet),
+                    time => self.schedule(time, Due::Arrival(packet)),
+                }
+            }
             (Effect::Lose | Effect::Reject, Packet { from, cargo: Cargo::Call(call), .. }) => {
                 self.turn_away(from, call)
             }
@@ -130,8 +169,16 @@ impl World {
 
     /// Whether a greeting and its answer would pass every barrier.
     pub fn can_greet(&self, caller: Node, store: Node) -> bool {
-        let packets = [(caller, store), (store, caller)].map(|(from, to)| Packet { from, to, cargo: Cargo::Greeting });
-        !self.barriers.standing.iter().any(|barrier| packets.iter().any(&barrier.stops))
+        let mut whole = self.barriers.standing.iter().filter(|barrier| !barrier.is_thin());
+        !whole.any(|barrier| barrier.stops_greeting(caller, store) || barrier.stops_greeting(store, caller))
+    }
+
+    /// The receivers for which a sender has been waiting within the last heartbeat interval, and had by then for a whole one.
+    pub fn waits_of(&self, sender: Node) -> impl Iterator<Item = Node> {
+        let interval = self.setup.config.heartbeat_interval();
+        let all = self.barriers.standing.iter().flat_map(|barrier| &barrier.waits);
+        let long = all.filter(move |(_, wait)| wait.start + interval <= self.now && self.now - interval < wait.end);
+        long.filter(move |((from, _), _)| *from == sender).map(|((_, to), _)| *to)
     }
 
     pub fn raise(&mut self, effect: Effect, stops: impl Fn(&Packet) -> bool + 'static) -> BarrierId {
@@ -143,6 +190,7 @@ impl World {
             stops: Box::new(stops),
             held: Vec::new(),
             rejected: BTreeSet::new(),
+            waits: BTreeMap::new(),
         });
         id
     }
@@ -158,6 +206,14 @@ impl World {
             self.schedule(Duration::ZERO, Due::Arrival(packet));
         }
     }
+}
+
+/// How long a packet takes to get through. At the default silence, Tarn's own connections try every 60 ms, and a store's after
+/// 200 ms and then twice as long each time.
+fn time_to_resend(rng: &mut fastrand::Rng, loss_permille: u32, silence: Duration, is_for_store: bool) -> Duration {
+    const LOSSES_MAX: u32 = 6;
+    let losses = (0..LOSSES_MAX).take_while(|_| rng.u32(..1000) < loss_permille).count() as u32;
+    if is_for_store { silence * 2 / 5 * ((1 << losses) - 1) } else { silence * 3 / 25 * losses }
 }
 
 fn copy_by_wire(cargo: &Cargo) -> Option<Cargo> {

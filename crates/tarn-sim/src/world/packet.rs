@@ -3,7 +3,7 @@
 use super::partitions::{Answer, Found, Opening, Write};
 use crate::nodes::files::Files;
 use bytes::Bytes;
-use tarn_protocol::message::{Body, LoadReport, Message, Order, Report, StoreReach, Tallies, TaskMessage};
+use tarn_protocol::message::{Body, LoadReport, Losses, Message, Order, Report, StoreReach, Tallies, TaskMessage};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{Epoch, Record, Role, TaskId, Tick, Time};
 
@@ -47,6 +47,7 @@ pub(crate) enum Cargo {
     Report(Box<Report>),
     LoadReport(LoadReport),
     Tallies(Tallies),
+    Losses(Losses),
     StoreReach(StoreReach),
     /// A question to a store, or its answer, that only shows the way to be open.
     Greeting,

@@ -22,6 +22,7 @@ mod links;
 mod local;
 mod local_finality;
 mod long_logs;
+mod lost_packets;
 mod memory;
 mod noise;
 mod operations;

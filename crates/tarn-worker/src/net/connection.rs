@@ -1,15 +1,18 @@
 //! One socket of a link, read without blocking.
 
 use std::io::{ErrorKind, Read, Write};
+use tarn_connectors::lost_packets::Watched;
 use tarn_connectors::transport::HandedOver;
+use tarn_protocol::WorkerId;
 use tarn_protocol::link_codec::LinkCodec;
-use tarn_protocol::message::Message;
+use tarn_protocol::message::{Message, Peer};
 use tarn_protocol::wire::{self, Malformed};
 
 /// A frame is whatever one step made, so there is no natural limit. Memory grows only as bytes really arrive.
 pub(crate) const PACKET_BYTES_MAX: usize = 1 << 30;
 
 pub(crate) struct Connection {
+    _watched: Watched,
     pub stream: HandedOver,
     /// Whether [awaited](super::urgency::marks_awaited_link) messages have come over it in this epoch.
     pub is_awaited: bool,
@@ -29,8 +32,13 @@ pub(crate) enum Ended {
 }
 
 impl Connection {
-    pub fn new(stream: HandedOver) -> Connection {
-        Connection { stream, is_awaited: false, partial: Vec::new() }
+    pub fn new(stream: HandedOver, peer: WorkerId) -> Connection {
+        Connection {
+            _watched: Watched::new(stream.tcp(), Peer::Worker(peer)),
+            stream,
+            is_awaited: false,
+            partial: Vec::new(),
+        }
     }
 
     /// Delivers every whole message that has arrived. Unless the peer is `closing`, a short read of a plain socket
@@ -111,7 +119,7 @@ mod tests {
 
     fn connection() -> Connection {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        Connection::new(std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap().into())
+        Connection::new(std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap().into(), WorkerId(1))
     }
 
     #[test]
@@ -145,7 +153,7 @@ mod fuzz {
     fn links() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let mut connection =
-            Connection::new(std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap().into());
+            Connection::new(std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap().into(), WorkerId(1));
         Fuzz::new("a link's bytes, split anywhere").run(|input| {
             let (size, contents) = (1 + usize::from(*input.last().unwrap_or(&0)), &input[..input.len().min(4096)]);
             let (bytes, mut delivered) = ([&tarn_protocol::wire::packet_of(contents), contents].concat(), 0);

@@ -5,7 +5,7 @@ use super::links::GIVE_UP_SILENCES;
 use super::orders::{Errand, Orders};
 use super::sockets;
 use crate::Process;
-use crate::health::store_probe;
+use crate::health::{loss_meter, store_probe};
 use crate::inbox::Note;
 use crate::ownership::hold_input_without_record;
 use anyhow::Result;
@@ -16,9 +16,10 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tarn_connectors::Brokers;
+use tarn_connectors::lost_packets::Watched;
 use tarn_connectors::retry::{Backoff, persist};
 use tarn_connectors::transport::Socket;
-use tarn_protocol::message::{Report, Store, StoreReach};
+use tarn_protocol::message::{Peer, Report, Store, StoreReach};
 use tarn_protocol::worker::Tally;
 use tarn_protocol::{CoordinatorId, Time, Worker};
 use tarn_runtime::admission;
@@ -44,7 +45,7 @@ pub(crate) struct CoordinatorClient {
     /// Until when its reports ask for each new frontier, and how long that outlasts the need.
     awaits_frontier_until: Time,
     heartbeat_interval: Duration,
-    _errands: [BackgroundTask; 3],
+    _errands: [BackgroundTask; 4],
     watching_brokers: Option<BackgroundTask>,
     watching_stores: Option<BackgroundTask>,
 }
@@ -78,8 +79,8 @@ struct Outbox {
     sockets: Arc<Registry>,
     /// News for the leader alone.
     news: broadcast::Sender<FromWorker>,
-    /// Why this worker is about to end, for every coordinator.
-    last_words: broadcast::Sender<FromWorker>,
+    /// For every coordinator: its losses of packets, and why it is about to end.
+    for_all: broadcast::Sender<FromWorker>,
     hearings: Arc<Mutex<Hearings>>,
 }
 
@@ -94,7 +95,7 @@ impl CoordinatorClient {
             lines: Arc::default(),
             sockets: Arc::new(poll.registry().try_clone()?),
             news: broadcast::Sender::new(1024),
-            last_words: broadcast::Sender::new(16),
+            for_all: broadcast::Sender::new(16),
             hearings: Arc::default(),
         };
         let (runtime, heartbeat_interval) = (threads::runtime("liaison")?, process.job.config().heartbeat_interval());
@@ -103,14 +104,18 @@ impl CoordinatorClient {
         let report = outbox.report.clone();
         let is_leaderless = move || report.lock().orphaned;
         let holding = BackgroundTask::start(&process.stores, hold_input_without_record(process.clone(), is_leaderless));
-        crate::health::watchdog::start(process, outbox.last_words.clone())?;
+        let (report, for_all) = (outbox.report.clone(), outbox.for_all.clone());
+        let (reported, tell) =
+            (move || report.lock().standing.tick, move |it| _ = for_all.send(FromWorker::Losses(it)));
+        let measuring = BackgroundTask::start(&runtime, loss_meter::measure(heartbeat_interval, reported, tell));
+        crate::health::watchdog::start(process, outbox.for_all.clone())?;
         Ok(CoordinatorClient {
             outbox,
             poll,
             events: Events::with_capacity(16),
             awaits_frontier_until: Time::ZERO,
             heartbeat_interval,
-            _errands: [finding, checking, holding],
+            _errands: [finding, checking, holding, measuring],
             watching_brokers: None,
             watching_stores: None,
         })
@@ -311,6 +316,7 @@ async fn converse(
     let token = Token(socket as usize);
     let mut orders = Orders::new(process.clone(), outbox.hearings.lock().tally.clone());
     let line = Arc::new(ControlLine::new(stream, Box::new(move |told| orders.take(told))));
+    let _watched = Watched::new(&socket, Peer::Coordinator(coordinator.0));
     {
         let mut lines = outbox.lines.lock();
         lines.retain(|(.., line)| line.strong_count() > 0);
@@ -346,7 +352,7 @@ async fn run_errands(process: &Process, coordinator: (CoordinatorId, &str), line
 /// Repeats the latest report whenever the line has been quiet for a heartbeat interval, and with any other news.
 async fn send_heartbeats(process: &Process, outbox: &Outbox, to: CoordinatorId, line: &ControlLine) -> Never {
     let (mut leaders, mut news) = (outbox.leader.subscribe(), outbox.news.subscribe());
-    let mut last_words = outbox.last_words.subscribe();
+    let mut for_all = outbox.for_all.subscribe();
     let heartbeat = process.job.config().heartbeat_interval();
     let mut counted_at = Instant::now();
     let mut mentioned = None;
@@ -384,7 +390,7 @@ async fn send_heartbeats(process: &Process, outbox: &Outbox, to: CoordinatorId, 
             () = quiet => {}
             _ = leaders.changed() => {}
             said = news.recv(), if leader == to => mentioned = said.ok(),
-            said = last_words.recv() => mentioned = said.ok(),
+            said = for_all.recv() => mentioned = said.ok(),
         }
         if leader != to {
             news = news.resubscribe();

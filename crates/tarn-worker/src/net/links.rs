@@ -233,7 +233,7 @@ impl Links {
         if let Err(error) = sockets::watch(self.poll.registry(), socket, token) {
             return tracing::warn!("cannot watch a link: {error}");
         }
-        self.connections.insert(token, (peer, Connection::new(stream)));
+        self.connections.insert(token, (peer, Connection::new(stream, peer)));
         self.reset.retain(|other| *other != peer);
         let link = self.links.entry(peer).or_default();
         *(if dialed { &mut link.dialed } else { &mut link.accepted }) = Some(token);

@@ -5,6 +5,7 @@ use super::releases::{digest_of_release, flaw_in_transactions, has_transaction_p
 use crate::Error;
 use crate::kafka::Options;
 use crate::kafka::usage::{Total, Traffic};
+use crate::lost_packets::Watched;
 use bytes::{BufMut, Bytes};
 use futures::FutureExt;
 use kafka_protocol::messages::*;
@@ -124,6 +125,7 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 /// After a failure, or a call that was dropped half way, it must not be used again.
 pub struct Connection {
+    _watched: Watched,
     address: String,
     stream: BufReader<Box<dyn Stream>>,
     client_id: StrBytes,
@@ -146,11 +148,13 @@ impl Connection {
         let tcp = TcpStream::connect(address).await.map_err(|error| lost(address, error))?;
         Total::Connections.add(1);
         tcp.set_nodelay(true).map_err(|error| lost(address, error))?;
+        let _watched = Watched::to_broker(&tcp, address);
         let stream: Box<dyn Stream> = match &options.tls {
             Some(tls) => Box::new(tls.connect(address, tcp).await?),
             None => Box::new(tcp),
         };
         let mut connection = Connection {
+            _watched,
             address: address.to_owned(),
             stream: BufReader::new(stream),
             client_id: options.client_id.clone().into(),

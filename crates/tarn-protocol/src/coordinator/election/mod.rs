@@ -84,8 +84,10 @@ impl Coordinator {
             let findings = self.health.findings_on(now, &gone);
             return Some(self.take_over(now, &findings));
         }
-        let should_bid =
-            self.has_lost_leader(now) || self.outdoes_leader_at_checkpoint(now) || self.outdoes_leader_at_rollback(now);
+        let should_bid = self.has_lost_leader(now)
+            || self.health.is_leader_lossy(now, self.me) && self.hears_every_member(now)
+            || self.outdoes_leader_at_checkpoint(now)
+            || self.outdoes_leader_at_rollback(now);
         should_bid.then(|| Change {
             assignment: Some(self.next_assignment().into()),
             progress: self.record.progress.clone(),

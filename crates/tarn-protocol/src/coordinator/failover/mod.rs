@@ -220,6 +220,7 @@ impl Coordinator {
             Fault::CutFromBroker => "was cut off from a broker or a store",
             Fault::DiskFull => "ran out of disk space",
             Fault::DiskStuck => "could not write to its disk",
+            Fault::Lossy => "lost too many packets",
             Fault::Starved => "was far too slow",
         };
         let name = |worker: &WorkerId| self.record.assignment.member(*worker).map_or("a worker", |it| &it.name);

@@ -79,6 +79,13 @@ impl Brokers {
         self.cut_off.contains_key(&worker)
     }
 
+    /// Whether this worker has lost any broker, or one has been away for all of late.
+    pub fn is_any_lost(&self, worker: WorkerId) -> bool {
+        let mut own = self.hearings.get(&worker).into_iter().flat_map(|(_, StoreReach(brokers))| brokers);
+        let is_kafka = |broker: &Broker| !matches!(broker, Broker::Other(_));
+        own.any(|(broker, reach)| *reach == Reach::Lost && is_kafka(broker)) || self.absences.keys().any(is_kafka)
+    }
+
     /// Whether some member is waiting for a broker's answer, whoever's fault that is.
     pub fn is_any_missed(&self, assignment: &Assignment) -> bool {
         let mut missed = self.with_reach(Reach::Unknown).chain(self.with_reach(Reach::Lost));

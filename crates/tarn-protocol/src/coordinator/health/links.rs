@@ -81,7 +81,9 @@ impl Health {
             let rank = |host: &&str| {
                 let workers = blame(host).workers;
                 let accusers = on(host).iter().filter(|it| it.accused.host == *host).count();
-                (self.rank_eviction(record, &workers), self.hosts.past(host), accusers, workers)
+                // A host that loses packets elsewhere too is the one at fault, even if the other end would cost less.
+                let further_ways = self.ways.further_ways_of(host) * usize::from(takeover::survives(record, &workers));
+                (further_ways, self.rank_eviction(record, &workers), self.hosts.past(host), accusers, workers)
             };
             let host = tied.iter().copied().max_by_key(rank).expect("some host has the most");
             let also_suspected = tied.iter().flat_map(|host| blame(host).also_suspected).collect();
@@ -148,7 +150,7 @@ impl Health {
     /// Nothing says which end of a link is at fault, so the cheaper goes. If that did not help, the worker that stayed is
     /// by now the likelier. Its host's record would not show that if those that went in its place all shared a host.
     /// Several workers are only as likely as the least suspected of them.
-    fn rank_eviction(&self, record: &Record, workers: &[WorkerId]) -> impl Ord + use<> {
+    pub(super) fn rank_eviction(&self, record: &Record, workers: &[WorkerId]) -> impl Ord + use<> {
         let costs_nothing = takeover::tasks_relying_on(record, workers).next().is_none();
         let members = workers.iter().filter_map(|worker| record.assignment.member(*worker));
         (takeover::survives(record, workers), costs_nothing, members.map(|it| self.hosts.past_of_worker(it)).min())

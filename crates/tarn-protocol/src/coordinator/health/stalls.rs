@@ -98,6 +98,12 @@ impl Health {
             return;
         }
         let mut stalls = self.stalls_by_links(now, record);
+        // If the two kinds of evidence chose different ends of one link, each would put the other in doubt.
+        let is_new = |lossy: &Stall| {
+            let mut suspected = stalls.iter().flat_map(|stall| &stall.finding.also_suspected);
+            !suspected.any(|worker| lossy.finding.workers.contains(worker))
+        };
+        stalls.extend(self.stall_by_losses(record).filter(is_new));
         stalls.extend(self.stalls_by_brokers(now).into_iter().chain(self.stalls_by_full_disks(now)));
         stalls.extend(self.stalls_by_own_word(now).chain(self.stalls_by_lost_time(now)));
         let usual = self.usual_percent(&stalls);
