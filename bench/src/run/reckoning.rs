@@ -58,6 +58,7 @@ impl Report {
         self.recovery_bytes_per_standby = ratio(self.recovery_bytes, self.tolerate.into());
         [self.decision_bytes_to_standbys, self.decision_bytes_carried, self.decision_bytes_to_ledger] =
             ["decision_bytes_to_standbys", "decision_bytes_carried", "decision_bytes_to_ledger"].map(bytes);
+        self.ledger_requests = bytes("kafka_ledger_requests");
         self.decision_bytes_per_payment = ratio(self.decision_bytes as f64, payments);
         [self.rebuild_core_seconds, self.checkpoint_core_seconds] =
             ["rebuild_ms", "checkpoint_ms"].map(|name| bytes(name) as f64 / 1e3);

@@ -84,6 +84,8 @@ pub struct Report {
     pub decision_bytes_carried: u64,
     /// Those that went to the ledger.
     pub decision_bytes_to_ledger: u64,
+    /// How many requests to Kafka those took.
+    pub ledger_requests: u64,
     /// Bytes of decisions sent, over payments.
     pub decision_bytes_per_payment: f64,
     /// Bytes of any kind that workers passed on for others. They are in no other figure.

@@ -57,8 +57,8 @@ pub struct Setup {
     pub event_time: bool,
     /// Whether it makes calls that write.
     pub makes_calls: bool,
-    /// Whether the faults that a seed draws include a process that loses some of its packets.
-    pub loses_packets: bool,
+    /// Whether workers can tell that packets are lost, which they cannot behind a proxy. If so, a seed draws such faults too.
+    pub sees_losses: bool,
     /// Whether workers' ids are chosen so that, given enough workers, each role starts on one of its own.
     pub roles_apart: bool,
     /// What work takes of each worker's one core. Without this it takes no time.
@@ -149,7 +149,7 @@ impl Setup {
             nondeterministic: None,
             event_time: false,
             makes_calls: false,
-            loses_packets: false,
+            sees_losses: true,
             roles_apart: true,
             processor: None,
         }
@@ -189,7 +189,7 @@ impl Setup {
             nondeterministic: None,
             event_time: false,
             makes_calls: false,
-            loses_packets: false,
+            sees_losses: false,
             roles_apart: false,
             processor: None,
             upload_time: MILLI * pick(rng, &[0, 30, 300]),

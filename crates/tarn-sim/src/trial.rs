@@ -11,7 +11,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use tarn_protocol::{Finality, Safeguard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// From this seed on, every odd one runs under local finality, and every third may lose packets. Tests and the journal name earlier ones for their runs.
+/// From this seed on, every odd one runs under local finality, and two in three may lose packets. Tests and the journal name earlier ones for their runs.
 const FIRST_MIXED_SEED: u64 = 1_000_000_000;
 
 /// Whether only local finality has this safeguard.
@@ -80,7 +80,7 @@ impl Trial {
         }
         let mut setup = Setup::draw(&mut rng);
         setup.config.adapts_silence = !setup.seed.is_multiple_of(4);
-        setup.loses_packets = seed >= FIRST_MIXED_SEED && seed.is_multiple_of(3);
+        setup.sees_losses = seed >= FIRST_MIXED_SEED && !seed.is_multiple_of(3);
         if self.zoned {
             setup.draw_zones(&mut rng);
         }

@@ -45,7 +45,7 @@ fn so_they_do_in_zones() {
 
 #[test]
 fn so_they_do_while_packets_are_lost() {
-    for seed in (1_000_000_002..).step_by(3).take(200) {
+    for seed in (1_000_000_000..).step_by(3).take(200) {
         assert_eq!(Trial::default().run(seed).failure, None, "replay it with `tarn-sim trace {seed}`");
     }
 }

@@ -5,7 +5,7 @@ use super::{OUTAGE, conduct, expect_no_recovery};
 use crate::faults::workers::expect_takeover_alone;
 use crate::rig::{Cut, sandbox};
 use crate::run::{Options, Report};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 const LOST_PERCENT: u32 = 25;
 
@@ -26,6 +26,8 @@ pub fn one_host(name: &str, options: Options) -> Result<Report> {
                     Ok(noticed)
                 })?;
                 expect_takeover_alone(&aftermath, victim)?;
+                let causes = aftermath.causes();
+                ensure!(causes.iter().all(|it| it.contains(&victim.name)), "another worker was blamed: {causes:?}");
             }
         }
         let leader = run.engine.await_settled()?.leader()?.clone();

@@ -168,7 +168,7 @@ impl Nemesis<'_> {
             let victim = if self.has_started() { self.sim.worker_near(task) } else { self.sim.any_worker() };
             let stall = self.perhaps_stall(victim, self.silence);
             self.plan(stall);
-            if self.sim.world.setup.loses_packets && self.rng.bool() {
+            if self.sim.world.setup.sees_losses && self.rng.bool() {
                 let remedies = self.sim.thin_some_links(victim);
                 self.plan(remedies);
                 self.wait_up_to(self.silence * 3);

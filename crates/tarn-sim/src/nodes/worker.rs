@@ -140,7 +140,7 @@ impl WorkerNode {
             return;
         }
         let coordinators = Vec::from_iter(coordinators);
-        if self.heartbeat_is_due {
+        if self.heartbeat_is_due && world.setup.sees_losses {
             self.tell_of_losses(world, ids, &coordinators);
         }
         let coordinators = coordinators.into_iter();

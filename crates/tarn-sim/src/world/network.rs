@@ -178,7 +178,11 @@ impl World {
         let interval = self.setup.config.heartbeat_interval();
         let all = self.barriers.standing.iter().flat_map(|barrier| &barrier.waits);
         let long = all.filter(move |(_, wait)| wait.start + interval <= self.now && self.now - interval < wait.end);
-        long.filter(move |((from, _), _)| *from == sender).map(|((_, to), _)| *to)
+        // A store's answer has the acknowledgement of the request.
+        long.filter_map(move |(&(from, to), _)| match from == sender {
+            true => Some(to),
+            false => (to == sender && from.is_store()).then_some(from),
+        })
     }
 
     pub fn raise(&mut self, effect: Effect, stops: impl Fn(&Packet) -> bool + 'static) -> BarrierId {

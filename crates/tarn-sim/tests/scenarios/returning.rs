@@ -144,7 +144,8 @@ fn pause_and_return(sim: &mut Sim, sleeper: Node, millis: u64, meanwhile: fn(&mu
     sim.run_for_millis(millis);
     meanwhile(sim);
     sim.resume(sleeper);
-    sim.run_for_millis(30_000);
+    // It first rests for a minute.
+    sim.run_for_millis(65_000);
     let assignment = &sim.record().assignment;
     let case = (assignment.tasks.len(), assignment.members.len(), sleeper, millis);
     assert_eq!(whole_copies(sim, sleeper), copies, "it copied whole tasks: {case:?}");

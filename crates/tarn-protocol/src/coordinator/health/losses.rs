@@ -111,7 +111,11 @@ impl Health {
         }
         for (end, others) in &by_end {
             let lossy = others.values().filter(|bits| bits.count_ones() >= LOSSY_INTERVALS);
-            if let (End::Broker(broker), 2..) = (end, lossy.count()) {
+            // Where all lose a few, one or another is unlucky in every second.
+            let is_widespread = others.len() >= 3 && others.len() * 4 >= assignment.members.len();
+            if let End::Broker(broker) = end
+                && (lossy.count() >= 2 || is_widespread)
+            {
                 ways.lossy_brokers.insert(*broker, now);
             }
         }
