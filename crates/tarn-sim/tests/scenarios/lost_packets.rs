@@ -51,7 +51,6 @@ fn a_host_that_loses_a_quarter_of_its_packets_is_replaced_within_two_seconds_and
     let reaches: [fn(Node) -> bool; 3] = [|_| true, Node::is_store, Node::is_worker];
     for far in reaches {
         for mut sim in jobs() {
-            sim.trace(1); println!("CASE");
             thin_between(&mut sim, 25, &[Node::Worker(3)], far);
             assert_is_soon_replaced_alone(&mut sim, Node::Worker(3));
             sim.finish();
@@ -100,7 +99,6 @@ fn nobody_is_evicted_for_a_broker_that_loses_packets_or_is_slow_for_one_worker()
 #[test]
 fn nor_for_a_short_burst_or_a_few_losses_everywhere() {
     for mut sim in jobs() {
-        sim.trace(1); println!("CASE");
         let barrier = thin_between(&mut sim, 25, &[Node::Worker(3)], Node::is_store);
         sim.run_for_millis(300);
         sim.lift(barrier);

@@ -7,12 +7,12 @@
 //! Both ends of a *way* have the same losses. The fault is with the end that has them on its other ways too.
 //! `journal/lost-packets.md` has the figures.
 
-use super::{Fault, Finding, Health, Policy, Stall};
+use super::{Fault, Finding, Health, Policy, Stall, median};
 use crate::message::{Losses, Peer};
 use crate::{Assignment, CoordinatorId, Record, Time, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A host stalls the job if it has waited in this many of the last intervals. One lost packet costs up to four.
+/// A host stalls the job if it has waited in this many more of the last intervals than the median host. One lost packet costs up to four.
 const STALLING_INTERVALS: u32 = Losses::INTERVALS / 2;
 /// And in one of the latest of all, so that a burst which is over costs no eviction.
 const LATEST_INTERVALS: u32 = 0b111;
@@ -59,7 +59,22 @@ impl Ways {
 
     /// To how many other ends a host has lossy ways, beyond the one that any broken link has.
     pub fn further_ways_of(&self, host: &str) -> usize {
-        self.by_end.get(&End::Host(host.to_owned())).map_or(0, |ways| ways.len() - 1)
+        let others = self.by_end.get(&End::Host(host.to_owned())).into_iter().flat_map(BTreeMap::keys);
+        others.filter(|other| !self.is_lossy_broker(other)).count().saturating_sub(1)
+    }
+
+    fn is_lossy_broker(&self, end: &End) -> bool {
+        matches!(end, End::Broker(broker) if self.lossy_brokers.contains_key(broker))
+    }
+
+    /// In how many intervals the median member's host has waited, on its ways to any but this `suspect`.
+    fn usual_intervals(&self, assignment: &Assignment, suspect: &str) -> u32 {
+        let hosts = BTreeSet::from_iter(assignment.members.iter().map(|it| &it.host).filter(|host| *host != suspect));
+        let suspect = End::Host(suspect.to_owned());
+        median(hosts.into_iter().map(|host| {
+            let ways = self.by_end.get(&End::Host(host.clone())).into_iter().flatten();
+            ways.filter(|(other, _)| **other != suspect).fold(0, |all, (_, bits)| all | bits).count_ones()
+        }))
     }
 
     /// What the members have said, as it stands now.
@@ -78,7 +93,7 @@ impl Ways {
 
     /// The ways of an end that the other end does not explain, since that has had less than half as many losses elsewhere.
     fn own_ways<'a>(&'a self, end: &End, totals: &'a BTreeMap<&End, u32>) -> impl Iterator<Item = u32> {
-        let ways = self.by_end[end].iter();
+        let ways = self.by_end[end].iter().filter(|(other, _)| !self.is_lossy_broker(other));
         ways.filter(|(other, bits)| (totals[other] - bits.count_ones()) * 2 < bits.count_ones()).map(|(_, bits)| *bits)
     }
 }
@@ -119,11 +134,6 @@ impl Health {
                 ways.lossy_brokers.insert(*broker, now);
             }
         }
-        by_end.retain(|end, others| {
-            let counts = |end: &End| !matches!(end, End::Broker(broker) if ways.lossy_brokers.contains_key(broker));
-            others.retain(|other, _| counts(other));
-            counts(end) && !others.is_empty()
-        });
         (ways.by_end, ways.reviewed_at) = (by_end, now);
     }
 
@@ -144,6 +154,9 @@ impl Health {
         });
         let (host, workers, ways, intervals) =
             suspects.max_by_key(|(_, workers, ways, _)| (*ways, self.rank_eviction(record, workers)))?;
+        if intervals < STALLING_INTERVALS + self.ways.usual_intervals(&record.assignment, host) {
+            return None;
+        }
         let percent = intervals * 100 / Losses::INTERVALS;
         let evidence =
             format!("it has lately waited for lost packets {percent}% of the time, with {ways} of its peers");
