@@ -705,3 +705,13 @@ The reproducers are kept outside the repository. These need a declaration now, a
 All but the job of the group stress ran once at 17725928, which lacks the second readers' fixes. Of the 185 earlier reproducers, 183 were right and none showed its bug, and all 185 controls passed.
 Those of known-115 and known-120-absent could not tell, since each meets an error that it does not expect: the job stops at two writers that race, and the erasure names a disk that is out of reach.
 The eight later reproducers of wrong answers were right. Seven of their controls passed, and that of skeptic-1 is now refused, since it writes after a stage with state and names no call.
+
+## With lost packets and the rest before a hand-back
+
+None of these has had a second reading.
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `pause_and_return` in `returning.rs` | It waits 65 s for the worker's tasks, and not 30 | The worker now [rests for a minute](hand-backs.md#the-rest). `hand_backs.rs` bounds that time on both sides |
+| Three in `evictions.rs`, of a bad link, a relay and a standby that does not hear | Their workers cannot see lost packets | They are about complaints, and the kernel's evidence evicted the same workers first, under another name |
+| `each_role` and `cut-between-two` in the fault suite | Each fault waits until its victims run one task each | That is what they always had, and an heir now keeps a second task for a minute |

@@ -5,7 +5,7 @@ use crate::net::{Call, FromWorker, Greeting, Notice, Offence, Phase, Purpose, To
 use crate::status::Work;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
-use tarn_protocol::message::{Broker, LoopState, Order, Reach, Store, Trouble};
+use tarn_protocol::message::{Broker, LoopState, Order, Peer, Reach, Store, Trouble};
 use tarn_protocol::worker::Backpressure;
 use tarn_protocol::{JobPhase, Move};
 
@@ -47,4 +47,4 @@ fn the_handshake_is_as_every_release_has_it() {
 
 tarn_fuzz::golden!(Frozen, golden_handshake: Greeting, Welcome, Reading);
 tarn_fuzz::golden!(Sent, golden_to_worker: Move, JobPhase, Store, Broker, Trouble, Order, ToWorker);
-tarn_fuzz::golden!(Sent, golden_from_worker: LoopState, Store, Broker, Reach, Trouble, Offence, Phase, Work, Backpressure, FromWorker);
+tarn_fuzz::golden!(Sent, golden_from_worker: LoopState, Store, Broker, Reach, Trouble, Peer, Offence, Phase, Work, Backpressure, FromWorker);

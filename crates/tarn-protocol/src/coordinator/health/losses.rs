@@ -154,14 +154,14 @@ impl Health {
         });
         let (host, workers, ways, intervals) =
             suspects.max_by_key(|(_, workers, ways, _)| (*ways, self.rank_eviction(record, workers)))?;
-        if intervals < STALLING_INTERVALS + self.ways.usual_intervals(&record.assignment, host) {
-            return None;
-        }
+        let excess = intervals.checked_sub(STALLING_INTERVALS + self.ways.usual_intervals(&record.assignment, host))?;
+        // The longer it has already waited, the less is left to prove.
+        let uncharged = self.policy.heartbeat * excess.saturating_sub(LATEST_INTERVALS.count_ones());
         let percent = intervals * 100 / Losses::INTERVALS;
         let evidence =
             format!("it has lately waited for lost packets {percent}% of the time, with {ways} of its peers");
         let stall = Stall::of(record.assignment.member(workers[0])?, Fault::Lossy, evidence);
-        Some(Stall { host: host.clone(), finding: Finding { workers, ..stall.finding }, ..stall })
+        Some(Stall { host: host.clone(), uncharged, finding: Finding { workers, ..stall.finding }, ..stall })
     }
 
     /// Whether a worker that was evicted for its losses still has them. As a standby it would hold the job up again.
