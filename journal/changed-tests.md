@@ -715,3 +715,7 @@ None of these has had a second reading.
 | `pause_and_return` in `returning.rs` | It waits 65 s for the worker's tasks, and not 30 | The worker now [rests for a minute](hand-backs.md#the-rest). `hand_backs.rs` bounds that time on both sides |
 | Three in `evictions.rs`, of a bad link, a relay and a standby that does not hear | Their workers cannot see lost packets | They are about complaints, and the kernel's evidence evicted the same workers first, under another name |
 | `each_role` and `cut-between-two` in the fault suite | Each fault waits until its victims run one task each | That is what they always had, and an heir now keeps a second task for a minute |
+
+## A bucket's 404
+
+A 404 with no body is now [confirmed by a listing](slow-buckets.md#a-404-is-not-always-the-stores). Four stand-ins for a bucket answered so, and now give the store's error code as the real ones do: in `bucket.rs`, `checkpoints.rs` and `claims.rs` of `tarn-state`, and in `test_backfill_tables.py`. What they assert is unchanged.

@@ -47,7 +47,9 @@ pub(crate) fn take(
         waits.for_rows += std::mem::take(&mut running.reading);
         (task, std::mem::take(&mut running.stepping))
     };
-    let stepping = running.map(account).collect();
+    let stepping: Vec<(_, Duration)> = running.map(account).collect();
+    driver.gauges.stepping += stepping.iter().map(|(_, time)| *time).sum();
+    process.counters.step_ms.set(driver.gauges.stepping.as_millis() as u64);
     let size = |(role, it): (&Role, &Replica)| {
         it.primary_stats().map(|stats| ((role.task, stats.size_bytes), (role.task, stats.footprint_bytes)))
     };
