@@ -714,7 +714,7 @@ None of these has had a second reading.
 | --- | --- | --- |
 | `pause_and_return` in `returning.rs` | It waits 65 s for the worker's tasks, and not 30 | The worker now [rests for a minute](hand-backs.md#the-rest). `hand_backs.rs` bounds that time on both sides |
 | Three in `evictions.rs`, of a bad link, a relay and a standby that does not hear | Their workers cannot see lost packets | They are about complaints, and the kernel's evidence evicted the same workers first, under another name |
-| `each_role` and `cut-between-two` in the fault suite | Each fault waits until its victims run one task each | That is what they always had, and an heir now keeps a second task for a minute |
+| The fault cases that pause each worker in turn, or give each task a worker of its own | They set `hand-back-after` to nothing | Their victims need their primaries back before the next fault, as they always had them. The other cases run with the default |
 
 ## A bucket's 404
 

@@ -25,7 +25,7 @@ A trade that was stored just before the broker froze still goes ahead, since its
 
 ## The rest
 
-A worker that comes back from an eviction without a restart stays a standby for a minute, unless some worker is heavy. Whatever stalled it may do so again, and a standby's stall needs no promotion.
+A worker that comes back from an eviction without a restart stays a standby for a minute, unless some worker is heavy. It is a setting, `hand-back-after`, since an heir may be short of cache without being heavy. Whatever stalled it may do so again, and a standby's stall needs no promotion.
 
 | option | verdict |
 | --- | --- |

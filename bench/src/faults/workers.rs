@@ -24,8 +24,14 @@ pub fn kill_each_role(name: &str, mut options: Options) -> Result<Report> {
     })
 }
 
+/// Has a worker that was evicted alive get its primaries back before the next fault, and not only after a minute.
+pub fn handing_back_at_once(mut options: Options) -> Options {
+    options.engine.variables.push(("TARN_HAND_BACK_AFTER", "1ms".to_owned()));
+    options
+}
+
 pub fn pause_each(name: &str, options: Options) -> Result<Report> {
-    Run::conduct(name, &options, |run| {
+    Run::conduct(name, &handing_back_at_once(options), |run| {
         for Worker { name, .. } in run.engine.status()?.workers {
             let status = run.engine.await_settled()?;
             let victim = status.worker(&name)?;
@@ -41,7 +47,7 @@ pub fn pause_and_return(name: &str, mut options: Options) -> Result<Report> {
     options.engine.workers.get_or_insert(3);
     (options.parameters.profile_bytes, options.shape.cards, options.preload) = (2048, 50_000, Some(10_000));
     options.engine.extra_flags.extend(["--memory=96MiB", "--rebuild-rate=100KiB/s"].map(str::to_owned));
-    Run::conduct(name, &options, |run| {
+    Run::conduct(name, &handing_back_at_once(options), |run| {
         for Worker { name, .. } in run.engine.status()?.workers {
             let status = run.engine.await_settled()?;
             let (victim, before) = (status.worker(&name)?, status.worker(&name)?.counter("returned_standbys"));
@@ -63,7 +69,7 @@ pub fn pause_and_count(name: &str, mut options: Options) -> Result<Report> {
     options.engine.workers = Some(options.engine.tolerate + 1);
     (options.parameters.profile_bytes, options.shape.cards, options.preload) = (2048, 50_000, Some(10_000));
     options.engine.extra_flags.push("--memory=96MiB".to_owned());
-    Run::conduct(name, &options, |run| {
+    Run::conduct(name, &handing_back_at_once(options), |run| {
         for Worker { name, .. } in run.engine.status()?.workers {
             let (status, files) = FilesHeld::await_copies(run)?;
             let (victim, before) = (status.worker(&name)?, status.worker(&name)?.counter("returned_standbys"));

@@ -30,6 +30,8 @@ pub struct Config {
     pub adapts_silence: bool,
     /// The longest that a worker goes without looking for new coordinators.
     pub discovery_interval: Duration,
+    /// For how long a worker that was evicted alive stays a standby, unless another has too much to do.
+    pub hand_back_after: Duration,
     /// How much each task may hold.
     pub limits: Limits,
     /// A safeguard to leave out, so that the simulator can show that it is needed. Nothing else sets this.
@@ -265,6 +267,7 @@ impl Default for Config {
             silence: Duration::from_millis(500),
             adapts_silence: true,
             discovery_interval: Duration::from_secs(2),
+            hand_back_after: Duration::from_mins(1),
             limits: Limits::default(),
             without: None,
         }

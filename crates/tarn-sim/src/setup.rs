@@ -252,6 +252,8 @@ fn draw_config(rng: &mut Rng, tolerate: usize, workers: usize) -> Config {
         silence: MILLI * pick(rng, &[100, 140]),
         adapts_silence: true,
         discovery_interval: MILLI * 400,
+        // So that most runs see it end, and many have faults before then.
+        hand_back_after: checkpoint_interval * 2,
         limits: if rng.bool() { Limits::default() } else { draw_limits(rng) },
         without: None,
     }

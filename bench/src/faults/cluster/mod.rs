@@ -18,6 +18,7 @@ mod zombie;
 mod zones;
 
 use super::local::{downloads, empty_copies};
+use super::workers::handing_back_at_once;
 use super::{Case, long, short};
 use crate::rig::Cluster;
 use crate::run::{Aftermath, Options, Report, Run};
@@ -107,7 +108,7 @@ fn conduct(
 fn one_role_each(mut options: Options) -> Options {
     options.engine.workers.get_or_insert(7);
     options.engine.parallelism.get_or_insert(1);
-    options
+    handing_back_at_once(options)
 }
 
 fn with_flags(mut options: Options, flags: &[&str]) -> Options {

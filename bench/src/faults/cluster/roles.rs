@@ -3,7 +3,7 @@
 use super::{OUTAGE, conduct, expect_no_recovery, expect_no_rollback, one_role_each};
 use crate::faults::workers::{expect_takeover, expect_takeover_alone};
 use crate::faults::{RUN_UP, local};
-use crate::rig::{Status, Worker, sandbox};
+use crate::rig::{Worker, sandbox};
 use crate::run::{Aftermath, Direction, Options, Report, Run};
 use anyhow::{Context, Result, ensure};
 use std::time::Instant;
@@ -11,21 +11,10 @@ use std::time::Instant;
 /// A stage of a source, of a task in the middle, and of a sink.
 const STAGES: [&str; 3] = ["decode", "merchant", "decide"];
 
-/// Waits until the job has settled, and the workers that run these stages run nothing else. An heir keeps the task of a worker
-/// that was evicted alive for a minute.
-fn await_alone(run: &Run, stages: &[&str]) -> Result<Status> {
-    let is_alone = |status: &Status, stage| {
-        status.holders_of(stage).is_ok_and(|holders| holders.first().is_some_and(|it| it.primaries().count() == 1))
-    };
-    let are_alone = |status: &Status| stages.iter().all(|stage| is_alone(status, stage));
-    run.engine.await_status("each task to have a worker of its own", are_alone)?;
-    run.engine.await_settled()
-}
-
 /// Injures a source's worker, a middle task's, a sink's and then a standby's. Nothing else may be disturbed.
 fn each_role(run: &mut Run, injure: impl Fn(&mut Run, &Worker) -> Result<Aftermath>) -> Result<()> {
     for stage in STAGES {
-        let status = await_alone(run, &[stage])?;
+        let status = run.engine.await_settled()?;
         let victim = status.holders_of(stage)?[0];
         expect_takeover_alone(&injure(run, victim)?, victim)?;
     }
@@ -112,7 +101,7 @@ pub fn cut_between(name: &str, options: Options) -> Result<Report> {
             for [(first, its_copy), (second, their_copy)] in
                 [[("decode", 0), ("lookup", 0)], [("terminal", 0), ("decide", 0)], [("merchant", 0), ("merchant", 1)]]
             {
-                let status = await_alone(run, &[first, second])?;
+                let status = run.engine.await_settled()?;
                 let pair = [status.holders_of(first)?[its_copy], status.holders_of(second)?[their_copy]];
                 ensure!(pair[0].name != pair[1].name, "{first:?} and {second:?} share a worker, though some are idle");
                 expect_no_rollback(&run.cut_between(pair, direction)?)?;

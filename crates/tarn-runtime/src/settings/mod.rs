@@ -86,6 +86,10 @@ pub struct Settings {
     #[arg(long, value_name = "HOW", default_value = "adaptive")]
     pub detection: Detection,
 
+    /// For how long a worker that was evicted alive stays a standby, unless another is heavily loaded
+    #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "60s")]
+    pub hand_back_after: Duration,
+
     /// Lets this process run beside those of another binary or other arguments, if that changes no output and no state
     #[arg(long, value_name = "LOGIC-ID", value_parser = NonEmptyStringValueParser::new())]
     pub same_logic_as: Option<String>,

@@ -11,14 +11,13 @@
 use super::balance::{move_standby, send_primary};
 use super::load::Load;
 use crate::coordinator::Coordinator;
-use crate::{Assignment, Member, Placement, TaskId, Time, WorkerId};
+use crate::{Assignment, Config, Member, Placement, TaskId, Time, WorkerId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// In silences: for how long a worker is expected back. By default that is a minute, and time to rejoin.
 const EXPECTED_FOR: u32 = 140;
-/// In silences: for how long a worker rests, and how much of that is left when the job ceases to count as settled.
-const RESTS_FOR: u32 = 120;
+/// In silences: how much of a rest is left when the job ceases to count as settled.
 const NOTICE_OF_TRADE: u32 = 20;
 
 /// The tasks that were taken over lately. It is learned from the stored assignments, so a spare knows of them too.
@@ -37,7 +36,7 @@ struct Home {
 }
 
 impl Displaced {
-    pub fn follow(&mut self, now: Time, silence: Duration, old: &Assignment, new: &Assignment) {
+    pub fn follow(&mut self, now: Time, config: &Config, old: &Assignment, new: &Assignment) {
         if old.rollback != new.rollback || new.tasks.is_empty() {
             return self.0.clear();
         }
@@ -45,10 +44,12 @@ impl Displaced {
             new.member(new.tasks[task.index()].primary).is_some_and(|it| it.name == home.name)
         };
         self.0.retain(|task, home| now < home.until && !is_home(*task, home));
+        let Config { silence, hand_back_after, .. } = *config;
         for home in self.0.values_mut() {
             match (old.member(home.worker), new.member(home.worker)) {
                 (None, Some(_)) => {
-                    (home.rests_until, home.until) = (Some(now + silence * RESTS_FOR), now + silence * EXPECTED_FOR)
+                    home.rests_until = Some(now + hand_back_after);
+                    home.until = now + hand_back_after + silence * EXPECTED_FOR;
                 }
                 (_, None) => home.rests_until = None,
                 (Some(_), Some(_)) => {}
