@@ -688,6 +688,7 @@ Neither of these has had a second reading.
 
 - The fault case `savepoints` reads the id that consents from the refusal's new words.
 - The console's test of markup finds the vertex with the hot key by its stage, and no longer by its number.
+- Two proxies of Kafka's tests allow for [the bytes that prod an overdue connection](overdue-requests.md). That of `slow.rs` took any byte for the end of a connection, and the saboteur took it for part of the request before. No assertion changed.
 
 ### Adapted reproducers
 
@@ -715,6 +716,14 @@ None of these has had a second reading.
 | `pause_and_return` in `returning.rs` | It waits 65 s for the worker's tasks, and not 30 | The worker now [rests for a minute](hand-backs.md#the-rest). `hand_backs.rs` bounds that time on both sides |
 | Three in `evictions.rs`, of a bad link, a relay and a standby that does not hear | Their workers cannot see lost packets | They are about complaints, and the kernel's evidence evicted the same workers first, under another name |
 | The fault cases that pause each worker in turn, or give each task a worker of its own | They set `hand-back-after` to nothing | Their victims need their primaries back before the next fault, as they always had them. The other cases run with the default |
+## Two tests that raced
+
+Each failed once in a whole run on a busy machine. Neither asks for less now.
+
+| test | the race | the change |
+| --- | --- | --- |
+| `unfinished_bodies_share_one_room_whatever_their_routes` | Its probe of 8 MiB could hold room while the last of 60 bodies were still arriving. Those were then refused for good, and the room never filled | It first waits until the server has read all 60 |
+| `clock-jumps` | It read a restarted spare coordinator's log 1.5 s after the spare was listed. A spare learns the job's time from workers, and those may look for it only every 2 s | It waits for the same line in the log |
 
 ## A bucket's 404
 

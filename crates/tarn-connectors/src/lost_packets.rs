@@ -70,6 +70,13 @@ impl TcpInfo {
         info
     }
 
+    /// How often in a row the kernel has tried to reach the other end. One that is only full or frozen still acknowledges.
+    #[cfg(feature = "kafka")]
+    pub fn retries(&self) -> u8 {
+        let [_state, _congestion_state, retransmits, probes, ..] = self.0;
+        retransmits.max(probes)
+    }
+
     /// Whether it is open, and has sent something that should have been acknowledged by now.
     fn is_waiting(&self) -> bool {
         const ESTABLISHED: u8 = 1;
