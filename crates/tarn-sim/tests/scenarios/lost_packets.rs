@@ -65,7 +65,7 @@ fn it_is_kept_out_until_its_losses_end() {
     let barrier = thin_between(&mut sim, 25, &[Node::Worker(3)], |_| true);
     assert_eq!(count_within(&mut sim, Moment::Alarm, 30_000), 1);
     sim.lift(barrier);
-    sim.run_for_millis(4000);
+    sim.run_for_millis(5000);
     assert_eq!(members(&sim), workers(&sim));
     sim.finish();
 }

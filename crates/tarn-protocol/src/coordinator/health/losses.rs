@@ -107,7 +107,8 @@ impl Health {
         }
         ways.said.retain(|_, (at, _)| now < *at + policy.heartbeat * Losses::INTERVALS);
         ways.lossy_brokers.retain(|_, at| now < *at + policy.aftermath);
-        ways.kept_out.retain(|_, at| now < *at + policy.return_wait);
+        // An evicted worker sends little but heartbeats, so it takes a while to show that it loses none.
+        ways.kept_out.retain(|_, at| now < *at + policy.patience);
         let mut by_end = BTreeMap::<End, BTreeMap<End, u32>>::new();
         for (worker, host, peer, bits) in ways.of_members(now, policy, assignment) {
             // A worker or a broker that is lost altogether has rules of its own, which no loss must hasten or cross.
