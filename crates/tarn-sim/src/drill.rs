@@ -38,7 +38,11 @@ const DRILLS: [Drill; 13] = [
         setup: || packed(&[2, 2], 1, 2),
         run: deaf_leader,
     },
-    Drill { needs: &[Safeguard::Probation], setup: || packed(&[3, 3], 1, 3), run: one_host_keeps_pausing },
+    Drill {
+        needs: &[Safeguard::Probation],
+        setup: || without_rest(packed(&[3, 3], 1, 3)),
+        run: one_host_keeps_pausing,
+    },
     Drill { needs: &[], setup: in_a_grid, run: hosts_pause_in_turn },
 ];
 
@@ -56,6 +60,12 @@ pub fn is_drilled(safeguard: Safeguard) -> bool {
 fn packed(parallelisms: &[u32], tolerate: usize, workers: usize) -> Setup {
     let mut setup = Setup { hosts: (0..workers).collect(), roles_apart: false, ..Setup::chain(parallelisms, tolerate) };
     (setup.config.workers, setup.input_interval) = (workers, Duration::from_millis(10));
+    setup
+}
+
+/// So that only probation keeps primaries from a worker that returns.
+fn without_rest(mut setup: Setup) -> Setup {
+    setup.config.hand_back_after = Duration::ZERO;
     setup
 }
 

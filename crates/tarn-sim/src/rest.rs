@@ -8,6 +8,9 @@ use tarn_protocol::{JobPhase, Placement, TaskId, Time, VertexId};
 
 /// In silences. The longest that the coordinator waits on purpose is 120, before it lets a spare fence the sinks.
 const DEADLINE: u32 = 400;
+/// A sink whose commits are no larger than this takes one frame in each round trip to its store. The time that it needs for
+/// a backlog shows only how long the faults lasted, so up to another deadline of it does not count.
+const ONE_FRAME_BYTES: usize = 100;
 /// In silences: longer than the coordinator waits before it moves anything, by counts or by measured work.
 const QUIET: u32 = 3;
 const QUIET_IF_MEASURED: u32 = 42;
@@ -39,7 +42,9 @@ impl Sim {
 
     fn come_to_rest(&mut self) -> Result<(), Failure> {
         let (silence, checkpoints) = (self.world.setup.config.silence, self.record().progress.checkpoints);
-        let deadline = self.world.now + silence * DEADLINE;
+        let (mut deadline, last_deadline) =
+            (self.world.now + silence * DEADLINE, self.world.now + silence * DEADLINE * 2);
+        let is_frame_by_frame = self.world.setup.config.limits.commit_bytes <= ONE_FRAME_BYTES;
         let enough = silence * if self.world.setup.costs_permille.is_empty() { QUIET } else { QUIET_IF_MEASURED };
         let (mut epoch, mut epoch_began_at) = (self.record().assignment.epoch, self.world.now);
         loop {
@@ -48,7 +53,12 @@ impl Sim {
             self.is_fed = self.world.output.has_unseen_loss();
             // Cuts never stop, and the one moment at which none is on its way is just as one completes.
             let (version, next_look_at) = (self.record().version, self.world.now + silence / 2);
+            let (looked_at, commits) = (self.world.now, self.world.output.transactions.len());
             while self.record().version == version && self.step(next_look_at) {}
+            let mut new = self.world.output.transactions.iter().skip(commits);
+            if is_frame_by_frame && new.any(|transaction| !transaction.frames.is_empty()) {
+                deadline = last_deadline.min(deadline + (self.world.now - looked_at));
+            }
             if self.record().assignment.epoch != epoch {
                 (epoch, epoch_began_at) = (self.record().assignment.epoch, self.world.now);
             }

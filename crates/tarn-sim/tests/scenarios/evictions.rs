@@ -43,7 +43,7 @@ fn the_workers_of_a_silent_host_are_replaced_in_one_epoch_but_one_that_still_spe
 
 #[test]
 fn a_worker_that_returns_with_a_bad_link_does_not_get_a_primary_evicted() {
-    let mut sim = Sim::protected(Setup { sees_losses: false, ..chain(1) });
+    let mut sim = Sim::protected(chain(1));
     let (flaky, sink) = (sim.primary(MIDDLE), sim.primary(SINK));
     sim.lose(move |packet| (packet.from, packet.to) == (flaky, sink));
     let cut_off = sim.lose(move |packet| [packet.from, packet.to].contains(&flaky));
@@ -120,7 +120,7 @@ fn a_relay_that_is_cut_off_is_evicted_and_not_the_workers_at_either_end() {
 #[test]
 fn a_relay_that_only_answers_pass_through_is_evicted_when_it_is_cut_off() {
     // The grid is laid out by host, so this puts workers with no roles at the corners between the two primaries.
-    let mut setup = Setup { hosts: vec![0, 3, 1, 2], sees_losses: false, ..Setup::chain(&[1, 1], 0) };
+    let mut setup = Setup { hosts: vec![0, 3, 1, 2], ..Setup::chain(&[1, 1], 0) };
     (setup.config.workers, setup.config.relays_from) = (4, 0);
     let mut sim = Sim::protected(setup);
     let (sender, receiver) = (sim.primary(SOURCE), sim.primary(MIDDLE));
@@ -165,7 +165,7 @@ fn with_relays_the_job_gets_round_the_loss_of_any_one_link() {
         let mut setup = Setup::chain(&[1, 1, 1, 1], tolerate);
         (setup.hosts, setup.config.workers, setup.config.relays_from) = ((0..6).collect(), 6, 0);
         (setup.config.silence, setup.input_interval) = (Duration::from_millis(100), Duration::from_millis(20));
-        setup.config.carry = Carry::Pessimistic;
+        (setup.config.carry, setup.config.hand_back_after) = (Carry::Pessimistic, setup.config.silence * 120);
         let mut sim = Sim::protected(setup);
         sim.lose(move |packet| (packet.from, packet.to) == link);
         sim.run_for_millis(100);
@@ -177,7 +177,7 @@ fn with_relays_the_job_gets_round_the_loss_of_any_one_link() {
 
 #[test]
 fn a_standby_that_talks_but_does_not_hear_its_primary_is_noticed() {
-    let mut setup = Setup { sees_losses: false, ..Setup::chain(&[2], 1) };
+    let mut setup = Setup::chain(&[2], 1);
     (setup.hosts, setup.config.workers) = (vec![0, 1], 2);
     // Each of the two workers holds the other's standby, so each has something to say to the other.
     let mut sim = Sim::protected(setup);

@@ -93,7 +93,11 @@ impl Ways {
 
     /// The ways of an end that the other end does not explain, since that has had less than half as many losses elsewhere.
     fn own_ways<'a>(&'a self, end: &End, totals: &'a BTreeMap<&End, u32>) -> impl Iterator<Item = u32> {
-        let ways = self.by_end[end].iter().filter(|(other, _)| !self.is_lossy_broker(other));
+        let ways = self.by_end[end].iter().filter(|(other, bits)| match other {
+            End::Broker(_) => !self.is_lossy_broker(other),
+            // One unbroken wait is a cut. The worker's complaints are the judge of those, and would be charged twice.
+            End::Host(_) | End::Leader => count_waits(**bits) > 1,
+        });
         ways.filter(|(other, bits)| (totals[other] - bits.count_ones()) * 2 < bits.count_ones()).map(|(_, bits)| *bits)
     }
 }
@@ -188,4 +192,9 @@ impl Health {
         // The workers on the leader's own host lose theirs to the spare.
         lossy > self.policy.ration && lossy * 4 >= hosts() && ways_to(spare).filter(is_lossy).count() <= 1
     }
+}
+
+/// How many runs of intervals there are.
+fn count_waits(bits: u32) -> u32 {
+    (bits & !(bits << 1)).count_ones()
 }
