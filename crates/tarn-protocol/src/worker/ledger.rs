@@ -48,7 +48,7 @@ impl LedgerWriter {
         let is_ahead = is_ending && !std::mem::replace(&mut self.has_written_ahead, true);
         let mut is_due = match config.finality {
             Finality::Global => *heard != self.written_at || is_ahead,
-            Finality::Local => self.sent_at <= now,
+            Finality::Local => self.outstanding.is_empty() || now >= self.sent_at + config.tick_interval,
         };
         while is_due && self.outstanding.len() < WRITES_MAX {
             if !self.write(now, config.limits.log_window_bytes(), roles, driver) {
