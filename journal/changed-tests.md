@@ -709,14 +709,14 @@ The eight later reproducers of wrong answers were right. Seven of their controls
 
 ## With lost packets and the rest before a hand-back
 
-None of these has had a second reading.
+These have had a second reading, which narrowed the change to the deadline.
 
 | test | change | why it is as strict |
 | --- | --- | --- |
 | `pause_and_return` in `returning.rs` | It waits 65 s for the worker's tasks, and not 30 | The worker now [rests for a minute](hand-backs.md#the-rest). `hand_backs.rs` bounds that time on both sides |
 | The drill `one_host_keeps_pausing` | Its job has no rest | It bounds the probation on both sides, which the rest would hide |
 | `with_relays_the_job_gets_round_the_loss_of_any_one_link` | Its rest is 120 of its short silences | That is the default's ratio. A minute would outlast its deadline of 40 s |
-| The simulator's deadline, in runs whose commits hold one frame | Time in which new frames are committed does not count, up to a second deadline | **It asks for less in those runs.** With the ledger paced, seed 40039357 missed the deadline while its sink was committing its 6,000th frame since the faults, one for each round trip. It had [had 2.7 s to spare](bugs/protocol-16-slow-replay-from-the-start.md) of 56. Time without output, as in a replay, has the same bound as in any other run |
+| The simulator's deadline, in runs whose commits hold one frame | One round trip to the store for each frame of the busiest sink does not count | With the ledger paced, the faults of seed 40039357 lasted 28.5 s and not 25.3, and left its sink 3,097 frames and not 2,506. It missed a deadline that it had [met by 2.7 s](bugs/protocol-16-slow-replay-from-the-start.md). The sink was no slower: it drained 55.9 frames a second, against 52.4 without the pacing. Only the 10 ms that no sink could save are excused, of the 18 that each frame took |
 | The fault cases that pause each worker in turn, or give each task a worker of its own | They set `hand-back-after` to nothing | Their victims need their primaries back before the next fault, as they always had them. The other cases run with the default |
 ## Two tests that raced
 

@@ -1,6 +1,7 @@
 //! The end of every run: everything is healed, and the job must finish its input and come to rest.
 
 use crate::nodes::{Life, Replica, node_of};
+use crate::world::Transaction;
 use crate::world::{Node, Weather};
 use crate::{Failure, FailureKind, Setup, Sim};
 use tarn_protocol::worker::Backlog;
@@ -8,8 +9,8 @@ use tarn_protocol::{JobPhase, Placement, TaskId, Time, VertexId};
 
 /// In silences. The longest that the coordinator waits on purpose is 120, before it lets a spare fence the sinks.
 const DEADLINE: u32 = 400;
-/// A sink whose commits are no larger than this takes one frame in each round trip to its store. The time that it needs for
-/// a backlog shows only how long the faults lasted, so up to another deadline of it does not count.
+/// A sink whose commits are no larger than this needs a round trip to its store for each frame. How many frames it has
+/// left shows only how long the faults lasted, so those round trips do not count, up to a second deadline.
 const ONE_FRAME_BYTES: usize = 100;
 /// In silences: longer than the coordinator waits before it moves anything, by counts or by measured work.
 const QUIET: u32 = 3;
@@ -42,9 +43,7 @@ impl Sim {
 
     fn come_to_rest(&mut self) -> Result<(), Failure> {
         let (silence, checkpoints) = (self.world.setup.config.silence, self.record().progress.checkpoints);
-        let (mut deadline, last_deadline) =
-            (self.world.now + silence * DEADLINE, self.world.now + silence * DEADLINE * 2);
-        let is_frame_by_frame = self.world.setup.config.limits.commit_bytes <= ONE_FRAME_BYTES;
+        let (deadline, committed) = (self.world.now + silence * DEADLINE, self.world.output.transactions.len());
         let enough = silence * if self.world.setup.costs_permille.is_empty() { QUIET } else { QUIET_IF_MEASURED };
         let (mut epoch, mut epoch_began_at) = (self.record().assignment.epoch, self.world.now);
         loop {
@@ -53,12 +52,7 @@ impl Sim {
             self.is_fed = self.world.output.has_unseen_loss();
             // Cuts never stop, and the one moment at which none is on its way is just as one completes.
             let (version, next_look_at) = (self.record().version, self.world.now + silence / 2);
-            let (looked_at, commits) = (self.world.now, self.world.output.transactions.len());
             while self.record().version == version && self.step(next_look_at) {}
-            let mut new = self.world.output.transactions.iter().skip(commits);
-            if is_frame_by_frame && new.any(|transaction| !transaction.frames.is_empty()) {
-                deadline = last_deadline.min(deadline + (self.world.now - looked_at));
-            }
             if self.record().assignment.epoch != epoch {
                 (epoch, epoch_began_at) = (self.record().assignment.epoch, self.world.now);
             }
@@ -71,9 +65,25 @@ impl Sim {
                 true => self.check_tidiness().map_err(|detail| FailureKind::Untidy.because(detail)),
                 false => Err(FailureKind::Stuck.because("the epoch keeps changing")),
             });
-            if rest.is_ok() || self.world.now >= deadline {
+            let excused = || self.round_trips_since(committed).min(silence * DEADLINE);
+            if rest.is_ok() || self.world.now >= deadline && self.world.now >= deadline + excused() {
                 return rest;
             }
+        }
+    }
+
+    /// The least time that the busiest sink needed for what it has committed since there were so many `transactions`.
+    fn round_trips_since(&self, transactions: usize) -> Time {
+        let (setup, all) = (&self.world.setup, &self.world.output.transactions);
+        let (before, _) = all.split_at(transactions.min(all.len()));
+        let count =
+            |sink, of: &[Transaction]| of.iter().filter(|it| it.sink == sink).map(|it| it.count).max().unwrap_or(0);
+        let frames = setup.topology.tasks().map(|sink| count(sink, all) - count(sink, before)).max().unwrap_or(0);
+        // Each way takes half of `store_latency` on average.
+        if setup.config.limits.commit_bytes <= ONE_FRAME_BYTES {
+            setup.store_latency * frames as u32
+        } else {
+            Time::ZERO
         }
     }
 

@@ -25,7 +25,7 @@ pub(crate) struct Output {
 pub(crate) struct Transaction {
     pub sink: TaskId,
     pub frames: Vec<Bytes>,
-    pub(super) count: u64,
+    pub count: u64,
     pub(super) frontier: Tick,
 }
 
