@@ -55,11 +55,8 @@ pub struct Settings {
     #[arg(long, value_name = "MODE", default_value = "bounded")]
     pub carry: Carry,
 
-    // With `local`, a silent worker delays only the records that pass through its tasks. It is off by default because every
-    // shuffle then waits for a write to the ledger, and because it has passed fewer than a million seeds. Turn it on from
-    // about 100 machines: on 200 it halved the waits, and on 20 it tied (see `journal/the-target.md`).
     /// What must be durable before output is committed; only a stopped job can change it
-    #[arg(long, value_name = "RULE", default_value = "global")]
+    #[arg(long, value_name = "RULE", default_value = "local")]
     pub finality: Finality,
 
     /// Whether frames go by way of relays, so that a worker has about 2√N links instead of N; auto is from 40 workers
