@@ -15,6 +15,33 @@ fn a_stopped_job_changes_from_one_rule_of_finality_to_the_other_and_back() {
     assert_only_a_stopped_job_changes("--finality local", "its --finality differs");
 }
 
+/// A killed job is turned away only by the rule that it was not running under.
+#[test]
+fn a_job_has_local_finality_once_it_is_rescaled_to_64_and_global_again_below() {
+    let (site, dir) = (Site::new(), TempDir::new().unwrap());
+    for (turn, (parallelism, other_rule)) in (0..).zip([(2, "local"), (64, "global"), (3, "local")]) {
+        let command = |rule| {
+            let kafka = &site.0.0.endpoints;
+            let flags = format!("--kafka {kafka} --parallelism {parallelism} --workers 2 --silence 2s {rule}");
+            tarn_run_job(dir.path(), &flags, &example("tally"), "")
+        };
+        let start = || {
+            let launcher = Launcher::start_as(&dir, &mut command(String::new()));
+            launcher.await_state("running");
+            launcher
+        };
+        let launcher = start();
+        site.send(turn * 1000..turn * 1000 + 500);
+        drop(launcher);
+        assert_turned_away(&mut command(format!("--finality {other_rule}")), "its --finality differs");
+
+        let launcher = start();
+        site.send(turn * 1000 + 500..(turn + 1) * 1000);
+        site.assert_counted((turn + 1) * 1000);
+        launcher.end("stop");
+    }
+}
+
 /// Runs a job without a flag and with it, by turns. Each time it is killed, rolls back, and is then stopped.
 fn assert_only_a_stopped_job_changes(flag: &str, refusal: &str) {
     let (site, dir) = (Site::new(), TempDir::new().unwrap());

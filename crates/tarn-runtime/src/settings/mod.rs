@@ -55,8 +55,10 @@ pub struct Settings {
     #[arg(long, value_name = "MODE", default_value = "bounded")]
     pub carry: Carry,
 
-    /// What must be durable before output is committed; only a stopped job can change it
-    #[arg(long, value_name = "RULE", default_value = "local")]
+    // On 200 machines local finality halved the waits, and on 20 it tied. A small job on slow or crowded brokers waits longer
+    // under it, since each shuffle waits for a write to the ledger (see `journal/default-finality.md`).
+    /// What must be durable before output is committed; auto is local from parallelism 64. Only a stopped job can change it
+    #[arg(long, value_name = "RULE", default_value = "auto")]
     pub finality: Finality,
 
     /// Whether frames go by way of relays, so that a worker has about 2√N links instead of N; auto is from 40 workers
@@ -246,10 +248,20 @@ pub enum Carry {
 /// What must be durable before output is committed (rule 4).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Finality {
+    /// Local for a wide job, and otherwise global
+    Auto,
     /// The decisions of every task up to the same tick
     Global,
     /// Only the decisions that led to that output
     Local,
+}
+
+impl Finality {
+    /// Whether it is local for a job whose widest vertex has this parallelism.
+    pub fn is_local_at(self, parallelism: u32) -> bool {
+        const LOCAL_FROM: u32 = 64;
+        self == Finality::Local || self == Finality::Auto && parallelism >= LOCAL_FROM
+    }
 }
 
 /// How long the leader waits for a worker's heartbeats.
