@@ -12,7 +12,7 @@ With `--finality local`, output commits once the steps that led to it are durabl
 A step is *safe* when it and all earlier steps of its task are in the ledger and on every listed standby, and it has no [debt](early-frames.md). Rules 1, 3, 5 to 8, 11 and 13 are unchanged. The others are amended as follows.
 Each clause has the name of the simulator's safeguard that takes it away.
 
-**Rule 2.** A frame leaves its worker only once its step is in the ledger, as well as carried or on the standbys (`FrameAfterLedger`). A worker writes the ledger in every round that has steps.
+**Rule 2.** A frame leaves its worker only once its step is in the ledger, as well as carried or on the standbys (`FrameAfterLedger`). A worker writes the ledger [as soon as its last write is confirmed](default-finality.md).
 
 **Rule 4.** A sink also commits the frames of its safe steps (`CommitAfterLedger`, `CommitAfterStandbys`, `DebtsFirst`). With them it stores its last frame's tick, if that is above the frontier (`CommitTick`).
 As before, it commits nothing after a rollback until every task has replayed, and nothing of an epoch in which the record forbids any tick to be final.
@@ -138,7 +138,9 @@ These are three runs of 373d9b8d with Kestrel, on one EPYC machine of 32 cores. 
 
 The broker's CPU was not counted, and a write to it is far quicker than a replicated one. In an earlier trial on separate machines, where a write took 11 to 14 ms, local finality gave a median of 195 ms against 156 to 221.
 
-## Why it is off
+## Why it was off
+
+[Wide jobs now have it by default](default-finality.md). This is why none did at first.
 
 On separate machines, where each shuffle pays for a replicated write, it [tied with the frontier on 20 and won on 200](the-target.md#which-finality). It was to become the default for large jobs if a million seeds passed. **They did not.**
 Five of 320,000 failed, and two of another 189,000. In each the job was slow or stuck, and none had wrong output. Seed 2405166 fails under global finality too: a task's only copy is cut off from the other workers, and the leader evicts those by turns.

@@ -146,7 +146,7 @@ After D, the same machines ran 2,500,000 a second for 30 s under global finality
 | A worker's packets a second | 4,800 | 8,100 |
 
 Each of those evictions stopped all output, so the two effects cannot be told apart. Still, local finality won clearly on 200 machines, and tied on 20. Nothing between was run, so the advice to use it from about 100 is a guess.
-It is [not the default](local-finality.md#why-it-is-off) at any size.
+It was [not the default](local-finality.md#why-it-was-off) at any size then.
 
 ## The last runs
 
