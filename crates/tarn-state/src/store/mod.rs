@@ -1,5 +1,6 @@
 //! A state's files, which [`tarn_segments`] keeps. They are written in the background, one job at a time and in order.
 
+mod contact;
 mod merging;
 mod purges;
 mod reading;
@@ -48,6 +49,8 @@ pub(crate) enum Job {
     Snapshot(Promise, Chore),
     /// Fold until every file has been replaced.
     Purge(Purge),
+    /// The last missing file has come, so the merges that were put off may start.
+    Arrival,
 }
 
 impl Job {
@@ -83,6 +86,7 @@ struct Shared {
     published: Mutex<(Written, Arc<View>)>,
     /// False only if that view has all its files.
     may_lack_files: AtomicBool,
+    contact: Arc<contact::Contact>,
     readings: Mutex<reading::Queue>,
     trail: Arc<Mutex<Trail>>,
     /// Whether the state is a primary's.
@@ -139,6 +143,7 @@ impl Store {
             merged: Condvar::new(),
             published: Mutex::new((written, Arc::new(view))),
             may_lack_files: AtomicBool::new(false),
+            contact: Arc::default(),
             readings: Mutex::default(),
             trail: Arc::default(),
             leads: AtomicBool::new(false),
@@ -213,11 +218,18 @@ impl Store {
 
     /// It costs next to nothing once they are all here.
     pub fn has_all_files(&self) -> bool {
-        !self.0.may_lack_files.load(Relaxed) || {
-            let (_, view) = &*self.0.published.lock();
-            let has_all = view.has_all_files();
-            self.0.may_lack_files.store(!has_all, Relaxed);
-            has_all
+        !self.0.may_lack_files.load(Relaxed) || self.view().0.has_all_files()
+    }
+
+    /// Files come by another way than its jobs, so this must be called now and then.
+    pub fn look_for_arrival(&self) {
+        if self.0.may_lack_files.load(Relaxed) {
+            let published = self.0.published.lock();
+            if published.1.has_all_files() {
+                self.0.may_lack_files.store(false, Relaxed);
+                drop(published);
+                self.submit(Job::Arrival);
+            }
         }
     }
 
@@ -300,6 +312,7 @@ impl Shared {
                 self.trail.lock().clear();
                 changing.purges.add(purge);
             }
+            Job::Arrival => {}
             Job::Load => {
                 self.segments.load()?;
                 self.publish(|written| written.loads += 1)?;
