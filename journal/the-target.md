@@ -212,7 +212,7 @@ The waits are counted as D's were. The last column is from the workers' logs, wh
 - **Sound workers are still evicted.** All 14 went between seconds 228 and 281, on four machines, while the job was seconds behind.
 - **Takeovers are shorter, but their sinks are no earlier.** Gathering took 155 ms after the assignment by the median, against 216. The first commit came about as late as before, so the sink's open is probably the next thing to shorten.
 
-The question that is left is whether Tarn keeps the two seconds at this size on brokers that keep up. A next run should first load the brokers alone, and replace any that are slow.
+The question that is left is whether Tarn keeps the two seconds at this size on brokers that keep up. A next run should first load the brokers alone, and replace any that are slow. [The next](where-the-time-goes.md) did the first, and traced its payments.
 
 ## Earlier: builds that were dropped
 

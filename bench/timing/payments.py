@@ -77,7 +77,7 @@ def culprits(run: Run, span: Span) -> list[list[str]]:
 
 
 def one_shuffle(payments: list[Payment]) -> str:
-    """Without a lookup, that is all that lies between a payment's two readings of the clock."""
+    """Without a lookup, only that and the hop to the card's task, on the same worker, lie between a payment's clock readings."""
     times = [it.leg(2) for it in payments if not it.was_looked_up]
     figures = ", ".join(f"{1000 * quantile(times, share):.0f}" for share in [0.01, 0.1, 0.5, 0.9, 0.99])
     return f"The 1st, 10th, 50th, 90th and 99th percentiles of one shuffle were {figures} ms."

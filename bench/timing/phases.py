@@ -63,12 +63,19 @@ def _milestones(run: Run, began_at: float, until: float) -> dict[str, dict[str, 
 
 
 def _recoveries(run: Run) -> list[Json]:
-    """Each leader remembers only its own."""
+    """Each leader remembers only its own. A host's workers may be evicted one by one, which counts as one."""
     known = {it["at_unix_ms"]: it for _, status in run.statuses for it in status["recoveries"]}
-    return [known[at] for at in sorted(known)]
+    merged: list[Json] = []
+    for at, recovery in sorted(known.items()):
+        if merged and merged[-1]["kind"] == recovery["kind"] == "takeover" and at < merged[-1]["at_unix_ms"] + 1000:
+            merged[-1]["tasks"] += recovery["tasks"]
+        else:
+            merged.append(dict(recovery))
+    return merged
 
 
 def start(run: Run, floor: Floor) -> Phase:
+    """It ends on a machine when its last primary is live. The limit adds two round trips, in which to join."""
     reached = _milestones(run, run.opened_at, run.steps[0][1][0])
     lines = {"Listening": "is listening at", "Connected": "connected to coordinator"}
     first = {
@@ -86,32 +93,37 @@ def path(run: Run, span: Span, floor: Floor) -> Phase:
     return Phase("a payment's path", span[0], by_sink_host(run, span), limit, span=span)
 
 
+def _checkpoints(run: Run) -> dict[str, float]:
+    """When each complete one began."""
+    told = (status for _, status in run.statuses if status["last_checkpoint"])
+    return {status["checkpoint"]: status["last_checkpoint"]["at_unix_ms"] / 1000 for status in told}
+
+
 def checkpoints(run: Run, span: Span) -> Iterator[Phase]:
-    """The limit is what was uploaded, at the best rate at which any of the store's disks was written."""
-    known = {status["checkpoint"]: status["last_checkpoint"] for _, status in run.statuses if status["last_checkpoint"]}
+    """The limit is the checkpoint's size, at the best rate at which any of the store's disks was written."""
     stores = run.machines("s3")
     seconds = [(at, at) for at in range(int(span[0]), int(span[1]))]
     best = max(run.rate(host, it, lambda it: it["totals"]["disk_written_bytes"]) for host in stores for it in seconds)
-    for name, checkpoint in known.items():
-        ended_at = checkpoint["at_unix_ms"] / 1000
-        began_at = ended_at - (checkpoint["duration_ms"] or 0) / 1000
-        if span[0] <= began_at < ended_at <= span[1]:
-            parts = (it for it in run.events if (match := UPLOAD.match(it.text)) and match[1] == name)
-            times = {it.host: it.at - began_at for it in parts}
-            title = f"checkpoint of {checkpoint['size_bytes'] / 1e9:.1f} GB"
-            yield Phase(title, began_at, times, checkpoint["size_bytes"] / max(best * len(stores), 1))
+    for name, began_at in _checkpoints(run).items():
+        parts = [(it, int(match[2])) for it in run.events if (match := UPLOAD.match(it.text)) and match[1] == name]
+        if parts and span[0] <= began_at and parts[-1][0].at <= span[1]:
+            times, size = {it.host: it.at - began_at for it, _ in parts}, sum(size for _, size in parts)
+            yield Phase(f"checkpoint of {size / 1e9:.1f} GB", began_at, times, size / max(best * len(stores), 1))
 
 
 def recoveries(run: Run, floor: Floor) -> Iterator[Phase]:
-    """Each counts from the leader's decision, and ends on a machine when its last new primary has sealed or committed."""
+    """Each counts from the leader's decision, and ends on a machine when its last new primary has sealed or committed.
+
+    A rollback's limit adds the payments since its checkpoint, at the model's cost and on all of the workers' cores.
+    """
     known = _recoveries(run)
     ends = [it["at_unix_ms"] / 1000 for it in known[1:]] + [float("inf")]
     cores = sum(run.readings[host][0]["cores"] for host in run.machines("worker"))
     for recovery, until in zip(known, ends, strict=False):
         began_at, limit = recovery["at_unix_ms"] / 1000, floor.appointment
-        if recovery["kind"] == "rollback" and (last := run.status_at(began_at)["last_checkpoint"]):
-            replayed = began_at - (last["at_unix_ms"] - (last["duration_ms"] or 0)) / 1000
-            limit += replayed * run.steps[-1][0] * MODEL_SECONDS / cores
+        if recovery["kind"] == "rollback":
+            restored = _checkpoints(run).get(run.status_at(began_at)["checkpoint"], run.steps[0][1][0])
+            limit += (began_at - restored) * run.steps[-1][0] * MODEL_SECONDS / cores
         milestones = _milestones(run, began_at, until)
         hosts = {host for it in milestones.values() for host in it}
         times = {host: max(it.get(host, 0.0) for it in milestones.values()) for host in hosts}
