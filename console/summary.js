@@ -20,7 +20,7 @@ export function showSummary({ status, history, chosen, stale, isKilling, killedP
   const pills = stale ? html("span.pill.bad", since) : [html("span.pill", { is: TONES[status.state] ?? "warn" }, state), protection(status), troubles];
   show(byId("name"), html("span", "Tarn"), status.job);
   show(byId("condition"), pills);
-  show(byId("figures"), [input, lag, delay, deadLetters, workers, checkpoint, recoveries].map((draw) => draw(status, history)));
+  show(byId("figures"), [input, lag, delay, deadLetters, workers, checkpoint, recoveries, models].map((draw) => draw(status, history)));
 
   const isDying = isKilling || status.workers.some((worker) => worker.pid === killedPid);
   const [textContent, disabled] = [`Kill ${chosen.worker ?? "a worker"}`, !status.protected || stale !== null || isDying];
@@ -77,6 +77,13 @@ function checkpoint({ last_checkpoint: last, checkpoints }, { now_unix_ms }) {
 
 function recoveries({ takeovers, rollbacks, handovers }) {
   return figure("Takeovers", whole(takeovers), [counted(rollbacks, "rollback"), handovers > 0 && `, ${counted(handovers, "handover")}`]);
+}
+
+function models({ models = [] }) {
+  return models.map(({ name, version, file, set_at_unix_ms: at, workers_behind: behind }) => {
+    const note = behind > 0 ? `${counted(behind, "worker")} yet to confirm` : `${file}, ${at === null ? "the job's own" : `set at ${timeOfDay(at)}`}`;
+    return figure(`Model ${name}`, version, note, behind > 0 && "warn");
+  });
 }
 
 export function showNotices({ status, history, chosen, stale, trouble, killTrouble }) {

@@ -33,7 +33,7 @@ from tarn._time import Duration, Time, to_micros, to_timedelta
 from tarn.context import CONTEXT
 from tarn.formats import Format, Json, format_of
 from tarn.lookups import AsyncService, event_loop
-from tarn.models import Model
+from tarn.models import Model, NamedModel
 from tarn.records import Rejected
 from tarn.stream import Stream
 
@@ -201,9 +201,13 @@ class Job:
         """
         self._add(lambda job, _: job.made_up_times())
 
-    def model(self, path: str | os.PathLike[str], load: Callable[[Path], T]) -> Model[T]:
-        """Has each worker call `load(path)` as it starts. Processes whose files differ refuse each other."""
-        model = Model(Path(path), load)
+    def model(self, path: str | os.PathLike[str], load: Callable[[Path], T], *, name: str | None = None) -> Model[T]:
+        """Has each worker call `load(path)` as it starts. Processes whose files differ refuse each other.
+
+        If it has a `name`, `tarn model set NAME FILE` replaces the file with no pause. Each worker then calls `load` on a
+        copy of that file, on a thread of its own. A file for which it raises an exception is refused.
+        """
+        model = Model(Path(path), load) if name is None else NamedModel(Path(path), load, name)
         self._models.append(model)
         return model
 
@@ -320,6 +324,9 @@ class Job:
             (self._check_default, succession),
         )
         job = _native.Job(self.name, self.version, self.dead_letters, parsers, checks, hints)
+        for model in self._models:
+            if isinstance(model, NamedModel):
+                job.add_model(model._native)
         made: list[Any] = []
         for call in self._calls:
             made.append(call(job, made))

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
+from tarn import _native
 from tarn._native import PlanError
 
 T_co = TypeVar("T_co", covariant=True)
@@ -22,9 +23,18 @@ class Model(Generic[T_co]):
         """A hash of the file, or of every file in the folder."""
         return self._read_digest()
 
-    @functools.cached_property
+    @property
     def value(self) -> T_co:
-        """What the loader gave."""
+        """What the loader gave. If the model has a name, read this in each call, and do not keep it for a later one."""
+        return self._value
+
+    @property
+    def version(self) -> str:
+        """The first twelve digits of the SHA-256 of the file that `value` was loaded from. The model needs a name."""
+        raise PlanError(f'model {self.path} has no versions; give it a name, as in job.model(path, load, name="fraud")')
+
+    @functools.cached_property
+    def _value(self) -> T_co:
         digest, value = self.digest, self._load(self.path)
         if digest != self._read_digest():
             raise PlanError(f"model {self.path} changed while it was loaded; start again")
@@ -41,6 +51,28 @@ class Model(Generic[T_co]):
         except OSError as error:
             raise PlanError(f"model {self.path} cannot be read ({error.strerror}); put it on every machine") from None
         return digest.hexdigest()
+
+
+class NamedModel(Model[T_co]):
+    """One that `tarn model set` can replace. The engine knows which version each step uses."""
+
+    def __init__(self, path: Path, load: Callable[[Path], T_co], name: str) -> None:
+        def load_and_vet(copy: str | Path) -> T_co:
+            value = load(Path(copy))
+            _refuse_threads(Path(path.name), value)
+            return value
+
+        super().__init__(path, load)
+        self._native = _native.Model(name, path, load_and_vet)
+
+    @property
+    def value(self) -> T_co:
+        value: T_co = self._native.value()
+        return value
+
+    @property
+    def version(self) -> str:
+        return self._native.version()
 
 
 def _refuse_threads(path: Path, model: Any) -> None:

@@ -43,6 +43,7 @@ pub(crate) fn save(
         own_code: workers.own_code,
         provenance: Default::default(),
         table_sinks: Vec::new(),
+        models: Vec::new(),
         output_ends: Default::default(),
     };
     let pinned = Pinned { checkpoints, is_stopping: false, has_stopped: true, generation: TICK.epoch, origin };

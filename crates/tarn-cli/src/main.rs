@@ -27,6 +27,9 @@ enum Command {
     State(commands::state::Options),
     /// Remove keys from a running job's state, and from its workers' disks and its checkpoints
     Erase(commands::edit::Erase),
+    /// Replace a running job's model, with `model set`
+    #[command(subcommand)]
+    Model(commands::model::Command),
     /// Append JSON lines from standard input to a stream
     Send(commands::send::Options),
     /// Print a stream's committed messages as JSON lines
@@ -69,6 +72,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
             Command::Status(options) => commands::status::run(options).await,
             Command::State(options) => commands::state::run(options).await,
             Command::Erase(options) => commands::edit::erase(options).await,
+            Command::Model(command) => commands::model::run(command).await,
             Command::Send(options) => commands::send::run(options).await,
             Command::Tail(options) => commands::tail::run(options).await,
             Command::Savepoint(options) => commands::savepoint::run(options).await,

@@ -58,6 +58,7 @@ struct Process {
     successors: operations::upgrade::Successors,
     savepoints: operations::savepoint::Savepoints,
     edits: operations::edit::Edits,
+    models: operations::models::Models,
     /// The last checkpoint for which it has both trimmed the ledger and removed the older checkpoints.
     tidied: watch::Sender<Tick>,
     sink_fenced: Notify,
@@ -191,6 +192,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let process = Arc::new(Process {
         savepoints: Default::default(),
         edits: Default::default(),
+        models: Default::default(),
         tidied: Default::default(),
         failing_swaps: Default::default(),
         queries: Default::default(),
@@ -220,6 +222,7 @@ async fn serve(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     }
     let _checking = BackgroundTask::start(&here, keep_checking_stores(process.clone()));
     let _noting = BackgroundTask::start(&here, admission::rollout::note_turn(process.job.clone()));
+    let _keeping_models = BackgroundTask::start(&answering, operations::models::keep(process.clone()));
     let _announcing = BackgroundTask::start(&here, discovery::tend(process.clone()));
     let mut leader_loop = CoordinatorLoop {
         process,

@@ -3,6 +3,7 @@
 //! The leader sees an edit through (`tarn-coordinator/src/operations/edit.rs` and `purge.rs`), and each primary that it concerns makes it
 //! in a logged step (`tarn-worker/src/task/edits.rs`). What it does to rows only the [`Program`](crate::program::Program) knows.
 
+use crate::models::Order;
 use crate::query::Reading;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -145,6 +146,8 @@ pub enum Errand {
     Purge(EditId, Vec<Role>),
     /// It is to drop its local copies from before this checkpoint. The answer is its disk's place, and [`Leftovers`].
     DropCopies(Tick),
+    /// The answer is a [`Readiness`](crate::models::Readiness).
+    Models(Order),
     /// What would this primary find, if it made this erasure? The answer says that for each key of each change, unless the
     /// primary cannot tell yet.
     Find(Role, Edit),

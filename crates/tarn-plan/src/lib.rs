@@ -7,6 +7,7 @@ pub mod binary;
 pub mod edit;
 pub mod endpoint;
 mod forebears;
+pub mod models;
 pub mod outline;
 #[doc(hidden)]
 pub mod output_ends;

@@ -11,10 +11,11 @@ mod terms;
 pub use figures::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
 pub use picks::Picks;
 pub use stages::{Asking, Counting, Framing, Inheriting, Restoring, Stages, Timekeeping};
-pub use terms::{BROADCAST, DEFAULT_OF, Hints, Terms, default_in};
+pub use terms::{BROADCAST, DEFAULT_OF, Hints, Terms, VERSIONS, default_in};
 
 use crate::edit::{EditError, EditRequest, Prepared};
 pub use crate::forebears::Forebear;
+use crate::models::Model;
 use crate::outline::Outline;
 use crate::query::{GivenKey, LocateError, Located, Query, RowReader, Shown};
 use crate::shape::{Shape, unconfirmed};
@@ -98,6 +99,9 @@ pub trait Program: Send + Sync {
 
     /// Checks an operator's request against the job's types, and gives what it would change in each stage.
     fn prepare_edit(&self, request: &EditRequest) -> Result<Vec<Prepared>, EditError>;
+
+    /// Those that have names, in the order of the names.
+    fn models(&self) -> &[Arc<Model>];
 
     /// Called once when a worker starts, inside the Tokio runtime, so that service clients can connect early.
     fn warm_up(&self);

@@ -5,6 +5,7 @@
 
 pub use crate::output_ends::OutputEnds;
 
+use crate::models::Choice;
 use crate::program::Plan;
 use crate::shape::Shape;
 use crate::task_meta::{Began, TaskMeta};
@@ -73,6 +74,9 @@ pub struct Origin {
     /// The same for its streams, as they were once all that had been committed.
     #[serde(default, skip_serializing_if = "OutputEnds::is_empty")]
     pub output_ends: OutputEnds,
+    /// The models that had been set. The savepoint has their files.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub models: Vec<Choice>,
 }
 
 /// How far a task that writes a table had come.

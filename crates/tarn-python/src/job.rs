@@ -248,6 +248,10 @@ impl Job {
         Ok(())
     }
 
+    fn add_model(&self, model: &crate::models::Model) {
+        self.0.add_model(&model.0);
+    }
+
     fn note_own_code(&self, digest: u32) {
         self.0.note_own_code(digest);
     }

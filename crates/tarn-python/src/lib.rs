@@ -20,6 +20,7 @@ mod key_samples;
 mod keyed;
 mod keys;
 mod lookups;
+mod models;
 mod record;
 mod stream;
 mod testing;
@@ -39,6 +40,7 @@ mod _native {
         job::{Job, PlanError},
         key_samples::StatusWarning,
         lookups::{Calls, HttpService},
+        models::Model,
         record::{decoded_old, encoded},
         stream::Stream,
         testing::{JobFailed, TestRun},

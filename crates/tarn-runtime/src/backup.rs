@@ -54,7 +54,8 @@ impl Backups {
             Stored { version: 0, .. } => Ok(()),
             Stored { progress, .. } => self.write_subrecord(&Subrecord { name, value: progress }).await,
         };
-        let names = Vec::from_iter(starts.chain([name_of_former_sinks(self.instance)]));
+        let models = (!job.program.models().is_empty()).then(|| crate::models::NAME.to_owned());
+        let names = Vec::from_iter(starts.chain([name_of_former_sinks(self.instance)]).chain(models));
         futures::future::try_join_all(names.into_iter().map(copy)).await?;
         let (assignment, progress) =
             (stored_record::encode_assignment(&record.assignment), wire::encode(&record.progress));

@@ -41,6 +41,8 @@ pub mod logs;
 #[doc(hidden)]
 pub mod migration;
 #[doc(hidden)]
+pub mod models;
+#[doc(hidden)]
 pub mod net;
 #[doc(hidden)]
 pub mod polling;

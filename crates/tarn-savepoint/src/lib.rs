@@ -13,6 +13,7 @@ mod import;
 mod listing;
 mod manifest;
 mod marks;
+mod models;
 mod place;
 mod store;
 #[cfg(test)]

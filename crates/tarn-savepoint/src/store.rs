@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::path::Path;
+use tarn_plan::models::Digest;
 use tarn_plan::savepoint::upload_task;
 use tarn_protocol::{TaskId, Tick};
 use tarn_state::{Folder, Pool, SpreadCheckpoints, State};
@@ -60,6 +61,16 @@ impl Store {
         let folder = Folder::new(workspace.dir().join(format!("saved-{task}")));
         let (snapshot, _) = self.runtime.block_on(self.checkpoints.of(task).download(task, self.tick, &folder))?;
         Ok(State::open_cold(&workspace.pool, &snapshot)?)
+    }
+
+    pub fn read_model(&self, digest: Digest) -> Result<Bytes> {
+        // It is no part of the checkpoint, so a later one would not help.
+        let file = self.runtime.block_on(self.checkpoints.all()[0].read_model(&digest.to_string()));
+        file.map_err(|error| anyhow::anyhow!("cannot read the file of a model: {error}"))
+    }
+
+    pub fn write_model(&self, digest: Digest, file: Bytes) -> Result<()> {
+        Ok(self.runtime.block_on(self.checkpoints.all()[0].write_model(&digest.to_string(), file))?)
     }
 
     pub fn upload(&self, task: TaskId, state: State, part: Bytes, has_rivals: bool) -> Result<()> {

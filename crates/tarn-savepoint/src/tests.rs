@@ -174,6 +174,7 @@ fn manifest() -> String {
         own_code: None,
         provenance: Default::default(),
         table_sinks: Vec::new(),
+        models: Vec::new(),
         output_ends: Default::default(),
     };
     String::from_utf8(Manifest::new(origin, Vec::new()).encode().unwrap()).unwrap()

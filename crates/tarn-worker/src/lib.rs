@@ -13,6 +13,7 @@ mod inbox;
 mod intake;
 mod ledger;
 pub(crate) mod metrics;
+mod models;
 mod net;
 mod ownership;
 mod pacing;
@@ -62,6 +63,7 @@ pub(crate) struct Process {
     disk_probe: health::disk_probe::DiskProbe,
     disk_listed: Once,
     pool: Pool,
+    models: Arc<models::Library>,
     read_ahead: Arc<source::read_ahead::ReadAhead>,
     inbox: inbox::Inbox,
     counters: Counters,
@@ -122,6 +124,8 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let _inside = stores.enter();
     let job = Job::new(settings, program.clone())?;
     lookups.block_on(async { program.warm_up() });
+    let models = models::Library::new(&job)?;
+    stores.block_on(models.preload(&job))?;
     let clock = Clock::start();
     if job.settings.upgrade {
         stores.block_on(upgrade::await_turn(&job, &clock, true))?;
@@ -168,6 +172,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         job,
         me,
         dir,
+        models,
         inbox,
         lookups,
         transfers,

@@ -55,6 +55,7 @@ pub mod format;
 mod fuzz;
 pub mod http;
 pub mod interpreter;
+mod models;
 mod operators;
 mod plan;
 #[doc(hidden)]
@@ -83,6 +84,7 @@ pub use api::windowed::{Joined, Window, Windows, WithLate};
 pub use dead_letter::DeadLetter;
 pub use either::Either;
 pub use encoding::{Data, SelfDescribing};
+pub use models::{Model, ModelVersion};
 pub use serving::{Endpoint, Id};
 pub use tarn_connectors::{OAuthToken, StartingOffsets};
 

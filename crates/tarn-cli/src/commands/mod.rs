@@ -5,6 +5,7 @@ pub mod backfill;
 pub mod certs;
 pub mod edit;
 pub mod import;
+pub mod model;
 pub mod new;
 pub mod optimize;
 pub mod revert;

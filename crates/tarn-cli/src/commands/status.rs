@@ -9,8 +9,8 @@ use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
 use tarn_plan::query::TaskRole;
 use tarn_runtime::status::{
-    EndpointStatus, HotKey, PartitionName, Recovery, StageStatus, StageTime, Status, TaskProgress, VertexStatus,
-    WaiverStatus, WorkerStatus,
+    EndpointStatus, HotKey, ModelStatus, PartitionName, Recovery, StageStatus, StageTime, Status, TaskProgress,
+    VertexStatus, WaiverStatus, WorkerStatus,
 };
 
 const RECOVERIES_SHOWN: usize = 5;
@@ -60,6 +60,16 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
         Some(0) => {}
         Some(ms) => writeln!(out, "the oldest input that is not committed has waited {:.2} s", ms as f64 / 1e3)?,
         None => writeln!(out, "it is not known how long input has waited")?,
+    }
+    for ModelStatus { name, version, file, set_at_unix_ms, workers_behind, .. } in &status.models {
+        let since = set_at_unix_ms.map_or("the job's own".into(), |at| format!("set at {}", timestamp(at)));
+        let behind = (*workers_behind > 0).then(|| format!("; {} yet to confirm", counted(*workers_behind, "worker")));
+        writeln!(
+            out,
+            "model {name} is at version {version} ({}, {since}){}",
+            printable(file),
+            behind.unwrap_or_default()
+        )?;
     }
     let [interval_ms, finality_ms] = [status.tick_interval_us, status.finality_us].map(|us| us.div_ceil(1000));
     writeln!(out, "a tick every {interval_ms} ms, final {finality_ms} ms after it ends\n")?;

@@ -25,6 +25,8 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/checkpoint", post(pass_on))
         .route("/state/set", post(pass_on_with_body))
         .route("/erase", post(erase))
+        .route("/models/upload/{sha256}/{offset}", post(pass_on_with_body))
+        .route("/models/set", post(pass_on_with_body))
         .route("/savepoint/pin", post(pin))
         .route("/savepoint/hold/{milliseconds}/{takes_answers}", post(pass_on))
         .route("/stop", post(end))

@@ -32,6 +32,7 @@ mod limits;
 mod long_cuts;
 mod measure;
 mod messages;
+mod models;
 mod operations;
 mod optimizing;
 mod outages;

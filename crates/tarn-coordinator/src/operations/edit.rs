@@ -129,7 +129,7 @@ async fn prepare(process: &Arc<Process>, request: EditRequest) -> Result<(EditRe
 }
 
 /// For work on each of an edit's keys. On the coordinator's one thread, it could take so long that the lead is lost.
-async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub(super) async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work).await.unwrap_or_else(|panic| die(panic))
 }
 
@@ -310,7 +310,7 @@ impl Course {
         let by_worker = primaries(record, tasks.iter().copied()).unwrap_or_default().into_iter();
         let roles = by_worker.flat_map(|(worker, roles)| roles.into_iter().map(move |role| (worker, role)));
         let ask = async |(worker, role): (&Member, Role)| {
-            (role.task, self.ask(worker, errand(role, edits[&role.task].clone())).await)
+            (role.task, ask(&self.process, worker, errand(role, edits[&role.task].clone())).await)
         };
         join_all(Vec::from_iter(roles).into_iter().map(&ask).collect::<Vec<_>>()).await
     }
@@ -359,14 +359,14 @@ impl Course {
         let _ = self.process.notes.send(note(reply)).await;
         answer.await.ok().and_then(Result::ok).ok_or_else(deposed)
     }
+}
 
-    /// The worker's answer, unless it gives none in time.
-    pub async fn ask<T: DeserializeOwned>(&self, worker: &Member, errand: Errand) -> Option<T> {
-        let exchange = async {
-            let mut stream = net::dial(&self.process.job, &worker.address, Purpose::Edit { to: worker.id }).await?;
-            net::write(&mut stream, &errand).await?;
-            net::read(&mut stream, net::CONTROL_BYTES_MAX).await
-        };
-        timeout(WORKER_PATIENCE, exchange).await.ok()?.ok()
-    }
+/// The worker's answer, unless it gives none in time.
+pub(super) async fn ask<T: DeserializeOwned>(process: &Process, worker: &Member, errand: Errand) -> Option<T> {
+    let exchange = async {
+        let mut stream = net::dial(&process.job, &worker.address, Purpose::Edit { to: worker.id }).await?;
+        net::write(&mut stream, &errand).await?;
+        net::read(&mut stream, net::CONTROL_BYTES_MAX).await
+    };
+    timeout(WORKER_PATIENCE, exchange).await.ok()?.ok()
 }

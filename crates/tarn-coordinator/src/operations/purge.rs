@@ -3,7 +3,7 @@
 //! Every task's files are replaced, and not only those of the key's task. Another's may have the key from before a change of
 //! parallelism, or inside a record that once waited there.
 
-use super::edit::{Course, Refusal, primaries};
+use super::edit::{Course, Refusal, ask, primaries};
 use crate::Note;
 use axum::http::StatusCode;
 use futures::TryFutureExt;
@@ -68,7 +68,8 @@ impl Course {
         loop {
             let record = self.next_record().await?;
             let Some(workers) = primaries(&record, self.process.job.topology.tasks()) else { continue };
-            let asked = workers.into_iter().map(|(worker, roles)| self.ask(worker, Errand::Purge(self.id, roles)));
+            let asked =
+                workers.into_iter().map(|(worker, roles)| ask(&self.process, worker, Errand::Purge(self.id, roles)));
             let answers: Vec<Option<bool>> = join_all(Vec::from_iter(asked)).await;
             match answers.iter().filter(|is_done| **is_done == Some(true)).count() {
                 count if count == answers.len() => return Ok(record.assignment.epoch),
@@ -110,7 +111,8 @@ impl Course {
             workers.retain(|worker| record.assignment.member(worker.id).is_none());
             workers.extend(record.assignment.members.iter().cloned());
             workers.retain(|worker| !cleared.contains_key(&worker.id));
-            let asked = Vec::from_iter(workers.iter().map(|worker| self.ask(worker, Errand::DropCopies(checkpoint))));
+            let asked =
+                Vec::from_iter(workers.iter().map(|worker| ask(&self.process, worker, Errand::DropCopies(checkpoint))));
             let (answers, mut left): (Vec<Option<(Place, Leftovers)>>, _) = (join_all(asked).await, BTreeSet::new());
             for (worker, answer) in workers.iter().zip(answers) {
                 if let Some((place, Some(files))) = &answer {

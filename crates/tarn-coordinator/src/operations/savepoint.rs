@@ -73,6 +73,7 @@ pub(crate) async fn pin(process: &Process, record: &Record) -> Result<Pinned> {
         own_code: job.program.own_code().and(assignment.maker_of(progress.checkpoint)).map(own_code_of),
         provenance: assignment.provenance.clone(),
         table_sinks: former_sinks::of_tables(job, &job.instance_of(assignment)?).await?,
+        models: tarn_runtime::models::in_force(job).await?,
     };
     Ok(Pinned {
         checkpoints: urls.collect::<Result<Vec<_>, _>>()?.join(","),

@@ -2,7 +2,7 @@
 
 use crate::operations::admin::{Outcome, Request};
 use crate::operations::recover::{self, Case};
-use crate::operations::{edit, query, savepoint};
+use crate::operations::{edit, models, query, savepoint};
 use crate::{Note, Process, Reply};
 use axum::body::Bytes;
 use axum::extract::{Path, RawQuery, State};
@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::retry;
 use tarn_plan::edit::EditRequest;
+use tarn_plan::models::Digest;
 use tarn_protocol::coordinator::Ending;
 use tarn_protocol::{CoordinatorId, Epoch, JobPhase, Tick};
 use tarn_runtime::continuity::input_check;
@@ -156,6 +157,8 @@ pub(crate) fn admin_routes() -> Router<Arc<Process>> {
         .route("/checkpoint", post(checkpoint))
         .route("/state/set", post(|process, query, body| edit(process, query, body, EditRequest::Set)))
         .route("/erase", post(|process, query, body| edit(process, query, body, EditRequest::Erase)))
+        .route("/models/upload/{sha256}/{offset}", post(upload_model))
+        .route("/models/set", post(set_model))
         .route("/savepoint/pin", post(pin))
         .route("/savepoint/hold/{milliseconds}/{takes_answers}", post(hold))
         .route("/stop", post(stop))
@@ -179,6 +182,23 @@ async fn edit<T: serde::de::DeserializeOwned>(
     Ok(match serde_json::from_slice(tarn_connectors::without_byte_order_mark(&body)).map(request) {
         Ok(request) => respond(edit::answer(&process, request, query.as_deref()).await),
         Err(error) => problem(StatusCode::BAD_REQUEST, format!("the body does not describe an edit: {error}")),
+    })
+}
+
+async fn upload_model(
+    State(process): State<Arc<Process>>,
+    Path((digest, offset)): Path<(Digest, usize)>,
+    part: Bytes,
+) -> Result<Response, Spare> {
+    ask(&process, Note::Leads).await?;
+    Ok(respond(models::upload(&process, digest, offset, &part)))
+}
+
+async fn set_model(State(process): State<Arc<Process>>, body: Bytes) -> Result<Response, Spare> {
+    ask(&process, Note::Leads).await?;
+    Ok(match serde_json::from_slice(tarn_connectors::without_byte_order_mark(&body)) {
+        Ok(request) => respond(models::answer(&process, request)),
+        Err(error) => problem(StatusCode::BAD_REQUEST, format!("the body does not name a model and a file: {error}")),
     })
 }
 

@@ -55,6 +55,7 @@ impl CoordinatorLoop {
             checkpoints: progress.checkpoints,
             checkpoint: progress.checkpoint.to_string(),
             savepoint: self.process.savepoints.status(),
+            models: self.process.models.status.lock().clone(),
             last_checkpoint: self.recent.last_complete_checkpoint(),
             commit_delays: self.recent.all_delays.clone(),
             latencies: self.recent.all_latencies.clone(),

@@ -4,7 +4,9 @@ use super::{
     BroadcastCache, EventProgress, EventTime, Failure, Figures, FrequentKey, Legacy, Pace, Plan, StepInput, StepOutput,
 };
 use crate::edit::Change;
+use crate::models::{Digest, Model};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use tarn_connectors::Message;
 use tarn_protocol::{VertexId, Watermark, Watermarks};
 use tarn_state::State;
@@ -124,6 +126,9 @@ pub trait Asking {
 
     /// The same, but the answers to lookups are left for a later step.
     fn take_schemas(&mut self) -> Vec<u8>;
+
+    /// A version of a model that must be loaded before a logged step with these answers can be replayed.
+    fn missing_model(&mut self, answers: &[u8]) -> Option<(Arc<Model>, Digest)>;
 
     /// Whether a timer that is due by then may lead to a call.
     fn has_timer_before_lookup(&self, clock_us: u64) -> bool;

@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The plan's words for what a stage keeps that has broadcast state.
 pub const BROADCAST: &str = "broadcast state";
+/// Those for a stage that joins a table as it was. Unlike other tables, its topic cannot give all that back.
+pub const VERSIONS: &str = "the versions of a table, and records to join with them";
 /// How the plan's words for a part of a default begin.
 pub const DEFAULT_OF: &str = "the default of ";
 
@@ -24,11 +26,17 @@ pub struct Terms {
     pub changelogs: BTreeMap<String, Vec<String>>,
     /// For each stage with features, how long each feature's history is kept.
     pub histories_us: BTreeMap<String, BTreeMap<String, u64>>,
+    /// The names of its models. Its log says which version of each a step used.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub models: Vec<String>,
 }
 
 impl Terms {
     /// Fails if a type hint no longer names all that it did, in the same places. Only a reshaping could hold the stored values against it.
     pub(super) fn check_replay_of(&self, former: &Terms) -> Result<(), String> {
+        if self.models != former.models {
+            return Err("the names of its models differ".into());
+        }
         for (place, parts) in &self.hints {
             for (part, is) in parts {
                 let Some(was) = former.hints.get(place).and_then(|parts| parts.get(part)) else { continue };

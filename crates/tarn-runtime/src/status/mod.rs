@@ -6,6 +6,7 @@ mod endpoints;
 mod graph;
 mod history;
 mod hot_keys;
+mod models;
 mod positions;
 mod progress;
 mod queues;
@@ -18,6 +19,7 @@ pub use graph::{Load, VertexStatus};
 pub use history::{Checkpoint, CommitDelay, Excerpt, History, LoggedError};
 pub use hot_keys::Deliveries;
 pub use hot_keys::HotKey;
+pub use models::ModelStatus;
 pub use positions::{PartitionName, PartitionStatus, StageTime};
 pub use positions::{
     PartitionPosition, QUIET_AFTER, TaskPosition, find_slowest_partitions, keep_watermarks_up, stalled_watermarks,
@@ -92,6 +94,9 @@ pub struct Status {
     pub late_records: Option<u64>,
     /// What it serves.
     pub endpoints: Vec<EndpointStatus>,
+    /// Its models that have names.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub models: Vec<ModelStatus>,
     /// What limits the job, if anything but its input does.
     pub bottleneck: Option<Bottleneck>,
     /// The restores, replays and copies that are under way.

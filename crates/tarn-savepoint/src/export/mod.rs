@@ -9,6 +9,7 @@ mod reservation;
 pub use checkpoint::Checkpoint;
 
 use crate::manifest::{Manifest, SavedFile, SavedTable};
+use crate::models;
 use crate::place::Place;
 use crate::store::Workspace;
 use anyhow::{Context, Result};
@@ -36,12 +37,18 @@ pub struct Resources {
 pub struct Draft {
     reservation: Reservation,
     tables: Mutex<BTreeMap<Table, SavedTable>>,
+    /// The names of the models' files.
+    models: Mutex<Vec<String>>,
 }
 
 impl Draft {
     /// Refuses a place that has any file. Nothing is written yet.
     pub fn new(url: &str) -> Result<Draft> {
-        Ok(Draft { reservation: Reservation::new(Place::new(url)?)?, tables: Mutex::default() })
+        Ok(Draft {
+            reservation: Reservation::new(Place::new(url)?)?,
+            tables: Mutex::default(),
+            models: Mutex::default(),
+        })
     }
 
     /// Keeps any other savepoint from the place, or fails if another has it by now.
@@ -51,8 +58,9 @@ impl Draft {
 
     /// Removes all that it has written.
     pub fn abandon(&self) -> Result<()> {
-        let tables = std::mem::take(&mut *self.tables.lock());
-        self.reservation.abandon(tables.values().flat_map(|table| &table.files).map(|file| file.path.as_str()))
+        let (tables, models) = (std::mem::take(&mut *self.tables.lock()), std::mem::take(&mut *self.models.lock()));
+        let files = tables.values().flat_map(|table| &table.files).map(|file| &file.path);
+        self.reservation.abandon(files.chain(&models).map(String::as_str))
     }
 
     /// Writes the tables of every task, and calls `on_task` after each.
@@ -66,7 +74,10 @@ impl Draft {
                 .inspect(|()| on_task())
         };
         let threads = rayon::ThreadPoolBuilder::new().num_threads(resources.threads).build()?;
-        threads.install(|| checkpoint.origin.plan.topology().tasks().par_bridge().try_for_each(export))
+        threads.install(|| checkpoint.origin.plan.topology().tasks().par_bridge().try_for_each(export))?;
+        models::export(&checkpoint.origin, &checkpoint.store, |name, file| {
+            self.reservation.add(&name, file.into()).map(|()| self.models.lock().push(name))
+        })
     }
 
     fn export_task(

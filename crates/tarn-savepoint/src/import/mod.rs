@@ -9,6 +9,7 @@ mod pieces;
 pub use pieces::{batches, metadata_of};
 
 use crate::manifest::Manifest;
+use crate::models;
 use crate::place::Place;
 use crate::store::{Store, Workspace};
 use anyhow::Result;
@@ -58,6 +59,9 @@ pub fn import(order: &Import) -> Result<Vec<Rows>> {
     }
 
     let store = Store::new(&order.checkpoints, &order.plan.name, order.instance, order.tick)?;
+    if let Some((manifest, place)) = savepoint.as_ref().filter(|_| order.share.number == share_of(0)) {
+        models::import(&manifest.job, place, &store)?;
+    }
     (0..tasks).filter(|task| is_wanted(*task)).map(TaskId).par_bridge().try_for_each(|task| {
         let (mut assembly, saved) = match origin.zip(task.0.checked_sub(own_tasks)) {
             Some((origin, former)) => (Assembly::default(), former_task(origin, TaskId(former))),

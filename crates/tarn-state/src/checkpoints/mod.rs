@@ -9,6 +9,7 @@
 //! JOB/INSTANCE/claims/VERSION           which history the checkpoints belong to, if no other store says so
 //! JOB/INSTANCE/claims/VERSION_RANDOM    empty; a bid to write that version
 //! JOB/INSTANCE/control/NAME             a backup of something in the control store
+//! JOB/models/DIGEST                     the file of a model that has been set
 //! ```
 //!
 //! A checkpoint's *base* is the last one that completes before it. A file has the same name on every worker, so any
@@ -47,6 +48,7 @@ mod inventory;
 mod layout;
 mod marker;
 mod meta;
+mod models;
 mod passwords;
 mod prune;
 mod scrub;

@@ -1,4 +1,4 @@
-//! A worker's answers to the leader while that sees an [edit](tarn_plan::edit) through. None waits for anything: the leader asks again.
+//! A worker's answers to the leader while that sees an [edit](tarn_plan::edit) through, or sets a model. None waits for anything: the leader asks again.
 
 use super::Replica;
 use crate::Process;
@@ -56,6 +56,11 @@ pub(crate) async fn serve(process: Arc<Process>, mut stream: Socket) -> Result<(
         Errand::DropCopies(checkpoint) => {
             let place = Disk::of(&process.job.settings).place;
             net::write(&mut stream, &(place, leftovers(process, checkpoint).await?)).await
+        }
+        Errand::Models(order) => {
+            let readiness = process.models.obey(&order);
+            process.inbox.wake();
+            net::write(&mut stream, &readiness).await
         }
     }
 }

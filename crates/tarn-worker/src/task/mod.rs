@@ -24,6 +24,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::Written;
 use tarn_connectors::retry::warn_while_kept;
+use tarn_plan::models::Readiness;
 use tarn_plan::program::{
     BroadcastCache, Counting, EventTime, Failure, Figures, KeyEncoding, PlannedVertex, StageMarker, Stages, StepInput,
     StepOutput, TaskSetting,
@@ -249,7 +250,9 @@ impl TaskRunner {
     }
 
     fn can_step(&self) -> bool {
-        self.stages.can_step() && self.limits.is_ready(&self.process.output_limits)
+        self.stages.can_step()
+            && self.limits.is_ready(&self.process.output_limits)
+            && self.process.models.is_confirmed()
     }
 
     pub fn watermark(&self) -> Option<Watermark> {
@@ -462,7 +465,15 @@ impl TaskRunner {
         let has = |source: &mut Source| {
             decode(decisions).map_or(true, |(made, _)| source.has(&made.reads, made.detail.logged()))
         };
-        self.source.as_mut().is_none_or(has)
+        self.source.as_mut().is_none_or(has) && self.has_models_for(decisions)
+    }
+
+    /// If not, it has them loaded. That is rare, since workers keep the versions that a replay is likely to need.
+    fn has_models_for(&mut self, decisions: &[u8]) -> bool {
+        let answers = self.process.models.has_any().then(|| decode(decisions).ok()).flatten().map(|it| it.0.answers);
+        let Some((model, digest)) = answers.and_then(|answers| self.stages.missing_model(answers)) else { return true };
+        let process = self.process.clone();
+        self.process.models.want(&model, digest, move || process.inbox.wake()) == Readiness::Ready
     }
 
     pub fn run(

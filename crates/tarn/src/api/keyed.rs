@@ -6,6 +6,7 @@ use crate::api::service::{IdUse, Lookup, Outcome, Service};
 use crate::api::stream::Stream;
 use crate::backfill::wire::Stub;
 use crate::encoding::Data;
+use crate::models::in_use::asking;
 use crate::operators::lookup::LookupStage;
 use crate::operators::reorder::{self, Reorder};
 use crate::operators::roles::Roles;
@@ -237,6 +238,7 @@ impl<T: Data, K: Data> Stream<T, K> {
             graph.mistakes.push(format!("in stage \"{name}\" {reason}"));
         }
         drop(graph);
+        let ask = move |record: &T| asking(|| ask(record));
         self.add_lookup(name, lookup, naming, Arc::new((ask, finish)), Arc::default())
     }
 
@@ -270,6 +272,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         ask: impl Fn(&T) -> Option<S::Request> + Send + Sync + 'static,
         finish: impl Fn(T, Outcome<S::Answer>) -> U + Send + Sync + 'static,
     ) -> Stream<U, K> {
+        let ask = move |record: &T| asking(|| ask(record));
         let (functions, is_stubbed) = (Arc::new((ask, finish)), Arc::<AtomicBool>::default());
         let writes = {
             let (functions, is_stubbed, service) = (functions.clone(), is_stubbed.clone(), lookup.service.clone());

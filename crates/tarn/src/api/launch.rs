@@ -81,6 +81,9 @@ impl Job {
         for argument in own.get_arguments().filter(|it| !graph.per_process_arguments.contains(&name_of(it))) {
             shared.add(name_of(argument), matches.get_raw(argument.get_id().as_str()).into_iter().flatten());
         }
+        for model in &graph.models {
+            shared.add(format!("model {}", model.name), [model.own.to_string().as_ref()]);
+        }
         for flag in graph.per_process_arguments.iter().filter(|it| own.get_arguments().all(|own| name_of(own) != **it))
         {
             graph

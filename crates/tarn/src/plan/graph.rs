@@ -28,6 +28,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use tarn_connectors::{StartingOffsets, StreamId, Table, TokenProvider};
 use tarn_plan::edit::{EditError, EditRequest, Prepared};
+use tarn_plan::models::Model;
 use tarn_plan::outline::Outline;
 use tarn_plan::program::{BroadcastCache, Failure, Plan, PlannedVertex, Program, Stages, TaskSetting, Terms};
 use tarn_plan::query::{LocateError, Located, Query, RowReader, Shown};
@@ -63,6 +64,8 @@ pub(crate) struct Graph {
     /// The first stream that a timed sink writes.
     pub timed_output: Option<String>,
     pub token_provider: Option<TokenProvider>,
+    /// In the order of their names.
+    pub models: Vec<Arc<Model>>,
     pub warm_ups: Vec<Box<dyn Fn() + Send + Sync>>,
     /// For each sink, what notes the schema whose id it needs, if any.
     pub sink_schemas: Vec<NoteSchema>,
@@ -363,6 +366,7 @@ impl Program for Graph {
                 timers: self.processes.iter().filter(|it| it.1.processing_time).map(|it| it.0.clone()).collect(),
                 changelogs: self.succession.changelogs.clone(),
                 histories_us: self.succession.histories_us.clone(),
+                models: self.models.iter().map(|model| model.name.clone()).collect(),
             },
             confirms_layouts: self.succession.confirms_layouts(),
             starts: Default::default(),
@@ -467,6 +471,10 @@ impl Program for Graph {
 
     fn show(&self, query: &Query, meta: &[u8], rows: &mut dyn RowReader) -> Result<Shown, Failure> {
         self.show_key(query, meta, rows)
+    }
+
+    fn models(&self) -> &[Arc<Model>] {
+        &self.models
     }
 
     fn warm_up(&self) {

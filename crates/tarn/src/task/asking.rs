@@ -1,14 +1,38 @@
-//! A task's lookups and its schema registry, as the runtime sees them.
+//! A task's lookups, its schema registry and its models, as the runtime sees them.
 
 use super::Task;
 use crate::format::Schemas;
-use tarn_plan::program::Asking;
+use crate::models::in_use::{InUse, Using};
+use crate::step::fault::blame;
+use std::sync::Arc;
+use tarn_plan::models::{Digest, Model};
+use tarn_plan::program::{Asking, Failure};
 use tarn_protocol::Tick;
+
+impl Task {
+    /// Takes the models' part off the front of a step's answers. Stages see those versions for as long as the result is kept.
+    pub(super) fn use_models(&mut self, answers: &mut &[u8]) -> Result<Option<Using>, Failure> {
+        let Some(models) = &mut self.models else { return Ok(None) };
+        let (using, has_switched) = blame(self.members[0].label.stage(), || models.begin_step(answers))?;
+        if has_switched {
+            self.checks.forget_trials();
+        }
+        Ok(Some(using))
+    }
+
+    fn with_models(&mut self, answers: Vec<u8>) -> Vec<u8> {
+        match &mut self.models {
+            Some(models) => models.choose(answers),
+            None => answers,
+        }
+    }
+}
 
 impl Asking for Task {
     fn go_live(&mut self) {
         self.lookups().for_each(|mut lookup| lookup.go_live());
         self.schemas.iter_mut().for_each(Schemas::go_live);
+        self.models.iter_mut().for_each(InUse::log_again);
     }
 
     fn expect_failures(&mut self, may_repeat_calls: bool) {
@@ -49,13 +73,17 @@ impl Asking for Task {
             self.schemas.iter_mut().for_each(|schemas| schemas.take_answers(&mut answers));
             self.lookups().for_each(|mut lookup| lookup.take_answers(&mut answers));
         }
-        answers
+        self.with_models(answers)
     }
 
     fn take_schemas(&mut self) -> Vec<u8> {
         let mut answers = Vec::new();
         self.schemas.iter_mut().filter(|it| it.has_answers()).for_each(|schemas| schemas.take_answers(&mut answers));
-        answers
+        self.with_models(answers)
+    }
+
+    fn missing_model(&mut self, answers: &[u8]) -> Option<(Arc<Model>, Digest)> {
+        self.models.as_mut()?.missing(answers)
     }
 
     fn has_timer_before_lookup(&self, clock_us: u64) -> bool {

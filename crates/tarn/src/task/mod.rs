@@ -26,6 +26,7 @@ use crate::backfill::boundary::Boundary;
 use crate::backlog::lanes::{self, Lanes};
 use crate::format::Schemas;
 use crate::interpreter::{Interpreter, Occasion, within};
+use crate::models::in_use::InUse;
 use crate::operators::roles::{Calling, Reading, Roles, Shared};
 use crate::operators::shuffle::Entry;
 use crate::operators::{Operator, Portion, Restore};
@@ -102,6 +103,8 @@ pub(crate) struct Task {
     checks: SpotChecks,
     /// If one of its formats uses a schema registry.
     schemas: Option<Schemas>,
+    /// If the job has any.
+    models: Option<InUse>,
     /// Unless the task is inside it.
     interpreter: Option<Arc<dyn Interpreter>>,
 }
@@ -207,6 +210,7 @@ impl Task {
             processes: graph.processes.keys().cloned().collect(),
             watch: Watch::default(),
             checks: SpotChecks::new(graph.interpreter.clone(), graph.is_scrutinized),
+            models: InUse::of(&graph.models),
             interpreter: graph.interpreter.clone(),
             schemas: Some(wiring.schemas).filter(Schemas::is_needed),
         }
@@ -293,6 +297,7 @@ impl Stages for Task {
             let occasion = Occasion::Step { clock_us: input.clock_us, secret: input.secret };
             return self.in_interpreter(occasion, |task| task.run(input, state, output));
         }
+        let _models = self.use_models(&mut input.answers)?;
         self.with_schemas(|schemas| schemas.learn(&mut input.answers))?;
         if input.timers_max != Some(0) {
             self.awaited_turn = 0;
@@ -429,6 +434,7 @@ impl Restoring for Task {
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>, Failure> {
         self.next_timer_us.take();
         self.with_schemas(|schemas| schemas.cut(state))?;
+        self.models.iter_mut().for_each(InUse::log_again);
         let mut meta = Meta { slots: self.slots.clone(), keeps_lineage: self.keeps_lineage, ..Meta::default() };
         (meta.portion, meta.awaited_turn) = (self.portion, self.awaited_turn);
         let default = |stage: &str| Some((stage.to_owned(), self.succession.defaults.get(stage)?.description.clone()));

@@ -62,6 +62,11 @@ impl SpotChecks {
         let thorough_left = if interpreter.is_some() { 0 } else { THOROUGH_TRIALS };
         SpotChecks { thorough_left, is_scrutinized, waiting: VecDeque::new(), interpreter }
     }
+
+    /// With another version of a model, they would rightly come out otherwise.
+    pub fn forget_trials(&mut self) {
+        self.waiting.clear();
+    }
 }
 
 type Call = Box<dyn Fn(&mut Sandbox<'_>) -> Result<()>>;

@@ -15,7 +15,7 @@ use super::shadow;
 use crate::job::{Instance, Job, plan_of};
 use crate::record_recovery::Recovery;
 use crate::refusal::Refusal;
-use crate::{migration, stored_record};
+use crate::{migration, models, stored_record};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use consent::id_to_go_back;
 use std::path::PathBuf;
@@ -201,6 +201,8 @@ async fn import(job: &Job, record: &Record, ask: Ask<'_>) -> Result<Vec<String>>
     former.starts = starts::fix(job, &instance, record, &afresh, origin.as_ref(), Some(rows)).await?;
     persist("migrate the job", || migration::prepare_to_replace(job, record)).await.map_err(Refusal)?;
     takeover.carry_out(job, &instance, origin.as_ref()).await?;
+    let saved_models = origin.as_ref().map_or(&[][..], |origin| &origin.models);
+    news.extend(persist("store the job's models", || models::take_on(job, saved_models)).await.map_err(Refusal)?);
 
     let first_format = match record.progress.started {
         true => record.assignment.first_format,

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 use tarn_connectors::retry::persist;
 use tarn_connectors::{Compaction, Input, StartingOffsets, may_lack_deletions};
-use tarn_plan::program::Plan;
+use tarn_plan::program::{Plan, VERSIONS};
 use tarn_plan::savepoint::Origin;
 
 /// Takes those tables out of the `former` job's state, and gives what to tell the operator.
@@ -33,7 +33,14 @@ pub(super) async fn drop_backfilled(
         let Some(streams) = streams.collect::<Option<Vec<_>>>().filter(|_| !is_imported) else { continue };
         let look = || hold_a_table(&*instance.stores.input, &streams);
         if former.state.contains_key(&stage) && persist("look at the job's input", look).await.map_err(Refusal)? {
-            former.state.remove(&stage);
+            if former.state.remove(&stage).is_some_and(|kept| kept == VERSIONS) {
+                return Err(Refusal(format!(
+                    "stage {stage:?} has a backfill's rows of a table whose topic {stream:?} is compacted, and so may have \
+                     lost the deletions of some. If it still has all that came after the backfill's files, give --start-at \
+                     {stream}=earliest",
+                    stream = streams[0]
+                )));
+            }
             news.extend(streams.iter().map(|stream| {
                 format!(
                     "stage {stage:?} is filled from the compacted topic {stream:?}, without the backfill's rows; if that \
