@@ -35,6 +35,7 @@ class Layout(NamedTuple):
     direct: Direct | None = None
     is_constant: Function | None = None
     has_buffer: bool = False
+    is_closed: bool = False
 
 
 def _always(_: object) -> bool:
@@ -92,7 +93,7 @@ _STANDARD: dict[type, Layout] = {
     ),
     timedelta: Layout(("days", "seconds", "microseconds"), timedelta, is_constant=_always),
     timezone: Layout((), timezone, lambda zone: zone.__getinitargs__(), lambda zone: (zone.utcoffset(None),)),
-    ZoneInfo: Layout((), ZoneInfo, _dump_zone_info),
+    ZoneInfo: Layout((), ZoneInfo, _dump_zone_info, is_closed=True),
     UUID: Layout(("bytes",), lambda raw: UUID(bytes=raw), is_constant=lambda it: it.is_safe is SafeUUID.unknown),
     # In a list or a record, a NaN equals the very same object and no other.
     Decimal: Layout((), Decimal, lambda number: (str(number),), _decimal_key, is_constant=Decimal.is_finite),
@@ -114,9 +115,9 @@ def of(cls: Any) -> Layout | None:
     bases = {f"{base.__module__}.{base.__name__}" for base in cls.__mro__}
     # First, since an enum may also be a dataclass or a named tuple.
     if enum.Flag in cls.__mro__:
-        return Layout(("<flags>",), functools.partial(_build_flags, cls), _dump_flags)
+        return Layout(("<flags>",), functools.partial(_build_flags, cls), _dump_flags, is_closed=True)
     if enum.Enum in cls.__mro__:
-        return Layout(("<member>",), functools.partial(_build_member, cls), _dump_member, is_constant=_is_named)
+        return Layout(("<member>",), functools.partial(_build_member, cls), _dump_member, is_constant=_is_named, is_closed=True)
     if msgspec.Struct in cls.__mro__:
         names = cls.__struct_fields__
         is_plain = cls.__match_args__ == names and not hasattr(cls, "__post_init__")
@@ -131,7 +132,7 @@ def of(cls: Any) -> Layout | None:
         return _of_fields(cls, cls._fields, lambda *parts: tuple.__new__(cls, parts))
     if "google.protobuf.message.Message" in bases and "DESCRIPTOR" in vars(cls):
         return Layout(
-            ("<message>",), lambda raw: cls.FromString(raw), lambda it: (it.SerializeToString(deterministic=True),)
+            ("<message>",), lambda raw: cls.FromString(raw), lambda it: (it.SerializeToString(deterministic=True),), is_closed=True
         )
     if "numpy.generic" in bases:
         # A key keeps the bytes under which earlier releases stored its state.

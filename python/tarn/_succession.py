@@ -5,7 +5,7 @@ import typing
 from collections.abc import Mapping
 from typing import Any
 
-from tarn import _keys, context
+from tarn import _hints, _keys, context
 from tarn._fitting import WHOLE, Declared, Fitting, Outline
 
 
@@ -57,6 +57,11 @@ class Heir:
     def __init__(self, own: Succession, stage: str, is_same_version: bool, former: Mapping[str, Outline]) -> None:
         self._own, self._stage, self._is_same_version, self._former = own, stage, is_same_version, former
         self._fitting = functools.cache(self._make_fitting)
+
+    def goes_by_names(self) -> bool:
+        """Whether a dictionary's keys, and not only their types, can decide if it fits."""
+        changed = [it for place, it in self._own.declared.items() if self._fitting(place).changed]
+        return any(_hints.is_typed_dict(cls) for declared in changed for cls in declared.fields)
 
     def check_key(self, key: object) -> str | None:
         place = _place("keys", "stage", self._stage)

@@ -33,6 +33,8 @@ pub struct Class {
     pub has_buffer: bool,
     /// Whether its objects can be changed in place.
     pub is_changeable: bool,
+    /// Whether its code allows only certain parts, as an enum does names, and a message bytes.
+    pub is_closed: bool,
 }
 
 fn direct_fields(given: &Bound<'_, PyAny>) -> PyResult<Option<Fields>> {

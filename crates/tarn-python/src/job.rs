@@ -109,8 +109,10 @@ impl Interpreter for CPython {
     }
 
     fn state_check(&self, stage: &str, version: u32, hints: &Hints) -> Result<Box<dyn StateCheck>, String> {
-        let heir = python(|py| self.succession.call_method1(py, "heir", (stage, version, hints)));
-        Ok(Box::new(state_check::Heir(heir.map_err(|error| error.to_string())?.into())))
+        let heir = python(|py| {
+            state_check::Heir::new(self.succession.bind(py).call_method1("heir", (stage, version, hints))?)
+        });
+        Ok(Box::new(heir.map_err(|error| error.to_string())?))
     }
 
     fn key_type(&self, stage: &str, key: &[u8]) -> KeyType {

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tarn_protocol::VertexId;
 
 /// What one key shows of the keys that a job's code makes.
+#[derive(Clone)]
 pub enum KeyType {
     /// The code declares their type.
     Declared,
