@@ -41,9 +41,9 @@ class Models:
         counts, totals = Counter[int](), Counter[int]()
         for verdict in sorted(verdicts, key=lambda it: it["number"]):
             id, card = verdict["id"], verdict["id"] % 7
-            assert [score for _, score in verdict["scores"]] == [id * self.weights[it] for it, _ in verdict["scores"]]
+            assert verdict["scores"] == [id * self.weights[it] for it in verdict["versions"]]
             counts[card] += 1
-            totals[card] += sum(score for _, score in verdict["scores"])
+            totals[card] += sum(verdict["scores"])
             assert (verdict["number"], verdict["total"]) == (counts[card], totals[card])
 
 
@@ -85,7 +85,7 @@ class Payments:
             found = [it for it in job.values("verdicts", 1) if it["id"] in ids]
             return found if len(found) >= len(ids) else []
 
-        assert {version for it in wait_for(verdicts) for version, _ in it["scores"]} == {version_of(file)}
+        assert {version for it in wait_for(verdicts) for version in it["versions"]} == {version_of(file)}
         assert [it["version"] for it in wait_for(lambda: job.status().get("models"))] == [version_of(file)]
 
 
@@ -123,7 +123,7 @@ def test_verdicts_name_their_versions_through_kills_and_rollbacks_during_switche
             payments.expect(job, own)
         verdicts = job.values("verdicts", payments.count)
         models.check(verdicts, range(payments.count))
-        assert {version for it in verdicts for version, _ in it["scores"]} == set(models.weights)
+        assert {version for it in verdicts for version in it["versions"]} == set(models.weights)
         assert not [it for it in job.await_protection()["warnings"] if "repeat" in it]
 
 

@@ -32,12 +32,13 @@ def describe(arguments: argparse.Namespace) -> tarn.Job:
     model = job.model(arguments.model, load, name="fraud")
 
     def first(ids: list[int]) -> list[dict[str, Any]]:
-        return [{"id": id, "scores": [(model.version, id * model.value)]} for id in ids]
+        return [{"id": id, "versions": [model.version], "scores": [id * model.value]} for id in ids]
 
     def second(payment: dict[str, Any], card: Card) -> dict[str, Any]:
-        payment["scores"].append((model.version, payment["id"] * model.value))
+        payment["versions"].append(model.version)
+        payment["scores"].append(payment["id"] * model.value)
         card.payments += 1
-        card.total += sum(score for _, score in payment["scores"])
+        card.total += sum(payment["scores"])
         return payment | {"number": card.payments, "total": card.total}
 
     payments = job.source("payments", int, time=lambda id: 1_700_000_000_000_000 + id, lag=3600)

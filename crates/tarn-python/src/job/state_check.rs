@@ -5,6 +5,7 @@ use crate::codec::Detail;
 use crate::function::python;
 use crate::{codec, collections, keys};
 use foldhash::HashMap;
+use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
 use pyo3::prelude::*;
 use std::cell::RefCell;
@@ -127,7 +128,15 @@ pub fn check_stored(py: Python<'_>, what: Stored, bytes: &[u8]) -> PyResult<()> 
     let Some(heir) = CURRENT.with_borrow(Clone::clone) else { return codec::decode(py, bytes).map(drop) };
     let check = || {
         let method = if let Stored::Value = what { intern!(py, "check_value") } else { intern!(py, "check_record") };
-        let checked = heir.0.hints.call_method1(py, method, (codec::decode(py, bytes)?,));
+        let value = match (codec::decode(py, bytes), what) {
+            // The engine would leave out the reason.
+            (Err(error), Stored::Value) if error.is_instance_of::<PyTypeError>(py) => fail_job(format!(
+                "its saved state cannot be read: {}. Job::migrate can convert it",
+                error.value(py)
+            )),
+            (decoded, _) => decoded?,
+        };
+        let checked = heir.0.hints.call_method1(py, method, (value,));
         Ok(checked.map_or_else(|error| fail_job(error.value(py).to_string()), |_| KeyType::Declared))
     };
     heir.once_for(what, heir.form_of(bytes, false), check).map(drop)
