@@ -164,7 +164,10 @@ impl Api {
             None if names.iter().any(|known| known == name) => return Ok(self.store.stream(name).await?),
             None => format!("job {:?} has no stream {name:?}; it has {}", self.plan().name, names.join(", ")),
             Some(brokers) => {
-                format!("this job's streams are the Kafka topics {} at {brokers}; use a Kafka client", names.join(", "))
+                format!(
+                    "this job's streams are the Kafka topics {} at {brokers}; use a Kafka client, or `tarn tail --kafka {brokers}`",
+                    names.join(", ")
+                )
             }
         };
         Err(Problem::new(StatusCode::NOT_FOUND, error))

@@ -341,12 +341,7 @@ impl Settings {
         let imports = self.start.imports.iter().map(|(_, files)| files);
         imports.chain(&self.start.from).chain(&self.checkpoints).try_for_each(|it| tarn_state::check_address(it))?;
         security::check_no_password("etcd", &self.etcd.join(","), "docs/etcd.md says how to log in")?;
-        let brokers = self.kafka.as_deref().unwrap_or_default();
-        security::check_no_password("kafka", brokers, "give it as --kafka-option sasl.password=..")?;
-        ensure!(
-            self.kafka_options.iter().all(|option| !option.key.is_empty()),
-            "a kafka-option has no name; write KEY=VALUE, such as security.protocol=SSL"
-        );
+        check_kafka(self.kafka.as_deref().unwrap_or_default(), &self.kafka_options)?;
         Ok(())
     }
 }
@@ -357,4 +352,14 @@ pub(crate) fn machine_name() -> String {
 
 fn default_name() -> String {
     format!("{}-{}", machine_name(), std::process::id())
+}
+
+/// Refuses brokers or options of which a later error might show a password.
+pub fn check_kafka(brokers: &str, options: &[KafkaOption]) -> Result<()> {
+    security::check_no_password("kafka", brokers, "give it as --kafka-option sasl.password=..")?;
+    ensure!(
+        options.iter().all(|option| !option.key.is_empty()),
+        "a kafka-option has no name; write KEY=VALUE, such as security.protocol=SSL"
+    );
+    Ok(())
 }
