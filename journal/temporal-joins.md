@@ -21,6 +21,8 @@ Only the chosen designs were built. The others were turned down by reasoning, an
 The table is not loaded first. A timed source that is loaded first hands its last watermark on, so every payment of a backlog would be late.
 
 A change that is late is applied all the same. Setting it aside would leave a blocked customer unblocked for good.
+The first version removed a deletion as soon as the horizon passed it, so with no `history` any late change could bring a deleted key back. To refuse every late change of an unknown key would stop a job at
+any new customer who came a moment late. So a deletion stays for a day, and each task notes the latest that it has removed. Only a change from before that, whose key has no version as old, is in doubt.
 
 `history` is not among the words that name the stage's state, or changing it would discard the table. So each task notes how far it has removed versions, and that stays as a floor for its keys after a reshaping.
 The first version took the highest of all forebears' horizons for all keys. That would have made records late which an earlier stage of a slower task still held.

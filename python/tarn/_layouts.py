@@ -117,7 +117,9 @@ def of(cls: Any) -> Layout | None:
     if enum.Flag in cls.__mro__:
         return Layout(("<flags>",), functools.partial(_build_flags, cls), _dump_flags, is_closed=True)
     if enum.Enum in cls.__mro__:
-        return Layout(("<member>",), functools.partial(_build_member, cls), _dump_member, is_constant=_is_named, is_closed=True)
+        return Layout(
+            ("<member>",), functools.partial(_build_member, cls), _dump_member, is_constant=_is_named, is_closed=True
+        )
     if msgspec.Struct in cls.__mro__:
         names = cls.__struct_fields__
         is_plain = cls.__match_args__ == names and not hasattr(cls, "__post_init__")
@@ -132,7 +134,10 @@ def of(cls: Any) -> Layout | None:
         return _of_fields(cls, cls._fields, lambda *parts: tuple.__new__(cls, parts))
     if "google.protobuf.message.Message" in bases and "DESCRIPTOR" in vars(cls):
         return Layout(
-            ("<message>",), lambda raw: cls.FromString(raw), lambda it: (it.SerializeToString(deterministic=True),), is_closed=True
+            ("<message>",),
+            lambda raw: cls.FromString(raw),
+            lambda it: (it.SerializeToString(deterministic=True),),
+            is_closed=True,
         )
     if "numpy.generic" in bases:
         # A key keeps the bytes under which earlier releases stored its state.

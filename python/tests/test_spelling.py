@@ -101,8 +101,13 @@ keyed = keys.key_by(lambda it: it)
 keyed.process(remind, on_timer=lambda _, cx: [0], name="timers").sink("never")
 keyed.process(keep, name="lists").sink("never-1")
 keyed.sort_by_time(name="sort")[0].sink("never-2")
+keyed.left_interval_join(keyed.filter(lambda _: False), before=0, after=1, name="left")[0].sink("never-3")
+table = keys.map(lambda it: (it, 1))
+keyed.filter(lambda _: False).join_as_of(table, lambda it, _: it, name="versions")[0].sink("never-4")
+keyed.join_as_of(table.filter(lambda _: False), lambda it, _: it, name="waiting")[0].sink("never-5")
 keyed.map(lambda it: [type(it).__name__]).sink("out")
 """
+HIDING = ["left", "lists", "sort", "timers", "versions", "waiting"]
 
 
 def test_an_erasure_takes_no_two_keys_for_one_text_though_their_state_cannot_be_shown(tmp_path: Path) -> None:
@@ -110,10 +115,10 @@ def test_an_erasure_takes_no_two_keys_for_one_text_though_their_state_cannot_be_
         job.await_protection()
         job.send("in", 4000, '"4000"', 5000, '"6000"')
         assert sorted(job.values("out", 4)) == [["int"], ["int"], ["str"], ["str"]]
-        for stage in ["timers", "lists", "sort"]:
+        for stage in HIDING:
             with pytest.raises(AssertionError, match="has state for both .*--type"):
                 job.tarn("erase", "--stages", stage, "--key=4000", "--state-only")
         said = job.tarn("erase", "--all-stages", "--key=4000", "--type=int", "--state-only")
-        assert 'erased 4000 from ["lists", "sort", "timers"]' in said
+        assert f"erased 4000 from {json.dumps(HIDING)}" in said
         said = job.tarn("erase", "--all-stages", "--key=4000", "--key=5000", "--key=6000", "--state-only")
-        assert 'erased 3 keys from ["lists", "sort", "timers"]' in said
+        assert f"erased 3 keys from {json.dumps(HIDING)}" in said

@@ -130,10 +130,9 @@ pub fn check_stored(py: Python<'_>, what: Stored, bytes: &[u8]) -> PyResult<()> 
         let method = if let Stored::Value = what { intern!(py, "check_value") } else { intern!(py, "check_record") };
         let value = match (codec::decode(py, bytes), what) {
             // The engine would leave out the reason.
-            (Err(error), Stored::Value) if error.is_instance_of::<PyTypeError>(py) => fail_job(format!(
-                "its saved state cannot be read: {}. Job::migrate can convert it",
-                error.value(py)
-            )),
+            (Err(error), Stored::Value) if error.is_instance_of::<PyTypeError>(py) => {
+                fail_job(format!("its saved state cannot be read: {}. Job::migrate can convert it", error.value(py)))
+            }
             (decoded, _) => decoded?,
         };
         let checked = heir.0.hints.call_method1(py, method, (value,));

@@ -15,7 +15,7 @@ use crate::collections::allowance::Allowance;
 use crate::encoding::{Data, Keeper, afresh, decode};
 use crate::plan::graph::Wiring;
 use crate::step::Step;
-use crate::step::fault::Result;
+use crate::step::fault::{Fault, Result};
 use crate::step::pipe::Tag;
 use crate::step::rows::Rows;
 use crate::task::editing::Editing;
@@ -40,17 +40,21 @@ struct Versions<V> {
     horizon_us: u64,
     /// Until it reaches them, the horizons of its forebears, which may have had a shorter history.
     floors: Vec<(Portion, u64)>,
-    /// One for each version that ends another or is a deletion, due when the horizon reaches it.
+    /// The time of the latest deletion that has been removed, of any key.
+    forgotten_us: u64,
+    /// One for each version that ends another, due when the horizon reaches it, and one for the end of each deletion's stay.
     purges: Timers,
     keeper: Keeper<Option<V>>,
     entry: Vec<u8>,
 }
 
-/// The sorter's part, the purges' part, the horizon and the floors.
-type Meta<'a> = (&'a [u8], &'a [u8], u64, Vec<(Portion, u64)>);
+/// The sorter's part, the purges' part, the horizon, the floors and the latest deletion that has been removed.
+type Meta<'a> = (&'a [u8], &'a [u8], u64, Vec<(Portion, u64)>, u64);
 
 /// The encoding of `None`.
 const DELETION: &[u8] = &[0];
+/// For so long past the horizon a deletion stays, so that an earlier change which comes late does not bring its key back.
+const DELETION_STAYS_US: u64 = 86_400_000_000;
 
 impl<T: Data + Timed, K, V: Data, U, F> JoinAsOf<T, K, V, U, F> {
     pub fn new(
@@ -59,8 +63,9 @@ impl<T: Data + Timed, K, V: Data, U, F> JoinAsOf<T, K, V, U, F> {
         join: Arc<F>,
         wiring: &Wiring<'_>,
     ) -> Self {
-        let (slot, horizon_us, floors, purges, entry) = Default::default();
-        let versions = Versions { slot, history_us, horizon_us, floors, purges, keeper: Keeper::new(), entry };
+        let (slot, horizon_us, floors, forgotten_us, purges, entry) = Default::default();
+        let versions =
+            Versions { slot, history_us, horizon_us, floors, forgotten_us, purges, keeper: Keeper::new(), entry };
         JoinAsOf { pipes, join, sorter: Sorter::new(wiring), versions }
     }
 }
@@ -71,11 +76,20 @@ impl<V: Data> Versions<V> {
     }
 
     fn add(&mut self, rows: &mut Rows<'_>, key: &[u8], time_us: u64, value: &Option<V>) -> Result<()> {
+        if time_us < self.forgotten_us && value.is_some() && self.of(key).latest(rows, self.forgotten_us)?.is_none() {
+            return Err(Fault::of_record(
+                "a change of its table is over a day later than its lag and history allow, and its key may have been deleted \
+                 since; send the row again with a later time, or raise the history",
+            ));
+        }
         self.entry.clear();
         rows.note_kept(key, self.keeper.encode(value, &mut self.entry)? ^ time_us);
         let Neighbours { had_any, next_us } = self.of(key).insert(rows, time_us, &self.entry, true)?;
-        if had_any || value.is_none() {
+        if had_any {
             self.purges.set(next_us.unwrap_or(time_us), key);
+        }
+        if value.is_none() {
+            self.purges.set(time_us + DELETION_STAYS_US, key);
         }
         Ok(())
     }
@@ -99,8 +113,9 @@ impl<V: Data> Versions<V> {
             && let Some(key) = allowance.next_due(&mut self.purges, &mut step.rows, self.horizon_us)?
         {
             if let Some((time_us, entry)) = self.of(&key).latest(&mut step.rows, due_us)? {
-                let kept_from_us = time_us + u64::from(entry == DELETION);
-                self.of(&key).remove_before(&mut step.rows, kept_from_us, |_, _| Ok(()))?;
+                let is_forgotten = entry == DELETION && time_us.saturating_add(DELETION_STAYS_US) <= due_us;
+                self.forgotten_us = self.forgotten_us.max(if is_forgotten { time_us } else { 0 });
+                self.of(&key).remove_before(&mut step.rows, time_us + u64::from(is_forgotten), |_, _| Ok(()))?;
             }
         }
         Ok(())
@@ -166,6 +181,11 @@ impl<T: Data + Timed, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'st
         rows.extend(keys.iter().map(|key| self.versions.of(key).head_name()));
     }
 
+    fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        it.keys.iter().try_for_each(|key| self.versions.of(key).find(it))?;
+        self.sorter.find(it)
+    }
+
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         it.keys.iter().try_for_each(|key| self.versions.of(key).erase(it))?;
         self.versions.purges.remove_keys(it)?;
@@ -173,16 +193,18 @@ impl<T: Data + Timed, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'st
     }
 
     fn restore(&mut self, from: Restore<'_>) -> Result<()> {
-        let (meta, purges, horizon_us, floors): Meta =
+        let (meta, purges, horizon_us, floors, forgotten_us): Meta =
             if from.meta.is_empty() { Default::default() } else { postcard::from_bytes(from.meta)? };
         (self.versions.horizon_us, self.versions.floors) = (horizon_us, floors);
+        self.versions.forgotten_us = forgotten_us;
         self.versions.slot = from.slots.claim(from.stage)?;
         self.versions.purges = Timers::restore(self.versions.slot, Purpose::Purges, purges)?;
         self.sorter.restore(Restore { meta, ..from })
     }
 
     fn inherit(&mut self, from: Bequest<'_>) -> Result<()> {
-        let (meta, purges, horizon_us, floors): Meta = postcard::from_bytes(from.meta)?;
+        let (meta, purges, horizon_us, floors, forgotten_us): Meta = postcard::from_bytes(from.meta)?;
+        self.versions.forgotten_us = self.versions.forgotten_us.max(forgotten_us);
         let purges = Timers::restore(from.former_slot, Purpose::Purges, purges)?;
         self.versions.purges.inherit(purges, from.state, |_, key| from.portion.key(key))?;
         for floor in floors.into_iter().chain([(from.former_portion, horizon_us)]) {
@@ -207,7 +229,8 @@ impl<T: Data + Timed, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'st
 
     fn cut(&mut self, state: &mut State) -> Result<Vec<u8>> {
         let (sorter, purges) = (self.sorter.deadlines.cut(state)?, self.versions.purges.cut(state)?);
-        Ok(postcard::to_stdvec::<Meta>(&(&sorter, &purges, self.versions.horizon_us, self.versions.floors.clone()))?)
+        let Versions { horizon_us, ref floors, forgotten_us, .. } = self.versions;
+        Ok(postcard::to_stdvec::<Meta>(&(&sorter, &purges, horizon_us, floors.clone(), forgotten_us))?)
     }
 
     fn order(&self) -> Order {

@@ -155,6 +155,12 @@ impl<L: Data + Timed, R: Data + Timed> Operator for LeftJoin<L, R> {
         rows.extend(keys.iter().flat_map(|key| [LEFT, RIGHT].map(|side| self.sides.of(key, side).head_name())));
     }
 
+    fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        it.keys
+            .iter()
+            .try_for_each(|key| [LEFT, RIGHT].into_iter().try_for_each(|side| self.sides.of(key, side).find(it)))
+    }
+
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         let keys = it.keys;
         self.sides

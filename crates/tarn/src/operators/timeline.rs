@@ -200,6 +200,11 @@ impl Timeline<'_> {
         }
     }
 
+    /// Notes its key if it has any entry, in which case it has a head.
+    pub fn find(self, it: &mut Editing<'_>) -> Result<()> {
+        it.find_engine_row(&self.head_name())
+    }
+
     pub fn erase(self, it: &mut Editing<'_>) -> Result<()> {
         let directory = it.take(&self.directory_name(), ENGINE_SLOT)?.unwrap_or_default();
         let mut names = ends(&directory).iter().map(|end| self.page_name(end)).chain([self.head_name()]);

@@ -155,6 +155,36 @@ fn a_late_change_holds_for_the_records_that_have_not_left() -> Outcome {
 }
 
 #[test]
+fn no_late_change_brings_back_a_key_that_was_deleted_after_it() -> Outcome {
+    const DAY_US: u64 = 86_400_000_000;
+    let job = || {
+        let job = as_of(0, 0, 0);
+        job.dead_letters("dead");
+        job.made_up_times();
+        job
+    };
+    let mut run = TestRun::new(job(), 1)?;
+    send(&mut run, "right", [event(0, 100, 5), event(1, 1, 1)]);
+    for (now_us, letters) in [(DAY_US, 0), (2 * DAY_US, 1)] {
+        send(&mut run, "right", [event(9, now_us, 1)]);
+        send(&mut run, "left", [event(9, now_us, 0)]);
+        run.step()?;
+        run = run.restart_as(job(), 1)?;
+        // Only the first is in doubt once the deletion has gone. The second key has a version, and the third is too recent.
+        send(&mut run, "right", [event(0, 50, 2), event(1, 50, 3), event(2, 200, 4)]);
+        send(&mut run, "left", (0..3).map(|key| event(key, now_us + 1, 10 + u32::from(key))));
+        send(&mut run, "left", [event(9, now_us + 2, 0)]);
+        send(&mut run, "right", [event(9, now_us + 2, 1)]);
+        run.step()?;
+        let mut out = take::<(u32, Option<u32>)>(&mut run, "out");
+        out.retain(|(id, _)| *id > 0);
+        out.sort();
+        assert_eq!((out, run.take_text("dead").len()), (vec![(10, None), (11, Some(3)), (12, Some(4))], letters));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_stream_that_is_idle_keeps_its_lag_and_no_more() -> Outcome {
     let quiet = Duration::from_secs(1);
     let mut run = TestRun::new(left_join(lagging(10), lagging(1000).idle_after(quiet)), 1)?;

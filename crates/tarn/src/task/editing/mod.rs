@@ -167,6 +167,16 @@ impl<'a> Editing<'a> {
         Ok(())
     }
 
+    /// Notes the key of a row that is named as a chain is, if there is such a row.
+    pub fn find_engine_row(&mut self, name: &[u8]) -> Result<()> {
+        self.count_row()?;
+        let row = self.state.resolve_one(name)?;
+        if self.state.get(row, ENGINE_SLOT).is_some() {
+            self.note_owner(name);
+        }
+        Ok(())
+    }
+
     /// Notes the chain's key if it has an entry.
     pub fn find_chain(&mut self, name: &[u8]) -> Result<()> {
         self.count_row()?;
