@@ -7,7 +7,7 @@ from typing import Any
 
 import pytest
 from known_issues import launch
-from support import Launcher, server, wait_for
+from support import SERVERS, Launcher, server, wait_for
 
 CODE = """
 job = tarn.Job("tailed")
@@ -44,6 +44,8 @@ def test_in_kafka(tmp_path: Path) -> None:
         subprocess.run(["kcat", "-b", address, "-P", "-t", "in"], input=lines, text=True, check=True)
 
     with server("kafka", tmp_path / "kafka", 29940, "--heap", "256m", "--set", "num.partitions=2") as address:
+        create = ["--bootstrap-server", address, "--create", "--topic", "in"]
+        subprocess.run([str(SERVERS), "tool", "TopicCommand", *create], check=True)
         produce(*range(COUNT))
         # A transaction's markers take offsets, but are no messages.
         with launch(tmp_path, CODE, "--kafka", address, "--kafka-option", "sink=transactional", parallelism=2) as job:
