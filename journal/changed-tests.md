@@ -347,7 +347,7 @@ The tests of protocol-6, wide-33, wide-34, wide-39, audit-65, waits-42, waits-43
 
 | test | what changed, and why | second reader |
 | --- | --- | --- |
-| The fault case `lazy-copies` | It waits for `promotable`, which is computed as `protected` was, so its faults strike at the same moments. Its workload and assertions are the same. But its last wait is now met by new standbys alone, since [a rollback no longer starts before its files have come](lazy-copies.md#why-a-task-no-longer-runs-without-its-files) | Accepted, by reading |
+| The fault case `lazy-copies` | It waits for `promotable`, which is computed as `protected` was, so its faults strike at the same moments. Its workload and assertions are the same. But its last wait is now met by new standbys alone, since [a rollback no longer starts before its files have come](lazy-copies.md#why-a-task-then-took-no-step-without-its-files) | Accepted, by reading |
 | `test_a_source_that_had_not_begun_…` | With `latest` it expects the right output, where it expected a refusal, since a savepoint now has those offsets. A new case with `earliest` expects that refusal | As strict. A repeat after its third output could go unseen |
 | `graphs`: `branches_keep_their_order_or_fail_…` | A `split` halves the records, since a fused `filter` no longer uses ranks up. The same assertions | As strict |
 | `event_time`: `a_joins_great_bucket_…` | Its records have 1 KB, so that 10,000 are still 10,000 rows. The same assertions | As strict |
@@ -707,6 +707,17 @@ All but the job of the group stress ran once at 17725928, which lacks the second
 Those of known-115 and known-120-absent could not tell, since each meets an error that it does not expect: the job stops at two writers that race, and the erasure names a disk that is out of reach.
 The eight later reproducers of wrong answers were right. Seven of their controls passed, and that of skeptic-1 is now refused, since it writes after a stage with state and names no call.
 
+## With lost packets and the rest before a hand-back
+
+These have had a second reading, which narrowed the change to the deadline.
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `pause_and_return` in `returning.rs` | It waits 65 s for the worker's tasks, and not 30 | The worker now [rests for a minute](hand-backs.md#the-rest). `hand_backs.rs` bounds that time on both sides |
+| The drill `one_host_keeps_pausing` | Its job has no rest | It bounds the probation on both sides, which the rest would hide |
+| `with_relays_the_job_gets_round_the_loss_of_any_one_link` | Its rest is 120 of its short silences | That is the default's ratio. A minute would outlast its deadline of 40 s |
+| The simulator's deadline, in runs whose commits hold one frame | One round trip to the store for each frame of the busiest sink does not count | With the ledger paced, the faults of seed 40039357 lasted 28.5 s and not 25.3, and left its sink 3,097 frames and not 2,506. It missed a deadline that it had [met by 2.7 s](bugs/protocol-16-slow-replay-from-the-start.md). The sink was no slower: it drained 55.9 frames a second, against 52.4 without the pacing. Only the 10 ms that no sink could save are excused, of the 18 that each frame took |
+| The fault cases that pause each worker in turn, or give each task a worker of its own | They set `hand-back-after` to nothing | Their victims need their primaries back before the next fault, as they always had them. The other cases run with the default |
 ## Two tests that raced
 
 Each failed once in a whole run on a busy machine. Neither asks for less now.
@@ -719,3 +730,5 @@ Each failed once in a whole run on a busy machine. Neither asks for less now.
 ## A bucket's 404
 
 A 404 with no body is now [confirmed by a listing](slow-buckets.md#a-404-is-not-always-the-stores). Four stand-ins for a bucket answered so, and now give the store's error code as the real ones do: in `bucket.rs`, `checkpoints.rs` and `claims.rs` of `tarn-state`, and in `test_backfill_tables.py`. What they assert is unchanged.
+
+The lookup of `python/tests/jobs/backfilled.py` now says that it only reads, since a backfill otherwise refuses its calls.

@@ -11,6 +11,6 @@ The downloads probably also queue behind those requests. That was not measured, 
 
 **A wrong guess.** A long read seemed to stay with the store after its file had come. In fact it looks again for every 512 keys.
 
-**Fix.** A primary takes no step until all its files are on its disk, and a rollback downloads first. [The options](../lazy-copies.md#why-a-task-no-longer-runs-without-its-files) are with the design.
+**Fix.** A primary takes no step until all its files are on its disk, and a rollback downloads first. [The options](../lazy-copies.md#why-a-task-then-took-no-step-without-its-files) are with the design.
 
 **Tests.** `input_is_held_back_for_as_long_as_its_rows_are_coming_from_the_object_store`, and the fault case `lazy-copies-no-store`.

@@ -28,6 +28,10 @@ pub struct Config {
     pub silence: Duration,
     /// Whether less is, down to two fifths of it, while heartbeats come on time.
     pub adapts_silence: bool,
+    /// The longest that a worker goes without looking for new coordinators.
+    pub discovery_interval: Duration,
+    /// For how long a worker that was evicted alive stays a standby, unless another has too much to do.
+    pub hand_back_after: Duration,
     /// How much each task may hold.
     pub limits: Limits,
     /// A safeguard to leave out, so that the simulator can show that it is needed. Nothing else sets this.
@@ -262,6 +266,8 @@ impl Default for Config {
             checkpoint_interval: Duration::from_secs(30),
             silence: Duration::from_millis(500),
             adapts_silence: true,
+            discovery_interval: Duration::from_secs(2),
+            hand_back_after: Duration::from_mins(1),
             limits: Limits::default(),
             without: None,
         }
