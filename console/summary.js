@@ -20,18 +20,19 @@ export function showSummary({ status, history, chosen, stale, isKilling, killedP
   const pills = stale ? html("span.pill.bad", since) : [html("span.pill", { is: TONES[status.state] ?? "warn" }, state), protection(status), troubles];
   show(byId("name"), html("span", "Tarn"), status.job);
   show(byId("condition"), pills);
-  show(byId("figures"), [input, lag, delay, deadLetters, workers, checkpoint, recoveries].map((draw) => draw(status, history)));
+  show(byId("figures"), [input, lag, delay, deadLetters, workers, checkpoint, recoveries, models].map((draw) => draw(status, history)));
 
   const isDying = isKilling || status.workers.some((worker) => worker.pid === killedPid);
   const [textContent, disabled] = [`Kill ${chosen.worker ?? "a worker"}`, !status.protected || stale !== null || isDying];
   Object.assign(byId("kill"), { hidden: !status.kill_button, disabled, textContent });
 }
 
-function protection({ protected: isProtected, promotable, tolerate, job }) {
+function protection({ protected: isProtected, promotable, protected_share: share, tolerate, job }) {
   if (job && tolerate === 0) return html("span.pill", { title: "Any failure means a rollback" }, "no standbys");
   if (isProtected) return html("span.pill.good", `protected against the loss of ${counted(tolerate, "host")}`);
   if (promotable) return html("span.pill.warn", { title: "A takeover may have to wait for a download" }, "promotable, but standbys lack files");
-  return html("span.pill.warn", { title: "Some task lacks a standby that could take over" }, "not protected");
+  const rest = share > 0 ? `; ${Math.floor(share * 100)}% of the tasks have theirs` : "";
+  return html("span.pill.warn", { title: `Some task lacks a standby that could take over${rest}` }, "not protected");
 }
 
 const figure = (name, value, note, tone) => html("div.figure", { is: tone }, html("h2", name), html("b", value), html("small", note));
@@ -77,6 +78,13 @@ function checkpoint({ last_checkpoint: last, checkpoints }, { now_unix_ms }) {
 
 function recoveries({ takeovers, rollbacks, handovers }) {
   return figure("Takeovers", whole(takeovers), [counted(rollbacks, "rollback"), handovers > 0 && `, ${counted(handovers, "handover")}`]);
+}
+
+function models({ models = [] }) {
+  return models.map(({ name, version, file, set_at_unix_ms: at, workers_behind: behind }) => {
+    const note = behind > 0 ? `${counted(behind, "worker")} yet to confirm` : `${file}, ${at === null ? "the job's own" : `set at ${timeOfDay(at)}`}`;
+    return figure(`Model ${name}`, version, note, behind > 0 && "warn");
+  });
 }
 
 export function showNotices({ status, history, chosen, stale, trouble, killTrouble }) {

@@ -4,8 +4,7 @@ use crate::encoding::append;
 use crate::operators::ENGINE_SLOT;
 use crate::step::fault::{Fault, Result};
 use std::collections::BTreeMap;
-use tarn_state::{Row, State};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use tarn_state::{Row, Spot, State, hash_of_note};
 
 /// A trial that uses more of its collections than this is given up, so that its cost does not grow with them.
 const SNAPSHOT_BYTES_MAX: usize = 32 << 10;
@@ -130,7 +129,7 @@ impl<'a> Rows<'a> {
         Ok(result.map(|result| (result, kept)))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, row: Option<Row>) {
         row.into_iter().for_each(|row| self.state.prefetch(row));
     }
@@ -138,6 +137,11 @@ impl<'a> Rows<'a> {
     #[inline(always)]
     pub fn get(&self, row: Row, slot: u8) -> Option<&[u8]> {
         self.state.get(row, slot)
+    }
+
+    #[inline(always)]
+    pub fn find(&self, row: Row, slot: u8) -> Option<(&[u8], Spot)> {
+        self.state.find(row, slot)
     }
 
     /// Sets a slot, or with `None` clears it.
@@ -156,6 +160,23 @@ impl<'a> Rows<'a> {
             self.note_overwritten(row, slot);
         }
         self.watch.kept = self.watch.kept.wrapping_add(self.state.set_and_hash(row, slot, value));
+    }
+
+    /// Tries that for a small value, at the `spot` where the old one was [found](Self::find). Gives whether it could.
+    #[inline(always)]
+    pub fn overwrite_kept(&mut self, row: Row, slot: u8, spot: Spot, value: &[u8]) -> bool {
+        self.overwrite(row, slot, spot, value)
+            .map(|hash| self.watch.kept = self.watch.kept.wrapping_add(hash))
+            .is_some()
+    }
+
+    /// The same, but it notes nothing and gives the hash.
+    #[inline(always)]
+    pub fn overwrite(&mut self, row: Row, slot: u8, spot: Spot, value: &[u8]) -> Option<u64> {
+        if self.watch.is_undoable {
+            self.note_overwritten(row, slot);
+        }
+        self.state.overwrite(spot, value)
     }
 
     #[inline(never)]
@@ -180,23 +201,24 @@ impl<'a> Rows<'a> {
     ///
     /// Rows themselves will not do for that. What is written to them, and when, depends on cuts, migrations and the order
     /// of hash maps. The notes are summed, so their own order does not matter.
-    #[inline]
+    #[inline(always)]
     pub fn note_kept(&mut self, key: &[u8], fingerprint: u64) {
-        self.watch.kept = self.watch.kept.wrapping_add(xxh3_64_with_seed(key, fingerprint));
+        self.watch.kept = self.watch.kept.wrapping_add(hash_of_note(key, fingerprint));
     }
 
     /// The same for the key of `row`.
     #[inline]
     pub fn note_kept_in(&mut self, row: Row, fingerprint: u64) {
-        self.watch.kept = self.watch.kept.wrapping_add(xxh3_64_with_seed(self.state.key(row), fingerprint));
+        self.watch.kept = self.watch.kept.wrapping_add(hash_of_note(self.state.key(row), fingerprint));
     }
 
     /// The opposite of [`note_kept`](Self::note_kept), so that what a step writes and then replaces counts for nothing.
     pub fn note_dropped(&mut self, key: &[u8], fingerprint: u64) {
-        self.watch.kept = self.watch.kept.wrapping_sub(xxh3_64_with_seed(key, fingerprint));
+        self.watch.kept = self.watch.kept.wrapping_sub(hash_of_note(key, fingerprint));
     }
 
     /// A checksum of the notes since the last call.
+    #[inline(always)]
     pub fn take_kept(&mut self) -> u32 {
         std::mem::take(&mut self.watch.kept) as u32
     }

@@ -13,6 +13,7 @@
 //! `journal/overdue-requests.md` has the reasons.
 
 use super::peer::Peer;
+use crate::lost_packets::TcpInfo;
 use std::os::fd::RawFd;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -50,7 +51,7 @@ impl<'a> Vigil<'a> {
         let mut looks_in_vain = 0;
         while looks_in_vain < 2 {
             sleep(LOOK_INTERVAL).await;
-            looks_in_vain = if retries(socket) >= RETRIES_IN_VAIN { looks_in_vain + 1 } else { 0 };
+            looks_in_vain = if TcpInfo::of(socket).retries() >= RETRIES_IN_VAIN { looks_in_vain + 1 } else { 0 };
         }
         // Even if this end's bytes get through first, the broker's retries of its answer may be as far apart.
         let cut_at = Instant::now();
@@ -85,15 +86,4 @@ impl<'a> Vigil<'a> {
             answer = second => Ok(answer),
         }
     }
-}
-
-/// How often in a row the kernel has tried to reach the other end. One that is only full or frozen still acknowledges.
-#[expect(unsafe_code, reason = "no safe interface gives TCP_INFO")]
-fn retries(socket: RawFd) -> u8 {
-    // The first bytes of `tcp_info`.
-    let (mut info, mut size_bytes) = ([0u8; 4], 4);
-    // SAFETY: the kernel writes no more than `size_bytes` to `info`, and nothing if the call fails.
-    unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &mut size_bytes) };
-    let [_state, _congestion_state, retransmits, probes] = info;
-    retransmits.max(probes)
 }
