@@ -37,6 +37,9 @@ Now rows wait in one `sort_by_time` for each partitioning, and each column has a
 A window's aggregates must share a stage. Each is kept under a hash of its meaning, and one that a window lacks comes out as null, never as a partial count.
 A *meaning* is a hash of what the author wrote, down to the table's columns. It does not use DataFusion's printing of expressions, which leaves out brackets and casts and may change with a release.
 
+Late rows were at first dead letters, and with dead letters a window kept all of a row's columns. A trial by hand showed the flaw: a job that a bad row has stopped is mended by adding dead letters, and its replay then differed.
+So that setting now changes no plan, and late rows have a setting of their own.
+
 ## What the oracle found
 
 It was written together with the compiler, and 79 of its first 80 jobs passed. The rest took thousands.
@@ -51,6 +54,8 @@ It was written together with the compiler, and 79 of its first 80 jobs passed. T
 
 Two more came of reading. Arrow orders -0 and NaN by their bits, so no `DOUBLE` is ever either. And DataFusion evaluates both sides of `AND` for a whole batch, so `n <> 0 AND 6 // n > 1` would have failed every batch, and then run a row at a time.
 Where the right side can fail, it is now a `CASE`.
+
+After those fixes, 16,000 fresh seeds gave 21,351 queries, of which 15,710 had rows, and all their 607,566 rows agreed. Joins by the bounds of windows came later, and have had about 2,500 seeds.
 
 The generator draws again when DuckDB itself overflows, since its integers and decimals are narrower. A sum of doubles, a mean, a variance and a transcendental function are compared to nine digits, and all else exactly.
 

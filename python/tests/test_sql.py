@@ -142,8 +142,9 @@ def test_sums_are_exact_and_checked(rehearsal: Rehearsal) -> None:
     assert [it["reason"] for it in written["failed"]] == ["the sum in total does not fit in a BIGINT"]
 
 
-def test_bad_and_late_messages_are_dead_letters_that_name_the_cause(rehearsal: Rehearsal) -> None:
-    sql = f"{TABLES} SET dead_letters = 'failed'; INSERT INTO o SELECT max(k) FROM {WINDOWS} GROUP BY window_start"
+def test_bad_and_late_messages_are_set_aside_with_the_cause(rehearsal: Rehearsal) -> None:
+    settings = "SET dead_letters = 'failed'; SET late_rows = 'late';"
+    sql = f"{TABLES} {settings} INSERT INTO o SELECT max(k) FROM {WINDOWS} GROUP BY window_start"
     at = "2024-01-01 00:05:00"
     bad = ["[1]", {"k": "a"}, {"n": 1.5, "ts": at}, {"ts": 1704067500000}, {"ts": "1969-01-01 00:00:00"}]
     written = outputs(
@@ -159,10 +160,9 @@ def test_bad_and_late_messages_are_dead_letters_that_name_the_cause(rehearsal: R
         "1.5, which is no BIGINT",
         "timestamp_unit = 'ms'",
         "before 1970",
-        "it is late",
     ]
     assert all(cause in letter["reason"] for cause, letter in zip(causes, written["failed"], strict=True))
-    assert written["failed"][-1]["record"] == {"k": "z", "ts": "2024-01-01T00:00:00Z"}
+    assert written["late"] == [{"stage": "o.windows", "record": {"k": "z", "ts": "2024-01-01T00:00:00Z"}}]
 
 
 def test_options_and_listed_columns(rehearsal: Rehearsal) -> None:

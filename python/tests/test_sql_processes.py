@@ -92,6 +92,45 @@ def test_answers_are_exact_through_kills_an_edited_file_and_a_rescale(tmp_path: 
     assert Counter(written) == Counter(expected)
 
 
+def test_a_job_that_a_row_has_stopped_goes_on_once_it_has_dead_letters(tmp_path: Path) -> None:
+    sql = """CREATE TABLE t (n INT, note TEXT, at TIMESTAMP, WATERMARK FOR at AS at); CREATE TABLE o (n BIGINT);
+        INSERT INTO o SELECT sum(6 // n) FROM t GROUP BY date_trunc('second', at);"""
+
+    def send(job: Launcher, n: int, second: int) -> None:
+        job.send("t", {"n": n, "note": "unread", "at": f"2025-01-01 00:00:0{second}"})
+
+    (tmp_path / "job.sql").write_text(sql)
+    with Launcher(tmp_path, flags=["--parallelism=1"], program="job.sql") as job:
+        job.await_protection()
+        send(job, 1, 1)
+        send(job, 2, 2)
+        job.values("o", 1)
+        # The steps that are replayed have a late row too.
+        send(job, 1, 0)
+        send(job, 3, 3)
+        job.values("o", 2)
+        send(job, 0, 3)
+        assert "SET dead_letters" in wait_for(lambda: job.status().get("error"))
+    (tmp_path / "job.sql").write_text(f"{sql} SET dead_letters = 'failed';")
+    with Launcher(tmp_path, flags=["--parallelism=1"], program="job.sql") as job:
+        job.await_protection()
+        send(job, 1, 4)
+        assert job.values("o", 3) == [{"n": 6}, {"n": 3}, {"n": 2}]
+        assert [it["record"]["n"] for it in job.values("failed", 1)] == [0]
+
+
+def test_stored_meanings_never_change(tmp_path: Path) -> None:
+    """Or else a new release would refuse the state of every job."""
+    (tmp_path / "job.sql").write_text(
+        """CREATE TABLE t (card TEXT, cents INT, at TIMESTAMP, WATERMARK FOR at AS at); CREATE TABLE o (n BIGINT);
+        INSERT INTO o SELECT sum(cents * 1.5) FILTER (WHERE lower(card) <> 'x')
+        OVER (PARTITION BY card ORDER BY at RANGE INTERVAL '1' HOUR PRECEDING) AS spent FROM t WHERE cents // cents > 0"""
+    )
+    plan = json.loads(subprocess.check_output([PROGRAMS / "tarn-sql", "job.sql", "describe"], cwd=tmp_path))
+    meanings = {stage: it["definition"] for stage, it in plan["terms"]["hints"].items()}
+    assert meanings == {"t": "9715963da0351b58", "o.by-card": "efc847060afa353c", "o.spent": "a403e0be6bc7c127"}
+
+
 def write_parquet(folder: Path, table: Table) -> str:
     with duckdb.connect() as database:
         cases.load(database, table)

@@ -86,6 +86,7 @@ def draw(random: Random, database: duckdb.DuckDBPyConnection) -> Case:
         statements += [f"CREATE TABLE out{number} ({definitions});", f"INSERT INTO out{number} {tarn}{query.tarn};"]
         database.execute(f"CREATE OR REPLACE TABLE answer ({definitions}); INSERT INTO answer {duck}{query.duck}")
         expected[f"out{number}"] = (query.columns, database.execute("FROM answer").fetchall())
+    statements += ["SET late_rows = 'late';", "SET dead_letters = 'failed';"][random.randrange(4) :]
     return Case("\n".join(statements), tables, expected, queries.keeps_state_for_good)
 
 
@@ -172,6 +173,8 @@ def check(seeds: range) -> tuple[list[str], Counter[str]]:
                     columns, rows, [parsed(columns, it) for it in reply["outputs"][name]]
                 )
                 counts.update(queries=1, queries_with_rows=bool(rows), rows=len(rows))
+            for stream in ["late", "failed"]:
+                complaint = complaint or next(iter(reply["outputs"].get(stream, [])), None)
             if not complaint and reply["rows"] and not case.keeps_state_for_good:
                 complaint = f"{reply['rows']} rows of state are left at the end of time"
             complaints += [f"seed {seed}: {complaint}\n{case.sql}"] if complaint else []

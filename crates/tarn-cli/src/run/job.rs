@@ -66,6 +66,10 @@ impl Job {
         Ok(Job { arguments, variables: shell.search_paths(), ..job })
     }
 
+    pub fn is_sql(&self) -> bool {
+        self.kept_sql.is_some()
+    }
+
     pub fn taken_back(&self) -> Job {
         Job { is_taken_back: true, ..self.clone() }
     }

@@ -173,7 +173,8 @@ impl Running<'_> {
             );
         }
         let plan = Arc::new(plan);
-        self.folder.check(&plan.name, &settings)?;
+        let hint = "a job in SQL has its file's name, unless it says SET name = '...'";
+        self.folder.check(&plan.name, &settings).map_err(|why| if job.is_sql() { why.context(hint) } else { why })?;
         ensure!(job.check(&given, self.folder.path()).await?, "the new version could not be checked; the job runs on");
         let mut answer: Answer = self.leader.post("/admin/upgrade", Default::default()).await?;
 

@@ -23,7 +23,7 @@ use tarn::{Job, Stream, Watermarks};
 
 /// What the engine's advice is called in SQL.
 const WORDING: &[(&str, &str)] = &[
-    ("call Job::dead_letters", "add SET dead_letters = 'failed';"),
+    ("call Job::dead_letters", "add SET dead_letters = 'failed'"),
     ("Watermarks::idle_after", "WITH (idle_after = '30s')"),
 ];
 
@@ -39,7 +39,8 @@ pub struct Compiler {
     read_streams: BTreeSet<String>,
     inserts: Vec<Insert>,
     name: String,
-    pub(super) dead_letters: Option<String>,
+    dead_letters: Option<String>,
+    pub(super) late_rows: Option<String>,
     discards: Vec<Discard>,
 }
 
@@ -55,7 +56,19 @@ impl Compiler {
     pub fn new(name: &str) -> Compiler {
         let (tables, relations, subqueries, stages, read_streams, inserts, dead_letters, discards) = Default::default();
         let (catalog, name) = (Catalog::new(), name.to_owned());
-        Compiler { catalog, tables, relations, subqueries, stages, read_streams, inserts, name, dead_letters, discards }
+        Compiler {
+            catalog,
+            tables,
+            relations,
+            subqueries,
+            stages,
+            read_streams,
+            inserts,
+            name,
+            dead_letters,
+            late_rows: None,
+            discards,
+        }
     }
 
     pub fn add(&mut self, statement: Statement) -> Result<()> {
@@ -71,7 +84,8 @@ impl Compiler {
                 _ if value.is_empty() => refuse!("{setting} must not be empty"),
                 "name" => self.name = value,
                 "dead_letters" => self.dead_letters = Some(value),
-                _ => refuse!("there is no setting {setting}, only name and dead_letters"),
+                "late_rows" => self.late_rows = Some(value),
+                _ => refuse!("there is no setting {setting}, only name, dead_letters and late_rows"),
             },
             Statement::Discard { stage, version } => self.discards.push(Discard { stage, version }),
         }
@@ -87,7 +101,7 @@ impl Compiler {
         job.reword(WORDING);
         self.dead_letters.iter().for_each(|stream| job.dead_letters(stream));
         let (kept, name_counts) = Default::default();
-        let builder = Builder { job, has_dead_letters: self.dead_letters.is_some(), kept, name_counts };
+        let builder = Builder { job, late_rows: self.late_rows, kept, name_counts };
         for Insert { table, node, slots } in &self.inserts {
             for branch in node.flow(&builder).0 {
                 match branch {

@@ -3,10 +3,12 @@
 use crate::meaning::Meaning;
 use crate::rows::text::{Key, key_of};
 use crate::rows::{Row, Slot};
+use serde::{Deserialize, Serialize};
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use tarn::{Data, Job, Stream};
+use tarn::format::Json;
+use tarn::{Job, Stream};
 
 type Build = Box<dyn Fn(&Builder, Vec<Flow>) -> Flow>;
 
@@ -66,7 +68,7 @@ pub(crate) use each_branch;
 
 pub struct Builder {
     pub job: Job,
-    pub has_dead_letters: bool,
+    pub late_rows: Option<String>,
     /// Of the stages that have been built, each after those that feed it.
     pub kept: RefCell<Vec<Kept>>,
     pub name_counts: RefCell<BTreeMap<String, u32>>,
@@ -157,11 +159,19 @@ impl Builder {
         }
     }
 
-    /// The stage has counted these. If the job has dead letters, they go there too.
-    pub fn late<T: Data>(&self, stage: &str, late: Stream<T, Key>) {
-        if self.has_dead_letters {
-            let reason = "it is late: the watermark had passed its time";
-            drop(late.try_map::<()>(&self.name(stage, "late"), move |_, _| Err(reason.into())));
+    /// The stage has counted these.
+    ///
+    /// They are no dead letters. A job that has failed is mended by giving it those, and must then replay its steps alike.
+    pub fn late(&self, stage: &str, late: Stream<Row, Key>) {
+        if let Some(stream) = &self.late_rows {
+            let stage = stage.to_owned();
+            late.convert(move |record| Late { stage: stage.clone(), record }).sink(stream, Json);
         }
     }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Late {
+    stage: String,
+    record: Row,
 }

@@ -178,8 +178,8 @@ impl Compiler {
         let stage = self.claim(format!("{}.windows", site.scope), rows);
         let mut kept = Kept { holds_rows: true, ..Kept::new(&stage, words, rows) };
 
-        // A late row's dead letter is of little use without all its columns.
-        let keeping = if self.dead_letters.is_some() { Keeping::All } else { Keeping::NoMore };
+        // A late row is of little use without all its columns.
+        let keeping = if self.late_rows.is_some() { Keeping::All } else { Keeping::NoMore };
         let mut key_slots = input.settle(&site.scope, &wanted, keeping)?;
         let mut arguments = key_slots.split_off(keys.len()).into_iter();
         let result = |name: &str, kind, meaning| {
