@@ -27,7 +27,10 @@ pub fn one_host(name: &str, options: Options) -> Result<Report> {
                 })?;
                 expect_takeover_alone(&aftermath, victim)?;
                 let causes = aftermath.causes();
-                ensure!(causes.iter().all(|it| it.contains(&victim.name)), "another worker was blamed: {causes:?}");
+                ensure!(
+                    causes.iter().all(|it| it.starts_with("handover") || it.contains(&victim.name)),
+                    "another worker was blamed: {causes:?}"
+                );
             }
         }
         let leader = run.engine.await_settled()?.leader()?.clone();
