@@ -37,4 +37,6 @@ The status says `settled` for all but the last ten seconds of a rest. Those who 
 
 ## What it does not end
 
+Both rules have been checked in the simulator only, in `hand_backs.rs`. The runs beside a frozen broker have not been repeated.
+
 The eviction itself still spends the tolerance, so [known-133](bugs/known-133-an-eviction-spends-the-tolerance.md) stays open. What it risks is now shown: `protected_share` is the share of the tasks that have all their standbys.

@@ -48,6 +48,24 @@ The suspect then runs up a debt by [the one rule](one-rule.md), so it goes once 
 A barrier can now *thin* a way. A packet that is lost arrives when TCP would have sent it again, and later ones wait behind it. From seed 1,000,000,000 on, two seeds in three draw such faults, of a worker, the leader or a broker.
 In `lost_packets.rs` a host that loses a quarter of its packets, to all, to the stores or to its peers, is evicted 0.7 to 1.0 s later.
 
+## With real processes
+
+These are lightly optimised builds on four cores of a crowded machine, and the figures are worst waits. The right host went each time, and no answer was wrong.
+
+| load, and what loses a quarter of its packets | 519d9e4a | now |
+| --- | --- | --- |
+| 100 records a second and one broker; one host of four, to Kafka | 9.8 to 17.6 s | 0.95, 1.01, 1.68 s |
+| Kestrel and three brokers, in `lost-packets`; a worker, to Kafka | not run | **4.4, 2.3,** 1.2 s; in a later run **3.8, 3.5** s |
+| The same, to its peers | not run | **3.3,** 1.2, 1.1 s; later 1.8 s |
+| The same, to everything | not run | 1.6, 1.0, 0.9 s; later 1.7 s |
+| The leader, to everything | not run | 0.8 s |
+| The brokers, for 30 s | not run | Nobody was evicted. Payments waited 31 s |
+
+The faults over two seconds were among each run's first four, on brokers that were still cold. The price of a takeover then stood at 560 to 800 ms, and the job took two seconds to be protected again. The first run was before waits beyond the bar counted at once.
+The later run ended at its fourth fault, since the case took a handover for a second eviction. That check is mended, and the case has not been run since.
+
 ## What is left
+
+Waits for the embedded log, etcd, PostgreSQL and the object store are not counted. Nothing has been run with more than six workers or on a real network.
 
 A host that loses packets only to other workers shows nothing while it is out. So it is let in after four seconds, and then after twice as long each time up to thirty, and each return costs about a second.
