@@ -688,6 +688,7 @@ Neither of these has had a second reading.
 
 - The fault case `savepoints` reads the id that consents from the refusal's new words.
 - The console's test of markup finds the vertex with the hot key by its stage, and no longer by its number.
+- In `test_tombstones.py`, a stopped job that may have missed a deletion must now [load its table again](reloading-tables.md) by itself, where the test demanded a refusal. A new test has that refusal and the way on by `discard`, for a table that was edited by hand. The expected failure "only updates" now kills its job, since a stopped one passes.
 - Two proxies of Kafka's tests allow for [the bytes that prod an overdue connection](overdue-requests.md). That of `slow.rs` took any byte for the end of a connection, and the saboteur took it for part of the request before. No assertion changed.
 
 ### Adapted reproducers

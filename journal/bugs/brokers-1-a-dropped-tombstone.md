@@ -8,7 +8,7 @@
 
 **Fix.** The position of a source that is loaded first says when it was last at the partition's end. Once that is longer ago than tombstones are kept, a gap fails the job (`tarn-connectors/src/changelog.rs`). A job at a stopping point is refused before it goes on, and told how to load the table again. Positions of earlier formats go by their task's clock.
 
-**Turned down.** The failure alone, which was built first. A failed job cannot discard state, so its only way on led through joins with the stale table. Loading the table again by itself would be better than a refusal, and is not built.
+**Turned down.** The failure alone, which was built first. A failed job cannot discard state, so its only way on led through joins with the stale table. Loading the table again by itself is better than a refusal, and [came later](../reloading-tables.md).
 
 **Cost.** A long stop is refused even if the gap held only updates, since nothing tells. A first load is allowed a minute more than the retention, or a topic that keeps tombstones for 100 ms could never be loaded. A tombstone that is dropped within that minute is still missed.
 

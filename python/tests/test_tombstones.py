@@ -7,10 +7,11 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from known_issues import expect, known_issue, launch, settled
+from known_issues import expect, known_issue, launch, settled, stop
 from support import JOBS, PROGRAMS, SERVERS, Launcher, server, wait_for
 
 JOB = JOBS / "limits_of_cards.py"
+ADVICE = 'tarn.Job(..., version=1), job.discard("limits", since=1) and job.discard("limit", since=1)'
 EAGER = ["cleanup.policy=compact", "segment.ms=100", "min.cleanable.dirty.ratio=0", "delete.retention.ms=100"]
 
 
@@ -48,24 +49,67 @@ def topics(tmp_path: Path, worker_id: str) -> Iterator[Topics]:
         yield Topics(broker)
 
 
-def test_a_stopped_job_that_may_have_missed_a_deletion_must_load_its_table_again(
-    tmp_path: Path, topics: Topics
-) -> None:
+def test_a_stopped_job_that_may_have_missed_a_deletion_loads_its_table_again(tmp_path: Path, topics: Topics) -> None:
     with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
         job.await_protection()
         assert topics.limit_of("stolen") == 5000
         job.tarn("savepoint", "--stop", str(tmp_path / "saved"))
     topics.delete_without_trace()
-    advice = 'tarn.Job(..., version=1), job.discard("limits", since=1) and job.discard("limit", since=1)'
-    for flags in (["--from=saved", "--yes", "--start-at=limits=earliest"], ["--from=saved", "--yes"], []):
-        with Launcher(tmp_path, JOB, flags=[topics.flag, *flags]) as job:
+    for flags in (["--start-at=limits=earliest"], []):
+        with Launcher(tmp_path, JOB, flags=[topics.flag, "--from=saved", "--yes", *flags]) as job:
             wait_for(job.process.poll)
-            assert advice in job.log.read_text()
-            assert ("Nothing has been changed. To load" in job.log.read_text()) == bool(flags)
+            assert f"Nothing has been changed. To load the table again, say {ADVICE}" in job.log.read_text()
+    topics.kcat("-P", "payments", '{"card": "stolen"}\n{"card": "sound"}\n')
+    with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
+        wait_for(lambda: topics.kcat("-Ceq", "out")[2:])
+        rows = topics.kcat("-Ceq", "out")
+        assert sorted(map(json.loads, rows[1:])) == [["sound", 100], ["stolen", None]]
+
+
+def test_a_table_that_was_edited_by_hand_is_loaded_again_only_if_the_code_says_so(
+    tmp_path: Path, topics: Topics
+) -> None:
+    with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
+        job.await_protection()
+        assert topics.limit_of("stolen") == 5000
+        job.tarn("state", "set", "limit", '"special"', "7")
+        job.tarn("stop")
+    topics.delete_without_trace()
+    with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
+        wait_for(job.process.poll)
+        assert 'stage "limit" has had entries set or erased by hand' in job.log.read_text()
+        assert ADVICE in job.log.read_text()
     (tmp_path / "reload").touch()
     with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
         job.await_protection()
         assert [topics.limit_of("stolen"), topics.limit_of("sound")] == [None, 100]
+
+
+def test_broadcast_state_is_loaded_again_unless_its_source_feeds_more_and_other_state_stays(
+    tmp_path: Path, topics: Topics
+) -> None:
+    code = """
+job = tarn.Job("counts")
+limits = job.source("limits", tarn.Changelog(tarn.Text(), int), name="limits")
+def count(payment, seen, limits):
+    seen.append(0)
+    return [payment["card"], [len(seen), limits.get(payment["card"])]]
+payments = job.source("payments", dict).key_by(lambda payment: payment["card"])
+payments.process_with_broadcast(limits.broadcast("all"), count, state=list, name="count").sink("out")
+"""
+    with launch(tmp_path, code, topics.flag) as job:
+        job.await_protection()
+        assert topics.limit_of("stolen") == [1, 5000]
+        stop(job)
+    topics.delete_without_trace()
+    with launch(tmp_path, code + 'limits.map(str, name="show").sink("audit")', topics.flag) as job:
+        assert 'output "audit" would get the same messages twice' in settled(job)
+    timed = code.replace('name="limits"', 'name="limits", time=lambda _: 1_800_000_000_000_000')
+    with launch(tmp_path, timed, topics.flag) as job:
+        assert "no join waits for the load of a timed source" in settled(job)
+    with launch(tmp_path, code, topics.flag, parallelism=2) as job:
+        job.await_protection()
+        assert topics.limit_of("stolen") == [2, None]
 
 
 def test_a_killed_job_that_may_have_missed_a_deletion_fails_until_that_is_waived(
@@ -106,7 +150,7 @@ def test_any_changelog_is_checked_unless_the_operator_vouches_for_it(tmp_path: P
 
 
 @known_issue("only_updates")
-def test_known_issues_a_table_that_has_missed_only_updates_goes_on(tmp_path: Path, topics: Topics) -> None:
+def test_known_issues_a_killed_job_whose_table_has_missed_only_updates_goes_on(tmp_path: Path, topics: Topics) -> None:
     def is_compacted() -> bool:
         topics.kcat("-PZK:", "limits", "sound:100\n")
         return "sound:1" not in topics.kcat("-CeqK:", "limits")
@@ -114,9 +158,15 @@ def test_known_issues_a_table_that_has_missed_only_updates_goes_on(tmp_path: Pat
     with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
         job.await_protection()
         assert topics.limit_of("stolen") == 5000
-        job.tarn("stop")
     topics.kcat("-PZK:", "limits", "sound:1\n")
     wait_for(is_compacted)
+    topics.kcat("-PZK:", "limits", "new:7\n")
     with Launcher(tmp_path, JOB, flags=[topics.flag]) as job:
-        outcome = settled(job)
-    expect("refused" if "missed deletions" in outcome else outcome, "", symptom="refused")
+
+        def outcome() -> str | None:
+            topics.kcat("-P", "payments", '{"card": "new"}\n')
+            has_joined = ["new", 7] in map(json.loads, topics.kcat("-Ceq", "out"))
+            return job.status().get("error") or ("joined" if has_joined else None)
+
+        got = wait_for(outcome)
+    expect("failed" if "missed deletions" in got else got, "joined", symptom="failed")

@@ -64,6 +64,12 @@ kafka_tool() {
     "${kafka_java[@]}" -XX:TieredStopAtLevel=1 -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp "$kafka_jars/*${plugins:-}" "$@"
 }
 
+# shellcheck disable=SC2034
+kafka_quick_settings=(
+    broker.session.timeout.ms=1500 broker.heartbeat.interval.ms=250
+    replica.lag.time.max.ms=1000 replica.fetch.wait.max.ms=250 controller.socket.timeout.ms=3000
+)
+
 kafka_properties() {
     local brokers=$((count - controllers)) roles='' listeners='' voters controller=''
     local replicas=$((brokers < 3 ? brokers : 3))

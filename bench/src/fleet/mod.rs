@@ -28,6 +28,8 @@ mod timetable;
 mod usage;
 mod wire;
 
+pub(crate) use relay::answer as answer_as_relay;
+
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use meter::Meter;

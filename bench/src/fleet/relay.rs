@@ -48,7 +48,7 @@ fn copy(plan: &Plan, input: Stream, place: usize, sharers: usize, stop: &Stop) -
 
 /// Adds the answer to an input, if it is owed one, and says where that goes. A verdict has only the payment's own fields,
 /// and the time.
-fn answer(input: Stream, message: Message<'_>, batch: &mut Batch) -> Option<Stream> {
+pub fn answer(input: Stream, message: Message<'_>, batch: &mut Batch) -> Option<Stream> {
     match (input, Payment::decode(message.value)) {
         (Stream::Flags, _) if message.value.len() == Flag::BYTES => None,
         (Stream::Payments, Some(Payment { id, card, merchant, terminal, amount, sent_us, .. })) if amount > 0 => {

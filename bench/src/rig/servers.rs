@@ -1,7 +1,7 @@
 //! The servers that a job needs beside the engine.
 
 use super::place::{Folder, Ports, log_file};
-use super::process::{Group, execute};
+use super::process::{Group, Signal, execute, send_signal};
 use crate::risk::Mood;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -61,10 +61,15 @@ pub struct Pause<'a>(&'a Server, &'a str);
 impl Server {
     /// Starts `count` members of a `kind` on free ports of `host`, with their data in a new folder inside `parent`.
     pub fn start(kind: &str, count: u32, host: Ipv4Addr, parent: &Path) -> Result<Server> {
+        Server::start_with(kind, count, &host.to_string(), parent, &[])
+    }
+
+    /// The same on one address or one for each, with commas between, and with more of the script's `options`.
+    pub fn start_with(kind: &str, count: u32, addresses: &str, parent: &Path, options: &[&str]) -> Result<Server> {
         let (ports, folder) = (Ports::claim()?, Folder::create(parent)?);
         let mut command = script("start", kind, folder.path());
         command.args(["--port", &ports.first.to_string(), "--count", &count.to_string()]);
-        command.args(["--address", &host.to_string()]);
+        command.args(["--address", addresses]).args(options);
         if kind == "kafka" {
             // By default retention takes minutes to act.
             command.args(["--set", "log.retention.check.interval.ms=1000", "--set", "log.initial.task.delay.ms=1000"]);
@@ -93,6 +98,11 @@ impl Server {
     /// Sends SIGSTOP.
     pub fn pause<'a>(&'a self, member: &'a str) -> Result<Pause<'a>> {
         self.order("pause", member).map(|()| Pause(self, member))
+    }
+
+    /// Signals one member at once, where the script would take a tenth of a second.
+    pub fn signal(&self, member: &str, signal: Signal) -> Result<()> {
+        send_signal(std::fs::read_to_string(self.folder.path().join(member).join("pid"))?.trim().parse()?, signal)
     }
 
     /// Where one member keeps its data.

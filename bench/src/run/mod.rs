@@ -12,7 +12,7 @@ mod setup;
 
 pub use injuries::Aftermath;
 pub use machines::Direction;
-pub use options::{Options, Sink};
+pub use options::{Options, Sink, Staging};
 pub use report::{FaultReport, Report};
 
 use crate::clock::{SECOND_US, Span, micros, now_us};

@@ -4,8 +4,10 @@ use crate::check::Tolerances;
 use crate::contract::Parameters;
 use crate::history::Lanes;
 use crate::rig::{EngineOptions, Job};
+use crate::transport::{Kafka, Transport};
 use crate::workload::Shape;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Low enough that the defaults suit any machine. `peak` finds what a machine can do.
@@ -57,6 +59,9 @@ pub struct Options {
     /// Where `tarn-bench` is, for a run that a test conducts.
     #[arg(skip)]
     pub program: Option<PathBuf>,
+    /// Makes the run's topics and clients, in place of the usual ones.
+    #[arg(skip)]
+    pub staging: Option<Arc<dyn Staging>>,
     /// The engine.
     #[command(flatten, next_help_heading = "Engine")]
     pub engine: EngineOptions,
@@ -69,6 +74,12 @@ pub struct Options {
     /// What the checker lets pass.
     #[command(flatten, next_help_heading = "Checker")]
     pub tolerances: Tolerances,
+}
+
+/// A scenario's own way to lay a run out on Kafka.
+pub trait Staging: std::fmt::Debug + Send + Sync {
+    /// Creates the job's topics, and gives the way in and out of them.
+    fn set_up(&self, kafka: &Arc<Kafka>) -> anyhow::Result<Arc<dyn Transport>>;
 }
 
 /// How the engine commits output to Kafka.

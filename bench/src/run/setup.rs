@@ -20,6 +20,7 @@ const SEGMENT_MS: &str = "10000";
 /// A run's own topics, and its own broker unless it was lent some.
 pub struct Topics {
     kafka: Arc<Kafka>,
+    transport: Arc<dyn Transport>,
     brokers: String,
     prefix: String,
     server: Option<Server>,
@@ -36,6 +37,9 @@ impl Topics {
         let prefix = format!("bench-{:08x}-", rand::random::<u32>());
         let kafka = Kafka::new(&brokers, &prefix);
         let kafka = Arc::new(if options.sink == Some(Sink::Idempotent) { kafka.reading_uncommitted() } else { kafka });
+        if let Some(staging) = &options.staging {
+            return Ok(Topics { transport: staging.set_up(&kafka)?, kafka, brokers, prefix, server });
+        }
         let retention_ms = options.input_retention.map(|time| time.as_millis().to_string());
         for stream in Stream::ALL {
             let settings = match &retention_ms {
@@ -44,7 +48,7 @@ impl Topics {
             };
             kafka.create_topics_with(&[stream.name()], options.engine.parallelism(), settings)?;
         }
-        Ok(Topics { kafka, brokers, prefix, server })
+        Ok(Topics { transport: kafka.clone(), kafka, brokers, prefix, server })
     }
 }
 
@@ -94,7 +98,7 @@ impl Run {
         narrator.say(format_args!("it is running, at {}", engine.url));
 
         let transport: Arc<dyn Transport> = match &topics {
-            Some(topics) => topics.kafka.clone(),
+            Some(topics) => topics.transport.clone(),
             None => Arc::new(Http::new(&engine.url)),
         };
         Ok(Run {

@@ -1,6 +1,7 @@
 //! The scenarios. Each turns its flags into a report, nearly always by giving [`Run::conduct`] a short script. A
 //! `series` makes many such runs, to compare them.
 
+mod brokers;
 mod campaign;
 mod cramped;
 mod demo;
@@ -42,6 +43,8 @@ pub enum Scenario {
     Crash(Setup),
     /// Workers that are paused, cut off, half cut off or far too slow
     Silence(silence::Flags),
+    /// One of six brokers frozen or stuttering, or a worker's connections to them reset, beside a control with no engine
+    Brokers(brokers::Flags),
     /// The share of payments that wait while one worker is paused
     Stalls(Setup),
     /// The leading coordinator killed and paused, by turns
@@ -97,6 +100,7 @@ impl Scenario {
             Scenario::Idle(setup) => setup.at_full_size().perform(quiet::idle),
             Scenario::Crash(setup) => setup.at_full_size().perform(recovery::crash),
             Scenario::Silence(flags) => silence::run(flags),
+            Scenario::Brokers(flags) => brokers::run(flags),
             Scenario::Stalls(setup) => stalls::run(setup),
             Scenario::Coordinator(setup) => setup.at_full_size().perform(recovery::coordinator),
             Scenario::Neighbours(setup) => setup.at_full_size().tolerating(2).perform(recovery::neighbours),

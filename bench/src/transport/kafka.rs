@@ -1,6 +1,7 @@
 //! Kafka, through a standard client: an idempotent producer and a consumer, by default `read_committed`.
 
 mod bulk;
+mod follower;
 mod line;
 mod pipeline;
 mod topics;

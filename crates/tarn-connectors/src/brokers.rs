@@ -3,8 +3,8 @@
 use crate::Result;
 use async_trait::async_trait;
 use std::time::{Duration, Instant};
-use tarn_protocol::Epoch;
 use tarn_protocol::message::StoreReach;
+use tarn_protocol::{Epoch, TaskId};
 
 /// The cluster that holds a job's streams and ledger.
 #[async_trait]
@@ -51,6 +51,20 @@ pub trait Brokers: Send + Sync {
     /// A warning for each way in which the settings of `inputs`, the outputs or the job's own topics let one broker's
     /// failure lose messages. The words follow a process's name.
     async fn unsafe_topics(&self, inputs: &[String]) -> Result<Vec<String>>;
+
+    /// A warning, in such words, if the brokers' settings have them wait long for one of their number that has failed.
+    async fn slow_failover(&self) -> Result<Option<String>>;
+}
+
+/// The tasks that write a job's last output.
+#[derive(Clone, Debug)]
+pub struct MainSink {
+    /// The stream that they write.
+    pub output: String,
+    /// The others follow it.
+    pub first_task: TaskId,
+    /// How many they are.
+    pub parallelism: u32,
 }
 
 /// What a new generation leaves behind.

@@ -117,9 +117,10 @@ impl ChangelogReader {
     /// It has not, if it still has all that a first load has read. Gives the epoch of the leader that is known to have that.
     async fn check_replica(&mut self) -> Result<i32> {
         let (input, stream, partition) = (&*self.input, &self.stream, self.partition);
-        let (leader_epoch, mut read) = (input.leader_epoch(stream, partition).await?, self.fetched);
+        let (tenure, mut read) = (input.tenure(stream, partition).await?, self.fetched);
+        let leader_epoch = *tenure.end();
         self.unchecked.iter().for_each(|batch| read.pass(batch, batch.len()));
-        let load = self.fetched.first_load.filter(|load| load.leader_epoch != leader_epoch);
+        let load = self.fetched.first_load.filter(|load| !tenure.contains(&load.leader_epoch));
         let Some((FirstLoad { messages, .. }, last)) = load.zip(read.witness) else { return Ok(leader_epoch) };
         let (mut offset, mut found) = (input.first_offset(stream, partition).await?, 0);
         let mut reader = input.read(stream, partition, offset);

@@ -3,7 +3,7 @@
 use crate::{Continuity, Headers, InputPosition, Landmark, Message, Result, StartingOffsets};
 use async_trait::async_trait;
 use bytes::Bytes;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 /// A compressed message that unpacks to more than this is [truncated](Batch::is_truncated).
@@ -52,9 +52,9 @@ pub trait Input: Send + Sync {
         Ok(false)
     }
 
-    /// Changes whenever another replica may have begun to serve the partition. It goes by what the last fetch knew.
-    async fn leader_epoch(&self, _stream: &str, _partition: u32) -> Result<i32> {
-        Ok(0)
+    /// The latest leader epochs, in all of which one replica has served the partition. It goes by what the last fetch knew.
+    async fn tenure(&self, _stream: &str, _partition: u32) -> Result<RangeInclusive<i32>> {
+        Ok(0..=0)
     }
 
     /// For how long compaction leaves a tombstone, at least. The longest duration says that none can have been missed.

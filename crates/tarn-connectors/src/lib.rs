@@ -38,7 +38,7 @@ mod output;
 mod starting;
 mod tokens;
 
-pub use brokers::{Brokers, Renewal};
+pub use brokers::{Brokers, MainSink, Renewal};
 pub use changelog::{ChangelogReader, may_lack_deletions, vet_changelog};
 pub use claims::{ClaimStore, StoredClaim};
 pub use control::{ControlStore, Stored};

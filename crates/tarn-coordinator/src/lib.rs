@@ -304,9 +304,12 @@ async fn admit(process: &Process, inbox: &mut mpsc::Receiver<Note>, coordinator:
         }
     }
     let check_in = async {
-        let record = store_io::check_in(&process.job).await?;
+        let (record, reload) = store_io::check_in(&process.job).await?;
         admission::check_coordinator(&process.job, &process.me).await?;
         migration::migrate(&process.job).await?;
+        if let Some(reload) = reload {
+            reload.carry_out(&process.job).await?;
+        }
         anyhow::Ok(record)
     };
     tokio::select! {

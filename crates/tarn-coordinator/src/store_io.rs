@@ -12,6 +12,7 @@ use tarn_connectors::{Error, LedgerMark};
 use tarn_protocol::{Epoch, JobPhase, Record, Role, Tick, wire};
 use tarn_runtime::admission::Store;
 use tarn_runtime::backup::Backups;
+use tarn_runtime::continuity::reload::Reload;
 use tarn_runtime::continuity::{deletions, former_sinks, input_check};
 use tarn_runtime::job::{Instance, Job};
 use tarn_runtime::refusal::exit_refused;
@@ -53,10 +54,10 @@ impl TidyingWarnings {
 
 /// Waits until the control store shows that this job may use it. Until then this coordinator keeps out of sight, since
 /// a worker that met it would exit.
-pub(crate) async fn check_in(job: &Job) -> anyhow::Result<Record> {
+pub(crate) async fn check_in(job: &Job) -> anyhow::Result<(Record, Option<Reload>)> {
     let record = await_vacancy(job).await?;
-    deletions::vet(job, &record).await?;
-    Ok(record)
+    let reload = deletions::vet(job, &record).await?;
+    Ok((record, reload))
 }
 
 pub(crate) async fn read(process: Arc<Process>) {

@@ -11,7 +11,7 @@ mod terms;
 pub use figures::{COUNTER_NAME_BYTES_MAX, COUNTERS_MAX, Figure, Figures, FrequentKey, OTHER_COUNTERS};
 pub use picks::Picks;
 pub use stages::{Asking, Counting, Framing, Inheriting, Restoring, Stages, Timekeeping};
-pub use terms::{BROADCAST, DEFAULT_OF, Hints, Terms, default_in};
+pub use terms::{BROADCAST, DEFAULT_OF, Hints, Terms, VERSIONS, default_in};
 
 use crate::edit::{EditError, EditRequest, Prepared};
 pub use crate::forebears::Forebear;
@@ -56,6 +56,9 @@ pub trait Program: Send + Sync {
 
     /// Whether any later vertex waits for the watermarks of this one.
     fn has_watermarks(&self, vertex: VertexId) -> bool;
+
+    /// Whether it is a source whose records have event times.
+    fn is_timed_source(&self, vertex: VertexId) -> bool;
 
     /// Whether it is a source whose format takes a tombstone for a deletion.
     fn reads_changelog(&self, vertex: VertexId) -> bool;

@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tarn_connectors::etcd::{self, Etcd};
 use tarn_connectors::retry::Backoff;
-use tarn_connectors::{Brokers, ClaimStore, ControlStore, Error, Input, JobIdentity, Ledger, Output, local};
+use tarn_connectors::{Brokers, ClaimStore, ControlStore, Error, Input, JobIdentity, Ledger, MainSink, Output, local};
 use tarn_plan::program::{Plan, Program};
-use tarn_protocol::Epoch;
+use tarn_protocol::{Epoch, Topology};
 
 const FIRST_ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -79,12 +79,24 @@ impl Stores {
                 job.clone(),
                 generation,
                 writers.collect(),
+                main_sink(&topology, program),
                 program.kafka_token_provider(),
             ),
             None => local_stores(settings, job.clone(), generation),
         }?;
         tables::add(stores, settings, plan, job, generation, program.has_dead_letters())
     }
+}
+
+/// A job's busiest output is usually the last on its records' way.
+fn main_sink(topology: &Topology, program: &dyn Program) -> Option<MainSink> {
+    let mut vertices = Vec::from_iter(topology.tasks().map(|task| topology.locate(task).0));
+    vertices.dedup();
+    vertices.into_iter().rev().find_map(|vertex| {
+        let output = program.outline(vertex).outputs.into_iter().find(|output| !output.table)?.name;
+        let tasks = Vec::from_iter(topology.tasks_of(vertex));
+        Some(MainSink { output, first_task: tasks[0], parallelism: tasks.len() as u32 })
+    })
 }
 
 /// The streams of the job called `job_name`, as its gateways use them. Call it inside the Tokio runtime.

@@ -31,6 +31,12 @@ impl Kafka {
         Ok(())
     }
 
+    /// Creates a stream's topic with these replicas for each partition, the leader first.
+    pub fn create_placed_topic(&self, stream: &str, replicas: &[[i32; 3]]) -> Result<()> {
+        let lists = Vec::from_iter(replicas.iter().map(|ids| &ids[..]));
+        self.create(NewTopic::new(&self.topic(stream), lists.len() as i32, TopicReplication::Variable(&lists)))
+    }
+
     #[tokio::main(flavor = "current_thread")]
     async fn create(&self, new: NewTopic<'_>) -> Result<()> {
         let admin: AdminClient<DefaultClientContext> = self.config().create()?;

@@ -15,6 +15,8 @@ struct Log {
     end: u64,
     now_ms: u64,
     leader_epoch: i32,
+    /// How many of the latest epochs began only because a follower was removed.
+    removals: i32,
     /// How far the retention has been raised, since tombstones were last dropped.
     raised_ms: u64,
 }
@@ -84,8 +86,9 @@ impl Input for Model {
         Ok(Compaction::On)
     }
 
-    async fn leader_epoch(&self, _: &str, _: u32) -> Result<i32> {
-        Ok(self.log.lock().leader_epoch)
+    async fn tenure(&self, _: &str, _: u32) -> Result<std::ops::RangeInclusive<i32>> {
+        let log = self.log.lock();
+        Ok(log.leader_epoch - log.removals..=log.leader_epoch)
     }
 
     async fn partitions(&self, _: &str) -> Result<u32> {
@@ -210,5 +213,13 @@ fn a_first_load_goes_on_under_another_leader_only_if_that_has_all_which_was_read
     assert!(is_refused_after(|log| {
         log.compact();
         log.leader_epoch += 1;
+    }));
+}
+
+#[test]
+fn a_first_load_goes_on_when_a_follower_is_removed_though_its_leader_has_compacted() {
+    assert!(!is_refused_after(|log| {
+        log.compact();
+        (log.leader_epoch, log.removals) = (1, 1);
     }));
 }

@@ -15,10 +15,9 @@ impl Kafka {
     /// It may be repeated, and cut short at any point.
     pub(super) async fn claim_new(&self) -> Result<()> {
         self.refuse_rivals(&self.pins.all().await?).await?;
-        tokio::try_join!(
-            self.adopt_own_topics(),
-            try_join_all(self.job.outputs.iter().map(|name| self.adopt_output(name)))
-        )?;
+        // Bookmarks are placed by the outputs.
+        try_join_all(self.job.outputs.iter().map(|name| self.adopt_output(name))).await?;
+        self.adopt_own_topics().await?;
         // This pin comes last, so whoever sees it sees all the outputs that go with it.
         self.adopt(self.claims_name(self.job.instance), TopicSettings::Kept { partitions: 1 }).await?;
         let pins = self.pins.all().await?;
@@ -72,11 +71,12 @@ impl Kafka {
     pub(super) async fn adopt_own_topics(&self) -> Result<()> {
         let partitions = own_partitions(self.job.tasks, self.job.workers);
         let age_limit = Expiries::read(&self.client).await?.age_limit();
+        let placement = self.place_bookmarks().await?;
         let [ledger, positions, bookmarks] = self.own_topics(self.job.instance);
         tokio::try_join!(
             self.adopt(ledger, TopicSettings::Paired { pairs: partitions }),
             self.adopt(positions, TopicSettings::Kept { partitions }),
-            self.adopt(bookmarks, TopicSettings::Compacted { partitions, age_limit }),
+            self.adopt(bookmarks, TopicSettings::Compacted { partitions, placement, age_limit }),
         )
         .map(drop)
     }

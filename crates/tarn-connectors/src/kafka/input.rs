@@ -6,7 +6,7 @@ use super::reader::{KafkaReader, is_overwritten, landmark_before};
 use crate::{Compaction, Continuity, Error, Extent, Input, InputPosition, Landmark, Reader, Result, StartingOffsets};
 use async_trait::async_trait;
 use futures::future::try_join_all;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 /// Longer than a reader tries a broker, so that it blames no transaction for an outage.
@@ -131,8 +131,8 @@ impl Input for Kafka {
         }
     }
 
-    async fn leader_epoch(&self, stream: &str, partition: u32) -> Result<i32> {
-        self.client.leader_epoch(&Topic::named(stream).partition(partition)).await
+    async fn tenure(&self, stream: &str, partition: u32) -> Result<RangeInclusive<i32>> {
+        self.client.tenure(&Topic::named(stream).partition(partition)).await
     }
 
     async fn tombstone_retention(&self, stream: &str) -> Result<Duration> {

@@ -12,12 +12,14 @@
 //! | `tarn-JOB-INSTANCE-wires-HOUR` | Nothing. Its partitions are the tripwires that idempotent sinks have tripped in that hour |
 
 mod append;
+mod beside;
 mod claim;
 mod claim_store;
 mod client;
 mod dealing;
 mod durability;
 mod exchange;
+mod failover;
 mod floors;
 mod forgotten;
 mod inheritance;
@@ -48,7 +50,7 @@ pub use limits::BatchLimit;
 pub use options::Options;
 pub use records::Compression;
 
-use crate::{Error, JobIdentity, Result};
+use crate::{Error, JobIdentity, MainSink, Result};
 use client::Client;
 use lag::Publisher;
 use ledger::{APPENDS_AT_ONCE_MAX, Pairs};
@@ -71,6 +73,7 @@ const JOB_NAME_BYTES_MAX: usize = 200;
 pub struct Kafka {
     client: Arc<Client>,
     job: JobIdentity,
+    main_sink: Option<MainSink>,
     /// The consumer group under which `lag` publishes the offsets.
     group: String,
     lag: Arc<Publisher>,
@@ -86,6 +89,7 @@ pub struct Kafka {
     refusals: Arc<refused::Refusals>,
     is_transactional: bool,
     trusts_tombstones: bool,
+    accepts_slow_failover: bool,
     /// The epoch of the job's last waiver, which has given up whatever output Kafka had lost by then.
     last_waiver: Arc<parking_lot::Mutex<Epoch>>,
     /// How long an idempotent sink stays open, and when the settings behind that were read.
@@ -105,7 +109,7 @@ impl Kafka {
         }
         let group = options.group_id.clone().unwrap_or_else(|| job.name.clone());
         let (is_transactional, (lease_length, last_waiver)) = (options.is_transactional, Default::default());
-        let trusts_tombstones = options.trusts_tombstones;
+        let (trusts_tombstones, accepts_slow_failover) = (options.trusts_tombstones, options.accepts_slow_failover);
         let client = Arc::new(Client::new(options));
         let lag = Publisher::new(client.clone(), group.clone());
         let pins = Arc::new(Pins::new(client.clone(), &job, Epoch::default()));
@@ -113,6 +117,7 @@ impl Kafka {
         Ok(Kafka {
             client,
             job,
+            main_sink: None,
             group,
             lag,
             pins,
@@ -125,6 +130,7 @@ impl Kafka {
             refusals: Arc::default(),
             is_transactional,
             trusts_tombstones,
+            accepts_slow_failover,
             last_waiver,
             lease_length,
         })
@@ -234,5 +240,9 @@ impl crate::Brokers for Kafka {
 
     async fn unsafe_topics(&self, inputs: &[String]) -> Result<Vec<String>> {
         Kafka::unsafe_topics(self, inputs).await
+    }
+
+    async fn slow_failover(&self) -> Result<Option<String>> {
+        Kafka::slow_failover(self).await
     }
 }

@@ -12,6 +12,7 @@ const KNOWN: &[&str] = &[
     "sink",
     "trust.transactions",
     "trust.tombstones",
+    "accept.slow.failover",
     "compression.type",
     "security.protocol",
     "ssl.ca.location",
@@ -45,6 +46,8 @@ pub struct Options {
     pub(super) trusts_transactions: bool,
     /// Whether the operator vouches that no table has missed a deletion.
     pub(super) trusts_tombstones: bool,
+    /// Whether the status leaves out its warning of the brokers' long timeouts.
+    pub(super) accepts_slow_failover: bool,
     pub(super) compression: Compression,
     pub(super) bootstrap: Vec<String>,
     pub(super) tls: Option<Tls>,
@@ -90,6 +93,7 @@ impl Options {
             },
             trusts_transactions: is_on("trust.transactions")?,
             trusts_tombstones: is_on("trust.tombstones")?,
+            accepts_slow_failover: is_on("accept.slow.failover")?,
             compression: Compression::named(given.get("compression.type").unwrap_or("none")).ok_or_else(codecs)?,
             bootstrap: brokers.split(',').map(broker_address).collect::<Result<_>>()?,
             tls: tls.then(|| given.tls()).transpose()?,

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
-use tarn_connectors::Ledger;
 use tarn_connectors::kafka::Kafka;
+use tarn_connectors::{Ledger, MainSink};
 
 /// Enough to reach every partition.
 const TASKS: u32 = 4;
@@ -39,9 +39,20 @@ async fn appends_are_confirmed_while_a_broker_is_frozen_or_dead_and_reads_and_tr
     let patient = ["--set", "broker.session.timeout.ms=900000", "--set", "replica.lag.time.max.ms=900000"];
     let servers = Servers::start_six("kafka", &[&["--heap", "256m"], &patient[..]].concat());
     let job = Job::on(&servers.endpoints);
-    let kafka = &job.process();
+    job.outsider.create_topic(job.output(1), 4, &[]);
+    let sink = MainSink { output: job.output(1).to_owned(), first_task: tarn_protocol::TaskId(17), parallelism: 4 };
+    let kafka = &job.process().with_main_sink(Some(sink));
     let append_timed = async |when: &str, numbers| println!("{when}: at most {:.1?}", append(kafka, numbers).await);
     claim_new(kafka).await.unwrap();
+    // Starting six brokers takes too long for a test of its own.
+    let replicas_of = |topic: &str| {
+        let described = job.outsider.tool("TopicCommand", &["--describe", "--topic", topic]);
+        Vec::from_iter(described.split('\t').filter(|field| field.starts_with("Replicas:")).map(str::to_owned))
+    };
+    let (output, mut bookmarks) = (replicas_of(job.output(1)), replicas_of(&job.own_topic("bookmarks")));
+    bookmarks.rotate_left(17 % 4);
+    assert!(output.len() == 4 && bookmarks == output, "bookmarks are at {bookmarks:?}, and output at {output:?}");
+
     append_timed("at first", 0..50).await;
     // Between them, these are on both sides of most pairs.
     for (broker, numbers) in [("kafka-4", 50..100), ("kafka-6", 100..150)] {

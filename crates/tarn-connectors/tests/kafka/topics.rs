@@ -23,6 +23,16 @@ async fn outputs_are_created_as_safe_as_the_ledger_and_unsafe_topics_are_named()
         assert_eq!(kafka.unsafe_topics(&["missing".to_owned()]).await, Ok(Vec::new()));
     }
 
+    let mut job = Job::on(&servers.endpoints);
+    let warning = job.process().slow_failover().await.unwrap().expect("the brokers have their long timeouts");
+    assert!(
+        warning.contains("broker.session.timeout.ms=9000 (advised: 1500), replica.lag.time.max.ms=30000"),
+        "{warning}"
+    );
+    job.options = vec![("accept.slow.failover", "true")];
+    assert_eq!(job.process().slow_failover().await, Ok(None));
+    assert_eq!(Job::new().await.process().slow_failover().await, Ok(None), "nothing replaces a lone broker");
+
     // A job that was first started with one broker of the three has such topics too.
     let mut job = Job { options: vec![("replication.factor", "1")], ..Job::on(&servers.endpoints) };
     job.outsider.create_replicated("lone", 1, 1, &[]);

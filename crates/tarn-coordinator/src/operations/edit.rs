@@ -14,8 +14,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::partition_of;
+use tarn_connectors::retry::persist;
 use tarn_plan::edit::{Change, Edit, EditError, EditId, EditRequest, EraseRequest, Errand, Prepared, Standing};
 use tarn_protocol::{Member, Record, Role, TaskId, Tick};
+use tarn_runtime::continuity::input_check::sort;
+use tarn_runtime::continuity::reload;
 use tarn_runtime::net::{self, Purpose};
 use tarn_runtime::status::Answer;
 use tarn_runtime::threads::die;
@@ -231,10 +234,13 @@ impl Course {
         }
         let course = Course { process: self.process.clone(), id: self.id };
         let (edits, prepared) = aside(move || (course.by_task(&prepared), prepared)).await;
+        let stages = Vec::from_iter(prepared.iter().map(|it| &it.change.stage));
+        let record = self.process.led.borrow().clone().ok_or_else(deposed)?;
+        let note = || async { reload::note_edit(&self.process.job, &record, &stages).await.map_err(sort) };
+        persist("note an edit", note).await.map_err(|why| (StatusCode::CONFLICT, why))?;
         let found = self.make(&edits).await?;
-        let stages = prepared.iter().map(|it| &it.change.stage);
         // No key and no value, since nothing erases a log.
-        tracing::info!("an operator has edited the state of {:?}", Vec::from_iter(stages));
+        tracing::info!("an operator has edited the state of {stages:?}");
         let EditRequest::Erase(EraseRequest { state_only, wiped, .. }) = request else {
             let Prepared { change: Change { stage, .. }, given, setting_words: (part, value), .. } = &prepared[0];
             let words = format!("{part} of {} in {stage:?} to {value}", given[0].1[0].json);

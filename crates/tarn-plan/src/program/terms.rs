@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The plan's words for what a stage keeps that has broadcast state.
 pub const BROADCAST: &str = "broadcast state";
+/// Those for a stage that joins a table as it was. Unlike other tables, its topic cannot give all that back.
+pub const VERSIONS: &str = "the versions of a table, and records to join with them";
 /// How the plan's words for a part of a default begin.
 pub const DEFAULT_OF: &str = "the default of ";
 

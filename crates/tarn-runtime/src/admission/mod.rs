@@ -84,6 +84,12 @@ pub async fn answers(job: &Job, id: u64, address: &str) -> bool {
     matches!(dialed, Ok(Ok(_) | Err(DialError::Incompatible(_))))
 }
 
+/// Whether any worker that `record` lists is still up.
+pub(crate) async fn has_live_member(job: &Job, record: &Record) -> bool {
+    let workers = record.assignment.members.iter().map(|member| (member.id.0, member.address.clone()));
+    find_survivor(job, workers.collect()).await.is_some()
+}
+
 fn endpoint(notice: &Notice) -> (u64, String) {
     (notice.id.0, notice.address.clone())
 }

@@ -1,16 +1,18 @@
-//! Refusing to go on from a stopping point whose tables may have missed deletions.
+//! Finding that the tables of a stopping point may have missed deletions.
 //!
 //! Their sources would fail the job. But by then it could have joined records with the stale tables, and would no longer be at
-//! the stopping point, from which other code can load them again.
+//! the stopping point, from which they can be [loaded again](super::reload).
 
 use super::input_check::sound_part;
+use super::reload::Reload;
 use crate::job::{Instance, Job};
 use crate::refusal::Refusal;
 use anyhow::{Result, anyhow};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
+use tarn_connectors::retry::persist;
 use tarn_connectors::{Error, InputPosition, may_lack_deletions, vet_changelog};
 use tarn_plan::program::Plan;
 use tarn_plan::task_meta::TaskMeta;
@@ -19,29 +21,39 @@ use tarn_protocol::{Record, VertexId, meta_of_part};
 /// A store that is away must not keep a coordinator from starting.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-pub async fn vet(job: &Job, record: &Record) -> Result<(), Refusal> {
+/// Gives the tables to be loaded again, with their sources.
+pub async fn vet(job: &Job, record: &Record) -> Result<Option<Reload>, Refusal> {
     let is_recovering = record.progress.halt.is_some() || record.waiver_of_checkpoint().is_some();
-    if job.settings.kafka.is_none() || !record.progress.phase.is_at_stopping_point() || is_recovering {
-        return Ok(());
+    let has_tables = job.settings.kafka.is_some() && !job.program.table_sources().is_empty();
+    if !has_tables || !record.progress.phase.is_at_stopping_point() || is_recovering {
+        return Ok(None);
     }
-    match tokio::time::timeout(PATIENCE, find_refusal(job, record)).await {
-        Ok(Ok(Some(refusal))) => Err(refusal),
-        // Any other trouble is for the job to report.
-        _ => Ok(()),
+    // Any other trouble is for the job to report.
+    let Ok(Ok((instance, former, stale))) = tokio::time::timeout(PATIENCE, find_stale(job, record)).await else {
+        return Ok(None);
+    };
+    let Some(why) = stale.values().next() else { return Ok(None) };
+    let reload = Reload::of(job, record, stale.keys(), why);
+    let look = || reload.find_obstacle(job, &instance, record, &former);
+    match persist("see whether a table can be loaded again", look).await.map_err(Refusal)? {
+        None => Ok(Some(reload)),
+        Some(obstacle) => Err(Refusal(format!(
+            "{why}. Tarn does not load the table again by itself, since {obstacle}. The job has not gone on. {}",
+            advice(job, &former, reload.stages())
+        ))),
     }
 }
 
-async fn find_refusal(job: &Job, record: &Record) -> Result<Option<Refusal>> {
+/// Gives the stopped job's stores and plan, and by source why its tables may be stale.
+async fn find_stale(job: &Job, record: &Record) -> Result<(Instance, Plan, BTreeMap<String, String>)> {
     let former: Plan = serde_json::from_str(record.job_of_checkpoint())?;
     let (heirs, table_sources) = (job.program.heirs(&former).map_err(|why| anyhow!(why))?, job.program.table_sources());
+    let (instance, mut stale) = (job.instance_of(&record.assignment)?, BTreeMap::new());
     for (vertex, planned) in former.vertices.iter().enumerate() {
         let Some((stream, source)) = planned.source.as_ref().zip(planned.stages.first()) else { continue };
-        let tables =
-            BTreeSet::from_iter(table_sources.iter().filter(|(_, it)| it.contains(source)).map(|(table, _)| table));
-        if tables.is_empty() || !heirs.contains(source) {
+        if !table_sources.values().any(|sources| sources.contains(source)) || !heirs.contains(source) {
             continue;
         }
-        let instance = job.instance_of(&record.assignment)?;
         let mut positions = BTreeMap::new();
         for task in former.topology().tasks_of(VertexId(vertex)) {
             let Some(part) = sound_part(&instance, task, record.progress.checkpoint).await? else { continue };
@@ -49,12 +61,9 @@ async fn find_refusal(job: &Job, record: &Record) -> Result<Option<Refusal>> {
             meta.positions.values_mut().for_each(|at| at.landmark.assume_current_at(meta.clock_us / 1000));
             positions.extend(meta.positions);
         }
-        if let Some(why) = find_missed(&instance, stream, &positions).await? {
-            let advice = advice(job, &former, [source].into_iter().chain(tables));
-            return Ok(Some(Refusal(format!("{why}. The job has not gone on. {advice}"))));
-        }
+        stale.extend(find_missed(&instance, stream, &positions).await?.map(|why| (source.clone(), why)));
     }
-    Ok(None)
+    Ok((instance, former, stale))
 }
 
 /// Why a source that went on from these `positions` may miss deletions. A quiet partition is slow to answer, so all are

@@ -5,3 +5,4 @@ mod earlier_output;
 pub mod ends;
 pub mod former_sinks;
 pub mod input_check;
+pub mod reload;

@@ -6,7 +6,7 @@ use anyhow::Result;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tarn_connectors::kafka::{Kafka, Options};
-use tarn_connectors::{Exchange, JobIdentity, LetterWriter, TokenProvider};
+use tarn_connectors::{Exchange, JobIdentity, LetterWriter, MainSink, TokenProvider};
 use tarn_protocol::{Epoch, TaskId};
 
 pub(super) fn stores(
@@ -15,10 +15,11 @@ pub(super) fn stores(
     job: JobIdentity,
     generation: Epoch,
     letter_writers: BTreeMap<TaskId, LetterWriter>,
+    main_sink: Option<MainSink>,
     tokens: Option<TokenProvider>,
 ) -> Result<Stores> {
     let kafka = Kafka::new(options(settings, brokers, tokens)?, job)?;
-    let kafka = Arc::new(kafka.in_generation(generation).with_dead_letters(letter_writers));
+    let kafka = Arc::new(kafka.in_generation(generation).with_dead_letters(letter_writers).with_main_sink(main_sink));
     let claims = Claims { streams: Some(kafka.clone()), tables: None };
     Ok(Stores { input: kafka.clone(), output: kafka.clone(), ledger: kafka.clone(), claims, kafka: Some(kafka) })
 }

@@ -5,7 +5,7 @@ use crate::settings::Settings;
 use anyhow::Result;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tarn_connectors::{Exchange, JobIdentity, LetterWriter, TokenProvider};
+use tarn_connectors::{Exchange, JobIdentity, LetterWriter, MainSink, TokenProvider};
 use tarn_protocol::{Epoch, TaskId};
 
 pub(super) fn stores(
@@ -14,6 +14,7 @@ pub(super) fn stores(
     _: JobIdentity,
     _: Epoch,
     _: BTreeMap<TaskId, LetterWriter>,
+    _: Option<MainSink>,
     _: Option<TokenProvider>,
 ) -> Result<Stores> {
     Err(missing_feature("kafka"))

@@ -112,7 +112,7 @@ impl<T: Data + Timed, K: Data> Stream<T, K> {
         self.show_state(name, as_of::show::<V>);
         let both = self.merge(table.key_by(|change| change.key.clone()));
         let mut graph = both.graph.borrow_mut();
-        graph.note_state(name, "the versions of a table, and records to join with them");
+        graph.note_state(name, tarn_plan::program::VERSIONS);
         graph.note_type::<Option<V>>(name, STATE);
         graph.note_type::<T>(name, WAITING);
         // Savepoints know a sort's rows by this.

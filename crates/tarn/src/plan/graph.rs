@@ -410,6 +410,10 @@ impl Program for Graph {
             || self.mark_readers().any(|reader| reader != vertex && self.reaches(vertex, reader))
     }
 
+    fn is_timed_source(&self, vertex: VertexId) -> bool {
+        self.vertices[vertex.0].watermarks.is_some()
+    }
+
     fn reads_changelog(&self, vertex: VertexId) -> bool {
         self.vertices[vertex.0].reads_changelog
     }

@@ -11,6 +11,7 @@ use kafka_protocol::messages::{BrokerId, FindCoordinatorRequest, MetadataRequest
 use kafka_protocol::protocol::StrBytes;
 use std::collections::HashMap;
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -85,6 +86,8 @@ impl Broker {
 pub(super) struct Route {
     pub broker: Broker,
     pub leader_epoch: i32,
+    /// The broker has led without a break since this epoch, or longer.
+    pub first_epoch: i32,
     pub topic_id: Uuid,
 }
 
@@ -100,6 +103,17 @@ pub struct Layout {
 struct Leader {
     id: i32,
     epoch: i32,
+    /// It has been seen to lead in every epoch from this one on.
+    first_epoch: i32,
+}
+
+impl Leader {
+    /// Kafka also raises the epoch when a follower is removed. But in an epoch that was not seen, another broker may have
+    /// led, and this one have copied that one's log.
+    fn after(self, known: Leader) -> Leader {
+        let has_stayed = self.id == known.id && self.epoch <= known.epoch.saturating_add(1);
+        Leader { first_epoch: if has_stayed { known.first_epoch } else { self.epoch }, ..self }
+    }
 }
 
 impl Layout {
@@ -130,9 +144,10 @@ impl Layout {
         let mut leaders = before.filter(|before| before.id == id).map_or(Vec::new(), |before| before.leaders.clone());
         topic.partitions.sort_by_key(|partition| partition.partition_index);
         for (index, partition) in topic.partitions.iter().enumerate() {
-            let leader = Leader { id: partition.leader_id.0, epoch: partition.leader_epoch };
+            let (id, epoch) = (partition.leader_id.0, partition.leader_epoch);
+            let leader = Leader { id, epoch, first_epoch: epoch };
             match leaders.get_mut(index) {
-                Some(known) if known.epoch <= leader.epoch => *known = leader,
+                Some(known) if known.epoch <= leader.epoch => *known = leader.after(*known),
                 Some(_) => {}
                 None => leaders.push(leader),
             }
@@ -237,6 +252,11 @@ impl Client {
         Ok(self.retry(|| self.route(partition)).await?.leader_epoch)
     }
 
+    /// The epochs up to that one in which the same broker is known to have led.
+    pub async fn tenure(&self, partition: &Partition) -> Result<RangeInclusive<i32>> {
+        self.retry(|| self.route(partition)).await.map(|route| route.first_epoch..=route.leader_epoch)
+    }
+
     /// Learns what the partition's leader knows. Any other broker may be behind that.
     pub async fn refresh_from_leader(&self, partition: &Partition) -> Result<()> {
         let request = self.metadata.read().request();
@@ -279,6 +299,11 @@ impl Client {
         self.metadata.read().brokers.clone()
     }
 
+    /// How many they are.
+    pub fn broker_count(&self) -> usize {
+        self.metadata.read().brokers.len()
+    }
+
     /// Their racks.
     pub(super) fn seats(&self) -> Vec<Seat> {
         self.metadata.read().seats.clone()
@@ -304,7 +329,7 @@ impl Client {
         })?;
         let broker = self.metadata.read().broker(leader.id);
         let broker = broker.ok_or_else(|| Failure::Stale(format!("{partition} has no leader")))?;
-        Ok(Route { broker, leader_epoch: leader.epoch, topic_id: layout.id })
+        Ok(Route { broker, leader_epoch: leader.epoch, first_epoch: leader.first_epoch, topic_id: layout.id })
     }
 
     pub(super) async fn coordinator(&self, kind: Coordinated, key: &StrBytes) -> Attempt<Broker> {
@@ -328,5 +353,22 @@ impl Client {
         self.metadata.write().topics.entry(topic.name.clone()).or_default();
         self.refresh().await?;
         known().unwrap_or_else(|| Err(Failure::Final(Error::Unavailable(format!("Kafka did not describe {topic}")))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tenure_goes_on_only_through_epochs_in_which_the_same_broker_was_seen_to_lead() {
+        let first_epoch = |seen: &[(i32, i32)]| {
+            let leaders = seen.iter().map(|&(id, epoch)| Leader { id, epoch, first_epoch: epoch });
+            leaders.reduce(|known, next| next.after(known)).unwrap().first_epoch
+        };
+        assert_eq!(first_epoch(&[(1, 4), (1, 4), (1, 5), (1, 6)]), 4);
+        assert_eq!(first_epoch(&[(1, 4), (1, 6)]), 6);
+        assert_eq!(first_epoch(&[(1, 4), (2, 5)]), 5);
+        assert_eq!(first_epoch(&[(1, 4), (-1, 5), (1, 6)]), 6);
     }
 }

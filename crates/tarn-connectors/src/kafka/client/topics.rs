@@ -20,7 +20,6 @@ const TIMESTAMP_TYPE: &str = "message.timestamp.type";
 const MIB: u64 = 1 << 20;
 
 /// How a topic is to be created. In each of them, what is acknowledged survives the loss of a broker.
-#[derive(Clone, Copy)]
 pub enum TopicSettings {
     /// Otherwise as the brokers' defaults say.
     Default,
@@ -30,8 +29,9 @@ pub enum TopicSettings {
     Kept { partitions: u32 },
     /// The same, with twice as many partitions if there are enough brokers for it to be [paired](Layout::is_paired).
     Paired { pairs: u32 },
-    /// Of each key only the last message stays. It refuses timestamps older than `age_limit`.
-    Compacted { partitions: u32, age_limit: Duration },
+    /// Of each key only the last message stays. It refuses timestamps older than `age_limit`. It has so many `partitions`,
+    /// unless there is a `placement` and Kafka allows that.
+    Compacted { partitions: u32, placement: Option<Vec<Vec<i32>>>, age_limit: Duration },
 }
 
 /// A topic that is yet to be created.
@@ -137,12 +137,12 @@ impl Client {
                 let placement = placement::in_pairs(self.seats(), self.replicas_wanted(), pairs as usize, first);
                 Design { placement, ..self.kept(topic, pairs) }
             }
-            TopicSettings::Compacted { partitions, age_limit } => {
+            TopicSettings::Compacted { partitions, placement, age_limit } => {
                 // A reader may go through all that has not been compacted yet, and the newest segment never has.
                 let compacted = (self.kept(topic, partitions).need("cleanup.policy", "compact"))
                     .prefer("segment.bytes", [MIB, 16 * MIB, 64 * MIB])
                     .prefer("segment.ms", [600_000]);
-                self.guarded(compacted, age_limit).await?
+                self.guarded(Design { placement, ..compacted }, age_limit).await?
             }
         })
     }

@@ -1,0 +1,55 @@
+# One slow broker delays only its own payments
+
+## The problem
+
+At 600 workers, payments waited 13 s while one broker was slow. A relay with no engine, on six brokers of one machine, showed how much of that is Kafka's.
+No client can hide a broker from the partitions that it leads or follows. But Tarn also held up payments that never touched it, and held up the others for longer than the relay did.
+
+The ledger had been the suspect, and was not the cause: 0.7% of its writes took over 100 ms, while appends of input took up to 10.9 s.
+
+## How it was measured
+
+`tarn-bench brokers` has six brokers, and places the topics so that four partitions touch broker 5, each in one way, and the rest are *apart*. Every verdict is checked.
+The control answers the same payments in the same run. Kafka's own failover varies by two seconds from one fault to the next, so a control in another run would hide any difference below that.
+
+These runs had 12 workers, local finality, a tick of 40 ms and a flush of 20, and 1,500 payments a second. The engine was an unoptimised build, on 28 cores that other builds and tests were using.
+With no fault, its median wait was about 0.21 s and its worst 0.3 to 0.6. Each figure is one fault's worst wait, in seconds.
+
+## What each change gained
+
+| change | fault, and whose waits | before | after | control |
+| --- | --- | --- | --- | --- |
+| [Offsets are published by a task of their own](overdue-requests.md#futures-that-were-parked-with-a-lock) | A freeze of a replica of the job's group; apart | 9.7, 9.1, 7.7 | 0.53, 0.61, 0.46 | 0.12 to 0.20 |
+| [Writes are kept when a broker returns](overdue-requests.md) | A stutter; touched | 4.4, 4.3, 4.4 | 2.5, 2.3, 2.3 | 2.1 to 2.3 |
+| All of that page | A stutter; apart | 0.47, 2.3, 2.3 | 0.49, 0.52, 0.49 | 0.09 to 0.12 |
+| [Overdue connections are prodded](overdue-requests.md) | Resets for 0.2 s, at 120 payments a second; all | 0.51, 0.61, 0.68, 1.2, 3.3 | 1.2, 1.3, and eight of 0.42 to 0.91 | 0.04 to 0.52 |
+| Bookmarks beside their output | A kill during a freeze; apart, and not on the killed worker | 8.4, 0.78, 0.45, 0.46, 8.1 | 0.63, 0.46, 0.44, 0.47, 0.47 | 0.09 to 0.17 |
+| Short timeouts on the brokers | A freeze; touched | 9.6, 9.8, 9.5 | 2.8, 2.2, 2.7 | 9.3 to 9.4, and then 2.1 to 2.6 |
+
+All but the resets and the last row had Kafka's default timeouts. The two resets over a second came while the machine was so crowded that the calm wait was 0.86 s. The changes of the first four rows were built together, and are told apart by their faults. The question after each fetch was dropped with them, and was not measured by itself.
+
+## Bookmarks
+
+After any trip, every sink must write a bookmark before its next batch. So one takeover exposed every sink to three more brokers.
+
+A new rule for which partition serves a task would have needed a new pin, and care for saved jobs. None is needed. A task's partition is its number modulo the count, so a topic with one partition for each task of the last sink can be *placed* so that each lies beside that task's output.
+A saved job keeps its topic. Where a policy refuses the placement, the topic is made as before.
+
+It goes by the job's last output, which is a guess at its busiest. It is skipped where every broker has everything, or where each sink writes partitions all over the cluster.
+
+## The brokers' timeouts
+
+They are worth more than all the rest to the payments that touch the broker, so the status warns of the defaults. Any lower value ends the warning, since how low is safe depends on the machines.
+
+`scripts/servers` has them only with `--quick`. The test suites start many brokers on few cores, where one can stand still for longer than a session of 1.5 s.
+
+## Wrong guesses
+
+- The first kills during a freeze showed no harm before the change. They had hit sinks that write to the frozen broker, and those trip nothing until it has been dropped. The scenario now kills the worker of a sink that is apart.
+- Resets at 1,500 payments a second cost the old client 1.5 s at most. A busy partition's fetch is answered at once, so the request is still unacknowledged, and the kernel's own retry draws the reset. Only a fetch that is *held* is lost unheard, so that fault now has a low rate. Even so, five such faults did not show the ten seconds that the first report had.
+- The first run of the scenario found a panic that the client's tests had not: a probe for tripwires that had been prodded was followed by a write on the same connection.
+
+## What is left
+
+A sink that is itself taken over waited for the frozen broker in 10 of 10 faults, for 7.9 to 9.9 s with Kafka's defaults. Its open needs its transaction coordinator and a write to the job's claims.
+On six brokers each of those has a replica on the victim half of the time, and on thirty a tenth. Which of them it waited for was not looked into.
