@@ -19,7 +19,7 @@ impl Kafka {
     /// The replicas of each partition of the bookmarks, unless nothing would be gained by choosing them.
     pub(super) async fn place_bookmarks(&self) -> Result<Option<Vec<Vec<i32>>>> {
         let Some(sink) = &self.main_sink else { return Ok(None) };
-        let Some(layout) = self.client.describe(&Topic::named(&sink.output)).await? else { return Ok(None) };
+        let Some(layout) = self.client.describe_surely(&Topic::named(&sink.output)).await? else { return Ok(None) };
         let output = (0..layout.partitions()).map(|index| Vec::from_iter(layout.replicas(index).iter().map(|id| id.0)));
         Ok(place(sink, &Vec::from_iter(output), self.client.replicas_wanted(), self.client.broker_count()))
     }
