@@ -1,18 +1,26 @@
 //! What a primary's step does with its rows.
 
 use super::new_rows::SCRATCH_ROOM_BYTES;
-use super::{State, room_for};
+use super::{SMALL_BYTES_MAX, State, room_for};
 use crate::cache::{Address, Area, BATCH_KEYS, Flag, Hash, Header, Row, RowMut, copy_bytes, same_bytes};
 use crate::changes::HEAD_BYTES;
 use crate::error::Result;
 use crate::marks::STRIDE_BYTES;
+use crate::notes::{hash_of_note, hash_of_small, hash_of_stride};
 use crate::slots::{self, Label};
 use std::ops::Range;
 use std::time::Instant;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Rows of this size start loading whole as they are resolved. Larger ones would push each other out of the processor's cache.
 const LOADED_WHOLE_BYTES_MAX: usize = 640;
+
+/// What a write did to a slot.
+enum Written {
+    Nothing,
+    /// The old value had the same length.
+    InPlace,
+    Spliced,
+}
 
 impl State {
     /// Appends one handle to `rows` for each key, whether or not it has a row yet. Within a step, equal keys give equal
@@ -137,7 +145,7 @@ impl State {
     }
 
     /// The key that a row was resolved by.
-    #[inline]
+    #[inline(always)]
     pub fn key(&self, row: Row) -> &[u8] {
         self.cache.row(row).key()
     }
@@ -148,36 +156,46 @@ impl State {
         self.write(row, slot, value, |_, _| ());
     }
 
-    /// As [`set`](State::set), and gives a hash of the key and the *change*. Where the old value is the same, it tells one
-    /// new value from another as well as a hash of the whole would.
+    /// As [`set`](State::set), and gives a hash of the key and the *change*, or 0 if there is none. Where the old value is
+    /// the same, it tells one new value from another as well as a hash of the whole would.
     pub fn set_and_hash(&mut self, row: Row, slot: u8, value: &[u8]) -> u64 {
         let mut sum = 0u64;
-        let is_in_place = self.write(row, slot, value, |place, stride| {
-            // Seeds that are so alike could cancel a small difference between two strides.
-            sum = sum.wrapping_add(xxh3_64_with_seed(stride, xxh3_64(&(place as u64).to_le_bytes())));
-        });
-        xxh3_64_with_seed(self.key(row), if is_in_place && value.len() >= STRIDE_BYTES { sum } else { xxh3_64(value) })
+        let add = |place, stride: &[u8; STRIDE_BYTES]| sum = sum.wrapping_add(hash_of_stride(stride, place));
+        let change = match self.write(row, slot, value, add) {
+            Written::Nothing => return 0,
+            _ if value.len() <= SMALL_BYTES_MAX => hash_of_small(value),
+            Written::InPlace => sum,
+            Written::Spliced => hash_of_note(value, 0),
+        };
+        hash_of_note(self.key(row), change)
     }
 
-    /// True if the slot had a value of the same length. Only then is `on_change` [used](crate::marks::Marks::overwrite).
+    /// Only for a value that is written in place is `on_change` [used](crate::marks::Marks::overwrite).
     #[inline(always)]
-    fn write(&mut self, row: Row, slot: u8, value: &[u8], on_change: impl FnMut(usize, &[u8; STRIDE_BYTES])) -> bool {
+    fn write(
+        &mut self,
+        row: Row,
+        slot: u8,
+        value: &[u8],
+        on_change: impl FnMut(usize, &[u8; STRIDE_BYTES]),
+    ) -> Written {
         let address = self.cache.handles.address_of(row);
         let body = self.cache.arena.row(address).body();
         let old = match slots::find(body, slot) {
             Some(span) if span.value.len() == value.len() => {
-                if !same_bytes(&body[span.value.clone()], value) {
-                    let mut cached = self.begin_write(address);
-                    let (mut marks, body) = cached.marks_and_body();
-                    marks.overwrite(body, span.value.start, value, on_change);
+                if same_bytes(value, &body[span.value.start..][..value.len()]) {
+                    return Written::Nothing;
                 }
-                return true;
+                let mut cached = self.begin_write(address);
+                let (mut marks, body) = cached.marks_and_body();
+                marks.overwrite(body, span.value.start, value, on_change);
+                return Written::InPlace;
             }
             Some(span) => span.start..span.value.end,
             None => body.len()..body.len(),
         };
         self.splice(row, old, Label::new(slot, value).bytes(), value);
-        false
+        Written::Spliced
     }
 
     /// Takes the value out of one slot of a row. A row with no values left is deleted.
@@ -204,13 +222,15 @@ impl State {
     #[inline(always)]
     fn begin_write(&mut self, address: Address) -> RowMut<'_> {
         let (mut row, changes) = self.make_dirty(address);
-        changes.note_write(address, &mut row);
+        let (header, _, marks, body) = row.parts();
+        changes.note_write(address, header, marks.uncut, !body.is_empty());
         row
     }
 
     /// Replaces the stretch `old` of a body with a label and a value, of another length.
     #[inline(never)]
     fn splice(&mut self, row: Row, old: Range<usize>, label: &[u8], value: &[u8]) {
+        self.splices += 1;
         let old_bytes = self.begin_write(self.cache.handles.address_of(row)).header.body_bytes();
         let (value_start, new_end) = (old.start + label.len(), old.start + label.len() + value.len());
         let new_bytes = new_end + old_bytes - old.end;
