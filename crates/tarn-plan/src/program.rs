@@ -58,6 +58,9 @@ pub trait Program: Send + Sync {
     /// Whether any later vertex waits for the watermarks of this one.
     fn has_watermarks(&self, vertex: VertexId) -> bool;
 
+    /// Whether it is a source whose records have event times.
+    fn is_timed_source(&self, vertex: VertexId) -> bool;
+
     /// Whether it is a source whose format takes a tombstone for a deletion.
     fn reads_changelog(&self, vertex: VertexId) -> bool;
 
