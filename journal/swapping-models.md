@@ -28,6 +28,8 @@ Correctness rests on that log, and on each file's staying in the store under its
 
 The choices are in a record of their own in the control store, which is backed up with the others. The leader sends them to each member until it confirms, and a worker takes no live step before it has.
 Otherwise one that had read them just before a switch, and joined just after, would score with the old version after the command had said `done`.
+The first version asked that only of a new process. A worker that was paused during a switch came back, took over before it had loaded the file, and scored six records with the old one.
+So an eviction now ends a worker's confirmation, and only an order of a later epoch renews it.
 
 Nothing of a request is stored until every worker has loaded the file, so a new leader has nothing to resume. The command uploads again.
 

@@ -51,12 +51,13 @@ class Launcher:
         flags: Iterable[str] = (),
         programs: Path = PROGRAMS,
         program: str = "python",
+        workers: int = 3,
     ) -> None:
         self.reservation = reserve_port()
         address = f"127.0.0.1:{self.reservation.getsockname()[1]}"
         self.folder, self.log = folder, folder / "launcher.log"
         self.variables = os.environ | {"TARN_URL": f"http://{address}", "PATH": str(programs)}
-        command = ["tarn", "run", "--workers", "3", "--http", address, *flags, "--", program, *map(str, words)]
+        command = ["tarn", "run", "--workers", str(workers), "--http", address, *flags, "--", program, *map(str, words)]
         with self.log.open("w") as log:
             self.process = subprocess.Popen(command, cwd=folder, env=self.variables, stdout=log, stderr=log)
 

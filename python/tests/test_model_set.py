@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -125,6 +126,34 @@ def test_verdicts_name_their_versions_through_kills_and_rollbacks_during_switche
         models.check(verdicts, range(payments.count))
         assert {version for it in verdicts for version in it["versions"]} == set(models.weights)
         assert not [it for it in job.await_protection()["warnings"] if "repeat" in it]
+
+
+def test_a_worker_that_was_away_during_a_switch_scores_nothing_with_the_old_version(tmp_path: Path) -> None:
+    models, payments, gate = Models(tmp_path), Payments(), tmp_path / "gate"
+    own, file = models.write(1), models.write(2, gate=str(gate))
+    gate.touch()
+    with Launcher(tmp_path, JOB, own, flags=FLAGS, workers=2) as job:
+        away, other = [it["pid"] for it in job.await_protection()["workers"]]
+        payments.expect(job, own)
+        os.kill(away, signal.SIGSTOP)
+        try:
+            wait_for(lambda: len(job.status().get("workers", [])) == 1)
+            job.tarn("model", "set", "fraud", file)
+            gate.unlink()
+        finally:
+            os.kill(away, signal.SIGCONT)
+        # It is back, and cannot finish loading, when it has to take over.
+        wait_for(Path(f"{gate}-{away}").exists)
+        job.await_protection()
+        os.kill(other, signal.SIGKILL)
+        wait_for(lambda: other not in [it["pid"] for it in job.status().get("workers", [{"pid": other}])])
+        later = payments.send(job)
+        # Time for a wrong score, if it is to make any.
+        time.sleep(1)
+        gate.touch()
+        verdicts = job.values("verdicts", payments.count)
+        assert {version for it in verdicts if it["id"] in later for version in it["versions"]} == {version_of(file)}
+        models.check(verdicts, range(payments.count))
 
 
 def test_a_file_that_does_not_load_is_refused(tmp_path: Path) -> None:

@@ -13,6 +13,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, fs};
+use tarn_protocol::Epoch;
 
 /// The leader holds a file in memory while it stores that.
 pub const FILE_BYTES_MAX: u64 = 512 << 20;
@@ -222,6 +223,8 @@ impl Choices {
 pub struct Order {
     /// What it is to follow.
     pub choices: Choices,
+    /// That of an assignment in which the worker is a member.
+    pub epoch: Epoch,
     /// A model's name and a version that it is only to load. The answer is then about that.
     pub candidate: Option<(String, Digest)>,
 }

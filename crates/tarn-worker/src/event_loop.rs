@@ -194,6 +194,7 @@ impl EventLoop {
         if is_evicted {
             job.control.reconnect();
             job.store_check.doubt();
+            self.process.models.note_eviction(record.assignment.epoch);
             self.process.clock.note_absence();
             self.driver.links.close_all();
         }

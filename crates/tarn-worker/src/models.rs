@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tarn_connectors::retry::{persist, warn_while_kept};
 use tarn_plan::models::{Choices, Digest, Model, Order, Readiness};
+use tarn_protocol::Epoch;
 use tarn_runtime::job::Job;
 use tarn_runtime::models::ChoicesRecord;
 use tarn_runtime::refusal::Refusal;
@@ -30,8 +31,8 @@ pub(crate) struct Library {
     runtime: Handle,
     /// By a model's name and a version: those that are being loaded, or have just failed to.
     attempts: Mutex<BTreeMap<(String, Digest), Readiness>>,
-    /// That of the latest choices that a leader has sent.
-    revision: Mutex<u64>,
+    /// That of the latest choices that a leader has sent, and the epoch in which it last found itself evicted.
+    heard: Mutex<(u64, Epoch)>,
     is_confirmed: AtomicBool,
 }
 
@@ -51,7 +52,7 @@ impl Library {
             dir: job.settings.dir.join(FOLDER),
             runtime: Handle::current(),
             attempts: Mutex::default(),
-            revision: Mutex::default(),
+            heard: Mutex::default(),
         }))
     }
 
@@ -94,9 +95,16 @@ impl Library {
         self.is_confirmed.load(Relaxed)
     }
 
-    pub fn obey(self: &Arc<Self>, Order { choices, candidate }: &Order) -> Readiness {
-        let mut revision = self.revision.lock();
-        if choices.revision < *revision {
+    /// A model may have been set without it, so it must be told again, by an order from after its return.
+    pub fn note_eviction(&self, epoch: Epoch) {
+        let (_, evicted_in) = &mut *self.heard.lock();
+        *evicted_in = epoch;
+        self.is_confirmed.store(!self.has_any(), Relaxed);
+    }
+
+    pub fn obey(self: &Arc<Self>, Order { choices, epoch, candidate }: &Order) -> Readiness {
+        let (revision, evicted_in) = &mut *self.heard.lock();
+        if choices.revision < *revision || epoch < evicted_in {
             return Readiness::Loading;
         }
         *revision = choices.revision;

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use tarn_connectors::retry::Backoff;
 use tarn_plan::edit::Errand;
 use tarn_plan::models::{Choices, Digest, Order, Readiness};
-use tarn_protocol::{Member, Record, WorkerId};
+use tarn_protocol::{Epoch, Member, Record, WorkerId};
 use tarn_runtime::models::{ChoicesRecord, back_up};
 use tarn_runtime::status::ModelStatus;
 use tarn_state::Checkpoints;
@@ -45,7 +45,9 @@ struct Keeper<'a> {
     record: ChoicesRecord,
     store: Checkpoints,
     choices: Choices,
-    /// The workers that follow those choices.
+    /// That of the last round.
+    epoch: Epoch,
+    /// The workers that have said in that epoch that they follow those choices.
     following: BTreeSet<WorkerId>,
     /// How many checkpoints there were when all members first did.
     followed_at: Option<u64>,
@@ -70,7 +72,15 @@ impl Keeper<'_> {
     async fn lead(process: &Process, instance: u64) -> Result<std::convert::Infallible> {
         let (record, store) = (ChoicesRecord::of(&process.job), process.job.checkpoints(instance)?.all()[0].clone());
         let choices = record.read().await?;
-        let mut keeper = Keeper { process, record, store, choices, following: BTreeSet::new(), followed_at: None };
+        let mut keeper = Keeper {
+            process,
+            record,
+            store,
+            choices,
+            epoch: Epoch::default(),
+            following: BTreeSet::new(),
+            followed_at: None,
+        };
         let mut read_at = Instant::now();
         loop {
             if keeper.tell_members().await {
@@ -124,21 +134,26 @@ impl Keeper<'_> {
     /// Sends the choices to the members that do not follow them yet. Gives whether all now do.
     async fn tell_members(&mut self) -> bool {
         let Some(Record { assignment, .. }) = self.led() else { return false };
-        self.following.retain(|worker| assignment.member(*worker).is_some());
+        // Any of them may have been evicted and have come back since the last round, and then waits to be told.
+        if std::mem::replace(&mut self.epoch, assignment.epoch) != assignment.epoch {
+            self.following.clear();
+        }
         let others = Vec::from_iter(assignment.members.iter().filter(|it| !self.following.contains(&it.id)));
         self.show(others.len());
         for (worker, answer) in others.iter().zip(self.order(&others, None).await) {
             self.following.extend((answer == Some(Readiness::Ready)).then_some(worker.id));
         }
-        let behind = assignment.members.len() - self.following.len();
+        let behind = assignment.members.iter().filter(|it| !self.following.contains(&it.id)).count();
         self.show(behind);
         behind == 0
     }
 
     /// Each worker's answer, unless it gives none in time. One that is paused must not hold up the next round for long.
     async fn order(&self, workers: &[&Member], candidate: Option<(String, Digest)>) -> Vec<Option<Readiness>> {
-        let (order, patience) =
-            (Order { choices: self.choices.clone(), candidate }, self.process.job.settings.silence * 4);
+        let (order, patience) = (
+            Order { choices: self.choices.clone(), epoch: self.epoch, candidate },
+            self.process.job.settings.silence * 4,
+        );
         let ask = async |worker| {
             tokio::time::timeout(patience, ask(self.process, worker, Errand::Models(order.clone()))).await
         };
