@@ -688,6 +688,7 @@ Neither of these has had a second reading.
 
 - The fault case `savepoints` reads the id that consents from the refusal's new words.
 - The console's test of markup finds the vertex with the hot key by its stage, and no longer by its number.
+- In `test_tombstones.py`, a stopped job that may have missed a deletion must now [load its table again](reloading-tables.md) by itself, where the test demanded a refusal. A new test has that refusal and the way on by `discard`, for a table that was edited by hand. The expected failure "only updates" now kills its job, since a stopped one passes.
 - Two proxies of Kafka's tests allow for [the bytes that prod an overdue connection](overdue-requests.md). That of `slow.rs` took any byte for the end of a connection, and the saboteur took it for part of the request before. No assertion changed.
 
 ### Adapted reproducers
@@ -714,6 +715,7 @@ These have had a second reading, which narrowed the change to the deadline.
 | test | change | why it is as strict |
 | --- | --- | --- |
 | `pause_and_return` in `returning.rs` | It waits 65 s for the worker's tasks, and not 30 | The worker now [rests for a minute](hand-backs.md#the-rest). `hand_backs.rs` bounds that time on both sides |
+| The new fault case `lost-packets` | A handover no longer counts as another worker's blame | It is no eviction. Every takeover must still name the victim. This row has had no second reading |
 | The drill `one_host_keeps_pausing` | Its job has no rest | It bounds the probation on both sides, which the rest would hide |
 | `with_relays_the_job_gets_round_the_loss_of_any_one_link` | Its rest is 120 of its short silences | That is the default's ratio. A minute would outlast its deadline of 40 s |
 | The simulator's deadline, in runs whose commits hold one frame | One round trip to the store for each frame of the busiest sink does not count | With the ledger paced, the faults of seed 40039357 lasted 28.5 s and not 25.3, and left its sink 3,097 frames and not 2,506. It missed a deadline that it had [met by 2.7 s](bugs/protocol-16-slow-replay-from-the-start.md). The sink was no slower: it drained 55.9 frames a second, against 52.4 without the pacing. Only the 10 ms that no sink could save are excused, of the 18 that each frame took |
