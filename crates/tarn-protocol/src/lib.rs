@@ -21,6 +21,7 @@
 //! | 14. A write waits until its step is settled | `settling.rs`, `replica/primary/calls.rs`, `replica/primary/sink.rs` |
 //! | A primary trades places only from a standstill | `replica/primary/trade.rs` |
 //! | Watermarks never overtake records | `replica/primary/watermarks.rs` |
+//! | A replica that lacks files finds its own lenders | `lending/` |
 
 pub mod append;
 mod assignment;
@@ -38,6 +39,7 @@ mod history;
 mod ids;
 mod job_phase;
 mod lag;
+pub mod lending;
 pub mod link_codec;
 mod log;
 pub mod message;

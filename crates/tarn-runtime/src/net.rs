@@ -72,6 +72,8 @@ pub enum Purpose {
     Comparison { to: CoordinatorId, instance: u64 },
     /// The leader sees an edit through.
     Edit { to: WorkerId },
+    /// A replica that lacks files of this part of a checkpoint asks a worker to lend them.
+    Loan { to: WorkerId, id: tarn_state::SnapshotId },
 }
 
 impl Purpose {

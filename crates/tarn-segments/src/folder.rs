@@ -159,9 +159,18 @@ impl Folder {
     }
 
     pub(crate) fn create(&self, is_direct: bool, expected_bytes: u64) -> Result<Output> {
+        Output::create(self.temporary_path()?, is_direct, expected_bytes)
+    }
+
+    /// A new one, whose file a later process would remove.
+    pub(crate) fn temporary_path(&self) -> Result<PathBuf> {
         fs::create_dir_all(self.path()).at(self.path())?;
-        let name = format!("{}-{}.{TEMPORARY_EXTENSION}", self.0.own_prefix, Name::random());
-        Output::create(self.path().join(name), is_direct, expected_bytes)
+        Ok(self.path().join(format!("{}-{}.{TEMPORARY_EXTENSION}", self.0.own_prefix, Name::random())))
+    }
+
+    /// The segment of this name, if any view holds it.
+    pub(crate) fn held(&self, name: Name) -> Option<Arc<Segment>> {
+        self.0.held.lock().get(&name)?.upgrade()
     }
 
     pub(crate) fn sieve(&self, share: &Share) -> Result<Sieve> {

@@ -13,6 +13,7 @@ mod failure;
 #[cfg(test)]
 mod fuzz;
 mod job;
+mod loans;
 mod moment;
 mod nemesis;
 mod nodes;
@@ -26,6 +27,7 @@ mod world;
 
 pub use drill::is_drilled;
 pub use failure::{Failure, FailureKind};
+pub use loans::{Loans, SimLender};
 pub use moment::{Moment, Operation};
 pub use setup::{Costs, Fencing, Setup};
 pub use sim::Sim;

@@ -209,6 +209,8 @@ impl EventLoop {
         if record.assignment.epoch > self.driver.assignment.epoch {
             self.driver.assignment = record.assignment.clone();
             self.process.death_notes.follow(&record.assignment);
+            let instance = self.driver.instance.as_ref().expect("it has just been compared");
+            self.process.lending.follow(&record.assignment, &instance.checkpoints);
         }
         self.driver.links.follow(&record.assignment);
         let mut fetch_interval = self.driver.pacing.resize(self.driver.links.size());

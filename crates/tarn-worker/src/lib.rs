@@ -12,6 +12,7 @@ mod health;
 mod inbox;
 mod intake;
 mod ledger;
+mod lending;
 pub(crate) mod metrics;
 mod net;
 mod ownership;
@@ -83,6 +84,7 @@ pub(crate) struct Process {
     uploaded_bytes: Arc<std::sync::atomic::AtomicU64>,
     /// A permit for each task that may be reading the ledger.
     ledger_scans: Semaphore,
+    lending: Arc<lending::Lending>,
     local: Arc<restore::local_copies::LocalCopies>,
     stored_files: Arc<tarn_state::StoredFiles>,
     /// A thread for each kind of waiting, so that none is held up by another: input and output; the ledger; the job's
@@ -148,6 +150,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         read_ahead: source::read_ahead::ReadAhead::new(job.read_ahead_bytes()),
         local: Arc::new(restore::local_copies::LocalCopies::find(job.settings.dir.join(restore::local_copies::FOLDER))),
         stored_files: tarn_state::StoredFiles::new(transfers.clone()).into(),
+        lending: lending::Lending::new(job.usable_memory_bytes()).into(),
         doubts: health::store_probe::Doubts::default(),
         snapshots: restore::snapshot_copy::Snapshots::new(job.settings.rebuild_bytes_per_second),
         uploaded_bytes: Arc::default(),

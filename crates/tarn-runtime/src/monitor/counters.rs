@@ -81,6 +81,14 @@ counters! {
     restored_locally,
     /// New standbys that joined before all their files had come.
     lazy_starts,
+    /// Fetched from the object store, to be lent to other workers' replicas.
+    fetched_to_lend_bytes,
+    /// Reads that it has served as a lender.
+    lent_reads,
+    /// Reads that lenders have served for it.
+    borrowed_reads,
+    /// Reads that a lender answered with wrong bytes. That lender is dropped, and the read is repeated elsewhere.
+    wrong_lent_reads,
     /// Time that went to making standbys.
     rebuild_ms,
     /// Time that went to writing and uploading checkpoints.
@@ -112,6 +120,14 @@ counters! {
     disk_free_bytes,
     /// Complete cuts that standbys have yet to apply.
     standby_lag_bytes,
+    /// What it keeps on its disk as a lender.
+    lent_bytes,
+    /// How many workers are lending to its replicas.
+    lenders,
+    /// What those can serve of the files that its replicas lack.
+    borrowed_bytes,
+    /// The rest of those files, which only the object store can serve.
+    unborrowed_bytes,
     sent_log_disk_bytes,
     sent_log_disk_frames,
     /// When the first of its certificates expires, or 0 if it has none.

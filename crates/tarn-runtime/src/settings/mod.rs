@@ -115,6 +115,10 @@ pub struct Settings {
     #[arg(long = "rebuild-rate", value_name = "SIZE/s", value_parser = values::rate, default_value = "200MiB/s")]
     pub rebuild_bytes_per_second: u64,
 
+    /// How many other workers may fetch and serve the files that a replica lacks after a failure
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(0..=256), default_value = "64")]
+    pub lenders: u32,
+
     /// How much disk a worker's sent log may take before the worker pushes back
     #[arg(long = "sent-log-quota", value_name = "SIZE", value_parser = values::size, default_value = "16GiB")]
     pub sent_log_quota_bytes: u64,

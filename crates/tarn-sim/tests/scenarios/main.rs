@@ -17,6 +17,7 @@ mod interrupted_restores;
 mod known_issues;
 mod lag;
 mod last_resort;
+mod lenders;
 mod links;
 mod local;
 mod local_finality;

@@ -39,6 +39,7 @@ impl EventLoop {
         let backpressure = driver.backpressure();
         driver.gauges.sample(started, worker, &driver.replicas, backpressure);
         if self.meter.elapsed() >= process.job.settings.silence / 2 {
+            process.lending.review(&process.counters);
             readings::take(process, worker, driver, &mut self.meter, headroom);
             if process.disk_space.spare_bytes().is_none() {
                 driver.replicas.values().filter_map(|it| it.state.as_ref()).for_each(|state| state.clear_trail());

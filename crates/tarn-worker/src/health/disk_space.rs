@@ -105,7 +105,7 @@ pub(crate) fn watch(process: Arc<Process>) -> Result<()> {
         let (space, dir, mut next_count) = (&process.disk_space, &process.job.settings.dir, Instant::now());
         loop {
             let began = Instant::now();
-            let used_bytes = (began >= next_count).then(|| used_bytes(dir));
+            let used_bytes = (began >= next_count).then(|| used_bytes(dir) + process.lending.lender.size_bytes());
             if let Ok(free_bytes) = free_bytes(dir) {
                 space.free_bytes.store(free_bytes, Relaxed);
                 if let Some(used_bytes) = used_bytes {

@@ -18,9 +18,11 @@ pub(crate) async fn serve(process: Arc<Process>, listener: TcpListener) {
 
 async fn receive(process: Arc<Process>, tcp: TcpStream, ticket: Ticket) -> Result<()> {
     let is_for_me = |purpose: &Purpose| match purpose {
-        Purpose::Link { to, .. } | Purpose::Snapshot { to, .. } | Purpose::Query { to } | Purpose::Edit { to } => {
-            *to == process.me.id
-        }
+        Purpose::Link { to, .. }
+        | Purpose::Snapshot { to, .. }
+        | Purpose::Loan { to, .. }
+        | Purpose::Query { to }
+        | Purpose::Edit { to } => *to == process.me.id,
         Purpose::Ping { to }
         | Purpose::Probe { to, .. }
         | Purpose::ClaimCheck { to, .. }
@@ -36,6 +38,7 @@ async fn receive(process: Arc<Process>, tcp: TcpStream, ticket: Ticket) -> Resul
     match purpose {
         Purpose::Link { from, .. } => links::hand_over(&process, from, stream, false),
         Purpose::Snapshot { id, is_new, .. } => snapshot_copy::serve(process, stream, id, is_new).await,
+        Purpose::Loan { id, .. } => crate::lending::lender::serve(process, stream, id).await,
         Purpose::Query { .. } => queries::serve(process, stream).await,
         Purpose::Edit { .. } => errands::serve(process, stream).await,
         Purpose::Probe { name, .. } => answer_probe(&process.job, &name, stream).await,

@@ -83,13 +83,13 @@ async fn leftovers(process: Arc<Process>, checkpoint: Tick) -> Result<Leftovers>
                 copies.iter().any(|(of, copied)| *of == task && copied.iter().all(|name| files.contains(name)))
             })
         });
-        let mut found = BTreeSet::new();
+        let (mut found, are_loans_gone) = (BTreeSet::new(), process.lending.lender.keep_only_from(checkpoint));
         list_files(&process.dir, &mut found)?;
         // The others have no rows or records, and stay for as long as the process.
         found.retain(|path| path.extension().is_some_and(|kind| PASSING_FILES.iter().any(|it| kind == *it)));
         list_files(folder.path(), &mut found)?;
         copies.iter().flat_map(|(_, copied)| copied).for_each(|name| _ = found.remove(&folder.path_of(*name)));
-        Ok(all_follow.then(|| found.iter().map(|path| path.display().to_string()).collect()))
+        Ok((all_follow && are_loans_gone).then(|| found.iter().map(|path| path.display().to_string()).collect()))
     };
     tokio::task::spawn_blocking(look).await.unwrap_or_else(|panic| die(panic))
 }

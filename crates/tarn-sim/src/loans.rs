@@ -1,0 +1,239 @@
+//! One [`Borrower`] among made-up lenders, on a virtual clock. Loans touch none of the job's rules, so they are simulated apart.
+
+use fastrand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use tarn_protocol::lending::{Action, Borrower, Coverage, OVERLAP_BYTES, Piece};
+use tarn_protocol::{Assignment, Epoch, Member, Placement, StandbySlot, TaskId, Time, WorkerId};
+
+const LINK_DELAY: Time = Time::from_millis(1);
+const STORE_DELAY: Time = Time::from_millis(20);
+const POLL_INTERVAL: Time = Time::from_millis(100);
+/// How long the reader waits before it calls a lender late.
+const READ_PATIENCE: Time = Time::from_millis(50);
+
+/// A worker, as far as lending goes.
+#[derive(Clone, Debug, Default)]
+pub struct SimLender {
+    /// The speed of its link to the store.
+    pub bytes_per_second: u64,
+    /// It declines what would take it past this.
+    pub room_bytes: u64,
+    /// The files that it has whole.
+    pub whole: BTreeSet<usize>,
+    /// It does nothing until then.
+    pub paused_until: Time,
+    /// Whether its connections are reset.
+    pub is_dead: bool,
+    /// Whether the bytes that it serves fail their check.
+    pub is_wrong: bool,
+    /// All that it has taken from the store.
+    pub fetched_bytes: u64,
+    /// When its link will have brought all that it has been asked for.
+    pub link_free_at: Time,
+}
+
+impl SimLender {
+    /// One that is sound, and has room for anything.
+    pub fn with_speed(bytes_per_second: u64) -> SimLender {
+        SimLender { bytes_per_second, room_bytes: u64::MAX, ..SimLender::default() }
+    }
+}
+
+#[derive(Default)]
+struct Loan {
+    /// Tells what comes on its connection from what came on an earlier one.
+    serial: usize,
+    /// The files that the lender had whole at first.
+    offered: Vec<usize>,
+    pieces: Vec<Piece>,
+    size_bytes: u64,
+}
+
+enum News {
+    Opened,
+    Pong,
+    Fetched(Piece),
+    Declined(usize),
+}
+
+/// A standby of task 0 on worker 0, whose primary is on worker 1. It panics if the borrower breaks a promise.
+pub struct Loans {
+    /// The virtual time.
+    pub now: Time,
+    /// By their ids.
+    pub workers: Vec<SimLender>,
+    /// What the borrower is shown.
+    pub assignment: Assignment,
+    /// The files whose objects the store has lost.
+    pub lost_files: BTreeSet<usize>,
+    /// How many connections the borrower has tried.
+    pub calls: usize,
+    borrower: Borrower,
+    sizes_bytes: Vec<u64>,
+    lenders_max: usize,
+    loans: BTreeMap<WorkerId, Loan>,
+    agenda: BTreeMap<(Time, usize), (WorkerId, usize, News)>,
+    sent: usize,
+    rng: Rng,
+}
+
+impl Loans {
+    /// Each host has `per_host` of the `workers`, but for the first two workers, whose hosts are their own.
+    pub fn new(seed: u64, workers: Vec<SimLender>, per_host: u64, sizes_bytes: &[u64], lenders_max: usize) -> Loans {
+        let host = |id: u64| if id < 2 { format!("own-{id}") } else { format!("host-{}", id / per_host) };
+        let member = |id| Member { id: WorkerId(id), host: host(id), ..Member::default() };
+        let standbys = vec![StandbySlot { worker: WorkerId(0), since: Epoch(1), listed: None }];
+        let tasks = vec![Placement { primary: WorkerId(1), standbys, ..Placement::default() }];
+        let members = (0..workers.len() as u64).map(member).collect();
+        Loans {
+            now: Time::ZERO,
+            workers,
+            assignment: Assignment { members, tasks, ..Assignment::default() },
+            lost_files: BTreeSet::new(),
+            calls: 0,
+            borrower: Borrower::new(WorkerId(0), TaskId(0), sizes_bytes, lenders_max),
+            sizes_bytes: sizes_bytes.to_vec(),
+            lenders_max,
+            loans: BTreeMap::new(),
+            agenda: BTreeMap::new(),
+            sent: 0,
+            rng: Rng::with_seed(seed),
+        }
+    }
+
+    /// What the borrower believes that lenders have.
+    pub fn coverage(&self) -> Coverage {
+        self.borrower.coverage()
+    }
+
+    /// The workers to which it has a connection.
+    pub fn lenders(&self) -> Vec<usize> {
+        self.loans.keys().map(|worker| worker.0 as usize).collect()
+    }
+
+    /// A file has come to the borrower's disk.
+    pub fn deliver(&mut self, file: usize) {
+        self.borrower.on_file_here(file);
+    }
+
+    /// Gives how long it took until lenders had all but `unlent_bytes`, unless that was longer than `limit`.
+    pub fn run_until_lent(&mut self, unlent_bytes: u64, limit: Time) -> Option<Time> {
+        let began = self.now;
+        while self.now < began + limit {
+            self.run_for(POLL_INTERVAL);
+            if self.coverage().unlent_bytes <= unlent_bytes {
+                return Some(self.now - began);
+            }
+        }
+        None
+    }
+
+    /// Blocks are read at random meanwhile.
+    pub fn run_for(&mut self, time: Time) {
+        for _ in 0..time.div_duration_f64(POLL_INTERVAL).ceil() as u32 {
+            let end = self.now + POLL_INTERVAL;
+            for worker in Vec::from_iter(self.loans.keys().copied().filter(|it| self.workers[it.0 as usize].is_dead)) {
+                self.borrower.on_lost(self.now, worker);
+            }
+            (0..20).for_each(|_| self.read_a_block());
+            self.poll();
+            while let Some(entry) = self.agenda.first_entry().filter(|entry| entry.key().0 <= end) {
+                let ((at, _), (worker, serial, news)) = entry.remove_entry();
+                self.now = at;
+                self.take(worker, serial, news);
+            }
+            self.now = end;
+        }
+    }
+
+    fn read_a_block(&mut self) {
+        let file = self.rng.usize(..self.sizes_bytes.len());
+        let start = self.rng.u64(..self.sizes_bytes[file]);
+        let range = start..self.sizes_bytes[file].min(start + self.rng.u64(1..=OVERLAP_BYTES));
+        for holder in Vec::from_iter(self.borrower.holders(file, &range)) {
+            let worker = &self.workers[holder.0 as usize];
+            let holds = |it: &Piece| it.file == file && contains(&it.range, &range);
+            if worker.paused_until > self.now + READ_PATIENCE {
+                self.borrower.on_late(holder);
+            } else if worker.is_wrong {
+                self.borrower.on_wrong(holder);
+            } else if !self.loans[&holder].pieces.iter().any(holds) && !worker.whole.contains(&file) {
+                assert!(self.loans[&holder].offered.contains(&file), "a read goes to a lender that never had its bytes");
+                self.borrower.on_lacking(holder, file);
+            } else {
+                return self.borrower.on_answer(self.now, holder);
+            }
+        }
+    }
+
+    /// Whether a sound lender has these bytes, and the borrower knows it.
+    pub fn is_served(&self, file: usize, range: &Range<u64>) -> bool {
+        self.borrower.holders(file, range).any(|holder| {
+            let worker = &self.workers[holder.0 as usize];
+            let in_piece = self.loans[&holder].pieces.iter().any(|it| it.file == file && contains(&it.range, range));
+            (in_piece || worker.whole.contains(&file)) && !worker.is_dead && worker.paused_until <= self.now
+        })
+    }
+
+    fn take(&mut self, id: WorkerId, serial: usize, news: News) {
+        let worker = &self.workers[id.0 as usize];
+        let Some(loan) = self.loans.get_mut(&id).filter(|loan| loan.serial == serial && !worker.is_dead) else { return };
+        match news {
+            _ if worker.paused_until > self.now => return self.send(worker.paused_until, id, news),
+            News::Opened => {
+                loan.offered.extend(&worker.whole);
+                self.borrower.on_opened(self.now, id, &loan.offered);
+            }
+            News::Pong => self.borrower.on_answer(self.now, id),
+            News::Declined(piece) => self.borrower.on_declined(self.now, id, piece),
+            News::Fetched(piece) => {
+                self.borrower.on_fetched(id, piece.number);
+                loan.pieces.push(piece);
+            }
+        }
+        self.poll();
+    }
+
+    fn send(&mut self, at: Time, from: WorkerId, news: News) {
+        self.sent += 1;
+        self.agenda.insert((at, self.sent), (from, self.loans[&from].serial, news));
+    }
+
+    fn poll(&mut self) {
+        let host = |assignment: &Assignment, worker: WorkerId| assignment.member(worker).map(|it| it.host.clone());
+        for action in self.borrower.poll(self.now, &self.assignment) {
+            match action {
+                Action::Open(worker) => {
+                    let taken = self.loans.keys().copied().chain([WorkerId(0), self.assignment.tasks[0].primary]);
+                    let own = host(&self.assignment, worker).expect("only members are called");
+                    assert!(taken.filter_map(|it| host(&self.assignment, it)).all(|it| it != own), "a host lends twice");
+                    self.calls += 1;
+                    self.loans.insert(worker, Loan { serial: self.calls, ..Loan::default() });
+                    assert!(self.loans.len() <= self.lenders_max, "it has too many lenders");
+                    self.send(self.now + 3 * LINK_DELAY, worker, News::Opened);
+                }
+                Action::Fetch(worker, piece) => self.fetch(worker, piece),
+                Action::Ping(worker) => self.send(self.now + LINK_DELAY, worker, News::Pong),
+                Action::Close(worker) => assert!(self.loans.remove(&worker).is_some(), "only what is open is closed"),
+            }
+        }
+    }
+
+    fn fetch(&mut self, id: WorkerId, piece: Piece) {
+        let (worker, size_bytes) = (&mut self.workers[id.0 as usize], piece.range.end - piece.range.start);
+        let loan = self.loans.get_mut(&id).expect("only a lender is asked to fetch");
+        if loan.size_bytes + size_bytes > worker.room_bytes || self.lost_files.contains(&piece.file) {
+            return self.send(self.now + STORE_DELAY, id, News::Declined(piece.number));
+        }
+        let time = Time::from_secs_f64(size_bytes as f64 / worker.bytes_per_second as f64);
+        let done_at = worker.link_free_at.max(self.now + STORE_DELAY) + time;
+        (worker.link_free_at, worker.fetched_bytes) = (done_at, worker.fetched_bytes + size_bytes);
+        loan.size_bytes += size_bytes;
+        self.send(done_at + LINK_DELAY, id, News::Fetched(piece));
+    }
+}
+
+fn contains(outer: &Range<u64>, inner: &Range<u64>) -> bool {
+    outer.start <= inner.start && inner.end <= outer.end
+}

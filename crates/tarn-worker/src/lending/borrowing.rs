@@ -1,0 +1,124 @@
+//! One replica's loans: does what its [`Borrower`] says, and tells the reader who has what.
+
+use super::line::Line;
+use super::messages::{self, READ_BYTES_MAX, Request};
+use crate::Process;
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tarn_protocol::lending::{Action, Borrower, Coverage, Piece};
+use tarn_protocol::{Time, WorkerId};
+use tarn_runtime::threads::BackgroundTask;
+use tarn_state::{Holder, Name, Segment, SnapshotId, StoredPart};
+use tokio::sync::Notify;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The lenders drop their pieces when this is dropped.
+pub(crate) struct Borrowing {
+    _tending: BackgroundTask,
+}
+
+pub(super) struct Loans {
+    pub process: Arc<Process>,
+    pub id: SnapshotId,
+    /// Each with the name of its object.
+    files: Vec<(Arc<Segment>, String)>,
+    places: HashMap<Name, usize>,
+    began: Instant,
+    books: Mutex<Books>,
+    has_news: Notify,
+}
+
+struct Books {
+    borrower: Borrower,
+    lines: HashMap<WorkerId, (Arc<Line>, BackgroundTask)>,
+    tally: (usize, Coverage),
+}
+
+impl Borrowing {
+    /// Finds lenders for those of the `files` that `part` has in the store. `id` is that part's.
+    pub fn begin(process: &Arc<Process>, id: SnapshotId, part: &StoredPart, files: Vec<Arc<Segment>>) -> Borrowing {
+        let with_object = |file: Arc<Segment>| part.object_of(file.info().name).map(|it| (file, it.to_owned()));
+        let files = Vec::from_iter(files.into_iter().filter_map(with_object));
+        let places = files.iter().zip(0..).map(|((file, _), place)| (file.info().name, place)).collect();
+        let sizes_bytes = Vec::from_iter(files.iter().map(|(file, _)| file.info().size_bytes));
+        let borrower = Borrower::new(process.me.id, id.task, &sizes_bytes, process.job.settings.lenders as usize);
+        let books = Books { tally: (0, borrower.coverage()), borrower, lines: HashMap::new() }.into();
+        let (began, has_news) = (Instant::now(), Notify::new());
+        let loans = Arc::new(Loans { process: process.clone(), id, files, places, began, books, has_news });
+        process.lending.borrowed.lock().push(Arc::downgrade(&loans));
+        Borrowing { _tending: BackgroundTask::start(&process.transfers, loans.tend()) }
+    }
+}
+
+impl Loans {
+    async fn tend(self: Arc<Loans>) {
+        let mut interval = tokio::time::interval(POLL_INTERVAL);
+        interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! { _ = interval.tick() => self.take_stock(), () = self.has_news.notified() => {} }
+            self.poll();
+        }
+    }
+
+    fn take_stock(&self) {
+        let here = Vec::from_iter((0..self.files.len()).filter(|place| self.files[*place].0.is_here()));
+        let Books { borrower, tally, .. } = &mut *self.books.lock();
+        here.into_iter().for_each(|place| borrower.on_file_here(place));
+        *tally = (borrower.lenders(), borrower.coverage());
+    }
+
+    fn poll(self: &Arc<Loans>) {
+        let assignment = self.process.lending.assignment();
+        let Books { borrower, lines, .. } = &mut *self.books.lock();
+        for action in borrower.poll(self.began.elapsed(), &assignment) {
+            match action {
+                Action::Open(worker) => {
+                    let member = assignment.member(worker).expect("only members are called");
+                    lines.insert(worker, Line::open(self, member.clone()));
+                }
+                Action::Fetch(worker, Piece { number, file, range }) => {
+                    let (file, object) = &self.files[file];
+                    let request = Request::Fetch { piece: number, file: file.info().name, object: object.clone(), range };
+                    lines[&worker].0.send(request);
+                }
+                Action::Ping(worker) => lines[&worker].0.send(Request::Read(Vec::new())),
+                Action::Close(worker) => drop(lines.remove(&worker)),
+            }
+        }
+    }
+
+    /// Tells the borrower of something that it need not act on at once.
+    pub fn note(&self, tell: impl FnOnce(&mut Borrower, Time)) {
+        tell(&mut self.books.lock().borrower, self.began.elapsed());
+    }
+
+    /// The same, and it is polled.
+    pub fn report(&self, tell: impl FnOnce(&mut Borrower, Time)) {
+        self.note(tell);
+        self.has_news.notify_one();
+    }
+
+    pub fn names(&self) -> Vec<Name> {
+        self.files.iter().map(|(file, _)| file.info().name).collect()
+    }
+
+    pub fn place_of(&self, file: Name) -> Option<usize> {
+        self.places.get(&file).copied()
+    }
+
+    pub fn holders(&self, file: Name, range: &Range<u64>) -> Vec<Arc<dyn Holder>> {
+        let place = self.place_of(file).filter(|_| messages::size_bytes(range) <= READ_BYTES_MAX);
+        let Books { borrower, lines, .. } = &*self.books.lock();
+        let workers = place.into_iter().flat_map(|place| borrower.holders(place, range));
+        workers.map(|worker| lines[&worker].0.clone() as Arc<dyn Holder>).collect()
+    }
+
+    /// How many lenders it had a moment ago, and what they had.
+    pub fn tally(&self) -> (usize, Coverage) {
+        self.books.lock().tally
+    }
+}

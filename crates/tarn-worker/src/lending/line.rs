@@ -1,0 +1,128 @@
+//! A borrower's connection to one lender.
+
+use super::borrowing::Loans;
+use super::messages::{self, Answers, Ranges, Reply, Request};
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+use tarn_protocol::Member;
+use tarn_runtime::net::{self, CONTROL_BYTES_MAX, Purpose};
+use tarn_runtime::threads::BackgroundTask;
+use tarn_state::{Holder, Name};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::sync::{mpsc, oneshot};
+
+/// Whoever waits for a read, if anyone does.
+type Reader = Option<oneshot::Sender<Answers>>;
+/// The reads that have been sent, oldest first, each with the files that it names.
+type Unanswered = Mutex<VecDeque<(Vec<Name>, Reader)>>;
+
+pub(super) struct Line {
+    lender: Member,
+    loans: Weak<Loans>,
+    /// The reader bounds its reads, and the borrower its fetches and pings.
+    requests: mpsc::UnboundedSender<(Request, Reader)>,
+}
+
+impl Line {
+    /// The connection lasts until the task is dropped.
+    pub fn open(loans: &Arc<Loans>, lender: Member) -> (Arc<Line>, BackgroundTask) {
+        let (requests, queue) = mpsc::unbounded_channel();
+        let line = Arc::new(Line { lender, loans: Arc::downgrade(loans), requests });
+        let (own, process, purpose, files) =
+            (line.clone(), loans.process.clone(), Purpose::Loan { to: line.lender.id, id: loans.id }, loans.names());
+        let run = async move {
+            let converse = async {
+                let mut stream = net::dial(&process.job, &own.lender.address, purpose).await?;
+                net::retransmit_promptly(&stream);
+                net::write(&mut stream, &files).await?;
+                let whole: Vec<usize> = net::read(&mut stream, CONTROL_BYTES_MAX).await?;
+                own.loans()?.report(|borrower, now| borrower.on_opened(now, own.lender.id, &whole));
+                let ((input, output), unanswered) = (tokio::io::split(stream), Unanswered::default());
+                tokio::try_join!(own.take_replies(BufReader::new(input), &unanswered), send(output, queue, &unanswered))
+            };
+            if let (Err(error), Ok(loans)) = (converse.await, own.loans()) {
+                tracing::info!("task {} does without its lender {}: {error:#}", loans.id.task, own.lender.name);
+                loans.report(|borrower, now| borrower.on_lost(now, own.lender.id));
+            }
+        };
+        (line, BackgroundTask::start(&loans.process.transfers, run))
+    }
+
+    fn loans(&self) -> Result<Arc<Loans>> {
+        self.loans.upgrade().context("the loan has ended")
+    }
+
+    /// If the connection has failed, the borrower has been told.
+    pub fn send(&self, request: Request) {
+        let _ = self.requests.send((request, None));
+    }
+
+    async fn take_replies(&self, mut input: impl AsyncRead + Unpin, unanswered: &Unanswered) -> Result<()> {
+        let worker = self.lender.id;
+        loop {
+            let (reply, loans) = (net::read(&mut input, CONTROL_BYTES_MAX).await?, self.loans()?);
+            match reply {
+                Reply::Fetched(piece) => loans.report(|borrower, _| borrower.on_fetched(worker, piece)),
+                Reply::Declined(piece) => loans.report(|borrower, now| borrower.on_declined(now, worker, piece)),
+                Reply::Read(answers) => {
+                    let (files, reader) = unanswered.lock().pop_front().context("it answers what was not asked")?;
+                    ensure!(answers.len() == files.len(), "it does not answer for each range");
+                    let lacking = files.into_iter().zip(&answers).filter(|(_, answer)| answer.is_none());
+                    loans.note(|borrower, now| {
+                        borrower.on_answer(now, worker);
+                        let places = lacking.filter_map(|(file, _)| loans.place_of(file));
+                        places.for_each(|place| borrower.on_lacking(worker, place));
+                    });
+                    loans.process.counters.borrowed_reads.add(answers.iter().flatten().count());
+                    let _ = reader.map(|reader| reader.send(answers));
+                }
+            }
+        }
+    }
+
+    fn ask(&self, ranges: Ranges) -> oneshot::Receiver<Answers> {
+        let (reader, answers) = oneshot::channel();
+        let _ = self.requests.send((Request::Read(ranges), Some(reader)));
+        answers
+    }
+}
+
+async fn send(
+    mut output: impl AsyncWrite + Unpin,
+    mut queue: mpsc::UnboundedReceiver<(Request, Reader)>,
+    unanswered: &Unanswered,
+) -> Result<()> {
+    while let Some((request, reader)) = queue.recv().await {
+        match &request {
+            Request::Read(_) if reader.as_ref().is_some_and(oneshot::Sender::is_closed) => continue,
+            Request::Read(ranges) => unanswered.lock().push_back((ranges.iter().map(|it| it.0).collect(), reader)),
+            Request::Fetch { .. } => {}
+        }
+        net::write(&mut output, &request).await?;
+    }
+    Ok(())
+}
+
+impl Holder for Line {
+    fn read(&self, ranges: Ranges) -> BoxFuture<'static, Result<Answers, String>> {
+        let reads = Vec::from_iter(messages::within_limit(ranges).into_iter().map(|ranges| self.ask(ranges)));
+        let joined = |answers: Result<Vec<Answers>, _>| answers.map(|it| it.concat());
+        let all = futures::future::try_join_all(reads).map(joined);
+        all.map(|answers| answers.map_err(|_| "the lender has been given up".to_owned())).boxed()
+    }
+
+    fn is_late(&self) {
+        self.loans().into_iter().for_each(|loans| loans.report(|borrower, _| borrower.on_late(self.lender.id)));
+    }
+
+    fn is_wrong(&self, reason: &str) {
+        let Ok(loans) = self.loans() else { return };
+        tracing::warn!("task {} stops borrowing from {}: {reason}", loans.id.task, self.lender.name);
+        loans.process.counters.wrong_lent_reads.add(1);
+        loans.report(|borrower, _| borrower.on_wrong(self.lender.id));
+    }
+}

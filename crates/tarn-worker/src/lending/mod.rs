@@ -1,0 +1,64 @@
+//! A worker's two sides of [lending](tarn_protocol::lending): it borrows for its replicas that lack files, and lends to others'.
+
+mod borrowing;
+pub(crate) mod lender;
+mod line;
+mod messages;
+
+pub(crate) use borrowing::Borrowing;
+
+use borrowing::Loans;
+use parking_lot::Mutex;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use tarn_protocol::Assignment;
+use tarn_runtime::monitor::counters::Counters;
+use tarn_state::{Holder, Holders, Name, SpreadCheckpoints};
+
+pub(crate) struct Lending {
+    /// The latest assignment, and the stores of its instance.
+    job: Mutex<(Arc<Assignment>, Option<SpreadCheckpoints>)>,
+    /// Those of each replica that is borrowing.
+    borrowed: Mutex<Vec<Weak<Loans>>>,
+    pub lender: lender::Lender,
+}
+
+impl Lending {
+    pub fn new(memory_bytes: u64) -> Lending {
+        Lending { job: Mutex::default(), borrowed: Mutex::default(), lender: lender::Lender::new(memory_bytes) }
+    }
+
+    pub fn follow(&self, assignment: &Arc<Assignment>, stores: &SpreadCheckpoints) {
+        *self.job.lock() = (assignment.clone(), Some(stores.clone()));
+    }
+
+    fn assignment(&self) -> Arc<Assignment> {
+        self.job.lock().0.clone()
+    }
+
+    fn stores_of(&self, instance: u64) -> Option<SpreadCheckpoints> {
+        let (assignment, stores) = &*self.job.lock();
+        stores.clone().filter(|_| assignment.instance == instance)
+    }
+
+    fn borrowed(&self) -> Vec<Arc<Loans>> {
+        let mut borrowed = self.borrowed.lock();
+        borrowed.retain(|loans| loans.strong_count() > 0);
+        borrowed.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Brings the gauges up to date.
+    pub fn review(&self, counters: &Counters) {
+        let tallies = Vec::from_iter(self.borrowed().iter().map(|loans| loans.tally()));
+        counters.lenders.set(tallies.iter().map(|(lenders, _)| *lenders as u64).sum());
+        counters.borrowed_bytes.set(tallies.iter().map(|(_, coverage)| coverage.lent_bytes).sum());
+        counters.unborrowed_bytes.set(tallies.iter().map(|(_, coverage)| coverage.unlent_bytes).sum());
+        counters.lent_bytes.set(self.lender.size_bytes());
+    }
+}
+
+impl Holders for Lending {
+    fn of(&self, file: Name, range: &Range<u64>) -> Vec<Arc<dyn Holder>> {
+        self.borrowed().iter().flat_map(|loans| loans.holders(file, range)).collect()
+    }
+}
