@@ -25,7 +25,7 @@ const PING_INTERVAL: Time = Time::from_millis(500);
 const SILENCE_MAX: Time = Time::from_secs(2);
 /// A worker that has declined a piece, or been given up, is left alone for this long.
 const REST: Time = Time::from_secs(2);
-/// The first lenders are called all at once, and the later ones at this pace, since every worker may be calling.
+/// A full set of lenders may be called at once. Beyond that, calls keep to this pace, since every worker may be calling.
 const CALL_INTERVAL: Time = Time::from_millis(100);
 
 /// What a [`Borrower`] wants done.
@@ -50,7 +50,8 @@ pub struct Borrower {
     lenders: BTreeMap<WorkerId, Lender>,
     /// Until when each worker is asked for nothing new.
     rests: BTreeMap<WorkerId, Time>,
-    next_call: Option<Time>,
+    /// When the calls so far will have been paid for.
+    calls_paid_at: Time,
 }
 
 #[derive(Default)]
@@ -70,8 +71,8 @@ struct Lender {
 impl Borrower {
     /// For a replica of `task` on `me`, which lacks files of these sizes.
     pub fn new(me: WorkerId, task: TaskId, sizes_bytes: &[u64], lenders_max: usize) -> Borrower {
-        let (pieces, (lenders, rests, next_call)) = (Pieces::new(sizes_bytes), Default::default());
-        Borrower { me, task, lenders_max, pieces, lenders, rests, next_call }
+        let (pieces, (lenders, rests, calls_paid_at)) = (Pieces::new(sizes_bytes), Default::default());
+        Borrower { me, task, lenders_max, pieces, lenders, rests, calls_paid_at }
     }
 
     /// The workers that can serve these bytes of a file at once.
@@ -196,20 +197,18 @@ impl Borrower {
     }
 
     fn call(&mut self, now: Time, assignment: &Assignment, actions: &mut Vec<Action>) {
-        let count = match self.next_call {
-            None => self.lenders_max.min(self.pieces.len()),
-            Some(at) => usize::from(now >= at && self.lenders.len() < self.lenders_max),
-        };
+        let unpaid = self.calls_paid_at.saturating_sub(now).div_duration_f64(CALL_INTERVAL).ceil() as usize;
+        let count = self.lenders_max.min(self.pieces.len()).saturating_sub(unpaid.max(self.lenders.len()));
         if count == 0 {
             return;
         }
-        self.next_call = Some(now + CALL_INTERVAL);
         let mut ranked = choice::ranked(assignment, self.me, self.task);
         ranked.retain(|member| !is_resting(&self.rests, member.id, now));
         // Those that have never declined or failed come first, and then those that did so longest ago.
         ranked.sort_by_key(|member| self.rests.get(&member.id));
         for worker in choice::on_other_hosts(assignment, ranked, self.lenders.keys().copied()).into_iter().take(count) {
             self.lenders.insert(worker, Lender { asked_at: Some(now), ..Lender::default() });
+            self.calls_paid_at = self.calls_paid_at.max(now) + CALL_INTERVAL;
             actions.push(Action::Open(worker));
         }
     }

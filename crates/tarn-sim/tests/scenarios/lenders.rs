@@ -81,7 +81,7 @@ fn a_fellow_standby_serves_what_it_has_until_it_becomes_the_primary() {
 
     // The standby must then be ready for the loss of that very worker.
     loans.assignment.tasks[0].primary = WorkerId(599);
-    time_to_lend_all(&mut loans);
+    assert!(time_to_lend_all(&mut loans) <= 1.5);
     assert!(!loans.lenders().contains(&599) && fetched_percent(&loans) >= 100);
 }
 

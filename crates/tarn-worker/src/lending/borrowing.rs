@@ -1,7 +1,7 @@
 //! One replica's loans: does what its [`Borrower`] says, and tells the reader who has what.
 
 use super::line::Line;
-use super::messages::{self, READ_BYTES_MAX, Request};
+use super::messages::Request;
 use crate::Process;
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -111,9 +111,8 @@ impl Loans {
     }
 
     pub fn holders(&self, file: Name, range: &Range<u64>) -> Vec<Arc<dyn Holder>> {
-        let place = self.place_of(file).filter(|_| messages::size_bytes(range) <= READ_BYTES_MAX);
         let Books { borrower, lines, .. } = &*self.books.lock();
-        let workers = place.into_iter().flat_map(|place| borrower.holders(place, range));
+        let workers = self.place_of(file).into_iter().flat_map(|place| borrower.holders(place, range));
         workers.map(|worker| lines[&worker].0.clone() as Arc<dyn Holder>).collect()
     }
 

@@ -1,10 +1,10 @@
 //! A borrower's connection to one lender.
 
 use super::borrowing::Loans;
-use super::messages::{self, Answers, Ranges, Reply, Request};
+use super::messages::{Answers, Ranges, Reply, Request};
 use anyhow::{Context, Result, ensure};
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -83,12 +83,6 @@ impl Line {
             }
         }
     }
-
-    fn ask(&self, ranges: Ranges) -> oneshot::Receiver<Answers> {
-        let (reader, answers) = oneshot::channel();
-        let _ = self.requests.send((Request::Read(ranges), Some(reader)));
-        answers
-    }
 }
 
 async fn send(
@@ -109,10 +103,9 @@ async fn send(
 
 impl Holder for Line {
     fn read(&self, ranges: Ranges) -> BoxFuture<'static, Result<Answers, String>> {
-        let reads = Vec::from_iter(messages::within_limit(ranges).into_iter().map(|ranges| self.ask(ranges)));
-        let joined = |answers: Result<Vec<Answers>, _>| answers.map(|it| it.concat());
-        let all = futures::future::try_join_all(reads).map(joined);
-        all.map(|answers| answers.map_err(|_| "the lender has been given up".to_owned())).boxed()
+        let (reader, answers) = oneshot::channel();
+        let _ = self.requests.send((Request::Read(ranges), Some(reader)));
+        answers.map_err(|_| "the lender has been given up".to_owned()).boxed()
     }
 
     fn is_late(&self) {

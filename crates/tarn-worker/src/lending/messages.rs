@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use tarn_state::Name;
 
-/// One read asks for no more than this in all.
-pub(super) const READ_BYTES_MAX: u64 = 4 << 20;
+/// A lender takes no read that asks for more than this in all. The reader's are smaller.
+const READ_BYTES_MAX: u64 = 4 << 20;
 
 pub(super) type Ranges = Vec<(Name, Range<u64>)>;
 /// One for each range, unless the lender lacks it.
@@ -34,20 +34,6 @@ pub(super) fn size_bytes(range: &Range<u64>) -> u64 {
 
 pub(super) fn is_within_limit(ranges: &Ranges) -> bool {
     ranges.iter().map(|(_, range)| size_bytes(range)).fold(0, u64::saturating_add) <= READ_BYTES_MAX
-}
-
-/// The same ranges, in as many reads as they need.
-pub(super) fn within_limit(ranges: Ranges) -> Vec<Ranges> {
-    let (mut reads, mut room_bytes) = (Vec::<Ranges>::new(), 0);
-    for (file, range) in ranges {
-        if reads.is_empty() || size_bytes(&range) > room_bytes {
-            reads.push(Vec::new());
-            room_bytes = READ_BYTES_MAX;
-        }
-        room_bytes = room_bytes.saturating_sub(size_bytes(&range));
-        reads.last_mut().expect("there is one by now").push((file, range));
-    }
-    reads
 }
 
 #[cfg(test)]
