@@ -118,7 +118,11 @@ async fn attend(process: &Arc<Process>, number: u64, tcp: TcpStream, ticket: Tic
         | Purpose::Probe { to, .. }
         | Purpose::ClaimCheck { to, .. }
         | Purpose::Dismissal { to, .. } => *to == process.me.id.0,
-        Purpose::Link { .. } | Purpose::Snapshot { .. } | Purpose::Loan { .. } | Purpose::Query { .. } | Purpose::Edit { .. } => false,
+        Purpose::Link { .. }
+        | Purpose::Snapshot { .. }
+        | Purpose::Loan { .. }
+        | Purpose::Query { .. }
+        | Purpose::Edit { .. } => false,
     };
     let compare_clocks = async |stream: &mut Socket| {
         ticket.trust();

@@ -159,7 +159,10 @@ impl Loans {
             } else if worker.is_wrong {
                 self.borrower.on_wrong(holder);
             } else if !self.loans[&holder].pieces.iter().any(holds) && !worker.whole.contains(&file) {
-                assert!(self.loans[&holder].offered.contains(&file), "a read goes to a lender that never had its bytes");
+                assert!(
+                    self.loans[&holder].offered.contains(&file),
+                    "a read goes to a lender that never had its bytes"
+                );
                 self.borrower.on_lacking(holder, file);
             } else {
                 return self.borrower.on_answer(self.now, holder);
@@ -178,7 +181,9 @@ impl Loans {
 
     fn take(&mut self, id: WorkerId, serial: usize, news: News) {
         let worker = &self.workers[id.0 as usize];
-        let Some(loan) = self.loans.get_mut(&id).filter(|loan| loan.serial == serial && !worker.is_dead) else { return };
+        let Some(loan) = self.loans.get_mut(&id).filter(|loan| loan.serial == serial && !worker.is_dead) else {
+            return;
+        };
         match news {
             _ if worker.paused_until > self.now => return self.send(worker.paused_until, id, news),
             News::Opened => {
@@ -207,7 +212,10 @@ impl Loans {
                 Action::Open(worker) => {
                     let taken = self.loans.keys().copied().chain([WorkerId(0), self.assignment.tasks[0].primary]);
                     let own = host(&self.assignment, worker).expect("only members are called");
-                    assert!(taken.filter_map(|it| host(&self.assignment, it)).all(|it| it != own), "a host lends twice");
+                    assert!(
+                        taken.filter_map(|it| host(&self.assignment, it)).all(|it| it != own),
+                        "a host lends twice"
+                    );
                     self.calls += 1;
                     self.loans.insert(worker, Loan { serial: self.calls, ..Loan::default() });
                     assert!(self.loans.len() <= self.lenders_max, "it has too many lenders");

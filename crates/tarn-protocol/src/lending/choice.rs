@@ -24,7 +24,8 @@ pub(super) fn ranked(assignment: &Assignment, me: WorkerId, task: TaskId) -> Vec
     let mut members = Vec::from_iter(assignment.members.iter().filter(may_lend));
     members.sort_by_cached_key(|member| {
         let has_copy = assignment.tasks.get(task.index()).is_some_and(|it| it.seat(member.id).is_some());
-        let is_exposed = other_primary(assignment, me, task).is_some_and(|it| assignment.may_fail_together(it, member.id));
+        let is_exposed =
+            other_primary(assignment, me, task).is_some_and(|it| assignment.may_fail_together(it, member.id));
         (!has_copy, is_exposed, xxh3_64_with_seed(&member.id.0.to_le_bytes(), me.0 ^ u64::from(task.0)))
     });
     members

@@ -3,5 +3,6 @@
 mod damage;
 mod model;
 mod sharing;
+mod shelf;
 mod support;
 mod upkeep;

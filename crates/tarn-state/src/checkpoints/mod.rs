@@ -43,6 +43,7 @@ mod download;
 mod exchange;
 mod inventory;
 mod layout;
+mod lending;
 mod marker;
 mod meta;
 mod passwords;

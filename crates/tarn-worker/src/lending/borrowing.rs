@@ -82,7 +82,8 @@ impl Loans {
                 }
                 Action::Fetch(worker, Piece { number, file, range }) => {
                     let (file, object) = &self.files[file];
-                    let request = Request::Fetch { piece: number, file: file.info().name, object: object.clone(), range };
+                    let request =
+                        Request::Fetch { piece: number, file: file.info().name, object: object.clone(), range };
                     lines[&worker].0.send(request);
                 }
                 Action::Ping(worker) => lines[&worker].0.send(Request::Read(Vec::new())),

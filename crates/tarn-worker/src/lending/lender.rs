@@ -160,7 +160,8 @@ impl Fetch {
             let _ = spawn_blocking(move || loan.shelf.settle()).await;
             drop(turn);
         };
-        let _ = tokio::join!(replies.send(if is_kept { Reply::Fetched(piece) } else { Reply::Declined(piece) }), settle);
+        let _ =
+            tokio::join!(replies.send(if is_kept { Reply::Fetched(piece) } else { Reply::Declined(piece) }), settle);
     }
 
     async fn keep(self, process: &Process, loan: Arc<Loan>) -> Result<()> {

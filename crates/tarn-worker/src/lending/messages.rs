@@ -16,7 +16,12 @@ pub(super) type Answers = Vec<Option<Bytes>>;
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
     /// Keep these bytes of a file, which the checkpoint store has as `object`.
-    Fetch { piece: usize, file: Name, object: String, range: Range<u64> },
+    Fetch {
+        piece: usize,
+        file: Name,
+        object: String,
+        range: Range<u64>,
+    },
     Read(Ranges),
 }
 
