@@ -73,6 +73,6 @@ pub use spool::Spool;
 pub use state::{Mark, Peek, State, Stats};
 pub use store::{Purge, with_keep_alive};
 pub use tarn_protocol::background::Chore;
-pub use tarn_segments::{FileInfo, Folder, List, Name, Remote, RemoteRange, Reply, Segment, View};
+pub use tarn_segments::{FileInfo, Folder, List, Name, Remote, RemoteRange, Reply, Segment, Shelf, View};
 pub use threads::IDLE_THREAD_TIME_MAX;
 pub use transfer::Transfer;

@@ -178,6 +178,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     });
     let local = process.local.clone();
     local.folder.set_remote(process.stored_files.clone());
+    process.stored_files.set_holders(process.lending.clone());
     threads::before_dying(move |reason| local.warn_successor(reason));
     let woken = process.clone();
     process.pool.wake_with(move || woken.inbox.wake());

@@ -50,6 +50,7 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
         writeln!(out, "error: {error}")?;
     }
     print_progress(out, status)?;
+    print_loans(out, status)?;
     if let Some(bottleneck) = &status.bottleneck {
         writeln!(out, "bottleneck: {}", bottleneck.words)?;
     }
@@ -130,10 +131,28 @@ fn print_progress(out: &mut impl Write, status: &Status) -> io::Result<()> {
     Ok(())
 }
 
+/// For each worker that lacks files, how much of them other workers can serve.
+fn print_loans(out: &mut impl Write, status: &Status) -> io::Result<()> {
+    let loans = status.workers.iter().map(|worker| {
+        let count = |name| worker.counters.get(name).copied().unwrap_or(0);
+        (&worker.name, count("lenders"), count("borrowed_bytes"), count("unborrowed_bytes"))
+    });
+    let loans = Vec::from_iter(loans.filter(|(_, _, borrowed, rest)| *borrowed > 0 || *rest > 0));
+    for &(name, lenders, borrowed, rest) in loans.iter().take(TASKS_SHOWN) {
+        let (lacking, lenders) = (ByteSize(borrowed.saturating_add(rest)), counted(lenders, "lender"));
+        writeln!(out, "{name} lacks {lacking} of files, of which {lenders} can serve {}", ByteSize(borrowed))?;
+    }
+    if let Some(more @ 1..) = loans.len().checked_sub(TASKS_SHOWN) {
+        writeln!(out, "  and {more} more lack files, which --json lists")?;
+    }
+    Ok(())
+}
+
 fn describe_disk(worker: &WorkerStatus) -> Option<String> {
     let size = |name| worker.counters.get(name).copied().map(ByteSize);
     let (primaries, used, free) = (size("primary_bytes")?, size("disk_used_bytes")?, size("disk_free_bytes")?);
-    Some(format!("; primaries {primaries}, disk {used} used and {free} free"))
+    let lent = size("lent_bytes").filter(|lent| lent.0 > 0).map_or(String::new(), |lent| format!(", lending {lent}"));
+    Some(format!("; primaries {primaries}, disk {used} used and {free} free{lent}"))
 }
 
 fn print_vertex(out: &mut impl Write, vertex: &VertexStatus, is_measured: bool) -> io::Result<()> {

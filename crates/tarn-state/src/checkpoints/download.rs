@@ -55,6 +55,11 @@ impl StoredPart {
         self.store.read_meta(&self.part).await
     }
 
+    /// Whose part it is, and of which checkpoint.
+    pub fn origin(&self) -> (TaskId, Tick) {
+        (self.part.task, self.part.tick)
+    }
+
     /// Whether it is of stored format 20 or earlier, and has its rows in RocksDB's tables.
     pub fn needs_rocksdb(&self) -> bool {
         self.file(crate::migrate::ROCKSDB_FILE).is_some()

@@ -39,10 +39,12 @@ struct Books {
 }
 
 impl Borrowing {
-    /// Finds lenders for those of the `files` that `part` has in the store. `id` is that part's.
-    pub fn begin(process: &Arc<Process>, id: SnapshotId, part: &StoredPart, files: Vec<Arc<Segment>>) -> Borrowing {
-        let with_object = |file: Arc<Segment>| part.object_of(file.info().name).map(|it| (file, it.to_owned()));
-        let files = Vec::from_iter(files.into_iter().filter_map(with_object));
+    /// Finds lenders for those of the `files` that `part` has in the store.
+    pub fn begin(process: &Arc<Process>, part: &StoredPart, files: impl Iterator<Item = Arc<Segment>>) -> Borrowing {
+        let ((task, tick), instance) = (part.origin(), process.lending.assignment().instance);
+        let id = SnapshotId { instance, tick, task };
+        let with_object = |file: Arc<Segment>| part.object_name(file.info().name).map(|object| (file, object));
+        let files = Vec::from_iter(files.filter_map(with_object));
         let places = files.iter().zip(0..).map(|((file, _), place)| (file.info().name, place)).collect();
         let sizes_bytes = Vec::from_iter(files.iter().map(|(file, _)| file.info().size_bytes));
         let borrower = Borrower::new(process.me.id, id.task, &sizes_bytes, process.job.settings.lenders as usize);

@@ -6,6 +6,7 @@
 
 use crate::Process;
 use crate::checkpoint::store_io::off_the_loop;
+use crate::lending::Borrowing;
 use crate::restore::loading::{Tally, download};
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ const AWAITED_SECONDS: u64 = 2;
 pub(crate) struct LazyCopy {
     part: Arc<StoredPart>,
     snapshot: Snapshot,
+    _borrowing: Borrowing,
 }
 
 /// Whether to start without those of the missing files that `are_stored`. Rows that fit in memory are better loaded first.
@@ -30,18 +32,24 @@ pub(crate) fn is_worthwhile(process: &Process, snapshot: &Snapshot, are_stored: 
         && !process.pool.has_room_for(snapshot.list().row_bytes() as usize)
 }
 
+fn is_mostly_rows(file: &Segment) -> bool {
+    file.info().tail().start >= file.info().size_bytes / 2
+}
+
 impl LazyCopy {
     /// Gives `None` if it is better to wait for the files.
-    pub fn begin(process: &Process, part: &Arc<StoredPart>, snapshot: &Snapshot) -> Option<LazyCopy> {
+    pub fn begin(process: &Arc<Process>, part: &Arc<StoredPart>, snapshot: &Snapshot) -> Option<LazyCopy> {
         is_worthwhile(process, snapshot, |file| part.stores(file)).then(|| {
             process.stored_files.add(part);
-            LazyCopy { part: part.clone(), snapshot: snapshot.clone() }
+            let borrowing =
+                Borrowing::begin(process, part, snapshot.view().missing().into_iter().filter(|it| is_mostly_rows(it)));
+            LazyCopy { part: part.clone(), snapshot: snapshot.clone(), _borrowing: borrowing }
         })
     }
 
     /// Whether a file must come before the start. A state reads every file's tail as it opens, and a run of patches is all tail.
     pub fn awaits(&self, file: &Segment) -> bool {
-        !self.part.stores(file) || file.info().tail().start < file.info().size_bytes / 2
+        !self.part.stores(file) || !is_mostly_rows(file)
     }
 
     /// Downloads the rest, and keeps it as the local copy `id`. An error means that a file which the state has is lost.

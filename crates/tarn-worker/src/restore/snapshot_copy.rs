@@ -164,7 +164,7 @@ pub(crate) async fn copy(
     let (lazily_started, has_copy) = (started.clone(), process.local.latest(standby.task).is_some());
     let first_mark = Arc::new(Mutex::new(None));
     let marking = first_mark.clone();
-    let receive = move |process: &Process, mut fetch: Fetch<HandedOver>| {
+    let receive = move |process: &Arc<Process>, mut fetch: Fetch<HandedOver>| {
         let transfer = process.pending_metrics.lock().begin(standby.task, Work::Copy);
         let opener = if precedence == Precedence::Awaited { State::open_promptly } else { State::open };
         fetch.precedence = precedence;
@@ -203,7 +203,7 @@ pub(crate) async fn copy(
 
 /// Blocks, but only briefly if the store is away.
 fn begin_lazily(
-    process: &Process,
+    process: &Arc<Process>,
     task: TaskId,
     (store, tick): (Checkpoints, Tick),
     snapshot: &Snapshot,
@@ -228,7 +228,7 @@ fn open(
 
 /// Moves a standby on to its primary's files. If that fails, it goes on with its own changes until the next checkpoint.
 pub(crate) async fn follow(process: Arc<Process>, standby: Role, source: Source, mark: Mark) {
-    let receive = move |process: &Process, mut fetch: Fetch<HandedOver>| {
+    let receive = move |process: &Arc<Process>, mut fetch: Fetch<HandedOver>| {
         // A lazy copy is fetching the others already.
         fetch.take(|file| !process.stored_files.has(file), &Transfer::default())?;
         process.inbox.post(Note::Followed(standby, mark, fetch.snapshot().clone()));
@@ -244,7 +244,7 @@ async fn fetch_by(
     process: &Arc<Process>,
     &Source { worker, ref address, id }: &Source,
     is_new: bool,
-    receive: impl FnOnce(&Process, Fetch<HandedOver>) -> tarn_state::Result<Snapshot> + Send + 'static,
+    receive: impl FnOnce(&Arc<Process>, Fetch<HandedOver>) -> tarn_state::Result<Snapshot> + Send + 'static,
 ) -> Result<()> {
     let stream = blocking(net::dial(&process.job, address, Purpose::Snapshot { to: worker, id, is_new }).await?)?;
     // Blocking work cannot be aborted, but it ends soon once its socket is shut.
