@@ -2,7 +2,7 @@
 
 use super::Checkpoints;
 use super::inventory::Listing;
-use super::layout::{file_of, folder_of, object_name, parse_name, task_folder};
+use super::layout::{file_of, folder_of, parse_name, task_folder};
 use crate::error::{Error, Result};
 use futures::future::try_join_all;
 use std::collections::{BTreeSet, HashMap};
@@ -25,11 +25,6 @@ impl Base {
     pub fn object_of(&self, file: Name) -> Option<&String> {
         self.objects.get(&file)
     }
-
-    /// The object that the part of `task` at `tick` has for a file.
-    pub fn choose_object(&self, file: Name, task: TaskId, tick: Tick) -> String {
-        self.object_of(file).cloned().unwrap_or_else(|| object_name(task, tick, file))
-    }
 }
 
 impl Checkpoints {
@@ -40,8 +35,15 @@ impl Checkpoints {
         read.insert((tick, task));
     }
 
-    /// Finds what the store has of these `files` of a task. It takes a few requests, however many files there are.
-    pub(super) async fn read_base(&self, task: TaskId, tick: Tick, files: &[Name]) -> Result<Base> {
+    /// Finds what the store has of these `files` of a task. It takes a few requests, however many files there are. An earlier try
+    /// may have sent some as these `new_objects`.
+    pub(super) async fn read_base(
+        &self,
+        task: TaskId,
+        tick: Tick,
+        files: &[Name],
+        new_objects: &[String],
+    ) -> Result<Base> {
         let (mut base, own_folder) = (Base::default(), task_folder(task));
         if files.is_empty() {
             return Ok(base);
@@ -60,6 +62,9 @@ impl Checkpoints {
         // With no base to read, this is the request that shows whether the store is away.
         let store = if tick == Tick::ZERO { self.clone() } else { self.patiently() };
         let folders = files.iter().filter_map(|file| folder_of(base.objects.get(file)?));
+        let unsent =
+            new_objects.iter().filter(|object| file_of(object).is_some_and(|it| !base.objects.contains_key(&it)));
+        let folders = folders.chain(unsent.filter_map(|object| folder_of(object)));
         let folders = BTreeSet::from_iter(folders.chain([own_folder.as_str()]));
         let listings = try_join_all(folders.into_iter().map(|folder| store.list_folder(folder))).await?;
         base.listing = listings.into_iter().flatten().collect();

@@ -145,10 +145,12 @@ impl StoredPart {
             transfer.downloaded_bytes.fetch_add(piece.len() as u64, Relaxed);
             blocking(move || write(&mut output, &piece).map(|()| (output, crc32c::crc32c_append(checksum, &piece))))
         };
-        let (store, object) = match contents {
+        let name = match contents {
             Contents::Inline(bytes) => return Ok(add(output, bytes.clone(), 0).await?.0),
-            Contents::Object(name) => (&self.store, &self.store.file_path(name)),
+            Contents::Object(name) => name,
         };
+        let store = &self.store.holder_of(name);
+        let object = &store.file_path(name);
         // Asking past the end of a truncated object would look like a passing failure of the store.
         store.find(object, listed.size_bytes).await?;
         // Turns are given in the order in which they were asked for, so no piece waits for one that a later piece holds.
@@ -182,8 +184,8 @@ impl StoredPart {
 
     /// Reads some bytes of a file, unchecked, if it has an object for that file.
     pub(crate) fn read(&self, name: Name, range: Range<u64>) -> Option<impl Future<Output = Result<Bytes>> + use<>> {
-        let (object, store) = (self.store.file_path(self.object_of(name)?), self.store.clone());
-        Some(async move { store.read_range(&object, range).await })
+        let (object, store) = (self.object_name(name)?, self.store.clone());
+        Some(async move { store.read_object(&object, range).await })
     }
 
     pub(super) fn object_of(&self, name: Name) -> Option<&str> {

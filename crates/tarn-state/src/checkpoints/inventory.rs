@@ -2,7 +2,7 @@
 //!
 //! Only names and lengths are compared. The bytes are checked by the primaries, which can send them again (`scrub.rs`).
 
-use super::layout::{FILES, Listed};
+use super::layout::{FILES, Listed, store_in};
 use super::{Checkpoints, LOOKS_MAX, unavailable};
 use crate::error::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -28,6 +28,19 @@ const PAGE_OBJECTS: usize = 1000;
 /// Objects by the names that parts have for them.
 pub(super) type Listing = HashMap<String, ObjectMeta>;
 
+/// The files of each of a job's stores, and the place of the store whose parts are being looked at.
+#[derive(Clone, Copy)]
+pub(super) struct Listings<'a> {
+    pub all: &'a [Listing],
+    pub own: usize,
+}
+
+impl Listings<'_> {
+    fn get(&self, name: &str) -> Option<&ObjectMeta> {
+        self.all.get(store_in(name).unwrap_or(self.own))?.get(name)
+    }
+}
+
 impl Checkpoints {
     /// At most `limit` of the objects under `prefix`, which are all of one `kind`.
     pub(super) async fn list(&self, kind: &str, prefix: ObjectPath, limit: usize) -> Result<Listing> {
@@ -38,7 +51,8 @@ impl Checkpoints {
     }
 
     pub(super) async fn list_folder(&self, folder: &str) -> Result<Listing> {
-        self.list(FILES, self.file_path(folder), usize::MAX).await
+        let store = self.holder_of(folder);
+        store.list(FILES, store.file_path(folder), usize::MAX).await
     }
 
     /// All the files. The pages of one listing come one after another, so a larger store is listed by folders, side by side.
@@ -55,8 +69,7 @@ impl Checkpoints {
     }
 
     /// The first flaw in the part of each of these `tasks` that has one.
-    pub(super) async fn flaws(&self, checkpoint: Tick, tasks: Vec<TaskId>) -> Result<Vec<Flaw>> {
-        let listing = &self.list_files().await?;
+    pub(super) async fn flaws(&self, checkpoint: Tick, tasks: Vec<TaskId>, listing: Listings<'_>) -> Result<Vec<Flaw>> {
         let store = &self.patiently();
         let look = |task| async move {
             let (is_in_part, outcome) = match store.read_part(task, checkpoint).await {
@@ -79,12 +92,14 @@ impl Checkpoints {
     async fn find_all<'a>(
         &self,
         files: impl IntoIterator<Item = (&'a Listed, &'a String)>,
-        listing: &Listing,
+        listing: Listings<'_>,
     ) -> Result<()> {
         let objects = files.into_iter().map(|(listed, name)| (name, listed.size_bytes));
-        let unlisted = objects.filter(|(name, size_bytes)| listing.get(*name).is_none_or(|it| it.size != *size_bytes));
-        let looks =
-            Vec::from_iter(unlisted.map(|(name, size)| async move { self.find(&self.file_path(name), size).await }));
+        let unlisted = objects.filter(|(name, size_bytes)| listing.get(name).is_none_or(|it| it.size != *size_bytes));
+        let looks = Vec::from_iter(unlisted.map(|(name, size)| async move {
+            let store = self.holder_of(name);
+            store.find(&store.file_path(name), size).await
+        }));
         stream::iter(looks).buffer_unordered(LOOKS_MAX).map_ok(drop).try_collect().await
     }
 

@@ -97,7 +97,17 @@ pub(super) fn object_name(task: TaskId, tick: Tick, file: impl Display) -> Strin
 /// The [folder](task_folder) of an object. Those of stored format 20 and earlier have none.
 pub(super) fn folder_of(object: &str) -> Option<&str> {
     let (folder, _) = object.split_once('/')?;
-    (folder.len() == 8 && folder.bytes().all(|digit| digit.is_ascii_hexdigit())).then_some(folder)
+    (is_task_folder(folder) || store_in(folder).is_some()).then_some(folder)
+}
+
+fn is_task_folder(name: &str) -> bool {
+    name.len() == 8 && name.bytes().all(|digit| digit.is_ascii_hexdigit())
+}
+
+/// The store that a [scattered](super::scatter) object names, or its folder.
+pub(super) fn store_in(name: &str) -> Option<usize> {
+    let (task, store) = name.split('/').next()?.split_once('-')?;
+    store.parse().ok().filter(|_| is_task_folder(task))
 }
 
 /// The file that an object holds.
@@ -146,6 +156,16 @@ impl Checkpoints {
 
 #[cfg(test)]
 tarn_fuzz::golden!(Stored, golden_checkpoint_part: Contents, Part);
+
+#[cfg(test)]
+#[test]
+fn only_a_scattered_object_names_a_store() {
+    let (scattered, of_format_20) = ("e0000000-12/000001.00000002.0_7_name", "000001.00000002.0_7_MANIFEST-000005");
+    for (name, store) in [(scattered, Some(12)), (&scattered.replace("-12", ""), None), (of_format_20, None)] {
+        let tick = Tick { epoch: Epoch(1), span: 2, beat: 0 };
+        assert_eq!((store_in(name), parse_name(name)), (store, Some((tick, TaskId(7)))));
+    }
+}
 
 #[cfg(test)]
 mod fuzz {

@@ -16,6 +16,7 @@ impl StoredPart {
 impl Checkpoints {
     /// Some bytes of an object that a part in this store names. They are not checked.
     pub async fn read_object(&self, object: &str, range: Range<u64>) -> Result<Bytes> {
-        self.read_range(&self.file_path(object), range).await
+        let store = self.holder_of(object);
+        store.read_range(&store.file_path(object), range).await
     }
 }

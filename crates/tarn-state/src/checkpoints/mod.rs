@@ -3,6 +3,7 @@
 //! ```text
 //! JOB/INSTANCE/parts/TICK_TASK          a task's part of one checkpoint: its meta, its list, and each file or its object
 //! JOB/INSTANCE/files/PREFIX/TICK_TASK_NAME   one large file, with the checkpoint that first needed it
+//! JOB/INSTANCE/files/PREFIX-N/TICK_TASK_NAME the same in store N of several, wherever its part is
 //! JOB/INSTANCE/files/PREFIX/TICK_TASK_META   the meta of that part, if it is large
 //! JOB/INSTANCE/marker-N-of-M            empty; every process of the job must find it
 //! JOB/INSTANCE/parts/0_0_RANDOM         empty; a probe, for the moment in which a process joins
@@ -48,6 +49,7 @@ mod marker;
 mod meta;
 mod passwords;
 mod prune;
+mod scatter;
 mod scrub;
 mod send;
 mod spread;
@@ -99,6 +101,8 @@ pub struct Checkpoints {
     folder: Option<PathBuf>,
     #[cfg(feature = "s3")]
     unfinished: Option<Arc<unfinished::UnfinishedUploads>>,
+    /// All the job's stores in order, if it has several.
+    all_stores: Arc<[Checkpoints]>,
     uploads: Arc<Semaphore>,
     /// Apart from `uploads`, so that a rollback never queues behind a checkpoint that it has voided.
     downloads: Arc<Semaphore>,
@@ -168,6 +172,7 @@ impl Checkpoints {
             folder,
             #[cfg(feature = "s3")]
             unfinished: None,
+            all_stores: Arc::default(),
             uploads: limit(),
             downloads: limit(),
             slack: Slack::default(),

@@ -99,7 +99,11 @@ impl Checkpoints {
         scrub.0.lock().retain(|object, _| used.contains(object));
         let found = objects.iter().filter_map(|(listed, object)| self.look(scrub, object, listed, base));
         let turns = self.share_out(found.collect());
-        let reads = Vec::from_iter(turns.into_iter().map(|(found, end)| self.read_back(scrub, found, end)));
+        let reads = Vec::from_iter(
+            turns
+                .into_iter()
+                .map(|(found, end)| async move { self.holder_of(found.object).read_back(scrub, found, end).await }),
+        );
         let sound: Vec<_> = stream::iter(reads).buffer_unordered(TRANSFERS_MAX).try_collect().await?;
         Ok(sound.into_iter().flatten().collect())
     }

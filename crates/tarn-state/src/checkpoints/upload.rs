@@ -57,14 +57,21 @@ impl Checkpoints {
         let (small, large): (Vec<_>, Vec<_>) =
             snapshot.view().segments().into_iter().partition(|file| file.info().size_bytes <= INLINE_BYTES_MAX);
         let names = Vec::from_iter(large.iter().map(|file| file.info().name).chain(self.reserved.iter().copied()));
-        let base = self.read_base(task, base, &names).await?;
-        let with_object = |file: &Arc<Segment>| (Listed::of(file), base.choose_object(file.info().name, task, tick));
-        let (objects, store) = (Vec::from_iter(large.iter().map(with_object)), self.patiently());
+        let new_objects = Vec::from_iter(large.iter().map(|file| self.name_for(file.info(), task, tick)));
+        let base = self.read_base(task, base, &names, &new_objects).await?;
+        let with_object = |(file, new): (&Arc<Segment>, _)| {
+            (Listed::of(file), base.object_of(file.info().name).cloned().unwrap_or(new))
+        };
+        let (objects, store) = (Vec::from_iter(large.iter().zip(new_objects).map(with_object)), self.patiently());
 
         let sound = store.sound_objects(scrub, &objects, &base).await?;
         let lacking = large.into_iter().zip(&objects).filter(|(_, (_, object))| !sound.contains(object.as_str()));
         let uploads = Vec::from_iter(lacking.map(|(file, (listed, object))| {
-            store.send(file, object, scrub).and_then(|()| store.check_written(scrub, object, listed))
+            let store = store.holder_of(object);
+            async move {
+                store.send(file, object, scrub).await?;
+                store.check_written(scrub, object, listed).await
+            }
         }));
         stream::iter(uploads).buffer_unordered(TRANSFERS_MAX).try_collect::<()>().await?;
 

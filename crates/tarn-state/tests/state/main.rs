@@ -14,6 +14,7 @@ mod purges;
 #[path = "../../../tarn-connectors/tests/servers/saboteur.rs"]
 mod saboteur;
 mod scan;
+mod scatter;
 mod scrubs;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;
