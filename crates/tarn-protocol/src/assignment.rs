@@ -124,6 +124,8 @@ pub struct StandbySlot {
     pub since: Epoch,
     /// From when its primary waits on it. `None` while it is joining.
     pub listed: Option<Epoch>,
+    /// Whether it leaves its task's rows in the last complete checkpoint.
+    pub is_thin: bool,
 }
 
 /// A planned change of place. All but a trade need one standby more than usual, and wait until the task has it.
@@ -309,9 +311,21 @@ impl Placement {
         self.predecessors.iter().copied().rfind(|incarnation| *incarnation <= epoch)
     }
 
-    /// Whether the primary is about to be replaced on purpose.
+    /// The worker that the primary is about to be moved to on purpose.
+    pub(crate) fn heir(&self) -> Option<WorkerId> {
+        match self.moving? {
+            Move::PrimaryTo(worker) | Move::TradeWith(worker) => Some(worker),
+            Move::StandbyFrom(_) => None,
+        }
+    }
+
     pub(crate) fn is_handing_over(&self) -> bool {
-        matches!(self.moving, Some(Move::PrimaryTo(_) | Move::TradeWith(_)))
+        self.heir().is_some()
+    }
+
+    /// The standbys that have the task's rows, or are getting them.
+    pub(crate) fn whole_standbys(&self) -> impl Iterator<Item = &StandbySlot> {
+        self.standbys.iter().filter(|seat| !seat.is_thin)
     }
 
     pub(crate) fn is_trading(&self) -> bool {
@@ -335,12 +349,12 @@ impl Placement {
 
 impl StandbySlot {
     pub(crate) fn joining(worker: WorkerId, since: Epoch) -> StandbySlot {
-        StandbySlot { worker, since, listed: None }
+        StandbySlot { worker, since, listed: None, is_thin: false }
     }
 
     /// For a primary that has stood still since a cut of `epoch`. It counts as having been listed in time for that cut.
     pub(crate) fn by_trade(worker: WorkerId, epoch: Epoch) -> StandbySlot {
-        StandbySlot { worker, since: epoch, listed: Some(epoch) }
+        StandbySlot { worker, since: epoch, listed: Some(epoch), is_thin: false }
     }
 
     /// Any other is listed only after it has begun.

@@ -28,6 +28,8 @@ pub struct Config {
     pub silence: Duration,
     /// Whether less is, down to two fifths of it, while heartbeats come on time.
     pub adapts_silence: bool,
+    /// A task whose rows take this much has one whole standby, and its others are thin. Without it, all are whole.
+    pub thin_from_bytes: Option<u64>,
     /// How much each task may hold.
     pub limits: Limits,
     /// A safeguard to leave out, so that the simulator can show that it is needed. Nothing else sets this.
@@ -126,6 +128,8 @@ pub enum Safeguard {
     KnownBase,
     /// Rule 11: a standby puts a checkpoint's files in the place of exactly the changes up to that cut.
     StandbyAtCut,
+    /// Rule 6: no checkpoint is pruned while a thin standby counts on it.
+    SpareThin,
     /// A job stops only at a cut at which nothing is in flight.
     RestBeforeStop,
     /// Rule 10: a new incarnation ends the log that it inherited with a seal.
@@ -263,6 +267,7 @@ impl Default for Config {
             silence: Duration::from_millis(500),
             adapts_silence: true,
             limits: Limits::default(),
+            thin_from_bytes: None,
             without: None,
         }
     }

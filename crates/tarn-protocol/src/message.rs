@@ -231,6 +231,8 @@ pub struct Report {
     pub spare_copies: Vec<TaskId>,
     /// Some of its replicas have yet to get all their files, and could take no step until then.
     pub lacks_files: bool,
+    /// If it has a thin standby, or a replica that was one and still lacks files: the oldest checkpoint that it may read.
+    pub counts_on: Option<Tick>,
     /// The snapshots that its disk has, which a rollback need not download.
     pub local: Vec<LocalCopies>,
     /// A takeover failed rule 8's check, so the job must roll back.

@@ -83,7 +83,7 @@ impl Loans {
     pub fn new(seed: u64, workers: Vec<SimLender>, per_host: u64, sizes_bytes: &[u64], lenders_max: usize) -> Loans {
         let host = |id: u64| if id < 2 { format!("own-{id}") } else { format!("host-{}", id / per_host) };
         let member = |id| Member { id: WorkerId(id), host: host(id), ..Member::default() };
-        let standbys = vec![StandbySlot { worker: WorkerId(0), since: Epoch(1), listed: None }];
+        let standbys = vec![StandbySlot { worker: WorkerId(0), since: Epoch(1), listed: None, is_thin: false }];
         let tasks = vec![Placement { primary: WorkerId(1), standbys, ..Placement::default() }];
         let members = (0..workers.len() as u64).map(member).collect();
         Loans {

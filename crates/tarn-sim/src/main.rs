@@ -63,6 +63,9 @@ struct Flavour {
     /// Puts the hosts in zones, and takes whole zones away.
     #[arg(long)]
     zoned: bool,
+    /// Gives large tasks thin standbys.
+    #[arg(long)]
+    thin: bool,
 }
 
 #[derive(Args)]
@@ -92,7 +95,7 @@ fn main() -> ExitCode {
         Command::Trace {
             seed,
             without,
-            flavour: Flavour { event_time, calling, operated, drilled, local, zoned },
+            flavour: Flavour { event_time, calling, operated, drilled, local, zoned, thin },
             verbose,
         } => {
             let failure = Trial {
@@ -103,6 +106,7 @@ fn main() -> ExitCode {
                 drilled,
                 local,
                 zoned,
+                thin,
                 verbosity: verbose.saturating_add(1),
             }
             .run(seed)
@@ -122,9 +126,9 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(seeds: &Seeds, Flavour { event_time, calling, operated, drilled, local, zoned }: Flavour) -> bool {
+fn run(seeds: &Seeds, Flavour { event_time, calling, operated, drilled, local, zoned, thin }: Flavour) -> bool {
     let summary =
-        Trial { event_time, calling, operated, drilled, local, zoned, ..Trial::default() }.run_all(seeds.range());
+        Trial { event_time, calling, operated, drilled, local, zoned, thin, ..Trial::default() }.run_all(seeds.range());
     for moment in Moment::all().chain(Operation::all().filter(|_| operated)) {
         println!("{moment:24}{:>12}", summary.counts.get(&moment).unwrap_or(&0));
     }
@@ -135,6 +139,7 @@ fn run(seeds: &Seeds, Flavour { event_time, calling, operated, drilled, local, z
         (drilled, " --drilled"),
         (local, " --local"),
         (zoned, " --zoned"),
+        (thin, " --thin"),
     ];
     show(&summary.failures, &flags.map(|(is_set, flag)| if is_set { flag } else { "" }).concat());
     println!("{} of {} seeds failed", summary.failures.len(), seeds.seeds);

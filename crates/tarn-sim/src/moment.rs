@@ -89,6 +89,10 @@ pub enum Moment {
     CopiedWhole,
     /// A standby moved on to its primary's files of a checkpoint.
     FollowedFiles,
+    /// A thin standby moved on to a complete checkpoint.
+    FollowedThinly,
+    /// A replica that had been thin got all its files.
+    FilledThin,
     /// A protected job lost as many hosts as it tolerates, or fewer, and became protected again.
     Tolerated,
 }

@@ -84,6 +84,12 @@ impl Sim {
         require(record.is_protected(standbys), "the job is not protected")?;
         require(standbys == 0 || record.indispensable_zones().is_empty(), "some task's copies stay in one zone")?;
         require(record.assignment.tasks.iter().all(is_still), "a move never ends")?;
+        let wholes =
+            |task: TaskId| record.assignment.tasks[task.index()].standbys.iter().filter(|it| !it.is_thin).count();
+        let is_large =
+            |task: TaskId| setup.config.thin_from_bytes.is_some_and(|it| setup.sizes_bytes[task.index()] >= it);
+        let wanted = |task| if is_large(task) { standbys.min(1) } else { standbys };
+        require(setup.topology.tasks().all(|task| wholes(task) == wanted(task)), "the wrong standbys are thin")?;
         require(record.progress.checkpoints > checkpoints_before, "no checkpoint completes")?;
         require(self.coordinators.iter().any(|node| node.machine.all_are_live()), "no leader sees every task live")
     }

@@ -202,6 +202,15 @@ impl Setup {
         (self.zones, self.config.workers) = (rng.usize(2..=3), self.hosts.len());
     }
 
+    /// Gives it two or three standbys for each task, and makes two tasks in three so large that all but one are thin.
+    pub(crate) fn draw_thin(&mut self, rng: &mut Rng) {
+        let (first, tolerate) = (self.host_count(), self.config.tolerate.max(2));
+        self.hosts.extend(first..first + tolerate - self.config.tolerate);
+        (self.config.tolerate, self.config.workers) = (tolerate, self.hosts.len());
+        self.sizes_bytes = self.topology.tasks().map(|_| pick(rng, &[1 << 10, 2 << 20, 2 << 20])).collect();
+        self.config.thin_from_bytes = Some(1 << 20);
+    }
+
     /// The zone of the worker in `slot`.
     pub(crate) fn zone_of(&self, slot: usize) -> Option<usize> {
         self.hosts[slot].checked_rem(self.zones)
@@ -248,6 +257,7 @@ fn draw_config(rng: &mut Rng, tolerate: usize, workers: usize) -> Config {
         silence: MILLI * pick(rng, &[100, 140]),
         adapts_silence: true,
         limits: if rng.bool() { Limits::default() } else { draw_limits(rng) },
+        thin_from_bytes: None,
         without: None,
     }
 }

@@ -41,6 +41,8 @@ pub struct Trial {
     pub local: bool,
     /// Whether the hosts are in zones.
     pub zoned: bool,
+    /// Whether some standbys are thin. They are anyway if the safeguard of that is taken away.
+    pub thin: bool,
     /// How much to print; see [`Sim::trace`].
     pub verbosity: u8,
 }
@@ -80,6 +82,9 @@ impl Trial {
         }
         let mut setup = Setup::draw(&mut rng);
         setup.config.adapts_silence = !setup.seed.is_multiple_of(4);
+        if self.thin || self.without == Some(Safeguard::SpareThin) {
+            setup.draw_thin(&mut rng);
+        }
         if self.zoned {
             setup.draw_zones(&mut rng);
         }

@@ -6,13 +6,14 @@ use tarn_sim::{Moment, Operation, Setup, Sim, Trial, is_drilled, is_for_calls, i
 
 const ONLY_IF_LOCAL: [TraceEvent; 3] =
     [TraceEvent::SealEstablished, TraceEvent::DroppedOrphans, TraceEvent::VoidedIncarnation];
+const ONLY_IF_THIN: [Moment; 2] = [Moment::FollowedThinly, Moment::FilledThin];
 
 #[test]
 fn seeds_keep_every_promise_and_reach_every_rare_path() {
     let summary = Trial::default().run_all(0..5000);
     assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED`");
     let unreached: Vec<Moment> = Moment::all().filter(|moment| !summary.counts.contains_key(moment)).collect();
-    assert_eq!(unreached, ONLY_IF_LOCAL.map(Moment::from));
+    assert_eq!(unreached, [&ONLY_IF_LOCAL.map(Moment::from)[..], &ONLY_IF_THIN].concat());
 }
 
 #[test]
@@ -40,6 +41,16 @@ fn so_they_do_in_zones() {
     for local in [false, true] {
         let trial = Trial { zoned: true, local, ..Trial::default() };
         assert_eq!(trial.run_all(0..300).failures.first_key_value(), None, "replay it as {trial:?}");
+    }
+}
+
+#[test]
+fn so_they_do_with_thin_standbys() {
+    for (local, operated) in [(false, false), (true, false), (false, true)] {
+        let trial = Trial { thin: true, local, operated, ..Trial::default() };
+        let summary = trial.run_all(0..200);
+        assert_eq!(summary.failures.first_key_value(), None, "replay it as {trial:?}");
+        assert!(ONLY_IF_THIN.iter().all(|moment| summary.counts.contains_key(moment)));
     }
 }
 
@@ -113,6 +124,7 @@ fn taking_away_any_safeguard_makes_some_seed_fail() {
             calling: is_for_calls(safeguard),
             drilled: is_drilled(safeguard),
             local: is_local(safeguard),
+            thin: safeguard == Safeguard::SpareThin,
             ..Trial::default()
         };
         assert_eq!(kept.run(seed).failure, None, "seed {seed} fails even with {safeguard:?}");

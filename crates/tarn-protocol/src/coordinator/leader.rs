@@ -35,6 +35,7 @@ impl Coordinator {
         if let Some(standing) = self.health.review_troubles(now) {
             self.actions.push_back(Action::Broadcast(Order::Troubles(self.me, standing)));
         }
+        self.tidy();
         if self.ticker.mark_is_due(now, &self.config) {
             self.actions.push_back(Action::MarkLedger);
         }
@@ -156,17 +157,20 @@ impl Coordinator {
         }
         // Balancing copies state, and would take that time from the standbys that are missing.
         let may_balance = !changed && is_protected && self.record.is_protected(tolerate) && quiet >= silence * 2;
+        let is_steady = quiet >= silence * STEADY_SILENCES;
         if may_balance {
             self.placer.displaced.forget_expired(now);
-            let is_steady = quiet >= silence * STEADY_SILENCES;
             changed = balance::plan(&mut next, &self.topology, &self.placer.loads, &self.placer.displaced, is_steady);
         }
         let is_relieving = have_files && self.relieve_heirs(&mut next, cut);
         // A worker that is being restarted is the best home for the standbys that are missing, so it gets a moment.
-        if changed || next.members.len() >= workers || quiet >= silence {
-            changed |= standbys::fill(&mut next, &self.topology, &self.placer.loads, tolerate);
-        }
+        let may_fill = changed || next.members.len() >= workers || quiet >= silence;
+        changed |= may_fill && standbys::fill(&mut next, &self.topology, &self.placer.loads, tolerate);
         changed |= is_relieving;
+        self.thinning().mark_new(&mut next);
+        changed |= self.thinning().fill_out(&mut next, !may_fill);
+        // A standby that was made whole for a move must stay so until that move has been planned again.
+        changed = changed || may_balance && is_steady && self.thinning().thin_out(&mut next);
         let is_moving = !next.leaving.is_empty() || next.tasks.iter().any(|task| task.moving.is_some());
         let is_put_off = !self.placer.loads.on_probation.is_empty();
         self.placer.settled_in = (may_balance && !changed && !is_moving && !is_put_off).then_some(epoch);

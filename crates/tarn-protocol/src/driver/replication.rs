@@ -23,12 +23,29 @@ pub trait Replication {
 
     /// Rule 11: gives a new standby the snapshot that its primary keeps, by fetching the files that this disk lacks. Ends in
     /// [`Event::CaughtUp`](super::Event::CaughtUp), once that and nearly all the changes given since are applied.
-    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick);
+    ///
+    /// A thin standby is given the last complete checkpoint, and leaves out the rows that this has.
+    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick, thin_at: Option<Tick>);
 
     /// Rule 11: all that a standby has been told to apply so far leads exactly to the cut of this checkpoint. It is to fetch
     /// the primary's snapshot in the same way, and put that in the place of those changes. Nothing waits for this, and it may
     /// be given up.
     fn follow_files(&mut self, standby: Role, from: WorkerId, checkpoint: Tick);
+
+    /// Rule 11: all that a thin standby has been told to apply so far leads exactly to the cut of this checkpoint, which may
+    /// never be complete.
+    fn mark_checkpoint(&mut self, standby: Role, checkpoint: Tick);
+
+    /// Rule 11: a standby is thin, or is from now on, and this is the last complete checkpoint. If that was marked, its list and
+    /// its tails are to take the place of the changes up to its cut. Nothing waits for this.
+    fn follow_checkpoint(&mut self, standby: Role, checkpoint: Tick);
+
+    /// A standby is thin no longer, perhaps because it is about to be promoted. It is to fetch all that it lacks.
+    fn fill(&mut self, standby: Role);
+
+    /// Rule 6: the oldest checkpoint that is, or may be, read for a replica that is or was thin. A replica begins with the one that
+    /// it is given as it becomes thin, and never goes back.
+    fn counts_on(&self) -> Option<Tick>;
 
     /// Keeps a chunk of changes, which is never empty, for a cut that is not known to be complete.
     fn hold(&mut self, standby: Role, chunk: Bytes);
@@ -45,7 +62,7 @@ pub trait Replication {
     /// Whether its disk has so little room that its standbys' primaries must take no live step. Cuts go on meanwhile.
     fn lacks_room(&self) -> bool;
 
-    /// Whether a replica has joined without some of its files, and has yet to get them, or to load those whose rows fit in memory.
+    /// Whether a replica that is not thin has joined without some of its files, and has yet to get them, or to load those whose rows fit in memory.
     fn lacks_files(&self) -> bool;
 }
 

@@ -2,7 +2,7 @@
 //! It runs no stage.
 //!
 //! Its state is a list of its primary's files and the changes since. It begins with the list of its first cut, and moves on
-//! to that of each checkpoint.
+//! to that of each checkpoint. A thin one does so only once that checkpoint is complete, since it leaves the rows there.
 
 use crate::cut::{Cut, Piece, Revision};
 use crate::flow::{Inflow, Receipt};
@@ -22,6 +22,8 @@ pub(crate) struct Standby {
     applied: Option<Cut>,
     /// When it last told its primary that it joins.
     joined_at: Option<Time>,
+    /// While the driver has it for thin, the last complete checkpoint that the driver was told of.
+    thin_at: Option<Tick>,
     log: Fragments,
     feed: Feed,
 }
@@ -47,7 +49,7 @@ struct Feed {
 impl Standby {
     pub fn new(role: Role) -> Standby {
         let (log, feed) = Default::default();
-        Standby { role, caught_up: false, applied: None, joined_at: None, log, feed }
+        Standby { role, caught_up: false, applied: None, joined_at: None, thin_at: None, log, feed }
     }
 
     /// One that was the primary until a trade, and whose driver's state is still at `cut`.
@@ -57,6 +59,7 @@ impl Standby {
 
     /// Rule 6: applies what has become complete. If the primary has been replaced, the rest never will be.
     pub fn follow(&mut self, cx: &mut Cx) {
+        self.follow_thinness(cx);
         while let Some((size_bytes, cut)) = self.feed.held.pop_front_if(|(_, cut)| cut.tick <= cx.progress().cut) {
             let is_exact = cx.config().keeps(Safeguard::StandbyAtCut);
             if cut.tick.is_checkpoint() && !is_exact {
@@ -78,10 +81,31 @@ impl Standby {
         }
     }
 
+    /// The last complete checkpoint, if its seat is a thin one.
+    fn thin_seat(&self, cx: &Cx) -> Option<Tick> {
+        let seat = cx.placement(self.role.task).seat(cx.shared.me);
+        seat.filter(|seat| seat.is_thin && seat.since == self.role.since).map(|_| cx.progress().checkpoint)
+    }
+
+    fn follow_thinness(&mut self, cx: &mut Cx) {
+        let thin_at = self.thin_seat(cx).filter(|_| self.has_state());
+        match thin_at {
+            _ if std::mem::replace(&mut self.thin_at, thin_at) == thin_at => {}
+            Some(checkpoint) => cx.driver.follow_checkpoint(self.role, checkpoint),
+            None => cx.driver.fill(self.role),
+        }
+    }
+
     /// A primary that has taken over since does not have the files of that checkpoint.
     fn follow_files(&self, cx: &mut Cx, checkpoint: Tick) {
         let placement = cx.placement(self.role.task);
-        if placement.incarnation == self.feed.from {
+        if let Some(complete) = self.thin_at {
+            cx.driver.mark_checkpoint(self.role, checkpoint);
+            // One that is joining holds up no checkpoint, and one that was paused may hear of both at once.
+            if complete == checkpoint {
+                cx.driver.follow_checkpoint(self.role, checkpoint);
+            }
+        } else if placement.incarnation == self.feed.from {
             cx.driver.follow_files(self.role, placement.primary, checkpoint);
         }
     }
@@ -222,7 +246,8 @@ impl Standby {
         }
         // A new standby's flow starts at a cut for which its primary keeps a snapshot. That cut need never complete:
         // any later one includes it, and a standby that is not yet promotable goes when its primary does.
-        cx.driver.copy_snapshot(self.role, cx.placement(self.role.task).primary, cut.tick);
+        self.thin_at = self.thin_seat(cx);
+        cx.driver.copy_snapshot(self.role, cx.placement(self.role.task).primary, cut.tick, self.thin_at);
         first.revise(cut);
         self.applied = Some(first);
         Ok(())

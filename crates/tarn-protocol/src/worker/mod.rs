@@ -65,6 +65,7 @@ pub struct Worker {
     /// What the driver said at the last poll.
     archive_needs_cut: bool,
     lacks_files: bool,
+    counts_on: Option<Tick>,
     disk: DiskWait,
     /// How late its primaries are, and the tick that it reported and the time when it measured that.
     lag: Lag,
@@ -109,6 +110,7 @@ impl Worker {
             leavers: BTreeSet::new(),
             archive_needs_cut: false,
             lacks_files: false,
+            counts_on: None,
             disk: DiskWait::default(),
             lag: Lag::default(),
             lag_measured: Default::default(),
@@ -322,7 +324,7 @@ impl Worker {
         }
         self.shared.has_full_logs = self.has_full_logs();
         self.archive_needs_cut = driver.archive_needs_cut();
-        self.lacks_files = driver.lacks_files();
+        (self.lacks_files, self.counts_on) = (driver.lacks_files(), driver.counts_on());
         let mut busy = false;
         for task in self.turns.start_round(self.roles.0.keys().copied()) {
             if let Some(RoleState::Primary(primary)) = self.roles.0.get_mut(&task) {
@@ -379,6 +381,7 @@ impl Worker {
             orphaned: self.led_at.is_none_or(|at| now >= at + config.silence),
             spare_copies: self.spare_copies(),
             lacks_files: self.lacks_files,
+            counts_on: self.counts_on,
             local: local.clone(),
             misses_leader: self.led_at.is_none_or(|at| now >= at + config.least_silence()),
             leaving: self.departure.is_some(),
@@ -397,6 +400,9 @@ impl Worker {
                 }
                 RoleState::Standby(standby) => {
                     let placement = &record.assignment.tasks[task.index()];
+                    if placement.seat(self.shared.me).is_some_and(|seat| seat.is_thin) {
+                        report.counts_on.get_or_insert(record.progress.checkpoint);
+                    }
                     let joining = placement.seat(self.shared.me).is_some_and(|seat| seat.listed.is_none());
                     let is_ready =
                         || standby.has_caught_up() && !self.post.links.lacks_fellow(&record.assignment, placement);

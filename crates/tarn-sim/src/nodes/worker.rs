@@ -184,6 +184,7 @@ impl WorkerNode {
         let last = (idle.or(under_way).unwrap_or_default(), WRITE_TIME);
         machine.on_disk_wait(DiskWait::new(is_congested, Some(last), under_way, driver.world.setup.config.silence));
         let busy = machine.poll(now, &mut driver);
+        driver.check_thin_replicas(self.member.id);
         if let Some(costs) = driver.world.setup.processor {
             self.processor.end_round(now, costs, machine, driver.records);
         }

@@ -112,6 +112,8 @@ pub(crate) enum Call {
         part: Bytes,
     },
     Download(Role, Tick),
+    /// For a thin standby, or for what it has become.
+    ReadPart(TaskId, Tick),
     Inspect(Tick),
     Prune(Tick),
 }
@@ -145,6 +147,7 @@ pub(crate) enum Reply {
     /// `None` if the primary does not keep it.
     Fetched(Role, Tick, Option<Files>),
     Followed(Role, Tick, Files),
+    PartRead(TaskId, Tick, Option<Files>),
     Stored(Option<Record>),
     /// One sink has been, and then all.
     SinkFenced,
@@ -270,6 +273,7 @@ impl Call {
             Call::Upload { .. }
             | Call::Download(..)
             | Call::Inspect(_)
+            | Call::ReadPart(..)
             | Call::Prune(_)
             | Call::BackUp(_)
             | Call::GreetCheckpoints(..) => Store::Checkpoints,

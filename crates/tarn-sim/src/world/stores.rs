@@ -21,7 +21,7 @@ pub(crate) struct Stores {
     pub checkpoints: BTreeMap<(Tick, TaskId), (Files, Bytes)>,
     /// The checkpoint whose files each part uses. At worst the next uses none of them, and pruning for it takes them all.
     bases: BTreeMap<(Tick, TaskId), Tick>,
-    pruned: Tick,
+    pub pruned: Tick,
 }
 
 impl World {
@@ -168,6 +168,11 @@ impl World {
             Call::Download(primary, checkpoint) => {
                 Some(Reply::Downloaded(primary, checkpoints.get(&(checkpoint, primary.task)).cloned()))
             }
+            Call::ReadPart(task, checkpoint) => Some(Reply::PartRead(
+                task,
+                checkpoint,
+                checkpoints.get(&(checkpoint, task)).map(|(files, _)| files.clone()),
+            )),
             Call::Inspect(checkpoint) => Some(Reply::Inspected(checkpoint)),
             Call::Prune(keep_from) => {
                 *pruned = keep_from.max(*pruned);
@@ -205,7 +210,7 @@ impl World {
     }
 }
 
-/// A record in a line. Workers go by their nodes' numbers, and a standby that is still joining has a question mark.
+/// A record in a line. Workers go by their nodes' numbers, and a standby that is still joining has a question mark, and a thin one a t.
 fn describe(Record { assignment, progress, .. }: &Record, with_assignment: bool) -> String {
     let target = progress.target.map_or("none".to_owned(), |target| target.to_string());
     let mut line = format!("cut {}, checkpoint {}, target {target}", progress.cut, progress.checkpoint);
@@ -218,6 +223,7 @@ fn describe(Record { assignment, progress, .. }: &Record, with_assignment: bool)
             _ = write!(line, " | {task}: {}@{}", placement.primary.0 as u32, placement.incarnation);
             for seat in &placement.standbys {
                 _ = write!(line, " {}{}", seat.worker.0 as u32, if seat.listed.is_some() { "" } else { "?" });
+                line.extend(seat.is_thin.then_some('t'));
             }
             line.extend(placement.moving.map(|_| " moving"));
         }

@@ -75,7 +75,12 @@ fn a_lender_that_is_late_for_a_moment_keeps_its_share() {
 fn a_fellow_standby_serves_what_it_has_until_it_becomes_the_primary() {
     let mut loans = fleet(600);
     loans.workers[599].whole.extend(0..FILES.len());
-    loans.assignment.tasks[0].standbys.push(StandbySlot { worker: WorkerId(599), since: Epoch(1), listed: None });
+    loans.assignment.tasks[0].standbys.push(StandbySlot {
+        worker: WorkerId(599),
+        since: Epoch(1),
+        listed: None,
+        is_thin: false,
+    });
     loans.run_for(Duration::from_secs(5));
     assert!(loans.is_served(0, &(0..4096)) && fetched_percent(&loans) < 10);
 

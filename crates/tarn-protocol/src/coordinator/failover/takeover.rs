@@ -23,8 +23,8 @@ pub(crate) fn tasks_relying_on<'a>(record: &'a Record, workers: &[WorkerId]) -> 
     record.assignment.tasks.iter().filter(move |task| copies(record, task).any(|worker| workers.contains(&worker)))
 }
 
-/// Drops the `failed` workers, which the job [`survives`], and promotes standbys in place of their primaries. A standby on a
-/// worker that is `lacking_files` is the last choice.
+/// Drops the `failed` workers, which the job [`survives`], and promotes standbys in place of their primaries. A standby that is
+/// thin, or on a worker that is `lacking_files`, is the last choice.
 pub(crate) fn take_over(
     next: &mut Assignment,
     topology: &Topology,
@@ -43,9 +43,11 @@ pub(crate) fn take_over(
     for (task, placement) in
         (0..).map(TaskId).zip(&mut next.tasks).filter(|(_, placement)| failed.contains(&placement.primary))
     {
-        let candidates = placement.promotable(cut).map(|seat| load.index(seat.worker));
-        let cost = |index: &usize| (lacking_files.contains(&load.worker(*index)), load.cost_of_primary(task, *index));
-        let chosen = candidates.min_by_key(cost).expect("the job survives this failure");
+        let cost = |seat: &&StandbySlot| {
+            (seat.is_thin, lacking_files.contains(&seat.worker), load.cost_of_primary(task, load.index(seat.worker)))
+        };
+        let chosen =
+            load.index(placement.promotable(cut).min_by_key(cost).expect("the job survives this failure").worker);
         load.add_primary(task, chosen);
         promote(placement, load.worker(chosen), next.epoch, cut);
         promoted = true;

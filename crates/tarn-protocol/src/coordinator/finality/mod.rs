@@ -3,3 +3,4 @@
 pub(crate) mod checkpoints;
 pub(crate) mod tick_interval;
 pub(crate) mod ticker;
+pub(crate) mod tidying;

@@ -47,6 +47,7 @@ type Row<'a> = (&'a str, &'a [(Range<u64>, Trouble)], &'a str);
 fn record(epoch: u32, members: impl Iterator<Item = u64>, has_standbys: bool) -> Record {
     let member = |n: u64| Member { id: WorkerId(n), name: n.to_string(), host: n.to_string(), ..Member::default() };
     let seat = |n| StandbySlot {
+        is_thin: false,
         worker: WorkerId((n + 1) % WORKERS),
         since: Epoch(0),
         listed: has_standbys.then_some(Epoch(0)),

@@ -19,6 +19,8 @@ const TAKEOVER_WORK_SLACK: f32 = 0.05;
 /// A task this large takes a while to copy, and keeps away from workers that hold this much more than the average.
 const LARGE_BYTES: u64 = 64 << 20;
 const LADEN_PERCENT: u64 = 125;
+/// A thin standby takes at most about this fraction of the disk that a whole one does.
+const THIN_DIVISOR: u64 = 8;
 
 /// Counts of roles, and measured work, by each member's place in the assignment.
 pub(crate) struct Load<'a> {
@@ -89,9 +91,23 @@ impl Load<'_> {
                 placement.standbys.iter().for_each(|seat| load.add_standby(task, placement.primary, seat.worker));
             }
         }
+        load.discount_thin(assignment);
         load.heavy = HEAVY_WORK.max(HEAVY_RATIO * load.work.iter().sum::<f32>() / load.len() as f32);
         load.laden_bytes = load.held_bytes.iter().sum::<u64>() / load.len().max(1) as u64 / 100 * LADEN_PERCENT;
         load
+    }
+
+    /// Any thin standby may be promoted, so the largest on each member counts as a whole one.
+    fn discount_thin(&mut self, assignment: &Assignment) {
+        let mut largest_bytes = vec![0; self.len()];
+        for (task, placement) in assignment.placements().filter(|(_, it)| assignment.member(it.primary).is_some()) {
+            for seat in placement.standbys.iter().filter(|seat| seat.is_thin) {
+                let (index, size_bytes) = (self.index(seat.worker), self.footprint_bytes(task));
+                let smaller_bytes = size_bytes.min(largest_bytes[index]);
+                self.held_bytes[index] -= smaller_bytes - smaller_bytes / THIN_DIVISOR;
+                largest_bytes[index] = size_bytes.max(largest_bytes[index]);
+            }
+        }
     }
 
     pub fn len(&self) -> usize {

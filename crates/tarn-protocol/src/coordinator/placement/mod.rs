@@ -15,6 +15,7 @@ pub(crate) mod standbys;
 pub(crate) mod task_load;
 #[cfg(test)]
 mod tests;
+mod thin;
 mod zones;
 
 use crate::{Epoch, Role, Time};

@@ -43,6 +43,6 @@ fn count_primaries(assignment: &Assignment) -> BTreeMap<WorkerId, usize> {
 /// The standby with the fewest primaries, if a trade with it would make the counts more even.
 fn choose_heir(placement: &Placement, counts: &BTreeMap<WorkerId, usize>) -> Option<WorkerId> {
     let own = *counts.get(&placement.primary).filter(|_| placement.moving.is_none())?;
-    let standbys = placement.standbys.iter().filter_map(|seat| Some((*counts.get(&seat.worker)?, seat.worker)));
+    let standbys = placement.whole_standbys().filter_map(|seat| Some((*counts.get(&seat.worker)?, seat.worker)));
     standbys.min().filter(|(count, _)| count + 2 <= own).map(|(_, worker)| worker)
 }

@@ -45,10 +45,13 @@ fn best_trade(next: &Assignment, load: &Load, from: usize, cut: Tick) -> Option<
     // A trade would end the copying to a standby that is still joining.
     let is_ready = |it: &Placement| it.moving.is_none() && it.promotable(cut).count() == it.standbys.len();
     let own = next.placements().filter(|(_, placement)| placement.primary == load.worker(from));
-    let options = own.flat_map(|(task, placement)| placement.standbys.iter().map(move |seat| (task, seat.worker)));
+    let options = own.flat_map(|(task, placement)| placement.whole_standbys().map(move |seat| (task, seat.worker)));
     let trades = options.filter_map(|(task, worker)| {
         let (tasks, to) = (Vec::from_iter([task].into_iter().chain(load.partner_beside(task))), load.index(worker));
-        let can_go = tasks.iter().map(|it| &next.tasks[it.index()]).all(|it| is_ready(it) && it.seat(worker).is_some());
+        let can_go = tasks
+            .iter()
+            .map(|it| &next.tasks[it.index()])
+            .all(|it| is_ready(it) && it.seat(worker).is_some_and(|seat| !seat.is_thin));
         let weight: f32 = tasks.iter().map(|task| load.weight(*task)).sum();
         let gain = weight.min(load.work[from] - load.work[to] - weight);
         (can_go && gain >= GAIN_MIN && !next.leaving.contains(&worker)).then_some((gain, tasks, to))

@@ -10,7 +10,7 @@ use tarn_protocol::worker::Checkpointing;
 use tarn_protocol::{Role, TaskId, Tick};
 
 impl SimDriver<'_> {
-    fn call_to_restore(&mut self, call: Call) {
+    pub(super) fn call_to_restore(&mut self, call: Call) {
         match self.world.setup.restore_time {
             Duration::ZERO => self.world.call(self.me, call),
             longest => {

@@ -6,6 +6,7 @@ mod logging;
 mod replication;
 mod scheduling;
 mod stepping;
+mod thin;
 
 use super::appender::Appender;
 use super::files::{Files, Name};
@@ -49,6 +50,8 @@ pub(crate) struct Replica {
     pub snapshots: BTreeMap<Tick, Files>,
     /// The checkpoint whose files a standby is fetching, and the rows that it had at that cut.
     following: Option<(Tick, Rows)>,
+    /// Until it has all its files, if it is or was a thin standby.
+    thin: Option<thin::Thin>,
     /// By channel and number.
     pub archive: BTreeMap<(usize, u64), Bytes>,
     ledger_pages: Vec<Vec<Bytes>>,
@@ -194,6 +197,10 @@ impl SimDriver<'_> {
                 self.world.note(Moment::FollowedFiles, Some(standby.task));
                 None
             }
+            Reply::PartRead(task, checkpoint, files) => {
+                self.take_part(task, checkpoint, files);
+                None
+            }
             Reply::Fetched(standby, ..) if !self.replicas.contains_key(&standby) => None,
             Reply::Fetched(standby, cut, None) => {
                 self.later(from, Cargo::Fetch(standby, cut));
@@ -231,9 +238,11 @@ impl SimDriver<'_> {
         assert!(self.replicas.insert(role, replica).is_none(), "a role starts once");
     }
 
-    /// Makes `files`, which hold the state at `cut`, a replica's own and a local copy.
+    /// Makes `files`, which hold the state at `cut`, a replica's own, and a local copy if it has them all.
     fn take_files(&mut self, role: Role, cut: Tick, files: Files, is_primarys: bool) {
-        self.local.insert((cut, role.task), (files.clone(), is_primarys));
+        if self.replica(role).thin.is_none() {
+            self.local.insert((cut, role.task), (files.clone(), is_primarys));
+        }
         self.replica(role).files = files;
     }
 

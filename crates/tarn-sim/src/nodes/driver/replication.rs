@@ -2,7 +2,7 @@
 
 use super::{Replica, SimDriver};
 use crate::nodes::node_of;
-use crate::world::Cargo;
+use crate::world::{Call, Cargo};
 use bytes::Bytes;
 use tarn_protocol::worker::{Changed, Replication};
 use tarn_protocol::{Role, Tick, WorkerId};
@@ -20,8 +20,8 @@ impl Replication for SimDriver<'_> {
 
     fn demote(&mut self, primary: Role, standby: Role) {
         let rows = Some(self.stages(primary).rows.clone());
-        let files = self.replicas.remove(&primary).expect("it has its stages").files;
-        self.begin(standby, Replica { rows, files, ..Replica::default() });
+        let Replica { files, thin, .. } = self.replicas.remove(&primary).expect("it has its stages");
+        self.begin(standby, Replica { rows, files, thin, ..Replica::default() });
     }
 
     fn cut(&mut self, primary: Role, wanted: bool) -> Result<Changed, String> {
@@ -37,8 +37,9 @@ impl Replication for SimDriver<'_> {
         if is_due { self.stages(primary).take_changes(true) } else { Vec::new() }
     }
 
-    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick) {
+    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick, thin_at: Option<Tick>) {
         self.begin(standby, Replica::default());
+        thin_at.into_iter().for_each(|checkpoint| _ = self.thin_of(standby, checkpoint));
         self.later(node_of(from), Cargo::Fetch(standby, cut));
     }
 
@@ -48,6 +49,26 @@ impl Replication for SimDriver<'_> {
         if replica.following.is_some() {
             self.later(node_of(from), Cargo::Follow(standby, checkpoint));
         }
+    }
+
+    fn mark_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
+        let Replica { rows, thin, .. } = self.replica(standby);
+        let thin = thin.as_mut().filter(|thin| !thin.is_filling).expect("only a thin standby marks a checkpoint");
+        thin.marks.extend(rows.clone().map(|rows| (checkpoint, rows)));
+    }
+
+    fn follow_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
+        assert!(checkpoint <= self.world.stores.record.progress.checkpoint, "only a complete checkpoint is followed");
+        self.thin_of(standby, checkpoint);
+        self.world.call(self.me, Call::ReadPart(standby.task, checkpoint));
+    }
+
+    fn fill(&mut self, standby: Role) {
+        self.begin_filling(standby);
+    }
+
+    fn counts_on(&self) -> Option<Tick> {
+        self.replicas.values().filter_map(|replica| Some(replica.thin.as_ref()?.counts_on)).min()
     }
 
     fn hold(&mut self, standby: Role, chunk: Bytes) {
@@ -75,7 +96,8 @@ impl Replication for SimDriver<'_> {
     }
 
     fn lacks_files(&self) -> bool {
-        self.world.lacking_files == Some(self.me)
+        let is_filling = |replica: &Replica| replica.thin.as_ref().is_some_and(|thin| thin.is_filling);
+        self.world.lacking_files == Some(self.me) || self.replicas.values().any(is_filling)
     }
 
     fn lacks_room(&self) -> bool {
