@@ -90,6 +90,10 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
     for worker in &status.workers {
         let [primary, standby, joining] = [TaskRole::Primary, TaskRole::Standby, TaskRole::Joining]
             .map(|role| worker.tasks.iter().filter(|task| task.role == role).count());
+        let thin = match worker.tasks.iter().filter(|task| task.thin && task.role == TaskRole::Standby).count() {
+            0 => String::new(),
+            count => format!(" ({count} thin)"),
+        };
         let joining = if joining > 0 { format!(", {joining} joining") } else { String::new() };
         let note = match () {
             () if worker.leaving => ", leaving",
@@ -101,7 +105,7 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
         let WorkerStatus { name, pid, busy_percent, .. } = worker;
         writeln!(
             out,
-            "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{joining}{zone}{note}{disk}"
+            "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{thin}{joining}{zone}{note}{disk}"
         )?;
     }
     for WaiverStatus { at_unix_ms, error, checkpoint, losses } in &status.waivers {

@@ -247,7 +247,9 @@ impl View {
                 (seat.worker, role, seat.since)
             });
             for (worker, role, since) in seats.chain([(placement.primary, TaskRole::Primary, placement.incarnation)]) {
-                workers.entry(worker).and_modify(|it| it.tasks.push(self.task(process, worker, task, role, since)));
+                let thin = placement.seat(worker).is_some_and(|seat| seat.is_thin);
+                let status = TaskStatus { thin, ..self.task(process, worker, task, role, since) };
+                workers.entry(worker).and_modify(|it| it.tasks.push(status));
             }
         }
         let mut workers: Vec<_> = workers.into_values().collect();
@@ -264,6 +266,7 @@ impl View {
             vertex: vertex.0,
             index,
             role,
+            thin: false,
             incarnation: since.0,
             records: records.unwrap_or(0),
             size_bytes: self.sizes_bytes.get(task.index()).copied().unwrap_or(0),

@@ -1,7 +1,8 @@
 //! Stored format 21, where it differs from format 22. Nothing here may change.
 
+use super::format26::Placement;
 use serde::Deserialize;
-use tarn_protocol::{Claim, CoordinatorId, Epoch, Grid, Placement, Tick, Waiver, WorkerId};
+use tarn_protocol::{Claim, CoordinatorId, Epoch, Grid, Tick, Waiver, WorkerId};
 
 /// The first half of the control record. Format 20 had another `Task`.
 #[derive(Deserialize)]
@@ -61,7 +62,7 @@ impl<Task> Assignment<Task> {
             members: self.members.into_iter().map(Member::into).collect(),
             leaving: self.leaving,
             grid: self.grid,
-            tasks: self.tasks.into_iter().zip(0..).map(place).collect(),
+            tasks: self.tasks.into_iter().zip(0..).map(place).map(Placement::into).collect(),
             former_uploaders: self.former_uploaders,
             rollback: self.rollback,
             takeovers: self.takeovers,

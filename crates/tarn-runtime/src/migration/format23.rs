@@ -1,7 +1,8 @@
 //! Stored formats 22 and 23, where they differ from format 24. Nothing here may change.
 
+use super::format26::Placement;
 use serde::Deserialize;
-use tarn_protocol::{Claim, CoordinatorId, Epoch, Grid, JobPhase, Member, Placement, Tick, Waiver, WorkerId};
+use tarn_protocol::{Claim, CoordinatorId, Epoch, Grid, JobPhase, Member, Tick, Waiver, WorkerId};
 
 /// The first half of the control record.
 #[derive(Deserialize)]
@@ -45,7 +46,7 @@ impl From<Assignment> for tarn_protocol::Assignment {
             members: old.members,
             leaving: old.leaving,
             grid: old.grid,
-            tasks: old.tasks,
+            tasks: old.tasks.into_iter().map(Placement::into).collect(),
             former_uploaders: old.former_uploaders,
             rollback: old.rollback,
             takeovers: old.takeovers,

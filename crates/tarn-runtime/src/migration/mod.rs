@@ -22,6 +22,7 @@ mod format21;
 mod format23;
 mod format24;
 mod format25;
+mod format26;
 mod tables;
 
 use crate::admission::import;
@@ -66,6 +67,7 @@ fn convert_record(packed: &Packed) -> Result<(Assignment, Progress), wire::Malfo
         22 | 23 => wire::decode::<format23::Assignment>(packed.assignment)?.into(),
         24 => wire::decode::<format24::Assignment>(packed.assignment)?.into(),
         25 => wire::decode::<format25::Assignment>(packed.assignment)?.into(),
+        26 => wire::decode::<format26::Assignment>(packed.assignment)?.into(),
         _ => wire::decode(packed.assignment)?,
     };
     let progress = match packed.format {

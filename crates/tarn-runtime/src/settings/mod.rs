@@ -43,6 +43,10 @@ pub struct Settings {
     #[arg(long, value_name = "F", value_parser = value_parser!(u32).range(0..=3), default_value = "1")]
     pub tolerate: u32,
 
+    /// Whether a large task's second and third standbys leave its rows in the checkpoint store
+    #[arg(long, value_name = "KIND", default_value = "auto")]
+    pub second_standby: SecondStandby,
+
     /// The time between durable checkpoints
     #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "30s")]
     pub checkpoint_interval: Duration,
@@ -262,6 +266,17 @@ pub enum Detection {
     Adaptive,
     /// Always `silence`
     Constant,
+}
+
+/// What a large task's standbys are, after the first. See `journal/thin-standbys.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum SecondStandby {
+    /// Thin if checkpoints are in Amazon's, Google's or Azure's own buckets, and otherwise whole
+    Auto,
+    /// Thin; for a checkpoint store that outlasts the loss of any two workers' hosts
+    Thin,
+    /// A whole copy
+    Whole,
 }
 
 /// When to use something that pays only in a large job.

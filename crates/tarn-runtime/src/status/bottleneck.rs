@@ -164,6 +164,7 @@ mod tests {
                 worker.busy_percent += busy_percent;
                 worker.tasks.push(TaskStatus {
                     size_bytes: 0,
+                    thin: false,
                     stages,
                     vertex,
                     index,

@@ -213,6 +213,9 @@ pub struct TaskStatus {
     pub index: u32,
     /// What the worker does for it.
     pub role: TaskRole,
+    /// Whether it is a standby that leaves the task's rows in the checkpoint store, and needs that store to take over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub thin: bool,
     /// The epoch at which the worker was given that role.
     pub incarnation: u32,
     /// How many records a primary has taken in since it was appointed, replayed ones included.

@@ -37,6 +37,7 @@ mod rules;
 mod silences;
 mod stalls;
 mod stores;
+mod thin;
 mod trades;
 mod troubles;
 mod waits;
