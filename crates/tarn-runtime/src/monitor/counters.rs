@@ -89,6 +89,8 @@ counters! {
     borrowed_reads,
     /// Reads that a lender answered with wrong bytes. That lender is dropped, and the read is repeated elsewhere.
     wrong_lent_reads,
+    /// Time that went to steps.
+    step_ms,
     /// Time that went to making standbys.
     rebuild_ms,
     /// Time that went to writing and uploading checkpoints.
