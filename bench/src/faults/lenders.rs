@@ -1,0 +1,140 @@
+//! Cases in which other workers lend a replica the files that it lacks. The bucket is [far and slow](super::far_bucket).
+
+use super::checkpoints::{await_checkpoint_after, count};
+use super::far_bucket::conduct;
+use super::workers::expect_takeover;
+use crate::clock::now_us;
+use crate::rig::{Status, Worker};
+use crate::run::{Aftermath, Options, Report, Run};
+use anyhow::{Context, Result, ensure};
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+const LARGE_STAGE: &str = "velocity";
+/// A second loss this long after the first should be only a short takeover.
+const TIME_BETWEEN_LOSSES: Duration = Duration::from_secs(6);
+
+/// A standby that lacks its files takes over, and reads from its lenders. One of those is then corrupted, one paused and one killed.
+pub fn under_faults(name: &str, options: Options) -> Result<Report> {
+    conduct(name, with_one_large_task(options), |run, bucket, slow_down| {
+        ensure!(count(run, "fetched_to_lend_bytes") + count(run, "borrowed_reads") == 0, "it borrows with no fault");
+        let heir = lose_primary_and_await_lenders(run)?;
+        let loans = loans_in(&run.engine.status()?);
+        slow_down();
+        expect_takeover(&destroy_holders(run, 1)?)?;
+        let is_heirs = |status: &Status| status.holders_of(LARGE_STAGE).is_ok_and(|it| it[0].pid == heir.pid);
+        let count_of_heir = |status: &Status, counter| status.worker(&heir.name).map_or(0, |it| it.counter(counter));
+        let await_lent_reads = |run: &Run| {
+            let before = count_of_heir(&run.engine.status()?, "borrowed_reads");
+            let status = run.engine.await_status("lent reads", |now| count_of_heir(now, "borrowed_reads") > before)?;
+            ensure!(is_heirs(&status), "the worker that took over was replaced");
+            Ok(status)
+        };
+
+        let liar = busiest_lender(&await_lent_reads(run)?, &[])?.clone();
+        corrupt_loans(&liar)?;
+        run.engine.await_status("a wrong read", |status| count_of_heir(status, "wrong_lent_reads") > 0)?;
+        let sleeper = busiest_lender(&await_lent_reads(run)?, &[&liar])?.clone();
+        ensure!(run.pause(&sleeper)?.rollbacks() == 0, "a paused lender caused a rollback");
+        let victim = busiest_lender(&await_lent_reads(run)?, &[&liar, &sleeper])?.clone();
+        ensure!(run.kill(&[&victim])?.rollbacks() == 0, "a dead lender caused a rollback");
+        await_lent_reads(run)?;
+
+        bucket.limit_links(None);
+        let has_ended = |status: &Status| loans_in(status).is_disjoint(&loans);
+        ensure!(is_heirs(&run.engine.await_status("its loans to end", has_ended)?), "the worker that took over was replaced");
+        Ok(())
+    })
+}
+
+/// The lenders of a standby drop their pieces for an erasure, though that standby still lacks files.
+pub fn erased(name: &str, options: Options) -> Result<Report> {
+    conduct(name, with_one_large_task(options), |run, _, _| {
+        let standby = lose_primary_and_await_lenders(run)?;
+        let erasure = run.engine.begin_command(&format!("erase --key {} --stages {LARGE_STAGE}", u32::MAX))?;
+        let status = run.engine.await_status("the loans to end", |status| lent_bytes(status) == 0)?;
+        ensure!(lacking_bytes(&status, &standby) > 0, "the loans lasted until the standby had its files");
+        run.engine.finish_command(erasure)?;
+        ensure!(loans_in(&run.engine.status()?).is_empty(), "a worker has a loan's file after the erasure");
+        Ok(())
+    })
+}
+
+/// For timing, also with `-- --lenders 0`: a takeover by a standby that lacks its files, and a rollback, three times each.
+pub fn timed(name: &str, options: Options) -> Result<Report> {
+    conduct(name, with_one_large_task(options), |run, _, slow_down| {
+        slow_down();
+        expect_takeover(&destroy_holders(run, 1)?)?;
+        for _ in 0..3 {
+            run.hold(TIME_BETWEEN_LOSSES)?;
+            expect_takeover(&destroy_holders(run, 1)?)?;
+        }
+        for _ in 0..3 {
+            await_checkpoint_after(run, now_us())?;
+            run.hold(TIME_BETWEEN_LOSSES)?;
+            ensure!(destroy_holders(run, 2)?.rollbacks() > 0, "the job did not roll back");
+        }
+        let [reads, bytes] = ["borrowed_reads", "fetched_to_lend_bytes"].map(|counter| count(run, counter));
+        run.note(format!("lenders fetched {} MB, and served {reads} reads", bytes / 1_000_000));
+        Ok(())
+    })
+}
+
+fn with_one_large_task(mut options: Options) -> Options {
+    options.engine.workers.get_or_insert(7);
+    options.engine.parallelism.get_or_insert(1);
+    options
+}
+
+/// Takes the large task's first `count` copies, with their disks.
+fn destroy_holders(run: &mut Run, count: usize) -> Result<Aftermath> {
+    let status = run.engine.await_protected()?;
+    run.destroy(&status.holders_of(LARGE_STAGE)?[..count])
+}
+
+/// Gives the new standby, once lenders have all that it lacks.
+fn lose_primary_and_await_lenders(run: &mut Run) -> Result<Worker> {
+    expect_takeover(&destroy_holders(run, 1)?)?;
+    let standby_in = |status: &Status| status.holders_of(LARGE_STAGE).ok()?.get(1).map(|it| (*it).clone());
+    let is_lent = |it: Worker| it.counter("borrowed_bytes") > 0 && it.counter("unborrowed_bytes") == 0;
+    let status = run.engine.await_status("lenders", |status| standby_in(status).is_some_and(is_lent))?;
+    standby_in(&status).context("the status has a standby")
+}
+
+fn lacking_bytes(status: &Status, borrower: &Worker) -> u64 {
+    status.worker(&borrower.name).map_or(0, |it| it.counter("borrowed_bytes") + it.counter("unborrowed_bytes"))
+}
+
+fn lent_bytes(status: &Status) -> u64 {
+    status.workers.iter().map(|worker| worker.counter("lent_bytes")).sum()
+}
+
+/// The worker that has served the most reads, of those that have no copy of the large task.
+fn busiest_lender<'a>(status: &'a Status, spared: &[&Worker]) -> Result<&'a Worker> {
+    let spared = [status.holders_of(LARGE_STAGE)?, spared.to_vec()].concat();
+    let others = status.workers.iter().filter(|worker| spared.iter().all(|it| it.name != worker.name));
+    let lenders = others.filter(|worker| worker.counter("lent_bytes") > 0);
+    lenders.max_by_key(|worker| worker.counter("lent_reads")).context("no other worker lends")
+}
+
+/// The files of a worker's loans, which have been unlinked: each one's former name, and the worker's descriptor.
+fn loans_of(worker: &Worker) -> impl Iterator<Item = (PathBuf, PathBuf)> {
+    let descriptors = fs::read_dir(format!("/proc/{}/fd", worker.pid)).into_iter().flatten().flatten();
+    let files = descriptors.filter_map(|entry| Some((fs::read_link(entry.path()).ok()?, entry.path())));
+    files.filter(|(name, _)| name.to_string_lossy().ends_with(".partial (deleted)"))
+}
+
+fn loans_in(status: &Status) -> BTreeSet<PathBuf> {
+    status.workers.iter().flat_map(loans_of).map(|(name, _)| name).collect()
+}
+
+fn corrupt_loans(lender: &Worker) -> Result<()> {
+    for (_, descriptor) in loans_of(lender) {
+        let file = File::options().write(true).open(descriptor)?;
+        file.write_all_at(&vec![0x5a; file.metadata()?.len() as usize], 0)?;
+    }
+    Ok(())
+}
