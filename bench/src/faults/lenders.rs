@@ -45,7 +45,10 @@ pub fn under_faults(name: &str, options: Options) -> Result<Report> {
 
         bucket.limit_links(None);
         let has_ended = |status: &Status| loans_in(status).is_disjoint(&loans);
-        ensure!(is_heirs(&run.engine.await_status("its loans to end", has_ended)?), "the worker that took over was replaced");
+        ensure!(
+            is_heirs(&run.engine.await_status("its loans to end", has_ended)?),
+            "the worker that took over was replaced"
+        );
         Ok(())
     })
 }
