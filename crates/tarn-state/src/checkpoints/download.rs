@@ -109,8 +109,7 @@ impl StoredPart {
     /// Fails unless the store has the objects of these files, at their full lengths.
     pub async fn find(&self, files: Vec<Arc<Segment>>) -> Result<()> {
         let objects = files.iter().filter_map(|file| Some((self.object_of(file.info().name)?, file.info().size_bytes)));
-        let find =
-            |(object, size_bytes)| async move { self.store.find(&self.store.file_path(object), size_bytes).await };
+        let find = |(object, size_bytes)| self.store.find_object(object, size_bytes);
         stream::iter(Vec::from_iter(objects.map(find))).buffer_unordered(LOOKS_MAX).map_ok(drop).try_collect().await
     }
 

@@ -96,11 +96,14 @@ impl Checkpoints {
     ) -> Result<()> {
         let objects = files.into_iter().map(|(listed, name)| (name, listed.size_bytes));
         let unlisted = objects.filter(|(name, size_bytes)| listing.get(name).is_none_or(|it| it.size != *size_bytes));
-        let looks = Vec::from_iter(unlisted.map(|(name, size)| async move {
-            let store = self.holder_of(name);
-            store.find(&store.file_path(name), size).await
-        }));
+        let looks = Vec::from_iter(unlisted.map(|(name, size_bytes)| self.find_object(name, size_bytes)));
         stream::iter(looks).buffer_unordered(LOOKS_MAX).map_ok(drop).try_collect().await
+    }
+
+    /// As [`find`](Checkpoints::find), for an object that a part names, in whichever store that is.
+    pub(super) async fn find_object(&self, name: &str, size_bytes: u64) -> Result<ObjectMeta> {
+        let store = self.holder_of(name);
+        store.find(&store.file_path(name), size_bytes).await
     }
 
     /// Fails unless `object` is there, with this length.

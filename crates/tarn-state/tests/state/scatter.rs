@@ -47,6 +47,7 @@ async fn scattered_files_are_restored_lent_used_again_mended_and_pruned() {
     assert!(!elsewhere.is_empty());
     assert_restores(&stores, tick(1, 1), &snapshot).await;
     let part = store.part(TASK, tick(1, 1)).await.unwrap();
+    part.find(snapshot.view().segments()).await.unwrap();
     for file in snapshot.view().segments() {
         let object = part.object_name(file.info().name).unwrap();
         assert_eq!(store.read_object(&object, 5..500).await.unwrap(), file.read(5..500).unwrap());
