@@ -27,21 +27,24 @@ pub fn under_faults(name: &str, options: Options) -> Result<Report> {
         expect_takeover(&destroy_holders(run, 1)?)?;
         let is_heirs = |status: &Status| status.holders_of(LARGE_STAGE).is_ok_and(|it| it[0].pid == heir.pid);
         let count_of_heir = |status: &Status, counter| status.worker(&heir.name).map_or(0, |it| it.counter(counter));
-        let await_lent_reads = |run: &Run| {
+        // Gives a lender that has served some.
+        let await_lent_reads = |run: &Run, spared: &[&Worker]| {
             let before = count_of_heir(&run.engine.status()?, "borrowed_reads");
-            let status = run.engine.await_status("lent reads", |now| count_of_heir(now, "borrowed_reads") > before)?;
+            let has_read = |now: &Status| count_of_heir(now, "borrowed_reads") > before;
+            let status =
+                run.engine.await_status("lent reads", |now| has_read(now) && busiest_lender(now, spared).is_some())?;
             ensure!(is_heirs(&status), "the worker that took over was replaced");
-            Ok(status)
+            busiest_lender(&status, spared).context("the status has a lender")
         };
 
-        let liar = busiest_lender(&await_lent_reads(run)?, &[])?.clone();
+        let liar = await_lent_reads(run, &[])?;
         corrupt_loans(&liar)?;
         run.engine.await_status("a wrong read", |status| count_of_heir(status, "wrong_lent_reads") > 0)?;
-        let sleeper = busiest_lender(&await_lent_reads(run)?, &[&liar])?.clone();
+        let sleeper = await_lent_reads(run, &[&liar])?;
         ensure!(run.pause(&sleeper)?.rollbacks() == 0, "a paused lender caused a rollback");
-        let victim = busiest_lender(&await_lent_reads(run)?, &[&liar, &sleeper])?.clone();
+        let victim = await_lent_reads(run, &[&liar])?;
         ensure!(run.kill(&[&victim])?.rollbacks() == 0, "a dead lender caused a rollback");
-        await_lent_reads(run)?;
+        await_lent_reads(run, &[&liar])?;
 
         bucket.limit_links(None);
         let has_ended = |status: &Status| loans_in(status).is_disjoint(&loans);
@@ -116,11 +119,11 @@ fn lent_bytes(status: &Status) -> u64 {
 }
 
 /// The worker that has served the most reads, of those that have no copy of the large task.
-fn busiest_lender<'a>(status: &'a Status, spared: &[&Worker]) -> Result<&'a Worker> {
-    let spared = [status.holders_of(LARGE_STAGE)?, spared.to_vec()].concat();
+fn busiest_lender(status: &Status, spared: &[&Worker]) -> Option<Worker> {
+    let spared = [status.holders_of(LARGE_STAGE).ok()?, spared.to_vec()].concat();
     let others = status.workers.iter().filter(|worker| spared.iter().all(|it| it.name != worker.name));
-    let lenders = others.filter(|worker| worker.counter("lent_bytes") > 0);
-    lenders.max_by_key(|worker| worker.counter("lent_reads")).context("no other worker lends")
+    let lenders = others.filter(|worker| worker.counter("lent_bytes") > 0 && worker.counter("lent_reads") > 0);
+    lenders.max_by_key(|worker| worker.counter("lent_reads")).cloned()
 }
 
 /// The files of a worker's loans, which have been unlinked: each one's former name, and the worker's descriptor.
