@@ -60,12 +60,16 @@ pub fn under_faults(name: &str, options: Options) -> Result<Report> {
 pub fn erased(name: &str, options: Options) -> Result<Report> {
     conduct(name, with_one_large_task(options), |run, _, _| {
         let standby = lose_primary_and_await_lenders(run)?;
-        let erasure = run.engine.begin_command(&format!("erase --key {} --stages {LARGE_STAGE}", u32::MAX))?;
-        let status = run.engine.await_status("the loans to end", |status| lent_bytes(status) == 0)?;
+        let mut erasure = run.engine.begin_command(&format!("erase --key {} --stages {LARGE_STAGE}", u32::MAX))?;
+        let have_ended = |status: &Status| loans_in(status).is_empty() && lenders_of(status, &standby) == 0;
+        run.engine.await_status("the loans to end", have_ended)?;
+        // The standby asks again meanwhile.
+        run.hold(TIME_BETWEEN_LOSSES)?;
+        let status = run.engine.status()?;
+        ensure!(have_ended(&status), "an erased checkpoint is lent again");
         ensure!(lacking_bytes(&status, &standby) > 0, "the loans lasted until the standby had its files");
-        run.engine.finish_command(erasure)?;
-        ensure!(loans_in(&run.engine.status()?).is_empty(), "a worker has a loan's file after the erasure");
-        Ok(())
+        // The rest of the erasure waits for copies of a minute each.
+        Ok(erasure.kill().and_then(|()| erasure.wait()).map(drop)?)
     })
 }
 
@@ -114,8 +118,8 @@ fn lacking_bytes(status: &Status, borrower: &Worker) -> u64 {
     status.worker(&borrower.name).map_or(0, |it| it.counter("borrowed_bytes") + it.counter("unborrowed_bytes"))
 }
 
-fn lent_bytes(status: &Status) -> u64 {
-    status.workers.iter().map(|worker| worker.counter("lent_bytes")).sum()
+fn lenders_of(status: &Status, borrower: &Worker) -> u64 {
+    status.worker(&borrower.name).map_or(0, |it| it.counter("lenders"))
 }
 
 /// The worker that has served the most reads, of those that have no copy of the large task.
