@@ -3,7 +3,7 @@
 use super::checkpoints::{await_checkpoint_after, count};
 use super::far_bucket::conduct;
 use super::workers::expect_takeover;
-use crate::clock::now_us;
+use crate::clock::{Span, now_us};
 use crate::rig::{Status, Worker};
 use crate::run::{Aftermath, Options, Report, Run};
 use anyhow::{Context, Result, ensure};
@@ -16,6 +16,7 @@ use std::time::Duration;
 const LARGE_STAGE: &str = "velocity";
 /// A second loss this long after the first should be only a short takeover.
 const TIME_BETWEEN_LOSSES: Duration = Duration::from_secs(6);
+const SAMPLED_TIME: Duration = Duration::from_secs(3);
 
 /// A standby that lacks its files takes over, and reads from its lenders. One of those is then corrupted, one paused and one killed.
 pub fn under_faults(name: &str, options: Options) -> Result<Report> {
@@ -80,17 +81,30 @@ pub fn timed(name: &str, options: Options) -> Result<Report> {
         expect_takeover(&destroy_holders(run, 1)?)?;
         for _ in 0..3 {
             run.hold(TIME_BETWEEN_LOSSES)?;
-            expect_takeover(&destroy_holders(run, 1)?)?;
+            expect_takeover(&with_waits_noted(run, "takeover", |run| destroy_holders(run, 1))?)?;
         }
         for _ in 0..3 {
             await_checkpoint_after(run, now_us())?;
             run.hold(TIME_BETWEEN_LOSSES)?;
-            ensure!(destroy_holders(run, 2)?.rollbacks() > 0, "the job did not roll back");
+            let aftermath = with_waits_noted(run, "rollback", |run| destroy_holders(run, 2))?;
+            ensure!(aftermath.rollbacks() > 0, "the job did not roll back");
         }
         let [reads, bytes] = ["borrowed_reads", "fetched_to_lend_bytes"].map(|counter| count(run, counter));
         run.note(format!("lenders fetched {} MB, and served {reads} reads", bytes / 1_000_000));
         Ok(())
     })
+}
+
+/// Notes how long the job took to catch up after a fault, and how long payments waited just after that.
+fn with_waits_noted(run: &mut Run, what: &str, fault: impl FnOnce(&mut Run) -> Result<Aftermath>) -> Result<Aftermath> {
+    let (struck_us, aftermath, caught_up_us) = (now_us(), fault(run)?, now_us());
+    run.hold(SAMPLED_TIME)?;
+    let [median_ms, p99_ms] = [0.5, 0.99].map(|share| run.waits(Span::since(caught_up_us)).quantile_us(share) / 1000);
+    let seconds = (caught_up_us - struck_us) as f64 / 1e6;
+    run.note(format!(
+        "{what}: caught up after {seconds:.1} s, and then a median of {median_ms} ms and a p99 of {p99_ms}"
+    ));
+    Ok(aftermath)
 }
 
 fn with_one_large_task(mut options: Options) -> Options {
