@@ -65,6 +65,7 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
         failed_starts: Vec::new(),
         needs_cut: false,
         lacks_room: false,
+        is_polling: false,
         is_stopping: false,
         is_verifying_stop: false,
         checkpoint: Default::default(),
@@ -158,7 +159,11 @@ impl EventLoop {
                 }
             }
             Note::Borrow(borrower) => self.queries.waiting.push(borrower),
-            Note::Visit(visit) => visit(worker.record(), &mut driver.replicas),
+            Note::Visit(visit) => {
+                let (intake, links) = (&mut driver.intake, &mut driver.links);
+                let answer_pings = std::cell::RefCell::new(|| intake.answer_pings(links, driver.process.me.id));
+                visit(worker.record(), &mut driver.replicas, &|| answer_pings.borrow_mut()());
+            }
             Note::Done(event) => worker.on_event(now, driver, event),
             Note::Halt(role, reason) => worker.halt(role, reason),
             Note::Dismissed => self.is_dismissed = true,
@@ -238,7 +243,9 @@ impl EventLoop {
             kafka.set_fetch_times(next, period);
         }
         driver.scheduler.begin_round(heard_until, worker);
+        driver.is_polling = true;
         let has_more = worker.poll(process.clock.now(), driver) || driver.intake.has_kept_any();
+        driver.is_polling = false;
         let round = driver.pacing.end_steps(started, has_more, process.counters.records.get());
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
         let least = driver.pacing.take_turn_to_write(round, worker.awaits_standbys());

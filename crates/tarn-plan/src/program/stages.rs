@@ -27,6 +27,9 @@ pub trait Stages: Restoring + Inheriting + Asking + Timekeeping + Framing + Coun
         keep_alive: &dyn Fn(),
     ) -> Result<Vec<bool>, Failure>;
 
+    /// Gives, for each key of an erasure, whether the stage has anything to erase. It changes nothing, and needs no step.
+    fn find(&mut self, erasure: &Change, state: &mut State, keep_alive: &dyn Fn()) -> Result<Vec<bool>, Failure>;
+
     /// Whether its steps can read [`StepInput::secret`].
     fn uses_secret(&self) -> bool;
 }
@@ -152,6 +155,10 @@ pub trait Timekeeping {
 
     /// For a source, the partitions that have had no message since they were [idle](super::Share::is_idle).
     fn dormant_partitions(&self) -> BTreeSet<u32>;
+
+    /// What its next step is to be told in place of the watermark that it has `heard`, given every vertex's. That is lower
+    /// while an input with a long lag is idle. The answer is a decision.
+    fn restrain(&self, heard: Watermark, all: &Watermarks) -> Watermark;
 
     /// For a source that [goes by event time](Timekeeping::event_time): what it may read, given every vertex's watermark. The
     /// answer only guides decisions, so a replay does not ask.

@@ -7,6 +7,7 @@ mod checkpoints;
 mod claims;
 mod copies;
 mod corruption;
+mod links;
 mod local;
 mod missing;
 mod model;
@@ -15,6 +16,7 @@ mod purges;
 mod saboteur;
 mod scan;
 mod scatter;
+mod scripted;
 mod scrubs;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;

@@ -39,6 +39,7 @@ impl PendingMetrics {
     }
 
     pub fn uploaded(&mut self, checkpoint: Tick, size_bytes: u64) {
+        tracing::debug!("checkpoint {checkpoint}: a part of {size_bytes} bytes is uploaded");
         self.uploads.push((checkpoint, size_bytes));
     }
 
@@ -60,6 +61,8 @@ pub(crate) struct Gauges {
     busy: f64,
     tasks: BTreeMap<Role, TaskGauge>,
     forecasts: Forecasts,
+    /// The time of all steps so far.
+    pub stepping: Duration,
     pub commit_delays: Delays,
     pub latencies: Delays,
     pub stages: StageGauges,
@@ -87,6 +90,7 @@ impl Gauges {
             busy: 0.0,
             tasks,
             forecasts,
+            stepping: Duration::ZERO,
             commit_delays,
             latencies,
             stages: StageGauges::start(),

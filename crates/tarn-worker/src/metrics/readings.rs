@@ -35,7 +35,7 @@ pub(crate) fn take(
     process.counters.checkpoint_ms.set(spent_ms(Chore::Checkpoint));
     process.counters.compaction_ms.set(spent_ms(Chore::Compaction));
     process.counters.certificate_expiry_timestamp_seconds.set(first_expiry_unix_seconds().unwrap_or(0));
-    meter.excuse_reads(process.pool.take_awaited_reads());
+    meter.excuse_reads(process.pool.take_awaited_reads(), process.pool.take_remote_wait());
     let primaries = || driver.replicas.values().filter_map(|replica| replica.startup.running());
     let timer_bytes: usize = primaries().map(TaskRunner::timer_bytes).sum();
     process.pool.leave_room_for(timer_bytes + headroom.review(resident_bytes().unwrap_or(0)));
@@ -47,7 +47,9 @@ pub(crate) fn take(
         waits.for_rows += std::mem::take(&mut running.reading);
         (task, std::mem::take(&mut running.stepping))
     };
-    let stepping = running.map(account).collect();
+    let stepping: Vec<(_, Duration)> = running.map(account).collect();
+    driver.gauges.stepping += stepping.iter().map(|(_, time)| *time).sum();
+    process.counters.step_ms.set(driver.gauges.stepping.as_millis() as u64);
     let size = |(role, it): (&Role, &Replica)| {
         it.primary_stats().map(|stats| ((role.task, stats.size_bytes), (role.task, stats.footprint_bytes)))
     };

@@ -112,11 +112,22 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         late: &Pipe<T>,
         extract: &Arc<impl Fn(&T) -> E + 'static>,
     ) -> Result<usize> {
-        let records = input.read();
+        self.admit_from(step, input.read(), |_, watermark_us| watermark_us, late, extract)
+    }
+
+    /// The same, but `oldest_us` makes of a key and its watermark the earliest time that is not late.
+    pub fn admit_from(
+        &mut self,
+        step: &mut Step<'_>,
+        records: impl ExactSizeIterator<Item = (Tag, T)>,
+        oldest_us: impl Fn(&[u8], u64) -> u64,
+        late: &Pipe<T>,
+        extract: &Arc<impl Fn(&T) -> E + 'static>,
+    ) -> Result<usize> {
         let (count, mut row_keys, mut values) = (records.len(), Packed::default(), Packed::default());
         step.attempt_each(records, &mut late.write(), |step, late, tag, record| {
             let time_us = time_of(&record);
-            if time_us < self.deadlines.watermark_of(step, tag.key) {
+            if time_us < oldest_us(step.keys.bytes(tag.key), self.deadlines.watermark_of(step, tag.key)) {
                 step.count_late();
                 late.push(tag, record);
                 return Ok(());
@@ -234,6 +245,11 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         Slot::check_record::<(T, E)>(postcard::take_from_bytes::<Header>(value)?.1)
     }
 
+    /// Notes the keys that have a record waiting.
+    pub fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        self.deadlines.timers.find(it, &|timer| key_and_time(timer).ok().map(|(key, _)| key))
+    }
+
     /// Drops the records that wait.
     pub fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
         let keys = it.keys;
@@ -284,6 +300,10 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
             catch(|| records.try_for_each(|(tag, record, _)| self.pipes.output.emit(step, tag, &mut Held::new(record))))
                 .map_err(|fault| step.stop_at(fault))
         })
+    }
+
+    fn find(&self, it: &mut Editing<'_>) -> Result<()> {
+        self.sorter.find(it)
     }
 
     fn erase(&mut self, it: &mut Editing<'_>) -> Result<()> {
