@@ -85,6 +85,8 @@ pub struct Task {
     pub index: u32,
     pub role: String,
     #[serde(default)]
+    pub thin: bool,
+    #[serde(default)]
     pub incarnation: u64,
     #[serde(default)]
     pub records: u64,

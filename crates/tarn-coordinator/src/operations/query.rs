@@ -190,7 +190,8 @@ fn failure(why: impl ToString) -> Refusal {
 fn holder(record: &Record, task: TaskId, attempt: usize) -> Option<(&Member, TaskRole)> {
     let is_settled = record.has_cut() && record.progress.phase.has_own_state();
     let placement = record.assignment.tasks.get(task.index()).filter(|_| is_settled)?;
-    let standbys: Vec<WorkerId> = placement.promotable(record.progress.cut).filter(|seat| !seat.is_thin).map(|seat| seat.worker).collect();
+    let standbys: Vec<WorkerId> =
+        placement.promotable(record.progress.cut).filter(|seat| !seat.is_thin).map(|seat| seat.worker).collect();
     let (worker, role) = match attempt.checked_rem(standbys.len()) {
         Some(turn) => (standbys[turn], TaskRole::Standby),
         None => (placement.primary, TaskRole::Primary),

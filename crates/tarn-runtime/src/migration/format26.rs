@@ -36,8 +36,12 @@ pub(super) struct StandbySlot {
 
 impl From<Placement> for tarn_protocol::Placement {
     fn from(Placement { primary, incarnation, predecessors, standbys, moving, ledger_group }: Placement) -> Self {
-        let whole =
-            |StandbySlot { worker, since, listed }| tarn_protocol::StandbySlot { worker, since, listed, is_thin: false };
+        let whole = |StandbySlot { worker, since, listed }| tarn_protocol::StandbySlot {
+            worker,
+            since,
+            listed,
+            is_thin: false,
+        };
         let standbys = standbys.into_iter().map(whole).collect();
         Self { primary, incarnation, predecessors, standbys, moving, ledger_group }
     }

@@ -27,7 +27,10 @@ fn the_whole_standby_takes_over_and_the_thin_one_stays_thin() {
     sim.crash(sim.primary(MIDDLE));
     sim.run_until_next(Moment::Takeover);
     sim.run_until_protected();
-    assert_eq!((sim.primary(MIDDLE), thin_standbys(&sim, MIDDLE), sim.count(Moment::FilledThin)), (whole, vec![thin], 0));
+    assert_eq!(
+        (sim.primary(MIDDLE), thin_standbys(&sim, MIDDLE), sim.count(Moment::FilledThin)),
+        (whole, vec![thin], 0)
+    );
     sim.finish();
 }
 

@@ -96,7 +96,7 @@ impl WorkerDriver {
         replica.end_loan();
         self.process.snapshots.release_all(role.task);
         self.archive.request(Request::Retire(role));
-        let Replica { mut state, mut pending_changes, startup, cache, _loading_state, .. } = replica;
+        let Replica { mut state, mut pending_changes, startup, cache, thin, _loading_state, .. } = replica;
         if let Some(state) = state.as_mut().filter(|_| startup.is_running()) {
             // The frames that it has read ahead for are now its successor's, and nobody wants its changes.
             state.pass(usize::MAX);
@@ -104,7 +104,7 @@ impl WorkerDriver {
         }
         pending_changes.forget_incomplete();
         let cache = cache.or_else(|| startup.into_runner()?.into_cache());
-        Some(Replica { state, cache, _loading_state, ..Replica::with(pending_changes) })
+        Some(Replica { state, cache, thin, _loading_state, ..Replica::with(pending_changes) })
     }
 
     /// Whether the disks are keeping up with this task.

@@ -3,6 +3,7 @@
 use super::{NOT_STARTED, WorkerDriver};
 use crate::replica::Replica;
 use crate::restore::snapshot_copy::{self, Source};
+use crate::restore::thin_copy::ThinCopy;
 use bytes::Bytes;
 use tarn_protocol::worker::{Changed, Replication};
 use tarn_protocol::{Role, Tick, WorkerId};
@@ -13,6 +14,15 @@ impl WorkerDriver {
     fn source(&self, standby: Role, worker: WorkerId, cut: Tick) -> Source {
         let address = self.links.address(worker).expect("a primary is a member").to_owned();
         Source { worker, address, id: self.snapshot_id(standby, cut) }
+    }
+
+    fn thin_copy(&self, standby: Role, checkpoint: Tick) -> ThinCopy {
+        let store = self.instance().checkpoints.of(standby.task).clone();
+        ThinCopy::begin(&self.process, standby, self.snapshot_id(standby, checkpoint), store)
+    }
+
+    fn thin(&mut self, standby: Role) -> &ThinCopy {
+        self.replica(standby).thin.as_ref().expect("it has been made thin")
     }
 }
 
@@ -49,20 +59,25 @@ impl Replication for WorkerDriver {
         self.at_work(primary).map_or(Vec::new(), |(_, state)| state.take_early_chunks())
     }
 
-    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick) {
+    fn copy_snapshot(&mut self, standby: Role, from: WorkerId, cut: Tick, thin_at: Option<Tick>) {
         // A task that is only being moved is protected meanwhile, and its next primary should have every file.
         let is_awaited = self.assignment.tasks[standby.task.index()].moving.is_none();
         let precedence = if is_awaited { Precedence::Awaited } else { Precedence::Yielding };
         let is_urgent = is_awaited && self.checkpoint != Tick::ZERO;
-        let checkpoint = is_urgent.then(|| (self.instance().checkpoints.of(standby.task).clone(), self.checkpoint));
+        let checkpoint = thin_at.or(is_urgent.then_some(self.checkpoint));
+        let checkpoint = checkpoint.map(|tick| (self.instance().checkpoints.of(standby.task).clone(), tick));
+        let thin = thin_at.map(|checkpoint| self.thin_copy(standby, checkpoint));
+        let joining = thin.as_ref().map(ThinCopy::joining);
         let (source, (first_primary, is_replaced)) = (self.source(standby, from, cut), tokio::sync::oneshot::channel());
-        let copy = snapshot_copy::copy(self.process.clone(), standby, source, precedence, checkpoint, is_replaced);
+        let copy =
+            snapshot_copy::copy(self.process.clone(), standby, source, precedence, checkpoint, joining, is_replaced);
         let (job, background) = (&self.process.job, BackgroundTask::start(&self.process.transfers, copy));
         let cache = job.program.broadcast_cache(job.topology.locate(standby.task).0);
         self.replicas.insert(
             standby,
             Replica {
                 cache,
+                thin,
                 first_primary: Some(first_primary),
                 ..Replica::new(&self.process, standby, background, true)
             },
@@ -72,9 +87,30 @@ impl Replication for WorkerDriver {
     fn follow_files(&mut self, standby: Role, from: WorkerId, checkpoint: Tick) {
         let (process, source) = (self.process.clone(), self.source(standby, from, checkpoint));
         let follow = move |mark| {
-            BackgroundTask::start(&process.bulk, snapshot_copy::follow(process.clone(), standby, source, mark))
+            Some(BackgroundTask::start(&process.bulk, snapshot_copy::follow(process.clone(), standby, source, mark)))
         };
         self.replica(standby).follow_when_applied(Box::new(follow));
+    }
+
+    fn mark_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
+        let note = self.thin(standby).marker(checkpoint);
+        self.replica(standby).follow_when_applied(Box::new(|mark| {
+            note(mark);
+            None
+        }));
+    }
+
+    fn follow_checkpoint(&mut self, standby: Role, checkpoint: Tick) {
+        let thin = self.replica(standby).thin.take().unwrap_or_else(|| self.thin_copy(standby, checkpoint));
+        self.replica(standby).thin.insert(thin).follow(standby, checkpoint);
+    }
+
+    fn fill(&mut self, standby: Role) {
+        self.thin(standby).fill();
+    }
+
+    fn counts_on(&self) -> Option<Tick> {
+        self.replicas.values().filter_map(|replica| replica.thin.as_ref()?.counts_on()).min()
     }
 
     fn hold(&mut self, standby: Role, chunk: Bytes) {
@@ -99,7 +135,10 @@ impl Replication for WorkerDriver {
 
     fn lacks_files(&self) -> bool {
         let mut standbys = self.replicas.values().filter(|replica| !replica.startup.is_running());
-        self.process.stored_files.are_in_use() || standbys.any(|it| it.state.as_ref().is_some_and(State::is_warming))
+        let is_filling = self.replicas.values().any(|it| it.thin.as_ref().is_some_and(ThinCopy::is_filling));
+        is_filling
+            || self.process.lending.is_borrowing()
+            || standbys.any(|it| it.state.as_ref().is_some_and(State::is_warming))
     }
 
     fn lacks_room(&self) -> bool {

@@ -178,5 +178,5 @@ impl Fetch {
 /// when all do, lending would only have each file fetched twice.
 fn has_room_for(process: &Process, size_bytes: u64) -> bool {
     let room_bytes = process.disk_space.spare_bytes().unwrap_or(0).min(LENT_BYTES_MAX);
-    process.lending.borrowed().is_empty() && process.lending.lender.size_bytes() + size_bytes <= room_bytes
+    !process.lending.is_borrowing() && process.lending.lender.size_bytes() + size_bytes <= room_bytes
 }

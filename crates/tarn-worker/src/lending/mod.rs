@@ -47,6 +47,11 @@ impl Lending {
         borrowed.iter().filter_map(Weak::upgrade).collect()
     }
 
+    /// Whether any replica is on its way to having all its files. A thin standby is not.
+    pub fn is_borrowing(&self) -> bool {
+        self.borrowed.lock().iter().any(|loans| loans.strong_count() > 0)
+    }
+
     /// Brings the gauges up to date.
     pub fn review(&self, counters: &Counters) {
         let tallies = Vec::from_iter(self.borrowed().iter().map(|loans| loans.tally()));

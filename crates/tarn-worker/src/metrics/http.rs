@@ -29,7 +29,7 @@ impl Health {
     pub fn note(&mut self, process: &Process, record: &Record) {
         let is_member = record.assignment.member(process.me.id).is_some();
         let is_protected =
-            || record.is_protected(process.job.settings.tolerate as usize) && !process.stored_files.are_in_use();
+            || record.is_protected(process.job.settings.tolerate as usize) && !process.lending.is_borrowing();
         self.is_ready = is_member && (self.is_ready || is_protected());
         self.at = process.clock.now();
     }

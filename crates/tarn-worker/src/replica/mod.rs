@@ -13,6 +13,7 @@ use super::health::disk_space::DiskSpace;
 use super::sink::Sink;
 use super::task::TaskRunner;
 use crate::ledger::pages::LedgerPages;
+use crate::restore::thin_copy::ThinCopy;
 use pending_changes::PendingChanges;
 use queries::Loan;
 use std::path::PathBuf;
@@ -51,6 +52,8 @@ pub(crate) struct Replica {
     pub coming_checkpoint: Option<ComingCheckpoint>,
     /// What fetches the files of the last checkpoint that a standby has reached.
     pub following: Option<BackgroundTask>,
+    /// If it is, or has been, a thin standby.
+    pub thin: Option<ThinCopy>,
     /// Dropped when the primary that a standby began with is replaced.
     pub first_primary: Option<tokio::sync::oneshot::Sender<()>>,
     /// What it replays after a rollback.
@@ -77,8 +80,8 @@ pub(crate) struct ComingCheckpoint {
     follow: Follow,
 }
 
-/// Starts to fetch a checkpoint's files, given where its cut lies among the state's changes.
-pub(crate) type Follow = Box<dyn FnOnce(Mark) -> BackgroundTask>;
+/// Starts to fetch a checkpoint's files, unless that must wait, given where its cut lies among the state's changes.
+pub(crate) type Follow = Box<dyn FnOnce(Mark) -> Option<BackgroundTask>>;
 
 pub(crate) fn state_dir(process: &Process, role: Role) -> PathBuf {
     process.dir.join(format!("task-{}-epoch-{}", role.task, role.since))
@@ -104,6 +107,7 @@ impl Replica {
             overdraft_bytes: 0,
             coming_checkpoint: None,
             following: None,
+            thin: None,
             first_primary: None,
             ledger_pages: None,
             repairs: Repairs::default(),
@@ -234,7 +238,7 @@ impl Replica {
             && let Some(coming) = self.coming_checkpoint.take_if(|coming| coming.after_bytes == 0)
             && self.following.as_ref().is_none_or(BackgroundTask::is_finished)
         {
-            self.following = Some((coming.follow)(state.mark()));
+            self.following = (coming.follow)(state.mark());
         }
     }
 

@@ -12,9 +12,6 @@ use std::sync::Arc;
 use tarn_runtime::status::Work;
 use tarn_state::{Name, Segment, Snapshot, SnapshotId, StoredPart};
 
-/// A copy that takes no longer at the rebuild rate is waited for.
-const AWAITED_SECONDS: u64 = 2;
-
 /// A snapshot's missing files are served for as long as this lasts.
 pub(crate) struct LazyCopy {
     part: Arc<StoredPart>,
@@ -33,14 +30,14 @@ pub(crate) fn is_worthwhile(
     are_stored: impl Fn(&Segment) -> bool,
 ) -> bool {
     let stored = snapshot.view().missing().into_iter().filter(|file| are_stored(file));
-    let awaited_bytes = AWAITED_SECONDS.saturating_mul(process.job.settings.rebuild_bytes_per_second);
     !process.local.was_marked
-        && stored.map(|file| file.info().size_bytes).sum::<u64>() > awaited_bytes
+        && stored.map(|file| file.info().size_bytes).sum::<u64>() > process.job.awaited_copy_bytes()
         && (is_primary || !process.pool.has_room_for(snapshot.list().row_bytes() as usize))
 }
 
-fn is_mostly_rows(file: &Segment) -> bool {
-    file.info().tail().start >= file.info().size_bytes / 2
+/// Whether a file must come before the start. A state reads every file's tail as it opens, and a run of patches is all tail.
+pub(super) fn is_awaited(part: &StoredPart, file: &Segment) -> bool {
+    !part.stores(file) || file.info().tail().start < file.info().size_bytes / 2
 }
 
 impl LazyCopy {
@@ -53,15 +50,15 @@ impl LazyCopy {
     ) -> Option<LazyCopy> {
         is_worthwhile(process, snapshot, is_primary, |file| part.stores(file)).then(|| {
             process.stored_files.add(part);
-            let lent = snapshot.view().missing().into_iter().filter(|file| is_mostly_rows(file));
+            let lent = snapshot.view().missing().into_iter().filter(|file| !is_awaited(part, file));
             let borrowing = Borrowing::begin(process, part, lent);
             LazyCopy { part: part.clone(), snapshot: snapshot.clone(), is_primary, _borrowing: borrowing }
         })
     }
 
-    /// Whether a file must come before the start. A state reads every file's tail as it opens, and a run of patches is all tail.
+    /// See [`is_awaited`].
     pub fn awaits(&self, file: &Segment) -> bool {
-        !self.part.stores(file) || !is_mostly_rows(file)
+        is_awaited(&self.part, file)
     }
 
     /// Downloads the rest, and keeps it as the local copy `id`. An error means that a file which the state has is lost.

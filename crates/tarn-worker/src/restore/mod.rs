@@ -8,3 +8,4 @@ pub(crate) mod other_code;
 pub(crate) mod rescale;
 pub(crate) mod salvage;
 pub(crate) mod snapshot_copy;
+pub(crate) mod thin_copy;

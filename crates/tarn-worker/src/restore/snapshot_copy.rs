@@ -5,6 +5,7 @@
 //! earlier snapshot starts from that and the changes since, and then follows its first cut as it would a checkpoint.
 
 use super::lazy_copy::{self, LazyCopy};
+use super::thin_copy::Joining;
 use crate::Process;
 use crate::inbox::Note;
 use anyhow::{Context, Result};
@@ -25,7 +26,7 @@ use tarn_runtime::status::Work;
 use tarn_runtime::threads::die;
 use tarn_state::{
     Checkpoints, Chore, Error, Fetch, Mark, Name, PendingSnapshot, Pool, Precedence, Snapshot, SnapshotId, State,
-    Transfer,
+    StoredPart, Transfer,
 };
 
 /// A copy that stands still for this long starts again.
@@ -153,13 +154,14 @@ pub(crate) struct Source {
 /// Gives a new standby its state. It tries until it succeeds or is dropped.
 ///
 /// A standby that is awaited may start cold. Given a complete `checkpoint`, it may start without that one's files. Those then
-/// come from the store if the primary fails, or `is_replaced`.
+/// come from the store if the primary fails, or `is_replaced`. A `thin` one leaves them there.
 pub(crate) async fn copy(
     process: Arc<Process>,
     standby: Role,
     source: Source,
     precedence: Precedence,
     checkpoint: Option<(Checkpoints, Tick)>,
+    thin: Option<Joining>,
     is_replaced: impl Future,
 ) {
     let (mut backoff, started) = (Backoff::new("copy a task's state from its primary"), Arc::new(Mutex::new(None)));
@@ -172,7 +174,16 @@ pub(crate) async fn copy(
         fetch.precedence = precedence;
         // The object store may not keep the runs that a short way has.
         let checkpoint = checkpoint.filter(|_| !fetch.is_shortened());
-        let lazy = checkpoint.and_then(|checkpoint| begin_lazily(process, standby.task, checkpoint, fetch.snapshot()));
+        let is_lazy = thin.is_some() || lazy_copy::is_worthwhile(process, fetch.snapshot(), false, |_| true);
+        let part = checkpoint.filter(|_| is_lazy).and_then(|it| read_part(process, standby.task, it, fetch.snapshot()));
+        if let Some(thin) = &thin {
+            part.iter().for_each(|part| thin.hold(process, part, fetch.snapshot()));
+            fetch.take(|file| part.as_ref().is_none_or(|part| lazy_copy::is_awaited(part, file)), &transfer)?;
+            process.inbox.post(Note::Loaded(standby, Box::new(open(process, fetch.snapshot(), opener)?)));
+            thin.end();
+            return Ok(fetch.end());
+        }
+        let lazy = part.and_then(|part| LazyCopy::begin(process, &part, fetch.snapshot(), false));
         fetch.take(|file| lazy.as_ref().is_none_or(|it| it.awaits(file)), &transfer)?;
         let mut state = open(process, fetch.snapshot(), opener)?;
         *marking.lock() = fetch.is_shortened().then(|| state.mark());
@@ -204,19 +215,17 @@ pub(crate) async fn copy(
 }
 
 /// Blocks, but only briefly if the store is away.
-fn begin_lazily(
-    process: &Arc<Process>,
+fn read_part(
+    process: &Process,
     task: TaskId,
     (store, tick): (Checkpoints, Tick),
     snapshot: &Snapshot,
-) -> Option<LazyCopy> {
+) -> Option<Arc<StoredPart>> {
     let (seconds, (least, most)) =
         (snapshot.size_bytes() as f64 / process.snapshots.bytes_per_second, STORE_PATIENCE_SECONDS);
     let patience = Duration::from_secs_f64((seconds / STORE_PATIENCE_DIVISOR).max(least).min(most));
     let read = async { tokio::time::timeout(patience, store.part(task, tick)).await.ok()?.ok() };
-    let part =
-        lazy_copy::is_worthwhile(process, snapshot, false, |_| true).then(|| process.transfers.block_on(read))??;
-    LazyCopy::begin(process, &part.into(), snapshot, false)
+    process.transfers.block_on(read).map(Arc::new)
 }
 
 fn open(

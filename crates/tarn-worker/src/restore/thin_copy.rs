@@ -1,17 +1,19 @@
 //! Rule 11: a thin standby has its task's tails and changes, and leaves the rows in the checkpoint store.
 //!
-//! It moves on to each checkpoint once that is complete, and reads no row. When it is promoted or made whole, it becomes a
-//! [lazy copy](super::lazy_copy). Until then the leader prunes nothing that it [counts on](ThinCopy::counts_on).
+//! It moves on to each checkpoint once that is complete, and reads no row. When it is promoted or made whole, it borrows and
+//! downloads its files, as a [lazy copy](super::lazy_copy) does. Until they have come, the leader prunes nothing that it [counts on](ThinCopy::counts_on).
 
-use super::lazy_copy::{self, is_awaited};
+use super::lazy_copy::is_awaited;
 use super::loading::{Tally, download};
 use crate::Process;
 use crate::checkpoint::store_io::off_the_loop;
 use crate::inbox::Note;
+use crate::lending::Borrowing;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tarn_protocol::{Role, Tick};
+use tarn_runtime::status::Work;
 use tarn_runtime::threads::{BackgroundTask, die};
 use tarn_state::{Checkpoints, Mark, Segment, Snapshot, SnapshotId, StoredPart, Transfer, View};
 use tokio::sync::watch;
@@ -177,7 +179,8 @@ impl Keeper {
     /// If it fails, the standby goes on with its own changes until the next checkpoint.
     async fn follow(&self, standby: Role, (tick, mark): (Tick, Option<Mark>)) -> Option<(View, Instant)> {
         let followed = self.try_to_follow(standby, SnapshotId { tick, ..self.id }, mark).await;
-        let tell = |why: &String| tracing::warn!("task {}'s thin standby does without checkpoint {tick}: {why}", self.id.task);
+        let tell =
+            |why: &String| tracing::warn!("task {}'s thin standby does without checkpoint {tick}: {why}", self.id.task);
         Some((followed.inspect_err(tell).ok()??, Instant::now()))
     }
 
@@ -186,7 +189,8 @@ impl Keeper {
         let (process, transfer) = (&self.process, Transfer::default());
         let _tally = Tally(process, &transfer);
         let part = Arc::new(download(process, id, "read a checkpoint", || self.store.part(id.task, id.tick)).await?);
-        let snapshot = download(process, id, "read a checkpoint", || part.snapshot(&process.local.folder, &transfer)).await?;
+        let snapshot =
+            download(process, id, "read a checkpoint", || part.snapshot(&process.local.folder, &transfer)).await?;
         self.books.send_modify(|books| books.hold(process, &part, &snapshot));
         let Some(mark) = mark else { return Ok(None) };
         let awaited = || snapshot.view().missing().into_iter().filter(|file| is_awaited(&part, file)).collect();
@@ -202,8 +206,18 @@ impl Keeper {
 
     async fn fill(&self) {
         let lacking = self.books.borrow().lacking();
-        let fills = lacking.into_iter().map(|(part, files)| lazy_copy::fill_files(&self.process, self.id, part, files));
+        let fills = lacking.into_iter().map(|(part, files)| self.fill_from(part, files));
         // The task may have other copies that are whole, so this is no reason to stop the job.
         futures::future::try_join_all(fills).await.unwrap_or_else(|reason| die(reason));
+        self.process.inbox.wake();
+    }
+
+    async fn fill_from(&self, part: Arc<StoredPart>, files: Vec<Arc<Segment>>) -> Result<(), String> {
+        let process = &self.process;
+        let transfer = process.pending_metrics.lock().begin(self.id.task, Work::Download);
+        let (_tally, _borrowing) = (Tally(process, &transfer), Borrowing::begin(process, &part, files.iter().cloned()));
+        let missing = || files.iter().filter(|file| !file.is_here()).cloned().collect();
+        let fetch = || part.fetch_behind(&process.stored_files, missing(), &transfer);
+        download(process, self.id, "download a checkpoint", fetch).await
     }
 }
