@@ -1,0 +1,48 @@
+# Thin standbys
+
+**The problem.** At `--tolerate 1`, the loss of a primary and its standby rolls the job back. A model of 13 GB tasks put the least rollback at 7 to 11 s, however fast the files come, since up to 30 s must be replayed.
+In a job of 600 workers [one is often just being replaced](bugs/known-133-an-eviction-spends-the-tolerance.md), so that is not rare. `--tolerate 2` prevents it, for a third copy of 8 TB.
+
+| option | cost | verdict |
+| --- | --- | --- |
+| Rebuild only the lost task, from its producers' logs | 93 MB of logs a worker, which must also go to standbys. It still replays 30 s, in about 6 s (computed) | No: much new protocol |
+| Checkpoints every 5 s | A rollback of about 6 s (computed), and 2.7 times the cost of writes to S3 | It is a setting already |
+| **A standby with decisions, cuts and tails, and no rows** | The traffic of `--tolerate 2`, and about 5% of the disk | Yes. Rules 7 and 8 apply unchanged |
+
+Applying a cut never needs a row, because a patch of a row that is not in memory is only appended. So a thin standby is a [lazy copy](lazy-copies.md) that never fills.
+
+## Who says that a standby is thin
+
+A worker could have gone by its place in the list of standbys, with no change to the stored record. But when the whole standby is promoted, the thin one would come first, and download 13 GB while a new thin one joined.
+And the leader must know, in order to choose an heir, to place by disk, and to prune. So the seat has a flag, in stored format 27.
+
+## Pruning
+
+A checkpoint's objects were removed as soon as the next was complete, which is just when a thin standby begins to move on.
+
+| option | verdict |
+| --- | --- |
+| The primary reserves what its standby is fetching, as for a lazy copy | A new primary knows nothing of it, and the thin standby outlives primaries |
+| Every part reserves all that its base names | It needs no message, but protects only a standby that is less than one checkpoint behind |
+| A thin standby holds up the next checkpoint's cut until it has moved on | A slow store would stop the job |
+| **Each worker reports the oldest checkpoint that it counts on, and the leader prunes for the oldest of all** | Exact. Pruning for any checkpoint that was once complete was safe already. One slow standby delays pruning for the whole job |
+
+The simulator fails a run in which a current replica counts on a pruned checkpoint, and the safeguard `SpareThin` shows that it would notice. A thin standby that did lose its objects would exit, and the job roll back, so the stake is time and not an answer.
+
+## Planned moves
+
+Forbidding moves to a thin standby was the first plan. But on three hosts, a worker that returns with an empty disk gets only thin seats, and would never have run a large task again.
+So a move to a thin standby is called off, the standby is made whole, and the move is planned again. Trades that relieve an overloaded worker must copy nothing, and leave thin standbys out.
+
+**A wrong guess.** The spare whole standby was made thin again as soon as there was nothing to move. But moves for the sake of measured work wait until the job has been steady for 20 s. In 3 of 3,000 seeds, one standby was made whole and thin in turn for ever.
+It now waits for that too.
+
+## What was left out
+
+A standby that becomes thin does not delete the files that it has. After a reshaping, another replica on the worker may share them, and the reader that checks files in the background would take a missing one for a failed disk.
+
+Placement does not count on thin standbys staying thin. That would save a third of the disk at one large task for each worker, but a promoted standby might then have no room for its files.
+
+## Measured
+
+MEASURED
