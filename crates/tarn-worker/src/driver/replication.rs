@@ -85,6 +85,10 @@ impl Replication for WorkerDriver {
     }
 
     fn follow_files(&mut self, standby: Role, from: WorkerId, checkpoint: Tick) {
+        // It would leave out the files that its parts have, though it is downloading only those that it needed before.
+        if self.replica(standby).thin.as_ref().is_some_and(ThinCopy::is_filling) {
+            return;
+        }
         let (process, source) = (self.process.clone(), self.source(standby, from, checkpoint));
         let follow = move |mark| {
             Some(BackgroundTask::start(&process.bulk, snapshot_copy::follow(process.clone(), standby, source, mark)))

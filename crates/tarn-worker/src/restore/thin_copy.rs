@@ -85,7 +85,7 @@ impl ThinCopy {
     }
 
     pub fn fill(&self) {
-        self.books.send_modify(|books| books.is_filling = true);
+        self.books.send_modify(|books| (books.is_filling, books.marks) = (true, BTreeMap::new()));
     }
 
     /// Whether it is thin no longer, and has yet to get all its files.
