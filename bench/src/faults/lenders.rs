@@ -7,7 +7,7 @@ use crate::clock::{Span, now_us};
 use crate::rig::{Status, Worker};
 use crate::run::{Aftermath, Options, Report, Run};
 use anyhow::{Context, Result, ensure};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -77,6 +77,7 @@ pub fn erased(name: &str, options: Options) -> Result<Report> {
 /// For timing, also with `-- --lenders 0`: a takeover by a standby that lacks its files, and a rollback, three times each.
 pub fn timed(name: &str, options: Options) -> Result<Report> {
     conduct(name, with_one_large_task(options), |run, _, slow_down| {
+        await_followed_files(run)?;
         slow_down();
         expect_takeover(&destroy_holders(run, 1)?)?;
         for _ in 0..3 {
@@ -121,11 +122,30 @@ fn destroy_holders(run: &mut Run, count: usize) -> Result<Aftermath> {
 
 /// Gives the new standby, once lenders have all that it lacks.
 fn lose_primary_and_await_lenders(run: &mut Run) -> Result<Worker> {
+    await_followed_files(run)?;
     expect_takeover(&destroy_holders(run, 1)?)?;
     let standby_in = |status: &Status| status.holders_of(LARGE_STAGE).ok()?.get(1).map(|it| (*it).clone());
     let is_lent = |it: Worker| it.counter("borrowed_bytes") > 0 && it.counter("unborrowed_bytes") == 0;
     let status = run.engine.await_status("lenders", |status| standby_in(status).is_some_and(is_lent))?;
     standby_in(&status).context("the status has a standby")
+}
+
+/// Waits until the large task's standby has moved on from the files that it wrote as the cards were loaded. No checkpoint has those,
+/// so there would be nothing to lend of them.
+fn await_followed_files(run: &Run) -> Result<()> {
+    let files_of = |worker: &Worker| {
+        let entries = fs::read_dir(run.engine.folder(worker).ok()?.join("state/files")).ok()?.flatten();
+        Some(BTreeMap::from_iter(entries.filter_map(|it| Some((it.file_name(), it.metadata().ok()?.len())))))
+    };
+    let has_followed = |status: &Status| {
+        let holders = status.holders_of(LARGE_STAGE).ok()?;
+        let (primarys, standbys) = (files_of(holders[0])?, files_of(holders.get(1)?)?);
+        let shared_bytes: u64 = standbys.iter().filter(|(name, _)| primarys.contains_key(*name)).map(|it| it.1).sum();
+        Some(10 * shared_bytes > 9 * primarys.values().sum::<u64>().max(standbys.values().sum()))
+    };
+    run.engine
+        .await_status("the standby to have its primary's files", |status| has_followed(status) == Some(true))
+        .map(drop)
 }
 
 fn lacking_bytes(status: &Status, borrower: &Worker) -> u64 {

@@ -1,6 +1,6 @@
 //! What a worker serves to another that lacks files: pieces that it has fetched for that one, and its own whole files.
 
-use crate::disk::{self, Buffer, LocalFile, Wanted};
+use crate::disk::{self, Buffer, LOCAL_DISK, LocalFile, Wanted};
 use crate::error::{At, Result};
 use crate::folder::Folder;
 use crate::list::Name;
@@ -38,16 +38,16 @@ impl Shelf {
         self.folder.held(name).is_some_and(|segment| segment.is_here())
     }
 
-    /// Keeps the bytes that a segment has at `offset`. Blocks.
-    pub fn put(&self, name: Name, offset: u64, bytes: &[u8]) -> Result<()> {
+    /// Keeps the bytes that a segment has at `offset`, and gives their place for [`settle`](Shelf::settle). Blocks.
+    pub fn put(&self, name: Name, offset: u64, bytes: &[u8]) -> Result<Range<u64>> {
         let mut stock = self.stock.lock();
         let place = stock.size_bytes..stock.size_bytes + bytes.len() as u64;
         let (file, _) = stock.file.clone().map_or_else(|| self.create(), Ok).map(|it| stock.file.insert(it).clone())?;
         stock.size_bytes = place.end;
         drop(stock);
         file.write_all_at(bytes, place.start).at(self.folder.path())?;
-        self.stock.lock().pieces.insert((name, offset), place);
-        Ok(())
+        self.stock.lock().pieces.insert((name, offset), place.clone());
+        Ok(place)
     }
 
     fn create(&self) -> Result<(Arc<File>, Arc<LocalFile>)> {
@@ -58,10 +58,10 @@ impl Shelf {
         Ok((writer.into(), reader.at(&path)?.into()))
     }
 
-    /// Waits until the disk has all its pieces, so that their pages can be reclaimed. Blocks.
-    pub fn settle(&self) -> Result<()> {
+    /// Waits until the disk has a piece, so that its pages can be reclaimed. Blocks.
+    pub fn settle(&self, place: Range<u64>) -> Result<()> {
         let file = self.stock.lock().file.clone();
-        file.map_or(Ok(()), |(file, _)| file.sync_data().at(self.folder.path()))
+        file.map_or(Ok(()), |(file, _)| LOCAL_DISK.write(&file, place).at(self.folder.path()))
     }
 
     /// The bytes of each range that lies in one of its pieces or in a file of its folder. They are not checked. Blocks.

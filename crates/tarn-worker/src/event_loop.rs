@@ -233,7 +233,10 @@ impl EventLoop {
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_stopping = worker.record().progress.is_stopping();
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
-        driver.checkpoint = worker.record().progress.checkpoint;
+        let checkpoint = worker.record().progress.checkpoint;
+        if std::mem::replace(&mut driver.checkpoint, checkpoint) != checkpoint {
+            process.checkpoint.send_replace(checkpoint);
+        }
         let is_recovering = worker.frontier().epoch < worker.record().assignment.epoch;
         driver.links.final_epoch = worker.frontier().epoch;
         driver.pacing.begin_steps(started, worker.leader_time(heard_until), is_recovering);

@@ -77,6 +77,8 @@ pub(crate) struct Process {
     input_hold: Mutex<Option<(tarn_runtime::net::InputHold, std::time::Instant)>>,
     /// The version of the job's record in the last beat.
     record_version: std::sync::atomic::AtomicU64,
+    /// The last complete one.
+    checkpoint: tokio::sync::watch::Sender<tarn_protocol::Tick>,
     activity: health::watchdog::Activity,
     death_notes: DeathNotes,
     doubts: health::store_probe::Doubts,
@@ -164,6 +166,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         death_notes: DeathNotes::find(&job.settings.dir),
         input_hold: Mutex::default(),
         record_version: Default::default(),
+        checkpoint: Default::default(),
         activity: health::watchdog::Activity::default(),
         clock: clock.restarted(),
         stores: stores.clone(),

@@ -23,6 +23,8 @@ pub(crate) const PAGE_BYTES: usize = 4096;
 /// Whole files move in pieces of this size. Reads of rows would queue behind larger ones.
 pub(crate) const PIECE_BYTES: usize = 1 << 20;
 
+pub(crate) static LOCAL_DISK: WriteBack = WriteBack::new();
+
 /// Memory that starts at a page, as direct I/O needs.
 #[derive(Default)]
 pub(crate) struct Buffer {
@@ -94,7 +96,6 @@ impl LocalFile {
         let found = self.metadata()?;
         let mut permissions = found.permissions();
         if !permissions.readonly() {
-            static LOCAL_DISK: WriteBack = WriteBack::new();
             LOCAL_DISK.write(&self.cached.file, 0..found.len())?;
             self.cached.file.sync_data()?;
             permissions.set_readonly(true);

@@ -13,8 +13,7 @@ fn a_range_is_served_only_if_one_piece_has_all_of_it() {
     let (shelf, bytes) = (Shelf::new(&subject.folder), subject.bytes(3000));
     // They overlap, and come in any order.
     shelf.put(one, 2000, &bytes[2000..]).unwrap();
-    shelf.put(one, 1000, &bytes[1000..2100]).unwrap();
-    shelf.settle().unwrap();
+    shelf.settle(shelf.put(one, 1000, &bytes[1000..2100]).unwrap()).unwrap();
     let served = [1000..1001, 1999..2100, 2000..3000];
     let refused = [0..10, 999..1001, 1999..2101, 2999..3001, 1500..1500, std::ops::Range { start: 2500, end: 5 }];
     let ranges = refused.iter().chain(&served).map(|range| (one, range.clone())).chain([(other, 1000..1001)]);

@@ -145,26 +145,28 @@ impl Fetch {
     async fn run(self, process: Arc<Process>, loan: Arc<Loan>, replies: mpsc::Sender<Reply>) {
         let (piece, size_bytes) = (self.piece, messages::size_bytes(&self.range));
         let turn = process.lending.lender.fetches.acquire().await;
-        let mut is_kept = has_room_for(&process, size_bytes);
-        if is_kept {
+        let mut place = None;
+        if has_room_for(&process, size_bytes) {
             loan.size_bytes.fetch_add(size_bytes, Relaxed);
-            if let Err(error) = self.keep(&process, loan.clone()).await {
-                tracing::info!("cannot lend a piece of task {}'s files: {error:#}", loan.id.task);
-                loan.size_bytes.fetch_sub(size_bytes, Relaxed);
-                is_kept = false;
+            match self.keep(&process, loan.clone()).await {
+                Ok(kept) => place = Some(kept),
+                Err(error) => {
+                    tracing::info!("cannot lend a piece of task {}'s files: {error:#}", loan.id.task);
+                    loan.size_bytes.fetch_sub(size_bytes, Relaxed);
+                }
             }
         }
+        let reply = if place.is_some() { Reply::Fetched(piece) } else { Reply::Declined(piece) };
         // A borrower that has stopped reading must not keep the turn from other loans.
         let settle = async move {
             // A failure shows when the piece is read.
-            let _ = spawn_blocking(move || loan.shelf.settle()).await;
+            let _ = spawn_blocking(move || place.map(|place| loan.shelf.settle(place))).await;
             drop(turn);
         };
-        let _ =
-            tokio::join!(replies.send(if is_kept { Reply::Fetched(piece) } else { Reply::Declined(piece) }), settle);
+        let _ = tokio::join!(replies.send(reply), settle);
     }
 
-    async fn keep(self, process: &Process, loan: Arc<Loan>) -> Result<()> {
+    async fn keep(self, process: &Process, loan: Arc<Loan>) -> Result<Range<u64>> {
         let Fetch { stores, file, object, range, .. } = self;
         process.list_disk();
         let bytes = stores.of(loan.id.task).read_object(&object, range.clone()).await?;

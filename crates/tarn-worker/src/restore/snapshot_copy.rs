@@ -218,14 +218,24 @@ pub(crate) async fn copy(
 fn read_part(
     process: &Process,
     task: TaskId,
-    (store, tick): (Checkpoints, Tick),
+    (store, mut tick): (Checkpoints, Tick),
     snapshot: &Snapshot,
 ) -> Option<Arc<StoredPart>> {
     let (seconds, (least, most)) =
         (snapshot.size_bytes() as f64 / process.snapshots.bytes_per_second, STORE_PATIENCE_SECONDS);
     let patience = Duration::from_secs_f64((seconds / STORE_PATIENCE_DIVISOR).max(least).min(most));
-    let read = async { tokio::time::timeout(patience, store.part(task, tick)).await.ok()?.ok() };
-    process.transfers.block_on(read).map(Arc::new)
+    let read = async {
+        let mut completed = process.checkpoint.subscribe();
+        loop {
+            match store.part(task, tick).await {
+                Ok(part) => return Some(Arc::new(part)),
+                // A later one may have completed while the snapshot was being written, and this one been pruned.
+                Err(Error::Checkpoint { .. }) => tick = *completed.wait_for(|later| *later > tick).await.ok()?,
+                Err(_) => return None,
+            }
+        }
+    };
+    process.transfers.block_on(async { tokio::time::timeout(patience, read).await.ok()? })
 }
 
 fn open(
