@@ -67,3 +67,23 @@ The first try had 246 MB, 200 payments a second and 12 workers, on four crowded 
 | 10 lenders | 0.37, 0.45, 0.20 | 4.3, 4.9, 4.1, beside another case on the same cores |
 
 So at a low rate lenders gain nothing. The store answers 200 reads a second easily, and a rollback waits for its tails, which cross the task's own link either way.
+
+The second had 1 GB, 2,000 payments a second, checkpoints every 15 s and 22 workers, in the `perf` profile. The two runs went side by side on a crowded machine, once each.
+A takeover came 6 s after the loss before it, and a rollback 6 s after a checkpoint. Each cell has three faults.
+
+| | `--lenders 0` | 20 lenders |
+| --- | --- | --- |
+| Takeover: worst wait, s | 0.29, 1.02, 0.81 | 0.32, 0.30, 0.32 |
+| Then, median wait, ms | 36, 151, 156 | 36, 37, 38 |
+| Rollback: worst wait, s | 9.2, 9.6, 10.6 | 5.6, 5.6, 6.1 |
+| Caught up after, s | 13.1, 12.4, 15.6 | 6.9, 7.3, 8.8 |
+| Then, median wait and p99, ms | 155 and 434, 149 and 239, 172 and 565 | 40 and 72, 39 and 69, 40 and 72 |
+| Requests to the bucket, in all | 215,000 | 14,500 |
+
+With lenders, a task that lacks its files answers as fast as one that has them. The first takeover without lenders was that fast too, and why is not known.
+Two things flatter lenders here. Rows take about a quarter of the link to the bucket, against a twentieth at the target, and lenders' own links to the task are not slowed. One thing flatters the bucket: it has no limit on requests.
+
+**What stands in the way.** A rollback's gap is still 5.5 s. The tails, the small tasks' files and the replay all come before its first output, and have not been timed apart. Nothing has been run at 4 GB or more, on MinIO, or on separate machines.
+
+**A whole copy where a lazy one was due.** One run of the fault case had that. A new standby looked for the checkpoint that was the last when it was seated. After a takeover the next often completes at once, and the first is pruned, which would leave the standby to copy for a minute. It now tries the later one.
+A promoted standby that has not yet followed a checkpoint has the same effect, since no part has its files. The run that showed the symptom could have had either cause, and the second remains.

@@ -141,7 +141,7 @@ fn await_followed_files(run: &Run) -> Result<()> {
         let holders = status.holders_of(LARGE_STAGE).ok()?;
         let (primarys, standbys) = (files_of(holders[0])?, files_of(holders.get(1)?)?);
         let shared_bytes: u64 = standbys.iter().filter(|(name, _)| primarys.contains_key(*name)).map(|it| it.1).sum();
-        Some(10 * shared_bytes > 9 * primarys.values().sum::<u64>().max(standbys.values().sum()))
+        Some(10 * shared_bytes > 8 * holders[0].counter("primary_bytes"))
     };
     run.engine
         .await_status("the standby to have its primary's files", |status| has_followed(status) == Some(true))
