@@ -146,7 +146,7 @@ After D, the same machines ran 2,500,000 a second for 30 s under global finality
 | A worker's packets a second | 4,800 | 8,100 |
 
 Each of those evictions stopped all output, so the two effects cannot be told apart. Still, local finality won clearly on 200 machines, and tied on 20. Nothing between was run, so the advice to use it from about 100 is a guess.
-It is [not the default](local-finality.md#why-it-is-off) at any size.
+It was [not the default](local-finality.md#why-it-was-off) at any size then.
 
 ## The last runs
 
@@ -212,7 +212,7 @@ The waits are counted as D's were. The last column is from the workers' logs, wh
 - **Sound workers are still evicted.** All 14 went between seconds 228 and 281, on four machines, while the job was seconds behind.
 - **Takeovers are shorter, but their sinks are no earlier.** Gathering took 155 ms after the assignment by the median, against 216. The first commit came about as late as before, so the sink's open is probably the next thing to shorten.
 
-The question that is left is whether Tarn keeps the two seconds at this size on brokers that keep up. A next run should first load the brokers alone, and replace any that are slow.
+The question that is left is whether Tarn keeps the two seconds at this size on brokers that keep up. A next run should first load the brokers alone, and replace any that are slow. [The next](where-the-time-goes.md) did the first, and traced its payments.
 
 ## Earlier: builds that were dropped
 

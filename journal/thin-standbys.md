@@ -45,4 +45,14 @@ Placement does not count on thin standbys staying thin. That would save a third 
 
 ## Measured
 
-MEASURED
+`tarn-bench faults thin-standbys` takes a primary and its whole standby together, with their disks, and then the same of their successors. The bucket has S3's latency, and a link to each worker that takes a minute over the task.
+Each row is one run on a crowded machine. Every verdict was right, and nothing rolled back.
+
+| task, rate, workers | disk of the primary, and of the thin standby | worst waits |
+| --- | --- | --- |
+| 246 MB, 200 a second, 6, not optimised | 259 MB, and under 1 MB | 0.42 and 0.42 s |
+| The same | 319 MB, and under 1 MB | 0.72 and 0.55 s |
+| 1 GB, 2,000 a second, 22, `perf` | 1,223 MB and 3 MB | **2.2** and 1.0 s |
+
+One of those misses the goal of 2 s. A thin standby's lenders begin only when it is promoted, so its first reads go to the store. The state was not aged, and aged patches would take about 5% of the disk.
+Nothing has been run at 4 GB or more, on MinIO, or on separate machines.

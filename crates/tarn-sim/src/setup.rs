@@ -57,6 +57,8 @@ pub struct Setup {
     pub event_time: bool,
     /// Whether it makes calls that write.
     pub makes_calls: bool,
+    /// Whether workers can tell that packets are lost, which they cannot behind a proxy. If so, a seed draws such faults too.
+    pub sees_losses: bool,
     /// Whether workers' ids are chosen so that, given enough workers, each role starts on one of its own.
     pub roles_apart: bool,
     /// What work takes of each worker's one core. Without this it takes no time.
@@ -147,6 +149,7 @@ impl Setup {
             nondeterministic: None,
             event_time: false,
             makes_calls: false,
+            sees_losses: true,
             roles_apart: true,
             processor: None,
         }
@@ -186,6 +189,7 @@ impl Setup {
             nondeterministic: None,
             event_time: false,
             makes_calls: false,
+            sees_losses: false,
             roles_apart: false,
             processor: None,
             upload_time: MILLI * pick(rng, &[0, 30, 300]),
@@ -256,6 +260,9 @@ fn draw_config(rng: &mut Rng, tolerate: usize, workers: usize) -> Config {
         checkpoint_interval,
         silence: MILLI * pick(rng, &[100, 140]),
         adapts_silence: true,
+        discovery_interval: MILLI * 400,
+        // So that most runs see it end, and many have faults before then.
+        hand_back_after: checkpoint_interval * 2,
         limits: if rng.bool() { Limits::default() } else { draw_limits(rng) },
         thin_from_bytes: None,
         without: None,

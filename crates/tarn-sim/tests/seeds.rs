@@ -55,6 +55,13 @@ fn so_they_do_with_thin_standbys() {
 }
 
 #[test]
+fn so_they_do_while_packets_are_lost() {
+    for seed in (1_000_000_000..).step_by(3).take(200) {
+        assert_eq!(Trial::default().run(seed).failure, None, "replay it with `tarn-sim trace {seed}`");
+    }
+}
+
+#[test]
 fn watermarks_arrive_and_never_overtake_a_record() {
     let summary = Trial { event_time: true, ..Trial::default() }.run_all(0..2000);
     assert_eq!(summary.failures.first_key_value(), None, "replay it with `tarn-sim trace SEED --event-time`");

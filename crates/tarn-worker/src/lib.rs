@@ -14,6 +14,7 @@ mod intake;
 mod ledger;
 mod lending;
 pub(crate) mod metrics;
+mod models;
 mod net;
 mod ownership;
 mod pacing;
@@ -63,6 +64,7 @@ pub(crate) struct Process {
     disk_probe: health::disk_probe::DiskProbe,
     disk_listed: Once,
     pool: Pool,
+    models: Arc<models::Library>,
     read_ahead: Arc<source::read_ahead::ReadAhead>,
     inbox: inbox::Inbox,
     counters: Counters,
@@ -126,6 +128,8 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     let _inside = stores.enter();
     let job = Job::new(settings, program.clone())?;
     lookups.block_on(async { program.warm_up() });
+    let models = models::Library::new(&job)?;
+    stores.block_on(models.preload(&job))?;
     let clock = Clock::start();
     if job.settings.upgrade {
         stores.block_on(upgrade::await_turn(&job, &clock, true))?;
@@ -174,6 +178,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         job,
         me,
         dir,
+        models,
         inbox,
         lookups,
         transfers,
