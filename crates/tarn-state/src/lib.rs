@@ -44,6 +44,7 @@ mod folder;
 mod marks;
 mod migrate;
 mod missing;
+mod notes;
 mod pool;
 mod priority;
 mod sealed;
@@ -57,7 +58,7 @@ mod sweep;
 mod threads;
 mod transfer;
 
-pub use cache::{Row, same_bytes};
+pub use cache::{Row, prefetch_ahead, same_bytes};
 pub use changes::changed_keys;
 pub use checkpoints::{
     Checkpoints, Flaw, ReadyPart, Scrub, SpreadCheckpoints, StoredPart, check_address, holds_password,
@@ -65,12 +66,13 @@ pub use checkpoints::{
 pub use error::{Error, Result};
 pub use migrate::{LACK_OF_ROCKSDB, migrate};
 pub use missing::{Awaited, Holder, Holders, StoredFiles};
+pub use notes::hash_of_note;
 pub use pool::Pool;
 pub use priority::give_way;
 pub use slack::{Precedence, Slack, Turn, pace};
 pub use snapshot::{Fetch, LocalCopy, PendingSnapshot, Snapshot, SnapshotId};
 pub use spool::Spool;
-pub use state::{Mark, Peek, State, Stats};
+pub use state::{Mark, Peek, SMALL_BYTES_MAX, Spot, State, Stats, same_words};
 pub use store::{Purge, with_keep_alive};
 pub use tarn_protocol::background::Chore;
 pub use tarn_segments::{FileInfo, Folder, List, Name, Remote, RemoteRange, Reply, Segment, Shelf, View};
