@@ -28,6 +28,10 @@ With no fault, its median wait was about 0.21 s and its worst 0.3 to 0.6. Each f
 
 All but the resets and the last row had Kafka's default timeouts. The two resets over a second came while the machine was so crowded that the calm wait was 0.86 s. The changes of the first four rows were built together, and are told apart by their faults. The question after each fetch was dropped with them, and was not measured by itself.
 
+With everything merged and the short timeouts, ten freezes of a replica of the job's group cost the payments apart 0.43 to 0.70 s. The others waited 1.3 to 3.2 s, and within 0.5 s of the control in 39 of 40 cases. The fortieth was 3.2 s against 2.2.
+The first report's own script for the reset, with a cut between network namespaces, gave 0.33 to 0.79 s in six cuts, where it had given over 10 s in 10 of 12. It ran with a copy of its job that names its write.
+`freeze-hand-back` ran once, on four starved cores, and was right. Its waits say nothing. Nothing was run at 60 workers, under global finality or with an optimised build.
+
 ## Bookmarks
 
 After any trip, every sink must write a bookmark before its next batch. So one takeover exposed every sink to three more brokers.
