@@ -32,6 +32,8 @@ pub struct Config {
     pub discovery_interval: Duration,
     /// For how long a worker that was evicted alive stays a standby, unless another has too much to do.
     pub hand_back_after: Duration,
+    /// A task whose rows take this much has one whole standby, and its others are thin. Without it, all are whole.
+    pub thin_from_bytes: Option<u64>,
     /// How much each task may hold.
     pub limits: Limits,
     /// A safeguard to leave out, so that the simulator can show that it is needed. Nothing else sets this.
@@ -130,6 +132,8 @@ pub enum Safeguard {
     KnownBase,
     /// Rule 11: a standby puts a checkpoint's files in the place of exactly the changes up to that cut.
     StandbyAtCut,
+    /// Rule 6: no checkpoint is pruned while a thin standby counts on it.
+    SpareThin,
     /// A job stops only at a cut at which nothing is in flight.
     RestBeforeStop,
     /// Rule 10: a new incarnation ends the log that it inherited with a seal.
@@ -269,6 +273,7 @@ impl Default for Config {
             discovery_interval: Duration::from_secs(2),
             hand_back_after: Duration::from_mins(1),
             limits: Limits::default(),
+            thin_from_bytes: None,
             without: None,
         }
     }

@@ -53,6 +53,7 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
         writeln!(out, "error: {error}")?;
     }
     print_progress(out, status)?;
+    print_loans(out, status)?;
     if let Some(bottleneck) = &status.bottleneck {
         writeln!(out, "bottleneck: {}", bottleneck.words)?;
     }
@@ -102,6 +103,10 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
     for worker in &status.workers {
         let [primary, standby, joining] = [TaskRole::Primary, TaskRole::Standby, TaskRole::Joining]
             .map(|role| worker.tasks.iter().filter(|task| task.role == role).count());
+        let thin = match worker.tasks.iter().filter(|task| task.thin && task.role == TaskRole::Standby).count() {
+            0 => String::new(),
+            count => format!(" ({count} thin)"),
+        };
         let joining = if joining > 0 { format!(", {joining} joining") } else { String::new() };
         let note = match () {
             () if worker.leaving => ", leaving",
@@ -113,7 +118,7 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
         let WorkerStatus { name, pid, busy_percent, .. } = worker;
         writeln!(
             out,
-            "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{joining}{zone}{note}{disk}"
+            "{name:width$}  pid {pid:<7}  {busy_percent:>3}% busy  {primary} primary, {standby} standby{thin}{joining}{zone}{note}{disk}"
         )?;
     }
     for WaiverStatus { at_unix_ms, error, checkpoint, losses } in &status.waivers {
@@ -143,10 +148,28 @@ fn print_progress(out: &mut impl Write, status: &Status) -> io::Result<()> {
     Ok(())
 }
 
+/// For each worker that lacks files, how much of them other workers can serve.
+fn print_loans(out: &mut impl Write, status: &Status) -> io::Result<()> {
+    let loans = status.workers.iter().map(|worker| {
+        let count = |name| worker.counters.get(name).copied().unwrap_or(0);
+        (&worker.name, count("lenders"), count("borrowed_bytes"), count("unborrowed_bytes"))
+    });
+    let loans = Vec::from_iter(loans.filter(|(_, _, borrowed, rest)| *borrowed > 0 || *rest > 0));
+    for &(name, lenders, borrowed, rest) in loans.iter().take(TASKS_SHOWN) {
+        let (lacking, lenders) = (ByteSize(borrowed.saturating_add(rest)), counted(lenders, "lender"));
+        writeln!(out, "{name} lacks {lacking} of files, of which {lenders} can serve {}", ByteSize(borrowed))?;
+    }
+    if let Some(more @ 1..) = loans.len().checked_sub(TASKS_SHOWN) {
+        writeln!(out, "  and {more} more lack files, which --json lists")?;
+    }
+    Ok(())
+}
+
 fn describe_disk(worker: &WorkerStatus) -> Option<String> {
     let size = |name| worker.counters.get(name).copied().map(ByteSize);
     let (primaries, used, free) = (size("primary_bytes")?, size("disk_used_bytes")?, size("disk_free_bytes")?);
-    Some(format!("; primaries {primaries}, disk {used} used and {free} free"))
+    let lent = size("lent_bytes").filter(|lent| lent.0 > 0).map_or(String::new(), |lent| format!(", lending {lent}"));
+    Some(format!("; primaries {primaries}, disk {used} used and {free} free{lent}"))
 }
 
 fn print_vertex(out: &mut impl Write, vertex: &VertexStatus, is_measured: bool) -> io::Result<()> {

@@ -43,6 +43,10 @@ pub struct Settings {
     #[arg(long, value_name = "F", value_parser = value_parser!(u32).range(0..=3), default_value = "1")]
     pub tolerate: u32,
 
+    /// Whether a large task's second and third standbys leave its rows in the checkpoint store
+    #[arg(long, value_name = "KIND", default_value = "auto")]
+    pub second_standby: SecondStandby,
+
     /// The time between durable checkpoints
     #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "30s")]
     pub checkpoint_interval: Duration,
@@ -117,6 +121,10 @@ pub struct Settings {
     /// How fast a worker sends state to new standbys
     #[arg(long = "rebuild-rate", value_name = "SIZE/s", value_parser = values::rate, default_value = "200MiB/s")]
     pub rebuild_bytes_per_second: u64,
+
+    /// How many other workers may fetch and serve the files that a replica lacks after a failure
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(0..=256), default_value = "64")]
+    pub lenders: u32,
 
     /// How much disk a worker's sent log may take before the worker pushes back
     #[arg(long = "sent-log-quota", value_name = "SIZE", value_parser = values::size, default_value = "16GiB")]
@@ -271,6 +279,17 @@ pub enum Detection {
     Adaptive,
     /// Always `silence`
     Constant,
+}
+
+/// What a large task's standbys are, after the first. See `journal/thin-standbys.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum SecondStandby {
+    /// Thin if checkpoints are in Amazon's, Google's or Azure's own buckets, and otherwise whole
+    Auto,
+    /// Thin; for a checkpoint store that outlasts the loss of any two workers' hosts
+    Thin,
+    /// A whole copy
+    Whole,
 }
 
 /// When to use something that pays only in a large job.

@@ -5,14 +5,12 @@
 
 use crate::Process;
 use crate::checkpoint::store_io::off_the_loop;
+use crate::lending::Borrowing;
 use crate::restore::loading::{Tally, download};
 use std::collections::HashSet;
 use std::sync::Arc;
 use tarn_runtime::status::Work;
 use tarn_state::{Name, Segment, Snapshot, SnapshotId, StoredPart};
-
-/// A copy that takes no longer at the rebuild rate is waited for.
-const AWAITED_SECONDS: u64 = 2;
 
 /// A snapshot's missing files are served for as long as this lasts.
 pub(crate) struct LazyCopy {
@@ -20,6 +18,7 @@ pub(crate) struct LazyCopy {
     snapshot: Snapshot,
     /// Whether it was restored, and not copied to a standby.
     is_primary: bool,
+    _borrowing: Borrowing,
 }
 
 /// Whether to start without those of the missing files that `are_stored`. A standby whose rows fit in memory had better load
@@ -31,24 +30,35 @@ pub(crate) fn is_worthwhile(
     are_stored: impl Fn(&Segment) -> bool,
 ) -> bool {
     let stored = snapshot.view().missing().into_iter().filter(|file| are_stored(file));
-    let awaited_bytes = AWAITED_SECONDS.saturating_mul(process.job.settings.rebuild_bytes_per_second);
     !process.local.was_marked
-        && stored.map(|file| file.info().size_bytes).sum::<u64>() > awaited_bytes
+        && stored.map(|file| file.info().size_bytes).sum::<u64>() > process.job.awaited_copy_bytes()
         && (is_primary || !process.pool.has_room_for(snapshot.list().row_bytes() as usize))
+}
+
+/// Whether a file must come before the start. A state reads every file's tail as it opens, and a run of patches is all tail.
+pub(super) fn is_awaited(part: &StoredPart, file: &Segment) -> bool {
+    !part.stores(file) || file.info().tail().start < file.info().size_bytes / 2
 }
 
 impl LazyCopy {
     /// Gives `None` if it is better to wait for the files.
-    pub fn begin(process: &Process, part: &Arc<StoredPart>, snapshot: &Snapshot, is_primary: bool) -> Option<LazyCopy> {
+    pub fn begin(
+        process: &Arc<Process>,
+        part: &Arc<StoredPart>,
+        snapshot: &Snapshot,
+        is_primary: bool,
+    ) -> Option<LazyCopy> {
         is_worthwhile(process, snapshot, is_primary, |file| part.stores(file)).then(|| {
             process.stored_files.add(part);
-            LazyCopy { part: part.clone(), snapshot: snapshot.clone(), is_primary }
+            let lent = snapshot.view().missing().into_iter().filter(|file| !is_awaited(part, file));
+            let borrowing = Borrowing::begin(process, part, lent);
+            LazyCopy { part: part.clone(), snapshot: snapshot.clone(), is_primary, _borrowing: borrowing }
         })
     }
 
-    /// Whether a file must come before the start. A state reads every file's tail as it opens, and a run of patches is all tail.
+    /// See [`is_awaited`].
     pub fn awaits(&self, file: &Segment) -> bool {
-        !self.part.stores(file) || file.info().tail().start < file.info().size_bytes / 2
+        is_awaited(&self.part, file)
     }
 
     /// Downloads the rest, and keeps it as the local copy `id`. An error means that a file which the state has is lost.

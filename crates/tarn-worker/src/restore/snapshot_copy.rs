@@ -5,6 +5,7 @@
 //! earlier snapshot starts from that and the changes since, and then follows its first cut as it would a checkpoint.
 
 use super::lazy_copy::{self, LazyCopy};
+use super::thin_copy::Joining;
 use crate::Process;
 use crate::inbox::Note;
 use anyhow::{Context, Result};
@@ -25,7 +26,7 @@ use tarn_runtime::status::Work;
 use tarn_runtime::threads::die;
 use tarn_state::{
     Checkpoints, Chore, Error, Fetch, Mark, Name, PendingSnapshot, Pool, Precedence, Snapshot, SnapshotId, State,
-    Transfer,
+    StoredPart, Transfer,
 };
 
 /// A copy that stands still for this long starts again.
@@ -153,26 +154,36 @@ pub(crate) struct Source {
 /// Gives a new standby its state. It tries until it succeeds or is dropped.
 ///
 /// A standby that is awaited may start cold. Given a complete `checkpoint`, it may start without that one's files. Those then
-/// come from the store if the primary fails, or `is_replaced`.
+/// come from the store if the primary fails, or `is_replaced`. A `thin` one leaves them there.
 pub(crate) async fn copy(
     process: Arc<Process>,
     standby: Role,
     source: Source,
     precedence: Precedence,
     checkpoint: Option<(Checkpoints, Tick)>,
+    thin: Option<Joining>,
     is_replaced: impl Future,
 ) {
     let (mut backoff, started) = (Backoff::new("copy a task's state from its primary"), Arc::new(Mutex::new(None)));
     let (lazily_started, has_copy) = (started.clone(), process.local.latest(standby.task).is_some());
     let first_mark = Arc::new(Mutex::new(None));
     let marking = first_mark.clone();
-    let receive = move |process: &Process, mut fetch: Fetch<HandedOver>| {
+    let receive = move |process: &Arc<Process>, mut fetch: Fetch<HandedOver>| {
         let transfer = process.pending_metrics.lock().begin(standby.task, Work::Copy);
         let opener = if precedence == Precedence::Awaited { State::open_promptly } else { State::open };
         fetch.precedence = precedence;
         // The object store may not keep the runs that a short way has.
         let checkpoint = checkpoint.filter(|_| !fetch.is_shortened());
-        let lazy = checkpoint.and_then(|checkpoint| begin_lazily(process, standby.task, checkpoint, fetch.snapshot()));
+        let is_lazy = thin.is_some() || lazy_copy::is_worthwhile(process, fetch.snapshot(), false, |_| true);
+        let part = checkpoint.filter(|_| is_lazy).and_then(|it| read_part(process, standby.task, it, fetch.snapshot()));
+        if let Some(thin) = &thin {
+            part.iter().for_each(|part| thin.hold(process, part, fetch.snapshot()));
+            fetch.take(|file| part.as_ref().is_none_or(|part| lazy_copy::is_awaited(part, file)), &transfer)?;
+            process.inbox.post(Note::Loaded(standby, Box::new(open(process, fetch.snapshot(), opener)?)));
+            thin.end();
+            return Ok(fetch.end());
+        }
+        let lazy = part.and_then(|part| LazyCopy::begin(process, &part, fetch.snapshot(), false));
         fetch.take(|file| lazy.as_ref().is_none_or(|it| it.awaits(file)), &transfer)?;
         let mut state = open(process, fetch.snapshot(), opener)?;
         *marking.lock() = fetch.is_shortened().then(|| state.mark());
@@ -204,19 +215,27 @@ pub(crate) async fn copy(
 }
 
 /// Blocks, but only briefly if the store is away.
-fn begin_lazily(
+fn read_part(
     process: &Process,
     task: TaskId,
-    (store, tick): (Checkpoints, Tick),
+    (store, mut tick): (Checkpoints, Tick),
     snapshot: &Snapshot,
-) -> Option<LazyCopy> {
+) -> Option<Arc<StoredPart>> {
     let (seconds, (least, most)) =
         (snapshot.size_bytes() as f64 / process.snapshots.bytes_per_second, STORE_PATIENCE_SECONDS);
     let patience = Duration::from_secs_f64((seconds / STORE_PATIENCE_DIVISOR).max(least).min(most));
-    let read = async { tokio::time::timeout(patience, store.part(task, tick)).await.ok()?.ok() };
-    let part =
-        lazy_copy::is_worthwhile(process, snapshot, false, |_| true).then(|| process.transfers.block_on(read))??;
-    LazyCopy::begin(process, &part.into(), snapshot, false)
+    let read = async {
+        let mut completed = process.checkpoint.subscribe();
+        loop {
+            match store.part(task, tick).await {
+                Ok(part) => return Some(Arc::new(part)),
+                // A later one may have completed while the snapshot was being written, and this one been pruned.
+                Err(Error::Checkpoint { .. }) => tick = *completed.wait_for(|later| *later > tick).await.ok()?,
+                Err(_) => return None,
+            }
+        }
+    };
+    process.transfers.block_on(async { tokio::time::timeout(patience, read).await.ok()? })
 }
 
 fn open(
@@ -234,7 +253,7 @@ fn open(
 
 /// Moves a standby on to its primary's files. If that fails, it goes on with its own changes until the next checkpoint.
 pub(crate) async fn follow(process: Arc<Process>, standby: Role, source: Source, mark: Mark) {
-    let receive = move |process: &Process, mut fetch: Fetch<HandedOver>| {
+    let receive = move |process: &Arc<Process>, mut fetch: Fetch<HandedOver>| {
         // A lazy copy is fetching the others already.
         fetch.take(|file| !process.stored_files.has(file), &Transfer::default())?;
         process.inbox.post(Note::Followed(standby, mark, fetch.snapshot().clone()));
@@ -250,7 +269,7 @@ async fn fetch_by(
     process: &Arc<Process>,
     &Source { worker, ref address, id }: &Source,
     is_new: bool,
-    receive: impl FnOnce(&Process, Fetch<HandedOver>) -> tarn_state::Result<Snapshot> + Send + 'static,
+    receive: impl FnOnce(&Arc<Process>, Fetch<HandedOver>) -> tarn_state::Result<Snapshot> + Send + 'static,
 ) -> Result<()> {
     let stream = blocking(net::dial(&process.job, address, Purpose::Snapshot { to: worker, id, is_new }).await?)?;
     // Blocking work cannot be aborted, but it ends soon once its socket is shut.
