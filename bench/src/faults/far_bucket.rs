@@ -58,7 +58,10 @@ pub fn conduct(
     options.engine.extra_flags.push(format!("--rebuild-rate={bytes_per_second}B/s"));
     let bucket = FarBucket::start(&mut options.engine)?;
     let mut report = Run::conduct(name, &options, |run| {
-        await_checkpoint_after(run, now_us())?;
+        // Until a standby has followed a checkpoint of the whole state, its files are its own, and the bucket lacks them.
+        for _ in 0..2 {
+            await_checkpoint_after(run, now_us())?;
+        }
         let outcome = story(run, &bucket, &|| bucket.limit_links(Some(bytes_per_second)));
         run.note(format!("{} lazy starts, and {} reads of the bucket", count(run, "lazy_starts"), bucket.reads()));
         outcome
