@@ -165,7 +165,7 @@ fn with_relays_the_job_gets_round_the_loss_of_any_one_link() {
         let mut setup = Setup::chain(&[1, 1, 1, 1], tolerate);
         (setup.hosts, setup.config.workers, setup.config.relays_from) = ((0..6).collect(), 6, 0);
         (setup.config.silence, setup.input_interval) = (Duration::from_millis(100), Duration::from_millis(20));
-        setup.config.carry = Carry::Pessimistic;
+        (setup.config.carry, setup.config.hand_back_after) = (Carry::Pessimistic, setup.config.silence * 120);
         let mut sim = Sim::protected(setup);
         sim.lose(move |packet| (packet.from, packet.to) == link);
         sim.run_for_millis(100);

@@ -6,6 +6,7 @@ use super::vigil::Vigil;
 use crate::Error;
 use crate::kafka::Options;
 use crate::kafka::usage::{Total, Traffic};
+use crate::lost_packets::Watched;
 use bytes::{Buf, BufMut, Bytes};
 use futures::FutureExt;
 use kafka_protocol::messages::*;
@@ -149,6 +150,7 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 /// After a failure, or a call that was dropped half way, it must not be used again.
 pub struct Connection {
+    _watched: Watched,
     address: String,
     stream: BufReader<Box<dyn Stream>>,
     /// That of `stream`.
@@ -175,12 +177,14 @@ impl Connection {
         let tcp = TcpStream::connect(address).await.map_err(|error| lost(address, error))?;
         Total::Connections.add(1);
         tcp.set_nodelay(true).map_err(|error| lost(address, error))?;
+        let _watched = Watched::to_broker(&tcp, address);
         let socket = tcp.as_raw_fd();
         let stream: Box<dyn Stream> = match &options.tls {
             Some(tls) => Box::new(tls.connect(address, tcp).await?),
             None => Box::new(tcp),
         };
         let mut connection = Connection {
+            _watched,
             address: address.to_owned(),
             stream: BufReader::new(stream),
             socket,
