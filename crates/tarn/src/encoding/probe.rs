@@ -64,7 +64,12 @@ impl ReadVariants {
     /// Fails if a `T` that has just been `encoded` has a new variant, and cannot be read.
     #[inline]
     pub fn check<T: Data>(&self, measure: Measure, encoded: &[u8]) -> Result<()> {
-        if measure.variants & !self.0.get() == 0 { Ok(()) } else { self.add::<T>(measure.variants, encoded) }
+        if self.has_all(measure) { Ok(()) } else { self.add::<T>(measure.variants, encoded) }
+    }
+
+    #[inline(always)]
+    pub fn has_all(&self, measure: Measure) -> bool {
+        measure.variants & !self.0.get() == 0
     }
 
     #[cold]
@@ -149,7 +154,7 @@ thread_local!(static LISTING_TYPE: Cell<Option<&'static str>> = const { Cell::ne
 /// but no replay could write it alike.
 #[inline]
 pub(crate) fn take_type_in_hash_order() -> Option<&'static str> {
-    LISTING_TYPE.take()
+    LISTING_TYPE.get().inspect(|_| LISTING_TYPE.set(None))
 }
 
 /// Gives the `T` that is read from `encoded`. It fails unless that is the `value` which has just been written so.

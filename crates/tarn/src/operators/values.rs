@@ -10,15 +10,15 @@
 
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
-    Data, ReadVariants, decode, decode_over, encode, encode_measured, has_own_reader, has_steady_bytes, is_doubtful,
-    is_foreign, is_in_hash_order, measure, read_back, reads_hash_table,
+    Data, ReadVariants, decode, decode_over, encode, encode_into, encode_measured, has_own_reader, has_steady_bytes,
+    is_doubtful, is_foreign, is_in_hash_order, measure, read_back, reads_hash_table,
 };
 use crate::step::fault::{Fault, Result};
 use crate::step::rows::Rows;
 use crate::step::{Resolved, Step};
 use crate::upgrade::migration::Migration;
 use std::any::type_name;
-use tarn_state::{Row, same_bytes};
+use tarn_state::{Row, SMALL_BYTES_MAX, Spot, same_bytes, same_words};
 use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Default)]
@@ -28,6 +28,8 @@ pub(super) struct Values<S> {
     /// How many of the step's mentions have had their values migrated.
     migrated_count: usize,
     scratch: Option<S>,
+    /// Where the value that was last decoded came from.
+    spot: Option<Spot>,
     /// By the key's number among the repeated ones: the row while its value is decoded, and the value.
     repeated: Vec<(Option<Row>, S)>,
     /// If they are written after each record: the [count of failures](Rows::undo_count) as of which those values are right.
@@ -95,7 +97,7 @@ impl<S: Data + Default> Values<S> {
     }
 
     /// The first half of [`update`](Self::update). Unless [`close`](Self::close) follows, a change may be lost.
-    #[inline]
+    #[inline(always)]
     pub fn open(&mut self, rows: &Rows<'_>, key: Resolved) -> Result<&mut S> {
         rows.prefetch(key.upcoming);
         let (value, is_decoded) = match key.repeated {
@@ -109,9 +111,11 @@ impl<S: Data + Default> Values<S> {
             }
         };
         if !is_decoded {
-            match self.slot.value(rows, key.row) {
+            let stored;
+            (stored, self.spot) = self.slot.find(rows, key.row);
+            match stored {
                 // An old hash set would keep its room, and so give another order than a replay's, even with a fixed hasher.
-                stored if self.slot.has_hash_table => *value = decode(stored)?,
+                stored if const { std::mem::needs_drop::<S>() } && self.slot.has_hash_table => *value = decode(stored)?,
                 stored => decode_over(stored, value)?,
             }
         }
@@ -132,13 +136,17 @@ impl<S: Data + Default> Values<S> {
         encode(self.open(rows, key)?, &mut bytes).map(|()| bytes)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn close(&mut self, rows: &mut Rows<'_>, key: Resolved) -> Result<()> {
-        let value = match key.repeated {
-            None => self.scratch.as_mut(),
-            Some(number) => self.undo_count.map(|_| &mut self.repeated[number as usize].1),
-        };
-        value.map_or(Ok(()), |value| self.slot.keep(rows, key.row, value))
+        match (key.repeated, &mut self.scratch) {
+            (None, Some(value)) if !self.slot.keep_small(rows, (key.row, self.spot), value)? => {
+                self.slot.keep(rows, key.row, value)
+            }
+            (Some(number), _) if self.undo_count.is_some() => {
+                self.slot.keep(rows, key.row, &mut self.repeated[number as usize].1)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn end_step(&mut self, rows: &mut Rows<'_>) -> Result<()> {
@@ -184,34 +192,62 @@ impl Slot {
         decode::<T>(value).map(drop).map_err(|_| Fault::new(unfit))
     }
 
+    /// The value in a row, and where it is unless it is the default.
+    #[inline(always)]
+    pub fn find<'a>(&'a self, rows: &'a Rows<'_>, row: Row) -> (&'a [u8], Option<Spot>) {
+        rows.find(row, self.number).map_or((&self.default, None), |(stored, spot)| (stored, Some(spot)))
+    }
+
     #[inline(always)]
     pub fn value<'a>(&'a self, rows: &'a Rows<'_>, row: Row) -> &'a [u8] {
         rows.get(row, self.number).unwrap_or(&self.default)
     }
 
-    /// The value is noted even if it is unchanged, since its bytes may be the same in one process and not in another.
-    #[inline]
+    /// Does what [`keep`](Self::keep) would for a small value that has been read from `spot`, or was absent. Gives whether it
+    /// could. It is inlined, so the value need not leave the registers.
+    #[inline(always)]
+    fn keep_small<S: Data>(&self, rows: &mut Rows<'_>, (row, spot): (Row, Option<Spot>), value: &S) -> Result<bool> {
+        if const { size_of::<S>() > SMALL_BYTES_MAX || std::mem::needs_drop::<S>() } || !self.is_checked_by_changes {
+            return Ok(false);
+        }
+        let (measure, mut room) = (measure(value)?, [0; SMALL_BYTES_MAX]);
+        let Some(bytes) = room.get_mut(..measure.size_bytes).filter(|_| !measure.may_have_unordered) else {
+            return Ok(false);
+        };
+        encode_into::<Self, S>(value, bytes)?;
+        Ok(match (same_words(&self.default, bytes), spot) {
+            (true, spot) => spot.is_none(),
+            (false, Some(spot)) => self.variants.has_all(measure) && rows.overwrite_kept(row, self.number, spot, bytes),
+            (false, None) => false,
+        })
+    }
+
+    /// Stores a value, and notes it for a replay.
+    #[inline(never)]
     fn keep<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &mut S) -> Result<()> {
         let may_have_unordered = self.encode(value)?;
-        if self.is_checked_by_changes && !may_have_unordered && !same_bytes(&self.buffer, &self.default) {
-            rows.put_kept(row, self.number, &self.buffer);
-        } else {
+        if !self.is_checked_by_changes || may_have_unordered {
             self.keep_whole(rows, row, value, may_have_unordered);
+        } else if !same_bytes(&self.buffer, &self.default) {
+            rows.put_kept(row, self.number, &self.buffer);
+        } else if rows.get(row, self.number).is_some_and(|stored| stored != self.default) {
+            self.clear(rows, row);
         }
         Ok(())
     }
 
     #[inline(never)]
+    fn clear(&self, rows: &mut Rows<'_>, row: Row) {
+        rows.put(row, self.number, None);
+        rows.note_kept_in(row, 0);
+    }
+
+    /// The value is noted even if it is unchanged, since its bytes may be the same in one process and not in another.
+    #[inline(never)]
     fn keep_whole<S: Data>(&self, rows: &mut Rows<'_>, row: Row, value: &S, may_have_unordered: bool) {
         self.write(rows, row, value, may_have_unordered);
         let has_steady_bytes = !may_have_unordered && !self.is_foreign;
         rows.note_kept_in(row, if has_steady_bytes { xxh3_64(&self.buffer) } else { fingerprint::of_value(value) });
-    }
-
-    /// Writes only what has changed, so that a stage which merely reads adds nothing to the next cut.
-    #[inline]
-    pub fn store<S: Data>(&mut self, rows: &mut Rows<'_>, row: Row, value: &mut S) -> Result<()> {
-        self.encode(value).map(|may_have_unordered| self.write(rows, row, value, may_have_unordered))
     }
 
     /// Leaves the encoding in the buffer, and gives whether an equal value may have other bytes.
@@ -237,7 +273,8 @@ impl Slot {
         Ok(())
     }
 
-    /// The buffer has the value's encoding.
+    /// Writes only what has changed, so that a stage which merely reads adds nothing to the next cut. The buffer has the
+    /// value's encoding.
     #[inline]
     fn write<S: Data>(&self, rows: &mut Rows<'_>, row: Row, value: &S, may_have_unordered: bool) {
         let is_same = |stored: &[u8], is_steady: bool| {
