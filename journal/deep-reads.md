@@ -40,6 +40,27 @@ The store alone is enough only if it serves thousands of requests a second, so t
 
 **A deadlock that was seen in time.** A download's pieces get their turns in order, and are written in order. If a piece made way before it asked for its turn, later pieces could hold every turn. So a download waits for restores only between files, and for a step only once it has its turn.
 
+## Measured
+
+The fault case `lazy-reads` runs real processes against a bucket in memory, with S3's delays. Each process has a link on which its task's download takes a minute. Here three workers had 0.5 GB each, and so links of 8.5 MB a second. They shared four cores of a crowded machine with the clients. Every verdict was right.
+
+```sh
+tarn-bench faults lazy-reads --preload 40000 --cards 750000 --rate 3000 --checkpoint-interval 15s -- --memory=256MiB
+```
+
+| seconds | 519d9e4a, two runs | deep reads, three runs |
+| --- | --- | --- |
+| A rollback with no disk left and about 11 s to replay: the gap | 72.7, 69.9 | 14.3, 7.6, 11.3 |
+| Its worst wait | 72.9, 70.1 | 18.8, 11.6, 13.0 |
+| A takeover by a standby that lacks files, just after that rollback: the worst wait | 63.3, 64.5 | 1.7, 0.8, 2.1 |
+| The same kind of takeover, after two losses in a row | | 0.9, 1.8 |
+
+The last row lacks the runs in which the new standby had been copied whole before it could be promoted. In the first run of each build the case struck one checkpoint after the load, probably before the standbys had followed it, and it now waits for two. Why 519d9e4a's second run copied whole we did not find out.
+
+**The goals were 12 s and 2 s, and each was missed in one run of three.** The state was not aged, and was a twenty-sixth of the target. The parts of the design were not timed one by one, except by the probe above.
+
+**What stands in the way.** A task's replay reads about 22 MB of rows, which take 2.6 s of this link if they have it alone (computed). But the download shares the link from the start, since it makes way only for a step that waits, and only between pieces. Its eight pieces of 8 MiB are 8 s of this link, and 0.3 s of the target's. Stopping it in mid-piece while reads queue, for the first ten seconds, is the next thing to try.
+
 ## What failed first
 
 **A step hung on a store that was away.** We had supposed that holding input back would cover an outage. But a new primary's first step releases the lookups that its predecessor left waiting, and no frame names their keys. The case `lazy-copies-no-store` showed the worker standing still for a minute, and then a rollback. Hence the probe.

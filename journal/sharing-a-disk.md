@@ -18,3 +18,20 @@ A store that is a folder added eight copies for each worker, each with up to 4 M
 | **Write each file back a MiB at a time before its sync, with one piece on its way for each process** | Chosen. It writes no more bytes, and nobody waits who did not wait for the sync already |
 
 Copies to a folder do the same, in a queue of their own, since that folder may be on another machine and hang.
+
+## Measured
+
+Four workers with `--memory 256MiB` loaded 1 GB of profiles and then took 4,000 payments a second for 45 s. A control group held them, their checkpoint folder and the log of `tarn run` to 150 MB of writing a second. That limit works in slices of 100 ms, so no append can do better than that while it is reached. The machine was crowded, and every verdict was right.
+
+| build | an append's p99, ms | a payment's p99, ms | its worst wait, ms |
+| --- | --- | --- | --- |
+| 519d9e4a | 303 | 2,212 | 2,700 |
+| Only the local files in pieces, of 2 MiB, in a build that was barely optimised | 203 | 2,884 | 3,603 |
+| Copies to the folder too, and pieces of 1 MiB | 104 | 844 | 1,166 |
+
+So pacing the syncs alone did nothing for payments. The folder's copies kept the queue full.
+
+## What we did not find
+
+**The change since dd40b911.** That commit was not built and run here, and the 9 s were not reproduced: unlimited, this disk took 1.5 GB in 0.4 s, and 519d9e4a's worst wait was 0.2 s. The history shows no change to how files are synced or paced.
+The one suspect is the trail (a79456ac), which holds runs that compaction has replaced for up to 90 s. No checkpoint syncs those, so they stay dirty where they used to be deleted. In the sampled run, about 700 MB stayed dirty for 15 s after the first checkpoint's syncs. Whether those were the trail's was not checked.

@@ -15,6 +15,8 @@ No cloud's S3 was used. The figures are from a small S3 in memory, whose request
 | Move fewer pieces at once after a timeout | It helps only checkpoints, and only down to one piece |
 | **`read_timeout` for requests without a large body. For the others, one more silence for each 4 MiB, doubled after each timeout** | Chosen. It is in the one place where clients are made, so savepoints and backfills have it too |
 
+That checkpoint now takes 51 s, and the restore 88 s on a link that needs 80 (one run each).
+
 So an upload's limit is not a true limit on silence. The kernel supplies most of that: it ends a connection that takes no bytes for 30 s. What is left is a store that takes a whole piece and never answers, which is noticed after 90 s where it was 30. One silence for each MiB was tried first, and made a hung request for a file of 2 MB cost 90 s.
 
 A download of a user's file also goes on from where it broke off, under `If-Match`. The library does that only in a request's first minute.
