@@ -25,9 +25,11 @@ Four workers with `--memory 256MiB` loaded 1 GB of profiles and then took 4,000 
 
 | build | an append's p99, ms | a payment's p99, ms | its worst wait, ms |
 | --- | --- | --- | --- |
-| 519d9e4a | 303 | 2,212 | 2,700 |
+| 519d9e4a, two runs | 303; 295 | 2,212; 1,983 | 2,700; 2,392 |
 | Only the local files in pieces, of 2 MiB, in a build that was barely optimised | 203 | 2,884 | 3,603 |
-| Copies to the folder too, and pieces of 1 MiB | 104 | 844 | 1,166 |
+| Copies to the folder too, and pieces of 1 MiB, two runs | 104; 202 | 844; 856 | 1,166; 1,200 |
+
+The new build's first run wrote 4.8 GB where the others wrote about 6, which may be part of its gain.
 
 So pacing the syncs alone did nothing for payments. The folder's copies kept the queue full.
 

@@ -215,6 +215,8 @@ impl EventLoop {
         if record.assignment.epoch > self.driver.assignment.epoch {
             self.driver.assignment = record.assignment.clone();
             self.process.death_notes.follow(&record.assignment);
+            let instance = self.driver.instance.as_ref().expect("it has just been compared");
+            self.process.lending.follow(&record.assignment, &instance.checkpoints);
         }
         self.driver.links.follow(&record.assignment);
         let mut fetch_interval = self.driver.pacing.resize(self.driver.links.size());
@@ -232,7 +234,10 @@ impl EventLoop {
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_stopping = worker.record().progress.is_stopping();
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
-        driver.checkpoint = worker.record().progress.checkpoint;
+        let checkpoint = worker.record().progress.checkpoint;
+        if std::mem::replace(&mut driver.checkpoint, checkpoint) != checkpoint {
+            process.checkpoint.send_replace(checkpoint);
+        }
         let is_recovering = worker.frontier().epoch < worker.record().assignment.epoch;
         driver.links.final_epoch = worker.frontier().epoch;
         driver.pacing.begin_steps(started, worker.leader_time(heard_until), is_recovering);

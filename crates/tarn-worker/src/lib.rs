@@ -12,6 +12,7 @@ mod health;
 mod inbox;
 mod intake;
 mod ledger;
+mod lending;
 pub(crate) mod metrics;
 mod models;
 mod net;
@@ -78,6 +79,8 @@ pub(crate) struct Process {
     input_hold: Mutex<Option<(tarn_runtime::net::InputHold, std::time::Instant)>>,
     /// The version of the job's record in the last beat.
     record_version: std::sync::atomic::AtomicU64,
+    /// The last complete one.
+    checkpoint: tokio::sync::watch::Sender<tarn_protocol::Tick>,
     activity: health::watchdog::Activity,
     death_notes: DeathNotes,
     doubts: health::store_probe::Doubts,
@@ -85,6 +88,7 @@ pub(crate) struct Process {
     uploaded_bytes: Arc<std::sync::atomic::AtomicU64>,
     /// A permit for each task that may be reading the ledger.
     ledger_scans: Semaphore,
+    lending: Arc<lending::Lending>,
     local: Arc<restore::local_copies::LocalCopies>,
     stored_files: Arc<tarn_state::StoredFiles>,
     /// A thread for each kind of waiting, so that none is held up by another: input and output; the ledger; the job's
@@ -152,6 +156,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         read_ahead: source::read_ahead::ReadAhead::new(job.read_ahead_bytes()),
         local: Arc::new(restore::local_copies::LocalCopies::find(job.settings.dir.join(restore::local_copies::FOLDER))),
         stored_files: tarn_state::StoredFiles::new(transfers.clone()).into(),
+        lending: lending::Lending::new(job.usable_memory_bytes()).into(),
         doubts: health::store_probe::Doubts::default(),
         snapshots: restore::snapshot_copy::Snapshots::new(job.settings.rebuild_bytes_per_second),
         uploaded_bytes: Arc::default(),
@@ -165,6 +170,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         death_notes: DeathNotes::find(&job.settings.dir),
         input_hold: Mutex::default(),
         record_version: Default::default(),
+        checkpoint: Default::default(),
         activity: health::watchdog::Activity::default(),
         clock: clock.restarted(),
         stores: stores.clone(),
@@ -180,6 +186,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
     });
     let local = process.local.clone();
     local.folder.set_remote(process.stored_files.clone());
+    process.stored_files.set_holders(process.lending.clone());
     threads::before_dying(move |reason| local.warn_successor(reason));
     let woken = process.clone();
     process.pool.wake_with(move || woken.inbox.wake());

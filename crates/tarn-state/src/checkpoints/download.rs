@@ -55,6 +55,11 @@ impl StoredPart {
         self.store.read_meta(&self.part).await
     }
 
+    /// Whose part it is, and of which checkpoint.
+    pub fn origin(&self) -> (TaskId, Tick) {
+        (self.part.task, self.part.tick)
+    }
+
     /// Whether it is of stored format 20 or earlier, and has its rows in RocksDB's tables.
     pub fn needs_rocksdb(&self) -> bool {
         self.file(crate::migrate::ROCKSDB_FILE).is_some()
@@ -104,8 +109,7 @@ impl StoredPart {
     /// Fails unless the store has the objects of these files, at their full lengths.
     pub async fn find(&self, files: Vec<Arc<Segment>>) -> Result<()> {
         let objects = files.iter().filter_map(|file| Some((self.object_of(file.info().name)?, file.info().size_bytes)));
-        let find =
-            |(object, size_bytes)| async move { self.store.find(&self.store.file_path(object), size_bytes).await };
+        let find = |(object, size_bytes)| self.store.find_object(object, size_bytes);
         stream::iter(Vec::from_iter(objects.map(find))).buffer_unordered(LOOKS_MAX).map_ok(drop).try_collect().await
     }
 
@@ -151,10 +155,12 @@ impl StoredPart {
             transfer.downloaded_bytes.fetch_add(piece.len() as u64, Relaxed);
             blocking(move || write(&mut output, &piece).map(|()| (output, crc32c::crc32c_append(checksum, &piece))))
         };
-        let (store, object) = match contents {
+        let name = match contents {
             Contents::Inline(bytes) => return Ok(add(output, bytes.clone(), 0).await?.0),
-            Contents::Object(name) => (&self.store, &self.store.file_path(name)),
+            Contents::Object(name) => name,
         };
+        let store = &self.store.holder_of(name);
+        let object = &store.file_path(name);
         // Asking past the end of a truncated object would look like a passing failure of the store.
         store.find(object, listed.size_bytes).await?;
         // Turns are given in the order in which they were asked for, so no piece waits for one that a later piece holds.
@@ -188,8 +194,8 @@ impl StoredPart {
 
     /// Reads some bytes of a file, unchecked, if it has an object for that file.
     pub(crate) fn read(&self, name: Name, range: Range<u64>) -> Option<impl Future<Output = Result<Bytes>> + use<>> {
-        let (object, store) = (self.store.file_path(self.object_of(name)?), self.store.clone());
-        Some(async move { store.read_range(&object, range).await })
+        let (object, store) = (self.object_name(name)?, self.store.clone());
+        Some(async move { store.read_object(&object, range).await })
     }
 
     pub(super) fn object_of(&self, name: Name) -> Option<&str> {

@@ -15,6 +15,7 @@ mod purges;
 #[path = "../../../tarn-connectors/tests/servers/saboteur.rs"]
 mod saboteur;
 mod scan;
+mod scatter;
 mod scripted;
 mod scrubs;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
