@@ -132,20 +132,21 @@ fn lose_primary_and_await_lenders(run: &mut Run) -> Result<Worker> {
 
 /// Waits until the large task's standby has moved on from the files that it wrote as the cards were loaded. No checkpoint has those,
 /// so there would be nothing to lend of them.
-fn await_followed_files(run: &Run) -> Result<()> {
+fn await_followed_files(run: &mut Run) -> Result<()> {
+    // A file is made read-only when its whole snapshot has come and been synced.
     let files_of = |worker: &Worker| {
         let entries = fs::read_dir(run.engine.folder(worker).ok()?.join("state/files")).ok()?.flatten();
-        Some(BTreeMap::from_iter(entries.filter_map(|it| Some((it.file_name(), it.metadata().ok()?.len())))))
+        let files = entries.filter_map(|it| Some((it.file_name(), it.metadata().ok()?)));
+        Some(BTreeMap::from_iter(files.filter(|(_, it)| it.permissions().readonly())))
     };
     let has_followed = |status: &Status| {
         let holders = status.holders_of(LARGE_STAGE).ok()?;
         let (primarys, standbys) = (files_of(holders[0])?, files_of(holders.get(1)?)?);
-        let shared_bytes: u64 = standbys.iter().filter(|(name, _)| primarys.contains_key(*name)).map(|it| it.1).sum();
-        Some(10 * shared_bytes > 8 * holders[0].counter("primary_bytes"))
+        let shared = standbys.iter().filter(|(name, _)| primarys.contains_key(*name));
+        Some(10 * shared.map(|(_, it)| it.len()).sum::<u64>() > 8 * holders[0].counter("primary_bytes"))
     };
-    run.engine
-        .await_status("the standby to have its primary's files", |status| has_followed(status) == Some(true))
-        .map(drop)
+    run.engine.await_status("the standby to have its primary's files", |status| has_followed(status) == Some(true))?;
+    await_checkpoint_after(run, now_us()).map(drop)
 }
 
 fn lacking_bytes(status: &Status, borrower: &Worker) -> u64 {
