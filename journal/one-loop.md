@@ -4,7 +4,7 @@
 had gained little. A study of 519d9e4a then took the layers out one at a time. With no standby at all, Tarn was only 1.3 times as fast. With Kestrel's stages and lookups written
 by hand on the same runtime it was 1.85 times, and a model that was written by hand throughout was five times. So the aim was to redesign what each record passes, and to reach 1.6 times.
 
-**The outcome is a miss.** Saturated, Kestrel does about 1.25 times as much as 519d9e4a did, and most of that comes from larger steps.
+**The outcome is a miss.** Saturated, Kestrel does 1.18 to 1.28 times as much as 519d9e4a did, and most of that comes from larger steps.
 
 ## What was built
 
@@ -51,6 +51,28 @@ With the largest steps, the sent logs outgrew their 32 MiB and went to disk, whi
 
 The study's other trials gained nothing either: a core for each worker (0.99), `vmsplice` (0.97), encoding cold rows as their step ends (0.96), no second prefetch of rows (0.98), cuts every 50 ms or every second (0.93 and 0.88),
 no checksums (1.00), and rows inside the index. A sink's tail that waits for its commit gave 1.02, but it changes rule 5 and delays cuts, so it was not built.
+
+## Against 519d9e4a
+
+Release builds of 519d9e4a and a191cfe9 took turns three times on a VM of 32 EPYC cores, with memory touched beforehand. In each turn a saturated Kestrel, one with kills, and two other jobs ran side by side, on cores of their own.
+Each Kestrel had six workers on six cores, through Kafka, and every verdict was right. The saturated one was measured for 27 s, around the time of its first checkpoint. In the first turn of each, the VM waited for its host. The new commit has other work in it too.
+
+| | 519d9e4a | a191cfe9 |
+| --- | --- | --- |
+| Saturated, thousands for each core-second | 119, 126, 134 | **140, 161, 162** |
+| Its longest gap in a partition's output, ms | 71, 62, 103 | 153, 194, 193 |
+| Its largest worker, GB | 1.95, 1.95, 1.99 | 2.11, 2.19, 2.22, with a fifth more payments |
+| Four kills at 300,000 a second: worst wait, ms | 1,358, 430, 360 | 1,248, 386, 350 |
+| The same: p99 wait, ms | 1,155, 188, 193 | 909, 188, 178 |
+| The same: thousands for each core-second | 66, 62, 62 | 64, 63, 62 |
+| `totals`, large, thousands for each core-second | 703, 922, 800 | 956, 1,115, 766 |
+| `hash-map`, large | 221, 224, 239 | 260, 214, 271 |
+| Compiling Kestrel, s, once and beside other crates | 55 | 54 |
+
+**At a steady rate nothing was gained,** since steps are small there. Saturated, output comes in larger bursts, and its gaps have doubled.
+
+**Not measured:** kills near the peak rate, a light load, jobs in Python, `tarn optimize`, Flink and the first version. Nor are there figures for the other cases of `bench/jobs`. In the run of the small ones,
+the check of the stream `out` failed for both commits, with `--seed 7`. By its records that is the case `opaque`. The cause has not been found.
 
 ## How far each layer is from its roofline
 
