@@ -76,10 +76,11 @@ async fn visit<T: Send + 'static>(
     Ok(answer.await?)
 }
 
-/// A primary that has replayed all its log, and so knows of every edit that its task has made.
+/// A primary that has replayed all its log, and so knows of every edit that its task has made. Its rows must be
+/// within reach, since the event loop reads them.
 fn live(replicas: &mut Replicas, primary: Role) -> Option<(&mut TaskRunner, &mut State)> {
     let (running, state) = replicas.get_mut(&primary)?.at_work()?;
-    running.is_live.then_some((running, state))
+    (running.is_live && state.can_reach_files()).then_some((running, state))
 }
 
 async fn leftovers(process: Arc<Process>, checkpoint: Tick) -> Result<Leftovers> {
