@@ -26,11 +26,13 @@ The first draft discarded always. That would have lost rows which the topic neve
 - The source reaches an output, a lookup or other state. The job's outline shows that.
 - The table keeps versions, and records that wait for them. Or its source is timed, and so is not loaded first: joins would meet the empty table.
 - The job has ever started from a savepoint or from files. The record keeps only hashes of those, so this is wider than it need be.
-- An entry was set or erased by hand. Receipts do not outlast a reshaping, so an edit of a table now leaves a note beside the checkpoints. Edits under earlier releases left none.
+- An entry was set or erased by hand. Receipts do not outlast a reshaping, so an edit of a table now leaves a note beside the checkpoints. Edits under earlier releases left none, so a job that began under one is refused.
+- A stage lies between the source and the table, or the job has dead letters.
 - A partition no longer begins at offset 0, or the source starts elsewhere. Compaction alone leaves the first offset as it is.
 - A worker of the stopped job is still up. The mark would make it exit, and a supervisor would then resume a job that was meant to stay stopped.
 
-A message that fails in a stage is a dead letter again at each load, as it is after a discard by hand. Refusing every job with dead letters would have left few that gain.
+**A wrong guess** was that stages without state, and dead letters, do no harm, and refusing them would leave few jobs that gain. A test by a second person had one key whose last message was filtered out, and one whose last was malformed.
+The running job joined their earlier values. After the reload both joined nothing, though no key had ever been deleted. So those jobs are refused again, and few do gain. To win back the jobs with dead letters, a source would have to store whether it has ever made one.
 
 ## A removed follower
 

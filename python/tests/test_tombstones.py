@@ -107,6 +107,11 @@ payments.process_with_broadcast(limits.broadcast("all"), count, state=list, name
     timed = code.replace('name="limits"', 'name="limits", time=lambda _: 1_800_000_000_000_000')
     with launch(tmp_path, timed, topics.flag) as job:
         assert "no join waits for the load of a timed source" in settled(job)
+    filtered = code.replace("limits.broadcast", 'limits.filter(lambda it: it[1] != 0, name="some").broadcast')
+    with launch(tmp_path, filtered, topics.flag) as job:
+        assert 'stage "some" may have dropped' in settled(job)
+    with launch(tmp_path, code.replace('"counts"', '"counts", dead_letters="failed"'), topics.flag) as job:
+        assert "may have become a dead letter" in settled(job)
     with launch(tmp_path, code, topics.flag, parallelism=2) as job:
         job.await_protection()
         assert topics.limit_of("stolen") == [2, None]

@@ -17,6 +17,9 @@ use tarn_plan::program::{Plan, VERSIONS};
 use tarn_protocol::{CoordinatorId, JobPhase, Record, Tick, VertexId, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// Edits of tables have been [noted](note_edit) since this stored format.
+const NOTING_FORMAT: u32 = 27;
+
 /// Some tables with all their sources, and those sources with all their tables.
 pub struct Reload {
     sources: BTreeSet<String>,
@@ -53,6 +56,16 @@ impl Reload {
         if let Some(other) = self.other_reader(job) {
             return Ok(Some(format!("{other} would get the same messages twice")));
         }
+        // Compaction leaves only a key's last message. If that was dropped on its way, the row came of an earlier one.
+        if let Some(stage) = self.stage_between(job) {
+            return Ok(Some(format!("stage {stage:?} may have dropped a key's last message, or given it another key")));
+        }
+        if job.program.has_dead_letters() {
+            return Ok(Some("a key's last message may have become a dead letter".into()));
+        }
+        if record.assignment.first_format.is_some_and(|format| format < NOTING_FORMAT) {
+            return Ok(Some("the job began under a release that did not note which tables were edited by hand".into()));
+        }
         if !record.assignment.provenance.imports.is_empty() {
             return Ok(Some("the job began from a savepoint or from files, whose rows the topic may lack".into()));
         }
@@ -80,6 +93,13 @@ impl Reload {
         // Tasks that have begun to reshape must all take on the same stages.
         let is_at_rest = record.progress.phase == JobPhase::Stopped && !admission::has_live_member(job, record).await;
         Ok((!is_at_rest).then(|| "the job has begun to start, or some of its workers have run since its stop".into()))
+    }
+
+    /// Any stage but the tables that one of the sources feeds.
+    fn stage_between(&self, job: &Job) -> Option<String> {
+        let mut all = (0..job.plan.vertices.len()).flat_map(|id| job.program.outline(VertexId(id)).stage_inputs);
+        let is_fed = |inputs: &[String]| inputs.iter().any(|it| self.sources.contains(it));
+        all.find(|(stage, inputs)| !self.tables.contains(stage) && is_fed(inputs)).map(|(stage, _)| stage)
     }
 
     /// Anything but the tables that the sources' records reach, and on which they would leave a mark.
