@@ -150,7 +150,7 @@ impl Running<'_> {
     async fn replace(&mut self, order: Order, tell: impl Fn(Answer)) -> Result<Answer> {
         ensure!(!self.supervisor.ending().is_known(), ENDED);
         let (mut job, mut given) = match (order.reverts, &self.way_back) {
-            (None, _) if order.job.is_empty() => (self.job.reopened(), self.given.clone()),
+            (None, _) if order.job.is_empty() => (self.job.reopened()?, self.given.clone()),
             (None, _) if let Some(shell) = &order.shell => (Job::typed_in(shell, order.job)?, self.given.clone()),
             (None, _) => (Job::new(order.job)?, self.given.clone()),
             (Some(wanted), Some((trial, job, given))) if wanted == *trial => (job.taken_back(), given.clone()),
@@ -173,7 +173,8 @@ impl Running<'_> {
             );
         }
         let plan = Arc::new(plan);
-        self.folder.check(&plan.name, &settings)?;
+        let hint = "a job in SQL has its file's name, unless it says SET name = '...'";
+        self.folder.check(&plan.name, &settings).map_err(|why| if job.is_sql() { why.context(hint) } else { why })?;
         ensure!(job.check(&given, self.folder.path()).await?, "the new version could not be checked; the job runs on");
         let mut answer: Answer = self.leader.post("/admin/upgrade", Default::default()).await?;
 
