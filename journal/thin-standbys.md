@@ -37,6 +37,9 @@ So a move to a thin standby is called off, the standby is made whole, and the mo
 **A wrong guess.** The spare whole standby was made thin again as soon as there was nothing to move. But moves for the sake of measured work wait until the job has been steady for 20 s. In 3 of 3,000 seeds, one standby was made whole and thin in turn for ever.
 It now waits for that too.
 
+**A leak that the simulator could not show.** With real processes and no fault, pruning stopped for good at the primary's first compaction. A worker keeps the latest of a task's local copies, but the protocol hears only of whole ones.
+So each of a thin standby's copies passed for the latest, and held on to the files that had been merged away, and so to their checkpoints. A copy that lacks files now goes once it has a successor and a later checkpoint is complete.
+
 ## What was left out
 
 A standby that becomes thin does not delete the files that it has. After a reshaping, another replica on the worker may share them, and the reader that checks files in the background would take a missing one for a failed disk.

@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use tarn_protocol::{TaskId, Worker, message};
+use tarn_protocol::{TaskId, Tick, Worker, message};
 use tarn_runtime::threads::{self, die};
 use tarn_state::{Chore, Error, Folder, LocalCopy, Name, Pool, Result, Segment, Snapshot, SnapshotId, State};
 use tokio::runtime::Handle;
@@ -117,7 +117,7 @@ impl LocalCopies {
     }
 
     /// Discards those from before `checkpoint`, whatever they might spare. Gives the task and the files of each other. Blocks.
-    pub fn keep_only_from(&self, checkpoint: tarn_protocol::Tick) -> Vec<(TaskId, Vec<Name>)> {
+    pub fn keep_only_from(&self, checkpoint: Tick) -> Vec<(TaskId, Vec<Name>)> {
         let older = Vec::from_iter(self.kept.lock().extract_if(.., |id, _| id.tick < checkpoint));
         self.has_news.fetch_or(!older.is_empty(), Relaxed);
         older.into_iter().for_each(|(_, (copy, _))| copy.discard());
@@ -195,10 +195,12 @@ impl LocalCopies {
         let record = worker.record();
         if !self.is_tidying.swap(true, Relaxed) {
             let crowded_out = self.crowded_out(spare_bytes.unwrap_or(0), |task| worker.has_role_in(task));
+            let superseded = self.superseded(record.progress.checkpoint);
             let is_needed = |id: &SnapshotId| {
                 worker.needs_local_copy(id.instance, id.tick, id.task)
                     && !(spare_bytes.is_none() && id.tick < record.progress.checkpoint)
                     && !crowded_out.contains(&id.task)
+                    && !superseded.contains(id)
             };
             let unneeded = Vec::from_iter(self.kept.lock().extract_if(.., |id, _| !is_needed(id)).map(|(_, it)| it.0));
             self.has_news.fetch_or(!unneeded.is_empty(), Relaxed);
@@ -211,6 +213,18 @@ impl LocalCopies {
             let (local, slack) = (self.clone(), pool.slack().clone());
             threads::hand_off(bulk, move || slack.run(Chore::Compaction, || local.check_in_use(last)));
         }
+    }
+
+    /// The copies from before `checkpoint` that lack files and have a successor. The protocol hears only of whole copies, so it
+    /// would take each of a thin standby's for the latest. Those would then keep their checkpoints from being pruned.
+    fn superseded(&self, checkpoint: Tick) -> Vec<SnapshotId> {
+        let kept = self.kept.lock();
+        let has_successor = |id: &SnapshotId| {
+            kept.keys().any(|it| (it.instance, it.task) == (id.instance, id.task) && it.tick > id.tick)
+        };
+        let older = kept.values().filter(|(copy, was_whole)| !was_whole && copy.id.tick < checkpoint);
+        let partial = older.filter(|(copy, _)| !copy.snapshot.view().has_all_files());
+        partial.map(|(copy, _)| copy.id).filter(has_successor).collect()
     }
 
     /// The tasks whose copies must go, so that restores have room for their downloads. In a rollback, a worker still has its
@@ -294,6 +308,20 @@ mod tests {
         };
         assert_eq!(is_here(&left), (true, true));
         assert_eq!(is_here(&snapshot_in(&Folder::new(dir.path().join("store")))), (false, false));
+    }
+
+    #[test]
+    fn a_copy_that_lacks_files_goes_once_it_has_a_successor_and_no_rollback_can_want_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let (local, store) = (LocalCopies::find(dir.path().join("worker")), Folder::new(dir.path().join("store")));
+        let ticks = [0, 1, 2, 3, 4].map(|span| Tick { span, ..Tick::ZERO });
+        let id = |place: usize| SnapshotId { tick: ticks[place], ..SnapshotId::default() };
+        local.keep(id(0), false, &snapshot_in(&local.folder));
+        for place in 1..4 {
+            local.keep(id(place), false, &Snapshot::open(&local.folder, &snapshot_in(&store).list()).unwrap());
+        }
+        assert_eq!(local.superseded(ticks[2]), [id(1)]);
+        assert_eq!(local.superseded(ticks[4]), [id(1), id(2)]);
     }
 
     #[test]
