@@ -715,7 +715,7 @@ These have had a second reading, which narrowed the change to the deadline.
 | test | change | why it is as strict |
 | --- | --- | --- |
 | `pause_and_return` in `returning.rs` | It waits 65 s for the worker's tasks, and not 30 | The worker now [rests for a minute](hand-backs.md#the-rest). `hand_backs.rs` bounds that time on both sides |
-| The new fault case `lost-packets` | A handover no longer counts as another worker's blame | It is no eviction. Every takeover must still name the victim. This row has had no second reading |
+| The new fault case `lost-packets` | A handover no longer counts as another worker's blame | It is no eviction. Every takeover must still name the victim. A second reading agreed |
 | The drill `one_host_keeps_pausing` | Its job has no rest | It bounds the probation on both sides, which the rest would hide |
 | `with_relays_the_job_gets_round_the_loss_of_any_one_link` | Its rest is 120 of its short silences | That is the default's ratio. A minute would outlast its deadline of 40 s |
 | The simulator's deadline, in runs whose commits hold one frame | One round trip to the store for each frame of the busiest sink does not count | With the ledger paced, the faults of seed 40039357 lasted 28.5 s and not 25.3, and left its sink 3,097 frames and not 2,506. It missed a deadline that it had [met by 2.7 s](bugs/protocol-16-slow-replay-from-the-start.md). The sink was no slower: it drained 55.9 frames a second, against 52.4 without the pacing. Only the 10 ms that no sink could save are excused, of the 18 that each frame took |
