@@ -734,3 +734,8 @@ Each failed once in a whole run on a busy machine. Neither asks for less now.
 A 404 with no body is now [confirmed by a listing](slow-buckets.md#a-404-is-not-always-the-stores). Four stand-ins for a bucket answered so, and now give the store's error code as the real ones do: in `bucket.rs`, `checkpoints.rs` and `claims.rs` of `tarn-state`, and in `test_backfill_tables.py`. What they assert is unchanged.
 
 The lookup of `python/tests/jobs/backfilled.py` now says that it only reads, since a backfill otherwise refuses its calls.
+
+## With thin standbys
+
+`seeds.rs` expects the default seeds to miss two more moments, which only a thin standby has. `so_they_do_with_thin_standbys` demands both, so it is as strict. This has had a second reading.
+The new cases `lenders` and `lazy-reads` wait until the standby has followed a checkpoint. Before that, a promoted standby's successor copies everything, which is [a known issue](../docs/known-issues.md#stalls-and-evictions).

@@ -196,13 +196,13 @@ impl LocalCopies {
         if !self.is_tidying.swap(true, Relaxed) {
             let crowded_out = self.crowded_out(spare_bytes.unwrap_or(0), |task| worker.has_role_in(task));
             let superseded = self.superseded(record.progress.checkpoint);
-            let is_needed = |id: &SnapshotId| {
-                worker.needs_local_copy(id.instance, id.tick, id.task)
-                    && !(spare_bytes.is_none() && id.tick < record.progress.checkpoint)
-                    && !crowded_out.contains(&id.task)
-                    && !superseded.contains(id)
+            let is_unneeded = |id: &SnapshotId| {
+                !worker.needs_local_copy(id.instance, id.tick, id.task)
+                    || (spare_bytes.is_none() && id.tick < record.progress.checkpoint)
+                    || crowded_out.contains(&id.task)
+                    || superseded.contains(id)
             };
-            let unneeded = Vec::from_iter(self.kept.lock().extract_if(.., |id, _| !is_needed(id)).map(|(_, it)| it.0));
+            let unneeded = Vec::from_iter(self.kept.lock().extract_if(.., |id, _| is_unneeded(id)).map(|(_, it)| it.0));
             self.has_news.fetch_or(!unneeded.is_empty(), Relaxed);
             let local = self.clone();
             threads::hand_off(bulk, move || local.tidy(unneeded));
