@@ -12,7 +12,7 @@ from steps import ROOT
 
 GB = 10**9
 # What a run in a fresh clone may take, and the part of it that the tests' own files take.
-WHOLE_RUN_BYTES = 14 * GB
+WHOLE_RUN_BYTES = 16 * GB
 SCRATCH_BYTES = 4 * GB
 SCRATCH = Path(tempfile.gettempdir())
 

@@ -60,7 +60,7 @@ impl Reload {
         if let Some(stage) = self.stage_between(job) {
             return Ok(Some(format!("stage {stage:?} may have dropped a key's last message, or given it another key")));
         }
-        if job.program.has_dead_letters() {
+        if (0..job.plan.vertices.len()).any(|id| self.may_make_dead_letters(job, VertexId(id))) {
             return Ok(Some("a key's last message may have become a dead letter".into()));
         }
         if record.assignment.first_format.is_some_and(|format| format < NOTING_FORMAT) {
@@ -93,6 +93,11 @@ impl Reload {
         // Tasks that have begun to reshape must all take on the same stages.
         let is_at_rest = record.progress.phase == JobPhase::Stopped && !admission::has_live_member(job, record).await;
         Ok((!is_at_rest).then(|| "the job has begun to start, or some of its workers have run since its stop".into()))
+    }
+
+    fn may_make_dead_letters(&self, job: &Job, vertex: VertexId) -> bool {
+        let stages = &job.plan.vertices[vertex.0].stages;
+        self.stages().any(|stage| stages.contains(stage)) && job.program.letter_writer(vertex).is_some()
     }
 
     /// Any stage but the tables that one of the sources feeds.
