@@ -65,9 +65,10 @@ def cards(draw: Random, count: int, keys: int) -> Load:
 
 def opaque(draw: Random, count: int, keys: int) -> Load:
     counts, messages, rows = Counter[int](), [], []
-    for number in range(count):
+    for _ in range(count):
         counts[key := uneven(draw, keys)] += 1
-        messages.append((str(number).encode(), value := struct.pack("<Q", key) + draw.randbytes(1016)))
+        # Which of a key's messages are picked depends on their order, which only one partition keeps.
+        messages.append((str(key).encode(), value := struct.pack("<Q", key) + draw.randbytes(1016)))
         if counts[key] % 10 == 1:
             rows.append(list(value[:16]))
     return Load({"in": messages}, {"out": rows})

@@ -41,25 +41,22 @@ def catching_up(folder: Path, code: str, *messages: tuple[str, object]) -> Itera
 
 
 LOOKED_UP = f"""
-import asyncio, os
+import asyncio, os, pathlib
 async def service(at_us: int) -> int:
     while at_us == {START_US} and not os.path.exists("answer"):
         await asyncio.sleep(0.01)
+    pathlib.Path("answer").touch()
     return at_us
 payments = job.source("payments", int, time=int).key_by(lambda it: it)
 answered = payments.lookup(service, ask=int, finish=lambda it, _: it, read_only=True, timeout=600)
-answered.sink("answered")
 counted = answered.key_by(lambda _: 0).features(dict(n=tarn.Count()), over=["1d"], time=int, name="count")
 counted.map(lambda it: [it.record, it.features["n_1d"]]).sink("out")
 """
 
 
-@known_issue("after a lookup")
 def test_features_after_a_lookup_count_a_backlogs_earlier_record_whose_answer_came_later(tmp_path: Path) -> None:
     with catching_up(tmp_path, LOOKED_UP, ("payments", START_US), ("payments", START_US + MINUTE_US)) as job:
-        assert job.values("answered", 1) == [START_US + MINUTE_US]
-        (tmp_path / "answer").touch()
-        expect([count for _, count in sorted(job.values("out", 2))], [1, 2], symptom=[1, 1])
+        assert [count for _, count in sorted(job.values("out", 2))] == [1, 2]
 
 
 LIMITED = """

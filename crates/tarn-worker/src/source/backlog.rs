@@ -2,12 +2,8 @@
 
 use super::Source;
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::time::{Duration, Instant};
 use tarn_plan::program::{BEHIND_AFTER, Unread};
 use tarn_runtime::decisions::Read;
-
-/// A partition whose store gives nothing for this long is not waited for, whatever it may have. It outlasts a change of leader.
-const PATIENCE: Duration = Duration::from_secs(10);
 
 /// What the store's last answer said of a partition's end.
 #[derive(Default)]
@@ -38,9 +34,8 @@ impl Source {
             let rest = partition.feed.rest.0.load(Ordering::Acquire);
             while partition.unread().next().is_none() && partition.receive() {}
             let age = partition.unread_age(&self.origin);
-            let starved_since = partition.starved_since.unwrap_or_else(Instant::now);
-            partition.starved_since = (age.is_none() && rest != NOTHING).then_some(starved_since);
-            let expects_more = rest != NOTHING && starved_since.elapsed() < PATIENCE;
+            // However long its store is silent, since whatever went on without it would lack its records.
+            let expects_more = rest != NOTHING;
             let end = partition.position + reads.iter().find(|it| it.partition == number).map_or(0, |it| it.length);
             all.push(Unread {
                 partition: number,

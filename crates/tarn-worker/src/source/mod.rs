@@ -111,8 +111,6 @@ struct Partition {
     /// Where it ended when this primary first looked.
     end: Arc<OnceLock<u64>>,
     finding_end: Option<BackgroundTask>,
-    /// Since when it has had nothing to read, though its store may have more.
-    starved_since: Option<std::time::Instant>,
 }
 
 /// What comes with a fetched batch.
@@ -535,7 +533,6 @@ impl Partition {
             is_seen: false,
             end: Arc::default(),
             finding_end: None,
-            starved_since: None,
         }
     }
 

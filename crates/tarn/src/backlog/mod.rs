@@ -15,8 +15,8 @@ pub(crate) mod reading;
 use crate::api::stream::Stream;
 use crate::encoding::{Data, put_number, take_number};
 use crate::plan::graph::Graph;
-use crate::step::Step;
 use crate::step::pipe::Tag;
+use crate::step::{KeyId, Step};
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::sync::Arc;
@@ -49,6 +49,8 @@ pub(crate) struct Place {
 #[derive(Default)]
 pub(crate) struct Moments {
     of_inputs: Vec<Moment>,
+    /// The times of the records that lookups have let go, by the mentions of their keys, which rise.
+    of_answered: Vec<(usize, u64)>,
     /// For what comes of no input, such as a timer's result: how far the task's merge has come, or 0 if there is none.
     reached_us: u64,
     /// In a source, the partition that the step is at, and the times that it has read there.
@@ -60,6 +62,15 @@ impl Moments {
         self.of_inputs.resize(self.of_inputs.len().max(input + 1), Moment::default());
         self.of_inputs[input] = moment;
     }
+
+    pub fn set_answered(&mut self, key: KeyId, time_us: u64) {
+        self.of_answered.push((key.index(), time_us));
+    }
+
+    fn answered_us(&self, key: KeyId) -> Option<u64> {
+        let place = self.of_answered.binary_search_by_key(&key.index(), |(index, _)| *index).ok()?;
+        Some(self.of_answered[place].1)
+    }
 }
 
 impl Place {
@@ -68,6 +79,7 @@ impl Place {
         let (input, Moments { of_inputs, reached_us, .. }) = (tag.rank.input(), &step.moments);
         let lane = input.and_then(|it| step.input.messages.get(it)).map_or(task, |fetched| fetched.partition);
         let moment = match (step.keys.time_us(tag.key), input) {
+            _ if let Some(time_us) = step.moments.answered_us(tag.key) => Moment { time_us, watermark_us: 0 },
             (Some(time_us), _) if *reached_us > 0 => Moment { time_us, watermark_us: 0 },
             (_, Some(input)) => of_inputs.get(input).copied().unwrap_or_default(),
             _ => Moment { time_us: *reached_us, watermark_us: 0 },
@@ -109,6 +121,10 @@ impl<T: Data, K: Data> Stream<T, K> {
             }
         }
         let time_of: AnyTimeOf = Arc::new(move |record| time_us_of(record.downcast_ref()?));
+        graph.ports.ordered_inputs.insert(feed.port.number);
+        for port in graph.ports.unchanged_up_to(feed.port.number) {
+            graph.ports.times_of.entry(port).or_insert_with(|| time_of.clone());
+        }
         for source in graph.ports.sources_of(&[feed], |port| graph.ports.may_change_records(*port)) {
             graph.vertices[source.0].later_time_of.get_or_insert_with(|| time_of.clone());
         }
@@ -126,6 +142,16 @@ impl Graph {
         let vertex = &self.vertices[source.0];
         let is_table = vertex.stages().next().is_some_and(|stage| self.backfill.tables.contains(stage));
         vertex.source.is_some() && self.leads_to_features(source) && !is_table && !self.reads_requests(source)
+    }
+
+    /// Whether the times of a source's records are first known as they leave its task, and are known at every such exit.
+    fn is_timed_at_exits(&self, source: VertexId) -> bool {
+        let own = &self.vertices[source.0];
+        let edges = self.vertices.iter().flat_map(|vertex| &vertex.edges_in);
+        let mut exits = edges.filter(|edge| edge.from == source && self.ports.leads_to_ordered_input(edge.port));
+        own.watermarks.is_none()
+            && own.later_time_of.is_none()
+            && exits.all(|edge| self.ports.times_of.contains_key(&edge.port))
     }
 
     /// Whether the records that come to `vertex` have [places](Place).

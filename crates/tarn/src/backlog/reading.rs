@@ -4,11 +4,14 @@
 
 use super::{AnyTimeOf, Moment, NEIGHBOURS, median_us};
 use crate::operators::pacing::{AHEAD_RECORDS_MAX, Lead};
+use crate::operators::roles::Shared;
 use crate::plan::graph::Wiring;
 use crate::step::Step;
 use crate::step::fault::catch;
 use std::any::Any;
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 use tarn_plan::program::{BEHIND_AFTER, Unread};
 use tarn_protocol::{Backlog, VertexId, Watermarks};
 
@@ -26,6 +29,8 @@ pub(crate) struct BacklogReader {
     merging: Vec<VertexId>,
     /// If the source is not timed, but `features` know the times of its records.
     time_of: Option<AnyTimeOf>,
+    /// Whether they know those only once a stage of its task has changed the records.
+    is_timed_at_exits: bool,
     partitions: BTreeMap<u32, Progress>,
     /// That of the group.
     heard: Backlog,
@@ -103,35 +108,54 @@ impl Times {
 
 impl BacklogReader {
     /// `None` if the source's records reach no `features` that go by their times.
-    pub fn new(wiring: &Wiring<'_>) -> Option<BacklogReader> {
+    pub fn new(wiring: &mut Wiring<'_>) -> Option<Shared<BacklogReader>> {
         let (graph, source) = (wiring.graph, wiring.setting.vertex);
         let group = if graph.merges_backlog(source) { graph.merged_with(source) } else { Vec::new() };
         let merging = Vec::from_iter(graph.merging(&group));
-        graph.leads_to_features(source).then(|| BacklogReader {
+        let is_timed_at_exits = graph.is_timed_at_exits(source);
+        let reader = graph.leads_to_features(source).then(|| BacklogReader {
             group,
             merging,
             time_of: graph.vertices[source.0].later_time_of.clone(),
+            is_timed_at_exits,
             partitions: BTreeMap::new(),
             heard: Backlog::default(),
             takes_part: false,
             clock_us: 0,
             leaves_unread: false,
-        })
+        });
+        let reader = reader.map(|it| Rc::new(RefCell::new(it)));
+        wiring.backlog = reader.clone().filter(|_| is_timed_at_exits);
+        reader
     }
 
     /// Gives its moment to the record of the step's message at `index`, if the step takes part in a merge.
     #[inline]
     pub fn note(&mut self, step: &mut Step<'_>, index: usize, record: &dyn Any, event_us: Option<u64>, before_us: u64) {
-        let backlog = step.input.watermark.backlog;
-        let may_show_backlog = backlog.unread_us == 0 && step.input.messages.len() > 2 * NEIGHBOURS;
-        if self.group.is_empty() || !(backlog.is_under_way() || may_show_backlog || self.leaves_unread) {
-            return;
+        if !self.is_timed_at_exits && self.wants_times(step) {
+            let time_us = event_us.or_else(|| time_us_by(self.time_of.as_ref()?, record));
+            self.note_time(step, index, time_us, before_us);
         }
+    }
+
+    /// The same for a record that has come of that message, as it leaves the task.
+    pub fn note_leaving(&mut self, step: &mut Step<'_>, index: usize, record: &dyn Any, time_of: &AnyTimeOf) {
+        if self.wants_times(step) {
+            self.note_time(step, index, time_us_by(time_of, record), 0);
+        }
+    }
+
+    #[inline]
+    fn wants_times(&self, step: &Step<'_>) -> bool {
+        !self.group.is_empty()
+            && (step.input.watermark.backlog.is_under_way() || may_show_backlog(step) || self.leaves_unread)
+    }
+
+    fn note_time(&mut self, step: &mut Step<'_>, index: usize, time_us: Option<u64>, before_us: u64) {
+        let (backlog, may_show_backlog) = (step.input.watermark.backlog, may_show_backlog(step));
         let fetched = &step.input.messages[index];
-        // If the function fails, it does so again in the stage that it belongs to.
-        let later_us = || self.time_of.as_ref().and_then(|time_of| catch(|| Ok(time_of(record))).unwrap_or(Some(0)));
         let written_us = || fetched.message.timestamp_ms.map(|written_ms| written_ms.saturating_mul(1000));
-        let time_us = event_us.or_else(later_us).or_else(written_us).unwrap_or(0).clamp(1, Backlog::ALL_READ_US);
+        let time_us = time_us.or_else(written_us).unwrap_or(0).clamp(1, Backlog::ALL_READ_US);
         let progress = self.partitions.entry(fetched.partition).or_default();
         progress.times.push(time_us);
         // A replay must give the same moments, so only this step's records may decide that it begins a merge.
@@ -199,4 +223,13 @@ impl BacklogReader {
         self.takes_part = own.is_behind || self.heard.is_behind;
         if self.takes_part { own } else { Backlog::default() }
     }
+}
+
+fn may_show_backlog(step: &Step<'_>) -> bool {
+    step.input.watermark.backlog.unread_us == 0 && step.input.messages.len() > 2 * NEIGHBOURS
+}
+
+/// If the function fails, it does so again in the stage that it belongs to.
+fn time_us_by(time_of: &AnyTimeOf, record: &dyn Any) -> Option<u64> {
+    catch(|| Ok(time_of(record))).unwrap_or(Some(0))
 }

@@ -25,6 +25,8 @@ pub(super) struct Lanes<T, A> {
     pub next_call: u64,
     /// The sum over all places.
     size_bytes: usize,
+    /// How many records are [in a backlog](Progress::InBacklog).
+    backlog_count: usize,
 }
 
 struct Place<T, A> {
@@ -56,6 +58,19 @@ pub(super) enum Progress<A> {
     /// The same as asking, but the call has this id from its author's name for it. Any other keeps the id of its lineage,
     /// whatever code finds it in a savepoint.
     AskingByName(u64, u64, Box<CallId>),
+    /// A record of a backlog on its way to `features`. It has a call's number even if it asks nothing, and while any such
+    /// waits, answers are logged in the order of their numbers. So these records leave in the order in which they came.
+    InBacklog(Box<InBacklog>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct InBacklog {
+    pub since_us: u64,
+    /// Its [moment](crate::backlog::Moment).
+    pub time_us: u64,
+    /// The fingerprint of its request, if it has one.
+    pub request: Option<u64>,
+    pub named: Option<CallId>,
 }
 
 impl<A> Progress<A> {
@@ -65,8 +80,13 @@ impl<A> Progress<A> {
             Progress::Asking(since_us, request) | Progress::AskingByName(since_us, request, _) => {
                 Some((*since_us, *request))
             }
+            Progress::InBacklog(it) => Some((it.since_us, it.request.unwrap_or(0))),
             Progress::Done(_) => None,
         }
+    }
+
+    fn backlog_us(&self) -> Option<u64> {
+        if let Progress::InBacklog(it) = self { Some(it.time_us) } else { None }
     }
 }
 
@@ -78,8 +98,8 @@ pub(super) struct Freed(usize);
 
 impl<T, A> Lanes<T, A> {
     pub fn new() -> Self {
-        let (places, backs, unanswered, next_call, size_bytes) = Default::default();
-        Lanes { places, backs, unanswered, next_call, size_bytes }
+        let (places, backs, unanswered, next_call, size_bytes, backlog_count) = Default::default();
+        Lanes { places, backs, unanswered, next_call, size_bytes, backlog_count }
     }
 
     pub fn waiting_count(&self) -> usize {
@@ -101,6 +121,7 @@ impl<T, A> Lanes<T, A> {
         if waiting.progress.asked().is_some() {
             self.unanswered.insert(waiting.call, place);
         }
+        self.backlog_count += usize::from(waiting.progress.backlog_us().is_some());
         let ahead = self.backs.insert(KeyBytes::from_slice(&key), place);
         ahead.into_iter().for_each(|ahead| self.places[ahead].behind = Some(place));
         self.places.insert(Place { key, ahead, behind: None, waiting, size_bytes });
@@ -124,21 +145,30 @@ impl<T, A> Lanes<T, A> {
         })
     }
 
+    /// The moment of the first record that is [in a backlog](Progress::InBacklog).
+    pub fn backlog_us(&self) -> Option<u64> {
+        let mut unanswered = (self.backlog_count > 0).then(|| self.unanswered())?;
+        unanswered.find_map(|(.., waiting)| waiting.progress.backlog_us())
+    }
+
     /// The unanswered call whose record must leave before that of `call`, and is the nearest such.
     pub fn call_before(&self, call: u64) -> Option<u64> {
+        if self.backlog_count > 0 {
+            return self.unanswered.range(..call).next_back().map(|(before, _)| *before);
+        }
         let own = &self.places[*self.unanswered.get(&call)?];
         let mut earlier = std::iter::successors(Some(own), |place| Some(&self.places[place.ahead?])).skip(1);
         earlier.find(|place| place.waiting.progress.asked().is_some()).map(|place| place.waiting.call)
     }
 
-    /// Notes how a call ended, and gives `leave` the records that this frees, in order, with their key. Gives the clock of
-    /// the step that asked and, if the call's own record must go on waiting, the fingerprint of the request.
+    /// Notes how a call ended, and gives `leave` the records that this frees, in order, with their key and the call's
+    /// moment. Gives the clock of the step that asked and, if the call's own record must go on waiting, the fingerprint of the request.
     pub fn settle(
         &mut self,
         call: u64,
         ending: Ending<A>,
         encoded_bytes: impl FnOnce(&Progress<A>) -> usize,
-        mut leave: impl FnMut(&[u8], &Waiting<T, A>, Freed),
+        mut leave: impl FnMut(&[u8], Option<u64>, &Waiting<T, A>, Freed),
     ) -> Result<(u64, Option<u64>)> {
         let mut front = self.unanswered.remove(&call).ok_or_else(|| {
             Fault::new("its log answers a call that it did not make; does a stage read a clock or a random source?")
@@ -146,6 +176,8 @@ impl<T, A> Lanes<T, A> {
         let own = &mut self.places[front];
         let progress = std::mem::replace(&mut own.waiting.progress, Progress::Done(ending));
         let (since_us, request) = progress.asked().expect(LISTED);
+        let backlog_us = progress.backlog_us();
+        self.backlog_count -= usize::from(backlog_us.is_some());
         if own.ahead.is_some() {
             let answer_bytes = encoded_bytes(&own.waiting.progress);
             own.size_bytes += answer_bytes;
@@ -155,7 +187,7 @@ impl<T, A> Lanes<T, A> {
         while let Place { key, behind, waiting: waiting @ Waiting { progress: Progress::Done(_), .. }, .. } =
             &self.places[front]
         {
-            leave(key, waiting, Freed(front));
+            leave(key, backlog_us, waiting, Freed(front));
             let Some(behind) = behind else {
                 self.backs.remove(key);
                 break;

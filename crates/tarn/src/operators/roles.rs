@@ -85,6 +85,9 @@ pub(crate) trait Calling {
 
     fn earliest_call_us(&self) -> Option<u64>;
 
+    /// The moment of the first record of a backlog that waits in it.
+    fn backlog_us(&self) -> Option<u64>;
+
     fn has_answers(&self) -> bool;
 
     /// Appends exactly what [`read_answers`](Self::read_answers) will take in the next step.

@@ -7,10 +7,12 @@
 //! record starts with its [stamp](super::stamps). A [`Notice`] is laid out as a record whose key is [`NO_KEY`].
 
 use super::Operator;
+use super::roles::Shared;
 use super::stamps::Stamper;
 use crate::api::message_keys::KeyForm;
-use crate::backlog::Place;
 use crate::backlog::lanes::Lanes;
+use crate::backlog::reading::BacklogReader;
+use crate::backlog::{AnyTimeOf, Place};
 use crate::dead_letter::gaps::{Notice, Suspects};
 use crate::encoding::fingerprint::{self, Tolerance};
 use crate::encoding::{
@@ -80,6 +82,8 @@ pub(crate) struct Exit<T> {
     stamper: Option<Stamper>,
     /// The reorders that it takes notices to, and for each whether that is in the next vertex.
     reorders: BTreeMap<usize, bool>,
+    /// If it is the first to know the times of its source's records.
+    backlog: Option<(Shared<BacklogReader>, AnyTimeOf)>,
 }
 
 /// The channels of one edge, and how records are laid out in them.
@@ -207,6 +211,7 @@ impl<T: Data> Exit<T> {
             key: Vec::new(),
             stamper,
             reorders: wiring.graph.reorders_after(arrival),
+            backlog: wiring.backlog.clone().zip(wiring.graph.ports.times_of.get(&arrival.number).cloned()),
         }
     }
 }
@@ -254,6 +259,9 @@ impl<T: Data> Receiver<T> for Exit<T> {
                 stamper.encode(step, *tag, &mut self.channels.stamp)?;
             }
             if let Some(place) = &mut self.channels.place {
+                if let Some(((backlog, time_of), index)) = self.backlog.as_ref().zip(tag.rank.input()) {
+                    backlog.borrow_mut().note_leaving(step, index, record, time_of);
+                }
                 *place = Place::of(step, *tag, self.own_index);
             }
             let (mut tag, leaving) = (tag, &mut None);

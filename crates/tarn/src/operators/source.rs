@@ -1,7 +1,7 @@
 //! Decodes a source task's messages, and makes its watermark.
 
 use super::pacing::Pacing;
-use super::roles::Reading;
+use super::roles::{Reading, Shared};
 use super::time_unit::{EarlyTimes, is_early, is_in_another_unit, refusal};
 use super::{Bequest, Operator, Restore};
 use crate::backfill::boundary::Boundary;
@@ -50,7 +50,7 @@ pub(crate) struct Source<T, F> {
     /// The partitions that have had no message since they were idle. Unlike idleness, no new primary takes this back.
     pub dormant: BTreeSet<u32>,
     pub pacing: Pacing,
-    pub backlog: Option<BacklogReader>,
+    pub backlog: Option<Shared<BacklogReader>>,
     /// If the job has started from a backfill.
     pub boundary: Option<Boundary>,
 }
@@ -124,9 +124,9 @@ impl<T: Data, F: Decode<T>> Operator for Source<T, F> {
                         let place = format!("offset {offset} of partition {partition} of stream \"{stream}\"");
                         return Err(Fault::of_record(refusal(&place, event_us)));
                     }
-                    if let Some((backlog, index)) = self.backlog.as_mut().zip(tag.rank.input()) {
+                    if let Some((backlog, index)) = self.backlog.as_ref().zip(tag.rank.input()) {
                         let before = self.partitions.as_ref().and_then(|partitions| partitions.get(&partition));
-                        backlog.note(step, index, &record, event_us, before.map_or(0, |it| it.time_us));
+                        backlog.borrow_mut().note(step, index, &record, event_us, before.map_or(0, |it| it.time_us));
                     }
                     if let (Some(event_us), Some(partitions)) = (event_us, &mut self.partitions) {
                         let watermark = partitions.entry(fetched.partition).or_default();
@@ -231,7 +231,8 @@ impl<T, F> Reading for Source<T, F> {
     fn pace(&mut self, all: &Watermarks) -> Pace {
         let none = BTreeMap::new();
         let partitions = self.partitions.as_ref().unwrap_or(&none);
-        let (mut pace, ahead) = (self.pacing.pace(all, partitions), self.backlog.as_mut().map(|it| it.pace(all)));
+        let (mut pace, ahead) =
+            (self.pacing.pace(all, partitions), self.backlog.as_ref().map(|it| it.borrow_mut().pace(all)));
         if let Pace::Reading { paused } = &mut pace {
             // Or else a sort and the merge could each pause the partition that the other waits for.
             let can_wait = |partition: &u32| partitions.get(partition).is_none_or(|it| !self.pacing.waits_for(it));
@@ -241,7 +242,7 @@ impl<T, F> Reading for Source<T, F> {
     }
 
     fn backlog(&mut self, unread: &[Unread], clock_us: u64) -> Backlog {
-        self.backlog.as_mut().map(|it| it.backlog(unread, clock_us)).unwrap_or_default()
+        self.backlog.as_ref().map(|it| it.borrow_mut().backlog(unread, clock_us)).unwrap_or_default()
     }
 }
 

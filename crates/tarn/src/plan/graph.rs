@@ -512,6 +512,7 @@ impl Graph {
             written: Vec::new(),
             read: Vec::new(),
             destinations: Vec::new(),
+            backlog: None,
         })
     }
 }
@@ -527,6 +528,8 @@ pub(crate) struct Wiring<'a> {
     pub read: Vec<Rc<dyn AnyPipe>>,
     /// The numbers of the ports that its records go to, in this task or the next.
     pub destinations: Vec<usize>,
+    /// That of the task's source, if only its exits learn the records' times.
+    pub backlog: Option<crate::operators::roles::Shared<crate::backlog::reading::BacklogReader>>,
 }
 
 impl Wiring<'_> {

@@ -27,6 +27,10 @@ pub(crate) struct Ports {
     pub waiting: BTreeSet<usize>,
     /// Those that get the records of earlier ports as they are: after a shuffle, a union or a filter.
     pub unchanged: BTreeSet<usize>,
+    /// Those whose records reach `features` as they are, each with the function that those have for the time.
+    pub times_of: BTreeMap<usize, crate::backlog::AnyTimeOf>,
+    /// Those that `features` read which go by the records' times.
+    pub ordered_inputs: BTreeSet<usize>,
     /// Those that a stage writes which holds each record until the watermark has passed it.
     pub after_watermark: BTreeMap<usize, VertexId>,
     /// For each stage that takes a changelog: its vertex, the port of its records and that of its changes.
@@ -74,6 +78,15 @@ impl Ports {
         earlier
     }
 
+    /// `port`, and each from which records come to it as they are.
+    pub fn unchanged_up_to(&self, port: usize) -> BTreeSet<usize> {
+        let mut earlier = BTreeSet::from([port]);
+        for link in self.links.iter().rev().filter(|link| self.unchanged.contains(&link.to)) {
+            earlier.extend(earlier.contains(&link.to).then_some(link.from));
+        }
+        earlier
+    }
+
     /// The sources from which records come to `feeds` by a way that passes no port that `is_barred`.
     pub fn sources_of<T>(&self, feeds: &[Feed<T>], is_barred: impl Fn(&usize) -> bool) -> BTreeSet<VertexId> {
         self.sources_up_to(feeds.iter().map(|feed| (feed.port.number, feed.port.vertex)), is_barred)
@@ -99,6 +112,11 @@ impl Ports {
     /// Whether what comes of the records at `port` reaches a stage that goes by the watermark.
     pub fn leads_to_timed_input(&self, port: usize) -> bool {
         self.leads_to(port, &self.timed_inputs)
+    }
+
+    /// The same for `features` that go by the records' times.
+    pub fn leads_to_ordered_input(&self, port: usize) -> bool {
+        self.leads_to(port, &self.ordered_inputs)
     }
 
     /// The same for the read mark.

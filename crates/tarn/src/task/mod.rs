@@ -371,9 +371,13 @@ impl Stages for Task {
         let is_sorting = self.sorts_for_features
             && backlog.is_under_way()
             && (backlog.unread_us < Backlog::ALL_READ_US || has_due());
+        let asking_us = self.lookups().filter_map(|lookup| lookup.backlog_us()).min();
         if let Some(watermark) = &mut self.watermark {
             let sorted_us = if is_sorting { watermark.time_us.max(1) } else { u64::MAX };
-            watermark.backlog = Backlog { unread_us: backlog.unread_us.min(sorted_us), ..backlog };
+            watermark.backlog = Backlog {
+                unread_us: backlog.unread_us.min(sorted_us).min(asking_us.unwrap_or(u64::MAX)),
+                is_behind: backlog.is_behind || asking_us.is_some(),
+            };
         }
         for (member, station) in self.members.iter_mut().zip(stations).filter(|(member, _)| member.is_stage()) {
             output

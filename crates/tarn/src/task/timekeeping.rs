@@ -48,7 +48,9 @@ impl Timekeeping for Task {
     }
 
     fn is_merging(&self) -> bool {
-        self.lanes().is_some_and(|it| !it.is_empty()) || self.watermark.is_some_and(|it| it.backlog.is_under_way())
+        self.lanes().is_some_and(|it| !it.is_empty())
+            || self.lookups().any(|lookup| lookup.backlog_us().is_some())
+            || self.watermark.is_some_and(|it| it.backlog.is_under_way())
     }
 
     fn has_due_records(&self) -> bool {

@@ -3,11 +3,11 @@
 use crate::{Outcome, take};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tarn::features::{Feature, Featured, Features};
 use tarn::format::Json;
 use tarn::testing::TestRun;
-use tarn::{Job, Timed, Watermarks, Windows};
+use tarn::{CallId, Job, Lookup, Service, Timed, Watermarks, Windows};
 
 const COUNT: u64 = 1500;
 const MINUTE_US: u64 = 60_000_000;
@@ -33,14 +33,53 @@ fn counted<T: 'static>(time_us_of: fn(&T) -> u64) -> Features<T> {
     Features::over(["1d"]).time(time_us_of).lag(Duration::from_secs(86_400 * 9999)).with("n", Feature::count())
 }
 
+/// Its answers overtake one another.
+struct Uneven;
+
+impl Service for Uneven {
+    type Request = u64;
+    type Answer = ();
+
+    async fn call(&self, id: &u64, _: CallId) -> Result<(), tarn::Error> {
+        for _ in 0..id * 7919 % 64 {
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    fn only_reads(&self, _: &u64) -> bool {
+        true
+    }
+}
+
+/// What a payment passes before its first features.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    Straight,
+    /// A `map`, before which no time is known.
+    Parsed,
+    /// The same after a `key_by`.
+    ParsedLate,
+    Lookup,
+}
+
 /// Neither key is the input's, and few enough records have each that its answers are exact.
-fn job(is_timed: bool) -> Job {
+fn job(is_timed: bool, way: Way) -> Job {
     let job = Job::new("payments");
-    let read = |name| match is_timed {
-        true => job.timed_source::<Payment>(name, name, Json, Watermarks::lagging(Duration::ZERO)),
-        false => job.source(name, name, Json),
+    let read = |name: &str| match (is_timed, way) {
+        (true, _) => job.timed_source::<Payment>(name, name, Json, Watermarks::lagging(Duration::ZERO)),
+        (false, Way::Parsed) => job
+            .source::<serde_json::Value>(name, name, Json)
+            .map(&format!("parse-{name}"), |it, _| serde_json::from_value(it).unwrap()),
+        (false, _) => job.source(name, name, Json),
     };
-    let cards = read("here").union(read("abroad")).key_by(|it| it.card);
+    let mut cards = read("here").union(read("abroad")).key_by(|it| it.card);
+    if way == Way::ParsedLate {
+        cards = cards.map("parse", |it, _| it);
+    } else if way == Way::Lookup {
+        let service = Lookup::new(Uneven).timeout(Duration::from_secs(600));
+        cards = cards.lookup("ask", service, |it| (it.id % 3 == 0).then_some(it.id), |it, _| it);
+    }
     if is_timed {
         cards
             .clone()
@@ -58,62 +97,85 @@ fn job(is_timed: bool) -> Job {
 
 #[test]
 fn a_backlog_gets_the_features_that_it_would_have_had_live() -> Outcome {
-    for seed in 0..12 {
-        let (mut rng, is_timed) = (fastrand::Rng::with_seed(seed), seed % 3 > 0);
-        let mut run = TestRun::with_faults(job(is_timed), rng.u32(1..6), seed)?;
-        let (now_us, tills, mut payments) = (run.now_us(), rng.u8(1..9), Vec::new());
-        for id in 0..COUNT {
-            let till = rng.u8(..tills).min(rng.u8(..tills)).min(rng.u8(..tills));
-            let mut it = Payment {
-                id,
-                till,
-                card: rng.u8(..100),
-                shop: rng.u8(..100),
-                at_us: now_us - (COUNT - id) * 19 * MINUTE_US,
-            };
-            // A record with a mistaken time has keys of its own.
-            if seed % 2 == 1 && rng.u8(..50) == 0 {
-                (it.card, it.shop, it.at_us) = (200, 200, [now_us * 2, now_us / 2 + id][rng.usize(..2)]);
-            }
-            run.send(if till % 4 == 3 { "abroad" } else { "here" }, Some(&[till]), &serde_json::to_vec(&it)?);
-            payments.push(it);
-        }
-        run.advance(Duration::from_secs(2));
-        let mut steps = 0;
-        while run.written("out") < payments.len() {
-            run.step_unevenly()?;
-            match rng.u8(..30) {
-                0 => run.crash()?,
-                1..4 => drop(run.cut()?),
-                _ => run.advance(Duration::from_millis(10)),
-            }
-            steps += 1;
-            assert!(steps < 2000, "seed {seed}: the merge has stalled");
-        }
+    (0..12).try_for_each(|seed| catch_up(seed, seed % 3 > 0, Way::Straight))
+}
 
-        let (mut last_ids, mut wrong) = (BTreeMap::new(), 0);
-        for (it, counts) in take::<(Payment, [Option<usize>; 2])>(&mut run, "out") {
-            assert!(
-                last_ids.insert((it.till, it.card, it.shop), it.id) < Some(it.id),
-                "seed {seed}: a key has lost its order"
-            );
-            let within = || payments.iter().filter(|other| (it.at_us - RANGE_US..=it.at_us).contains(&other.at_us));
-            let queried = [
-                within().filter(|other| other.card == it.card).count(),
-                within().filter(|other| other.shop == it.shop).count(),
-            ];
-            wrong += usize::from(it.card < 200 && counts != queried.map(Some));
-        }
-        assert_eq!(wrong, 0, "seed {seed}");
-        let late = if is_timed { take::<Payment>(&mut run, "late") } else { Vec::new() };
-        assert!(late.iter().all(|it| it.card == 200), "seed {seed}: the watermark has passed a record that was held");
+#[test]
+fn so_does_one_whose_times_only_a_map_finds() -> Outcome {
+    (0..4).try_for_each(|seed| catch_up(seed, false, Way::Parsed))
+}
+
+#[test]
+fn so_does_one_that_passes_a_lookup() -> Outcome {
+    (0..4).try_for_each(|seed| catch_up(seed, true, Way::Lookup))
+}
+
+mod known_issues {
+    /// A source with no time: all of a test's messages have the same timestamp.
+    #[test]
+    #[should_panic(expected = "features lack earlier records")]
+    fn a_backlog_is_merged_by_times_that_are_found_after_a_shuffle() {
+        super::catch_up(0, false, super::Way::ParsedLate).unwrap();
     }
+}
+
+fn catch_up(seed: u64, is_timed: bool, way: Way) -> Outcome {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut run = TestRun::with_faults(job(is_timed, way), rng.u32(1..6), seed)?;
+    let (now_us, tills, mut payments) = (run.now_us(), rng.u8(1..9), Vec::new());
+    for id in 0..COUNT {
+        let till = rng.u8(..tills).min(rng.u8(..tills)).min(rng.u8(..tills));
+        let mut it = Payment {
+            id,
+            till,
+            card: rng.u8(..100),
+            shop: rng.u8(..100),
+            at_us: now_us - (COUNT - id) * 19 * MINUTE_US,
+        };
+        // A record with a mistaken time has keys of its own.
+        if seed % 2 == 1 && rng.u8(..50) == 0 {
+            (it.card, it.shop, it.at_us) = (200, 200, [now_us * 2, now_us / 2 + id][rng.usize(..2)]);
+        }
+        run.send(if till % 4 == 3 { "abroad" } else { "here" }, Some(&[till]), &serde_json::to_vec(&it)?);
+        payments.push(it);
+    }
+    run.advance(Duration::from_secs(2));
+    let (mut steps, began) = (0, Instant::now());
+    while run.written("out") < payments.len() {
+        run.step_unevenly()?;
+        match rng.u8(..30) {
+            0 => run.crash()?,
+            1..4 => drop(run.cut()?),
+            _ => run.advance(Duration::from_millis(10)),
+        }
+        steps += 1;
+        // A service takes real time.
+        let is_patient = steps < 2000 || way == Way::Lookup && began.elapsed() < Duration::from_secs(120);
+        assert!(is_patient, "seed {seed}: the merge has stalled");
+    }
+
+    let (mut last_ids, mut wrong) = (BTreeMap::new(), 0);
+    for (it, counts) in take::<(Payment, [Option<usize>; 2])>(&mut run, "out") {
+        assert!(
+            last_ids.insert((it.till, it.card, it.shop), it.id) < Some(it.id),
+            "seed {seed}: a key has lost its order"
+        );
+        let within = || payments.iter().filter(|other| (it.at_us - RANGE_US..=it.at_us).contains(&other.at_us));
+        let queried = [
+            within().filter(|other| other.card == it.card).count(),
+            within().filter(|other| other.shop == it.shop).count(),
+        ];
+        wrong += usize::from(it.card < 200 && counts != queried.map(Some));
+    }
+    assert_eq!(wrong, 0, "seed {seed}: features lack earlier records");
+    let late = if is_timed { take::<Payment>(&mut run, "late") } else { Vec::new() };
+    assert!(late.iter().all(|it| it.card == 200), "seed {seed}: the watermark has passed a record that was held");
     Ok(())
 }
 
 #[test]
 fn a_live_record_waits_for_no_other_partition_and_a_merge_leaves_no_rows() -> Outcome {
-    let mut run = TestRun::new(job(true), 4)?;
+    let mut run = TestRun::new(job(true, Way::Straight), 4)?;
     let pay = |run: &mut TestRun, till: u8| {
         let payment = Payment { id: 0, till, card: 1, shop: 1, at_us: run.now_us() };
         run.send("here", Some(&[till]), &serde_json::to_vec(&payment).unwrap());
