@@ -45,7 +45,9 @@ def test_the_readmes_job_runs_from_the_wheel_alone(tmp_path: Path) -> None:
 @pytest.mark.parametrize("page", ["tutorial-python.md", "python.md"])
 def test_the_docs_show_code_that_is_tested(page: str) -> None:
     code = "".join(path.read_text() for path in [*EXAMPLES.glob("*.py"), *Path(__file__).parent.rglob("*.py")])
-    blocks = re.findall(r"```python\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
+    # `test_manual.py` runs the example that comes before the first section.
+    sections = (ROOT / "docs" / page).read_text().partition("\n## ")[2]
+    blocks = re.findall(r"```python\n(.*?)```", sections, re.DOTALL)
     assert blocks and [block for block in blocks if block not in code] == []
 
 
