@@ -83,10 +83,40 @@ And behind a sort, records waited for the watermark while changes did not: 6 of 
 What the sort gives then bears its instant, so the order also lasts through later shuffles, for a join or for `features`.
 The first version stopped the clock at the last payment, and the last window met five later changes.
 
+## Three holes that were closed
+
+Each is a variant of the seeded test, which has 1,500 payments, mistaken times and crashes, and allows no wrong count.
+
+**A lookup undid the merge.** It keeps only each key's order, so records that asked nothing overtook those that waited. Live, that is a disorder of milliseconds. In a backlog, the same milliseconds span hours.
+
+| option | why not |
+| --- | --- |
+| Give answers their moments, and leave the order to the next merge | A lane never reorders, and features in the lookup's own task have no merge before them |
+| A second queue behind the lookup | It is a second kind of waiting record, with its own share of cuts, savepoints and limits |
+| **Every record of a backlog takes a call's number, and answers are logged in the order of those numbers** | |
+
+A record that asks nothing gets its reply at once, and waits for its turn like any other. Each keeps its moment, and the task's merge stands at the first that waits. The price is that a slow answer holds up other keys,
+but only during a merge, and only on the way to features. The waiting record is a new variant in a lookup's meta, so the stored format rose to 28.
+
+**A `map` hid the time.** A source with no `time` took its moments from the features' function only if its records reached them unchanged. But a source's own task needs no order, since its partitions are lanes.
+So the moment is now taken as a record leaves that task, after any parsing.
+
+**A silent partition was passed over after ten seconds.** That chose a wrong answer over a late one. The merge now waits for as long as the store is silent.
+
+## What is still open
+
+The options in this section were weighed, and none was built.
+
+- **A stop during a merge.** To end a merge rightly, the sources must first read everything that is earlier than the latest record that any task holds. But a partition's lead is at least 1,024 records, so one quiet partition is read to its end,
+  and the stop would wait for the whole backlog. A stop or a rescale is just what an operator wants when a job is behind, so it cannot be refused either. What is left is to carry held records across a stop as state.
+  They would need a table in savepoints, a check of their type in an upgrade, and a rule for the order of old and new lanes after a rescale.
+- **The first records of history that is sent to a running job** look like live records that are late. To hold those would delay live answers, which the merge must not do.
+- **A time that is first known after a shuffle.** The source's task must say how far it has come before that time exists. Tarn could refuse such a job, but a stream with no time in its records would have no way to comply.
+- **A `reorder` that waits for a dead letter's number** waits by the clock, for up to 35 s. To hold the merge meanwhile would hold back the very input that ends the wait.
+
 ## Limits
 
 - A live catch-up joins a table that has no `time` as it is now.
-- A lookup's answers bear the time that the task's merge has come to, and not their records' own.
 - A partition that is behind for good holds the others to its time.
 
 **Tests.** `crates/tarn/tests/jobs/backlogs.rs` and `python/tests/test_backlogs.py`.

@@ -72,7 +72,7 @@ Each Kestrel had six workers on six cores, through Kafka, and every verdict was 
 **At a steady rate nothing was gained,** since steps are small there. Saturated, output comes in larger bursts, and its gaps have doubled.
 
 **Not measured:** kills near the peak rate, a light load, jobs in Python, `tarn optimize`, Flink and the first version. Nor are there figures for the other cases of `bench/jobs`. In the run of the small ones,
-the check of the stream `out` failed for both commits, with `--seed 7`. By its records that is the case `opaque`. The cause has not been found.
+the check of the stream `out` failed for both commits, with `--seed 7`. That was the case `opaque`, and the check was wrong: it spread one key's messages over partitions, and still expected them in one order.
 
 ## How far each layer is from its roofline
 
