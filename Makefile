@@ -12,7 +12,7 @@ FINALITY ?= global
 # The cluster cases need root, and fail without it unless SKIP_CLUSTER=1 is given.
 FAULTS := target/release/tarn-bench faults $(if $(filter 1,$(SKIP_CLUSTER)),--skip-cluster)
 
-.PHONY: test-kubernetes wheel test-python build test quick lint lint-rust demo bench perf faults audit fuzz pin sim known-issues
+.PHONY: test-kubernetes wheel test-python build test quick lint lint-rust demo bench perf faults audit audit-all fuzz pin sim known-issues
 .NOTPARALLEL:
 
 # Leaves tarn, kestrel and tarn-bench in target/release.
@@ -78,6 +78,10 @@ faults: build
 # Strikes real processes with overlapping faults, and checks bench/audit/promises.md from outside. Needs root.
 audit: build
 	bench/audit/campaign/run $(or $(ARGS),1 --rounds 10 --test-the-checker)
+
+# The whole check of the promises, which is repeated after the last fix before a release.
+audit-all: build
+	bench/audit/campaign/everything $(ARGS)
 
 # Gives each decoder ten million inputs, and prints a line for it. Some make files, which is far quicker in memory.
 fuzz:

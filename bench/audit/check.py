@@ -88,6 +88,12 @@ def lookups(branches, calls):
     yield from (f"lookups: the record {request} has {count} call ids" for request, count in counts.items() if count > 1)
 
 
+def writes(branches, calls):
+    """A call that may write is made only for a record that stands."""
+    committed = {json.loads(branch)["link"]["sum"] for branch in branches}
+    return [f"writes: the service was called for {request}, which no output has" for request in {it[0] for it in calls} - committed]
+
+
 def judge(acknowledged, junk, calls, output):
     """`output` has each stream's values, with those of a partition in order."""
     links, branches, cloth = ([json.loads(value) for value in output[name]] for name in ("links", "branches", "cloth"))

@@ -24,6 +24,7 @@ class BackupRound(Round):
     """Input pauses while a store is old, so that the newest can be put back. `--only` chooses among the losses."""
 
     MODE, LOSSES, may_lose_hosts = "backups", LOSSES, False
+    keeps_every_step = False
 
     def adjust(self, it, flags):
         it |= dict(job="loom", tables=True, aborts=False, early=False, clocks=False, switches=False, ballast=0, large=0, rate=80, groups=["processes"])

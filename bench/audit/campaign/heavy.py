@@ -16,7 +16,7 @@ from sieve import COMPACTED
 from tide import Tide
 from world import BINARIES, PYTHON_LOOM, sh, wait_for
 
-RATES = {"sieve": 10_000, "loom": 2_000, "tide": 1_500, "till": 2_000}
+RATES = {"sieve": 10_000, "loom": 2_000, "tide": 1_500, "till": 2_000, "eddy": 1_000}
 CONTROLLER_PORTS = "19095-19097"
 Settings = dict[str, Any]
 
@@ -111,7 +111,7 @@ class HeavyRound(Round):
 class SavedRound(HeavyRound):
     """An earlier release meets the first storm and stops the job. This build goes on, perhaps at another parallelism."""
 
-    MODE = "saved"
+    MODE, keeps_every_step = "saved", False
 
     def adjust(self, it: Settings, flags: Settings) -> None:
         super().adjust(it, flags)

@@ -6,7 +6,8 @@ import signal
 import subprocess
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from world import BINARIES, background, call, wait_for
 
@@ -46,6 +47,17 @@ class Process:
             self.was_killed |= number == signal.SIGKILL
             self.was_terminated |= number == signal.SIGTERM
             self.popen.send_signal(number)
+
+    def spoil_loans(self):
+        """Overwrites the files without names in which it keeps what it lends, and gives their number."""
+        count = 0
+        with suppress(OSError, AttributeError):  # It may have ended.
+            for file in list(Path(f"/proc/{self.popen.pid}/fd").iterdir()):
+                with suppress(OSError):
+                    if os.readlink(file).endswith(".partial (deleted)"):
+                        with open(file, "r+b") as opened:
+                            count += opened.write(b"Z" * file.stat().st_size) > 0
+        return count
 
     def last_words(self):
         with open(self.log, "rb") as log:

@@ -13,8 +13,10 @@ from contextlib import ExitStack
 from world import BINARIES, HERE, HUB, PYTHON_LOOM, Disk, background, call, wait_for
 
 import check
+import eddy
 import faults
 from abacus import KafkaAbacus
+from atlas import KafkaAtlas
 from job import Cluster
 from load import KafkaLoad
 from motley import KafkaMotley
@@ -47,7 +49,7 @@ def draw_settings(draw, options):
     if flags["relays"] == "always" or flags["report-tree"] == "always":
         it["doubled"] = draw.randint(0, it["hosts"] - 1)
     it |= dict(large=draw.choice([0.002, 0.002, 0.03]), switches=draw.random() < 0.4, renames=draw.random() < 0.3, clocks=draw.random() < 0.25, stretch=1, python=False, stripes=1)
-    it |= dict(dense=False, zones=False)
+    it |= dict(dense=False, joins=False, planted=False, zones=False)
     flags |= {"cut-interval": "5s"} if draw.random() < 0.12 else {}
     fix_settings(it, flags, options)
     return it, flags
@@ -59,11 +61,13 @@ def fix_settings(it, flags, options):
     it["job"] = "loom" if it["python"] and it["job"] == "tide" else it["job"]
     it["aborts"] &= it["job"] not in ("sieve", "till")
     it["dense"] &= it["job"] == "tide"
+    it["joins"] &= it["job"] == "tide"
     it["tables"] &= it["job"] == "loom" and not options.launcher and not it["python"]
 
 
 class Round:
     MODE, FAULTS, QUICK, may_lose_hosts = "cluster", faults.FAULTS, faults.QUICK, True
+    keeps_every_step = True  # Not if the round goes back to a savepoint or a backup, or has an earlier release.
 
     def __init__(self, seed, options, folder, oracle, *surroundings):
         self.seed, self.options, self.folder, self.oracle = seed, options, folder / f"round-{seed}", oracle
@@ -81,15 +85,17 @@ class Round:
         self.is_upgrading = self.expects_exits = self.refusals_are_due = self.is_over = False
         self.shown, self.healed_at, self.oracle.calls = [], None, []
         arguments = ["--oracle", f"{HUB}:7000", "--ballast-words", str(it["ballast"])] + ["--tables"] * it["tables"]
-        arguments += ["--stripes", str(it["stripes"])] * (it["stripes"] > 1)
-        program = lambda level: [BINARIES / it["job"], "--prefix", self.prefix, *(arguments if it["job"] == "loom" else ["--level", str(level)] + ["--dense"] * it["dense"])]
+        arguments += ["--stripes", str(it["stripes"])] * (it["stripes"] > 1) + ["--planted"] * it["planted"]
+        program = lambda level: [BINARIES / it["job"], "--prefix", self.prefix, *(arguments if it["job"] == "loom" else ["--level", str(level)] + ["--dense"] * it["dense"] + ["--joins"] * it["joins"])]
+        if it["job"] == "eddy":
+            program = lambda level: eddy.program(self.folder, self.prefix, level)
         if it["python"]:
             program = lambda _: [*PYTHON_LOOM, "--prefix", self.prefix, "--oracle", f"{HUB}:7000"]
         if it["python"] and it["job"] != "loom":
             program = lambda _: [PYTHON_LOOM[0], HERE / f"{it['job']}_job.py", "--prefix", self.prefix]
         self.tables, self.lost, self.lasting, self.kinds, self.waits = None, [], ExitStack(), Counter(), []
         self.begin(it, flags, program, *surroundings)
-        self.load.is_dense = it["dense"]
+        self.load.is_dense, self.load.has_joins = it["dense"], it["joins"]
         if it["job"] == "loom":
             background(self.ask_for_state)
 
@@ -106,7 +112,8 @@ class Round:
         layout += [(node, "coordinator", 0) for node in seats]
         self.nodes = list(dict.fromkeys(self.hosts + seats))
         self.disks = {node: Disk(self.folder / node.name) for node in self.nodes}
-        clients = {"loom": KafkaLoad, "tide": KafkaTide, "motley": KafkaMotley, "sieve": KafkaSieve, "till": KafkaTill, "abacus": KafkaAbacus}[it["job"]]
+        clients = {"loom": KafkaLoad, "tide": KafkaTide, "motley": KafkaMotley, "sieve": KafkaSieve, "till": KafkaTill, "abacus": KafkaAbacus,
+                   "atlas": KafkaAtlas, "eddy": eddy.KafkaEddy}[it["job"]]
         for stream, settings in clients.TOPICS.items():
             stores.make_topics([self.prefix + stream], it["outputs"] or 3 if stream in clients.OUTPUTS else it["partitions"], settings)
         stores.make_topics([self.prefix + side for side in clients.INPUTS + clients.TABLES], it["partitions"])
@@ -137,7 +144,7 @@ class Round:
             time.sleep(0.1)
 
     def parallelism_shown(self):
-        return next((it["parallelism"] for it in self.job.status().get("vertices", []) if {"spin", "chain", "number"} & set(it["stages"])), None)
+        return next((it["parallelism"] for it in self.job.status().get("vertices", []) if {"spin", "chain", "number", "ranges.total"} & set(it["stages"])), None)
 
     def strike(self, function, draw):
         def guarded():
@@ -271,6 +278,8 @@ class Round:
         unfinished = ("inputs:", "timers:", "diamond: the", "rejects:", "tables:", "state:", "readers:", "missing") if is_cut_short else ()
         found = list(self.load.judge(inputs, self.oracle.calls, self.options.test_the_checker))
         found += self.tables.judge(self.load.output()["cloth"]) if self.tables else []
+        if self.settings["job"] == "loom" and self.keeps_every_step and not is_cut_short:
+            found += check.writes(self.load.output()["branches"], self.oracle.calls)
         yield from (it for it in found if not it.startswith(unfinished))
         sums, reached = {(it["knot"]["lane"], it["knot"]["n"]): it["knot"]["sum"] for it in map(json.loads, self.load.output().get("links", []))}, Counter()
         for key, chain, moment, cut in self.shown:
@@ -296,7 +305,7 @@ class Round:
                     self.storm()
                     self.recover(left == 0)
                 # A checkpoint that is not whole shows only when it is all that there is.
-                if not self.job.failure and not self.breaches and self.MODE in ("cluster", "launcher", "heavy", "saved", "savepoints", "edits") and (left == 0 or self.draw.random() < 0.3):
+                if not self.job.failure and not self.breaches and self.MODE in ("cluster", "launcher", "heavy", "saved", "savepoints", "edits", "changes", "large") and (left == 0 or self.draw.random() < 0.3):
                     self.wipe_everything()
                     self.note_fault("wipe_everything")
                     self.tally["restores"] += 1

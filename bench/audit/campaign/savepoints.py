@@ -60,7 +60,7 @@ def start_from_savepoint(run: Round, draw: random.Random) -> None:
 
 
 class SavepointRound(HeavyRound):
-    MODE = "savepoints"
+    MODE, keeps_every_step = "savepoints", False
     FAULTS = HeavyRound.FAULTS | {it.__name__: (it, 25, "operations") for it in (take_savepoint, start_from_savepoint)}
 
     def adjust(self, it: Settings, flags: Settings) -> None:

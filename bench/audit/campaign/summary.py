@@ -8,8 +8,8 @@ from pathlib import Path
 
 # A breach begins with the name of the check that found it.
 CHECKS = {
-    "P1 P56-P58 P60 P61 P64 P86 P89 P97 exactly once": ("inputs", "rejects", "missing", "wrong", "input"),
-    "P2 P4 P5 P7 P9 P10 P65 P68 P71 P74 one history, in order": ("links", "branches", "cloth", "diamond", "state", "order"),
+    "P1 P56-P58 P60 P61 P64 P86 P89 P97 P194-P198 exactly once": ("inputs", "rejects", "missing", "wrong", "input"),
+    "P2 P4 P5 P7 P9 P10 P65 P68 P71 P74 P181-P186 one history, in order": ("links", "branches", "cloth", "diamond", "state", "order"),
     "P2 P47 what readers saw stands": ("readers",),
     "P3 P18-P21 P26-P28 output resumes before healing": ("stall", "rivalry"),
     "P8 tarn state stands": ("tarn state",),
@@ -24,6 +24,9 @@ CHECKS = {
     "P92 P93 edits": ("edit",),
     "P96 backfills": ("backfill",),
     "P99 exact counts": ("counts",),
+    "P166 no write for a step that was taken back": ("writes",),
+    "P161 P190 tables that are loaded again": ("reload",),
+    "P191 P192 models": ("model",),
     "the checker and the rig themselves": ("checker", "the rig"),
 }
 

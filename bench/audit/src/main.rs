@@ -36,23 +36,29 @@ struct Arguments {
     /// A record changes one of this many parts of its ballast. With several, changes are stored and sent as patches
     #[arg(long, default_value_t = 1)]
     stripes: u64,
+    /// Plants a fault for the checker to find: says that the calls only read, so that they do not wait for a commit
+    #[arg(long)]
+    planted: bool,
 }
 
 /// A service that never gives the same answer twice.
-struct Oracle(String);
+struct Oracle {
+    address: String,
+    only_reads: bool,
+}
 
 impl Service for Oracle {
     type Request = u64;
     type Answer = (u64, String);
 
     async fn call(&self, sum: &u64, id: CallId) -> Result<Self::Answer, tarn::Error> {
-        let mut socket = TcpStream::connect(&self.0).await?;
+        let mut socket = TcpStream::connect(&self.address).await?;
         socket.write_all(format!("{sum} {id}\n").as_bytes()).await?;
         Ok((socket.read_u64_le().await?, id.to_string()))
     }
 
     fn only_reads(&self, _: &Self::Request) -> bool {
-        false
+        self.only_reads
     }
 }
 
@@ -97,7 +103,7 @@ fn weave(branches: [Branch; 2], chain: &mut Chain, cx: &mut Context<String>) -> 
     Cloth { knot: chain.tie(branches[0].knot.sum.wrapping_sub(branches[1].knot.sum), cx), branches }
 }
 
-fn loom(Arguments { oracle, prefix, tables, ballast_words, stripes }: Arguments) -> Job {
+fn loom(Arguments { oracle, prefix, tables, ballast_words, stripes, planted }: Arguments) -> Job {
     let named = |name: &str| format!("{prefix}{name}");
     let job = Job::new(named("loom"));
     let source = |side: &str| {
@@ -112,7 +118,7 @@ fn loom(Arguments { oracle, prefix, tables, ballast_words, stripes }: Arguments)
         .process_with_timers("spin", spin, ring);
     links.clone().sink(&named("links"), Json);
 
-    let oracle = Lookup::new(Oracle(oracle)).timeout(Duration::from_millis(200));
+    let oracle = Lookup::new(Oracle { address: oracle, only_reads: planted }).timeout(Duration::from_millis(200));
     let asked = links
         .clone()
         .map("strip", |link, _| link.knot)
