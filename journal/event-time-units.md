@@ -43,6 +43,6 @@ So one repeated small time is no history, and a stage that requests reach never 
 
 **Wrong guess.** Up to 38 files of tests were expected to need the line. Nearly all keep to their first 100 seconds, or use real dates. But the Rust tutorial did need a change: its third ride ended at second 200. It now has real times.
 
-**What it misses.** Dates from 1970 to February 1973 in another unit. The first row of a simulation that is new passes, and its records fail from its 100th second on.
+**What it misses.** Dates from 1970 to February 1973 in another unit, and those after 2099. No rule on the number can end that: 78,796,800 is July 1972 in seconds, and the 79th second of nearly every test. The first row of a simulation that is new passes, and its records fail from its 100th second on.
 
 **The cost** for an ordinary time is one comparison. It was not measured.

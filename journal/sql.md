@@ -37,6 +37,9 @@ Now rows wait in one `sort_by_time` for each partitioning, and each column has a
 A window's aggregates must share a stage. Each is kept under a hash of its meaning, and one that a window lacks comes out as null, never as a partial count.
 A *meaning* is a hash of what the author wrote, down to the table's columns. It does not use DataFusion's printing of expressions, which leaves out brackets and casts and may change with a release.
 
+Outputs keep nothing, so at first nothing was noted of them. An `INSERT` that moved from a table to a view with `OVER` then wrote the two waiting rows of a test twice, and one that moved back lost them.
+The plan now has each output's *routes*: a source, and the stages in which rows wait on the way. A version that drops one route and adds another from the same source is refused. To mend it instead, each waiting row would have to say which versions had written it.
+
 Late rows were at first dead letters, and with dead letters a window kept all of a row's columns. A trial by hand showed the flaw: a job that a bad row has stopped is mended by adding dead letters, and its replay then differed.
 So that setting now changes no plan, and late rows have a setting of their own.
 

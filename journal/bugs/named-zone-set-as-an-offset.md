@@ -12,6 +12,9 @@ So such times are made first, and msgspec converts a tree that has them. Any oth
 
 Records in dead letters, keys, sinks and the plan have no suffix. A letter's record must be fit to send again, and a key's text decides its partition.
 
-**Left.** A time where the hint is `Any` is set as text, as it was. A `fold` of 1 that changes no offset comes back as 0.
+**Under `Any`** a time was still set as text. Text with no hint is now refused if it is just how a time, a date, a duration, a UUID or a `Decimal` with a point would be shown.
+
+**Left.** That rule cannot take in bytes, members of enums or whole `Decimal`s: `test` is the base64 of three bytes, any word may be an enum's value, and `4000` is a card's number. It would refuse all ordinary text.
+The old value would tell, but a request is read by the coordinator, which does not have it. A `fold` of 1 that changes no offset comes back as 0.
 
 **Tests** are in `python/tests/test_shown_times.py`.

@@ -6,14 +6,19 @@ import dataclasses
 import json
 import typing
 from collections.abc import Collection, Mapping
+from datetime import date, datetime, time, timedelta
+from decimal import Decimal
 from typing import Any
+from uuid import UUID
 
 import msgspec
 from msgspec import inspect as types
-from tarn import _hints, _json_zones, context
+from tarn import _hints, _json, _json_zones, context
 
 MAPPINGS = (dict, collections.Counter, collections.OrderedDict, collections.defaultdict)
 SEQUENCES = (list, set, frozenset, collections.deque)
+# `tarn state` shows these as text, in forms that other text seldom has.
+SHOWN_AS_TEXT = (datetime, date, time, timedelta, UUID, Decimal)
 
 
 def element_type(label: str, is_map_key: bool) -> Any:
@@ -72,6 +77,21 @@ def _refuse_guesses(plain: dict[str, Any] | list[Any]) -> None:
             raise TypeError(f"the job does not say whether the key `{key}` is text; {remedy}")
     if any(isinstance(it, dict | list) for it in (plain.values() if isinstance(plain, dict) else plain)):
         raise TypeError(f"the job does not say which class its elements are; {remedy}")
+    for text in [*plain, *plain.values()] if isinstance(plain, dict) else plain:
+        _refuse_lookalike(text)
+
+
+def _refuse_lookalike(text: object) -> None:
+    """For a value that has no hint. Digits alone are taken for text, as the numbers of cards and accounts are."""
+    if not isinstance(text, str) or text.isdigit():
+        return
+    for cls in SHOWN_AS_TEXT:
+        with contextlib.suppress(ValueError, msgspec.ValidationError):
+            if json.loads(_json.shown_state(_json_zones.decode(json.dumps(text), cls, _container))) == text:
+                raise TypeError(
+                    f"the job does not say whether `{text}` is text or a {cls.__name__}; give it the type hint str or "
+                    f"{cls.__name__}"
+                )
 
 
 def parse(given: str, hint: Any) -> Any:
@@ -87,6 +107,8 @@ def parse(given: str, hint: Any) -> Any:
 
 def _check_hints(plain: Any, node: Any) -> None:
     """Refuses guesses at any depth. `plain` has been read as the type that `node` describes."""
+    if isinstance(node, types.AnyType):
+        _refuse_lookalike(plain)
     if not plain or not isinstance(plain, dict | list):
         return
     parts: list[tuple[Any, Any]] = []

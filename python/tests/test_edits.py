@@ -4,14 +4,18 @@ import collections
 import dataclasses
 import hashlib
 import json
-from collections.abc import Mapping, MutableSequence
+from collections.abc import Callable, Mapping, MutableSequence
+from datetime import UTC, date, datetime, timedelta
+from decimal import Decimal
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple, TypedDict
+from uuid import UUID
+from zoneinfo import ZoneInfo
 
 import pytest
 import tarn
 from support import JOBS, Launcher, wait_for
-from tarn import _editing
+from tarn import _editing, _json
 
 KEY = hashlib.sha256(b"1").hexdigest()[:20]
 
@@ -122,6 +126,37 @@ def test_nothing_is_guessed_within_a_field(hint: Any, given: str, cause: str) ->
     cls = dataclasses.make_dataclass("Terminal", [("seen", hint), ("plain", dict)])
     with pytest.raises(TypeError, match=cause):
         _editing.parse_state(f'{{"plain": {{"a": 1}}, "seen": {given}}}', cls, cls({}, {}))
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        datetime(2030, 1, 1, tzinfo=UTC),
+        datetime(2030, 1, 1, 12, 0, 0, 5, tzinfo=ZoneInfo("Europe/Copenhagen")),
+        datetime(2030, 1, 1),
+        date(2030, 1, 1),
+        datetime(2030, 1, 1, 12).time(),
+        timedelta(days=2, seconds=3),
+        UUID(int=7),
+        Decimal("1.10"),
+    ],
+)
+def test_what_is_shown_as_text_is_not_set_as_text_for_want_of_a_hint(value: object) -> None:
+    cls = dataclasses.make_dataclass("Note", [("at", Any)])
+    places: list[tuple[Callable[[Any], Any], Any, Any]] = [
+        (lambda it: it, Any, None),
+        (cls, cls, cls(None)),
+        (lambda it: [it], Any, []),
+        (lambda it: {"a": it}, dict[str, Any], {}),
+        (lambda it: {it: 1}, dict, {}),
+    ]
+    for make, hint, initial in places:
+        with pytest.raises(TypeError, match="does not say whether"):
+            _editing.parse_state(_json.shown_state(make(value)), hint, initial)
+        for text in ["blocked", "2030-01", "P", ""]:
+            assert _editing.parse_state(_json.shown_state(make(text)), hint, initial) == make(text)
+    assert _editing.parse_state('"0042"', Any, None) == "0042"
+    assert _editing.parse_state('"2030-01-01"', str, None) == "2030-01-01"
 
 
 def test_a_deque_in_a_named_tuple_has_the_maxlen_that_it_starts_with() -> None:

@@ -10,29 +10,28 @@ from known_issues import expect, known_issue, launch
 from test_formats import read, registry
 
 NOTES = """
-from datetime import UTC, datetime
 from typing import Any
 class Note(tarn.State):
     at: Any = None
 def note(_: int, state: Note) -> list[str]:
-    state.at = state.at or datetime(2030, 1, 1, tzinfo=UTC)
+    state.at = state.at or b"abc"
     return [type(state.at).__name__]
 job = tarn.Job("notes")
 job.source("in", int).key_by(lambda _: "a").process(note).sink("out")
 """
 
 
-@known_issue("times under Any")
-def test_a_time_under_any_that_is_set_to_what_is_shown_stays_a_time(tmp_path: Path) -> None:
+@known_issue("bytes under Any")
+def test_bytes_under_any_that_are_set_to_what_is_shown_stay_bytes(tmp_path: Path) -> None:
     with launch(tmp_path, NOTES) as job:
         job.await_protection()
         job.send("in", 0)
-        assert job.values("out", 1) == [["datetime"]]
+        assert job.values("out", 1) == [["bytes"]]
         job.tarn("checkpoint")
         shown = json.loads(job.tarn("state", "note", "a"))["state"]["value"]
         job.tarn("state", "set", "note", "a", json.dumps(shown))
         job.send("in", 0)
-        expect(job.values("out", 2)[1], ["datetime"], symptom=["str"])
+        expect(job.values("out", 2)[1], ["bytes"], symptom=["str"])
 
 
 ORDER = """syntax = "proto3";

@@ -129,3 +129,43 @@ def test_a_change_that_would_misread_state_is_refused(
     rehearsal: Rehearsal, first: str, second: str, words: str
 ) -> None:
     assert words in change(rehearsal, first, second)
+
+
+def reading(*sources: str) -> str:
+    """A view with `OVER`, and an `INSERT` into one table from each of `sources`."""
+    view = f"CREATE VIEW v AS SELECT *, {SPENT} FROM t; CREATE TABLE p (n BIGINT); INSERT INTO p SELECT spent FROM v;"
+    inserts = "".join(f"INSERT INTO o SELECT epoch(at) % 3600 FROM {it};" for it in sources)
+    return f"{TABLE} {view} CREATE TABLE o (s INT); {inserts}"
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "seconds"),
+    [
+        (["t"], ["v"], [0, 10, 20, 20, 30, 30, 40, 50, 60, 70]),
+        (["v"], ["t"], [0, 10, 40, 50, 60, 70]),
+        (["t", "t WHERE cents < 0"], ["v", "t WHERE cents < 0"], [0, 10, 20, 20, 30, 30, 40, 50, 60, 70]),
+        (["v"], ["(SELECT at FROM t UNION ALL SELECT at FROM t WHERE cents < 0)"], [0, 10, 40, 50, 60, 70]),
+    ],
+)
+def test_an_insert_that_moves_past_waiting_rows_is_refused_until_that_is_accepted(
+    rehearsal: Rehearsal, first: list[str], second: list[str], seconds: list[int]
+) -> None:
+    refusal = change(rehearsal, reading(*first), reading(*second))
+    assert "INSERT INTO o would miss the rows that wait in v.by-card, or get them twice" in refusal
+    [discard] = re.findall(r"DISCARD STATE .*?;", refusal)
+    written = change(rehearsal, reading(*first), reading(*second) + discard)
+    assert (sorted(it for (it,) in written["o"]), written["p"]) == (seconds, [(it,) for it in range(1, 9)])
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (["t"], ["t", "v WHERE cents < 0"]),
+        (["v", "t WHERE cents < 0"], ["v"]),
+        (["t"], [f"(SELECT *, {SEEN} FROM t)"]),
+    ],
+)
+def test_a_rule_that_comes_or_goes_or_gets_a_new_sort_is_no_move(
+    rehearsal: Rehearsal, first: list[str], second: list[str]
+) -> None:
+    assert change(rehearsal, reading(*first), reading(*second))["o"] == [(it,) for it in range(0, 80, 10)]

@@ -3,13 +3,16 @@
 //! All rows have one type in Rust, so the engine's own checks would pass nearly anything. Each plan therefore has, for each
 //! stage, the meaning of what it keeps, and the next version is held against that.
 
-use crate::plan::stream::{Kept, Term};
+use crate::plan::stream::{Kept, Routes, Term};
+use std::collections::BTreeMap;
 use tarn::Job;
 use tarn::interpreter::{Hints, Plan};
 
 /// Begins the name of a hint that says which stage comes before its own.
 const AFTER: &str = "after ";
 const HOLDS_ROWS: &str = "holds rows";
+/// Begins the name under which an output's routes are noted, and may be discarded.
+pub const INSERT_INTO: &str = "INSERT INTO ";
 
 /// `DISCARD STATE 'stage' IN VERSION version`.
 pub struct Discard {
@@ -17,12 +20,13 @@ pub struct Discard {
     pub version: u32,
 }
 
-pub fn declare(job: &Job, kept: &[Kept], discards: Vec<Discard>) {
+pub fn declare(job: &Job, kept: &[Kept], outputs: BTreeMap<String, Routes>, discards: Vec<Discard>) {
     job.version(discards.iter().map(|it| it.version).max().unwrap_or(0));
     discards.iter().for_each(|it| job.discard(&it.stage, it.version));
-    job.note_hints(kept.iter().map(|it| (it.stage.clone(), hints_of(it).collect())).collect::<Hints>());
+    let of_stages = kept.iter().map(|it| (it.stage.clone(), hints_of(it).collect()));
+    job.note_hints(Hints::from_iter(of_stages.chain(outputs.iter().map(|(name, it)| (name.clone(), hint_of(it))))));
     let kept = kept.to_vec();
-    job.vet_former(move |former| vet(&kept, &discards, former));
+    job.vet_former(move |former| vet(&kept, &outputs, &discards, former));
 }
 
 fn name_of(term: &Term) -> String {
@@ -39,11 +43,28 @@ fn hints_of(kept: &Kept) -> impl Iterator<Item = (String, String)> {
     kept.terms.iter().map(|(term, words)| (name_of(term), words.clone())).chain(marks.map(|mark| (mark, String::new())))
 }
 
-fn vet(kept: &[Kept], discards: &[Discard], former: &Plan) -> Result<(), String> {
-    let (hints, next) = (&former.terms.hints, former.version + 1);
-    let is_inherited = |stage: &str| {
-        former.state.contains_key(stage) && !discards.iter().any(|it| it.stage == stage && it.version > former.version)
+/// The routes are in the hint's name, since the engine would compare its words as those of a type.
+fn hint_of(routes: &Routes) -> BTreeMap<String, String> {
+    [(serde_json::to_string(routes).expect("it is text"), String::new())].into()
+}
+
+/// A stage whose waiting rows an output would miss or get twice, since one of its routes has given way to another from the
+/// same source. A route that is only added is a new rule, and one that is only dropped is a rule less.
+fn find_move(before: &Routes, now: &Routes, is_inherited: impl Fn(&str) -> bool) -> Option<String> {
+    let inherited = |route: &Vec<String>| {
+        is_inherited(&route[0]).then(|| Vec::from_iter(route.iter().filter(|it| is_inherited(it)).cloned()))
     };
+    let [mut dropped, mut added] = [before, now].map(|routes| Routes::from_iter(routes.iter().filter_map(inherited)));
+    added.retain(|route| dropped.iter().position(|it| it == route).map(|same| dropped.remove(same)).is_none());
+    let (old, new) = dropped.iter().find_map(|old| Some((old, added.iter().find(|new| new[0] == old[0])?)))?;
+    let shared = old.iter().zip(new).take_while(|(one, other)| one == other).count();
+    old.get(shared).or(new.get(shared)).cloned()
+}
+
+fn vet(kept: &[Kept], outputs: &BTreeMap<String, Routes>, discards: &[Discard], former: &Plan) -> Result<(), String> {
+    let (hints, next) = (&former.terms.hints, former.version + 1);
+    let is_discarded = |name: &str| discards.iter().any(|it| it.stage == name && it.version > former.version);
+    let is_inherited = |stage: &str| former.state.contains_key(stage) && !is_discarded(stage);
     if let Some(Discard { stage, version }) = discards.iter().find(|it| {
         it.version <= former.version
             && is_inherited(&it.stage)
@@ -83,6 +104,16 @@ fn vet(kept: &[Kept], discards: &[Discard], former: &Plan) -> Result<(), String>
             )),
             (None, None) => None,
         });
+    }
+    for (output, routes) in outputs.iter().filter(|(output, _)| !is_discarded(output)) {
+        let before = hints.get(output).and_then(|it| serde_json::from_str(it.keys().next()?).ok()).unwrap_or_default();
+        reasons.extend(find_move(&before, routes, is_inherited).map(|stage| {
+            format!(
+                "{output} would miss the rows that wait in {stage}, or get them twice, since it has moved past that. Put it \
+                 back, or accept that with DISCARD STATE '{}' IN VERSION {next};",
+                output.replace('\'', "''")
+            )
+        }));
     }
     if reasons.is_empty() { Ok(()) } else { Err(reasons.join("\n")) }
 }

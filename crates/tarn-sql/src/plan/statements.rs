@@ -2,13 +2,13 @@
 
 use super::catalog::Catalog;
 use super::relation::{Keeping, Relation};
-use super::stream::{Branch, Builder, Flow, Kept, Node};
+use super::stream::{Branch, Builder, Flow, Kept, Node, Routes};
 use super::{Lowered, Site};
 use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
 use crate::rows::json::{Reader, Writer};
 use crate::rows::{Row, Slot, avro};
-use crate::succession::{self, Discard};
+use crate::succession::{self, Discard, INSERT_INTO};
 use crate::syntax::Statement;
 use crate::syntax::table::Table;
 use crate::types::Type;
@@ -111,7 +111,12 @@ impl Compiler {
             }
         }
         let kept = builder.kept.into_inner();
-        succession::declare(&builder.job, &kept, self.discards);
+        let mut outputs = BTreeMap::<String, Routes>::new();
+        for Insert { table, node, .. } in &self.inserts {
+            let output = table.postgres_table.as_ref().unwrap_or(&table.stream);
+            node.find_routes(&[], outputs.entry(format!("{INSERT_INTO}{output}")).or_default());
+        }
+        succession::declare(&builder.job, &kept, outputs, self.discards);
         Ok((builder.job, kept))
     }
 

@@ -12,6 +12,9 @@ use tarn::{Job, Stream};
 
 type Build = Box<dyn Fn(&Builder, Vec<Flow>) -> Flow>;
 
+/// The ways by which rows reach an output. Each has a source, and then the stages in which its rows wait.
+pub type Routes = Vec<Vec<String>>;
+
 pub struct Node {
     inputs: Vec<Rc<Node>>,
     /// Those of its stages that keep state.
@@ -111,6 +114,17 @@ impl Node {
         match self.kept.last() {
             Some(last) => found.extend(last.after.iter().chain(last.holds_rows.then_some(&last.stage)).cloned()),
             None => self.inputs.iter().for_each(|input| input.find_holders(found)),
+        }
+    }
+
+    /// Adds each way by which rows come to its end, and then go on through the stages in `later`.
+    pub fn find_routes(&self, later: &[&str], found: &mut Routes) {
+        let is_source = self.inputs.is_empty();
+        let own = self.kept.iter().filter(|it| it.holds_rows || is_source).map(|it| &*it.stage);
+        let route = Vec::from_iter(own.chain(later.iter().copied()));
+        self.inputs.iter().for_each(|input| input.find_routes(&route, found));
+        if is_source {
+            found.push(route.into_iter().map(str::to_owned).collect());
         }
     }
 
