@@ -55,6 +55,9 @@ It was written together with the compiler, and 79 of its first 80 jobs passed. T
 | Valid queries were refused for duplicate names | The planner names `x` and `CAST(x AS DATE)` alike, and two different aggregates too | Each cast gets a label, and each aggregate its place in the file |
 | DuckDB gave -327 for -326.96 | It drops digits after the point where two decimals together have over 38 | Tarn is exact, and the generator keeps its decimals narrower |
 
+Queries written by hand later found two that the generator never draws. A key that stood twice in `GROUP BY` shifted the columns, since the planner's schema has it once: `count(*)` came out as the key. That position is now asserted.
+And the conditions on a left join's left side were nested last outermost, so `n <> 0` did not guard the division after it.
+
 Two more came of reading. Arrow orders -0 and NaN by their bits, so no `DOUBLE` is ever either. And DataFusion evaluates both sides of `AND` for a whole batch, so `n <> 0 AND 6 // n > 1` would have failed every batch, and then run a row at a time.
 Where the right side can fail, it is now a `CASE`.
 

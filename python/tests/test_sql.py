@@ -165,6 +165,20 @@ def test_bad_and_late_messages_are_set_aside_with_the_cause(rehearsal: Rehearsal
     assert written["late"] == [{"stage": "o.windows", "record": {"k": "z", "ts": "2024-01-01T00:00:00Z"}}]
 
 
+@pytest.mark.parametrize("keys", ["1, 2, 3", "n, 1, n", "2, n, 1, 1"])
+def test_a_key_may_be_grouped_by_twice(rehearsal: Rehearsal, keys: str) -> None:
+    sql = f"""{TABLES} CREATE TABLE p (a INT, b INT, c INT, d INT); INSERT INTO p SELECT n, again, c, total FROM (
+        SELECT date_trunc('hour', ts), n, n AS again, count(*) AS c, sum(n) AS total FROM t GROUP BY {keys})"""
+    assert outputs(rehearsal, sql, [{"n": 7, "ts": "2024-01-01"}] * 2) == {"p": [{"a": 7, "b": 7, "c": 2, "d": 14}]}
+
+
+def test_a_left_joins_condition_guards_those_after_it(rehearsal: Rehearsal) -> None:
+    sql = f"""{TABLES} INSERT INTO o SELECT b.k FROM t a
+        LEFT JOIN t b ON a.k = b.k AND a.ts = b.ts AND a.n <> 0 AND 10 // a.n > 0"""
+    rows = [{"k": str(n), "n": n, "ts": "2024-01-01"} for n in [0, 5]]
+    assert sorted(str(it["v"]) for it in outputs(rehearsal, sql, rows)["o"]) == ["5", "None"]
+
+
 def test_options_and_listed_columns(rehearsal: Rehearsal) -> None:
     sql = """CREATE TABLE bids (`dateTime` TIMESTAMP) WITH ('stream' = 't', 'format' = 'json', 'timestamp_unit' = 'ms');
         CREATE TABLE o (rest INT, seenAt TIMESTAMP) WITH (stream = 'Out.1');

@@ -127,7 +127,9 @@ def test_stored_meanings_never_change(tmp_path: Path) -> None:
         OVER (PARTITION BY card ORDER BY at RANGE INTERVAL '1' HOUR PRECEDING) AS spent FROM t WHERE cents // cents > 0"""
     )
     plan = json.loads(subprocess.check_output([PROGRAMS / "tarn-sql", "job.sql", "describe"], cwd=tmp_path))
-    meanings = {stage: it["definition"] for stage, it in plan["terms"]["hints"].items()}
+    hints = plan["terms"]["hints"]
+    assert list(hints.pop("INSERT INTO o")) == ['[["t","o.by-card"]]']
+    meanings = {stage: it["definition"] for stage, it in hints.items()}
     assert meanings == {"t": "9715963da0351b58", "o.by-card": "efc847060afa353c", "o.spent": "a403e0be6bc7c127"}
 
 

@@ -254,7 +254,8 @@ impl Conditions {
         if self.keys[0].is_empty() {
             refuse!("a JOIN without equal keys is not supported; add some, as in a.card = b.card");
         }
-        for guard in self.left_guards.drain(..) {
+        // The first ends up outermost, and so guards the others.
+        for guard in self.left_guards.drain(..).rev() {
             self.keys[0][0] = self.keys[0][0].clone().only_if(guard)?;
         }
         Ok(matching)

@@ -15,6 +15,7 @@ use crate::types::Type;
 use bytes::Bytes;
 use datafusion_common::DFSchema;
 use datafusion_expr::expr::{AggregateFunction, ScalarFunction};
+use datafusion_expr::utils::grouping_set_to_exprlist;
 use datafusion_expr::{Expr, logical_plan};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -128,7 +129,9 @@ impl Compiler {
         plan: &logical_plan::Aggregate,
     ) -> Result<Relation> {
         let typed = |expr: &Expr| Scope::typed(plan.input.schema(), &input.columns, expr);
-        let groups = plan.group_expr.iter().map(typed).collect::<Result<Vec<_>>>()?;
+        // The plan has one column for a key that is written twice.
+        let groups = grouping_set_to_exprlist(&plan.group_expr)?.into_iter().map(typed).collect::<Result<Vec<_>>>()?;
+        assert_eq!(groups.len() + plan.aggr_expr.len(), plan.schema.fields().len(), "columns go by position");
         let is_grouped = |windowing: &Windowing| groups.iter().any(|it| windowing.bounds.contains(&it.meaning));
         let windowing = match (windowing, input.period(&groups)) {
             (Some(windowing), _) if is_grouped(&windowing) => windowing,
