@@ -20,16 +20,20 @@ FLAG = r"(?<![^ (|])`(--[a-z-]+)"
 GUIDES = ["editing", "http", "models", "monitoring", "operations", "postgres", "python", "savepoints", "security"]
 GUIDES += ["time-and-tables", "upgrading"]
 
-READMES_JOB = """
-tarn run --workers 3 -- totals > launcher.log 2>&1 &
-until tarn status 2> /dev/null | grep -q '^running, protected'; do sleep 0.05; done
-echo '{"shop": "quay", "cents": 250}' | tarn send sales
-until tarn state add quay | grep -q '"value":250'; do sleep 0.05; done
-"""
-
 
 def blocks(text: str, language: str) -> str:
     return "".join(re.findall(rf"```{language}\n(.*?)```", text, re.DOTALL))
+
+
+def readmes_job() -> str:
+    """The README's commands that start its job and send it a sale, and then a wait until that is safely counted."""
+    commands = blocks((ROOT / "README.md").read_text(), "sh")
+    start = commands[commands.index("tarn run --dir tarn-data/totals") : commands.index("timeout 3 tarn tail")]
+    return f"""export TARN_WORKERS=3
+        {start}
+        until tarn status | grep -q '^running, protected'; do sleep 0.05; done
+        until tarn state add quay | grep -q '"value":250'; do sleep 0.05; done
+        """
 
 
 def paste(script: str, folder: Path) -> str:
@@ -60,7 +64,9 @@ def test_a_guides_first_example_prints_what_it_shows(guide: str, tmp_path: Path)
     (tmp_path / "job.py").write_text(blocks(opening, "python"))
     lines = blocks(opening, "console").splitlines()
     script = "\n".join(line[2:] for line in lines if line.startswith("$ "))
-    output = paste((READMES_JOB if "the README's job" in opening else "") + script, tmp_path)
+    if "the README's job" in opening:
+        script = f"{{\n{readmes_job()}\n}} > setup.log 2>&1\n{script}"
+    output = paste(script, tmp_path)
 
     shown = [line.strip() for line in lines if not line.startswith("$ ")]
     assert shown
