@@ -5,11 +5,13 @@
 //!
 //! Folds go round the hashes in order. So each takes the range that has waited longest, which has gathered twice the
 //! average, and the files of old runs are freed one after another.
+//!
+//! While files are missing, a fold would fetch them a second time. So only the newest runs are merged, whose rows are here.
 
 use crate::hashes::Hashes;
 use crate::list::Sizes;
 use crate::store::Budget;
-use crate::view::{Run, View, sizes_in};
+use crate::view::{Run, Slice, View, sizes_in};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -78,48 +80,128 @@ pub(crate) fn files_for_batch(view: &View, size_bytes: u64, is_loaded: bool, bud
     Files::new(view, size_bytes, count.max(size_bytes.div_ceil(FILE_BYTES_MAX)), budget)
 }
 
-/// Whether the hidden rows or the patches are over `factor` times their limits.
-fn excess(all: Sizes, budget: &Budget, factor: u64) -> (bool, bool) {
-    // A small store may have some of both, or else every append would rewrite it.
-    let slack_bytes = budget.file_bytes_min / 32 * factor.pow(5);
-    let hidden_bytes_max = all.live_bytes() * HIDDEN_PERCENT_WANTED / 100;
-    let patch_bytes_max = (all.row_bytes * PATCH_PERCENT_WANTED / 100).min(budget.memory_bytes / 4 * 3);
-    let is_over = |size_bytes: u64, limit_bytes: u64| size_bytes > (factor * limit_bytes).max(slack_bytes);
-    (is_over(all.hidden_bytes(), hidden_bytes_max), is_over(all.patch_bytes, patch_bytes_max))
+/// What appends add to, and merges take from.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Debt {
+    depth: usize,
+    runs: usize,
+    hidden_bytes: u64,
+    patch_bytes: u64,
 }
 
-fn are_too_many(runs: &[Arc<Run>], budget: &Budget, factor: usize) -> bool {
-    let factor = if budget.is_bulk_load { factor * BULK_LOAD_FACTOR } else { factor };
-    let depth: f64 = runs.iter().flat_map(|run| &run.slices).map(|slice| Hashes::ALL.fraction_in(slice.hashes)).sum();
-    depth.round() as usize > factor * DEPTH_WANTED || runs.len() > factor * RUNS_WANTED
+impl Debt {
+    pub fn of(view: &View) -> Debt {
+        let all = sizes_in(&view.runs, Hashes::ALL);
+        Debt { hidden_bytes: all.hidden_bytes(), patch_bytes: all.patch_bytes, ..Debt::of_runs(&view.runs[1..]) }
+    }
+
+    /// The part that a merge of these runs would end. The oldest one's hidden rows are in other runs.
+    fn of_runs(runs: &[Arc<Run>]) -> Debt {
+        let depth: f64 = runs.iter().flat_map(|run| &run.slices).map(|it| Hashes::ALL.fraction_in(it.hashes)).sum();
+        let hidden_bytes = sizes_in(runs.get(1..).unwrap_or_default(), Hashes::ALL).hidden_run_bytes;
+        Debt { depth: depth.round() as usize, runs: runs.len(), hidden_bytes, patch_bytes: 0 }
+    }
+
+    /// What a store of these sizes should have at most, times `factor`.
+    fn limit(all: Sizes, budget: &Budget, factor: u64) -> Debt {
+        // A small store may have some hidden rows and patches, or else every append would rewrite it.
+        let with_slack = |limit_bytes: u64| (factor * limit_bytes).max(budget.file_bytes_min / 32 * factor.pow(5));
+        let runs_factor = factor as usize * if budget.is_bulk_load { BULK_LOAD_FACTOR } else { 1 };
+        Debt {
+            depth: runs_factor * DEPTH_WANTED,
+            runs: runs_factor * RUNS_WANTED,
+            hidden_bytes: with_slack(all.live_bytes() * HIDDEN_PERCENT_WANTED / 100),
+            patch_bytes: with_slack((all.row_bytes * PATCH_PERCENT_WANTED / 100).min(patch_memory_bytes(budget))),
+        }
+    }
+
+    fn has_more_runs_than(self, other: Debt) -> bool {
+        self.depth > other.depth || self.runs > other.runs
+    }
+
+    fn exceeds(self, other: Debt) -> bool {
+        self.has_more_runs_than(other) || self.hidden_bytes > other.hidden_bytes || self.patch_bytes > other.patch_bytes
+    }
+
+    fn max(self, other: Debt) -> Debt {
+        Debt {
+            depth: self.depth.max(other.depth),
+            runs: self.runs.max(other.runs),
+            hidden_bytes: self.hidden_bytes.max(other.hidden_bytes),
+            patch_bytes: self.patch_bytes.max(other.patch_bytes),
+        }
+    }
+}
+
+fn patch_memory_bytes(budget: &Budget) -> u64 {
+    budget.memory_bytes / 4 * 3
+}
+
+/// The newest runs that can be read without a missing file. Patches are in memory.
+fn runs_at_hand(view: &View) -> Range<usize> {
+    let is_at_hand = |slice: &Slice| slice.segment.is_here() || slice.segment.info().row_bytes == 0;
+    let last_other = view.runs.iter().rposition(|run| run.marker.is_some() || !run.slices.iter().all(is_at_hand));
+    last_other.unwrap_or(0) + 1..view.runs.len()
+}
+
+/// Whether patches take more memory than they should, and no fold can free any.
+pub(crate) fn is_full_of_patches(view: &View, budget: &Budget) -> bool {
+    sizes_in(&view.runs, Hashes::ALL).patch_bytes > budget.memory_bytes / 8 * 7 && !view.has_all_files()
+}
+
+/// Whether only a fold can keep the patches within memory, even if it has to read missing files.
+fn must_fold(view: &View, budget: &Budget, admitted: Debt) -> bool {
+    let all = sizes_in(&view.runs, Hashes::ALL);
+    let limit = Debt::limit(all, budget, BEHIND_FACTOR).max(admitted);
+    all.patch_bytes > limit.patch_bytes.max(BEHIND_FACTOR * patch_memory_bytes(budget))
 }
 
 /// If this is true, [`next`] has a plan.
-pub(crate) fn is_behind(view: &View, budget: &Budget) -> bool {
-    are_too_many(&view.runs[1..], budget, BEHIND_FACTOR as usize)
-        || excess(sizes_in(&view.runs, Hashes::ALL), budget, BEHIND_FACTOR) != (false, false)
+///
+/// A debt may pass its limit at a stroke, as when the last missing file comes or the budget is halved. So an append waits only
+/// until the debt is back at what was `admitted` with the one before, and merges pay the rest off meanwhile.
+pub(crate) fn is_behind(view: &View, budget: &Budget, admitted: Debt) -> bool {
+    let limit = Debt::limit(sizes_in(&view.runs, Hashes::ALL), budget, BEHIND_FACTOR);
+    match view.has_all_files() {
+        true => Debt::of(view).exceeds(limit.max(admitted)),
+        false => Debt::of_runs(&view.runs[runs_at_hand(view)]).exceeds(limit) || must_fold(view, budget, admitted),
+    }
 }
 
-pub(crate) fn next(view: &View, budget: &Budget) -> Option<Plan> {
+pub(crate) fn next(view: &View, budget: &Budget, admitted: Debt) -> Option<Plan> {
+    if view.has_all_files() {
+        return next_with_all_files(view, budget);
+    }
+    let (all, at_hand) = (sizes_in(&view.runs, Hashes::ALL), runs_at_hand(view));
+    let (debt, limit) = (Debt::of_runs(&view.runs[at_hand.clone()]), Debt::limit(all, budget, 1));
+    if debt.has_more_runs_than(limit) {
+        Some(merge_most_alike(view, at_hand, budget))
+    } else if debt.exceeds(limit) {
+        Some(merge(view, at_hand, budget))
+    } else {
+        must_fold(view, budget, admitted).then(|| fold(view, budget))
+    }
+}
+
+fn next_with_all_files(view: &View, budget: &Budget) -> Option<Plan> {
     let (all, images) = (sizes_in(&view.runs, Hashes::ALL), sizes_in(&view.runs[..1], Hashes::ALL));
-    let (hides_too_much, has_too_many_patches) = excess(all, budget, 1);
+    let limit = Debt::limit(all, budget, 1);
     // No merge takes runs from both sides of a marker.
     let marker = view.runs.iter().rposition(|run| run.marker.is_some());
     let mergeable = marker.unwrap_or(0) + 1..view.runs.len();
     let is_short_of_memory = view.stats().memory_bytes > budget.memory_bytes;
     // Indexes and filters may leave the patches less than their usual share.
-    let has_too_many_patches = has_too_many_patches || is_short_of_memory && all.patch_bytes > budget.memory_bytes / 4;
+    let has_too_many_patches =
+        all.patch_bytes > limit.patch_bytes || is_short_of_memory && all.patch_bytes > budget.memory_bytes / 4;
     // Runs of new keys hide nothing, but their filters are larger than those of images, and cannot be left out.
     let run_bytes_max = (images.row_bytes / if is_short_of_memory { 4 } else { 1 }).max(budget.file_bytes_min);
 
-    if are_too_many(&view.runs[mergeable.clone()], budget, 1) {
-        let size_bytes_max = (all.total_bytes() / MERGED_FRACTION_MAX).max(budget.file_bytes_min);
-        Some(merge(view, most_alike(&view.runs, mergeable, size_bytes_max), budget))
-    } else if hides_too_much {
+    if Debt::of_runs(&view.runs[mergeable.clone()]).has_more_runs_than(limit) {
+        Some(merge_most_alike(view, mergeable, budget))
+    } else if all.hidden_bytes() > limit.hidden_bytes {
         let fold = fold(view, budget);
         let (folded, merged) = (sizes_in(&view.runs, fold.hashes), sizes_in(&view.runs[1..], Hashes::ALL));
-        // The oldest run's figure is of runs that have been folded since.
-        let freed_bytes = sizes_in(view.runs.get(2..).unwrap_or_default(), Hashes::ALL).hidden_run_bytes;
+        let freed_bytes = Debt::of_runs(&view.runs[1..]).hidden_bytes;
         let gain = |freed_bytes: u64, of: Sizes| freed_bytes as f64 / of.total_bytes().max(1) as f64;
         let is_merge_better =
             marker.is_none() && gain(freed_bytes, merged) > gain(folded.hidden_bytes(), folded).max(0.3);
@@ -129,6 +211,11 @@ pub(crate) fn next(view: &View, budget: &Budget) -> Option<Plan> {
             all.row_bytes - images.row_bytes > run_bytes_max && (is_short_of_memory || !budget.is_bulk_load);
         (has_too_many_patches || has_outgrown_images || marker.is_some()).then(|| fold(view, budget))
     }
+}
+
+fn merge_most_alike(view: &View, among: Range<usize>, budget: &Budget) -> Plan {
+    let size_bytes_max = (view.size_bytes / MERGED_FRACTION_MAX).max(budget.file_bytes_min);
+    merge(view, most_alike(&view.runs, among, size_bytes_max), budget)
 }
 
 /// The neighbours whose merging does the most sorting for each byte that it writes: many runs of much the same size.

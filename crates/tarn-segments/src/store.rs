@@ -4,7 +4,7 @@ use crate::append;
 use crate::error::Result;
 use crate::folder::Folder;
 use crate::merge::Merge;
-use crate::policy::{self, Plan};
+use crate::policy::{self, Debt, Plan};
 use crate::view::View;
 use parking_lot::{Mutex, MutexGuard};
 use std::sync::Arc;
@@ -47,13 +47,15 @@ struct Shared {
     is_merging: bool,
     /// The rest of a merge of runs. No run is dropped while there is one, so the places that it names stay right.
     sequel: Option<Plan>,
+    /// That of the view before the last append, or of the one that it has switched to since.
+    admitted: Debt,
 }
 
 impl Store {
     /// An empty store. It touches no disk.
     pub fn new(folder: &Folder) -> Store {
-        let (view, budget) = (folder.empty_view(), Budget::default());
-        let shared = Shared { view, budget, is_loaded: false, switches: 0, is_merging: false, sequel: None };
+        let (view, budget, admitted) = (folder.empty_view(), Budget::default(), Debt::default());
+        let shared = Shared { view, budget, is_loaded: false, switches: 0, is_merging: false, sequel: None, admitted };
         Store(Arc::new(Mutex::new(shared)))
     }
 
@@ -121,14 +123,16 @@ impl Store {
         let files = policy::files_for_batch(&view, batch.len() as u64, is_loaded, &budget);
         let run = Arc::new(append::write_run(&view, batch, files)?);
         self.prepare(&view.with_runs([run.clone()]))?;
-        let mut shared = self.0.lock();
-        shared.view = shared.view.with_runs([run]);
+        let (admitted, mut shared) = (Debt::of(&view), self.0.lock());
+        (shared.view, shared.admitted) = (shared.view.with_runs([run]), admitted);
         Ok(())
     }
 
-    /// The merge or fold that is due, unless one is under way. It touches no disk.
+    /// The merge or fold that is due, unless one is under way. It touches no disk. It reads no missing file, unless patches
+    /// are still appended when it is [full of them](Store::is_full_of_patches).
     pub fn next_merge(&self) -> Option<Merge> {
-        self.start_merge(policy::next)
+        let admitted = self.0.lock().admitted;
+        self.start_merge(|view, budget| policy::next(view, budget, admitted))
     }
 
     /// The next fold, whether or not one is due, unless a merge is under way. It touches no disk.
@@ -150,8 +154,13 @@ impl Store {
 
     /// Whether merging lags so far that appends should wait for it. That bounds the store's disk and memory.
     pub fn is_behind(&self) -> bool {
-        let Shared { is_loaded, budget, .. } = *self.0.lock();
-        is_loaded && policy::is_behind(&self.view(), &budget)
+        let Shared { is_loaded, budget, admitted, .. } = *self.0.lock();
+        is_loaded && policy::is_behind(&self.view(), &budget, admitted)
+    }
+
+    /// Whether it should be given whole rows, since its patches fill its memory and cannot be folded into missing files.
+    pub fn is_full_of_patches(&self) -> bool {
+        policy::is_full_of_patches(&self.view(), &self.budget())
     }
 
     /// Loads the store, and folds until it has only images. No merge may be under way. Blocks.
@@ -167,7 +176,7 @@ impl Store {
 }
 
 fn replace(mut shared: MutexGuard<'_, Shared>, view: View) {
-    (shared.switches, shared.sequel) = (shared.switches + 1, None);
+    (shared.switches, shared.sequel, shared.admitted) = (shared.switches + 1, None, Debt::of(&view));
     let old = std::mem::replace(&mut shared.view, view);
     // Freeing the old view's memory takes a while, and nobody should wait for the lock meanwhile.
     drop((shared, old));

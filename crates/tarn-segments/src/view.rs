@@ -236,6 +236,11 @@ impl View {
         self.with_runs(other.runs[other.runs.len() - count..].iter().cloned())
     }
 
+    /// This view with all the appends of `other` on top.
+    pub fn with_runs_of(&self, other: &View) -> View {
+        self.with_newest_runs_of(other, other.runs.len() - 1)
+    }
+
     /// This view with only a share of its rows. It reads nothing: the rest is hidden now, and dropped by later folds.
     /// Rows that are appended afterwards are all kept.
     pub fn keeping(&self, share: Share) -> Result<View> {

@@ -26,6 +26,8 @@ pub(crate) const VISIT_BYTES: usize = 128;
 pub(crate) enum Kind {
     /// What has changed in the dirty rows, on top of what the store has.
     Changed,
+    /// The dirty rows whole, for a store that has no room for patches.
+    ChangedRows,
     /// Every row, in place of what the store has. It has no news if no row has changed since the sweep before it.
     Rewrite { has_news: bool },
     /// Nothing, because the store has the dirty rows already.
@@ -178,6 +180,9 @@ impl Sweeps {
             }
             let Some(_turn) = self.pending.iter().find_map(turn_of) else { return false };
             let sweep = &mut self.pending[0];
+            if sweep.kind == Kind::Changed && store.is_full_of_patches() {
+                sweep.kind = Kind::ChangedRows;
+            }
             if sweep.walk(arena, self.is_spilled, &mut work_bytes, void) {
                 sweep.close_batch(Progress::through(sweep.generation()));
                 sweep.jobs.drain(..).chain(sweep.later_jobs.drain(..)).for_each(|job| store.submit(job));
@@ -220,7 +225,7 @@ impl Sweep {
         }
         let is_deleted = row.header.body_bytes() == 0;
         let is_wanted = match self.kind {
-            Kind::Changed => !row.header.is_void(),
+            Kind::Changed | Kind::ChangedRows => !row.header.is_void(),
             Kind::Rewrite { .. } => !is_deleted,
             Kind::Forget => false,
         };
@@ -242,7 +247,7 @@ impl Sweep {
         }
         let before_bytes = self.batch.len();
         match self.kind {
-            Kind::Rewrite { .. } => record::write_whole(&mut self.batch, row.key(), row.body()),
+            Kind::Rewrite { .. } | Kind::ChangedRows => record::write_whole(&mut self.batch, row.key(), row.body()),
             _ => write_unswept(&mut self.batch, row),
         }
         self.batch.len() - before_bytes

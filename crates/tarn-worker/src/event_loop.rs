@@ -153,6 +153,9 @@ impl EventLoop {
                     replica.follow(mark, snapshot);
                 }
             }
+            Note::Grafted(primary, graft, base) => {
+                driver.replicas.get_mut(&primary).into_iter().for_each(|it| it.end_graft(graft.clone(), base.clone()));
+            }
             Note::LedgerScanned(role, pages) => {
                 if let Some(replica) = driver.replicas.get_mut(&role) {
                     replica.ledger_pages = Some(pages.into());
@@ -234,10 +237,9 @@ impl EventLoop {
         let EventLoop { process, worker, driver, .. } = self;
         driver.is_stopping = worker.record().progress.is_stopping();
         driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
-        let checkpoint = worker.record().progress.checkpoint;
-        if std::mem::replace(&mut driver.checkpoint, checkpoint) != checkpoint {
-            process.checkpoint.send_replace(checkpoint);
-        }
+        let checkpointed = crate::restore::graft::Checkpointed::of(worker.record());
+        driver.checkpoint = checkpointed.complete;
+        process.checkpointed.send_if_modified(|known| std::mem::replace(known, checkpointed) != checkpointed);
         let is_recovering = worker.frontier().epoch < worker.record().assignment.epoch;
         driver.links.final_epoch = worker.frontier().epoch;
         driver.pacing.begin_steps(started, worker.leader_time(heard_until), is_recovering);

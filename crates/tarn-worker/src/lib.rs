@@ -79,8 +79,7 @@ pub(crate) struct Process {
     input_hold: Mutex<Option<(tarn_runtime::net::InputHold, std::time::Instant)>>,
     /// The version of the job's record in the last beat.
     record_version: std::sync::atomic::AtomicU64,
-    /// The last complete one.
-    checkpoint: tokio::sync::watch::Sender<tarn_protocol::Tick>,
+    checkpointed: tokio::sync::watch::Sender<restore::graft::Checkpointed>,
     activity: health::watchdog::Activity,
     death_notes: DeathNotes,
     doubts: health::store_probe::Doubts,
@@ -170,7 +169,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         death_notes: DeathNotes::find(&job.settings.dir),
         input_hold: Mutex::default(),
         record_version: Default::default(),
-        checkpoint: Default::default(),
+        checkpointed: Default::default(),
         activity: health::watchdog::Activity::default(),
         clock: clock.restarted(),
         stores: stores.clone(),

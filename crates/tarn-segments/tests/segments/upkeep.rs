@@ -200,6 +200,20 @@ fn a_store_that_is_not_loaded_takes_no_memory_and_merges_nothing() {
 }
 
 #[test]
+fn when_a_budget_shrinks_an_append_waits_only_for_its_own_share_of_the_merges() {
+    let mut subject = Subject::new(0, Budget { is_bulk_load: true, ..SMALL });
+    (0..200).for_each(|run| subject.put(run * 20..(run + 1) * 20, 100));
+    subject.store.set_budget(SMALL);
+    while subject.store.is_behind() {
+        subject.store.next_merge().unwrap().commit().unwrap();
+    }
+    assert!((100..200).contains(&subject.store.view().stats().runs));
+    subject.settle();
+    assert!(subject.store.view().stats().runs <= 40);
+    subject.check(4000);
+}
+
+#[test]
 fn a_bulk_load_merges_nothing_until_it_is_folded() {
     let mut subject = Subject::new(0, Budget { is_bulk_load: true, ..SMALL });
     for run in 0..100 {

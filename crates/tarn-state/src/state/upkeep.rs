@@ -9,6 +9,7 @@ use crate::error::Result;
 use crate::pool::Usage;
 use crate::store::{JOBS_CONGESTED, Job, Written};
 use crate::sweep::{Kind, VISIT_BYTES, write_unswept};
+use tarn_segments::Budget;
 
 /// One slice of work, in bytes of copying: a few hundred microseconds.
 const SLICE_BYTES: usize = 768 << 10;
@@ -43,7 +44,10 @@ impl State {
         self.tend_backlog(&written);
         self.report_memory();
         if self.sweeps.is_spilled {
-            self.store.set_budget(self.account.store_budget());
+            // A standby that merged its runs could not follow its mark, and in a bulk load would never follow any.
+            let awaits_files = !self.leads && written.followed.is_before(self.marked);
+            let budget = self.account.store_budget();
+            self.store.set_budget(Budget { is_bulk_load: budget.is_bulk_load || awaits_files, ..budget });
         }
         let more = [self.shorten_changes(), self.move_hand(), self.sweep(), self.refill()];
         self.report_memory();

@@ -27,9 +27,9 @@ impl Shared {
 
     fn next_merge(&self, changing: &mut Changing) -> Option<Merge> {
         // Files that are still on their way would have to be read from the object store, which may be away.
-        let is_time = || self.is_awaited() || self.segments.view().has_all_files();
-        let for_purge = || changing.purges.need_folds().then(|| self.segments.next_fold())?;
-        let merge = (self.may_merge() && is_time()).then(|| self.segments.next_merge().or_else(for_purge)).flatten();
+        let is_purging = || changing.purges.need_folds() && self.segments.view().has_all_files();
+        let for_purge = || is_purging().then(|| self.segments.next_fold())?;
+        let merge = self.may_merge().then(|| self.segments.next_merge().or_else(for_purge)).flatten();
         changing.purges.note_plan();
         changing.is_merging = merge.is_some();
         merge.inspect(|_| changing.merged_pieces = self.written().pieces)

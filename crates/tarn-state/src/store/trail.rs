@@ -126,7 +126,7 @@ impl Place {
         let trail = trail.lock();
         let base = trail.bases.iter().rfind(|base| base.next_run <= self.next_run && bases.contains(&base.list))?;
         let runs = trail.runs.range((base.next_run - trail.first) as usize..(self.next_run - trail.first) as usize);
-        Some((base.list, runs.fold(empty, |view, run| view.with_newest_runs_of(run, run.stats().runs))))
+        Some((base.list, runs.fold(empty, |view, run| view.with_runs_of(run))))
     }
 }
 

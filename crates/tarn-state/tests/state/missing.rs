@@ -89,8 +89,12 @@ struct Scene {
 
 impl Scene {
     fn new() -> Scene {
+        Scene::with_memory(MEMORY_BYTES)
+    }
+
+    fn with_memory(memory_bytes: usize) -> Scene {
         let (runtime, store) = (Runtime::new().unwrap(), TempDir::new().unwrap());
-        let (primary, worker, peers) = (Worker::new(ROOMY), Worker::new(MEMORY_BYTES), Arc::<Peers>::default());
+        let (primary, worker, peers) = (Worker::new(ROOMY), Worker::new(memory_bytes), Arc::<Peers>::default());
         let whole = snapshot_of(&mut primary.create(), KEYS, 1);
         let (part, lazy) = runtime.block_on(async {
             let checkpoints = Checkpoints::new(store.path().to_str().unwrap(), "job", 1).unwrap();
@@ -264,6 +268,44 @@ fn a_purge_waits_for_the_files_and_starts_by_itself_when_they_have_come() {
     scene.worker.receive(&scene.whole).unwrap();
     eventually(|| (state.maintain().unwrap(), state.poll_purge(&purge)).1.then_some(()));
     verify(&mut state, 0..KEYS, 1).unwrap();
+}
+
+/// A merge reads many blocks at a time, and a step one for each row.
+struct RowsOnly(Snapshot);
+
+impl Remote for RowsOnly {
+    fn fetch(&self, ranges: Vec<RemoteRange>, _: bool, reply: Reply) {
+        let answer = |it: &RemoteRange| match it.range.end - it.range.start {
+            ..4096 => Ok(read(&self.0, it.segment.info().name, it.range.clone())),
+            _ => Err(it.segment.damaged("a merge has read it")),
+        };
+        reply(ranges.iter().map(answer).collect());
+    }
+}
+
+#[test]
+fn a_task_that_rewrites_or_patches_far_more_than_its_memory_merges_no_missing_file() {
+    const MEMORY_BYTES: usize = 2 << 20;
+    // Half of each row, which is still worth a patch.
+    let patched = |key, round: u8| [&value(key, 1)[..260], &[round; 240]].concat();
+    for patches in [false, true] {
+        let scene = Scene::with_memory(MEMORY_BYTES);
+        let mut state = scene.open();
+        scene.worker.folder.set_remote(Arc::new(RowsOnly(scene.whole.clone())));
+        let expected = |key, round| if patches { patched(key, round) } else { value(key, round) };
+        for round in 2..8 {
+            in_steps(&mut state, 0..KEYS, |state, key, row| state.set(row, 0, &expected(key, round))).unwrap();
+            state.absorb().unwrap();
+            // The indexes of such small rows take much.
+            assert!(scene.worker.pool.used_bytes() <= MEMORY_BYTES / 2 * 3, "{}", scene.worker.pool.used_bytes());
+            assert!(state.stats().stored_bytes < 4 * scene.whole.size_bytes(), "{:?}", state.stats());
+        }
+        scene.worker.receive(&scene.whole).unwrap();
+        let check = |state: &mut State, key, row| assert!(state.get(row, 0) == Some(&expected(key, 7)));
+        in_steps(&mut state, 0..KEYS, check).unwrap();
+        state.settle().unwrap();
+        assert!(state.stats().stored_bytes < 2 * scene.whole.size_bytes(), "{:?}", state.stats());
+    }
 }
 
 #[test]

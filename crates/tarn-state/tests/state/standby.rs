@@ -161,3 +161,73 @@ fn files_that_come_late_undo_nothing_that_a_standby_has_applied_written_or_merge
         pair.assert_standby_agrees();
     }
 }
+
+#[test]
+fn a_standby_follows_its_mark_though_many_times_its_memory_is_loaded_before_the_files_come() {
+    let mut pair = Pair::new(SPILLING);
+    pair.cut();
+    let (mark, late) = (pair.standby.mark(), snapshot(&mut pair.primary));
+    for round in 1..20 {
+        write(&mut pair.primary, ROWS + round * 1000..ROWS + (round + 1) * 1000, 1).unwrap();
+        pair.cut();
+    }
+    pair.standby.follow(mark, pair.workers[1].receive(&late).unwrap());
+    pair.standby.settle().unwrap();
+    assert!(late.list().files().iter().all(|file| pair.standby.files().contains(&file.name)));
+    assert_eq!(pair.workers[1].pool.compacted_bytes(), 0);
+    verify(&mut pair.standby, ROWS + 1000..2 * ROWS, 1).unwrap();
+}
+
+#[test]
+fn a_standby_that_is_promoted_before_it_has_followed_a_mark_makes_its_snapshots_of_that_marks_files() {
+    let mut pair = Pair::new(SPILLING);
+    let clear = |state: &mut State, keys| in_steps(state, keys, |state, _, row| state.clear(row, 0)).unwrap();
+    write(&mut pair.primary, 0..ROWS / 4, 2).unwrap();
+    poke(&mut pair.primary, 4000..6000);
+    pair.cut();
+    let (mark, checkpoint) = (pair.standby.mark(), snapshot(&mut pair.primary));
+    write(&mut pair.primary, 4500..5500, 3).unwrap();
+    clear(&mut pair.primary, 4990..5010);
+    pair.cut();
+
+    let graft = pair.standby.graft(mark).unwrap();
+    let base = Snapshot::open(&pair.workers[1].folder, &checkpoint.list()).unwrap();
+    for state in [&mut pair.primary, &mut pair.standby] {
+        poke(state, 5100..9000);
+        clear(state, 5900..6100);
+    }
+    // Merges now mix its runs from before and after the mark.
+    pair.standby.settle().unwrap();
+    let grafted = snapshot(&mut pair.standby).on_top_of(Some(&base));
+    assert!(grafted.size_bytes() < checkpoint.size_bytes() / 3 * 4, "{grafted:?} of {checkpoint:?}");
+    assert!(checkpoint.list().files().iter().all(|file| grafted.list().files().contains(file)));
+    pair.workers[1].receive(&checkpoint).unwrap();
+    let mut promoted = std::mem::replace(&mut pair.standby, pair.workers[0].open_cold(&grafted));
+    pair.assert_standby_agrees();
+
+    for state in [&mut pair.primary, &mut promoted] {
+        poke(state, 8000..12_000);
+    }
+    let own = promoted.files();
+    promoted.end_graft(graft, base);
+    promoted.settle().unwrap();
+    assert_ne!(promoted.files(), own);
+    pair.standby = pair.workers[0].open_cold(&snapshot(&mut promoted));
+    pair.assert_standby_agrees();
+}
+
+#[test]
+fn a_purge_ends_a_graft_since_its_files_have_the_erased_rows() {
+    let mut pair = Pair::new(SPILLING);
+    write(&mut pair.primary, 0..ROWS / 4, 2).unwrap();
+    pair.cut();
+    let (mark, checkpoint) = (pair.standby.mark(), snapshot(&mut pair.primary));
+    let (graft, base) = (pair.standby.graft(mark).unwrap(), pair.workers[1].receive(&checkpoint).unwrap());
+    let purge = pair.standby.purge();
+    eventually(|| (pair.standby.maintain().unwrap(), pair.standby.poll_purge(&purge)).1.then_some(()));
+    let before = snapshot(&mut pair.standby).on_top_of(Some(&base)).list();
+    pair.standby.end_graft(graft, base);
+    for list in [before, snapshot(&mut pair.standby).list()] {
+        assert!(checkpoint.list().files().iter().all(|file| !list.files().contains(file)));
+    }
+}

@@ -50,9 +50,8 @@ impl Checkpointing for WorkerDriver {
     }
 
     fn keep_snapshot(&mut self, primary: Role, cut: Tick, chore: Chore) {
-        let state = self.replica(primary).state.as_mut().expect("it has just been cut");
-        let snapshot = state.snapshot_as(chore);
-        self.process.snapshots.keep(primary.task, cut, snapshot);
+        let snapshot = self.replica(primary).state.as_mut().expect("it has just been cut").snapshot_as(chore);
+        self.process.snapshots.keep(primary.task, cut, snapshot, self.replicas[&primary].grafting.as_ref());
     }
 
     fn release_snapshot(&mut self, primary: Role, cut: Tick) {

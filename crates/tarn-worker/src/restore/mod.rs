@@ -1,6 +1,7 @@
 //! Giving a replica its state: from a checkpoint, from this disk, from its primary, or from the tasks of a stopped job.
 
 mod exchange;
+pub(crate) mod graft;
 pub(crate) mod lazy_copy;
 pub(crate) mod loading;
 pub(crate) mod local_copies;

@@ -4,13 +4,14 @@
 //! standby needs the object store, though a [lazy copy](super::lazy_copy) starts sooner with it. One whose worker has an
 //! earlier snapshot starts from that and the changes since, and then follows its first cut as it would a checkpoint.
 
+use super::graft::Grafting;
 use super::lazy_copy::{self, LazyCopy};
 use super::thin_copy::Joining;
 use crate::Process;
 use crate::inbox::Note;
 use anyhow::{Context, Result};
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
@@ -59,8 +60,9 @@ impl Snapshots {
         Snapshots { kept, checkpoints, serving, bytes_per_second, paid_at, copied_bytes, followed_bytes }
     }
 
-    pub fn keep(&self, task: TaskId, cut: Tick, snapshot: PendingSnapshot) {
-        let kept = snapshot.ready().boxed().shared();
+    pub fn keep(&self, task: TaskId, cut: Tick, snapshot: PendingSnapshot, grafting: Option<&Grafting>) {
+        let base = OptionFuture::from(grafting.map(Grafting::base));
+        let kept = async { Ok(snapshot.ready().await?.on_top_of(base.await.flatten().as_ref())) }.boxed().shared();
         if cut.is_checkpoint() {
             self.checkpoints.lock().insert(task, (cut, kept.clone()));
         }
@@ -225,12 +227,14 @@ fn read_part(
         (snapshot.size_bytes() as f64 / process.snapshots.bytes_per_second, STORE_PATIENCE_SECONDS);
     let patience = Duration::from_secs_f64((seconds / STORE_PATIENCE_DIVISOR).max(least).min(most));
     let read = async {
-        let mut completed = process.checkpoint.subscribe();
+        let mut completed = process.checkpointed.subscribe();
         loop {
             match store.part(task, tick).await {
                 Ok(part) => return Some(Arc::new(part)),
                 // A later one may have completed while the snapshot was being written, and this one been pruned.
-                Err(Error::Checkpoint { .. }) => tick = *completed.wait_for(|later| *later > tick).await.ok()?,
+                Err(Error::Checkpoint { .. }) => {
+                    tick = completed.wait_for(|it| it.complete > tick).await.ok()?.complete
+                }
                 Err(_) => return None,
             }
         }
