@@ -738,4 +738,4 @@ The lookup of `python/tests/jobs/backfilled.py` now says that it only reads, sin
 ## With thin standbys
 
 `seeds.rs` expects the default seeds to miss two more moments, which only a thin standby has. `so_they_do_with_thin_standbys` demands both, so it is as strict. This has had a second reading.
-The new cases `lenders` and `lazy-reads` wait until the standby has followed a checkpoint. Before that, a promoted standby's successor copies everything, which is [a known issue](../docs/known-issues.md#stalls-and-evictions).
+The new cases `lenders` and `lazy-reads` wait until the standby has followed a checkpoint. Before that, a promoted standby's successor copied everything, which [has since been mended](merging-without-files.md).

@@ -33,7 +33,7 @@ The store alone is enough only if it serves thousands of requests a second, so t
 | A logged step | It cannot shrink, so it waits until the rows of all its frames have come. Before, only the first frame counted |
 | A row that nothing foretold | The step waits, and answers pings every 10 ms. The wait is not counted as lost time, since any heir would be colder. After ten seconds on one read the worker falls silent, so that one with a better way to the store gets its turn |
 | Timers and collections | They step too. Each such row costs a request, one after another, so the task may fall behind. But the download goes on meanwhile, so it catches up no later than if it had waited |
-| Merges | None while files are missing, unless a spill has to wait for one. That merge reads the missing files from the store, and held a replay up for over a minute in a test with a slow store. A purge that was put off starts when the last file comes |
+| Merges | At first none while files were missing, unless a spill had to wait for one. That merge read the missing files from the store, and held a replay up for over a minute. [Only the newest runs are merged now](merging-without-files.md). A purge that was put off starts when the last file comes |
 | A new standby of a lazy primary | It is sent each file once the primary has it. Relaying would fetch the file twice over the link that steps wait on |
 
 **A trap that was seen in time.** Answering pings means reading every link, and keeping the other messages for later. A primary's start can run in the middle of a round's deliveries, where later messages would overtake those that were kept. So pings are answered only once the round has delivered everything.

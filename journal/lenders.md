@@ -86,4 +86,4 @@ Two things flatter lenders here. Rows take about a quarter of the link to the bu
 **What stands in the way.** A rollback's gap is still 5.5 s. The tails, the small tasks' files and the replay all come before its first output, and have not been timed apart. Nothing has been run at 4 GB or more, on MinIO, or on separate machines.
 
 **A whole copy where a lazy one was due.** One run of the fault case had that. A new standby looked for the checkpoint that was the last when it was seated. After a takeover the next often completes at once, and the first is pruned, which would leave the standby to copy for a minute. It now tries the later one.
-A promoted standby that has not yet followed a checkpoint has the same effect, since no part has its files. The first run with the symptom could have had either cause. A later one showed the second, which remains: its primary was killed while the standby was fetching the checkpoint that followed a bulk load. The cases now wait until that fetch has ended.
+A promoted standby that has not yet followed a checkpoint has the same effect, since no part has its files. The first run with the symptom could have had either cause. A later one showed the second, which [has since been mended](merging-without-files.md#a-standby-that-is-promoted-before-it-has-followed-a-checkpoint): its primary was killed while the standby was fetching the checkpoint that followed a bulk load. The cases now wait until that fetch has ended.
