@@ -14,6 +14,7 @@ from typing import Any
 import duckdb
 import pandas as pd
 import pytest
+from known_issues import launch, script, settled
 from support import EXAMPLES, JOBS, PROGRAMS, ROOT, Launcher, reserve_port
 
 CLEAN = '''id,at,card,price,is_online,tip,note
@@ -174,3 +175,17 @@ def test_the_manuals_walk_through_works_as_pasted() -> None:
 
 def test_the_fraud_example_equals_its_batch_query() -> None:
     subprocess.run([sys.executable, ROOT / "examples/fraud/backfill.py", ROOT / "target/release", "20000"], check=True)
+
+
+def test_a_renamed_source_does_not_count_the_files_again() -> None:
+    code = """
+job = tarn.Job("renamed", version=1)
+job.source("in", dict, name="{name}", time="at_us").sink("out")
+"""
+    pd.DataFrame({"id": [1], "at_us": 1_700_000_000_000_000}).to_parquet("in")
+    assert backfill("--input in=in --save warm", script(Path.cwd(), code.format(name="old"))) is None
+    renamed = code.format(name="new").replace("version=1", "version=2") + 'job.discard("old", since=2)'
+    with launch(Path.cwd(), renamed, "--from", "warm") as job:
+        assert 'with source "old", which this job calls "new"' in settled(job)
+    with launch(Path.cwd(), renamed, "--from", "warm", "--start-at", "in=latest") as job:
+        assert settled(job) == ""

@@ -10,7 +10,7 @@ from pathlib import Path
 import duckdb
 import pandas as pd
 import pytest
-from known_issues import expect, known_issue, script
+from known_issues import script
 from support import JOBS, PROGRAMS, Launcher
 from test_backfills import backfill
 
@@ -89,7 +89,7 @@ joined(payments.key_by("card").sort_by_time(name="sort")[0], "sorted").sink("out
 NOTES, HISTORY = 'job.source("notes", dict)', 'job.source("notes", dict, time="at_us").load_first()'
 
 
-def limit_met(folder: Path, notes: str, flags: str = "") -> object:
+def limit_met(folder: Path, notes: str, flags: str = "", code: str = JOINS) -> object:
     """The limit is 1 at the payment's time, and 2 at the note's. Gives what the payment met, plain and sorted."""
     at_us = 1_700_000_000 * SECOND_US
     pd.DataFrame({"key": 7, "value": [1, 2], "at_us": [at_us - 1, at_us + 1]}).to_parquet(folder / "limits")
@@ -97,7 +97,7 @@ def limit_met(folder: Path, notes: str, flags: str = "") -> object:
         pd.DataFrame({"card": [7], "at_us": time_us}).to_parquet(folder / stream)
     flags += "".join(f" --input {it}={folder / it}" for it in ("limits", "payments", "notes"))
     flags += f" --time limits=at_us --output out={folder}/out --parallelism 1"
-    refusal = backfill(flags, script(folder, JOINS.format(notes=notes)))
+    refusal = backfill(flags, script(folder, code.format(notes=notes)))
     return refusal or duckdb.execute(f"SELECT \"limit\" FROM '{folder}/out/*.parquet' ORDER BY 1").fetchall()
 
 
@@ -111,6 +111,12 @@ def test_all_the_streams_that_meet_a_table_need_times_if_one_has_them(tmp_path: 
     assert limit_met(tmp_path, f"joined({NOTES})", "--time notes=at_us") == [(1,), (1,)]
 
 
-@known_issue("backfill-overlap")
-def test_a_record_from_before_the_end_of_a_history_that_meets_its_table_meets_no_later_row(tmp_path: Path) -> None:
-    expect(limit_met(tmp_path, f"joined({HISTORY})"), [(1,), (1,)], symptom=[(1,), (2,)])
+def test_a_stream_may_not_begin_before_a_change_that_a_history_has_met(tmp_path: Path) -> None:
+    assert 'stream "payments" begins before the end' in str(limit_met(tmp_path, f"joined({HISTORY})"))
+    assert limit_met(tmp_path, f"joined({HISTORY})", "--inexact-join limits") == [(1,), (2,)]
+
+
+def test_a_table_with_times_is_not_loaded_first_unasked(tmp_path: Path) -> None:
+    untimed = JOINS.replace(', time="at_us"', "").replace("joined(payments.key_by", "# ")
+    assert "Give --time payments=COLUMN" in str(limit_met(tmp_path, NOTES, code=untimed))
+    assert limit_met(tmp_path, NOTES, "--inexact-join limits", untimed) == [(2,)]

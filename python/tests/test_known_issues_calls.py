@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import tarn
-from known_issues import expect, known_issue, launch, running, stop
+from known_issues import expect, known_issue, launch, running, settled, stop
 from test_call_ids import SERVICE, calls
 from test_endpoint_order import Payment, by_field, count
 
@@ -15,7 +15,7 @@ payments = job.source("in", int).key_by(lambda it: it)
 
 
 def charge_and_go_back(folder: Path, code: str, later_code: str) -> list[list[str]]:
-    """Charges one payment after a savepoint, and goes back to that. Gives each call's request and key."""
+    """Charges one payment after a savepoint, and goes back to that. Gives each call's request and key, or a refusal."""
     (folder / "answer").touch()
     with launch(folder, PAYMENTS + code) as job:
         job.await_protection()
@@ -24,8 +24,10 @@ def charge_and_go_back(folder: Path, code: str, later_code: str) -> list[list[st
         job.values("out", 1)
         stop(job)
     with launch(folder, PAYMENTS + later_code, "--from", "saved", "--yes") as job:
-        job.await_protection()
+        if refusal := settled(job):
+            return [[refusal]]
         job.values("out", 2)
+        assert "calls to services are made again" in job.log.read_text()
     return [call.split() for call in calls(folder)]
 
 
@@ -37,9 +39,16 @@ def test_a_call_that_is_made_again_after_going_back_has_the_same_request(tmp_pat
     expect(len(set(requests)), 1, symptom=2)
 
 
+def test_going_back_to_before_a_lookup_had_an_id_needs_a_consent_of_its_own(tmp_path: Path) -> None:
+    [[refusal]] = charge_and_go_back(tmp_path, "pay(payments)", "pay(payments, id=int)")
+    assert "has gained or lost its id" in refusal and "--go-back" in refusal
+    assert len(calls(tmp_path)) == 1
+
+
 @known_issue("new names")
-def test_a_call_keeps_its_key_after_going_back_to_before_its_lookup_had_an_id(tmp_path: Path) -> None:
-    requests, keys = zip(*charge_and_go_back(tmp_path, "pay(payments)", "pay(payments, id=int)"), strict=True)
+def test_a_call_keeps_its_key_after_going_back_to_before_the_code_for_its_id_changed(tmp_path: Path) -> None:
+    codes = "pay(payments, id=int)", "pay(payments, id=lambda it: -it)"
+    requests, keys = zip(*charge_and_go_back(tmp_path, *codes), strict=True)
     assert set(requests) == {"1"}
     expect(len(set(keys)), 1, symptom=2)
 

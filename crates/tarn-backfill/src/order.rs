@@ -2,9 +2,10 @@
 
 use crate::Progress;
 use anyhow::{Result, bail, ensure};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use tarn::backfill::wire::{Profile, Source, SourceKind, Stub, TimeIn};
+use tarn::backfill::wire::{Profile, Source, SourceKind, Stub, TimeIn, inexact_join};
+use tarn_protocol::VertexId;
 
 /// One backfill. Each pair is the two sides of a flag's `=`.
 pub struct Order {
@@ -24,6 +25,8 @@ pub struct Order {
     pub ids: Vec<(String, String)>,
     /// The streams in which the live job will read no record that the files have.
     pub without_overlap: Vec<String>,
+    /// The tables whose rows may meet records of other times.
+    pub inexact_joins: Vec<String>,
     /// Lookups and their answers.
     pub stubs: Vec<(String, String)>,
     /// The lookups that may make calls that write.
@@ -74,12 +77,12 @@ impl Order {
         check_names("--time", &self.times, "input", &streams)?;
         check_names("--key", &self.keys, "input", &streams)?;
         check_names("--id", &self.ids, "input", &streams)?;
-        let without_overlap = Vec::from_iter(self.without_overlap.iter().map(|it| (it.clone(), String::new())));
-        check_names("--no-overlap", &without_overlap, "input", &streams)?;
+        let alone = |names: &[String]| Vec::from_iter(names.iter().map(|it| (it.clone(), String::new())));
+        check_names("--no-overlap", &alone(&self.without_overlap), "input", &streams)?;
+        check_names("--inexact-join", &alone(&self.inexact_joins), "input", &streams)?;
         let lookups = Vec::from_iter(job.lookups.iter().map(String::as_str));
         check_names("--stub", &self.stubs, "lookup", &lookups)?;
-        let writers = Vec::from_iter(self.writers.iter().map(|it| (it.clone(), String::new())));
-        check_names("--allow-writes", &writers, "lookup", &lookups)?;
+        check_names("--allow-writes", &alone(&self.writers), "lookup", &lookups)?;
         if let Some(lookup) = self.writers.iter().find(|lookup| find(&self.stubs, lookup).is_some()) {
             bail!("lookup {lookup:?} has both --stub and --allow-writes; leave one of those out");
         }
@@ -134,16 +137,30 @@ impl Order {
             return Ok(self.has_times(source));
         }
         let meets = |it: &&Source| source.awaited_by.contains(&it.vertex) && it.kind != SourceKind::Table;
-        let records = job.sources.iter().filter(meets).filter(|it| self.reads(it));
-        let (timed, untimed): (Vec<&Source>, Vec<&Source>) = records.partition(|it| self.has_times(it));
-        if let ([timed, ..], [untimed, ..]) = (&timed[..], &untimed[..]) {
-            let (table, timed, untimed) = (&source.stream, &timed.stream, &untimed.stream);
-            bail!(
-                "stream {untimed:?} has no times, so table {table:?} would be loaded first, and stream {timed:?} would meet \
-                 its future. Give --time {untimed}=COLUMN. If the table is to hold for all of history, leave out its --time"
-            );
+        let Some(untimed) = job.sources.iter().filter(meets).find(|it| self.reads(it) && !self.has_times(it)) else {
+            return Ok(true);
+        };
+        let (table, untimed) = (&source.stream, &untimed.stream);
+        ensure!(
+            self.inexact_joins.contains(table),
+            "stream {untimed:?} has no times, so table {table:?} would be loaded first, and every record would meet its last \
+             rows. Give --time {untimed}=COLUMN. {}",
+            inexact_join(table)
+        );
+        Ok(false)
+    }
+
+    /// See [`Setup::changing`](tarn::backfill::wire::Setup::changing).
+    pub(crate) fn changing(&self, job: &Profile) -> Result<BTreeSet<VertexId>> {
+        let mut changing = BTreeSet::new();
+        for source in job.sources.iter().filter(|it| self.reads(it) && !self.inexact_joins.contains(&it.stream)) {
+            changing.extend(self.replays_by_time(source, job)?.then_some(source.vertex));
         }
-        Ok(untimed.is_empty())
+        Ok(changing)
+    }
+
+    pub(crate) fn untimed(&self, job: &Profile) -> BTreeSet<VertexId> {
+        job.sources.iter().filter(|it| self.reads(it) && !self.has_times(it)).map(|it| it.vertex).collect()
     }
 
     /// Whether the live job is to skip the records of `source` that the backfill has counted.

@@ -5,10 +5,10 @@ use crate::output::Outputs;
 use crate::rounds::{Rounds, SourceRows};
 use crate::workers::Workers;
 use crate::{Order, Progress};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use std::collections::VecDeque;
 use tarn::backfill::END_US;
-use tarn::backfill::wire::{Moment, SourceKind};
+use tarn::backfill::wire::{Moment, Source, SourceKind, inexact_join};
 use tarn_protocol::Watermark;
 
 const ROUND_ROWS_MAX: u64 = 16_384;
@@ -32,6 +32,8 @@ struct Replay<'a> {
     reached_us: u64,
     /// The read mark, and then the clock at each later row.
     marks_us: VecDeque<u64>,
+    /// For each feed, the time of the last row that it has given.
+    given_us: Vec<u64>,
 }
 
 /// Gives the watermark that the live job is to go on from, if there is one.
@@ -50,6 +52,7 @@ pub(crate) fn run(
     let records = feeds.iter().filter(|feed| feed.source.kind != SourceKind::Table);
     let records_end_us = records.map(|feed| feed.latest_us).max().unwrap_or(0);
     let mut replay = Replay {
+        given_us: vec![0; feeds.len()],
         feeds,
         order,
         now_us,
@@ -135,11 +138,33 @@ impl Replay<'_> {
                 let has_changes = feed.source.has_changes;
                 self.move_clock(time_us.min(if has_changes { self.reached_us + 1 } else { latest_us }), has_changes);
             }
+            if self.given_us[index] == 0 {
+                self.check_overlap(index, time_us)?;
+            }
+            self.given_us[index] = time_us;
             let row = self.feeds[index].pop()?;
             rows[index].push(self.moment, &row);
             (count, size_bytes) = (count + 1, size_bytes + row.len());
         }
         Ok((rows, count))
+    }
+
+    /// Refuses a feed that begins at `first_us`, if a history that is loaded first has taken its table past that.
+    fn check_overlap(&self, index: usize, first_us: u64) -> Result<()> {
+        let Source { vertex, stream, kind, .. } = &self.feeds[index].source;
+        for (table, given_us) in self.feeds.iter().zip(&self.given_us).filter(|(feed, _)| is_timed_table(feed)) {
+            let (name, is_met) = (&table.source.stream, table.source.awaited_by.contains(vertex));
+            ensure!(
+                *given_us <= first_us
+                    || !is_met
+                    || *kind == SourceKind::Table
+                    || self.order.inexact_joins.contains(name),
+                "stream {stream:?} begins before the end of a stream that is loaded first, so its first records would meet \
+                 later rows of table {name:?}. Have its files begin where those of the other end, or use join_as_of. {}",
+                inexact_join(name)
+            );
+        }
+        Ok(())
     }
 
     fn move_clock(&mut self, time_us: u64, has_changes: bool) {

@@ -49,6 +49,8 @@ impl Workers {
             zone: order.zone.clone(),
             key_columns: order.key_columns(&profile),
             stubs: order.stubs(&profile),
+            changing: order.changing(&profile)?,
+            untimed: order.untimed(&profile),
         };
         let plans: Vec<String> = ask_each(&all, (0..).map(|number| Request::Start(Setup { number, ..setup.clone() })))?;
         ensure!(

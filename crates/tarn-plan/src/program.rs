@@ -200,6 +200,8 @@ pub struct PlannedVertex {
 
 /// What the plan lists for the stage that keeps the names of a lookup's calls.
 pub const CALL_NAMES: &str = "the names of calls";
+/// What that stage's name adds to its lookup's.
+pub const CALL_NAMES_SUFFIX: &str = "-ids";
 
 impl Plan {
     /// The plan without its names.
@@ -223,6 +225,24 @@ impl Plan {
     /// Each vertex that writes a table, and its table.
     pub fn tables(&self) -> impl Iterator<Item = (VertexId, &Table)> {
         self.vertices.iter().enumerate().filter_map(|(id, vertex)| Some((VertexId(id), vertex.table.as_ref()?)))
+    }
+
+    /// A lookup of both plans whose writes have ids in only one.
+    pub fn lookup_named_otherwise<'a>(&'a self, other: &'a Plan) -> Option<&'a str> {
+        let named = |plan: &'a Plan| {
+            let keepers = plan.state.keys().filter(|stage| plan.shape(stage, CALL_NAMES).is_some());
+            BTreeSet::from_iter(keepers.filter_map(|stage| stage.strip_suffix(CALL_NAMES_SUFFIX)))
+        };
+        let is_shared = |lookup: &&str| self.state.contains_key(*lookup) && other.state.contains_key(*lookup);
+        named(self).symmetric_difference(&named(other)).copied().find(is_shared)
+    }
+
+    /// What an operator must know before records are handled again without their logged choices, if it has lookups.
+    pub fn calls_made_again(&self) -> Option<&'static str> {
+        self.vertices.iter().any(|vertex| vertex.has_lookup).then_some(
+            "calls to services are made again. One that writes keeps its idempotency key, unless the code for its id has \
+             changed, but a clock reading or a random word in it may differ from the one that the service acted on",
+        )
     }
 
     /// Checks that the checkpoint and the decisions of a job that was not stopped mean the same under this plan: that

@@ -57,6 +57,9 @@ pub struct Options {
     /// With --save, says that the live job will read no record of this stream that the files have
     #[arg(long = "no-overlap", value_name = "STREAM")]
     without_overlap: Vec<String>,
+    /// Let records meet this table's rows of other times than their own, where they would otherwise be refused
+    #[arg(long = "inexact-join", value_name = "STREAM")]
+    inexact_joins: Vec<String>,
     /// How outputs are written
     #[arg(long, value_name = "FORMAT", default_value = "parquet", value_parser = ["parquet", "jsonl"])]
     format: String,
@@ -104,6 +107,7 @@ pub fn run(options: Options) -> Result<()> {
         keys: options.keys,
         ids: options.ids,
         without_overlap: options.without_overlap,
+        inexact_joins: options.inexact_joins,
         stubs: options.stubs,
         writers: options.writers,
         zone: options.time_zone,

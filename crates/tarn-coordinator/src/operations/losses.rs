@@ -68,6 +68,7 @@ pub(crate) async fn assess(job: &Job, instance: &Instance, record: &Record) -> R
                 assessment.assess_source(VertexId(vertex), stream, target).await?;
             }
         }
+        assessment.losses.extend(job.plan.calls_made_again().map(String::from));
     }
     let Assessment { repairs, losses, .. } = assessment;
     let Record { assignment, progress, .. } = record;

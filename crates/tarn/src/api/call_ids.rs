@@ -11,7 +11,7 @@ use crate::encoding::{Data, encode_checked_key, encode_key, needs_key_check};
 use crate::step::fault::{Fault, Result};
 use std::sync::Arc;
 use std::time::Duration;
-use tarn_plan::program::CALL_NAMES;
+use tarn_plan::program::{CALL_NAMES, CALL_NAMES_SUFFIX};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// Services commonly keep an idempotency key for this long.
@@ -88,7 +88,7 @@ impl<T: Data, K: Data> Stream<T, K> {
         id_of: impl Fn(&T) -> I + Send + Sync + 'static,
         writes: impl Fn(&T) -> bool + Send + Sync + 'static,
     ) -> (Self, Naming<T>) {
-        let (stage, id_of) = (format!("{lookup}-ids"), Arc::new(id_of));
+        let (stage, id_of) = (format!("{lookup}{CALL_NAMES_SUFFIX}"), Arc::new(id_of));
         let mut graph = self.graph.borrow_mut();
         let vertex = self.flow.place(&mut graph).port.vertex;
         let (interpreter, gets_requests) = (graph.interpreter.clone(), graph.gets_requests(vertex));

@@ -4,11 +4,13 @@
 
 use crate::api::context::StateContext;
 use crate::api::stream::Stream;
+use crate::backfill::joins::Join;
 use crate::encoding::{Data, afresh, may_have_hash_table};
 use crate::operators::broadcast::{BroadcastState, WithBroadcast, empty_replica};
 use crate::operators::shuffle::Route;
 use crate::operators::table::JoinTable;
 use crate::plan::flow::{Feed, Flow};
+use crate::plan::graph::Port;
 use crate::plan::graph::{Graph, Vertex};
 use crate::task::editing::Editor;
 use crate::upgrade::succession::{BROADCAST, STATE};
@@ -179,7 +181,8 @@ impl<T: Data, K: Data> Stream<T, K> {
         }
         let changes = Flow::new(in_one_order(graph, feeds)).place_in(graph, records.port.vertex);
         graph.ports.changelogs.insert(changes.port.number);
-        graph.ports.joins.push((records.port.vertex, records.port.number, changes.port.number));
+        let Port { vertex, number, .. } = records.port;
+        graph.ports.joins.push(Join { stage: stage.to_owned(), vertex, records: number, changes: changes.port.number });
         if shares_no_source && graph.ports.carries_changelog(changes.port.number) {
             graph.ports.table_sources.insert(stage.to_owned(), graph.succession.changelogs[stage].clone());
         }

@@ -4,6 +4,7 @@ use crate::api::call_ids::Naming;
 use crate::api::context::{Context, StateContext, TimerContext};
 use crate::api::service::{IdUse, Lookup, Outcome, Service};
 use crate::api::stream::Stream;
+use crate::backfill::joins::Wait;
 use crate::backfill::wire::Stub;
 use crate::encoding::Data;
 use crate::models::in_use::asking;
@@ -113,7 +114,9 @@ impl<T: Data, K: Data> Stream<T, K> {
         I: IntoIterator<Item = U>,
         J: IntoIterator<Item = U>,
     {
-        self.process_with_timers_of(TimerKind::Clock, name, on_record, on_timer).after_a_choice().after_a_wait()
+        self.process_with_timers_of(TimerKind::Clock, name, on_record, on_timer)
+            .after_a_choice()
+            .after_a_wait(name, Wait::Timer)
     }
 
     pub(crate) fn process_with_timers_of<S, U, I, J>(
@@ -164,8 +167,9 @@ impl<T: Data, K: Data> Stream<T, K> {
         let functions = Arc::new((on_record, on_timer));
         let clocks = Clocks { processing_time: has_timers, event_time: has_timers && is_timed };
         self.graph.borrow_mut().processes.insert(name.to_owned(), clocks);
+        let stage = name.to_owned();
         let processed = self.add_stage(name, move |input, output, wiring| {
-            Roles::receiver(input, Stateful::new(output, functions.clone(), wiring, is_timed, timer_kind))
+            Roles::receiver(input, Stateful::new(output, functions.clone(), wiring, is_timed, timer_kind, &stage))
         });
         processed.graph.borrow_mut().ports.processed.insert(processed.flow.feeds()[0].port.number);
         processed
@@ -318,7 +322,7 @@ impl<T: Data, K: Data> Stream<T, K> {
             )
         });
         answered.graph.borrow_mut().paths.note_lookup(&answered.flow.feeds()[0]);
-        answered.after_a_wait()
+        answered.after_a_wait(name, Wait::Answer)
     }
 
     /// Releases each key's records in the order of their numbers, which run from `first` without gaps.
@@ -357,6 +361,6 @@ impl<T: Data, K: Data> Stream<T, K> {
             Roles::receiver(input, Reorder::new(output, first, number_of.clone(), wiring, id))
         });
         ordered.graph.borrow_mut().note_reorder(ordered.flow.feeds()[0].port);
-        ordered.in_new_order().after_a_wait()
+        ordered.in_new_order().after_a_wait(name, Wait::Turn)
     }
 }

@@ -3,6 +3,7 @@
 use crate::api::context::Context;
 use crate::api::message_keys::KeyForm;
 use crate::backfill::SinkFormat;
+use crate::backfill::joins::Wait;
 use crate::encoding::{Data, encode_checked_key, encode_key, has_hash_map, needs_key_check};
 use crate::format::Encode;
 use crate::operators::Pipes;
@@ -348,8 +349,8 @@ impl<T: Data, K: 'static> Stream<T, K> {
     }
 
     /// Says that records may wait for long in the stage which made this stream.
-    pub(crate) fn after_a_wait(self) -> Self {
-        self.graph.borrow_mut().ports.waiting.insert(self.flow.feeds()[0].port.number);
+    pub(crate) fn after_a_wait(self, stage: &str, wait: Wait) -> Self {
+        self.graph.borrow_mut().ports.waiting.insert(self.flow.feeds()[0].port.number, (stage.to_owned(), wait));
         self
     }
 

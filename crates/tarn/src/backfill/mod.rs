@@ -7,6 +7,7 @@ pub(crate) mod boundary;
 mod examiner;
 mod formats;
 mod identity;
+pub(crate) mod joins;
 mod tables;
 mod task;
 pub mod wire;
@@ -50,6 +51,8 @@ type VetStub = Box<dyn Fn(&str) -> Result<(), Error> + Send + Sync>;
 pub(crate) struct Notes {
     /// Set if this process is a backfill's worker.
     pub setup: OnceLock<Setup>,
+    /// Set with it. Why the backfill must stop if an event-time timer of a stage gives a record.
+    pub at_timers: OnceLock<BTreeMap<String, String>>,
     pub sources: BTreeMap<String, Examine>,
     pub lookups: BTreeMap<String, VetStub>,
     /// The sources that only fill a table or broadcast state.

@@ -4,6 +4,7 @@
 //! which it does once a round. So the changes for a join behind such a stage wait as long, and the stage is taken through
 //! the round's time one instant after another. What it gives bears that [instant](super::wire::Moment::event_us).
 
+use super::joins::{self, Join};
 use super::wire::Moment;
 use crate::plan::graph::Graph;
 use std::collections::{BTreeSet, VecDeque};
@@ -24,20 +25,16 @@ pub(super) struct Changes {
 impl Changes {
     pub fn new(graph: &Graph, own: VertexId) -> Changes {
         let (ports, renumbered) = (&graph.ports, |vertex: &VertexId| graph.renumbered[vertex.0]);
-        let edges = &graph.vertices[own.0].edges_in;
         let (mut senders, mut follow_own_stage, mut is_before_join) = (BTreeSet::new(), false, false);
-        for (vertex, records, changes) in &ports.joins {
+        for Join { vertex, records, changes, .. } in &ports.joins {
             let (records, changes) = (ports.up_to(*records), ports.up_to(*changes));
             let holders =
                 BTreeSet::from_iter(records.iter().filter_map(|it| ports.after_watermark.get(it)).map(renumbered));
             if renumbered(vertex) != own {
                 is_before_join |= holders.contains(&own);
             } else if !holders.is_empty() {
-                let of = |ports: &BTreeSet<usize>| {
-                    BTreeSet::from_iter(edges.iter().filter(|edge| ports.contains(&edge.port)).map(|edge| edge.from))
-                };
                 // A frame waits whole, so one that brings records too cannot.
-                senders.extend(&of(&changes) - &of(&records));
+                senders.extend(&joins::senders(graph, own, &changes) - &joins::senders(graph, own, &records));
                 follow_own_stage |= holders.contains(&own);
             }
         }

@@ -98,6 +98,15 @@ pub struct Setup {
     /// By the names of stages.
     pub key_columns: BTreeMap<String, Vec<String>>,
     pub stubs: BTreeMap<String, Stub>,
+    /// The sources whose rows go by their times, and which a record must meet as they were at its own.
+    pub changing: BTreeSet<VertexId>,
+    /// Those that have rows with no times.
+    pub untimed: BTreeSet<VertexId>,
+}
+
+/// How each refusal of a join ends.
+pub fn inexact_join(stream: &str) -> String {
+    format!("If records may meet its rows of other times, give --inexact-join {stream}")
 }
 
 /// What a lookup gets in place of a call.

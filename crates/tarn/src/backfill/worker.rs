@@ -2,6 +2,7 @@
 
 use super::boundary::Boundary;
 use super::examiner::Examiner;
+use super::joins;
 use super::task::BackfillTask;
 use super::wire::{self, Link, Profile, Request, Setup, Source, SourceKind, Stub, Timing};
 use crate::api::time::micros;
@@ -114,6 +115,8 @@ impl<'a> Worker<'a> {
                 graph.backfill.lookups[stage](json).map_err(unfit)?;
             }
         }
+        let at_timers = joins::vet(graph, setup).map_err(anyhow::Error::msg)?;
+        graph.backfill.at_timers.get_or_init(|| at_timers);
         let plan = Arc::new(graph.plan(setup.parallelism));
         let (topology, pool) = (plan.topology(), Pool::new(setup.memory_bytes as usize)?);
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;

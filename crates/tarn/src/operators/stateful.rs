@@ -86,6 +86,8 @@ struct Memory<K, S> {
     /// Whether each of those has its lineage in front of its key.
     keeps_lineage: bool,
     timers_give_records: bool,
+    /// Why an event-time timer may give none in this backfill.
+    refusal: Option<String>,
     /// When the timers that the call at hand has asked for are due. They are set only if it succeeds.
     new_timers: Vec<Timer>,
     /// The keys whose sorted records have set timers that were overdue at once, in this round.
@@ -102,6 +104,7 @@ impl<U, K, S: Data + Default, F, G> Stateful<U, K, S, F, G> {
         wiring: &Wiring<'_>,
         is_timed: bool,
         timer_kind: Option<TimerKind>,
+        name: &str,
     ) -> Self {
         let (slot, values, timers, progress, new_timers, behind, purges, catalog, key) = Default::default();
         let (deadlines, keeps_lineage) = (is_timed.then(Deadlines::default), wiring.keeps_lineage());
@@ -115,6 +118,7 @@ impl<U, K, S: Data + Default, F, G> Stateful<U, K, S, F, G> {
             deadlines,
             keeps_lineage,
             timers_give_records: timer_kind == Some(TimerKind::Clock),
+            refusal: wiring.graph.backfill.at_timers.get().and_then(|stages| stages.get(name).cloned()),
             new_timers,
             behind,
             purges,
@@ -301,8 +305,13 @@ impl<K, S: Data + Default> Memory<K, S> {
             }
             let place = (&tag, step.keys.resolved(tag.key));
             let (value, mut cx) = self.open(step, place, Some(timer))?;
-            let records = (functions.1)(value, &mut cx);
+            let mut records = (functions.1)(value, &mut cx).into_iter().peekable();
             let time_us = cx.time_us;
+            if let (Some(refusal), Timer::EventTime(_)) = (&self.refusal, timer.0)
+                && records.peek().is_some()
+            {
+                return Err(Fault::new(refusal));
+            }
             // Or else a timer that always sets another would keep a backfill from ending.
             if step.input.watermark.time_us == crate::backfill::END_US {
                 self.new_timers.clear();

@@ -1,5 +1,6 @@
 //! Which ports feed which. A stage that needs to know what happens to its records upstream finds that out here.
 
+use crate::backfill::joins::{Join, Wait};
 use crate::dead_letter::gaps::{AnyKeyOf, any_key_of};
 use crate::encoding::Data;
 use crate::operators::shuffle::Route;
@@ -23,14 +24,13 @@ pub(crate) struct Ports {
     pub mark_readers: BTreeSet<usize>,
     /// Those that a `process` writes. It may give nothing for the records of some sources.
     pub processed: BTreeSet<usize>,
-    /// Those that a stage writes in which a record may wait for minutes: for a service, a timer or its turn.
-    pub waiting: BTreeSet<usize>,
+    /// Those that a stage writes in which a record may wait for minutes, each with that stage.
+    pub waiting: BTreeMap<usize, (String, Wait)>,
     /// Those that get the records of earlier ports as they are: after a shuffle, a union or a filter.
     pub unchanged: BTreeSet<usize>,
     /// Those that a stage writes which holds each record until the watermark has passed it.
     pub after_watermark: BTreeMap<usize, VertexId>,
-    /// For each stage that takes a changelog: its vertex, the port of its records and that of its changes.
-    pub joins: Vec<(VertexId, usize, usize)>,
+    pub joins: Vec<Join>,
     pub ways: Ways,
     /// See [`Program::table_sources`](tarn_plan::program::Program::table_sources).
     pub table_sources: BTreeMap<String, Vec<String>>,
@@ -67,8 +67,13 @@ impl Ports {
 
     /// `port`, and each from which records come to it.
     pub fn up_to(&self, port: usize) -> BTreeSet<usize> {
+        self.up_to_barred(port, |_| false)
+    }
+
+    /// The same by ways that pass no port that `is_barred`.
+    pub fn up_to_barred(&self, port: usize, is_barred: impl Fn(&usize) -> bool) -> BTreeSet<usize> {
         let mut earlier = BTreeSet::from([port]);
-        for link in self.links.iter().rev() {
+        for link in self.links.iter().rev().filter(|link| !is_barred(&link.from)) {
             earlier.extend(earlier.contains(&link.to).then_some(link.from));
         }
         earlier

@@ -5,7 +5,7 @@
 
 use super::outputs::{Takeover, find_gap, find_loss};
 use super::starts::Afresh;
-use super::{Ask, LISTS_IMPORTS_SINCE, ids_of_parts, import_id, is_unused_import, sources};
+use super::{Ask, LISTS_IMPORTS_SINCE, ids_of_parts, import_id, is_import, is_unused_import, plan_of, sources};
 use crate::backup::Backups;
 use crate::job::{Instance, Job};
 use crate::record_recovery;
@@ -68,6 +68,17 @@ pub(super) async fn require(
         );
     }
     let Some(warning) = warning else { return Ok(()) };
+    // Each of these may have made calls for the records that are read again.
+    let running = plan_of(&record.assignment.job).ok().filter(|plan| record.progress.started && !is_import(plan));
+    if let Some(origin) = origin
+        && let Some(lookup) = running.iter().chain([&origin.plan]).find_map(|it| job.plan.lookup_named_otherwise(it))
+    {
+        bail!(
+            "lookup {lookup:?} has gained or lost its id, so a call that is made again gets another idempotency key, and its \
+             service may act TWICE. Start from a savepoint that was taken after that change. {warning} Nothing has been \
+             changed. To consent to both, start the job with --go-back {id}"
+        );
+    }
     if let Some((origin, run, counts_from)) = retired
         && may_have_started_so(job, origin, run, counts_from).await
     {

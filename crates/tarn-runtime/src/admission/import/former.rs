@@ -94,6 +94,15 @@ pub(super) async fn make_up(
     let (mut news, mut afresh, mut wanted) = (Vec::new(), Vec::new(), BTreeMap::new());
     for (stage, stream) in own_sources {
         wanted.extend(starts::wanted(job, stage, stream, &with_state)?.map(|start| (stage, start)));
+        if let Some(saved) = origin.and_then(|it| backfilled_under_another_name(it, job, stage, stream))
+            && !wanted.contains_key(stage)
+        {
+            bail!(
+                "the backfill read stream {stream:?} with source {saved:?}, which this job calls {stage:?}, so the records of \
+                 its files would be counted again. Nothing has been changed. Give the source its old name, or run the \
+                 backfill again. Or say where the files end, with --start-at {stream}=earliest, latest, a time or group:NAME"
+            );
+        }
         let start = match wanted.get(stage) {
             Some(StartAt::Afresh(start)) => start.clone(),
             None if is_log_new && saved_input(stage).is_some() => StartingOffsets::Earliest,
@@ -160,6 +169,15 @@ pub(super) async fn make_up(
         vertex.ok_or_else(|| anyhow!("the savepoint has no source {stage:?}"))?.source = Some(stream.clone());
     }
     Ok(Former { plan, heirs, afresh, news })
+}
+
+/// The source that has read `stream` in a backfill, if the job lacks it and reads that with a new one.
+fn backfilled_under_another_name<'a>(origin: &'a Origin, job: &Job, stage: &str, stream: &str) -> Option<&'a String> {
+    let readers = origin.plan.vertices.iter().filter(|it| it.source.as_deref() == Some(stream)).map(|it| &it.stages[0]);
+    let is_backfilled = |saved: &&String| origin.inputs.get(*saved).is_some_and(|input| input.backfill.is_some());
+    readers
+        .filter(is_backfilled)
+        .find(|saved| !job.plan.state.contains_key(*saved) && !origin.inputs.contains_key(stage))
 }
 
 /// Why a source could not go on in `stream` from the `saved` positions, if it could not.

@@ -177,10 +177,11 @@ impl Takeover {
         let outputs = job.plan.outputs.iter().chain(job.plan.tables().map(|(_, table)| &table.name));
         Some(format!(
             "To start from {}, job {:?} {loss}. Whatever input it has read since then is read again, so the output for \
-             that is REPEATED in {}, and may differ from what readers have seen.",
+             that is REPEATED in {}, and may differ from what readers have seen.{}",
             sources(job),
             job.plan.name,
-            Vec::from_iter(outputs.map(|name| format!("{name:?}"))).join(" and ")
+            Vec::from_iter(outputs.map(|name| format!("{name:?}"))).join(" and "),
+            job.plan.calls_made_again().map(|calls| format!(" Its {calls}.")).unwrap_or_default()
         ))
     }
 
