@@ -83,10 +83,24 @@ And behind a sort, records waited for the watermark while changes did not: 6 of 
 What the sort gives then bears its instant, so the order also lasts through later shuffles, for a join or for `features`.
 The first version stopped the clock at the last payment, and the last window met five later changes.
 
+## Where a backfill cannot know a record's time
+
+Waiting changes mend sorts and windows only. With ten limits and ten payments, payment 2 met limit 9 after an event-time timer or a `reorder`, or behind a sort when the table came of the same stream. It met no limit at all in a union with sorted records.
+A table with `--time` whose records had none was loaded first, with only a note. Training data was then wrong, and the backfill reported success.
+
+| option | why not |
+| --- | --- |
+| Have a lookup await its answers before each change | It mends one case of five, and makes calls one at a time if the table changes often. It was weighed on paper only |
+| Move the watermark with every record, as live | A timer's record would still meet the table a `lag` later |
+| Refuse any `process` with timers before a join | Most only clean up, or go by the clock, and their records do meet the right row |
+| **Refuse by the graph, but stop for a timer only when an event-time one gives a record** | |
+
+`join_as_of` is exact in all those cases, so the refusal names it. `--inexact-join` is for a table that is really meant to be met as it is.
+
 ## Limits
 
-- A live catch-up joins a table that has no `time` as it is now.
+- A live catch-up joins a table that has no `time` as it is now. Such a table keeps one row for each key, and Kafka may have compacted the rest away, so there is nothing else to join. [`join_as_of`](temporal-joins.md) was built for jobs that need more.
 - A lookup's answers bear the time that the task's merge has come to, and not their records' own.
 - A partition that is behind for good holds the others to its time.
 
-**Tests.** `crates/tarn/tests/jobs/backlogs.rs` and `python/tests/test_backlogs.py`.
+**Tests.** `crates/tarn/tests/jobs/backlogs.rs` and `python/tests/test_backlogs.py`, and `test_backfilled_joins.py` beside it.

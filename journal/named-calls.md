@@ -27,6 +27,16 @@ There 11 payments had 21 keys once a stage had been added ([record-205](bugs/rec
 - At first a second record stopped a job that has an endpoint too. But a caller may use a request's id again after `remember`, and chooses every other field, so anyone could stop such a job with two requests. There it is a dead letter, as every other failure is, and the fallbacks show it.
 - A backfill draws a new salt each time, so a second run has other keys. A salt that came of the job's name would give two backfills of different files the same derived ids, and so lose charges.
 
+## What is left
+
+Three cases remain in which a service and the output can disagree. In each, the facts that would settle it are gone.
+
+| case | what was tried | what is left |
+| --- | --- | --- |
+| A call is made again after going back, with another clock reading or random word | [Waiting until the step is settled](settled-calls.md) ends this for every failure. Going back is a request to handle records afresh, and their logged choices have been pruned or given up. A random word could come of the lineage, but a clock reading cannot | `--from` and `tarn recover` now say so before they ask |
+| The job goes back to before a lookup's id was added or changed | The plans of the savepoint, of the running job and of the new code are compared. If a lookup has an id in only some, `--yes` is not enough | A change within the id's function is invisible. Refusing every other build would refuse the usual reason to go back, which is mended code |
+| A name is used again after a day, or after an erasure | Names were not remembered at all at first, and then for a day, as services commonly keep keys | For good would be a row for every write without bound, and an erasure must forget them |
+
 ## Tests
 
 `crates/tarn/tests/jobs/call_names.rs` draws graphs, names, takeovers and rollbacks. `python/tests/test_charges.py` has real processes, mends and savepoints.

@@ -1,6 +1,6 @@
 # backfill-overlap: a history moves a table past the records that come after it
 
-**Open in part.** A backfill replays `load_first` streams to their end before any other. If another stream's files begin before that end, its first records are behind the job's clock.
+**Mended.** A backfill replays `load_first` streams to their end before any other. If another stream's files begin before that end, its first records are behind the job's clock.
 
 | the case | what such a record meets |
 | --- | --- |
@@ -8,9 +8,9 @@
 | The same, behind a sort | The right row. A change waits behind a sort by its own time, since the history has taken the clock past that |
 | The history meets the table too | The table as it was at the history's end, unless a sort comes before the join |
 
-The third needs the table's versions, or a refusal of files that overlap.
+The third would need the table's versions, so it is refused: a stream may not begin before a change that has been replayed already. Files that overlap with no change between them are taken.
 
 A neighbour is mended. Any stream with no times, even one that met no table, had every table loaded first, and `--time` for the table was ignored in silence.
 Only the streams that meet the table now decide that. If some of them have times and others have none, the backfill is refused.
 
-`test_a_record_from_before_the_end_of_a_history_that_meets_its_table_meets_no_later_row`, in `python/tests/test_backlogs.py`, is expected to fail. The two tests before it have the mended cases.
+The tests are at the end of `python/tests/test_backlogs.py`.

@@ -53,6 +53,24 @@ def test_a_call_keeps_its_key_after_going_back_to_before_the_code_for_its_id_cha
     expect(len(set(keys)), 1, symptom=2)
 
 
+@known_issue("old names")
+def test_a_name_that_is_used_again_after_a_day_stops_the_job_or_gets_a_key_of_its_own() -> None:
+    keys = []
+
+    async def bank(_: int, key: str) -> None:
+        keys.append(key)
+
+    job = tarn.Job("charges")
+    job.source("in", int).key_by(lambda it: it).lookup(bank, id=int, ask=int, finish=lambda it, _: it).sink("out")
+    with running(job) as run:
+        for _ in range(2):
+            run.send("in", 1)
+            run.step_until("out", 1)
+            run.take("out")
+            run.advance(2 * 86_400)
+    expect((len(keys), len(set(keys))), (2, 2), symptom=(2, 1))
+
+
 class Request(tarn.Record):
     id: str
 

@@ -233,7 +233,8 @@ impl Plan {
             let keepers = plan.state.keys().filter(|stage| plan.shape(stage, CALL_NAMES).is_some());
             BTreeSet::from_iter(keepers.filter_map(|stage| stage.strip_suffix(CALL_NAMES_SUFFIX)))
         };
-        let is_shared = |lookup: &&str| self.state.contains_key(*lookup) && other.state.contains_key(*lookup);
+        let has = |plan: &Plan, lookup: &str| plan.vertices.iter().flat_map(|it| &it.stages).any(|it| it == lookup);
+        let is_shared = |lookup: &&str| has(self, lookup) && has(other, lookup);
         named(self).symmetric_difference(&named(other)).copied().find(is_shared)
     }
 
