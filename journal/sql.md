@@ -37,6 +37,9 @@ Now rows wait in one `sort_by_time` for each partitioning, and each column has a
 A window's aggregates must share a stage. Each is kept under a hash of its meaning, and one that a window lacks comes out as null, never as a partial count.
 A *meaning* is a hash of what the author wrote, down to the table's columns. It does not use DataFusion's printing of expressions, which leaves out brackets and casts and may change with a release.
 
+Outputs keep nothing, so at first nothing was noted of them. An `INSERT` that moved from a table to a view with `OVER` then wrote the two waiting rows of a test twice, and one that moved back lost them.
+The plan now has each output's *routes*: a source, and the stages in which rows wait on the way. A version that drops one route and adds another from the same source is refused. To mend it instead, each waiting row would have to say which versions had written it.
+
 Late rows were at first dead letters, and with dead letters a window kept all of a row's columns. A trial by hand showed the flaw: a job that a bad row has stopped is mended by adding dead letters, and its replay then differed.
 So that setting now changes no plan, and late rows have a setting of their own.
 
@@ -51,6 +54,9 @@ It was written together with the compiler, and 79 of its first 80 jobs passed. T
 | `CAST(44.955e0 AS DECIMAL(9, 2))` differed after that fix | A wrong guess: DuckDB's cast does round the product | Arrow's own cast |
 | Valid queries were refused for duplicate names | The planner names `x` and `CAST(x AS DATE)` alike, and two different aggregates too | Each cast gets a label, and each aggregate its place in the file |
 | DuckDB gave -327 for -326.96 | It drops digits after the point where two decimals together have over 38 | Tarn is exact, and the generator keeps its decimals narrower |
+
+Queries written by hand later found two that the generator never draws. A key that stood twice in `GROUP BY` shifted the columns, since the planner's schema has it once: `count(*)` came out as the key. That position is now asserted.
+And the conditions on a left join's left side were nested last outermost, so `n <> 0` did not guard the division after it.
 
 Two more came of reading. Arrow orders -0 and NaN by their bits, so no `DOUBLE` is ever either. And DataFusion evaluates both sides of `AND` for a whole batch, so `n <> 0 AND 6 // n > 1` would have failed every batch, and then run a row at a time.
 Where the right side can fail, it is now a `CASE`.
