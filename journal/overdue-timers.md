@@ -13,7 +13,13 @@ Steps for timers alone made that rare. But three cases were left, in each of whi
 The stage notes at the start of a step whether it has run out of room with timers still due (`operators/stateful/overdue.rs`). Only then does each record look for its key's. That goes by the step's logged clock and limit, so a replay repeats it.
 What such a timer gives has the record's place in the step. If the record then becomes a dead letter, the timer's work stands.
 
-A key's chain is followed to the step's clock. Over 4,194,304 timers stop the job, as between sorted records. A timer that keeps setting others in the past is left after 64 of them, and one with no delay after one, as in any step.
+A key's chain is followed to the step's clock. Over 4,194,304 timers stop the job, as between sorted records. A timer that keeps setting others for the present or the past is left after 64 of them.
+
+A timer that is due as it is set notes its key, and that key's next record in the step fires it in the same way. Before that, a lock with a timer of no delay was open for two records in two steps, and shut for the second of two in one step.
+An ordinary record pays one more test, of an empty set.
+
+**A chain of more than 64 is still passed,** and that has no cure but a choice. A timer that always sets another with no delay has no last link, and no engine can tell it from a long chain by looking.
+To follow chains to the limit of 4,194,304 would fail every job that polls in that way, and `a_record_is_not_kept_waiting_by_a_timer_that_always_sets_another_in_the_past_or_for_now` has two such jobs.
 No timer fires while a table that an upgrade has added is loading, since its output would meet an empty table.
 
 ## Finding a key's timers

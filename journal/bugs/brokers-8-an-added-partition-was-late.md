@@ -24,6 +24,10 @@ A first fix was built, and undone because no test failed without it. It kept a t
 So a replay of an idle step would have to win a race, and no test has brought that about.
 
 **That race is now closed** where [idleness is reported](record-301-a-held-source-stayed-idle.md). A timed source, with or without `idle_after`, is not idle until it has looked for its partitions, nor from when it has found one until a step has begun it (`tarn-worker/src/source/found.rs`).
-Its unit test goes through each of those states. There is still no test of the race itself. A job that may not use its group still gives a task only the 1.5 s in which to find its partition and report that.
+Its unit test goes through each of those states. There is still no test of the race itself.
+
+**A job that may not use its group** still gave a task only the 1.5 s in which to find its partition. Now a task's idleness is a lease: it lasts 1.5 s from when the task last *asked* and was told of no new partition, and it asks twice a second.
+The other tasks read on 1.5 s after they have seen the partition, and their watermark counts only once this task has reported a later tick. By then its lease has ended, however slow its broker is.
+Like the first fix, this takes a broker's word on whether a partition exists. The wait for the group's offsets stays, since it also covers a broker that hears of the partition late. The lease has a unit test in `growth.rs`.
 
 **Test.** `test_the_watermark_waits_for_an_added_partition` and the next, in `python/tests/test_kafka_changes.py`.

@@ -21,4 +21,7 @@ to the key's newest time. A record whose range reaches its cell's time gets `Non
 
 **Cost.** A sparse key keeps up to 16 more buckets. Code that compares a count fails on the `None`. What dd40b911 dropped, and the keys that 519d9e4a or an earlier release removed, have left no trace.
 
+519d9e4a does store when its last timer for forgetting was due, and an upgrade could raise every cell to that. But it is a time of the clock, and the removed keys' event times are gone.
+A job whose event times are in the past, as in a replay, would then get `None` for every record. So the facts that a fix needs no longer exist, and it was not built.
+
 **Tests.** `answers_to_late_and_future_records_are_those_of_a_plain_query`, `a_record_that_comes_after_its_key_was_removed_as_idle_gets_no_value_that_lacks_history` and `what_was_removed_as_idle_costs_a_longer_range_no_punctual_answer`, in `crates/tarn/tests/jobs/features.rs`.

@@ -15,6 +15,8 @@ The sum of the moves passes between leader and workers, so a new leader knows it
 
 **By contract,** the job follows the wrong clock while that lasts and for ten seconds more, so timers can fire early. The sum does not pass through `tarn upgrade`, so after one there is only the warning.
 
+No test can be expected to fail for the jump itself. Its inputs would be those of `overdue_timers_fire_once_when_every_host_s_clock_has_left_the_job_behind`, which demands the opposite.
+
 **Tests.** The last two in `crates/tarn-cli/tests/cli/clocks.rs`, and the last in `crates/tarn-runtime/src/clock/tests.rs`.
 
 **The reproducer** now runs as an adapted copy. The original sends a record after the clock has gone back and demands its output, but the job has failed by then. The copy demands that failure, restarts the job, and then demands the true time.

@@ -20,6 +20,10 @@ Asking for unread batches alone would also miss a batch that waits for its count
 
 A record can still be late if the watermark passes it before its worker has fetched it, or has ended the step that it is in. `idle_after` says so.
 
+That remainder has no small fix. A lease, as [for added partitions](brokers-8-an-added-partition-was-late.md), works there because the other tasks can stand still for a rare event. Here they would have to hold every batch
+until each idle partition had been asked again, which is a long poll of half a second for each move of the watermark. The exact cure is to report *as of when* a partition was idle, and to let the watermark
+pass only what was fetched before then. That changes the reports, the ticks and what a rollback checks, and it is not built. No test can place a record between a store's answer and a report without timing.
+
 **Cost.** Windows wait meanwhile, even if the partition is still quiet.
 
 **Tests** are in `python/tests/test_idleness.py`. record-403 has none.

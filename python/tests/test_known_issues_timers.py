@@ -41,37 +41,32 @@ def test_steps_do_not_grow_with_a_backlog_of_timers_that_an_earlier_stages_timer
     expect("bounded" if most <= 2 * usual else most, "bounded", symptom=KEYS * 1000)
 
 
-class Lock(tarn.State):
-    is_taken: bool = False
+def count_down(left: int, state: Beat, cx: tarn.Context) -> int:
+    """Says how many timers are still to come, and starts a chain of `left` that have no delay."""
+    passed, state.count = state.count, left
+    if left:
+        cx.set_timer(0)
+    return passed
 
 
-def lock(_: int, state: Lock, cx: tarn.Context) -> str:
-    """Takes the lock, until a timer that is due at once."""
-    if state.is_taken:
-        return "locked"
-    state.is_taken = True
-    cx.set_timer(0)
-    return "open"
-
-
-def unlock(state: Lock) -> None:
-    state.is_taken = False
+def count_one(state: Beat, cx: tarn.Context) -> None:
+    state.count -= 1
+    if state.count > 0:
+        cx.set_timer(0)
 
 
 @known_issue("record-303")
-def test_a_record_does_not_pass_a_due_timer_that_a_record_of_the_same_step_has_set() -> None:
-    def answers(*steps: list[int]) -> list[str]:
-        job = tarn.Job("locks")
-        job.source("in", int).key_by(lambda _: 0).process(lock, on_timer=unlock).sink("out")
+def test_a_record_does_not_pass_the_end_of_a_long_chain_of_timers_with_no_delay() -> None:
+    def passed(length: int) -> int:
+        job = tarn.Job("chains")
+        job.source("in", int).key_by(lambda _: 0).process(count_down, on_timer=count_one).sink("out")
         with running(job) as run:
-            for records in steps:
-                run.send("in", *records)
-                run.step()
-                run.step()
-            return run.take("out")
+            run.send("in", length, 0)
+            run.step()
+            return int(run.take("out")[1])
 
-    assert answers([1], [1]) == ["open", "open"]
-    expect(answers([1, 1]), ["open", "open"], symptom=["open", "locked"])
+    assert passed(60) == 0
+    expect(passed(1000), 0, symptom=935)
 
 
 @known_issue("inputs-2")

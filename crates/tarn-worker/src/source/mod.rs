@@ -398,7 +398,9 @@ impl Source {
     /// A partition that they do wait for is no news, even if it has handed event time on and so counts as idle.
     pub fn has_news(&mut self, told: &[Share]) -> bool {
         let is_quiet = |number| self.partitions.get(&number).is_some_and(|it| it.has_waited(Duration::ZERO));
-        self.found.may_have_more() || told.iter().any(|share| share.is_idle && !is_quiet(share.partition))
+        self.found.may_have_more()
+            || self.origin.checks.is_timed && self.origin.growth.may_have_been_missed(std::time::Instant::now())
+            || told.iter().any(|share| share.is_idle && !is_quiet(share.partition))
     }
 
     /// What the step that has just chosen `reads` must log of them, unless their offsets are enough.

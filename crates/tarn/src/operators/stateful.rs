@@ -90,6 +90,10 @@ struct Memory<K, S> {
     new_timers: Vec<Timer>,
     /// The keys whose sorted records have set timers that were overdue at once, in this round.
     behind: HashSet<KeyBytes>,
+    /// The keys that have been given timers by the clock which were due at once, since their last record of this round.
+    newly_due: HashSet<KeyBytes>,
+    /// Whether its timers by the clock come before their keys' records.
+    timers_come_first: bool,
     purges: Purges,
     catalog: Catalog,
     key: PhantomData<K>,
@@ -103,7 +107,7 @@ impl<U, K, S: Data + Default, F, G> Stateful<U, K, S, F, G> {
         is_timed: bool,
         timer_kind: Option<TimerKind>,
     ) -> Self {
-        let (slot, values, timers, progress, new_timers, behind, purges, catalog, key) = Default::default();
+        let (slot, values, timers, progress, new_timers, behind, newly_due, purges, catalog, key) = Default::default();
         let (deadlines, keeps_lineage) = (is_timed.then(Deadlines::default), wiring.keeps_lineage());
         let memory = Memory {
             slot,
@@ -117,6 +121,8 @@ impl<U, K, S: Data + Default, F, G> Stateful<U, K, S, F, G> {
             timers_give_records: timer_kind == Some(TimerKind::Clock),
             new_timers,
             behind,
+            newly_due,
+            timers_come_first: timer_kind != Some(TimerKind::ReadMark),
             purges,
             catalog,
             key,
@@ -187,7 +193,12 @@ impl<K, S: Data + Default> Memory<K, S> {
         for (index, timer) in (0..).zip(&self.new_timers) {
             let key = step.keys.bytes(tag.key);
             let (timers, due_us, time_us) = match (*timer, &mut self.deadlines) {
-                (Timer::ProcessingTime(due_us), _) => (&mut self.timers, due_us, time_us),
+                (Timer::ProcessingTime(due_us), _) => {
+                    if due_us <= step.input.clock_us && self.timers_come_first && !step.timers_await_loading {
+                        self.newly_due.insert(key.into());
+                    }
+                    (&mut self.timers, due_us, time_us)
+                }
                 (Timer::EventTime(due_us), Some(deadlines)) => {
                     if due_us <= deadlines.watermark_us && step.keys.has_times() {
                         self.behind.insert(key.into());
@@ -339,7 +350,7 @@ where
 {
     #[inline(always)]
     fn receive(&mut self, step: &mut Step<'_>, tag: &Tag, record: &mut Held<T>) -> Result<()> {
-        if self.caught_up.is_some() {
+        if self.caught_up.is_some() || !self.memory.newly_due.is_empty() {
             self.fire_before_record(step, *tag)?;
         }
         let memory = &mut self.memory;
@@ -465,6 +476,7 @@ where
         }
         let (memory, record_count) = (&mut self.memory, std::mem::take(&mut self.record_count));
         memory.behind.clear();
+        memory.newly_due.clear();
         self.caught_up = None;
         // The step's watermark comes after its records.
         memory.deadlines.iter_mut().for_each(|deadlines| _ = deadlines.follow(step));

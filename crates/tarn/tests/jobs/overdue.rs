@@ -143,3 +143,34 @@ fn a_record_is_not_kept_waiting_by_a_timer_that_always_sets_another_in_the_past_
     }
     Ok(())
 }
+
+#[test]
+fn a_record_passes_no_timer_that_its_own_step_has_set_for_the_present_or_the_past() -> Outcome {
+    /// A record's key, how long ago its timer is due, and how many more follow that one with no delay.
+    type Chain = (u32, u64, u32);
+    let job = || {
+        let job = Job::new("test");
+        let on_record = |(_, ago_us, more): Chain, left: &mut u32, cx: &mut TimerContext<u32>| {
+            cx.set_timer_at_us(cx.now_us() - ago_us);
+            Some(std::mem::replace(left, 1 + more))
+        };
+        let on_timer = |left: &mut u32, cx: &mut TimerContext<u32>| {
+            *left -= 1;
+            (*left > 0).then(|| cx.set_timer(Duration::ZERO));
+            None
+        };
+        let chains = job.source("read", "in", Json).key_by(|chain: &Chain| chain.0);
+        chains.process_with_timers("count", on_record, on_timer).sink("out", Json);
+        job
+    };
+    let (mut random, mut run) = (SmallRng::seed_from_u64(3), TestRun::new(job(), 2)?);
+    for round in 0..6 {
+        let chain = |_| (random.random_range(0..20), random.random_range(0..3) * 7, random.random_range(0..30));
+        send(&mut run, "in", Vec::<Chain>::from_iter((0..200).map(chain)));
+        run.step()?;
+        if round % 2 == 0 { run.crash() } else { run.cut().map(drop) }?;
+        run.advance(Duration::from_millis(round));
+    }
+    assert_eq!(take::<u32>(&mut run, "out"), [0; 1200], "records have passed their keys' timers");
+    Ok(())
+}

@@ -1,4 +1,4 @@
-//! Keeps a record from passing its key's timers by the clock, in a step that could not fire all that are due.
+//! Keeps a record from passing its key's timers by the clock, in a step that could not fire all that are due, or that has set more.
 
 use super::circling::Circling;
 use super::{BETWEEN_PEERS_MAX, Stateful, dated, tag_of};
@@ -16,12 +16,13 @@ where
     G: Fn(&mut S, &mut TimerContext<K>) -> J + 'static,
     J: IntoIterator<Item = U>,
 {
-    /// Fires those of the key's timers that a step without a limit would have fired before its records.
+    /// Fires the key's timers that are due by the step's clock, and those that they set for no later.
     #[cold]
     #[inline(never)]
     pub(super) fn fire_before_record(&mut self, step: &mut Step<'_>, record: Tag) -> Result<()> {
         let key = KeyBytes::from_slice(step.keys.bytes(record.key));
-        if !self.caught_up.as_mut().is_some_and(|keys| keys.insert(key.clone())) {
+        let is_first = self.caught_up.as_mut().is_some_and(|keys| keys.insert(key.clone()));
+        if !is_first && !self.memory.newly_due.contains(&key) {
             return Ok(());
         }
         // Or else a sampled step would start its trials afresh for every key.
@@ -49,11 +50,9 @@ where
             })?;
             count += self.due.len();
             memory.fire(step, &mut self.due, &self.functions, &self.output)?;
-            // As in any step, a timer that these have set with no delay is left to the next.
-            if due_us == now_us {
-                break;
-            }
         }
+        // What is due now is circling, and more turns would not end it.
+        memory.newly_due.remove(&key);
         step.input.is_sampled = is_sampled;
         // If the record becomes a dead letter, what the timers have done stands.
         if step.dead_letters.is_some() {
