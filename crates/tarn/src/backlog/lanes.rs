@@ -31,7 +31,12 @@ pub(crate) struct Lanes {
     next_page: u64,
     /// Whether a step would let any go.
     has_due: bool,
+    /// By inlet: the vertex that its records come from, and what a later job knows it by.
+    edges: Vec<(VertexId, EdgeName)>,
 }
+
+/// The stage that made its records, and their type.
+type EdgeName = (String, tarn_plan::shape::Shape);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Lane {
@@ -81,6 +86,41 @@ impl Lane {
 }
 
 impl Lanes {
+    pub fn new(wiring: &crate::plan::graph::Wiring<'_>) -> Lanes {
+        let edges = wiring.graph.vertices[wiring.setting.vertex.0].edges_in.iter();
+        Lanes { edges: edges.map(|it| (it.from, (it.stage.clone(), it.records.clone()))).collect(), ..Lanes::default() }
+    }
+
+    /// Takes its share of what a task of a stopped job held.
+    pub fn inherit(&mut self, meta: &[u8], state: &mut State, portion: crate::operators::Portion) -> Result<()> {
+        let mut former = Lanes::default();
+        former.restore(meta, state)?;
+        let (_, _, edges): (u64, BTreeMap<(VertexId, u32), Lane>, Vec<(VertexId, EdgeName)>) =
+            postcard::from_bytes(meta)?;
+        for ((_, number), lane) in former.lanes {
+            let mut theirs = BTreeMap::<_, VecDeque<Waiting>>::new();
+            for mut waiting in lane.records.into_iter().filter(|it| portion.has_key(it.key_and_record().0)) {
+                waiting.inlet = self.edges.iter().position(|own| own.1 == edges[waiting.inlet].1).ok_or_else(|| {
+                    Fault::new("it holds records of a backlog that this code cannot take; let the former code catch up")
+                })?;
+                self.size_bytes += waiting.size_bytes();
+                theirs.entry(self.edges[waiting.inlet].0).or_default().push_back(waiting);
+            }
+            // Two forebears had different keys, so their lanes may be merged by time.
+            for (from, mut theirs) in theirs {
+                let lane = &mut self.lanes.entry((from, number)).or_default().records;
+                let mut own = std::mem::take(lane);
+                while let Some((one, other)) = own.front().zip(theirs.front()) {
+                    let earlier = if one.moment.time_us <= other.moment.time_us { &mut own } else { &mut theirs };
+                    lane.extend(earlier.pop_front());
+                }
+                lane.extend(own.into_iter().chain(theirs));
+            }
+        }
+        self.has_due = true;
+        Ok(())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.size_bytes == 0
     }
@@ -186,10 +226,14 @@ impl Lanes {
             }
         }
         self.lanes.retain(|_, lane| !lane.records.is_empty());
-        Ok(if self.lanes.is_empty() { Vec::new() } else { postcard::to_stdvec(&(self.next_page, &self.lanes))? })
+        Ok(if self.lanes.is_empty() {
+            Vec::new()
+        } else {
+            postcard::to_stdvec(&(self.next_page, &self.lanes, &self.edges))?
+        })
     }
 
-    pub fn restore(meta: &[u8], state: &mut State) -> Result<Lanes> {
+    pub fn restore(&mut self, meta: &[u8], state: &mut State) -> Result<()> {
         let (next_page, mut lanes): (u64, BTreeMap<_, Lane>) = postcard::from_bytes(meta)?;
         let missing = || Fault::new("some of the records that it holds from a backlog are missing");
         for Lane { records, pages, gone } in lanes.values_mut() {
@@ -200,7 +244,8 @@ impl Lanes {
             records.drain(..records.len().min(*gone));
         }
         let size_bytes = lanes.values().flat_map(|lane| &lane.records).map(Waiting::size_bytes).sum();
-        Ok(Lanes { lanes, size_bytes, next_page, has_due: true })
+        (self.lanes, self.size_bytes, self.next_page, self.has_due) = (lanes, size_bytes, next_page, true);
+        Ok(())
     }
 }
 

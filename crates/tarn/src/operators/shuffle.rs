@@ -412,7 +412,7 @@ impl Run {
 impl Entry {
     pub fn new(wiring: &mut Wiring<'_>) -> Entry {
         let (inlets, edges, runs, is_merged, stamped, shared, released) = Default::default();
-        let lanes = wiring.graph.has_lanes(wiring.setting.vertex).then(Lanes::default);
+        let lanes = wiring.graph.has_lanes(wiring.setting.vertex).then(|| Lanes::new(wiring));
         let gets_lineage = wiring.keeps_lineage();
         let mut entry = Entry { inlets, edges, runs, is_merged, gets_lineage, stamped, shared, lanes, released };
         for edge in &wiring.graph.vertices[wiring.setting.vertex.0].edges_in {

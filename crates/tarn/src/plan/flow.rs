@@ -105,6 +105,7 @@ impl<T: Data> Feed<T> {
             from,
             port: port.number,
             records,
+            stage: stage.clone(),
             is_broadcast: matches!(route, Route::Broadcast),
             inlet: Box::new(move |wiring| Box::new(wiring.writer(port))),
         });

@@ -138,6 +138,8 @@ pub(crate) struct Edge {
     pub is_broadcast: bool,
     pub inlet: Recipe<Box<dyn Inlet>>,
     pub records: Shape,
+    /// The stage that made those.
+    pub stage: String,
 }
 
 pub(crate) struct Node {

@@ -218,6 +218,7 @@ impl Task {
             self.open_meta(meta, version, names)?;
         self.awaited_turn = self.awaited_turn.max(self.loading.awaited_turn(names, awaited_turn));
         self.keep_doubts(former)?;
+        self.inherit_backlog(&parts, state)?;
         blame(self.first_stage(), || Schemas::forget(&slots, state))?;
         // Otherwise stages read their timers, and store afresh those that are still theirs.
         let keeps_timers = !is_rescaled && had_lineage == self.keeps_lineage;
@@ -248,6 +249,12 @@ impl Task {
             state.retain(|key, slot| heirs.owner_of(key, slot).is_some_and(|(_, key)| portion.has_key(key)))?;
         }
         heirs.check_values(&self.succession, version, state)
+    }
+
+    fn inherit_backlog(&self, parts: &BTreeMap<String, Bytes>, state: &mut State) -> Result<(), Failure> {
+        let Some(meta) = parts.get(crate::backlog::lanes::META_PART) else { return Ok(()) };
+        let unmerged = || Fault::new("it holds records of a backlog, and this code merges none");
+        blame(self.first_stage(), || self.lanes().ok_or_else(unmerged)?.inherit(meta, state, self.portion))
     }
 
     /// The same code makes the same keys, but may have yet to show that they are like those of the code before it.
@@ -330,6 +337,7 @@ impl Task {
             self.open_meta(meta, version, names)?;
         self.awaited_turn = self.awaited_turn.max(self.loading.awaited_turn(names, awaited_turn));
         self.keep_doubts(former)?;
+        self.inherit_backlog(&parts, left)?;
         let portion = self.portion;
         for (stage, mut operator) in Member::stages(&mut self.members).filter(|(stage, _)| names.contains(*stage)) {
             let Some(meta) = parts.get(stage) else { continue };

@@ -399,7 +399,7 @@ impl Restoring for Task {
         };
         self.key_types.replace(key_types);
         if let Some((mut lanes, meta)) = self.lanes().and_then(|lanes| Some((lanes, parts.remove(lanes::META_PART)?))) {
-            *lanes = blame(self.first_stage(), || Lanes::restore(&meta, state))?;
+            blame(self.first_stage(), || lanes.restore(&meta, state))?;
         }
         let succession = &self.succession;
         for (stage, mut operator) in Member::stages(&mut self.members) {

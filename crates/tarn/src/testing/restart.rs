@@ -7,13 +7,17 @@ impl TestRun {
     /// Processes all that was sent and stops, as `tarn stop` would, and goes on from there as `job`. The clock, the
     /// faults and the output that has not been taken carry over. It fails where a real start would be refused.
     pub fn restart_as(mut self, job: Job, parallelism: u32) -> Result<TestRun, Error> {
-        job.graph.borrow_mut().is_scrutinized = self.has_faults;
-        let program = job.build()?;
-        let heirs = program.heirs(&self.plan)?;
         self.step_until(|run| {
             let is_waiting = run.tasks.iter().any(|task| task.stages().awaits_answers() || task.stages().is_merging());
             !is_waiting && !run.inboxes.iter().any(|inbox| inbox.has_records())
         })?;
+        self.go_on_as(job, parallelism)
+    }
+
+    pub(super) fn go_on_as(mut self, job: Job, parallelism: u32) -> Result<TestRun, Error> {
+        job.graph.borrow_mut().is_scrutinized = self.has_faults;
+        let program = job.build()?;
+        let heirs = program.heirs(&self.plan)?;
         self.cut()?;
 
         let mut next = TestRun::of(program, parallelism)?;

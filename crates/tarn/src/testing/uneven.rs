@@ -12,9 +12,44 @@ impl TestRun {
     /// a watermark takes at least one call for each vertex that it crosses.
     #[doc(hidden)]
     pub fn step_unevenly(&mut self) -> Result<(), Error> {
+        self.step_unevenly_with(true)
+    }
+
+    /// Stops in the middle of a merge, and goes on as `job`, whose sources must have the same parallelism.
+    #[doc(hidden)]
+    pub fn restart_in_merge(
+        mut self,
+        job: crate::Job,
+        parallelism: u32,
+        carries: bool,
+    ) -> Result<(TestRun, Vec<Vec<u8>>), Error> {
+        let sources =
+            |run: &TestRun| Vec::from_iter(run.topology.tasks().filter(|id| run.topology.input_count(*id) == 0));
+        let take = |id: tarn_protocol::TaskId| {
+            (std::mem::take(&mut self.inboxes[id.index()].messages), self.partitions[id.index()])
+        };
+        let own = Vec::from_iter(self.topology.tasks().filter(|id| self.topology.input_count(*id) == 0));
+        let unread = Vec::from_iter(own.into_iter().map(take));
+        let mut next = if carries {
+            (0..300).try_for_each(|_| self.step_unevenly_with(false))?;
+            assert!(!self.inboxes.iter().any(|it| it.has_records()));
+            self.go_on_as(job, parallelism)?
+        } else {
+            self.restart_as(job, parallelism)?
+        };
+        let all = unread.iter().flat_map(|it| &it.0);
+        let values =
+            all.map(|it| tarn_connectors::local::packed::take(&mut &it.1[..]).unwrap().value.to_vec()).collect();
+        for (id, (messages, partition)) in sources(&next).into_iter().zip(unread) {
+            (next.inboxes[id.index()].messages, next.partitions[id.index()]) = (messages, partition);
+        }
+        Ok((next, values))
+    }
+
+    fn step_unevenly_with(&mut self, has_sources: bool) -> Result<(), Error> {
         let (mut written, ticked) = (Vec::new(), self.watermarks.clone());
         for id in self.topology.tasks() {
-            if self.seeds.next_u64().is_multiple_of(4) {
+            if self.seeds.next_u64().is_multiple_of(4) || !has_sources && self.topology.input_count(id) == 0 {
                 continue;
             }
             let held = self.tell_time(id, &ticked);
