@@ -119,11 +119,29 @@ So the moment is now taken as a record leaves that task, after any parsing.
 
 ## What is still open
 
-The options in this section were weighed, and none was built.
+### A stop during a merge
 
-- **A stop during a merge.** To end a merge rightly, the sources must first read everything that is earlier than the latest record that any task holds. But a partition's lead is at least 1,024 records, so one quiet partition is read to its end,
-  and the stop would wait for the whole backlog. A stop or a rescale is just what an operator wants when a job is behind, so it cannot be refused either. What is left is to carry held records across a stop as state.
-  They would need a table in savepoints, a check of their type in an upgrade, and a rule for the order of old and new lanes after a rescale.
+A stop lets the held records go, so their features lack what is still unread. Commit 0751684a tried to carry them through the stop instead. The sources stand still, every task lets go what is due,
+and each heir takes its share of the lanes from its forebears. It was built in the operators and in `TestRun`, and not in workers or savepoints. Its test stops a backlog of 1,500 payments after 300 answers, with four seeds.
+
+| the job goes on with | wrong counts today | with the records carried |
+| --- | --- | --- |
+| Another parallelism | 55 to 73 | **None wrong, none lost** |
+| A new field in the record | 55 to 73 | The upgrade fails, and only once the job has stopped |
+| The first features discarded | 55 to 73 | **179 to 207 payments lost** |
+| Another parallelism, where only a `filter` lies between two `key_by` | 75 to 139 | **188 to 449 payments lost** |
+
+State passes from task to task by the names of stages that keep it. A held record belongs to no stage, but to an edge, and a task whose stages keep nothing, or are discarded, has no heir. Nobody then reads its meta, so nobody can even refuse.
+And a stop cannot know which code will follow, so it cannot choose to let the records go for the one kind of heir and keep them for the other. Losing payments is worse than low counts, so this was not kept.
+It would need edges to have names and heirs in the plan, a note in the control record that a stopping point has held records, and a way to migrate a record's type.
+
+The other cure is to read on, before stopping, up to the latest record that has been read. But a quiet partition is read to its end. In the same runs, 96 to 100% of the unread payments were earlier than the latest one read, so the stop would wait for the whole backlog.
+And a stop or a rescale is just what an operator wants when a job is behind, so it cannot be refused.
+
+### The rest
+
+These options were weighed, and none was built.
+
 - **The first records of history that is sent to a running job** look like live records that are late. To hold those would delay live answers, which the merge must not do.
 - **A time that is first known after a shuffle.** The source's task must say how far it has come before that time exists. Tarn could refuse such a job, but a stream with no time in its records would have no way to comply.
 - **A `reorder` that waits for a dead letter's number** waits by the clock, for up to 35 s. To hold the merge meanwhile would hold back the very input that ends the wait.
