@@ -5,6 +5,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// So much of an assignment names it.
+pub(crate) const HEAD_BYTES: usize = 64;
+
 /// The control record, in two halves because the large one seldom changes and the small one changes at every cut.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stored {
@@ -21,6 +24,12 @@ pub struct Stored {
 pub trait ControlStore: Send + Sync {
     /// The record as it is now.
     async fn read(&self) -> Result<Stored>;
+
+    /// The same, by a caller that has heard of this `assignment`. If it is the stored one, the store need not send it. Its
+    /// first 64 bytes must tell it from any other.
+    async fn read_expecting(&self, _assignment: &Bytes) -> Result<Stored> {
+        self.read().await
+    }
 
     /// If the record is at `version`, replaces its progress, and its assignment if one is given, raises the version
     /// by one and returns true. Otherwise changes nothing and returns false.

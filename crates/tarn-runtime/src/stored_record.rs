@@ -5,7 +5,9 @@
 
 use crate::migration::OLDEST_FORMAT;
 use bytes::Bytes;
-use tarn_connectors::{Error, Result, Stored};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tarn_connectors::{ControlStore, Error, Result, Stored};
 use tarn_plan::release::Release;
 use tarn_protocol::{Assignment, Record, wire};
 
@@ -38,6 +40,27 @@ impl Packed<'_> {
 
 pub fn encode_assignment(assignment: &Assignment) -> Bytes {
     [MARK, &wire::encode(&Release::this().stored_format), &wire::encode(assignment)].concat().into()
+}
+
+/// The last assignment that a worker has had from its leader. Nearly always that is the stored one, and if hundreds of workers
+/// each downloaded it again, they would keep the control store from the leader.
+#[derive(Default)]
+pub struct Announced(Mutex<Option<(Arc<Assignment>, Option<Bytes>)>>);
+
+impl Announced {
+    pub fn set(&self, assignment: &Arc<Assignment>) {
+        *self.0.lock() = Some((assignment.clone(), None));
+    }
+
+    /// An encoded assignment begins with its length, its checksum, its epoch and its leader.
+    pub(crate) async fn read(&self, store: &dyn ControlStore) -> Result<Stored> {
+        let encode = |(it, bytes): &mut (Arc<_>, Option<Bytes>)| bytes.get_or_insert_with(|| encode_assignment(it)).clone();
+        let expected = self.0.lock().as_mut().map(encode);
+        match expected {
+            Some(assignment) => store.read_expecting(&assignment).await,
+            None => store.read().await,
+        }
+    }
 }
 
 /// Refuses any format but this build's.

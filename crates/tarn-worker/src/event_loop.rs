@@ -214,6 +214,7 @@ impl EventLoop {
         ensure!(is_same, "the control store now holds another run of this job");
         if record.assignment.epoch > self.driver.assignment.epoch {
             self.driver.assignment = record.assignment.clone();
+            job.announced.set(&record.assignment);
             self.process.death_notes.follow(&record.assignment);
             let instance = self.driver.instance.as_ref().expect("it has just been compared");
             self.process.lending.follow(&record.assignment, &instance.checkpoints);

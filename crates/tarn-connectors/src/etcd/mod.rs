@@ -15,13 +15,14 @@ mod wire;
 pub use compaction::{SWAPS_PER_COMPACTION, warning};
 pub use gateway::{Access, REFUSAL_END};
 
+use crate::control::HEAD_BYTES;
 use crate::{ControlStore, Error, Result, Stored};
 use async_trait::async_trait;
 use bytes::Bytes;
 use compaction::Compactor;
 use gateway::{Gateway, Repeat};
 use parking_lot::Mutex;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use wire::{KeyValue, Response};
@@ -58,6 +59,22 @@ impl Etcd {
     fn key(&self, name: &str) -> String {
         wire::encode(format!("{}{name}", self.prefix))
     }
+
+    /// Reads the record, but takes the `known` assignment for the stored one if these comparisons hold.
+    async fn read_unless(&self, compare: Value, known: Bytes) -> Result<Stored> {
+        let get = |name| json!({ "request_range": { "key": self.key(name) } });
+        let request =
+            json!({ "compare": compare, "success": [get("progress")], "failure": [get("progress"), get("assignment")] });
+        let response = self.gateway.call("kv/txn", &request, Repeat::Freely).await?;
+        let mut found = response.responses.into_iter().map(|each| each.response_range.kvs.into_iter().next());
+        let KeyValue { version, value: progress, .. } = found.next().flatten().unwrap_or_default();
+        if response.succeeded {
+            return Ok(Stored { version, assignment: known, progress });
+        }
+        let assignment = found.next().flatten().unwrap_or_default();
+        *self.assignment.lock() = assignment.clone();
+        Ok(Stored { version, assignment: assignment.value, progress })
+    }
 }
 
 #[async_trait]
@@ -67,19 +84,19 @@ impl ControlStore for Etcd {
     }
 
     async fn read(&self) -> Result<Stored> {
-        let known = self.assignment.lock().clone();
-        let get = |name| json!({ "request_range": { "key": self.key(name) } });
-        let request = json!({
-            "compare": [{ "key": self.key("assignment"), "target": "MOD", "mod_revision": known.mod_revision }],
-            "success": [get("progress")],
-            "failure": [get("progress"), get("assignment")],
-        });
-        let response = self.gateway.call("kv/txn", &request, Repeat::Freely).await?;
-        let mut found = response.responses.into_iter().map(|each| each.response_range.kvs.into_iter().next());
-        let progress = found.next().flatten().unwrap_or_default();
-        let assignment = if response.succeeded { known } else { found.next().flatten().unwrap_or_default() };
-        *self.assignment.lock() = assignment.clone();
-        Ok(Stored { version: progress.version, assignment: assignment.value, progress: progress.value })
+        let KeyValue { mod_revision, value, .. } = self.assignment.lock().clone();
+        let is_unchanged = json!([{ "key": self.key("assignment"), "target": "MOD", "mod_revision": mod_revision }]);
+        self.read_unless(is_unchanged, value).await
+    }
+
+    async fn read_expecting(&self, assignment: &Bytes) -> Result<Stored> {
+        let Some(head) = assignment.get(..HEAD_BYTES) else { return self.read().await };
+        let compare = |result, bound: &[u8]| {
+            json!({ "key": self.key("assignment"), "target": "VALUE", "result": result, "value": wire::encode(bound) })
+        };
+        // etcd compares values as it sorts keys, and whatever lies between these two begins with the head.
+        let has_head = json!([compare("GREATER", head), compare("LESS", &[head, &[u8::MAX; 8]].concat())]);
+        self.read_unless(has_head, assignment.clone()).await
     }
 
     async fn swap(&self, version: u64, assignment: Option<Bytes>, progress: Bytes) -> Result<bool> {

@@ -37,6 +37,7 @@ mod resuming;
 mod returning;
 mod rules;
 mod silences;
+mod slow_hosts;
 mod stalls;
 mod stores;
 mod thin;

@@ -147,8 +147,7 @@ impl Caller {
     }
 
     fn writes_table(&self) -> bool {
-        let job = &self.process.job;
-        job.plan.vertices[job.topology.locate(self.role.task).0.0].table.is_some()
+        self.process.job.writes_table(self.role.task)
     }
 
     async fn make(&mut self, call: Call) -> Result<Option<Event>, String> {

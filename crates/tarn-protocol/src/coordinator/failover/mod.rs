@@ -222,6 +222,7 @@ impl Coordinator {
             Fault::DiskStuck => "could not write to its disk",
             Fault::Lossy => "lost too many packets",
             Fault::Starved => "was far too slow",
+            Fault::Housemate => "shared that slow host",
         };
         let name = |worker: &WorkerId| self.record.assignment.member(*worker).map_or("a worker", |it| &it.name);
         format!("{} {fate}", Vec::from_iter(finding.workers.iter().map(name)).join(" and "))

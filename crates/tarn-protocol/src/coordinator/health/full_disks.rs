@@ -45,6 +45,10 @@ impl Disks {
         (self.0.values().map(|it| it.primary_bytes).fold(0, u64::saturating_add), room_bytes)
     }
 
+    pub fn is_any_full(&self) -> bool {
+        self.0.values().any(|account| account.disk.is_full)
+    }
+
     pub fn follow(&mut self, assignment: &Assignment) {
         self.0.retain(|worker, _| assignment.member(*worker).is_some());
     }

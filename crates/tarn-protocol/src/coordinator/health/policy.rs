@@ -34,13 +34,15 @@ pub(in crate::coordinator) struct Policy {
     /// How long a start, or the return of a broker or a disk, goes on excusing lateness.
     pub aftermath: Duration,
     /// How long a stall may hold the job up before it is worth a rollback. It is also the longest that a host is kept
-    /// out or kept from primaries, and about how long a late heartbeat is remembered.
+    /// out of a small job or kept from primaries, and about how long a late heartbeat is remembered.
     pub last_resort: Duration,
     /// The same by a worker's tally, which outlasts stalls and leaders. A new leader knows nothing of a start, of a broker's
     /// return or of earlier allowances, so this allows for them.
     pub last_resort_by_tally: Duration,
     /// For how long one spell of trouble with a store puts off moves for balance.
     pub unrest_max: Duration,
+    /// The longest that a job with many hosts keeps one out. Its record must outlast that.
+    pub exile_max: Duration,
     /// A host that has not failed for this long has a clean record again.
     pub memory: Duration,
     /// How many hosts may fail together.
@@ -71,6 +73,7 @@ impl Policy {
             last_resort: silence * 60,
             last_resort_by_tally: silence * 88,
             unrest_max: silence * 120,
+            exile_max: silence * 300,
             memory: silence * 600,
             tolerate: config.tolerate,
             ration: config.tolerate.max(1),

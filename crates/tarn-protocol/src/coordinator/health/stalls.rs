@@ -192,7 +192,8 @@ impl Health {
             return Verdict::RollBack(vec![finding]);
         }
         if !due.is_empty() {
-            let replace = || Verdict::Replace(due.iter().map(|stall| self.explain(stall)).collect());
+            let findings = || due.iter().map(|stall| self.explain(stall)).collect();
+            let replace = || Verdict::Replace(self.with_housemates_of_slow(now, record, findings()));
             return self.heartbeats.wait_if_cut_off(now, &self.assignment, &workers_of(&due)).unwrap_or_else(replace);
         }
 
