@@ -52,6 +52,19 @@ A Rust endpoint with no keyed stage has the shuffle too, since its stages are pl
 
 A Python job on three workers took 13,500 requests over uneven cards, and a fifth as many retries. Four single workers were killed, and twice all, with a savepoint and a rescale between. Each request was scored once, in its card's order (one run).
 
+## What is left
+
+Requests that wait in two partitions have no order, and that is where a card's requests lie after a change of `order_by` or of the number of partitions, or when a gateway of 519d9e4a has spread them.
+The order in which they were stored is then not recorded anywhere. A request has only its gateway's stamp, which is taken before the append and by that machine's clock, and a caller may send the next one through another gateway within a millisecond.
+
+| option | why not |
+| --- | --- |
+| Sort by the stamps, but only around a change | A request that lies in the right partition may be the later one, so the job cannot tell from it that a change is under way. Every request would always wait for the read mark, for up to half a second, where a deadline may be a tenth. It would still be a guess across gateways |
+| Refuse the upgrade while requests wait | Gateways keep nothing and know nothing of the job's version, so an old one goes on appending by the old rule afterwards. Partitions are added without Tarn |
+| Set aside a request that lies in the wrong partition | Its caller has been told that it is stored, and will be scored. A wrong order would become a loss |
+
+`test_waiting_requests_that_were_spread_by_another_rule_keep_their_order` is expected to fail.
+
 ## Wrong guesses
 
 - **That the field could be the message's key,** as is usual on Kafka. A compacted topic would have kept one request for each card, or one in all.

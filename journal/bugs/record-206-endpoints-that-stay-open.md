@@ -20,9 +20,11 @@ A plan of stored format 25 or earlier lacks the type. A review proposed to refus
 | turned down | what it would break |
 | --- | --- |
 | Remember every id that looks like a UUID in one spelling | The ids that jobs have now would be lost once, unless they moved between tasks. `tarn erase` and `tarn state` would miss an id as its caller writes it |
-| Admit by the id as it was sent | Two spellings of one UUID would both be scored, and share one answer |
+| Admit by the id as it was sent. Built | A retry has the same body, so no type or code could then hide it. But an answer has the id as the job writes it, and no longer finds its request: in `several_streams_may_answer_and_the_first_answer_counts`, a UUID in capitals got the fallback. With answers sent by the written id, two spellings of one UUID would both be scored and share one answer. And each job that has rewritten ids until now would miss its remembered ones at this very upgrade |
+| Look for each id under both spellings | They belong to different tasks, and admission must be one decision, so every request of every job would pay one more shuffle. Ids from before that change have only one spelling, so the row would stay |
 
 **What it cannot see.** Code of the job's own that rewrites an id, as it cannot see a changed function for keys. And a change from `UUID` to text in the very upgrade that leaves format 25, in Python or from a savepoint. State then has only the usual spelling, as has that of most jobs with text.
+State keeps a digest of each body, and not the body, so new code cannot be tried on the requests that the old code read. To ask at every upgrade of a type that has code of its own would stop the ordinary ones, which only validate.
 
 **Tests.** `an_upgrade_may_change_the_type_of_the_id_unless_either_rewrites_it` tries each pair of eight types, in `crates/tarn/tests/serving.rs` and in `python/tests/test_endpoint_order.py`.
 
