@@ -56,6 +56,19 @@ async fn a_reader_notices_an_assignment_that_someone_else_changed() {
     }
 }
 
+/// Only the expected assignment has this tail, so getting it shows that etcd did not send its own.
+#[tokio::test]
+async fn an_assignment_is_sent_unless_the_reader_expects_one_with_its_head() {
+    let (store, with) = (connect(&SHARED, &unique("job")), |last: u8, tail| [&[7; 63][..], &[last, tail]].concat());
+    assert_eq!(store.read_expecting(&with(5, 0).into()).await, Ok(Default::default()));
+    assert_eq!(store.swap(0, Some(with(5, 9).into()), "p".into()).await, Ok(true));
+    for (expected, given) in [(with(5, 0), with(5, 0)), (with(4, 0), with(5, 9)), (with(6, 0), with(5, 9))] {
+        let stored = store.read_expecting(&expected.into()).await.unwrap();
+        assert_eq!((stored.version, stored.assignment, stored.progress), (1, given.into(), "p".into()));
+    }
+    assert_eq!(store.read().await.unwrap().assignment, with(5, 9));
+}
+
 #[tokio::test]
 async fn a_call_is_answered_by_the_next_member_while_the_first_is_still_silent() {
     let (silent, job) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), unique("job"));
@@ -582,6 +595,8 @@ async fn the_connections_of_a_burst_of_calls_are_closed() {
             tokio::spawn(async move { (tokio::io::copy_bidirectional(&mut caller, &mut server).await, open).0 });
         }
     };
-    tokio::join!(futures::future::join_all((0..CALLS).map(|_| store.read())), pass_on);
+    // Reads of one record would share a request.
+    let records = Vec::from_iter((0..CALLS).map(|number| store.subrecord(&number.to_string())));
+    tokio::join!(futures::future::join_all(records.iter().map(|record| record.read())), pass_on);
     eventually("few are left", async || (Arc::strong_count(&open) <= 5).then_some(())).await;
 }

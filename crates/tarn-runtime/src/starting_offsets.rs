@@ -20,6 +20,11 @@ use tarn_protocol::VertexId;
 /// The version of a record that is not known to be backed up. Once it is, it is stored again as it was.
 const FIRST_VERSION: u64 = 1;
 
+/// Tasks take turns to make the record, by their partitions, so that most find it made. Otherwise each task of a wide source
+/// would look up every partition, and write to the control store.
+const TURN_PER_PARTITION: Duration = Duration::from_millis(2);
+const TURN_MAX: Duration = Duration::from_secs(1);
+
 #[derive(Serialize, Deserialize)]
 struct Record {
     /// What the job asked for, in words.
@@ -130,7 +135,7 @@ impl Starting {
         if partitions.is_empty() {
             return Ok(Vec::new());
         }
-        let (recorded, mut offsets) = (self.recorded(input, stream).await?, Vec::new());
+        let (recorded, mut offsets) = (self.recorded(input, stream, partitions[0]).await?, Vec::new());
         for &partition in partitions {
             // If retention has taken a recorded offset its reader says so, unless the task has already passed it.
             let offset = match recorded.of(partition) {
@@ -190,9 +195,10 @@ impl Starting {
     }
 
     /// Even `Earliest` is recorded, or a restart with `Latest` would skip the start of a partition that had been added.
-    async fn recorded(&self, input: &dyn Input, stream: &str) -> Result<Starts> {
+    async fn recorded(&self, input: &dyn Input, stream: &str, partition: u32) -> Result<Starts> {
         let Some(store) = &self.store else { return self.decided().await };
         let (stage, setting) = (&self.stage, self.setting.to_string());
+        let mut turn = Some((TURN_PER_PARTITION * partition).min(TURN_MAX)).filter(|wait| !wait.is_zero());
         loop {
             let stored = store.read().await?;
             if let Some(record) = self.decode(&stored)? {
@@ -203,6 +209,10 @@ impl Starting {
                     self.back_up(&**store, stored.progress).await?;
                 }
                 return Ok(record.into_starts());
+            }
+            if let Some(wait) = turn.take() {
+                tokio::time::sleep(wait).await;
+                continue;
             }
             // A source that waits for a table reads only much later. An import has no claim yet, and cannot pin.
             if self.setting != StartingOffsets::Earliest {

@@ -54,7 +54,8 @@ impl Announced {
 
     /// An encoded assignment begins with its length, its checksum, its epoch and its leader.
     pub(crate) async fn read(&self, store: &dyn ControlStore) -> Result<Stored> {
-        let encode = |(it, bytes): &mut (Arc<_>, Option<Bytes>)| bytes.get_or_insert_with(|| encode_assignment(it)).clone();
+        let encode =
+            |(it, bytes): &mut (Arc<_>, Option<Bytes>)| bytes.get_or_insert_with(|| encode_assignment(it)).clone();
         let expected = self.0.lock().as_mut().map(encode);
         match expected {
             Some(assignment) => store.read_expecting(&assignment).await,
@@ -119,6 +120,16 @@ mod tests {
         for other in [wire::STORED_FORMAT - 1, wire::STORED_FORMAT + 1] {
             assert!(refusal([MARK, &wire::encode(&other), &bare].concat()).contains(&format!("format {other},")));
         }
+    }
+
+    #[test]
+    fn the_head_of_a_stored_assignment_has_its_checksum_its_epoch_and_its_leader() {
+        let (epoch, leader) = (Epoch(u32::MAX), tarn_protocol::CoordinatorId(u64::MAX));
+        let assignment = Assignment { epoch, leader, job: "x".repeat(100), ..Assignment::default() };
+        let head = encode_assignment(&assignment).slice(..64);
+        let name = postcard::to_stdvec(&(epoch, leader)).unwrap();
+        assert!(head.windows(name.len()).any(|it| it == name));
+        assert_ne!(encode_assignment(&Assignment { takeovers: 1, ..assignment })[..64], head);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Calls to the JSON gateway that etcd serves on its client port, with failover between members.
 
 use super::login::{Login, Urgency};
+use super::sharing::SharedReads;
 use super::wire::{Refusal, Response};
 use crate::certificates::Renewable;
 use crate::{Error, Result};
@@ -46,7 +47,7 @@ pub struct Access {
     pub identity: Option<(PathBuf, PathBuf)>,
     /// A user's name and password.
     pub user: Option<(String, String)>,
-    /// How many workers log in as that user. They take turns, so that etcd has time for other calls.
+    /// How many workers the job has. They take turns to log in, and to repeat reads, so that etcd has time for other calls.
     pub workers: u32,
 }
 
@@ -93,6 +94,7 @@ pub struct Gateway {
     user: Option<(String, String)>,
     login: Mutex<Login>,
     login_ended: Notify,
+    reads: SharedReads,
 }
 
 impl Gateway {
@@ -107,7 +109,9 @@ impl Gateway {
         })?;
         let (login, login_ended) = (Mutex::new(Login::new(access.workers)), Notify::new());
         let answered = Mutex::new(vec![None; members.len()]);
-        Ok(Gateway { http, members, preferred: AtomicUsize::new(0), answered, user: access.user, login, login_ended })
+        let reads = SharedReads::new(access.workers * members.len() as u32, [HEDGE_AFTER, CALL_TIMEOUT]);
+        let (preferred, user) = (AtomicUsize::new(0), access.user);
+        Ok(Gateway { http, members, preferred, answered, user, login, login_ended, reads })
     }
 
     /// Has later calls use new connections.
@@ -120,9 +124,12 @@ impl Gateway {
         self.call_members(path, request, repeat, Urgency::Urgent).await
     }
 
-    /// Makes a call that may be repeated, and that fails until it is this process's turn to log in.
-    pub async fn call_routinely(self: &Arc<Self>, path: &str, request: &Value) -> Result<Response> {
-        self.call_members(path, request, Repeat::Freely, Urgency::Routine).await
+    /// Makes a call that changes nothing, together with any that ask the same. A routine one fails until it is this process's
+    /// turn to log in.
+    pub async fn read(self: &Arc<Self>, path: &'static str, request: &Value, urgency: Urgency) -> Result<Response> {
+        let (gateway, question, request) = (self.clone(), request.to_string(), request.clone());
+        let ask = async move { gateway.call_members(path, &request, Repeat::Freely, urgency).await };
+        self.reads.read(question, ask).await
     }
 
     /// If a call that `began` then has failed only for want of a login, gives the time of that login.

@@ -10,6 +10,7 @@
 mod compaction;
 mod gateway;
 mod login;
+mod sharing;
 mod wire;
 
 pub use compaction::{SWAPS_PER_COMPACTION, warning};
@@ -21,6 +22,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use compaction::Compactor;
 use gateway::{Gateway, Repeat};
+use login::Urgency;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use std::sync::Arc;
@@ -63,9 +65,8 @@ impl Etcd {
     /// Reads the record, but takes the `known` assignment for the stored one if these comparisons hold.
     async fn read_unless(&self, compare: Value, known: Bytes) -> Result<Stored> {
         let get = |name| json!({ "request_range": { "key": self.key(name) } });
-        let request =
-            json!({ "compare": compare, "success": [get("progress")], "failure": [get("progress"), get("assignment")] });
-        let response = self.gateway.call("kv/txn", &request, Repeat::Freely).await?;
+        let request = json!({ "compare": compare, "success": [get("progress")], "failure": [get("progress"), get("assignment")] });
+        let response = self.gateway.read("kv/txn", &request, Urgency::Urgent).await?;
         let mut found = response.responses.into_iter().map(|each| each.response_range.kvs.into_iter().next());
         let KeyValue { version, value: progress, .. } = found.next().flatten().unwrap_or_default();
         if response.succeeded {
@@ -91,9 +92,7 @@ impl ControlStore for Etcd {
 
     async fn read_expecting(&self, assignment: &Bytes) -> Result<Stored> {
         let Some(head) = assignment.get(..HEAD_BYTES) else { return self.read().await };
-        let compare = |result, bound: &[u8]| {
-            json!({ "key": self.key("assignment"), "target": "VALUE", "result": result, "value": wire::encode(bound) })
-        };
+        let compare = |result, bound: &[u8]| json!({ "key": self.key("assignment"), "target": "VALUE", "result": result, "value": wire::encode(bound) });
         // etcd compares values as it sorts keys, and whatever lies between these two begins with the head.
         let has_head = json!([compare("GREATER", head), compare("LESS", &[head, &[u8::MAX; 8]].concat())]);
         self.read_unless(has_head, assignment.clone()).await
@@ -138,7 +137,7 @@ impl ControlStore for Etcd {
         let request = json!({ "key": self.key("coordinators/"), "range_end": self.key("coordinators0") });
         loop {
             let began = Instant::now();
-            let error = match self.gateway.call_routinely("kv/range", &request).await {
+            let error = match self.gateway.read("kv/range", &request, Urgency::Routine).await {
                 Ok(response) => {
                     let notices = response.kvs.into_iter().map(|notice| notice.value).collect();
                     return Ok(self.notices.lock().insert(notices).clone());

@@ -7,7 +7,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
 /// The fields that Tarn reads, of any of the answers that it gets.
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(default)]
 pub struct Response {
     pub succeeded: bool,
@@ -18,7 +18,7 @@ pub struct Response {
 }
 
 /// The outcome of one of a transaction's operations.
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(default)]
 pub struct Operation {
     pub response_range: Response,

@@ -3,8 +3,8 @@
 use super::connection::Connection;
 use super::wire::{LONG_POLL, Reply, Request};
 use super::{Run, packed};
-use crate::ledger::Visit;
 use crate::input::Entry;
+use crate::ledger::Visit;
 use crate::transport::Transport;
 use crate::{
     Batch, ClaimStore, ControlStore, Error, Input, JobIdentity, Ledger, LedgerMark, Output, Position, StoredClaim,
@@ -12,8 +12,8 @@ use crate::{
 use crate::{Continuity, Extent, InputPosition, Landmark, Reader, Result, StartingOffsets, Stored, Writer};
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;

@@ -148,7 +148,7 @@ fn and_against_the_backlog_that_an_heir_would_have_to_replay() {
 
 #[test]
 fn a_worker_that_comes_straight_back_waits_for_primaries_and_longer_if_it_was_heard_all_along() {
-    for (burst, probation_millis) in [(Burst::Pause, 2000), (Burst::Hang, 11_000)] {
+    for (burst, probation_millis) in [(Burst::Pause, 2000), (Burst::Hang, 21_000)] {
         let mut sim = fleet(0, false);
         let has_primary = |sim: &Sim| (0..24).any(|task| workers_of(0).contains(&sim.primary(TaskId(task))));
         strike(&mut sim, burst, 0, 1000);

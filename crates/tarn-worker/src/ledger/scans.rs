@@ -59,12 +59,18 @@ impl Scans {
         };
         // Every commit will wait for the connections that this opens.
         let scan = Arc::new(BackgroundTask::start(&process.ledger, work));
-        *shares = roles.into_iter().zip(answers).map(|(role, pages)| (role, Share { pages, _scan: scan.clone() })).collect();
+        *shares =
+            roles.into_iter().zip(answers).map(|(role, pages)| (role, Share { pages, _scan: scan.clone() })).collect();
         shares.remove(&primary).expect("it is among them")
     }
 }
 
-async fn scan(process: &Process, store: &dyn Ledger, one: Role, keys: &[LedgerKey]) -> Result<BTreeMap<TaskId, LedgerPages>> {
+async fn scan(
+    process: &Process,
+    store: &dyn Ledger,
+    one: Role,
+    keys: &[LedgerKey],
+) -> Result<BTreeMap<TaskId, LedgerPages>> {
     let path = |task| state_dir(process, Role { task, ..one }).with_extension("ledger");
     let unwritable = |task, error: io::Error| match error.kind() {
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {

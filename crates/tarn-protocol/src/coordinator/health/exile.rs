@@ -99,10 +99,9 @@ impl Health {
         found
     }
 
-    /// With those that are kept out.
+    /// Whether or not they have members.
     fn count_hosts(&self, now: Time) -> usize {
-        let is_there = |member: &&Member| !self.heartbeats.has_been_silent(now, member.id, self.policy.return_wait);
-        let members = self.assignment.members.iter().filter(is_there);
-        BTreeSet::from_iter(members.map(|member| &member.host).chain(self.exiles.0.keys())).len()
+        let heard = self.heartbeats.heard_within(now, self.policy.return_wait);
+        BTreeSet::from_iter(heard.map(|worker| &worker.host).chain(self.exiles.0.keys())).len()
     }
 }
