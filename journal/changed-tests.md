@@ -739,3 +739,10 @@ The lookup of `python/tests/jobs/backfilled.py` now says that it only reads, sin
 
 `seeds.rs` expects the default seeds to miss two more moments, which only a thin standby has. `so_they_do_with_thin_standbys` demands both, so it is as strict. This has had a second reading.
 The new cases `lenders` and `lazy-reads` wait until the standby has followed a checkpoint. Before that, a promoted standby's successor copied everything, which [has since been mended](merging-without-files.md).
+
+## With slow hosts kept out, and shared reads of etcd
+
+| test | the change | why it is as strict |
+| --- | --- | --- |
+| `a_worker_that_comes_straight_back_waits_for_primaries_…` in `noise.rs` | The hung host must have no primary for 21 s, and not 11, before the wait for its primaries begins | A job of twelve hosts now [keeps it out](keeping-slow-hosts-out.md) ten seconds longer. Both bounds have moved by just that |
+| `the_connections_of_a_burst_of_calls_are_closed` | Its twenty calls read twenty records, and not one | Reads of one record now share a request, and the test needs twenty connections |

@@ -45,6 +45,14 @@ It goes by the job's last output, which is a guess at its busiest. It is skipped
 
 They are worth more than all the rest to the payments that touch the broker, so the status warns of the defaults. Any lower value ends the warning, since how low is safe depends on the machines.
 
+With those, partitions that the frozen broker had led still came back in steps of a second, on separate machines after 2, 3 or 4 s. A trace showed the new leader's high watermark standing still for just that long.
+That fits a follower which asks the new leader before that knows of its election, and then waits for `replica.fetch.backoff.ms`. Our first guess had been the client's own second of silence. Six freezes each, with eight workers:
+
+| that setting | input led by it | output led by it | the control, for output |
+| --- | --- | --- | --- |
+| 1,000, the default | 2.5 to 2.8 s, and once 4.0 | 2.5 to 2.9 s, and once 3.9 | 2.5 to 2.8 s |
+| 100 | 1.8 to 2.7 s | 1.9 to 2.4 s | 1.6 to 2.6 s |
+
 `scripts/servers` has them only with `--quick`. The test suites start many brokers on few cores, where one can stand still for longer than a session of 1.5 s.
 
 ## Wrong guesses
@@ -56,4 +64,11 @@ They are worth more than all the rest to the payments that touch the broker, so 
 ## What is left
 
 A sink that is itself taken over waited for the frozen broker in 10 of 10 faults, for 7.9 to 9.9 s with Kafka's defaults. Its open needs its transaction coordinator and a write to the job's claims.
-On six brokers each of those has a replica on the victim half of the time, and on thirty a tenth. Which of them it waited for was not looked into.
+On six brokers each of those has a replica on the victim half of the time, and on thirty a tenth. In four traced faults one heir waited, for the whole 1.1 s in `InitProducerId`, whose coordinator had a follower on the frozen broker. The other three committed after 0.09 to 0.21 s.
+
+| a way round | why it was not built |
+| --- | --- |
+| Choose each sink's transactional id so that its coordinator's partition lies beside its output | That topic has 50 partitions, and thirty brokers have 4,060 sets of three. It would serve only small clusters, and only new jobs |
+| Send the markers ourselves, as Kafka's tool for hanging transactions does | It needs a right on the whole cluster, and epochs that no coordinator has given out |
+| Fence by the tripwire alone, and go on with the old producer's sequence numbers | A batch that has passed the wire's check may land after the heir has searched. It would be told from the heir's only if both were cut alike. That is a new fence, and needs its own simulation |
+| Read the claim from a majority of its replicas, with no write | It frees only the claim's followers: 13% of heirs would wait on thirty brokers, in place of 19 (computed) |

@@ -67,7 +67,7 @@ kafka_tool() {
 # shellcheck disable=SC2034
 kafka_quick_settings=(
     broker.session.timeout.ms=1500 broker.heartbeat.interval.ms=250
-    replica.lag.time.max.ms=1000 replica.fetch.wait.max.ms=250 controller.socket.timeout.ms=3000
+    replica.lag.time.max.ms=1000 replica.fetch.wait.max.ms=250 replica.fetch.backoff.ms=100 controller.socket.timeout.ms=3000
 )
 
 kafka_properties() {

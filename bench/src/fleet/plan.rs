@@ -18,9 +18,10 @@ use std::time::Duration;
 const SAMPLE_VERDICTS: u64 = 4_000_000;
 
 /// For `--quick-brokers`.
-const QUICK_BROKERS: [&str; 5] = [
+const QUICK_BROKERS: [&str; 6] = [
     "replica.lag.time.max.ms=1000",
     "replica.fetch.wait.max.ms=250",
+    "replica.fetch.backoff.ms=100",
     "broker.session.timeout.ms=1500",
     "broker.heartbeat.interval.ms=250",
     "controller.socket.timeout.ms=3000",
