@@ -83,10 +83,72 @@ And behind a sort, records waited for the watermark while changes did not: 6 of 
 What the sort gives then bears its instant, so the order also lasts through later shuffles, for a join or for `features`.
 The first version stopped the clock at the last payment, and the last window met five later changes.
 
+## Where a backfill cannot know a record's time
+
+Waiting changes mend sorts and windows only. With ten limits and ten payments, payment 2 met limit 9 after an event-time timer or a `reorder`, or behind a sort when the table came of the same stream. It met no limit at all in a union with sorted records.
+A table with `--time` whose records had none was loaded first, with only a note. Training data was then wrong, and the backfill reported success.
+
+| option | why not |
+| --- | --- |
+| Have a lookup await its answers before each change | It mends one case of five, and makes calls one at a time if the table changes often. It was weighed on paper only |
+| Move the watermark with every record, as live | A timer's record would still meet the table a `lag` later |
+| Refuse any `process` with timers before a join | Most only clean up, or go by the clock, and their records do meet the right row |
+| **Refuse by the graph, but stop for a timer only when an event-time one gives a record** | |
+
+`join_as_of` is exact in all those cases, so the refusal names it. `--inexact-join` is for a table that is really meant to be met as it is.
+
+## Three holes that were closed
+
+Each is a variant of the seeded test, which has 1,500 payments, mistaken times and crashes, and allows no wrong count.
+
+**A lookup undid the merge.** It keeps only each key's order, so records that asked nothing overtook those that waited. Live, that is a disorder of milliseconds. In a backlog, the same milliseconds span hours.
+
+| option | why not |
+| --- | --- |
+| Give answers their moments, and leave the order to the next merge | A lane never reorders, and features in the lookup's own task have no merge before them |
+| A second queue behind the lookup | It is a second kind of waiting record, with its own share of cuts, savepoints and limits |
+| **Every record of a backlog takes a call's number, and answers are logged in the order of those numbers** | |
+
+A record that asks nothing gets its reply at once, and waits for its turn like any other. Each keeps its moment, and the task's merge stands at the first that waits. The price is that a slow answer holds up other keys,
+but only during a merge, and only on the way to features. The waiting record is a new variant in a lookup's meta, so the stored format rose to 28.
+
+**A `map` hid the time.** A source with no `time` took its moments from the features' function only if its records reached them unchanged. But a source's own task needs no order, since its partitions are lanes.
+So the moment is now taken as a record leaves that task, after any parsing.
+
+**A silent partition was passed over after ten seconds.** That chose a wrong answer over a late one. The merge now waits for as long as the store is silent.
+
+## What is still open
+
+### A stop during a merge
+
+A stop lets the held records go, so their features lack what is still unread. Commit 0751684a tried to carry them through the stop instead. The sources stand still, every task lets go what is due,
+and each heir takes its share of the lanes from its forebears. It was built in the operators and in `TestRun`, and not in workers or savepoints. Its test stops a backlog of 1,500 payments after 300 answers, with four seeds.
+
+| the job goes on with | wrong counts today | with the records carried |
+| --- | --- | --- |
+| Another parallelism | 55 to 73 | **None wrong, none lost** |
+| A new field in the record | 55 to 73 | The upgrade fails, and only once the job has stopped |
+| The first features discarded | 55 to 73 | **179 to 207 payments lost** |
+| Another parallelism, where only a `filter` lies between two `key_by` | 75 to 139 | **188 to 449 payments lost** |
+
+State passes from task to task by the names of stages that keep it. A held record belongs to no stage, but to an edge, and a task whose stages keep nothing, or are discarded, has no heir. Nobody then reads its meta, so nobody can even refuse.
+And a stop cannot know which code will follow, so it cannot choose to let the records go for the one kind of heir and keep them for the other. Losing payments is worse than low counts, so this was not kept.
+It would need edges to have names and heirs in the plan, a note in the control record that a stopping point has held records, and a way to migrate a record's type.
+
+The other cure is to read on, before stopping, up to the latest record that has been read. But a quiet partition is read to its end. In the same runs, 96 to 100% of the unread payments were earlier than the latest one read, so the stop would wait for the whole backlog.
+And a stop or a rescale is just what an operator wants when a job is behind, so it cannot be refused.
+
+### The rest
+
+These options were weighed, and none was built.
+
+- **The first records of history that is sent to a running job** look like live records that are late. To hold those would delay live answers, which the merge must not do.
+- **A time that is first known after a shuffle.** The source's task must say how far it has come before that time exists. Tarn could refuse such a job, but a stream with no time in its records would have no way to comply.
+- **A `reorder` that waits for a dead letter's number** waits by the clock, for up to 35 s. To hold the merge meanwhile would hold back the very input that ends the wait.
+
 ## Limits
 
-- A live catch-up joins a table that has no `time` as it is now.
-- A lookup's answers bear the time that the task's merge has come to, and not their records' own.
+- A live catch-up joins a table that has no `time` as it is now. Such a table keeps one row for each key, and Kafka may have compacted the rest away, so there is nothing else to join. [`join_as_of`](temporal-joins.md) was built for jobs that need more.
 - A partition that is behind for good holds the others to its time.
 
-**Tests.** `crates/tarn/tests/jobs/backlogs.rs` and `python/tests/test_backlogs.py`.
+**Tests.** `crates/tarn/tests/jobs/backlogs.rs` and `python/tests/test_backlogs.py`, and `test_backfilled_joins.py` beside it.
