@@ -38,8 +38,8 @@ wheel: build
 
 # Tests the wheel as a user would have it: installed, and away from the sources.
 test-python: wheel
-	$(CARGO) build $(WHOLE) --example velocity
-	scripts/servers install kafka kcat postgres registry
+	$(CARGO) build $(WHOLE) --example velocity --example customers --example rehearse
+	scripts/servers install kafka kcat postgres registry debezium
 	scripts/python lint
 	scripts/python test
 

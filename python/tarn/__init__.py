@@ -12,6 +12,7 @@ from tarn._ambient import unchecked
 from tarn._errors import NotRepeatable
 from tarn._native import PlanError
 from tarn.context import Context, ListState, MapState, Timer, ValueState
+from tarn.debezium import Debezium
 from tarn.features import Count, Distinct, Feature, Featured, Max, Mean, Min, Quantile, Sum
 from tarn.formats import Changelog, Format, Json, KafkaKey, Raw, Text, TimedChangelog, WithMetadata
 from tarn.job import Job, main
@@ -31,6 +32,7 @@ __all__ = [
     "Changelog",
     "Context",
     "Count",
+    "Debezium",
     "Distinct",
     "Envelope",
     "Feature",

@@ -114,6 +114,17 @@ class Model:
     def value(self) -> Any: ...
     def version(self) -> str: ...
 
+class Debezium:
+    def __init__(
+        self,
+        keys: Format,
+        values: Format,
+        registry: Registry | None,
+        columns: str | None,
+        export_time: str,
+        skipped: list[tuple[int, int]],
+    ) -> None: ...
+
 class Job:
     def __init__(
         self,
@@ -125,6 +136,13 @@ class Job:
         type_hints: Callable[[], str],
     ) -> None: ...
     def source(self, name: str, stream: str, format: Format) -> object: ...
+    def debezium_source(
+        self,
+        name: str,
+        stream: str,
+        format: Debezium,
+        timing: tuple[tuple[timedelta, timedelta | None, timedelta | None], type] | None,
+    ) -> object: ...
     def source_with_rejects(self, name: str, stream: str, format: Format) -> tuple[object, object]: ...
     def timed_source(
         self,

@@ -8,9 +8,9 @@ import itertools
 import os
 import sys
 from collections.abc import Callable, Iterable, Mapping
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
-from typing import Any, Literal, NoReturn, TypeVar
+from typing import Any, Literal, NoReturn, TypeVar, cast, overload
 
 from tarn import (
     _ambient,
@@ -31,13 +31,15 @@ from tarn._spelling import KeyReader
 from tarn._succession import Succession
 from tarn._time import Duration, Time, to_micros, to_timedelta
 from tarn.context import CONTEXT
-from tarn.formats import Format, Json, format_of
+from tarn.debezium import Debezium
+from tarn.formats import Format, Json, Raw, format_of
 from tarn.lookups import AsyncService, event_loop
 from tarn.models import Model, NamedModel
-from tarn.records import Rejected
+from tarn.records import Change, Rejected
 from tarn.stream import Stream
 
 T = TypeVar("T")
+K = TypeVar("K")
 F = TypeVar("F", bound=Callable[[], Any])
 
 
@@ -93,6 +95,7 @@ class Job:
         if key_encoding is not None:
             self._add(lambda job, _: job.key_encoding(key_encoding))
 
+    @overload
     def source(
         self,
         stream: str,
@@ -104,7 +107,36 @@ class Job:
         lag: Duration = 0,
         idle_after: Duration | None = None,
         ahead_at_most: Duration | None = None,
-    ) -> Stream[T]:
+    ) -> Stream[T]: ...
+    @overload
+    def source(
+        self, stream: str, format: Debezium[K, T], *, name: str | None = None, start: str | None = None
+    ) -> Stream[tuple[K, T | None]]: ...
+    @overload
+    def source(
+        self,
+        stream: str,
+        format: Debezium[K, T],
+        *,
+        name: str | None = None,
+        start: str | None = None,
+        time: Literal["time_us"],
+        lag: Duration = 0,
+        idle_after: Duration | None = None,
+        ahead_at_most: Duration | None = None,
+    ) -> Stream[Change[K, T]]: ...
+    def source(
+        self,
+        stream: str,
+        format: Any,
+        *,
+        name: str | None = None,
+        start: str | None = None,
+        time: Any = None,
+        lag: Duration = 0,
+        idle_after: Duration | None = None,
+        ahead_at_most: Duration | None = None,
+    ) -> Stream[Any]:
         """Reads `stream`. A type in place of a format means JSON of that type.
 
         A message that cannot be decoded is a dead letter, or else stops the job. A new source begins at `start`:
@@ -118,6 +150,11 @@ class Job:
         A record whose time is a date in seconds or in milliseconds is a dead letter, or else stops the job, unless the
         job has `made_up_times`, or `ahead_at_most` is `timedelta.max`.
         """
+        if isinstance(format, Debezium):
+            if time not in (None, "time_us"):
+                raise _native.PlanError('the time of a change from Debezium is its commit\'s, so give time="time_us"')
+            timing = time and (_watermarks(lag, idle_after, ahead_at_most), Change)
+            return self._debezium_source(self._note_source(name, stream, Raw(), start)[0], stream, format, timing)
         name, format = self._note_source(name, stream, format, start)
         if time is None:
             return Stream(
@@ -126,18 +163,22 @@ class Job:
         get = _hints.field_getter(time, format.record_type) if isinstance(time, str) else time
         self._function(name, get)
         time_of: Any = (lambda record: to_micros(get(record)), [])
-        watermarks = (
-            to_timedelta(lag),
-            None if idle_after is None else to_timedelta(idle_after),
-            None if ahead_at_most is None else to_timedelta(ahead_at_most),
-        )
+        watermarks = _watermarks(lag, idle_after, ahead_at_most)
         made = self._add(lambda job, _: job.timed_source(name, stream, format._timed_reader(time), time_of, watermarks))
         return Stream(self, made, format.record_type)
+
+    def _debezium_source(self, name: str, stream: str, format: Debezium[Any, Any], timing: Any) -> Stream[Any]:
+        self._names.update(f"{name}-{stage}" for stage in ("shard", "rows", "check"))
+        self._key_types[f"{name}-rows"] = str
+        made = self._add(lambda job, _: job.debezium_source(name, stream, format._native, timing))
+        return Stream(self, made, cast(Any, Change if timing else tuple)[format.key_type, Any])
 
     def source_with_rejects(
         self, stream: str, format: Format[T] | type[T], *, name: str | None = None, start: str | None = None
     ) -> tuple[Stream[T], Stream[Rejected]]:
         """Like `source`, but the messages that cannot be decoded come out as a second stream."""
+        if isinstance(format, Debezium):
+            raise _native.PlanError("a source of Debezium's changes has no rejects; give the job dead_letters")
         name, format = self._note_source(name, stream, format, start)
         records, rejects = self._add_pair(lambda job, _: job.source_with_rejects(name, stream, format._reader()))
         return Stream(self, records, format.record_type), Stream(self, rejects, Rejected)
@@ -379,6 +420,13 @@ class Job:
         if stage in self._broadcast_types:
             return _editing.parse_state(given, self._broadcast_types[stage][1], None)
         return _editing.parse_state(given, *self._value_types[stage])
+
+
+def _watermarks(
+    lag: Duration, idle_after: Duration | None, ahead_at_most: Duration | None
+) -> tuple[timedelta, timedelta | None, timedelta | None]:
+    idle, ahead = (None if it is None else to_timedelta(it) for it in (idle_after, ahead_at_most))
+    return to_timedelta(lag), idle, ahead
 
 
 def main(

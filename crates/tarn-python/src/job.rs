@@ -3,6 +3,7 @@
 pub mod state_check;
 
 use crate::classes::Class;
+use crate::debezium::Debezium;
 use crate::formats::{Format, Reading, Writing, invalid, record_of_reject};
 use crate::function::{Function, OrFail, python};
 use crate::record::{Encoded, Initial};
@@ -88,6 +89,9 @@ impl Interpreter for CPython {
             ("Job::discard", "job.discard"),
             ("job.version(", "tarn.Job(..., version="),
             ("/* since */ ", "since="),
+            ("Debezium::json_without_schemas", "Debezium(..., columns=TEXT)"),
+            ("Debezium::export_time", "Debezium(..., export_time=COLUMN)"),
+            ("Debezium::skip(", "Debezium(..., skip=[PLACE]), where PLACE is ("),
         ]
     }
 
@@ -127,6 +131,14 @@ impl Interpreter for CPython {
 
 fn unless_refused(refusal: impl FnOnce(Python<'_>) -> PyResult<Option<String>>) -> Result<(), String> {
     python(|py| refusal(py).map_err(|error| error.to_string()))?.map_or(Ok(()), Err)
+}
+
+/// A source's `lag`, `idle_after` and `ahead_at_most`.
+type Lags = (Duration, Option<Duration>, Option<Duration>);
+
+fn watermarks_of((lag, idle_after, ahead_max): Lags) -> Watermarks {
+    let watermarks = idle_after.into_iter().fold(Watermarks::lagging(lag), Watermarks::idle_after);
+    ahead_max.into_iter().fold(watermarks, Watermarks::ahead_at_most)
 }
 
 #[pyclass(unsendable)]
@@ -170,18 +182,20 @@ impl Job {
         (records.into(), rejects.convert(record_of_reject).into())
     }
 
-    fn timed_source(
+    fn timed_source(&self, name: &str, stream: &str, format: &Format, time_of: Function, watermarks: Lags) -> Stream {
+        let format = Reading(format.clone(), Some(Arc::new(time_of)));
+        self.0.timed_source(name, stream, format, watermarks_of(watermarks)).into()
+    }
+
+    /// `timing` has the class `Change` too.
+    fn debezium_source(
         &self,
         name: &str,
         stream: &str,
-        format: &Format,
-        time_of: Function,
-        watermarks: (Duration, Option<Duration>, Option<Duration>),
+        format: &Debezium,
+        timing: Option<(Lags, Py<PyAny>)>,
     ) -> Stream {
-        let (lag, idle_after, ahead_max) = watermarks;
-        let watermarks = idle_after.into_iter().fold(Watermarks::lagging(lag), Watermarks::idle_after);
-        let watermarks = ahead_max.into_iter().fold(watermarks, Watermarks::ahead_at_most);
-        self.0.timed_source(name, stream, Reading(format.clone(), Some(Arc::new(time_of))), watermarks).into()
+        format.source(&self.0, name, stream, timing.map(|(lags, class)| (watermarks_of(lags), class))).into()
     }
 
     /// `endpoint` has the name, the id's field, the fallback's JSON, the deadline, the time to remember, and whether

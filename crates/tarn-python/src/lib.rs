@@ -10,6 +10,7 @@ mod codec;
 mod collections;
 mod context;
 mod copy;
+mod debezium;
 mod features;
 mod fields;
 mod formats;
@@ -35,6 +36,7 @@ mod _native {
         avro::Avro,
         collections::{Collection, broadcast_get, broadcast_keys},
         context::{count, key, now_us, random_word, secret, set_timer, suspend_checks, timer, watermark_us},
+        debezium::Debezium,
         fields::blank_struct,
         formats::{Format, Registry},
         job::{Job, PlanError},

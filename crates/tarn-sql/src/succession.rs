@@ -63,7 +63,10 @@ fn find_move(before: &Routes, now: &Routes, is_inherited: impl Fn(&str) -> bool)
 
 fn vet(kept: &[Kept], outputs: &BTreeMap<String, Routes>, discards: &[Discard], former: &Plan) -> Result<(), String> {
     let (hints, next) = (&former.terms.hints, former.version + 1);
-    let is_discarded = |name: &str| discards.iter().any(|it| it.stage == name && it.version > former.version);
+    let is_discarded = |name: &str| {
+        let leader = kept.iter().find(|it| it.stage == name).and_then(|it| it.goes_with.as_ref());
+        discards.iter().any(|it| (it.stage == name || Some(&it.stage) == leader) && it.version > former.version)
+    };
     let is_inherited = |stage: &str| former.state.contains_key(stage) && !is_discarded(stage);
     if let Some(Discard { stage, version }) = discards.iter().find(|it| {
         it.version <= former.version

@@ -7,6 +7,7 @@ use crate::expression::program::DROPPED_US;
 use crate::expression::{Scope, Typed, functions, unify};
 use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
+use crate::rows::debezium::Changes;
 use crate::rows::text::{Key, key_of};
 use crate::rows::{Row, Side, Slot};
 use crate::syntax::{AS_OF, UNNAMED};
@@ -15,6 +16,7 @@ use datafusion_common::{Column, DFSchemaRef};
 use datafusion_expr::expr::{Between, BinaryExpr};
 use datafusion_expr::utils::split_conjunction;
 use datafusion_expr::{Expr, JoinType, LogicalPlan, Operator, logical_plan};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 use tarn::{Change, Stream, Timed};
@@ -50,14 +52,32 @@ impl Compiler {
     /// `also` are the conditions of a `WHERE`, which an inner interval join may take as its own.
     pub(super) fn join(&mut self, site: &Site, plan: &logical_plan::Join, also: &[&Expr]) -> Result<Relation> {
         let is_left = plan.join_type == JoinType::Left;
-        let mut operand = |plan: &'_ LogicalPlan| {
-            self.relation(site, plan).map(|relation| Operand { relation, schema: plan.schema().clone() })
-        };
-        let mut sides = [operand(&plan.left)?, operand(&plan.right)?];
         let on = Vec::from_iter(plan.filter.iter().flat_map(split_conjunction));
+        let is_as_of = matches!(on[..], [Expr::ScalarFunction(call), ..] if call.name() == AS_OF);
+        let changing =
+            table_in(&plan.right).filter(|_| is_as_of).and_then(|it| Some((it, self.changes_of(it)?.clone())));
+        let left = self.relation(site, &plan.left)?;
+        let right = match &changing {
+            Some((name, _)) => self.read_any(name)?,
+            None => self.relation(site, &plan.right)?,
+        };
+        let mut sides = [(left, &plan.left), (right, &plan.right)]
+            .map(|(relation, plan)| Operand { relation, schema: plan.schema().clone() });
         let mut conditions = Conditions::default();
         let matching = conditions.read(&mut sides, &on, also, is_left);
         let matching = matching.map_err(|refusal| on.iter().chain(also).fold(refusal, |it, expr| it.near(expr)))?;
+        if let Some((name, Changes { key, .. })) = &changing {
+            // By any other column, a row that has changed would stay under its old value too.
+            let joined = BTreeSet::from_iter(conditions.keys[1].iter().map(|it| it.meaning));
+            if joined != key.iter().map(|it| it.slot.meaning).collect() {
+                let refusal = Refusal::new(format!(
+                    "table {name} must be joined by the columns of its PRIMARY KEY, with values of their types, and by no \
+                     others; use WHERE for those"
+                ));
+                return Err(on.iter().skip(1).fold(refusal, |it, expr| it.near(expr)));
+            }
+        }
+        let exists = changing.map(|(_, changes)| changes.exists.tag);
 
         let mut keys = Vec::new();
         for (index, (side, own)) in sides.iter_mut().zip(&conditions.keys).enumerate() {
@@ -108,7 +128,7 @@ impl Compiler {
                 if shift_us == 0 { flow } else { each_branch!(flow, |stream| stream.convert(shift)) }.key_by(keys)
             });
             let Ok(sides) = <[_; 2]>::try_from(Vec::from_iter(sides)) else { unreachable!("a join has two sides") };
-            Flow::keyed(matching.build(builder, &stage, sides, keys[1].clone(), is_left))
+            Flow::keyed(matching.build(builder, &stage, sides, keys[1].clone(), exists, is_left))
         });
 
         let mut output =
@@ -139,19 +159,21 @@ impl Matching {
         if let Matching::Interval(least_us, most_us) = self { [least_us.max(0), (-most_us).max(0)] } else { [0, 0] }
     }
 
+    /// If `exists` is given, a right row that lacks that tag is a deletion.
     fn build(
         self,
         builder: &Builder,
         stage: &str,
         [left, right]: [Stream<Row, Key>; 2],
         right_keys: Vec<Slot>,
+        exists: Option<u32>,
         is_left: bool,
     ) -> Stream<Row, Key> {
         let Matching::Interval(least_us, most_us) = self else {
             let changes = right.convert(move |row| Change {
                 key: key_of(&row, &right_keys),
                 time_us: row.time_us,
-                value: Some(row),
+                value: exists.is_none_or(|tag| row.get(tag).is_some()).then_some(row),
             });
             let join = move |left: Row, right: Option<&Row>| {
                 joined(&left, right, if is_left || right.is_some() { left.time_us } else { DROPPED_US })
@@ -172,6 +194,15 @@ impl Matching {
         };
         builder.late(stage, late.convert(|row| row.into_inner()));
         rows
+    }
+}
+
+/// The name of the table or view that `plan` reads, if it does nothing else.
+fn table_in(plan: &LogicalPlan) -> Option<&str> {
+    match plan {
+        LogicalPlan::TableScan(scan) => Some(scan.table_name.table()),
+        LogicalPlan::SubqueryAlias(alias) => table_in(&alias.input),
+        _ => None,
     }
 }
 

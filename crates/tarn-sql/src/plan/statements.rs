@@ -6,6 +6,7 @@ use super::stream::{Branch, Builder, Flow, Kept, Node, Routes};
 use super::{Lowered, Site};
 use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
+use crate::rows::debezium::Changes;
 use crate::rows::json::{Reader, Writer};
 use crate::rows::{Row, Slot, avro};
 use crate::succession::{self, Discard, INSERT_INTO};
@@ -19,12 +20,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use tarn::format::Decode;
-use tarn::{Job, Stream, Watermarks};
+use tarn::{Job, Stream};
 
 /// What the engine's advice is called in SQL.
 const WORDING: &[(&str, &str)] = &[
     ("call Job::dead_letters", "add SET dead_letters = 'failed'"),
     ("Watermarks::idle_after", "WITH (idle_after = '30s')"),
+    ("Debezium::json_without_schemas", "WITH (debezium_columns = 'credit numeric(12, 2), born date')"),
+    ("or name another with Debezium::export_time", "or give the table's METADATA column the name of another"),
+    ("Debezium::skip(", "WITH (skip_messages = 'PARTITION:OFFSET'), where those are ("),
 ];
 
 pub struct Compiler {
@@ -121,6 +125,20 @@ impl Compiler {
     }
 
     pub(super) fn read(&mut self, name: &str) -> Result<Relation> {
+        if self.changes_of(name).is_some() {
+            refuse!(
+                "the rows of table {name} change, and a query would have to take back those that it had written; it can \
+                 only be joined by its own name, with FOR SYSTEM_TIME AS OF"
+            );
+        }
+        self.read_any(name)
+    }
+
+    pub(super) fn changes_of(&self, name: &str) -> Option<&Changes> {
+        self.tables.get(name)?.changes.as_ref()
+    }
+
+    pub(super) fn read_any(&mut self, name: &str) -> Result<Relation> {
         if let Some(table) = self.tables.get(name) {
             if table.postgres_table.is_some() {
                 refuse!("table {name} is in PostgreSQL, and can only be written");
@@ -166,16 +184,28 @@ impl Compiler {
 
     fn add_table(&mut self, table: Arc<Table>) -> Result<()> {
         let definition = Meaning::of(format_args!("table {}", table.stream), []);
-        let kept = Kept::new(&table.name, format!("its place in the stream {}", table.stream), definition);
+        let mut slots = Vec::from_iter(table.columns.iter().map(|it| it.slot.clone()));
+        let place = format!("its place in the stream {}", table.stream);
+        let kept = match &table.changes {
+            None => vec![Kept::new(&table.name, place, definition)],
+            Some(changes) => {
+                // A new column would stay null in every row that does not change, unless the stream is read again.
+                let columns = BTreeSet::from_iter(slots.iter().map(|it| it.meaning));
+                let key = Meaning::of("key", changes.key.iter().map(|it| it.slot.meaning));
+                let definition = Meaning::of("changes", columns.into_iter().chain([key, definition]));
+                let rows = Kept::new(&format!("{}-rows", table.name), "each row's key and text, for good".into(), key);
+                self.stages.insert(rows.stage.clone());
+                vec![Kept::new(&table.name, place, definition), Kept { goes_with: Some(table.name.clone()), ..rows }]
+            }
+        };
         let own = table.clone();
-        let node = Node::new(Vec::new(), vec![kept], move |builder, _| {
-            Flow(vec![Branch::Unkeyed(source(&builder.job, &own))])
-        });
-        let slots = Vec::from_iter(table.columns.iter().map(|it| it.slot.clone()));
+        let node =
+            Node::new(Vec::new(), kept, move |builder, _| Flow(vec![Branch::Unkeyed(source(&builder.job, &own))]));
         let times = Vec::from_iter(table.watermark.as_ref().map(|it| slots[it.column].meaning));
         let names = slots.iter().map(|it| it.name.to_ascii_lowercase()).collect();
         let mut relation =
             Relation::of(node, slots.clone(), Meaning::of("rows", times.iter().copied().chain([definition])), times);
+        slots.extend(table.changes.as_ref().map(|it| it.exists.clone()));
         relation.set_slots(slots)?;
         self.declare(&table.name, relation, names)?;
         self.tables.insert(table.name.clone(), table);
@@ -194,6 +224,11 @@ impl Compiler {
         let Some(table) = self.tables.get(&name.value.to_ascii_lowercase()).cloned() else {
             return Err(Refusal::new(format!("there is no table {name}")).at(name.span.start));
         };
+        if table.changes.is_some() {
+            return Err(
+                Refusal::new(format!("table {name} is from Debezium, and can only be read")).at(name.span.start)
+            );
+        }
         let mut places = if listed.is_empty() { Vec::from_iter(0..table.columns.len()) } else { Vec::new() };
         for column in listed {
             let place = table.position(&column.value).filter(|it| !places.contains(it));
@@ -232,6 +267,9 @@ impl Compiler {
 
 fn source(job: &Job, table: &Arc<Table>) -> Stream<Row> {
     table.starting_offsets.iter().for_each(|offsets| job.starting_offsets(&table.name, offsets.clone()));
+    if let Some((changes, watermarks)) = table.changes.as_ref().zip(table.watermarks()) {
+        return changes.source(job, table, watermarks);
+    }
     match (&table.avro, Reader::new(table.clone())) {
         (Some(schema), json) => source_in(job, table, avro::Reader::new(schema, json)),
         (None, json) => source_in(job, table, json),
@@ -239,8 +277,7 @@ fn source(job: &Job, table: &Arc<Table>) -> Stream<Row> {
 }
 
 fn source_in(job: &Job, table: &Table, format: impl Decode<Row>) -> Stream<Row> {
-    let Some(watermark) = &table.watermark else { return job.source(&table.name, &table.stream, format) };
-    let watermarks = table.idle_after.into_iter().fold(Watermarks::lagging(watermark.lag), Watermarks::idle_after);
+    let Some(watermarks) = table.watermarks() else { return job.source(&table.name, &table.stream, format) };
     job.timed_source(&table.name, &table.stream, format, watermarks)
 }
 

@@ -35,6 +35,8 @@ pub struct Kept {
     pub holds_rows: bool,
     /// The stages before it that hold rows.
     pub after: BTreeSet<String>,
+    /// The stage with which the engine discards it.
+    pub goes_with: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

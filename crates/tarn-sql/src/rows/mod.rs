@@ -6,6 +6,7 @@
 
 pub mod arrays;
 pub mod avro;
+pub mod debezium;
 pub mod json;
 pub mod text;
 

@@ -4,16 +4,17 @@ use super::{is_word, take_word};
 use crate::expression::duration_of;
 use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
-use crate::rows::{Slot, avro};
+use crate::rows::{Slot, avro, debezium};
 use crate::types::Type;
 use datafusion_sql::sqlparser::ast::{BinaryOperator, ColumnOption, Expr, Ident, Value};
 use datafusion_sql::sqlparser::keywords::Keyword;
-use datafusion_sql::sqlparser::parser::Parser;
+use datafusion_sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion_sql::sqlparser::tokenizer::Token;
 use std::time::Duration;
-use tarn::StartingOffsets;
+use tarn::{StartingOffsets, Watermarks};
 
-const OPTIONS: &str = "stream, avro_schema, timestamp_unit, idle_after, starting_offsets and postgres_table";
+const OPTIONS: &str = "stream, format, avro_schema, debezium_columns, skip_messages, timestamp_unit, idle_after, \
+                       starting_offsets and postgres_table";
 
 #[derive(Default)]
 pub struct Table {
@@ -28,6 +29,8 @@ pub struct Table {
     pub starting_offsets: Option<StartingOffsets>,
     /// Unless it is in JSON.
     pub avro: Option<avro::Schema>,
+    /// If it is from Debezium.
+    pub changes: Option<debezium::Changes>,
     /// Where its rows go, instead of to a stream.
     pub postgres_table: Option<String>,
 }
@@ -59,7 +62,9 @@ impl Table {
     pub fn parse(parser: &mut Parser<'_>) -> Result<Table> {
         let name = parser.parse_identifier()?.value;
         let mut table = Table { name: name.to_ascii_lowercase(), stream: name, ..Table::default() };
-        let mut watermarks = Vec::new();
+        let (mut watermarks, mut key, mut debezium) = (Vec::new(), Vec::new(), debezium::Options::default());
+        // Where the first thing is that only a table from Debezium may have, and the format if it is one.
+        let (mut misplaced, mut is_debezium_avro) = (None, None);
         parser.expect_token(&Token::LParen)?;
         loop {
             let [first, second] = parser.peek_tokens_with_location();
@@ -68,8 +73,26 @@ impl Table {
                 let column = parser.parse_identifier()?;
                 parser.expect_keyword(Keyword::AS)?;
                 watermarks.push((column, parser.parse_expr()?));
+            } else if parser.parse_keywords(&[Keyword::PRIMARY, Keyword::KEY]) {
+                key.extend(parser.parse_parenthesized_column_list(IsOptional::Mandatory, false)?);
+                let _ = parser.parse_keywords(&[Keyword::NOT, Keyword::ENFORCED]);
+                misplaced.get_or_insert(("PRIMARY KEY", first.span.start));
             } else {
-                table.add_column(parser).map_err(|refusal| refusal.at(first.span.start))?;
+                let name = table.add_column(parser).map_err(|refusal| refusal.at(first.span.start))?;
+                if let Some(name) = name {
+                    key.push(name);
+                    misplaced.get_or_insert(("PRIMARY KEY", first.span.start));
+                }
+                if take_word(parser, "METADATA") {
+                    let is_time =
+                        parser.parse_keyword(Keyword::FROM) && parser.parse_literal_string()? == "source.timestamp";
+                    if !is_time || debezium.commit_time.replace(table.columns.len() - 1).is_some() {
+                        let reason = "only one column may have METADATA, and only FROM 'source.timestamp'";
+                        return Err(Refusal::new(reason).at(first.span.start));
+                    }
+                    take_word(parser, "VIRTUAL");
+                    misplaced.get_or_insert(("METADATA", first.span.start));
+                }
             }
             if !parser.consume_token(&Token::Comma) {
                 break;
@@ -78,6 +101,13 @@ impl Table {
         parser.expect_token(&Token::RParen)?;
         for (column, expr) in watermarks {
             table.add_watermark(&column, &expr).map_err(|refusal| refusal.at(column.span.start))?;
+        }
+        for column in key {
+            let Some(index) = table.position(&column.value).filter(|it| Some(*it) != debezium.commit_time) else {
+                return Err(Refusal::new(format!("the database's table has no column {column}")).at(column.span.start));
+            };
+            table.columns[index].is_required = true;
+            debezium.key.push(table.columns[index].clone());
         }
         if parser.parse_keyword(Keyword::WITH) {
             parser.expect_token(&Token::LParen)?;
@@ -96,37 +126,56 @@ impl Table {
                             Refusal::new(format!("this {option} does not go with avro_schema")).at(option.span.start)
                         );
                     }
-                    _ => {}
+                    ("format", "debezium-json") => is_debezium_avro = Some(false),
+                    ("format", "debezium-avro" | "debezium-avro-confluent") => is_debezium_avro = Some(true),
+                    ("debezium_columns", _) => {
+                        debezium.columns = Some(value);
+                        misplaced.get_or_insert(("debezium_columns", option.span.start));
+                    }
+                    ("skip_messages", _) => {
+                        debezium.skipped = Some(value);
+                        misplaced.get_or_insert(("skip_messages", option.span.start));
+                    }
+                    _ => table.set(&option.value, value).map_err(|refusal| refusal.at(option.span.start))?,
                 }
-                table.set(&option.value, value).map_err(|refusal| refusal.at(option.span.start))?;
             }
         }
+        match (is_debezium_avro, misplaced) {
+            (Some(is_avro), _) => table.changes = Some(debezium::Changes::new(&table, is_avro, debezium)?),
+            (None, Some((what, place))) => {
+                let reason =
+                    format!("{what} is supported only in a table from Debezium, since other rows are only appended");
+                return Err(Refusal::new(reason).at(place));
+            }
+            (None, None) => {}
+        }
         Ok(table)
+    }
+
+    pub fn watermarks(&self) -> Option<Watermarks> {
+        let lagging = Watermarks::lagging(self.watermark.as_ref()?.lag);
+        Some(self.idle_after.into_iter().fold(lagging, Watermarks::idle_after))
     }
 
     pub fn position(&self, column: &str) -> Option<usize> {
         self.columns.iter().position(|it| it.slot.name.eq_ignore_ascii_case(column))
     }
 
-    fn add_column(&mut self, parser: &mut Parser<'_>) -> Result<()> {
-        match parser.peek_tokens() {
-            [_, second] if is_word(&second, "KEY") => {
-                refuse!("PRIMARY KEY is not supported, since rows are only appended")
-            }
-            [_, second] if is_word(&second, "AS") => {
-                refuse!("a computed column is not supported; compute it in a view")
-            }
-            _ => {}
+    /// Gives its name if it is the primary key.
+    fn add_column(&mut self, parser: &mut Parser<'_>) -> Result<Option<Ident>> {
+        if is_word(&parser.peek_nth_token_ref(1).token, "AS") {
+            refuse!("a computed column is not supported; compute it in a view");
         }
         let written = parser.parse_column_def()?;
         let (name, kind) = (&written.name.value, Type::parse(&written.data_type)?);
         if self.position(name).is_some() {
             refuse!("table {} has two columns named {name}", self.name);
         }
-        let mut is_required = false;
+        let (mut is_required, mut is_key) = (false, false);
         for option in written.options {
             match option.option {
                 ColumnOption::NotNull => is_required = true,
+                ColumnOption::PrimaryKey(_) => is_key = true,
                 ColumnOption::Null | ColumnOption::Comment(_) => {}
                 other => refuse!("{other} is not supported for a column"),
             }
@@ -134,7 +183,7 @@ impl Table {
         let id = format!("{}.{}", self.name, name.to_ascii_lowercase());
         let meaning = Meaning::of(format_args!("{id} {}", kind.widened()), []);
         self.columns.push(Column { slot: Slot::new(&id, name, kind, meaning), is_required });
-        Ok(())
+        Ok(is_key.then_some(written.name))
     }
 
     fn add_watermark(&mut self, column: &Ident, expr: &Expr) -> Result<()> {
@@ -171,7 +220,9 @@ impl Table {
             ("postgres_table", _) => self.postgres_table = Some(value),
             ("format", "json") => {}
             ("format", _) => {
-                refuse!("the format '{value}' is not supported; a table is in JSON, unless it has an avro_schema")
+                refuse!(
+                    "the format '{value}' is not supported; give 'json', 'debezium-json' or 'debezium-avro', or an avro_schema"
+                )
             }
             ("avro_schema", _) => self.avro = Some(avro::Schema::new(&value, &self.columns)?),
             ("timestamp_unit", "s") => self.unit_us = Some(1_000_000),

@@ -2,7 +2,8 @@
 //!
 //! [`Json`] and [`Raw`] are built in, and the features `avro` and `protobuf` add `Avro` and `Protobuf`, which work with a
 //! [`SchemaRegistry`]. [`WithMetadata`] adds to any format a message's key, headers, timestamp, partition and offset,
-//! and tombstones. For another format, implement [`Decode`], [`Encode`] or both:
+//! and tombstones. [`Debezium`] reads the changes of a database's table.
+//! For another format, implement [`Decode`], [`Encode`] or both:
 //!
 //! ```
 //! use tarn::format::{Decode, Draft, Encode, Message};
@@ -50,6 +51,7 @@ use tarn_connectors::RESERVED_HEADER;
 pub use tarn_connectors::{Headers, without_byte_order_mark};
 
 mod changelog;
+mod debezium;
 mod envelope;
 mod kafka_key;
 mod message;
@@ -58,6 +60,7 @@ pub(crate) mod row;
 mod wide_integers;
 
 pub use changelog::{Changelog, TimedChangelog};
+pub use debezium::{Debezium, DebeziumRows};
 pub use envelope::{Envelope, WithMetadata};
 pub use kafka_key::KafkaKey;
 pub use message::{Header, Message, RawMessage};

@@ -74,6 +74,8 @@ pub(crate) struct Succession {
     pub unseen_features: Vec<crate::features::Unseen>,
     /// In order of version.
     changes: Vec<Change>,
+    /// Each is a stage, and one whose state makes no sense without that one's.
+    dependents: Vec<(String, String)>,
     /// The versions that rewrite all state as they start.
     rewrites: BTreeSet<u32>,
     /// The last version that [confirms its layouts](Job::confirm_layouts), or 0.
@@ -162,7 +164,11 @@ impl Job {
     /// Says that whatever `stage` kept before version `since` is not wanted: its values and timers or, for a source, its
     /// place in the input. Without this, a job that has no use for some state refuses to start.
     pub fn discard(&self, stage: &str, since: u32) {
-        self.graph.borrow_mut().succession.add(Change { stage: stage.into(), since, conversion: None });
+        let succession = &mut self.graph.borrow_mut().succession;
+        let dependents = succession.dependents.iter().filter(|it| it.0 == stage).map(|it| it.1.clone());
+        for stage in Vec::from_iter(dependents.chain([stage.to_owned()])) {
+            succession.add(Change { stage, since, conversion: None });
+        }
     }
 
     /// Has version `since` write all state anew as it starts. That finishes the migrations up to it, so that later
@@ -204,6 +210,15 @@ impl Job {
 impl Succession {
     fn add(&mut self, change: Change) {
         self.changes.insert(self.changes.partition_point(|other| other.since <= change.since), change);
+    }
+
+    /// Has each discard of `stage`, earlier or later in the job's code, take the state of `dependent` too.
+    pub fn discard_together(&mut self, stage: &str, dependent: &str) {
+        let discards = self.changes.iter().filter(|it| it.stage == stage && it.conversion.is_none());
+        for since in Vec::from_iter(discards.map(|it| it.since)) {
+            self.add(Change { stage: dependent.to_owned(), since, conversion: None });
+        }
+        self.dependents.push((stage.to_owned(), dependent.to_owned()));
     }
 
     fn changes_to(&self, stage: &str, after_version: u32) -> impl Iterator<Item = &Change> {

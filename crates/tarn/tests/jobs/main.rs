@@ -6,6 +6,7 @@ mod call_names;
 mod collections;
 mod counters;
 mod dead_letters;
+mod debezium;
 mod encoding;
 mod event_time;
 mod features;

@@ -282,6 +282,23 @@ impl Decoder {
     }
 }
 
+/// Reads what one writer's schema has written, for a format that has no schema of its own.
+pub(super) struct AsWritten(Decoder);
+
+impl AsWritten {
+    pub fn new(id: WriterId, writer: &WriterSchema) -> Result<AsWritten, String> {
+        Some(Decoder::new(id, writer)?)
+            .filter(|decoder| decoder.readers.len() == 1)
+            .map(AsWritten)
+            .ok_or_else(|| format!("the references of schema {id} lead to several versions of one type"))
+    }
+
+    /// `take` has as much stack as reading had.
+    pub fn read<T>(&self, id: WriterId, datum: &[u8], take: impl FnOnce(Value) -> T) -> Result<T, Error> {
+        with_room(self.0.calls, || self.0.readers[0].read(id, datum).map(take))
+    }
+}
+
 fn too_deep() -> String {
     format!("it has over {NESTING_MAX} records, arrays and maps within each other")
 }

@@ -74,6 +74,11 @@ impl Row<'_> {
         (outcome, asked.into_inner().expect("nothing panics while it is locked"))
     }
 
+    /// The fields of the record that `read` makes of this row. There are none if it takes any.
+    pub(crate) fn fields_asked(self, read: impl FnOnce(Row<'_>)) -> BTreeSet<String> {
+        self.noting_names(read).1.fields
+    }
+
     /// What `read` gives, whether it [expects](Self::expect_value) a column `value` that is no field, and whether it
     /// has [taken](Self::take_value) one.
     pub(crate) fn noting_value<T>(self, read: impl FnOnce(Row<'_>) -> T) -> (T, bool, bool) {

@@ -111,6 +111,11 @@ impl<'a> Row<'a> {
         }
     }
 
+    /// Those that the command line names.
+    pub(crate) fn key_columns(self) -> &'a [String] {
+        &self.conventions.key_columns
+    }
+
     /// What stands for a message's key, unless that is null.
     pub(crate) fn key_bytes(self) -> Result<Option<Vec<u8>>, Error> {
         let bytes_of = |key: Row<'_>| match key.cell {

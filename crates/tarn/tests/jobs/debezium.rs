@@ -1,0 +1,235 @@
+//! A table from Debezium, with what the real one cannot be made to do on demand: partitions that pass each other, repeats
+//! from any point, and messages that cannot be read. `python/tests/test_debezium.py` has the real one.
+
+use crate::*;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tarn::format::{Debezium, Json, RawMessage};
+use tarn::{Change, Job, Watermarks};
+
+const START_US: u64 = 1_700_000_000_000_000;
+const UNCHANGED: &str = "__debezium_unavailable_value";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Row {
+    level: u64,
+    notes: String,
+}
+
+fn bare() -> Debezium {
+    Debezium::json_without_schemas("").unwrap()
+}
+
+fn job_of(format: Debezium) -> Job {
+    let job = Job::new("test");
+    job.debezium_source::<u8, Row>("table", "in", format).sink("out", Json);
+    job
+}
+
+/// Three changes share each time, as those of a transaction do.
+fn change(op: &str, key: Option<u8>, lsn: u64, after: Value) -> RawMessage {
+    let value = json!({"op": op, "after": after, "source": {"ts_us": START_US + lsn / 3, "lsn": lsn}});
+    let key = key.map(|id| json!({"id": id}).to_string().into());
+    RawMessage { key, value: value.to_string().into(), ..RawMessage::default() }
+}
+
+fn write(key: u8, lsn: u64, notes: &str) -> RawMessage {
+    change("u", Some(key), lsn, json!({"level": lsn, "notes": notes}))
+}
+
+fn tombstone(key: u8) -> RawMessage {
+    RawMessage { is_tombstone: true, value: Vec::new(), ..write(key, 0, "") }
+}
+
+fn feed(run: &mut TestRun, messages: impl IntoIterator<Item = RawMessage>) -> Outcome {
+    messages.into_iter().try_for_each(|message| {
+        run.send_message("in", &message);
+        run.step()
+    })
+}
+
+/// The messages of random changes, and every row that each key has had, or `None`, in order.
+fn history(random: &mut fastrand::Rng) -> (Vec<RawMessage>, BTreeMap<u8, Vec<Option<Row>>>) {
+    let (mut log, mut versions) = (Vec::new(), BTreeMap::<u8, Vec<Option<Row>>>::new());
+    for lsn in 1..100 {
+        let key = random.u8(..6);
+        let own = versions.entry(key).or_default();
+        match (own.last().cloned().flatten(), random.u8(..40)) {
+            (_, 0) => {
+                log.push(change("t", None, lsn, Value::Null));
+                versions.values_mut().filter(|it| matches!(it[..], [.., Some(_)])).for_each(|it| it.push(None));
+            }
+            (Some(_), 1..10) => {
+                log.extend([change("d", Some(key), lsn, Value::Null), tombstone(key)]);
+                own.push(None);
+            }
+            (Some(row), 10..30) => {
+                log.push(write(key, lsn, UNCHANGED));
+                own.push(Some(Row { level: lsn, ..row }));
+            }
+            _ => {
+                log.push(write(key, lsn, &lsn.to_string()));
+                own.push(Some(Row { level: lsn, notes: lsn.to_string() }));
+            }
+        }
+    }
+    versions.retain(|_, it| !it.is_empty());
+    (log, versions)
+}
+
+#[test]
+fn repeats_and_overtaking_partitions_never_bring_back_or_mix_a_row() -> Outcome {
+    for seed in 0..24 {
+        let (mut random, is_in_order) = (fastrand::Rng::with_seed(seed), seed % 3 == 0);
+        let (mut log, versions) = history(&mut random);
+        // Kafka Connect goes back to the last change whose offset it has saved.
+        let end = random.usize(1..=log.len());
+        let start = (0..=random.usize(..end)).rfind(|it| !log[*it].is_tombstone).unwrap();
+        log.splice(end..end, log[start..end].to_vec());
+        let mut queues = BTreeMap::<_, VecDeque<_>>::new();
+        log.into_iter().for_each(|it| queues.entry(it.key.clone().filter(|_| !is_in_order)).or_default().push_back(it));
+        let mut run = TestRun::with_faults(job_of(bare()), 1, seed)?;
+        let mut written = BTreeMap::<u8, Vec<Option<Row>>>::new();
+        while let Some(queue) = random.choice(Vec::from_iter(queues.values_mut().filter(|it| !it.is_empty()))) {
+            queue.drain(..random.usize(..=queue.len().min(9))).for_each(|it| run.send_message("in", &it));
+            run.step()?;
+            take(&mut run, "out").into_iter().for_each(|(key, row)| written.entry(key).or_default().push(row));
+            if random.u8(..8) == 0 {
+                run = run.restart_as(job_of(bare()), 1)?;
+            }
+        }
+        for (key, all) in &versions {
+            let (own, mut rest) = (written.remove(key).unwrap_or_default(), all.iter());
+            assert!(own.iter().flatten().all(|row| rest.any(|it| it.as_ref() == Some(row))), "seed {seed}: {own:?}");
+            assert_eq!(own.last().unwrap_or(&None), all.last().unwrap(), "seed {seed}, key {key}");
+            assert!(!is_in_order || own == *all, "seed {seed}, key {key}: {own:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_change_that_cannot_be_read_stops_the_job_or_else_deletes_its_key() -> Outcome {
+    let cases = [
+        (change("u", Some(1), 5, json!({"level": null, "notes": ""})), "field `level`"),
+        (RawMessage { value: b"{".into(), ..write(1, 5, "") }, "no JSON"),
+        (RawMessage { value: br#"{"level": 5}"#.into(), ..write(1, 5, "") }, "unwraps the row"),
+        (change("x", Some(1), 5, Value::Null), "its `op` is \"x\""),
+    ];
+    for (message, cause) in cases {
+        let messages = [write(1, 1, "a"), message, write(1, 6, "b")];
+        let error = feed(&mut TestRun::new(job_of(bare()), 2)?, messages.clone()).unwrap_err();
+        assert!(error.to_string().contains(cause), "{error}");
+        let job = job_of(bare());
+        job.dead_letters("failed");
+        let mut run = TestRun::with_faults(job, 2, 1)?;
+        feed(&mut run, messages)?;
+        assert_eq!(
+            run.take_text("out"),
+            [r#"[1,{"level":1,"notes":"a"}]"#, "[1,null]", r#"[1,{"level":6,"notes":"b"}]"#]
+        );
+        assert!(
+            matches!(&take::<Value>(&mut run, "failed")[..], [it] if it["reason"].as_str().unwrap().contains(cause))
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_message_that_could_be_any_rows_stops_even_a_job_with_dead_letters_until_it_is_skipped() -> Outcome {
+    let truncation = br#"{"op": "t", "source": {"ts_ms": 1700000000000}}"#;
+    let cases = [
+        (RawMessage { key: None, ..write(1, 2, "") }, "primary key"),
+        (RawMessage { key: Some(br#"{"id": 1, "part": 2}"#.into()), ..write(1, 2, "") }, "in its key"),
+        (RawMessage { value: b"?".into(), ..RawMessage::default() }, "may be a truncation"),
+        (RawMessage { value: truncation.into(), ..RawMessage::default() }, "no `lsn`"),
+    ];
+    for (message, cause) in cases {
+        let [stopped, skipped] = [bare(), bare().skip(0, 1)].map(|format| {
+            let job = job_of(format);
+            job.dead_letters("failed");
+            let mut run = TestRun::new(job, 1)?;
+            feed(&mut run, [write(1, 1, "a"), message.clone(), write(1, 3, UNCHANGED)]).map(|()| run.take_text("out"))
+        });
+        let error = stopped.unwrap_err().to_string();
+        assert!(error.contains(cause) && error.contains("Debezium::skip(0, 1)"), "{error}");
+        assert_eq!(skipped?[1], r#"[1,{"level":3,"notes":"a"}]"#);
+    }
+    Ok(())
+}
+
+#[test]
+fn what_is_not_known_is_asked_for() -> Outcome {
+    let error = |format, message| feed(&mut TestRun::new(job_of(format), 1)?, [message]);
+    assert!(error(bare(), write(1, 1, UNCHANGED)).unwrap_err().to_string().contains("REPLICA IDENTITY FULL"));
+    assert!(error(Debezium::json(), write(1, 1, "")).unwrap_err().to_string().contains("json_without_schemas"));
+    error(bare(), change("c", Some(1), 1, json!({"level": 1, "notes": "", "unread": UNCHANGED})))?;
+    assert!(Debezium::json_without_schemas("credit money").is_err_and(|it| it.to_string().contains("`credit money`")));
+    Ok(())
+}
+
+#[test]
+fn a_key_has_all_the_primary_keys_columns() -> Outcome {
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Short {
+        shop: u8,
+    }
+    fn keys_as<K: tarn::Data>() -> Result<Vec<String>, tarn::Error> {
+        let job = Job::new("test");
+        let format = Debezium::json_without_schemas("day date")?;
+        job.debezium_source::<K, Row>("table", "in", format).map("key", |it, _| it.0).sink("out", Json);
+        let mut run = TestRun::new(job, 1)?;
+        feed(&mut run, [RawMessage { key: Some(br#"{"shop": 4, "day": 7305}"#.into()), ..write(1, 1, "") }])?;
+        Ok(run.take_text("out"))
+    }
+    assert_eq!(keys_as::<(u8, String)>()?, [r#"[4,"1990-01-01"]"#]);
+    assert!(keys_as::<Short>().unwrap_err().to_string().contains("`day` too"));
+    Ok(())
+}
+
+#[test]
+fn a_tombstone_deletes_by_itself_and_a_restored_database_is_followed() -> Outcome {
+    let restored =
+        json!({"op": "u", "after": {"level": 0, "notes": "new"}, "source": {"ts_us": START_US + 99, "lsn": 1}});
+    let restored = RawMessage { value: restored.to_string().into(), ..write(2, 0, "") };
+    let mut run = TestRun::new(job_of(bare()), 1)?;
+    feed(&mut run, [change("t", None, 5, Value::Null), write(1, 6, ""), write(2, 7, ""), tombstone(1), restored])?;
+    assert_eq!(run.take_text("out")[2..], ["[1,null]", r#"[2,{"level":0,"notes":"new"}]"#]);
+    Ok(())
+}
+
+#[test]
+fn a_source_that_is_discarded_takes_no_change_for_a_repeat() -> Outcome {
+    let mut run = TestRun::new(job_of(bare()), 1)?;
+    feed(&mut run, [write(1, 1, "a")])?;
+    let next = job_of(bare());
+    next.version(1);
+    next.discard("table", 1);
+    let mut run = run.restart_as(next, 2)?;
+    run.take("out");
+    feed(&mut run, [write(1, 1, "a")])?;
+    assert_eq!(run.take_text("out"), [r#"[1,{"level":1,"notes":"a"}]"#]);
+    Ok(())
+}
+
+#[test]
+fn versions_that_a_truncation_has_passed_in_another_partition_stop_a_timed_source() -> Outcome {
+    let run = |parallelism, messages: Vec<RawMessage>| {
+        let job = Job::new("test");
+        job.timed_debezium_source::<u8, Row>("table", "in", bare(), Watermarks::lagging(Duration::ZERO))
+            .sink("out", Json);
+        let mut run = TestRun::new(job, parallelism)?;
+        feed(&mut run, messages).map(|()| take::<Change<u8, Row>>(&mut run, "out"))
+    };
+    let (truncation, rows) = (|| change("t", None, 30, Value::Null), |lsn| (0..8).map(move |key| write(key, lsn, "")));
+    let times = run(4, rows(3).chain([truncation()]).collect())?
+        .into_iter()
+        .map(|it| (it.time_us - START_US, it.value.is_some()));
+    assert!(times.eq([(1, true); 8].into_iter().chain([(10, false); 8])));
+    for messages in [rows(60).chain([truncation()]).collect(), [truncation()].into_iter().chain(rows(3)).collect()] {
+        assert!(run(4, messages).unwrap_err().to_string().contains("one partition"));
+    }
+    Ok(())
+}
