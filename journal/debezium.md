@@ -11,7 +11,7 @@ The first step was to start Debezium 3.4 against PostgreSQL and read its message
 | --- | --- |
 | The placeholder has five spellings: text, bytes, a list of that text, a list of its bytes as integers, and a UUID | All are known |
 | An update of the primary key is a deletion and an insert, and the insert has placeholders too | The old row may be in another partition and another task. So it is refused, with the remedy |
-| A null in a column with a default came as that default | It is `JsonConverter`'s default, and the message is the same as a true one. The manual has the setting |
+| A null in a column with a default came as that default | It is the converters' default, and the message is the same as a true one. The manual has the setting for JSON. The oracle's first run failed on this in Avro, where the tested converter has none |
 | NaN in a `numeric` came as null, and so did an unchanged one of 6,000 digits | The same |
 | A deletion's `before` has only the key, and defaults for the rest | It is never read |
 | A truncation has no key, and by default is not written | It goes to any partition |

@@ -57,6 +57,7 @@ It was written together with the compiler, and 79 of its first 80 jobs passed. T
 
 Queries written by hand later found two that the generator never draws. A key that stood twice in `GROUP BY` shifted the columns, since the planner's schema has it once: `count(*)` came out as the key. That position is now asserted.
 And the conditions on a left join's left side were nested last outermost, so `n <> 0` did not guard the division after it.
+Hand-made files and upgrades found more. In a file whose lines end in carriage returns, the first comment hid every later rule. 9999-12-31 was no time. A `WHERE` on one side of a join was moved before it to spare state, and so could not be changed.
 
 Two more came of reading. Arrow orders -0 and NaN by their bits, so no `DOUBLE` is ever either. And DataFusion evaluates both sides of `AND` for a whole batch, so `n <> 0 AND 6 // n > 1` would have failed every batch, and then run a row at a time.
 Where the right side can fail, it is now a `CASE`.

@@ -27,7 +27,7 @@ CREATE TABLE customers (
     born date, seen timestamp(3), joined timestamp, paid timestamptz, opens time, token uuid,
     notes text, tags text[], counts int[], extra jsonb, photo bytea, unread interval DEFAULT '1 month');
 ALTER TABLE customers {", ".join(f"ALTER {it} SET STORAGE EXTERNAL" for it in LARGE)};
-CREATE VIEW export AS SELECT id, blocked, tier, credit, ratio, score, born, seen, joined, paid, opens, token, notes, tags,
+CREATE VIEW export AS SELECT id, blocked, tier, credit::text, ratio::text, score, born, seen, joined, paid, opens, token, notes, tags,
     counts, extra, translate(encode(photo, 'base64'), E'\\n', '') AS photo FROM customers;"""
 ENCODED = "credit numeric(24, 2), ratio numeric, born date, seen timestamp(3), joined timestamp, opens time, extra jsonb, photo bytea"
 COLUMNS_IN_SQL = """blocked BOOLEAN, tier SMALLINT, credit DECIMAL(24, 2), ratio DECIMAL(30, 9), score DOUBLE, born DATE,
@@ -179,7 +179,9 @@ class Servers:
     def await_connectors(self) -> None:
         """Returns once each has written all commits so far. It adds one, to a key that no probe asks for."""
         mark = self.random.getrandbits(64)
-        self.commit(f"INSERT INTO customers (id) VALUES (-1) ON CONFLICT DO NOTHING; UPDATE customers SET notes = '{mark}' WHERE id = -1;")
+        self.commit(
+            f"INSERT INTO customers (id) VALUES (-1) ON CONFLICT DO NOTHING; UPDATE customers SET notes = '{mark}' WHERE id = -1;"
+        )
         for name in UNTIMED:
             wait_for(lambda: str(mark).encode() in self.read(f"{name}.public.customers"))  # noqa: B023
 
@@ -198,7 +200,9 @@ class Servers:
 @contextlib.contextmanager
 def servers() -> Iterator[Servers]:
     options = {
-        "postgres": [f"--set={it}" for it in ["wal_level=logical", "track_commit_timestamp=on", "autovacuum=off", "fsync=off"]],
+        "postgres": [
+            f"--set={it}" for it in ["wal_level=logical", "track_commit_timestamp=on", "autovacuum=off", "fsync=off"]
+        ],
         "kafka": ["--heap=256m", "--set=num.partitions=1", "--set=auto.create.topics.enable=true"],
         "registry": [],
         "debezium": ["--set=bootstrap.servers=127.0.0.1:27810", "--set=offset.flush.interval.ms=3600000"],
@@ -207,7 +211,9 @@ def servers() -> Iterator[Servers]:
         (folder := Path(name)).chmod(0o755)
 
         def start(kind: str, port: int) -> str:
-            return stack.enter_context(server(kind, folder, port, *(w for it in options[kind] for w in it.split("=", 1))))
+            return stack.enter_context(
+                server(kind, folder, port, *(w for it in options[kind] for w in it.split("=", 1)))
+            )
 
         with ThreadPoolExecutor() as pool:
             addresses = list(pool.map(start, options, range(27800, 27840, 10)))
@@ -220,7 +226,9 @@ def servers() -> Iterator[Servers]:
 
 
 def job_in_sql(kinds: list[str]) -> str:
-    statements = ["CREATE TABLE probes (number INT, id BIGINT, at TIMESTAMP, WATERMARK FOR at AS at) WITH (timestamp_unit = 'us');"]
+    statements = [
+        "CREATE TABLE probes (number INT, id BIGINT, at TIMESTAMP, WATERMARK FOR at AS at) WITH (timestamp_unit = 'us');"
+    ]
     for kind in kinds:
         statements.append(f"""
             CREATE TABLE in_{kind} (id BIGINT PRIMARY KEY, {COLUMNS_IN_SQL},
@@ -246,12 +254,14 @@ def answers_in(language: str, lines: bytes) -> list[tuple[int, Any]]:
     return sorted(answers, key=lambda it: it[0])
 
 
-def expected(language: str, row: Customer | None) -> Any:
+def expected(language: str, row: Customer | None, topic: str = "") -> Any:
     """The job in Rust leaves out the bytes. SQL has no lists either, and all its times are in UTC."""
     if row is None:
         return None
     names = {"sql": NAMES_IN_SQL, "rust": [*NAMES_IN_SQL, "tags", "counts", "extra"]}
     values = {it: getattr(row, it) for it in names.get(language, Customer.__struct_fields__)}
+    # This converter writes a column's default in place of a null, and unlike that for JSON cannot be told not to.
+    values |= {"tier": 3} if topic.endswith("avro") and row.tier is None else {}
     is_local = [name for name, it in values.items() if language == "sql" and isinstance(it, datetime) and not it.tzinfo]
     return values | {name: values[name].replace(tzinfo=UTC) for name in is_local}
 
@@ -265,7 +275,9 @@ def programs(folder: Path, kinds: list[str]) -> dict[str, list[str]]:
     }
 
 
-def test_tables_equal_the_databases_through_kills_and_in_a_backfill(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_tables_equal_the_databases_through_kills_and_in_a_backfill(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     with servers() as it, contextlib.ExitStack() as stack:
         monkeypatch.setenv("SCHEMA_REGISTRY_URL", f"http://{it.registry}/apis/ccompat/v6")
         monkeypatch.setenv("ENCODED_COLUMNS", ENCODED)
@@ -286,7 +298,9 @@ def test_tables_equal_the_databases_through_kills_and_in_a_backfill(tmp_path: Pa
         for language, (program, *words) in programs(tmp_path, TIMED).items():
             (tmp_path / language).mkdir()
             flags = [f"--kafka={it.kafka}", "--parallelism=2", f"--job-name={language}"]
-            jobs[language] = stack.enter_context(Launcher(tmp_path / language, *words, flags=flags, program=program, workers=2))
+            jobs[language] = stack.enter_context(
+                Launcher(tmp_path / language, *words, flags=flags, program=program, workers=2)
+            )
 
         it.change(60)
         it.commit("TRUNCATE customers; INSERT INTO customers (id, notes) VALUES (0, repeat('x', 3000));")
@@ -309,11 +323,14 @@ def test_tables_equal_the_databases_through_kills_and_in_a_backfill(tmp_path: Pa
         rows = [None, *(row for *_, row in probes)]
         assert sum(map(bool, rows)) > len(rows) / 3
         assert b"__debezium_unavailable_value" in (written := it.read("bare.public.customers"))
-        assert written.count(b'"op":"t"') >= 2, "the truncation has not been repeated"
+        truncations = [json.loads(it)["source"]["lsn"] for it in written.splitlines() if b'"op":"t"' in it]
+        assert len(truncations) > len(set(truncations)), "no truncation has been repeated"
         for language in jobs:
             for topic in (f"{language}-then-{kind}" for kind in TIMED):
                 wait_for(lambda: it.read(topic).count(b"\n") >= len(rows))  # noqa: B023
-                assert answers_in(language, it.read(topic)) == [(n, expected(language, row)) for n, row in enumerate(rows)], topic
+                assert answers_in(language, it.read(topic)) == [
+                    (n, expected(language, row, topic)) for n, row in enumerate(rows)
+                ], topic
 
         table = it.history[max(it.history)]
         for language in ["python", "rust"]:
@@ -324,12 +341,14 @@ def test_tables_equal_the_databases_through_kills_and_in_a_backfill(tmp_path: Pa
                     it.send("asks", [{"number": number + key, "id": key, "at": 1} for key in KEYS])
                     wait_for(lambda: it.read(topic).count(b"\n") == number + len(KEYS))
                     answers = [row for _, row in answers_in(language, it.read(topic))[number:]]
-                    return answers == [expected(language, table.get(key)) for key in KEYS]
+                    return answers == [expected(language, table.get(key), topic) for key in KEYS]
 
                 wait_for(is_equal)
 
         columns = "*, timestamptz '2020-01-01' AS changed_at"
-        (tmp_path / "export.jsonl").write_text("\n".join(it.query(f"SELECT to_jsonb(it) FROM (SELECT {columns} FROM export) it")))
+        (tmp_path / "export.jsonl").write_text(
+            "\n".join(it.query(f"SELECT to_jsonb(it) FROM (SELECT {columns} FROM export) it"))
+        )
         it.query(f"\\copy (SELECT {columns} FROM customers) TO '{tmp_path}/export.csv' CSV HEADER")
 
     (tmp_path / "probes.csv").write_text("number,id,at\n" + "".join(f"{key},{key},{times[0]}\n" for key in KEYS))
@@ -339,9 +358,17 @@ def test_tables_equal_the_databases_through_kills_and_in_a_backfill(tmp_path: Pa
         if language == "sql":
             flags += ["--input=avro.public.customers=export.csv", "--null="]
         else:
-            flags += ["--input=asks=probes.csv", "--input=avro.public.customers=export.jsonl", "--key=avro.public.customers=id"]
+            flags += [
+                "--input=asks=probes.csv",
+                "--input=avro.public.customers=export.jsonl",
+                "--key=avro.public.customers=id",
+            ]
         program[0] = str(PROGRAMS / "python") if language == "python" else program[0]
-        subprocess.run([PROGRAMS / "tarn", "backfill", "--parallelism=2", "--format=jsonl", *flags, "--", *program], cwd=tmp_path, check=True)
+        subprocess.run(
+            [PROGRAMS / "tarn", "backfill", "--parallelism=2", "--format=jsonl", *flags, "--", *program],
+            cwd=tmp_path,
+            check=True,
+        )
         for name in outputs:
             lines = b"".join(file.read_bytes() for file in (tmp_path / name).glob("*.jsonl"))
             assert answers_in(language, lines) == [(key, expected(language, table.get(key))) for key in KEYS], name

@@ -22,6 +22,10 @@ TABLES = """CREATE TABLE t (k TEXT, n BIGINT, x DOUBLE, d DECIMAL(38, 2), ts TIM
 CREATE TABLE plain (k TEXT, ts TIMESTAMP); CREATE TABLE o (v TEXT);
 """
 WINDOWS = "TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE))"
+CHANGING = (
+    "CREATE TABLE c (k TEXT, n INT, ts TIMESTAMP METADATA FROM 'source.timestamp', WATERMARK FOR ts AS ts, "
+    "PRIMARY KEY (k) NOT ENFORCED) WITH (format = 'debezium-json');"
+)
 HOPS = "TABLE(HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE, INTERVAL '2' MINUTE))"
 
 
@@ -179,6 +183,17 @@ def test_a_left_joins_condition_guards_those_after_it(rehearsal: Rehearsal) -> N
     assert sorted(str(it["v"]) for it in outputs(rehearsal, sql, rows)["o"]) == ["5", "None"]
 
 
+def test_times_reach_the_end_of_9999(rehearsal: Rehearsal) -> None:
+    sql = "CREATE TABLE t (at TIMESTAMP); CREATE TABLE o (at TIMESTAMP); INSERT INTO o SELECT at FROM t"
+    times = ["9999-12-31 00:00:00", "9999-12-31T23:59:59.999999Z", "9999-12-31T01:00:00+01:00", "0001-01-01"]
+    assert [it["at"] for it in outputs(rehearsal, sql, [{"at": it} for it in times])["o"]] == [
+        "9999-12-31T00:00:00Z",
+        "9999-12-31T23:59:59.999999Z",
+        "9999-12-31T00:00:00Z",
+        "0001-01-01T00:00:00Z",
+    ]
+
+
 def test_options_and_listed_columns(rehearsal: Rehearsal) -> None:
     sql = """CREATE TABLE bids (`dateTime` TIMESTAMP) WITH ('stream' = 't', 'format' = 'json', 'timestamp_unit' = 'ms');
         CREATE TABLE o (rest INT, seenAt TIMESTAMP) WITH (stream = 'Out.1');
@@ -268,6 +283,12 @@ REFUSED_STATEMENTS = {f"INSERT INTO o {query}": words for query, words in REFUSE
     "CREATE VIEW unused AS SELECT ¤kk FROM t": "no column kk",
     "CREATE TABLE u (a INT, ¤b REAL)": "the type REAL",
     "CREATE TABLE u (a INT, ¤PRIMARY KEY (a))": "PRIMARY KEY",
+    "¤-- one\rCREATE TABLE u (a INT)": "carriage return",
+    "CREATE TABLE u (a INT) WITH (¤debezium_columns = '')": "only in a table from Debezium",
+    f"{CHANGING} ¤INSERT INTO o SELECT k FROM c": "can only be joined",
+    f"{CHANGING} INSERT INTO ¤c SELECT k, n, ts FROM t": "can only be read",
+    f"{CHANGING} INSERT INTO o SELECT c.k FROM t JOIN c FOR SYSTEM_TIME AS OF t.ts ON ¤t.n = c.n": "PRIMARY KEY",
+    f"{CHANGING} ¤INSERT INTO o SELECT c.k FROM t JOIN c ON t.k = c.k AND t.ts = c.ts": "can only be joined",
     "CREATE TABLE u (a INT, WATERMARK FOR ¤a AS a)": "no TIMESTAMP column a",
     "CREATE TABLE u (a INT) WITH (¤topic = 'a')": "no option topic",
     "CREATE TABLE u (a INT) ¤CREATE TABLE v (a INT)": "semicolon",

@@ -169,3 +169,29 @@ def test_a_rule_that_comes_or_goes_or_gets_a_new_sort_is_no_move(
     rehearsal: Rehearsal, first: list[str], second: list[str]
 ) -> None:
     assert change(rehearsal, reading(*first), reading(*second))["o"] == [(it,) for it in range(0, 80, 10)]
+
+
+def test_a_condition_after_a_join_may_change(rehearsal: Rehearsal) -> None:
+    join = "FROM t JOIN t u ON t.card = u.card AND u.at = t.at + INTERVAL '10' SECOND WHERE t.cents >"
+    assert change(rehearsal, job("1 AS n", rest=f"{join} 1"), job("1 AS n", rest=f"{join} 0")) == {"o": [(1,)] * 4}
+
+
+def test_a_refusal_says_that_a_stream_would_be_read_again_or_be_missed(rehearsal: Rehearsal) -> None:
+    second = TABLE.replace("TABLE t", "TABLE u").replace(");", ") WITH (stream = 't');")
+    assert "its rows are written again" in change(rehearsal, job("cents"), job("cents", rest="FROM u", table=second))
+    both = f"{TABLE} {second} CREATE TABLE p (n INT); INSERT INTO p SELECT cents FROM u;"
+    joined = job("1 AS n", rest="FROM t JOIN u FOR SYSTEM_TIME AS OF t.at ON t.card = u.card", table=both)
+    assert "Declare a second table" in change(rehearsal, job("1 AS n", table=both), joined)
+
+
+CUSTOMERS = """CREATE TABLE c (card TEXT PRIMARY KEY, level INT, at TIMESTAMP METADATA FROM 'source.timestamp',
+    WATERMARK FOR at AS at) WITH (format = 'debezium-json');"""
+
+
+def test_a_table_from_debezium_is_read_again_for_a_new_column(rehearsal: Rehearsal) -> None:
+    join = "FROM t LEFT JOIN c FOR SYSTEM_TIME AS OF t.at ON t.card = c.card"
+    first = job("cents", rest=join, table=TABLE + CUSTOMERS)
+    second = first.replace("level INT", "level INT, tier INT")
+    [discard] = re.findall(r"DISCARD STATE .*?;", change(rehearsal, first, second))
+    assert discard == "DISCARD STATE 'c' IN VERSION 1;"
+    assert change(rehearsal, first, second + discard, second + discard) == {"o": [(1,)] * 12}

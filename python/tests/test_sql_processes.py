@@ -57,6 +57,13 @@ def test_a_mistake_is_shown_in_its_line_before_anything_starts(tmp_path: Path) -
     assert os.listdir(tmp_path) == ["job.sql"]
 
 
+def test_a_comment_ends_with_any_kind_of_line_end(tmp_path: Path) -> None:
+    lines = ["CREATE TABLE t (n INT); -- in", "CREATE TABLE o (n INT); -- out", "INSERT INTO o SELECT n FROM t;", ""]
+    for end in ["\r", "\r\n"]:
+        (tmp_path / "job.sql").write_bytes(end.join(lines).encode())
+        assert b"writes o" in subprocess.check_output([PROGRAMS / "tarn", "sql", "check", "job.sql"], cwd=tmp_path)
+
+
 def test_answers_are_exact_through_kills_an_edited_file_and_a_rescale(tmp_path: Path) -> None:
     random, file = Random(5), tmp_path / "job.sql"
     table = random_table(random, "one", count=600)

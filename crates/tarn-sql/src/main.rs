@@ -47,6 +47,8 @@ fn compile(file: &Path, contents: &Path) -> Result<Compiled> {
     let bytes = std::fs::read(contents).with_context(|| format!("cannot read {}", file.display()))?;
     let text = str::from_utf8(tarn::format::without_byte_order_mark(&bytes)).ok().filter(|text| !text.contains('\0'));
     let text = text.with_context(|| format!("{} is not in UTF-8; save it so", file.display()))?;
+    // The parser ends a comment only at a line feed.
+    let text = &if text.trim_end().contains('\n') { text.to_owned() } else { text.replace('\r', "\n") };
     let name = file.file_stem().unwrap_or_default().to_string_lossy();
     tarn_sql::compile(&name, text).map_err(|refusal| anyhow!(refusal.show(&file.to_string_lossy(), text)))
 }

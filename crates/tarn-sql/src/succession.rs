@@ -78,7 +78,11 @@ fn vet(kept: &[Kept], outputs: &BTreeMap<String, Routes>, discards: &[Discard], 
     let mut reasons = Vec::new();
     for stage in former.state.keys().filter(|stage| is_inherited(stage)) {
         let has_hint = |name: &str| hints.get(stage).is_some_and(|it| it.contains_key(name));
-        let loss = if has_hint(HOLDS_ROWS) { ", and what waits there for the watermark," } else { "" };
+        let loss = match former.vertices.iter().any(|it| it.source.is_some() && it.stages.first() == Some(stage)) {
+            true => ", so that any table of its stream reads that from the start, and its rows are written again,",
+            false if has_hint(HOLDS_ROWS) => ", and what waits there for the watermark,",
+            false => "",
+        };
         let discard =
             format!("give up its state{loss} with DISCARD STATE '{}' IN VERSION {next};", stage.replace('\'', "''"));
         let Some(own) = kept.iter().find(|it| it.stage == *stage) else {
@@ -107,6 +111,14 @@ fn vet(kept: &[Kept], outputs: &BTreeMap<String, Routes>, discards: &[Discard], 
             )),
             (None, None) => None,
         });
+    }
+    for Kept { stage, table_sources, .. } in kept.iter().filter(|it| !is_inherited(&it.stage)) {
+        reasons.extend(table_sources.iter().find(|it| is_inherited(it)).map(|table| {
+            format!(
+                "{stage} would start empty, and never get the rows that table {table} has read already. Declare a second \
+                 table of the same stream, and join that"
+            )
+        }));
     }
     for (output, routes) in outputs.iter().filter(|(output, _)| !is_discarded(output)) {
         let before = hints.get(output).and_then(|it| serde_json::from_str(it.keys().next()?).ok()).unwrap_or_default();

@@ -49,7 +49,7 @@ enum Matching {
 }
 
 impl Compiler {
-    /// `also` are the conditions of a `WHERE`, which an inner interval join may take as its own.
+    /// `also` are the conditions of a `WHERE`, which an inner interval join takes as its own if `ON` lacks keys or bounds.
     pub(super) fn join(&mut self, site: &Site, plan: &logical_plan::Join, also: &[&Expr]) -> Result<Relation> {
         let is_left = plan.join_type == JoinType::Left;
         let on = Vec::from_iter(plan.filter.iter().flat_map(split_conjunction));
@@ -121,7 +121,10 @@ impl Compiler {
                 .collect(),
         };
         let slots = [left.slots, right.slots].concat();
-        let kept = Kept::new(&stage, words, rows).holding(&slots);
+        let mut kept = Kept::new(&stage, words, rows).holding(&slots);
+        if let Matching::AsOf = matching {
+            kept.table_sources = &right.node.sources() - &left.node.sources();
+        }
         let node = Node::new(vec![left.node, right.node], vec![kept], move |builder, inputs| {
             let sides = inputs.into_iter().zip(matching.shifts_us()).zip(&keys).map(|((flow, shift_us), keys)| {
                 let shift = move |row: Row| Row { time_us: row.time_us + shift_us as u64, ..row };
@@ -267,9 +270,16 @@ impl Conditions {
                 self.read_as_of(sides, &call.args[0], rest)?
             }
             _ => {
-                on.iter()
-                    .chain(also)
-                    .try_for_each(|it| self.add(sides, it, is_left).map_err(|refusal| refusal.near(it)))?;
+                let mut add = |own: &mut Self, all: &[&Expr]| {
+                    all.iter().try_for_each(|it| own.add(sides, it, is_left).map_err(|refusal| refusal.near(it)))
+                };
+                add(self, on)?;
+                // What the join takes decides its state, and then cannot be changed freely.
+                if self.least_us.and(self.most_us).is_some() && !self.keys[0].is_empty() {
+                    self.others.extend(also.iter().copied().cloned());
+                } else {
+                    add(self, also)?;
+                }
                 match self.least_us.zip(self.most_us) {
                     None => refuse!(
                         "a JOIN without bounds on both sides' event times is not supported: its state would have no bound. Add \

@@ -26,6 +26,7 @@ use tarn::{Job, Stream};
 const WORDING: &[(&str, &str)] = &[
     ("call Job::dead_letters", "add SET dead_letters = 'failed'"),
     ("Watermarks::idle_after", "WITH (idle_after = '30s')"),
+    ("to read those, wrap the format in WithMetadata", "only a table from Debezium can have those"),
     ("Debezium::json_without_schemas", "WITH (debezium_columns = 'credit numeric(12, 2), born date')"),
     ("or name another with Debezium::export_time", "or give the table's METADATA column the name of another"),
     ("Debezium::skip(", "WITH (skip_messages = 'PARTITION:OFFSET'), where those are ("),

@@ -35,6 +35,8 @@ pub struct Kept {
     pub holds_rows: bool,
     /// The stages before it that hold rows.
     pub after: BTreeSet<String>,
+    /// If it keeps the versions of a table, the sources that only fill that.
+    pub table_sources: BTreeSet<String>,
     /// The stage with which the engine discards it.
     pub goes_with: Option<String>,
 }
@@ -128,6 +130,12 @@ impl Node {
         if is_source {
             found.push(route.into_iter().map(str::to_owned).collect());
         }
+    }
+
+    pub fn sources(&self) -> BTreeSet<String> {
+        let mut routes = Routes::new();
+        self.find_routes(&[], &mut routes);
+        routes.into_iter().map(|mut route| route.swap_remove(0)).collect()
     }
 
     /// Builds it once, however many read it.

@@ -4,10 +4,10 @@ use super::{Row, Slot, Value, double_of};
 use crate::types::Type;
 use arrow::compute::kernels::cast_utils::parse_decimal;
 use arrow::datatypes::{Decimal128Type, DecimalType};
-use jiff::civil::{Date, date};
+use jiff::SignedDuration;
+use jiff::civil::{Date, DateTime, date};
 use jiff::fmt::temporal::{DateTimePrinter, Pieces};
 use jiff::tz::Offset;
-use jiff::{SignedDuration, Timestamp};
 use std::io::Write;
 use tarn::Error;
 
@@ -32,14 +32,13 @@ pub fn parse(text: &str, kind: Type, unit_us: Option<i64>) -> Option<Value<'stat
         }
         Type::Double => Value::double(text.parse().ok().filter(|number: &f64| number.is_finite())?),
         Type::Timestamp => Value::Word(match unit_us.and_then(|unit_us| Some((text.parse::<i64>().ok()?, unit_us))) {
-            Some((count, unit_us)) => {
-                count.checked_mul(unit_us).filter(|us| Timestamp::from_microsecond(*us).is_ok())?
-            }
+            Some((count, unit_us)) => count.checked_mul(unit_us).filter(|us| time_at(*us).is_ok())?,
             None => {
                 let pieces = pieces_of(text)?;
                 let time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
-                let instant = pieces.to_numeric_offset().unwrap_or(Offset::UTC).to_timestamp(time).ok()?;
-                instant.as_microsecond()
+                let offset_s = pieces.to_numeric_offset().map_or(0, Offset::seconds);
+                let time = time.checked_sub(SignedDuration::from_secs(offset_s.into())).ok()?;
+                time.duration_since(EPOCH.into()).as_micros() as i64
             }
         }),
         Type::Date => {
@@ -48,6 +47,11 @@ pub fn parse(text: &str, kind: Type, unit_us: Option<i64>) -> Option<Value<'stat
         }
         Type::Null | Type::Text | Type::Interval => return None,
     })
+}
+
+/// In UTC. A `Timestamp` would end a day before 9999-12-31, which warehouses write for "no end".
+fn time_at(us: i64) -> Result<DateTime, jiff::Error> {
+    DateTime::from(EPOCH).checked_add(SignedDuration::from_micros(us))
 }
 
 fn pieces_of(text: &str) -> Option<Pieces<'_>> {
@@ -67,7 +71,8 @@ fn write_plain(value: Value<'_>, kind: Type, out: &mut Vec<u8>) -> Result<(), Er
         (Value::Word(word), Type::Boolean) => serde_json::to_writer(out, &(word != 0))?,
         (Value::Word(word), Type::Double) => serde_json::to_writer(out, &double_of(word))?,
         (Value::Word(us), Type::Timestamp) => {
-            DateTimePrinter::new().print_timestamp(&Timestamp::from_microsecond(us).map_err(out_of_range)?, out)?;
+            DateTimePrinter::new().print_datetime(&time_at(us).map_err(out_of_range)?, &mut *out)?;
+            out.push(b'Z');
         }
         (Value::Word(days), Type::Date) => {
             let day = EPOCH.checked_add(SignedDuration::from_secs(days.saturating_mul(DAY_S))).map_err(out_of_range)?;

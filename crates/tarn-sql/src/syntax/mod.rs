@@ -13,7 +13,7 @@ use datafusion_sql::sqlparser::ast::{Ident, Query};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::keywords::Keyword;
 use datafusion_sql::sqlparser::parser::{IsOptional, Parser};
-use datafusion_sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use datafusion_sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, Whitespace};
 use std::sync::Arc;
 use table::Table;
 
@@ -40,6 +40,12 @@ impl Script {
         let mut tokens = Tokenizer::new(&GenericDialect, text)
             .tokenize_with_location()
             .map_err(|error| Refusal::new(error.message).at(error.location))?;
+        let hides_a_line = |it: &&TokenWithSpan| matches!(&it.token, Token::Whitespace(Whitespace::SingleLineComment { comment, .. }) if comment.trim_end().contains('\r'));
+        if let Some(comment) = tokens.iter().find(hides_a_line) {
+            let reason =
+                "this comment has a carriage return, which looks like its end; save the file with one kind of line end";
+            return Err(Refusal::new(reason).at(comment.span.start));
+        }
         tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
         let digest = Meaning::of("", tokens.iter().map(|it| Meaning::of(format_args!("{:?}", it.to_string()), [])));
         let mut statements = Vec::new();

@@ -10,6 +10,7 @@ use crate::api::time::micros;
 use crate::encoding::{
     Data, decode, decode_element, encode_element, encode_element_key, fingerprint, former_element_key,
 };
+use crate::format::debezium;
 use crate::interpreter::{KeyType, Place, StateCheck};
 use crate::step::fault::{Fault, Result};
 use crate::step::rows::Rows;
@@ -218,7 +219,8 @@ impl Opened<'_> {
 }
 
 /// The maps that the engine fills with its own types, in a job of any language.
-const OWN_MAPS: [&str; 2] = [crate::features::SKETCHES_NAME, crate::api::call_ids::MAP_NAME];
+const OWN_MAPS: [&str; 4] =
+    [crate::features::SKETCHES_NAME, crate::api::call_ids::MAP_NAME, debezium::MAP_NAMES[0], debezium::MAP_NAMES[1]];
 
 /// Fails if a job in another language, whose elements are all bytes to Rust, could not read this one.
 pub(crate) fn check_entry(check: &dyn StateCheck, entry: Entry<'_>, key_types: Option<&mut KeyTypes>) -> Result<()> {

@@ -51,7 +51,7 @@ use tarn_connectors::RESERVED_HEADER;
 pub use tarn_connectors::{Headers, without_byte_order_mark};
 
 mod changelog;
-mod debezium;
+pub(crate) mod debezium;
 mod envelope;
 mod kafka_key;
 mod message;

@@ -6,7 +6,7 @@ use super::{Debezium, DebeziumRows};
 use crate::format::row::{Cell, Conventions, Field, Misfit, is_spelling_of};
 use crate::format::{Decode, Message, Row, Schemas};
 use crate::interpreter::fail_job;
-use crate::{Error, Timed};
+use crate::{Change, Error, Timed};
 use bumpalo::Bump;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -210,6 +210,14 @@ impl<R: DebeziumRows> Decode<Event<R::Key>> for Events<R> {
 
     fn is_changelog(&self) -> bool {
         true
+    }
+
+    /// A backfill compares what the job makes of two rows, and not how their files spell them.
+    fn json_of(&self, event: &Event<R::Key>) -> Option<Vec<u8>> {
+        let Action::Write(key, columns) = &event.action else { return None };
+        let columns = Cell::Fields(postcard::from_bytes(columns).ok()?);
+        let value = self.rows.value(Row::new(&columns, &Conventions::default())).ok();
+        serde_json::to_vec(&Change { key, value, time_us: event.position.time_us }).ok()
     }
 
     fn for_task(&self, schemas: &mut Schemas) -> Option<Self> {

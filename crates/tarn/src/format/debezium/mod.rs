@@ -22,6 +22,7 @@ use event::Events;
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::sync::Arc;
+pub(crate) use table::MAP_NAMES;
 use types::Type;
 
 /// How Debezium writes one table's changes. See [`Job::debezium_source`].

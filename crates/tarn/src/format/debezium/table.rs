@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Stored state goes by it, so it must never change.
 const SHARD_COUNT: u64 = 1024;
+pub(crate) const MAP_NAMES: [&str; 2] = ["tarn-debezium-rows", "tarn-debezium-deleted"];
 /// For so long a deleted key is known, in case Debezium repeats its changes. Kafka keeps messages as long by default.
 const DELETION_STAYS: Duration = Duration::from_secs(7 * 86_400);
 
@@ -95,8 +96,8 @@ fn shards_of<K: Data>(event: &Event<K>) -> std::ops::Range<u64> {
 }
 
 impl<R: DebeziumRows> Table<R> {
-    const ROWS: MapState<R::Key, Kept> = MapState::new("rows");
-    const DELETED: MapState<R::Key, Position> = MapState::new("deleted").time_to_live(DELETION_STAYS);
+    const ROWS: MapState<R::Key, Kept> = MapState::new(MAP_NAMES[0]);
+    const DELETED: MapState<R::Key, Position> = MapState::new(MAP_NAMES[1]).time_to_live(DELETION_STAYS);
 
     fn apply(
         &self,
@@ -223,6 +224,3 @@ impl<R: DebeziumRows> Table<R> {
         gone.into_iter().map(delete).collect()
     }
 }
-
-#[cfg(test)]
-tarn_fuzz::golden!(Stored, golden_debezium_rows: Shard, Kept, Event<u8>);

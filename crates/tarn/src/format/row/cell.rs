@@ -14,6 +14,8 @@ const SHOWN_BYTES_MAX: usize = 60;
 pub const NULL_MARKERS: [&str; 4] = ["", "\\N", "NULL", "null"];
 
 /// One value of a Parquet, CSV or JSON file. A row is a `Fields`.
+///
+/// A table from Debezium keeps these in its state, so add any new variant at the end.
 #[doc(hidden)]
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Cell<'a> {
