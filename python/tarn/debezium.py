@@ -41,4 +41,6 @@ class Debezium(Generic[K, V]):
             raise _native.PlanError("Avro has the types of all columns, so give Debezium either registry or columns")
         self.key_type, self.row_type = key_type, row_type
         keys, rows = Json(key_type)._reader(), Json(row_type)._reader()
-        self._native = _native.Debezium(keys, rows, registry and registry._native, columns, export_time, list(skip))
+        self._native = _native.Debezium(
+            keys, rows, registry._native if registry else None, columns, export_time, list(skip)
+        )

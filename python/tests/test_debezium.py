@@ -1,4 +1,4 @@
-"""Real Debezium under Kafka Connect follows random changes to PostgreSQL, and jobs in all three languages must agree with that."""
+"""Real Debezium under Kafka Connect follows random changes to PostgreSQL, and jobs in three languages must agree."""
 
 import contextlib
 import json
@@ -27,9 +27,10 @@ CREATE TABLE customers (
     born date, seen timestamp(3), joined timestamp, paid timestamptz, opens time, token uuid,
     notes text, tags text[], counts int[], extra jsonb, photo bytea, unread interval DEFAULT '1 month');
 ALTER TABLE customers {", ".join(f"ALTER {it} SET STORAGE EXTERNAL" for it in LARGE)};
-CREATE VIEW export AS SELECT id, blocked, tier, credit::text, ratio::text, score, born, seen, joined, paid, opens, token, notes, tags,
-    counts, extra, translate(encode(photo, 'base64'), E'\\n', '') AS photo FROM customers;"""
-ENCODED = "credit numeric(24, 2), ratio numeric, born date, seen timestamp(3), joined timestamp, opens time, extra jsonb, photo bytea"
+CREATE VIEW export AS SELECT id, blocked, tier, credit::text, ratio::text, score, born, seen, joined, paid, opens,
+    token, notes, tags, counts, extra, translate(encode(photo, 'base64'), E'\\n', '') AS photo FROM customers;"""
+ENCODED = """credit numeric(24, 2), ratio numeric, born date, seen timestamp(3), joined timestamp,
+    opens time, extra jsonb, photo bytea"""
 COLUMNS_IN_SQL = """blocked BOOLEAN, tier SMALLINT, credit DECIMAL(24, 2), ratio DECIMAL(30, 9), score DOUBLE, born DATE,
     seen TIMESTAMP, joined TIMESTAMP, paid TIMESTAMP, opens TEXT, token TEXT, notes TEXT"""
 NAMES_IN_SQL = [it for it in COLUMNS_IN_SQL.split() if it.islower()]
@@ -216,11 +217,11 @@ def servers() -> Iterator[Servers]:
             )
 
         with ThreadPoolExecutor() as pool:
-            addresses = list(pool.map(start, options, range(27800, 27840, 10)))
-        create = ["--bootstrap-server", addresses[1], "--create", "--topic=bare.public.customers", "--partitions=3"]
+            postgres, kafka, registry, connect = pool.map(start, options, range(27800, 27840, 10))
+        create = ["--bootstrap-server", kafka, "--create", "--topic=bare.public.customers", "--partitions=3"]
         subprocess.run([SERVERS, "tool", "TopicCommand", *create], check=True)
         try:
-            yield Servers(folder, *addresses)
+            yield Servers(folder, postgres, kafka, registry, connect)
         finally:
             print((folder / "debezium-1/log").read_text()[-3000:])
 
@@ -351,21 +352,21 @@ def test_tables_equal_the_databases_through_kills_and_in_a_backfill(
         )
         it.query(f"\\copy (SELECT {columns} FROM customers) TO '{tmp_path}/export.csv' CSV HEADER")
 
-    (tmp_path / "probes.csv").write_text("number,id,at\n" + "".join(f"{key},{key},{times[0]}\n" for key in KEYS))
-    for language, program in programs(tmp_path, ["avro"]).items():
+    (tmp_path / "probes.jsonl").write_text("\n".join(json.dumps({"number": n, "id": n, "at": times[0]}) for n in KEYS))
+    for language, command in programs(tmp_path, ["avro"]).items():
         outputs = [f"{language}-{when}-avro" for when in (["then"] if language == "sql" else ["then", "now"])]
-        flags = ["--input=probes=probes.csv", *(f"--output={name}={name}" for name in outputs)]
+        flags = ["--input=probes=probes.jsonl", *(f"--output={name}={name}" for name in outputs)]
         if language == "sql":
             flags += ["--input=avro.public.customers=export.csv", "--null="]
         else:
             flags += [
-                "--input=asks=probes.csv",
+                "--input=asks=probes.jsonl",
                 "--input=avro.public.customers=export.jsonl",
                 "--key=avro.public.customers=id",
             ]
-        program[0] = str(PROGRAMS / "python") if language == "python" else program[0]
+        command[0] = str(PROGRAMS / "python") if language == "python" else command[0]
         subprocess.run(
-            [PROGRAMS / "tarn", "backfill", "--parallelism=2", "--format=jsonl", *flags, "--", *program],
+            [PROGRAMS / "tarn", "backfill", "--parallelism=2", "--format=jsonl", *flags, "--", *command],
             cwd=tmp_path,
             check=True,
         )

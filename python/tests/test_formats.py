@@ -349,7 +349,7 @@ def test_a_time_that_is_an_old_date_in_seconds_is_a_dead_letter(tmp_path: Path) 
 
 def test_a_duration_cannot_be_text() -> None:
     with pytest.raises(TypeError, match="'5M' is no duration"):
-        tarn.Job("lag").source("in", int, time=lambda it: it, lag="5M")  # type: ignore[arg-type]
+        tarn.Job("lag").source("in", int, time=lambda it: it, lag="5M")  # type: ignore[call-overload]
 
 
 @pytest.mark.parametrize("format", [tarn.Json(), tarn.Raw()])
