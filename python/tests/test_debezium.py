@@ -206,7 +206,7 @@ def servers() -> Iterator[Servers]:
         ],
         "kafka": ["--heap=256m", "--set=num.partitions=1", "--set=auto.create.topics.enable=true"],
         "registry": [],
-        "debezium": ["--set=bootstrap.servers=127.0.0.1:27810", "--set=offset.flush.interval.ms=3600000"],
+        "debezium": ["--set=bootstrap.servers=127.0.0.1:26410", "--set=offset.flush.interval.ms=3600000"],
     }
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
         (folder := Path(name)).chmod(0o755)
@@ -217,7 +217,7 @@ def servers() -> Iterator[Servers]:
             )
 
         with ThreadPoolExecutor() as pool:
-            postgres, kafka, registry, connect = pool.map(start, options, range(27800, 27840, 10))
+            postgres, kafka, registry, connect = pool.map(start, options, range(26400, 26440, 10))
         create = ["--bootstrap-server", kafka, "--create", "--topic=bare.public.customers", "--partitions=3"]
         subprocess.run([SERVERS, "tool", "TopicCommand", *create], check=True)
         try:
