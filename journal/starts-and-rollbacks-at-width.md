@@ -35,3 +35,22 @@ So a burst that it cannot answer in two seconds becomes a load that it can never
 | A window of requests for each member | The leader's swap would need a way round it, and lost connections would hold its slots |
 
 A round waits for the one before it for 4 ms for each worker and member, between 0.2 and 2 s. So a wide job can notice a healed cut that much later.
+
+## Fences
+
+| option | verdict |
+| --- | --- |
+| Each worker fences its own sinks, and reports what it found | A new round of the protocol, with a worker that dies in the middle of it. It would gain about a second more (computed) |
+| Fence nothing at a first start | A control store that was restored from just before the start would then miss output |
+| **32 at a time for each broker, up to 512** | Chosen. A fence costs the brokers some fifteen requests, and otherwise only waits. On thirty brokers that is three rounds in place of 48 |
+
+Sinks in PostgreSQL keep their limit, since each takes a session.
+
+## The ledger
+
+A worker now reads each partition once for all its tasks, which at the target is five times less. The two partitions of a pair are still read one after the other, since pages that mixed them would not be in order.
+Five workers still share a pair. A pair for each worker would be 3,600 more replicas.
+
+## What is left
+
+None of this has run at 600 workers. By the parts above a rollback there should take about 2 + 3 + 7 + 1 s, after a wait of one for restarted workers. That is computed, and only just under the 15 s that are wanted.

@@ -5,8 +5,12 @@
 use crate::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use std::collections::HashSet;
-use tarn_protocol::LedgerKey;
+use tarn_protocol::{LedgerKey, TaskId};
+
+/// Takes a task's entry.
+pub(crate) type Visit<'a> = dyn Fn(TaskId, Bytes) -> Result<()> + Sync + 'a;
 
 /// The end of the ledger at some moment, in terms that only the store that gave it understands.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,10 +23,16 @@ pub trait Ledger: Send + Sync {
     /// cheapest to write together.
     async fn append(&self, entries: &[(LedgerKey, Bytes)]) -> Result<()>;
 
-    /// Shows `visit` every entry of the task that was confirmed before this call and has not been trimmed, at least once.
-    /// It may also show entries of the task that were not confirmed, but never another task's. It holds only a few
-    /// megabytes at a time.
-    async fn scan(&self, key: LedgerKey, visit: &mut (dyn FnMut(Bytes) -> Result<()> + Send)) -> Result<()>;
+    /// Shows `visit` every entry of these tasks that was confirmed before this call and has not been trimmed, at least once,
+    /// with its task. It may also show entries of theirs that were not confirmed, but never another task's. What the store
+    /// keeps together it reads once. It has up to `at_once` reads under way, each of which holds a few megabytes.
+    async fn scan_all(&self, keys: &[LedgerKey], at_once: usize, visit: &Visit<'_>) -> Result<()>;
+
+    /// The same for one task.
+    async fn scan(&self, key: LedgerKey, visit: &mut (dyn FnMut(Bytes) -> Result<()> + Send)) -> Result<()> {
+        let visit = Mutex::new(visit);
+        self.scan_all(&[key], 1, &|_, entry| visit.lock()(entry)).await
+    }
 
     /// All that a [scan](Ledger::scan) shows, without repeats.
     async fn read(&self, key: LedgerKey) -> Result<Vec<Bytes>> {

@@ -19,6 +19,7 @@ use tarn_runtime::refusal::exit_refused;
 use tarn_runtime::stored_record;
 use tarn_state::Flaw;
 
+/// Each may take one of a database's sessions. Kafka's client sets its own limit, by the number of brokers.
 const FENCES_AT_ONCE: usize = 64;
 
 /// Warns while swaps keep failing. A store that is full still answers reads, so nothing else would.
@@ -105,12 +106,17 @@ pub(crate) async fn fence(
         if let Some(backups) = Backups::of(&instance).filter(|_| !is_new) {
             persist("back up the job's record", || backups.write_for_rollback(&process.job, &record)).await?;
         }
-        let opened = stream::iter(sinks).map(|sink| persist("fence a sink", move || output.open(sink)));
+        let is_in_kafka = |sink: &Role| instance.stores.kafka.is_some() && !process.job.writes_table(sink.task);
+        let (in_kafka, others): (Vec<_>, Vec<_>) = sinks.into_iter().partition(is_in_kafka);
+        let open = |sinks: Vec<Role>, at_once| {
+            stream::iter(sinks).map(|sink| persist("fence a sink", move || output.open(sink))).buffer_unordered(at_once)
+        };
+        let opened = stream::select(open(in_kafka, usize::MAX), open(others, FENCES_AT_ONCE));
         let highest =
             |highest: Tick, (_, at): (_, tarn_connectors::Position)| async move { Ok(highest.max(at.frontier)) };
         // If there is no room for a note, the next sink's will do.
         let tell = |_: &_| drop(process.notes.try_send(Note::SinkFenced));
-        opened.buffer_unordered(FENCES_AT_ONCE).inspect_ok(tell).try_fold(Tick::ZERO, highest).await
+        opened.inspect_ok(tell).try_fold(Tick::ZERO, highest).await
     };
     let _ = process.notes.send(Note::SinksFenced(rollback, highest.await)).await;
 }

@@ -45,13 +45,10 @@ use tarn_runtime::threads;
 use tarn_state::Pool;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::sync::Semaphore;
 
 /// Huge pages that are partly used, and freed pages that the allocator keeps, cost over a hundred megabytes. A smaller
 /// budget cannot spare that, and pays in page faults instead.
 const FRUGAL_BELOW_BYTES: u64 = 1 << 30;
-/// A scan holds about a quarter of this, which the queues of a task that has not started can spare.
-const MEMORY_PER_LEDGER_SCAN_BYTES: u64 = 32 << 20;
 
 /// What all of a worker's threads share.
 pub(crate) struct Process {
@@ -85,8 +82,7 @@ pub(crate) struct Process {
     doubts: health::store_probe::Doubts,
     snapshots: restore::snapshot_copy::Snapshots,
     uploaded_bytes: Arc<std::sync::atomic::AtomicU64>,
-    /// A permit for each task that may be reading the ledger.
-    ledger_scans: Semaphore,
+    ledger_scans: ledger::scans::Scans,
     lending: Arc<lending::Lending>,
     local: Arc<restore::local_copies::LocalCopies>,
     stored_files: Arc<tarn_state::StoredFiles>,
@@ -159,7 +155,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         doubts: health::store_probe::Doubts::default(),
         snapshots: restore::snapshot_copy::Snapshots::new(job.settings.rebuild_bytes_per_second),
         uploaded_bytes: Arc::default(),
-        ledger_scans: Semaphore::new(job.usable_memory_bytes().div_ceil(MEMORY_PER_LEDGER_SCAN_BYTES) as usize),
+        ledger_scans: Default::default(),
         counters: Counters::default(),
         pending_metrics: Mutex::default(),
         health: Mutex::default(),

@@ -7,7 +7,7 @@ use super::pins::{AllPins, Pin};
 use crate::{Error, Result};
 use futures::future::try_join_all;
 
-/// A rollback reads a whole partition of the ledger for each task, and so reads the ledger about this many times.
+/// A rollback reads a whole partition of the ledger on each worker that has any of its tasks, and so up to this many times.
 const TASKS_PER_PARTITION: u32 = 8;
 const OWN_PARTITIONS_MAX: u32 = 128;
 

@@ -20,8 +20,9 @@ use tarn_protocol::append::Cursor;
 use tarn_protocol::{Epoch, Role, TaskId};
 use tokio::time::{Instant, sleep};
 
-/// A rollback opens every sink, and each open takes a connection.
-pub const OPENS_AT_ONCE_MAX: usize = 32;
+/// A rollback opens every sink, and each open takes a connection, on which it mostly waits for replicas.
+pub const OPENS_PER_BROKER: usize = 32;
+pub const OPENS_AT_ONCE_MAX: usize = 16 * OPENS_PER_BROKER;
 /// No partition loses its leader, and gets one that lacks something, in less.
 const ELECTION_MIN: Duration = Duration::from_secs(1);
 /// A sink that has had nothing to commit for this long records that its last commit was confirmed.
@@ -53,7 +54,8 @@ impl Output for Kafka {
     }
 
     async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
-        let _turn = self.opens.acquire().await;
+        let at_once = OPENS_PER_BROKER * self.client.broker_count().max(1);
+        let _turn = self.opens.acquire_many(OPENS_AT_ONCE_MAX.div_ceil(at_once) as u32).await;
         if !self.is_transactional {
             self.read_limits_once().await?;
             return self.open_appending(sink.task).await;

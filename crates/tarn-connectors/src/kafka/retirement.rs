@@ -5,7 +5,7 @@
 
 use super::Kafka;
 use super::client::{ScanEnd, Topic};
-use super::output::OPENS_AT_ONCE_MAX;
+use super::output::OPENS_PER_BROKER;
 use super::pins::{AllPins, Pin};
 use crate::{Error, Result};
 use bytes::Bytes;
@@ -56,7 +56,7 @@ impl Kafka {
             let ids = self.client.transactional_ids().await?;
             let tasks = ids.iter().filter_map(|id| id.strip_prefix(&prefix)?.parse().ok().map(TaskId));
             let fences = Vec::from_iter(tasks.filter(|it| fenced.insert(*it)).map(|it| self.fence_sink(bookmarks, it)));
-            match stream::iter(fences).buffer_unordered(OPENS_AT_ONCE_MAX).try_concat().await {
+            match stream::iter(fences).buffer_unordered(OPENS_PER_BROKER).try_concat().await {
                 Err(Error::Fenced) => return Err(Error::Unavailable("an earlier run is still opening sinks".into())),
                 named => wires.extend(named?),
             }

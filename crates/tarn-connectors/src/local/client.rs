@@ -4,6 +4,7 @@ use super::connection::Connection;
 use super::wire::{LONG_POLL, Reply, Request};
 use super::{Run, packed};
 use crate::input::Entry;
+use crate::ledger::Visit;
 use crate::transport::Transport;
 use crate::{
     Batch, ClaimStore, ControlStore, Error, Input, JobIdentity, Ledger, LedgerMark, Output, Position, StoredClaim,
@@ -12,6 +13,7 @@ use crate::{Continuity, Extent, InputPosition, Landmark, Reader, Result, Startin
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -318,15 +320,19 @@ impl Ledger for Client {
         call!(self.ledger, Request::LedgerAppend { instance: self.job.instance, entries })
     }
 
-    async fn scan(&self, key: LedgerKey, visit: &mut (dyn FnMut(Bytes) -> Result<()> + Send)) -> Result<()> {
-        let mut cursor = Some(0);
-        while let Some(from) = cursor {
-            let request = Request::LedgerRead { instance: self.job.instance, task: key.task, from };
-            let (entries, next) = call!(self.ledger, request, Reply::LedgerPage { entries, next } => (entries, next))?;
-            entries.into_iter().try_for_each(&mut *visit)?;
-            cursor = next;
-        }
-        Ok(())
+    async fn scan_all(&self, keys: &[LedgerKey], at_once: usize, visit: &Visit<'_>) -> Result<()> {
+        let scan = |&LedgerKey { task, .. }| async move {
+            let mut cursor = Some(0);
+            while let Some(from) = cursor {
+                let request = Request::LedgerRead { instance: self.job.instance, task, from };
+                let (entries, next) =
+                    call!(self.ledger, request, Reply::LedgerPage { entries, next } => (entries, next))?;
+                entries.into_iter().try_for_each(|entry| visit(task, entry))?;
+                cursor = next;
+            }
+            Ok(())
+        };
+        stream::iter(Vec::from_iter(keys.iter().map(scan))).buffer_unordered(at_once).try_collect().await
     }
 
     async fn mark(&self) -> Result<LedgerMark> {

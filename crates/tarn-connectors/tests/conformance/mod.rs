@@ -62,6 +62,7 @@ macro_rules! stream_tests {
             a_new_instance_is_refused_once_another_has_the_output,
             a_job_whose_claim_is_gone_is_refused,
             the_ledger_gives_each_task_its_own_confirmed_entries,
+            one_scan_gives_several_tasks_their_entries_whether_or_not_they_share_a_group,
             the_ledger_takes_an_entry_that_holds_the_largest_message,
             a_trim_keeps_everything_after_its_mark
         );

@@ -269,6 +269,17 @@ pub async fn the_ledger_gives_each_task_its_own_confirmed_entries(subject: &impl
     assert_eq!(stranger.ledger.read(ledger_key(0)).await, Ok(Vec::new()));
 }
 
+pub async fn one_scan_gives_several_tasks_their_entries_whether_or_not_they_share_a_group(subject: &impl Streams) {
+    let (_, clients) = start(subject).await;
+    let keys = [(0, 0), (1, 1), (2, 0), (3, 0)].map(|(task, group)| LedgerKey { task: TaskId(task), group });
+    let entry = |key: &LedgerKey| Bytes::from(key.task.to_string());
+    clients.ledger.append(&keys.map(|key| (key, entry(&key)))).await.unwrap();
+    let found = parking_lot::Mutex::new(std::collections::BTreeSet::new());
+    let note = |task, entry| Ok(_ = found.lock().insert((task, entry)));
+    clients.ledger.scan_all(&keys[..3], 2, &note).await.unwrap();
+    assert!(found.into_inner().into_iter().eq(keys[..3].iter().map(|key| (key.task, entry(key)))));
+}
+
 pub async fn the_ledger_takes_an_entry_that_holds_the_largest_message(subject: &impl Streams) {
     let (_, clients) = start(subject).await;
     let entry = Bytes::from_iter((0..tarn_connectors::MESSAGE_BYTES_MAX + 100).map(|index| (index % 251) as u8));

@@ -3,6 +3,7 @@
 use super::WorkerDriver;
 use crate::checkpoint::store_io;
 use crate::checkpoint::store_io::Upload;
+use crate::ledger::scans::Scans;
 use crate::replica::Replica;
 use crate::restore::{other_code, rescale};
 use bytes::Bytes;
@@ -16,14 +17,15 @@ impl Checkpointing for WorkerDriver {
     fn restore(&mut self, primary: Role, checkpoint: Tick, waiver: Option<&Waiver>) {
         let id = self.snapshot_id(primary, checkpoint);
         let repairs = waiver.map(|waiver| waiver.repairs.clone());
-        let key = self.assignment.ledger_key(primary.task);
+        let scan = || Scans::share(&self.process, self.instance().stores.ledger, &self.assignment, primary);
+        let ledger = waiver.is_none().then(scan);
         let former = other_code::other_maker(&self.process.job, &self.assignment, checkpoint);
         let restore = crate::restore::loading::restore(
             self.process.clone(),
             self.instance(),
             primary,
             id,
-            key,
+            ledger,
             repairs.clone(),
             former,
         );

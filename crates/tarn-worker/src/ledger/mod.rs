@@ -1,43 +1,19 @@
 //! A worker's dealings with the ledger: writing its primaries' steps, and reading them back for a rollback.
 
 pub(crate) mod pages;
+pub(crate) mod scans;
 
 use crate::Process;
 use crate::inbox::Note;
 use crate::ledger::pages::LedgerPages;
 use crate::ownership::read_record;
-use crate::replica::state_dir;
 use bytes::Bytes;
-use std::io;
-use std::io::ErrorKind;
 use std::sync::Arc;
 use tarn_connectors::retry::persist;
-use tarn_connectors::{Error, Ledger};
 use tarn_protocol::worker::Event;
 use tarn_protocol::{LedgerKey, Role};
 use tarn_runtime::job::Instance;
 use tarn_runtime::threads::die;
-
-pub(crate) async fn scan_ledger(
-    process: &Process,
-    store: &dyn Ledger,
-    primary: Role,
-    key: LedgerKey,
-) -> tarn_connectors::Result<LedgerPages> {
-    let _permit = process.ledger_scans.acquire().await;
-    let path = state_dir(process, primary).with_extension("ledger");
-    let unwritable = |error: io::Error| match error.kind() {
-        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
-            Error::Unavailable(format!("the disk has no room for {}; free some", path.display()))
-        }
-        _ => die(format_args!("cannot write {}: {error}", path.display())),
-    };
-    // A replay takes no cut, so the pages can have the room of those.
-    let mut pages = LedgerPages::new(path.clone(), process.job.config().limits.unheld_bytes);
-    store.scan(key, &mut |entry| pages.push(entry).map_err(unwritable)).await?;
-    pages.close_page().map_err(unwritable)?;
-    Ok(pages)
-}
 
 /// It blocks.
 pub(crate) fn read_ledger_page(process: &Process, primary: Role, pages: &LedgerPages, page: usize) {

@@ -4,20 +4,21 @@ use crate::Process;
 use crate::checkpoint::store_io::{off_the_loop, sort};
 use crate::inbox::Note;
 use crate::ledger::pages::LedgerPages;
-use crate::ledger::scan_ledger;
+use crate::ledger::scans::Share;
 use crate::restore::lazy_copy::LazyCopy;
 use crate::restore::salvage;
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use tarn_connectors::retry::persist;
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{LedgerKey, Repairs, Role, Tick, unrestorable};
+use tarn_protocol::{Repairs, Role, Tick, unrestorable};
 use tarn_runtime::job::Instance;
 use tarn_runtime::status::Work;
-use tarn_runtime::threads::{die, run_on};
+use tarn_runtime::threads::die;
 use tarn_state::{Snapshot, SnapshotId, State, StoredPart, Transfer};
 
 /// Rule 9: loads the checkpoint and the ledger side by side. Under a waiver, which has `repairs`, it needs no ledger.
@@ -28,19 +29,14 @@ pub(crate) async fn restore(
     instance: Instance,
     primary: Role,
     id: SnapshotId,
-    key: LedgerKey,
+    ledger: Option<Share>,
     repairs: Option<Repairs>,
     former: Option<crate::restore::other_code::Maker>,
 ) {
     let (replays, repairs) = (repairs.is_none(), repairs.unwrap_or_default());
     let transfer = process.pending_metrics.lock().begin(primary.task, Work::Restore);
     let restoring = process.stored_files.note_restore();
-    let (scanner, store) = (process.clone(), instance.stores.ledger.clone());
-    // Every commit will wait for the connection that this opens.
-    let ledger = run_on(&process.ledger, async move {
-        let scan = || scan_ledger(&scanner, &*store, primary, key);
-        if replays { persist("read the ledger", scan).await.map(Some) } else { Ok(None) }
-    });
+    let ledger = OptionFuture::from(ledger.map(Share::pages)).map(Option::transpose);
     // Other code and a waiver may have to look at every row first.
     let (may_be_lazy, mut lazy) = (replays && former.is_none(), None);
     let loaded = async {

@@ -9,15 +9,17 @@ mod time;
 pub use pairs::Pairs;
 
 use super::Kafka;
-use super::client::{Client, Partition, ScanEnd, Scanned, Topic};
+use super::client::{Client, ScanEnd, Scanned, Topic};
 use super::pins::Pin;
 use super::usage::Total;
+use crate::ledger::Visit;
 use crate::{Ledger, LedgerMark, Message, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use parts::Assembler;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tarn_protocol::{LedgerKey, TaskId};
 use tokio::time::Instant;
@@ -52,15 +54,22 @@ impl Ledger for Kafka {
         Ok(())
     }
 
-    async fn scan(&self, key: LedgerKey, visit: &mut (dyn FnMut(Bytes) -> Result<()> + Send)) -> Result<()> {
-        let (visit, assembler) = (Mutex::new(visit), Mutex::new(Assembler::new(key.task)));
-        let pass_on = |(): &mut (), scanned: Scanned<'_>| {
-            assembler.lock().add(scanned.key, scanned.value).map_or(Ok(()), |entry| visit.lock()(entry))
+    async fn scan_all(&self, keys: &[LedgerKey], at_once: usize, visit: &Visit<'_>) -> Result<()> {
+        let (pin, mut by_place) = (&self.ledger_pin().await?, BTreeMap::<_, Vec<TaskId>>::new());
+        keys.iter().for_each(|key| by_place.entry(partitions_of(pin, *key)).or_default().push(key.task));
+        let scan = |(indexes, tasks): (Vec<u32>, Vec<TaskId>)| async move {
+            let assemblers = Mutex::new(BTreeMap::from_iter(tasks.into_iter().map(|it| (it, Assembler::new(it)))));
+            let pass_on = |(): &mut (), Scanned { key, value, .. }: Scanned<'_>| {
+                let add = |task| Some((task, assemblers.lock().get_mut(&task)?.add(key, value)?));
+                parts::task_of(key).and_then(add).map_or(Ok(()), |(task, entry)| visit(task, entry))
+            };
+            // One after the other, so that a task's entries stay nearly in order.
+            for index in indexes {
+                self.client.scan(&pin.topic().partition(index), ScanEnd::Acknowledged, pass_on).await?;
+            }
+            Ok(())
         };
-        for partition in partitions_of(&self.ledger_pin().await?, key) {
-            self.client.scan(&partition, ScanEnd::Acknowledged, pass_on).await?;
-        }
-        Ok(())
+        stream::iter(Vec::from_iter(by_place.into_iter().map(scan))).buffer_unordered(at_once).try_collect().await
     }
 
     fn keep_warm(&self) {
@@ -90,9 +99,9 @@ impl Kafka {
 }
 
 /// Wherever the task's entries may be.
-fn partitions_of(pin: &Pin, key: LedgerKey) -> Vec<Partition> {
+fn partitions_of(pin: &Pin, key: LedgerKey) -> Vec<u32> {
     let count = if pin.is_paired { pin.partitions / 2 } else { pin.partitions };
-    (key.group % count..pin.partitions).step_by(count as usize).map(|index| pin.topic().partition(index)).collect()
+    (key.group % count..pin.partitions).step_by(count as usize).collect()
 }
 
 async fn append_to(client: &Client, topic: Topic, entries: Vec<Entry>) -> Result<()> {

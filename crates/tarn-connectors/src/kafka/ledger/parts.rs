@@ -27,6 +27,11 @@ pub fn split(task: TaskId, entry: &[u8], mut push: impl FnMut(&[u8], &[u8])) {
     }
 }
 
+/// Whose message has this key.
+pub fn task_of(key: &[u8]) -> Option<TaskId> {
+    Some(TaskId(u32::from_be_bytes(*key.first_chunk()?)))
+}
+
 /// Turns the messages of a scan back into one task's entries.
 pub struct Assembler {
     task: TaskId,

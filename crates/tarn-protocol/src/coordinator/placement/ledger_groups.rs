@@ -6,7 +6,7 @@
 use crate::{Assignment, WorkerId};
 use std::collections::BTreeMap;
 
-/// A rollback reads the whole group's entries for each of its tasks.
+/// A rollback reads the whole group's entries on each worker that has any of its tasks.
 const GROUP_TASKS_MAX: usize = 16;
 
 /// Groups tasks that have just been placed for the first time. Groups are numbered without gaps.
