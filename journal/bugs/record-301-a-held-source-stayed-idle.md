@@ -18,12 +18,21 @@ A quiet source has nothing unread, so windows go on closing. This only takes idl
 The first plan was to ask whether *any* partition has something unread. But a history that has handed event time on counts as idle while it goes on, and so does a source that is not timed. Either would then have held the live source's watermark back whenever it had a record.
 Asking for unread batches alone would also miss a batch that waits for its count of partitions, or was dropped for want of memory, and a store that has fallen silent.
 
-A record can still be late if the watermark passes it before its worker has fetched it, or has ended the step that it is in. `idle_after` says so.
+**What was left of record-402** was a record that its worker had not fetched yet. The cure is to know *as of when* a partition was idle, and to let the watermark pass only what was fetched before then.
+The first plan put that time in reports and ticks. But [record-2's delay](record-2-idle-through-an-outage.md) is the same rule with no message: idleness lasts for a set time, and every source's watermark waits for longer. It had four holes.
 
-That remainder has no small fix. A lease, as [for added partitions](brokers-8-an-added-partition-was-late.md), works there because the other tasks can stand still for a rare event. Here they would have to hold every batch
-until each idle partition had been asked again, which is a long poll of half a second for each move of the watermark. The exact cure is to report *as of when* a partition was idle, and to let the watermark
-pass only what was fetched before then. That changes the reports, the ticks and what a rollback checks, and it is not built. No test can place a record between a store's answer and a report without timing.
+| hole | now |
+| --- | --- |
+| The embedded log had no delay at all | It has the same |
+| Idleness lasted a second from an answer's *arrival*, and a paused worker finds old answers in its sockets | It lasts 1.5 s from the *question*. Two long polls fit in that with half a second to spare |
+| A step looked at its partitions, and released its own watermark by a later reading of the clock | One reading, before it looks |
+| A new primary's watermark is not delayed | After any takeover, a partition is idle only by a question that was asked since |
 
-**Cost.** Windows wait meanwhile, even if the partition is still quiet.
+A watermark counts only once every worker has reported its step's tick, and a report says whether the lease has ended. So the protocol is unchanged, and the simulator, whose sources have no readers, has nothing to add.
+What it rests on is that a worker hears of a tick within 250 ms of the others. One that does not is about to be evicted, and its watermark could slip through only if the idle partition's worker fell silent in the same moment.
+
+The test stops the thread that fetches, with `ptrace`, while the event loop goes on reporting. Before this change the record was late in three runs of three.
+
+**Cost.** Windows wait meanwhile, even if the partition is still quiet. With `idle_after` they always wait 1.8 s, where it was 1.3 s on Kafka and nothing on the embedded log, and up to a second more after a takeover.
 
 **Tests** are in `python/tests/test_idleness.py`. record-403 has none.

@@ -1,5 +1,7 @@
 """A source that cannot look at its partitions, or has input that waits for its turn, does not count as idle."""
 
+import contextlib
+import ctypes
 import os
 import shutil
 import subprocess
@@ -54,6 +56,37 @@ def test_a_partition_that_wakes_while_its_disk_is_full_is_waited_for(tmp_path: P
         # Time for the window to close, if it were going to.
         time.sleep(3)
         filler.unlink()
+        assert job.values("out", 2) == [1, 2]
+
+
+@contextlib.contextmanager
+def stopped_thread(pid: int, name: str) -> Iterator[None]:
+    """Keeps a process's first thread of that name from running, while its others go on."""
+    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
+    threads = Path(f"/proc/{pid}/task").iterdir()
+    thread = min(int(it.name) for it in threads if (it / "comm").read_text().strip() == name)
+    ptrace = ctypes.CDLL(None).ptrace
+    assert ptrace(seize, thread, None, None) == 0 and ptrace(interrupt, thread, None, None) == 0
+    os.waitpid(thread, any_thread)
+    try:
+        yield
+    finally:
+        ptrace(detach, thread, None, None)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
+def test_a_record_is_not_late_because_its_idle_partition_had_yet_to_fetch_it(tmp_path: Path) -> None:
+    start = 1_700_000_000
+    with launch(tmp_path, JOB, "--tolerate", "0") as job:
+        wait_for(lambda: job.status().get("state") == "running")
+        job.send("busy", start, start + 10)
+        assert job.values("out", 1) == [1], "the quiet source is idle"
+        [pid] = [it["pid"] for it in job.status()["workers"] if [t["stages"] for t in it["tasks"]] == [["quiet"]]]
+        with stopped_thread(pid, "tarn:stores"):
+            job.send("quiet", start + 11)
+            job.send("busy", start + 20)
+            # Time for the window to close, if it were going to.
+            time.sleep(0.5)
         assert job.values("out", 2) == [1, 2]
 
 

@@ -216,6 +216,9 @@ impl EventLoop {
         let is_same = self.driver.instance.as_ref().is_some_and(|instance| instance.id == id);
         ensure!(is_same, "the control store now holds another run of this job");
         if record.assignment.epoch > self.driver.assignment.epoch {
+            if record.assignment.takeovers != self.driver.assignment.takeovers {
+                *self.process.taken_over_at.lock() = Instant::now();
+            }
             self.driver.assignment = record.assignment.clone();
             self.process.death_notes.follow(&record.assignment);
             let instance = self.driver.instance.as_ref().expect("it has just been compared");

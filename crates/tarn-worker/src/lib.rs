@@ -72,6 +72,8 @@ pub(crate) struct Process {
     health: Mutex<metrics::http::Health>,
     /// The least time between a source's small fetches, which follows the pacer.
     fetch_interval: Mutex<Duration>,
+    /// When it last heard of a takeover, of any task.
+    taken_over_at: Mutex<std::time::Instant>,
     output_limits: sink::limits::LatestLimits,
     /// The stage that the leader has told it not to run.
     ban: Mutex<Option<tarn_runtime::net::Ban>>,
@@ -164,6 +166,7 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         pending_metrics: Mutex::default(),
         health: Mutex::default(),
         fetch_interval: Mutex::new(job.settings.flush_interval),
+        taken_over_at: Mutex::new(std::time::Instant::now()),
         output_limits: Default::default(),
         ban: Mutex::default(),
         death_notes: DeathNotes::find(&job.settings.dir),

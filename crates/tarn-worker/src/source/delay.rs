@@ -1,15 +1,15 @@
 //! Holds a source's watermark back for as long as an idle partition may have woken unnoticed.
 //!
-//! A partition stays idle for [a while](ANSWER_TIME_MAX) after its store last said so, and any task may have such a partition.
+//! A partition stays idle for [a while](LEASE) after its store was last asked, and any task may have such a partition.
 //! So in a job with `idle_after`, later tasks are told each source's watermark only once that while has passed.
 
-use super::idleness::ANSWER_TIME_MAX;
+use super::idleness::LEASE;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 use tarn_protocol::Watermark;
 
-/// With time for the idle partition's task to take a step.
-const DELAY: Duration = ANSWER_TIME_MAX.saturating_add(Duration::from_millis(250));
+/// With time for this worker to hear of a tick that the idle partition's has reported.
+const DELAY: Duration = LEASE.saturating_add(Duration::from_millis(250));
 /// Watermarks within this time are released together, since each release may cost a step.
 const GRAIN: Duration = Duration::from_millis(50);
 
@@ -18,17 +18,20 @@ pub(crate) struct WatermarkDelay {
     released: Watermark,
     /// Each with the time of its release.
     held: VecDeque<(Instant, Watermark)>,
+    /// When the step at hand began to look at the task's own partitions. It releases nothing that was due only later.
+    pub looked_at: Option<Instant>,
 }
 
 impl WatermarkDelay {
     /// For a task that has been live before, and has come so far.
     pub fn starting_at(released: Watermark) -> WatermarkDelay {
-        WatermarkDelay { released, held: VecDeque::new() }
+        WatermarkDelay { released, ..WatermarkDelay::default() }
     }
 
     /// Takes the watermark after a step.
     pub fn note(&mut self, watermark: Watermark, now: Instant) {
-        while let Some((_, due)) = self.held.pop_front_if(|(at, _)| *at <= now) {
+        let looked_at = self.looked_at.take().unwrap_or(now);
+        while let Some((_, due)) = self.held.pop_front_if(|(at, _)| *at <= looked_at) {
             self.released = due;
         }
         let last = self.held.back().map_or(self.released, |(_, last)| *last);
@@ -60,7 +63,7 @@ mod tests {
         for now_ms in 0..5000 {
             delay.note(Watermark::at(now_ms), start + Duration::from_millis(now_ms));
             let behind_ms = now_ms - delay.apply(Watermark::at(now_ms)).time_us;
-            assert!((now_ms.min(1250)..=1350).contains(&behind_ms), "{behind_ms} ms at {now_ms}");
+            assert!((now_ms.min(1750)..=1850).contains(&behind_ms), "{behind_ms} ms at {now_ms}");
         }
         assert_eq!(delay.apply(Watermark::at(7)).time_us, 7);
         let later = start + Duration::from_secs(7);

@@ -3,6 +3,9 @@
 //! Only its store can say so. While that does not answer, the partition may have any backlog, and its producers may be
 //! held up too. If that time counted, the watermark would pass records that are in order. For the same reason no time
 //! counts while an open transaction keeps messages from being read.
+//!
+//! An answer may have been on its way for any time, so it shows only that the partition was quiet when it was *asked*. The
+//! partition is idle for a [`LEASE`] from then, and [every source's watermark waits](super::delay) for longer than that.
 
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -12,6 +15,8 @@ use tokio::time::Instant;
 
 /// A healthy store answers well within this, so one answer vouches for no more.
 pub(super) const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
+/// A store holds each question for half a second, so it takes a second from one question to the answer to the next.
+pub(super) const LEASE: Duration = Duration::from_millis(1500);
 
 /// What the store's last answers have said of a partition.
 #[derive(Clone, Default)]
@@ -22,8 +27,8 @@ enum Answers {
     /// The last had messages or was an error, or there has been none.
     #[default]
     Other,
-    /// With the time of the last.
-    NothingMoreFor(Duration, Instant),
+    /// With when the last was asked for, and when it came.
+    NothingMoreFor(Duration, [Instant; 2]),
     HeldByTransaction,
 }
 
@@ -32,11 +37,11 @@ impl Quiet {
     pub async fn poll(&self, reader: &mut dyn Reader) -> Result<Option<Batch>> {
         let asked_at = Instant::now();
         let (outcome, mut answers) = (reader.poll().await, self.0.lock());
-        let waited = asked_at.elapsed().min(ANSWER_TIME_MAX);
+        let (waited, times) = (asked_at.elapsed().min(ANSWER_TIME_MAX), [asked_at, Instant::now()]);
         *answers = match (&outcome, *answers) {
             (Ok(_), _) if reader.is_held_by_transaction() => Answers::HeldByTransaction,
-            (Ok(None), Answers::NothingMoreFor(before, _)) => Answers::NothingMoreFor(before + waited, Instant::now()),
-            (Ok(None), _) => Answers::NothingMoreFor(waited, Instant::now()),
+            (Ok(None), Answers::NothingMoreFor(before, _)) => Answers::NothingMoreFor(before + waited, times),
+            (Ok(None), _) => Answers::NothingMoreFor(waited, times),
             _ => Answers::Other,
         };
         outcome
@@ -44,7 +49,13 @@ impl Quiet {
 
     /// A reader may try a silent store for long before it says so, and the partition may have woken meanwhile.
     pub fn has_lasted(&self, time: Duration) -> bool {
-        matches!(*self.0.lock(), Answers::NothingMoreFor(quiet, at) if quiet >= time && at.elapsed() < ANSWER_TIME_MAX)
+        matches!(*self.0.lock(), Answers::NothingMoreFor(quiet, [_, at]) if quiet >= time && at.elapsed() < ANSWER_TIME_MAX)
+    }
+
+    /// Whether it has lasted for `time`, by the answer to a question whose lease has not ended. If so, when that was asked.
+    pub fn leased_at(&self, time: Duration) -> Option<std::time::Instant> {
+        let Answers::NothingMoreFor(quiet, [asked_at, _]) = *self.0.lock() else { return None };
+        (quiet >= time && asked_at.elapsed() < LEASE).then(|| asked_at.into_std())
     }
 
     pub fn is_held_by_transaction(&self) -> bool {
@@ -101,6 +112,7 @@ mod tests {
         store.send(None).unwrap();
         assert!(tokio::time::timeout(Duration::ZERO, &mut next).await.is_err());
         assert!(quiet.has_lasted(ANSWER_TIME_MAX) && !quiet.has_lasted(wait));
+        assert_eq!(quiet.leased_at(Duration::ZERO), None, "the answer may be as old as its question");
         // Nor does it leave one quiet.
         assert!(tokio::time::timeout(wait, &mut next).await.is_err() && !quiet.has_lasted(Duration::ZERO));
 

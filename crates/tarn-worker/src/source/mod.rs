@@ -376,9 +376,9 @@ impl Source {
         let known = self.partitions.iter().map(|(number, partition)| Share {
             partition: *number,
             // It may have a partition that was added while it was away.
-            is_idle: idle_after
-                .filter(|_| self.found.is_known())
-                .is_some_and(|time| partition.has_waited(if partition.was_idle { Duration::ZERO } else { time })),
+            is_idle: idle_after.filter(|_| self.found.is_known()).is_some_and(|time| {
+                partition.idle_as_of(if partition.was_idle { Duration::ZERO } else { time }).is_some()
+            }),
             is_at_end: partition.end.get().is_some_and(|end| {
                 let read = reads.iter().find(|read| read.partition == *number);
                 partition.position + read.map_or(0, |read| read.length) >= *end
@@ -395,7 +395,10 @@ impl Source {
     ///
     /// A partition that they do wait for is no news, even if it has handed event time on and so counts as idle.
     pub fn has_news(&mut self, told: &[Share]) -> bool {
-        let is_quiet = |number| self.partitions.get(&number).is_some_and(|it| it.has_waited(Duration::ZERO));
+        // A new primary's watermark is not delayed, so it may have come of whatever was written before its takeover.
+        let taken_over_at = *self.origin.process.taken_over_at.lock();
+        let as_of = |number| self.partitions.get(&number)?.idle_as_of(Duration::ZERO);
+        let is_quiet = |number| as_of(number).is_some_and(|at| at >= taken_over_at);
         self.found.may_have_more()
             || self.origin.checks.is_timed && self.origin.growth.may_have_been_missed(std::time::Instant::now())
             || told.iter().any(|share| share.is_idle && !is_quiet(share.partition))
@@ -579,6 +582,11 @@ impl Partition {
 
     fn has_waited(&self, time: Duration) -> bool {
         self.feed.quiet.has_lasted(time) && !self.has_unread()
+    }
+
+    /// If it may count as idle after `time`, when it is known to have had nothing more.
+    fn idle_as_of(&self, time: Duration) -> Option<std::time::Instant> {
+        self.feed.quiet.leased_at(time).filter(|_| !self.has_unread())
     }
 
     fn receive(&mut self) -> bool {

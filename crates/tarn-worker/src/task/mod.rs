@@ -209,7 +209,7 @@ impl TaskRunner {
         self.stages.go_live();
         let job = &self.process.job;
         let may_idle = |vertex| job.program.outline(VertexId(vertex)).has_idle_timeout;
-        if self.source.is_some() && job.settings.kafka.is_some() && (0..job.plan.vertices.len()).any(may_idle) {
+        if self.source.is_some() && (0..job.plan.vertices.len()).any(may_idle) {
             self.delay = self.stages.watermark().map(WatermarkDelay::starting_at);
         }
     }
@@ -355,8 +355,9 @@ impl TaskRunner {
             if self.clock_us.saturating_sub(now_us) < CLOCK_HOLD_US { now_us.max(self.clock_us) } else { now_us };
         let timer_due = self.firable_us().is_some_and(|due_us| due_us <= clock_us);
         let watermark = self.with_backlog(watermark, &reads, clock_us, ends_merge);
-        let (timing, is_news) = self.choose_timing(watermark, as_of, &reads).unzip();
         let now = Instant::now();
+        self.delay.iter_mut().for_each(|delay| delay.looked_at = Some(now));
+        let (timing, is_news) = self.choose_timing(watermark, as_of, &reads).unzip();
         self.has_looked = true;
         let releases = self.delay.as_ref().is_some_and(|delay| delay.wants_step(now));
         let has_work = has_frames
