@@ -235,7 +235,9 @@ impl Plan {
             Role::Risk => &self.risk,
             Role::Coordinator => &self.coordinators,
             Role::Import if self.import_cards.is_none() => &[],
-            Role::Worker | Role::Import => &self.workers,
+            // A share is one task or more.
+            Role::Import => &self.workers[..self.workers.len().min(self.parallelism() as usize)],
+            Role::Worker => &self.workers,
             Role::Client => &self.clients,
             Role::Judge => std::slice::from_ref(&self.judge),
         }
