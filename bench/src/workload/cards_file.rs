@@ -9,7 +9,7 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use rayon::prelude::*;
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const FILE_BYTES: u64 = 16 << 20;
 const STAGES: [&str; 2] = ["velocity", "reorder"];
@@ -27,6 +27,11 @@ impl Workload {
         STAGES.map(|stage| format!("--import={stage}={}", folder.join(stage).display()))
     }
 
+    /// The folders that those flags name, in their order. The first has the profiles.
+    pub fn cards_folders(folder: &Path) -> [PathBuf; 2] {
+        STAGES.map(|stage| folder.join(stage))
+    }
+
     /// Writes the cards that are wanted, which are about one in `shares`.
     pub fn write_cards(
         &self,
@@ -35,14 +40,15 @@ impl Workload {
         shares: u64,
         is_wanted: impl Fn(&u64) -> bool + Sync,
     ) -> Result<()> {
-        STAGES.iter().try_for_each(|stage| fs::create_dir_all(folder.join(stage)))?;
+        let folders = Workload::cards_folders(folder);
+        folders.iter().try_for_each(fs::create_dir_all)?;
         let (count, in_file) = (self.shape.cards, shares * FILE_BYTES.div_ceil(profile_bytes));
         (0..count.div_ceil(in_file)).into_par_iter().try_for_each(|number| {
             let ranks = number * in_file + 1..=count.min((number + 1) * in_file);
             let cards = Vec::from_iter(ranks.map(|rank| self.cards.of_rank(rank)).filter(&is_wanted));
             let counts = |more| Vec::from_iter(cards.iter().map(|card| self.earlier_payments(*card) + more));
             let profiles = cards.iter().flat_map(|card| (0..profile_bytes / 8).map(|slot| mix(*card, slot)));
-            let [velocity, reorder] = STAGES.map(|stage| folder.join(format!("{stage}/{number}.parquet")));
+            let [velocity, reorder] = folders.each_ref().map(|folder| folder.join(format!("{number}.parquet")));
             write_file(&velocity, &[("key", &cards), ("n", &counts(0)), (LIST, &Vec::from_iter(profiles))])?;
             write_file(&reorder, &[("key", &cards), ("next", &counts(1))])
         })
