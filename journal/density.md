@@ -115,3 +115,12 @@ Link and disk both use those cores, and were not measured together. So what take
 
 **Cold standbys probably caused five evictions.** Each was of a worker with only new standbys, seconds after its small tasks had come, and its loop had lost over 70% of its time. The first run, which loaded rows on another thread, had none.
 A loop that refills always wants a core, and the copies had taken both. A standby now pauses after each page for twice as long as the page took, so refilling is at most a third of its loop's time. That has no test, and has not run on such machines.
+
+## The question for a third run
+
+This was written before any machine was borrowed. [Lenders](lenders.md), [deep reads](deep-reads.md) and [thin standbys](thin-standbys.md) have been timed only with 1 GB, on one machine, where workers' links cost nothing and files stay in memory.
+
+**With 13.3 GB a task and aged patches, does a task that lacks its files answer within 3 s, and does a rollback end within 12 s?** Thirty-two tasks are the fewest that give a replica 64 lenders and 32 stores.
+Placement keeps room for a thin standby to become whole, so each of the 96 replicas needs a 25 GB disk of its own.
+
+That run can be paid for only once. So a trial of one task on nine small machines comes first. It asks whether the import fits the disk, how long the start takes, and at what rate two cores can age a task.

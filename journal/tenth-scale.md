@@ -15,3 +15,86 @@ This was written before any machine was borrowed. One machine cannot answer it: 
 | `--tolerate 2`, with two neighbours lost together | What the target's one setting costs |
 
 Twenty machines are the fewest on which 60 workers have a core each, and 40 workers the fewest that use relays. The parallelism is 64, so that the default is local finality, as it is at the target.
+
+## The run
+
+It is one series at `35f61899`, with 250,000 payments a second and 1 to 7 GB of state. Twenty EPYC VMs of four cores had three workers each, beside six brokers of six cores with `--quick-brokers`. Kafka's controllers and etcd had three machines of their own.
+Traffic crossed software tunnels, with a round trip of 2 to 3 ms. We left out the two brokers' and three workers' machines that did worst in a short trial. It took 64 core-hours, and `bench/results/tenth-scale.jsonl` ends with the reports.
+
+**Every verdict was right, with rule 8 throughout, and nothing rolled back unless it was forced to. Most of the waits missed their goals.** The machines were noisy: their hosts took 11% of the workers' time, and in bursts of a few seconds 60 to 80% of one machine's.
+
+| | goal | from when due | from the acknowledgement | |
+| --- | --- | --- | --- | --- |
+| The control, 60 s: median, p99 and worst | 500 ms at worst | 36, 212, 487 ms | 15, 113, 333 | met |
+| Calm, 100 s | 160 and 350 ms | 180, 457, 1,828 | 152, 426, 1,810 | **missed** |
+| Calm, 20 s of the next run | | 150, 243, 444 | 128, 218, 431 | |
+| Thirty faults, 315 s | 1 s at worst | 186, 1,417, **5,128** | 159, 913, 4,759 | **missed** in eleven |
+| A broker frozen for 15 s: payments that do not touch it | 1 s | 0.65 s at worst | | met |
+| The others | 3 s | **4.0 s** | 4.0 s | **missed** |
+| A forced rollback | | 5.5 s | 5.5 s | |
+| Workers evicted with no fault of ours | 1 in ten minutes | 16 in seven minutes, in five episodes | | **missed** |
+| `--tolerate 2`, calm for 45 s | | 173, 387, 1,018 | 150, 352, 1,004 | |
+| Then three pairs of neighbours, each cut off together | | 0.69, 0.85 and 0.99 s | | |
+
+The faults came ten seconds apart and lasted three. Each figure below is the worst wait, in seconds, of the payments that were due from about a second before the fault until four after it.
+
+| fault | in the order in which they came |
+| --- | --- |
+| A workers' machine loses power | 0.95, **1.08**, **1.09**, 0.78, 0.73, **1.31**, 0.87, 0.81 |
+| It is cut off | **1.06**, 0.79, **5.13**, 0.73, 0.71, 0.99, **1.45**, 0.92 |
+| It is paused | 0.84, 0.81, **4.28**, 0.70, 0.81, 0.68, **1.07**, **2.58** |
+| The leader is cut off, loses power and is paused, twice over | 0.92, **1.56**, 0.38, 0.71, 0.89, **1.21** |
+
+## Why the waits missed
+
+**Every miss had a machine whose host was taking over 40% of its time.** In the eight faults during which no worker's or broker's machine lost over 35%, the worst waits were 0.38 to 0.81 s. The calm seconds sort the same way.
+
+| the most that a workers' machine lost in that second | calm seconds | median, p99 and worst, ms |
+| --- | --- | --- |
+| Under 30% | 7 | 160, 246, 396 |
+| 30 to 45% | 32 | 171, 337, 616 |
+| 45 to 60% | 54 | 186, 390, 1,154 |
+| Over 60% | 17 | 187, 924, 1,828 |
+
+That explains the misses but does not excuse them. The control's relays ran on the same machines, one of which lost a third of its time, and its worst wait was 0.49 s.
+
+- **Tarn multiplies short stalls.** A machine that lost 60 to 80% never stood still for over 110 ms, yet payments waited 1.4 to 2.6 s, spread over every leg. We take it that each stall which crosses the end of a period costs a whole period, at every hop.
+- **The evictions were right, but late and not lasting.** Each was of such a machine, three seconds or more into its burst, and the long waits ended with it. The machine was let in again within seconds, and one was evicted a second time.
+  Most were reported as lost packets or unanswered messages, though those machines had sent no segment again: a processor that is taken away delays the kernel's acknowledgements too.
+- **The 5.13, 4.28 and 1.56 s were one broker's.** Its machine lost 50 to 69% for half a minute, and the clients' own appends took up to 3.3 s. Kafka leaves a slow leader its partitions. A control that passes for one minute does not rule that out in the next five.
+- **A frozen leader held its sinks for up to 2.2 s longer than Kafka needed.** Kafka dropped the broker as a follower after 1.25 s, and had new leaders after 1.8 s. The eleven partitions of output that it had led resumed after 2.0 to 2.3, 2.9 to 3.0, or 3.8 to 4.0 s.
+  We first suspected the benchmark's reader, but the sinks' own longest delay was 3.93 s. The steps suggest that each question which goes to the frozen broker costs about a second.
+
+## Where the time goes
+
+The columns are those of [the table for the target](where-the-time-goes.md#the-table). Recoveries count from the leader's decision, which came 0.24 to 0.5 s after a worker fell silent.
+
+| phase | limit | half | 90% | last | computing, sending, disk, stolen, waiting, % | waiting for what |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start | 0.05 s | 6.0 s | 6.0 s | 6.0 s | 1, 7, 0, 5, 86 | The leader: all had joined after 1.1 s. Two other starts took 5.0 and 3.1 s |
+| A payment's path: each machine's median | 58 ms | 177 ms | 196 ms | 199 ms | 10, 21, 0, 10, 59 | The next period, three times |
+| A checkpoint of 2.2 GB | 3.9 s | 11.2 s | 11.3 s | 11.3 s | 11, 24, 0, 10, 55 | Its own pace |
+| A takeover of 21 tasks, among quiet machines | 46 ms | 176 ms | 193 ms | 193 ms | 12, 22, 0, 5, 60 | Round trips in a row |
+| A takeover of 33 tasks, beside the slow broker | 46 ms | 2,229 ms | 2,970 ms | 2,970 ms | 12, 27, 0, 7, 54 | Kafka, for the replay's input and the first commit |
+| A rollback | 0.21 s | 2.6 s | 2.7 s | 2.7 s | 13, 26, 0, 9, 52 | 1.2 s until the tasks were ready, and 1.3 s of replay. The leader had waited 1 s before it decided |
+
+| mean ms | in all | due until acknowledged | until stamped | one shuffle | two shuffles, the commit and the reader |
+| --- | --- | --- | --- | --- | --- |
+| Control, typical | 36 | 20 | | | 17 |
+| Tarn, typical | 180 | 29 | 16 | 38 | 98 |
+| Control, slowest 1% | 256 | 142 | | | 114 |
+| Tarn, slowest 1% | 704 | 29 | 79 | 179 | 417 |
+
+So Tarn adds 144 ms, where it need add 22. One shuffle took 22, 27 and 126 ms at its 1st, 50th and 99th percentiles, although a write to the ledger took 12 ms and a round trip 3. From a sink's step until Kafka confirmed its output took 38 ms.
+A payment cost 102 µs of CPU: 6 in steps, 44 elsewhere in the workers and their system calls, and 52 in the tunnels.
+
+## A wrong guess: one worker on each machine
+
+[The run at the target](where-the-time-goes.md#what-to-speed-up-first) named this as the cheapest way to fewer packets. It gained nothing here.
+
+| | median and p99, ms | machines busy | stolen | workers' µs for a payment |
+| --- | --- | --- | --- | --- |
+| Three workers a machine, in two runs | 180 and 457; 150 and 243 | 32% | 11%; 6% | 50 |
+| One, and so no relays, in two runs | 226 and 790; 175 and 506 | 30 to 31% | 13%; 18% | 43 |
+
+The runs with one were the noisier, so it may be no worse. But the packets and the periods cost what they did. At 600 workers the saving in links would be larger, and that has not been run.
