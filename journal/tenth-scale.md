@@ -62,8 +62,9 @@ That explains the misses but does not excuse them. The control's relays ran on t
 - **The evictions were right, but late and not lasting.** Each was of such a machine, three seconds or more into its burst, and the long waits ended with it. The machine was let in again within seconds, and one was evicted a second time.
   Most were reported as lost packets or unanswered messages, though those machines had sent no segment again: a processor that is taken away delays the kernel's acknowledgements too.
 - **The 5.13, 4.28 and 1.56 s were one broker's.** Its machine lost 50 to 69% for half a minute, and the clients' own appends took up to 3.3 s. Kafka leaves a slow leader its partitions. A control that passes for one minute does not rule that out in the next five.
-- **A frozen leader held its sinks for up to 2.2 s longer than Kafka needed.** Kafka dropped the broker as a follower after 1.25 s, and had new leaders after 1.8 s. The eleven partitions of output that it had led resumed after 2.0 to 2.3, 2.9 to 3.0, or 3.8 to 4.0 s.
-  We first suspected the benchmark's reader, but the sinks' own longest delay was 3.93 s. The steps suggest that each question which goes to the frozen broker costs about a second.
+- **A frozen leader held its sinks for up to 2.2 s after it was replaced.** Kafka dropped the broker as a follower after 1.25 s, and had new leaders after 1.8 s. The eleven partitions of output that it had led resumed after 2.0 to 2.3, 2.9 to 3.0, or 3.8 to 4.0 s.
+  We suspected the benchmark's reader, but the sinks' own longest delay was 3.93 s. We then suspected Tarn's questions to the frozen broker, which was wrong too.
+  One machine showed the same steps with no engine: a follower that asks the new leader too early waits for `replica.fetch.backoff.ms`, which is a second, and no write is acknowledged meanwhile. At 100 ms, six such faults there cost 1.8 to 2.7 s in place of 2.5 to 4.0.
 
 ## Where the time goes
 
