@@ -24,3 +24,5 @@ needed a redesign, or would have stopped sound jobs. For the rest there had been
 No test runs those blocks, or checks the pages' links.
 
 **What it did not do.** `docs/` as a whole is no shorter, since the known issues and two new pages have moved in. The topic pages kept their prose.
+
+The manual has since been [rewritten for a newcomer](a-manual-for-newcomers.md).

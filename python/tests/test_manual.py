@@ -18,7 +18,7 @@ from support import PROGRAMS, ROOT, SERVERS, reserve_port
 PAGES = {page.name: page.read_text() for page in sorted((ROOT / "docs").glob("*.md"))}
 FLAG = r"(?<![^ (|])`(--[a-z-]+)"
 GUIDES = ["editing", "http", "models", "monitoring", "operations", "postgres", "python", "savepoints", "security"]
-GUIDES += ["calls", "features", "serving", "time-and-tables", "upgrading"]
+GUIDES += ["calls", "debezium", "features", "serving", "time-and-tables", "upgrading"]
 
 
 def blocks(text: str, language: str) -> str:
