@@ -20,18 +20,34 @@ def workers_with(run: "LargeRound", is_wanted: Any) -> list[Process]:
     return [it for it in run.job.workers() if it.alias in names]
 
 
-def lose_whole_copies(run: "LargeRound", draw: random.Random) -> None:
-    """The primary of a large task goes with its whole standby, so that only a thin one is left."""
-    index = draw.randrange(2)
-
+def whole_copies(run: "LargeRound", index: int) -> list[Process]:
     def is_whole_copy(task: dict[str, Any]) -> bool:
         return LARGE_STAGE in task["stages"] and task["index"] == index and not task.get("thin")
 
+    return workers_with(run, lambda worker: any(map(is_whole_copy, worker["tasks"])))
+
+
+def lose_whole_copies(run: "LargeRound", draw: random.Random) -> None:
+    """The primary of a large task goes with its whole standby, so that only a thin one is left."""
     wait_for(lambda: run.is_well() or run.healed.is_set(), 10)
-    victims = workers_with(run, lambda worker: any(map(is_whole_copy, worker["tasks"])))
+    victims = whole_copies(run, draw.randrange(2))
     run.tally["losses of all whole copies"] += run.is_well() and len(victims) == 2
     run.strike(strike_a_lender, random.Random(draw.random()))
     faults.kill(run, draw, victims, 8, ("empty", "empty", "old", "damaged"))
+
+
+def fail_primaries_in_turn(run: "LargeRound", draw: random.Random) -> None:
+    """Just after a checkpoint, whose files its standbys have yet to fetch, a large task loses one primary after another."""
+    index, checkpoints = draw.randrange(2), run.job.status().get("checkpoints", 0)
+
+    def is_primary(task: dict[str, Any]) -> bool:
+        return LARGE_STAGE in task["stages"] and task["index"] == index and task["role"] == "primary"
+
+    wait_for(lambda: run.job.status().get("checkpoints", 0) > checkpoints, 6, 0.01)
+    for _ in range(draw.randint(1, 3)):
+        if not run.healed.is_set():
+            faults.kill(run, draw, workers_with(run, lambda worker: any(map(is_primary, worker["tasks"]))), 4)
+            run.sleep(draw.uniform(1, 6))
 
 
 def strike_a_lender(run: "LargeRound", draw: random.Random) -> None:
@@ -61,7 +77,8 @@ class LargeRound(HeavyRound):
 
     MODE = "large"
     FAULTS = HeavyRound.FAULTS | {
-        it.__name__: (it, 40, "wide") for it in (lose_whole_copies, strike_a_lender, slow_the_store)
+        it.__name__: (it, 40, "wide")
+        for it in (lose_whole_copies, fail_primaries_in_turn, strike_a_lender, slow_the_store)
     }
 
     def adjust(self, it: Settings, flags: Settings) -> None:
@@ -73,6 +90,7 @@ class LargeRound(HeavyRound):
     def begin(self, it: Settings, flags: Settings, program: Any, *surroundings: Any) -> None:
         super().begin(it, flags, program, *surroundings)
         self.peaks: Counter[tuple[str, int]] = Counter()
+        self.broken: list[str] = []
         background(self.watch_counters)
 
     def watch_counters(self) -> None:
@@ -85,15 +103,40 @@ class LargeRound(HeavyRound):
 
     def storm(self) -> None:
         if not self.tally["faults"] and self.wait_out(self.is_well, "the job to start"):
-            self.load.factor = 8
-            wait_for(lambda: self.load.count("cloth") > 2 * KEYS, 90)
-            self.load.factor = 1
+            self.touch_most_rows()
             self.operate("checkpoint")
+            self.promote_a_thin_standby()
         super().storm()
+
+    def touch_most_rows(self) -> None:
+        """A row is checked only when a record reads it."""
+        self.load.factor, self.load.is_idle, due = 8, False, self.load.count("links") + 2 * KEYS
+        wait_for(lambda: self.load.count("links") > due or self.job.failure, 90)
+        self.load.factor = 1
+
+    def drain(self) -> Any:
+        self.touch_most_rows()
+        return super().drain()
+
+    def promote_a_thin_standby(self) -> None:
+        """With no other fault but lenders whose bytes are wrong, so there must be no rollback."""
+        if not self.wait_out(lambda: self.is_well() and len(whole_copies(self, 0)) == 2, "a thin standby"):
+            return
+        victims, rollbacks = whole_copies(self, 0), self.job.status().get("rollbacks", 0)
+        self.tell(f"{victims} die, and every loan is spoiled")
+        self.note_fault("promote_a_thin_standby")
+        with self.network.throttle(self.stores.s3, False, 50_000), self.job.down(victims):
+            for _ in range(30):
+                time.sleep(0.3)
+                self.tally["loans spoiled"] += sum(it.spoil_loans() for it in self.job.workers())
+        self.wait_out(self.is_well, "the job to be protected again")
+        if self.job.status().get("rollbacks", 0) > rollbacks:
+            self.broken.append(f"rollback: {victims} died, and a thin standby was left")
 
     def judge(self, inputs: list[bytes]) -> Iterator[str]:
         """A round in which nothing was thin or lent has not checked what it is for."""
         yield from super().judge(inputs)
+        yield from self.broken
         for (name, _), count in self.peaks.items():
             self.tally[name] += count
         yield from (
