@@ -45,11 +45,12 @@ class ChangeRound(HeavyRound):
     def begin(self, it: Settings, flags: Settings, program: Any, *surroundings: Any) -> None:
         self.model_lock, weight = threading.Lock(), self.folder / "weight-1"
         weight.write_text("1")
+        flags |= {"kafka-option": "trust.tombstones=true"} if it["planted"] else {}
         words = [BINARIES / "atlas", "--prefix", self.prefix, "--weight", weight]
         super().begin(it, flags, lambda level: [*words, "--level", str(level)], *surroundings)
 
     def storm(self) -> None:
-        if self.tally["recoveries"] and self.draw.random() < 0.7 and self.operate("stop")[0]:
+        if self.tally["recoveries"] and self.operate("stop")[0]:
             self.change_the_table()
         super().storm()
 

@@ -8,6 +8,7 @@ from typing import Any
 import tide
 from world import BINARIES, HERE
 
+KEYS = 200
 ADDED_RULE = """
 CREATE VIEW rule_{level} AS
 SELECT id, sum(value) OVER (PARTITION BY key ORDER BY at_ms ROWS {level} PRECEDING) AS total FROM lefts;
@@ -25,15 +26,18 @@ def program(folder: Path, prefix: str, level: int) -> list[Path]:
 
 
 class KafkaEddy(tide.KafkaTide):
-    TABLES = ()  # type: ignore[assignment]
-    SPOILED_KINDS = ("tumbling", "sessions", "pairs", "labelled", "as-of", "ranges", "lags")  # type: ignore[assignment]
+    TABLES = ("table",)  # type: ignore[assignment]
+    SPOILED_KINDS = ("tumbling", "sessions", "pairs", "labelled", "as-of", "capped", "ranges", "lags")  # type: ignore[assignment]
 
     def prepare(self) -> None:
-        pass
+        """Each key's last row comes after a hundred others."""
+        rows = [{"key": cap % KEYS, "cap": cap, "since": "2020-01-01"} for cap in range(101 * KEYS)]
+        self.write("table", [(cap % KEYS % self.first_partitions, "", json.dumps(it)) for cap, it in enumerate(rows)])
 
     def expected(self, events: list[dict[str, Any]]) -> Iterator[tuple[Any, ...]]:
         yield from (row for row in tide.expected(events) if row[0] in ("tumbling", "sliding", "sessions", "pairs"))
         yield from tide.expected_of_joins(events)
+        yield from (("capped", it["key"], it["id"], 100 * KEYS + it["key"]) for it in events if it["id"] % 2 == 0)
         for key, own in tide.grouped(events, lambda it: it["key"]).items():
             yield from (("ranges", key, identity, *figures) for identity, figures in tide.rolling(own, 10000))
             ids = [it["id"] for it in own]

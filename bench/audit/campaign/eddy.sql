@@ -9,6 +9,8 @@ CREATE TABLE left_input (id BIGINT, key BIGINT, at_ms TIMESTAMP, value BIGINT, i
 CREATE TABLE right_input (id BIGINT, key BIGINT, at_ms TIMESTAMP, value BIGINT, is_last BOOLEAN,
                           WATERMARK FOR at_ms AS at_ms - INTERVAL '2' SECOND)
     WITH (stream = '{prefix}right', timestamp_unit = 'ms');
+CREATE TABLE limits (key BIGINT, cap BIGINT, since TIMESTAMP, WATERMARK FOR since AS since)
+    WITH (stream = '{prefix}table', idle_after = '1s');
 CREATE TABLE results (kind TEXT, key BIGINT, a BIGINT, b BIGINT, c BIGINT, d BIGINT) WITH (stream = '{prefix}results');
 CREATE TABLE added (id BIGINT, total BIGINT) WITH (stream = '{prefix}added');
 
@@ -36,6 +38,10 @@ INSERT INTO results (kind, key, a, b) SELECT 'labelled', * FROM labelled;
 CREATE VIEW as_of AS SELECT l.key, l.id AS one, CASE WHEN r.value % 10 <> 0 THEN r.id END AS other
 FROM lefts l LEFT JOIN rights FOR SYSTEM_TIME AS OF l.at_ms r ON l.key = r.key;
 INSERT INTO results (kind, key, a, b) SELECT 'as-of', * FROM as_of;
+
+-- This table is written before the job starts. It goes idle, but never before it has been read.
+CREATE VIEW capped AS SELECT l.key, l.id, t.cap FROM lefts l LEFT JOIN limits FOR SYSTEM_TIME AS OF l.at_ms t ON l.key = t.key;
+INSERT INTO results (kind, key, a, b) SELECT 'capped', * FROM capped;
 
 CREATE VIEW ranges AS SELECT key, id, count(*) OVER recent AS n, sum(value) OVER recent AS total FROM events
 WINDOW recent AS (PARTITION BY key ORDER BY at_ms RANGE INTERVAL '10' SECOND PRECEDING);
