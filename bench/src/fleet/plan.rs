@@ -18,9 +18,10 @@ use std::time::Duration;
 const SAMPLE_VERDICTS: u64 = 4_000_000;
 
 /// For `--quick-brokers`.
-const QUICK_BROKERS: [&str; 5] = [
+const QUICK_BROKERS: [&str; 6] = [
     "replica.lag.time.max.ms=1000",
     "replica.fetch.wait.max.ms=250",
+    "replica.fetch.backoff.ms=100",
     "broker.session.timeout.ms=1500",
     "broker.heartbeat.interval.ms=250",
     "controller.socket.timeout.ms=3000",
@@ -235,7 +236,9 @@ impl Plan {
             Role::Risk => &self.risk,
             Role::Coordinator => &self.coordinators,
             Role::Import if self.import_cards.is_none() => &[],
-            Role::Worker | Role::Import => &self.workers,
+            // A share is one task or more.
+            Role::Import => &self.workers[..self.workers.len().min(self.parallelism() as usize)],
+            Role::Worker => &self.workers,
             Role::Client => &self.clients,
             Role::Judge => std::slice::from_ref(&self.judge),
         }
