@@ -81,6 +81,6 @@ fn destroy_primary(run: &mut Run) -> Result<Aftermath> {
     Ok(aftermath)
 }
 
-fn is_downloading(status: &Status) -> bool {
+pub fn is_downloading(status: &Status) -> bool {
     status.task_progress.iter().any(|it| it.work == "download" && it.total > 0)
 }

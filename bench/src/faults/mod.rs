@@ -12,6 +12,7 @@ mod local;
 mod operations;
 mod outages;
 mod savepoints;
+mod split;
 mod thin;
 mod tls;
 mod workers;
@@ -56,6 +57,7 @@ const CASES: &[Case] = &[
     short("lazy-reads", far_bucket::lazy_reads, "a takeover and a rollback catch up long before their downloads end"),
     short("lenders", lenders::under_faults, "lenders serve a new primary, and one that is wrong, paused or dead costs only time"),
     short("thin-standbys", thin::two_losses, "a primary and its whole standby die together, and a thin one takes over"),
+    short("split", split::under_faults, "a doubled job starts from its parents' files, wherever they are and whatever dies"),
     short("shared-files", checkpoints::shared_files, "a new primary uploads what has changed, and a rollback restores that"),
     short("kill-each-role", workers::kill_each_role, "a standby takes over, and no other task is restarted"),
     short("pause-each-worker", workers::pause_each, "a worker that wakes after its takeover is fenced"),
@@ -83,6 +85,7 @@ const CASES: &[Case] = &[
     long("lazy-copies-no-store", checkpoints::lazy_copies_without_store, "a task that waits for its files holds up no worker"),
     long("lenders-erased", lenders::erased, "an erasure ends the loans of older checkpoints"),
     long("lenders-timed", lenders::timed, "takeovers and rollbacks are right with any number of lenders"),
+    long("split-timed", split::timed, "a job that is doubled twice downloads nothing"),
     long("thin-standbys-erased", thin::erased, "an erasure reaches thin standbys, which can take over afterwards"),
     long("kill-during-recovery", workers::kill_during_recovery, "a second death, at any point, gives no wrong answer"),
     long("risk-outage", outages::risk_service, "lookups time out only after the whole timeout, and then resume"),

@@ -168,7 +168,7 @@ fn die_while_reshaping(run: &mut Run) -> Result<()> {
     Ok(())
 }
 
-fn await_parallelism(run: &Run, parallelism: u32) -> Result<Status> {
+pub fn await_parallelism(run: &Run, parallelism: u32) -> Result<Status> {
     let status = run.engine.await_status("the job to run again", Status::is_running)?;
     let last = status.primaries().map(|(_, task)| task.index).max().context("there are no tasks")?;
     ensure!(last + 1 == parallelism, "the job runs at parallelism {}, not {parallelism}", last + 1);

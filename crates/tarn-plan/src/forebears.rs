@@ -15,7 +15,8 @@ const READERS_MAX: u32 = 2;
 pub struct Forebear {
     /// Its number in the stopped job.
     pub task: TaskId,
-    /// Whether the new task replaces it, and so may adopt its state. Only a task's first forebear can be.
+    /// Whether the new task replaces it, and so may adopt its state. Only a task's first forebear can be. If the parallelism
+    /// is doubled, two tasks replace each.
     pub is_replaced: bool,
     /// Whether its vertex had another parallelism.
     pub is_rescaled: bool,
@@ -38,7 +39,9 @@ impl Plan {
             // Only a vertex that records are sent to has rows that belong to keys.
             let is_dealt = own.shape.parallelism / divisor > READERS_MAX && !vertex.shape.upstreams.is_empty();
             for (its_index, task) in (0..).zip(topology.tasks_of(VertexId(id))) {
-                let is_replaced = its_index == index && forebears.first().is_none_or(|first| !first.is_replaced);
+                let is_split = own.shape.parallelism == 2 * vertex.shape.parallelism && its_index == index % divisor;
+                let is_replaced =
+                    (its_index == index || is_split) && forebears.first().is_none_or(|first| !first.is_replaced);
                 if its_index % divisor == index % divisor {
                     let place = if is_replaced { 0 } else { forebears.len() };
                     let dealer = is_dealt.then_some(its_index % own.shape.parallelism);
@@ -47,6 +50,14 @@ impl Plan {
             }
         }
         forebears
+    }
+
+    /// For each of its tasks, the one of the stopped job that it [replaces](Forebear::is_replaced).
+    pub fn replaced(&self, former: &Plan, heirs: &BTreeSet<String>) -> Vec<Option<TaskId>> {
+        let topology = self.topology();
+        let replaced =
+            |(vertex, index)| self.forebears(vertex, index, former, heirs).into_iter().find(|it| it.is_replaced);
+        topology.tasks().map(|task| Some(replaced(topology.locate(task))?.task)).collect()
     }
 
     /// The tasks of a forebear's vertex, if they may know the type of a collection that other code has changed.

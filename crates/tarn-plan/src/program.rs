@@ -43,6 +43,9 @@ pub trait Program: Send + Sync {
     /// The stages whose state it would take on from a job that has stopped, or why it cannot go on from that job.
     fn heirs(&self, former: &Plan) -> Result<BTreeSet<String>, String>;
 
+    /// What [`Folder::set_sieves`](tarn_state::Folder::set_sieves) needs, for the states that its tasks have adopted a share of.
+    fn sieves(&self) -> fn(&[u8]) -> Option<tarn_state::Sieve>;
+
     /// The tables and broadcast states that reading some sources from the start would fill completely, each with those sources.
     fn table_sources(&self) -> BTreeMap<String, Vec<String>>;
 
@@ -348,6 +351,13 @@ pub struct Legacy<'a> {
     pub meta: &'a [u8],
     /// Its rows.
     pub state: &'a mut State,
+}
+
+impl Legacy<'_> {
+    /// The same, for one call of several.
+    pub fn reborrow(&mut self) -> Legacy<'_> {
+        Legacy { state: self.state, ..*self }
+    }
 }
 
 /// What a task that goes by event time asks of the runtime, beside watermarks and [`Share`]s.

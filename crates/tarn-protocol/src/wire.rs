@@ -9,7 +9,7 @@ pub const LINK_VERSION: u32 = 27;
 
 /// Raised by a release that changes any bytes that outlive a process: in the control store, a checkpoint, the ledger or an
 /// output store. Each rise needs a step in the runtime's `migration`, and fixtures that the new format has saved.
-pub const STORED_FORMAT: u32 = 27;
+pub const STORED_FORMAT: u32 = 28;
 
 /// A packet's header: the length of its contents, then their CRC-32C.
 pub const HEADER_BYTES: usize = 8;

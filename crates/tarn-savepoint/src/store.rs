@@ -59,6 +59,7 @@ impl Store {
 
     pub fn download(&self, task: TaskId, workspace: &Workspace) -> Result<State> {
         let folder = Folder::new(workspace.dir().join(format!("saved-{task}")));
+        folder.set_sieves(tarn::stored::sieve_of);
         let (snapshot, _) = self.runtime.block_on(self.checkpoints.of(task).download(task, self.tick, &folder))?;
         Ok(State::open_cold(&workspace.pool, &snapshot)?)
     }

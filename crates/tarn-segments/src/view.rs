@@ -93,6 +93,8 @@ pub struct Stats {
     pub runs: usize,
     /// Its files.
     pub files: usize,
+    /// Whether those still have rows outside a share that it [keeps](View::keeping).
+    pub has_foreign_rows: bool,
 }
 
 impl Run {
@@ -213,6 +215,7 @@ impl View {
             memory_bytes: self.memory_bytes() as u64,
             runs: self.runs.len() - 1,
             files: files.len(),
+            has_foreign_rows: self.runs.iter().any(|run| run.marker.is_some()),
         }
     }
 

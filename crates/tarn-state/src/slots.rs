@@ -32,6 +32,16 @@ pub(crate) fn all(mut body: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
     })
 }
 
+/// Takes out of a body the slots for which `keep` gives false.
+pub fn retain_slots(body: &mut Vec<u8>, keep: impl Fn(u8) -> bool) {
+    let mut start = 0;
+    while let Some(&slot) = body.get(start)
+        && let Some(Span { value, .. }) = find(&body[start..], slot)
+    {
+        if keep(slot) { start += value.end } else { drop(body.drain(start..start + value.end)) }
+    }
+}
+
 /// The bytes that go before a value.
 pub(crate) struct Label {
     bytes: [u8; 1 + varint::BYTES_MAX],

@@ -57,6 +57,7 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
         assignment: Arc::default(),
         replicas: Default::default(),
         caches: Default::default(),
+        tails: Default::default(),
         coordinators,
         uploads: Default::default(),
         intake: Intake::new(notes),
@@ -146,6 +147,7 @@ impl EventLoop {
             Note::Loaded(role, state) => {
                 if let Some(replica) = driver.replicas.get_mut(&role) {
                     replica.state = Some(*state);
+                    driver.tails.remove(&role.task);
                 }
             }
             Note::Followed(standby, mark, snapshot) => {

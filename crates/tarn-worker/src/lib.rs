@@ -153,7 +153,10 @@ pub fn run(settings: Settings, program: Arc<dyn Program>) -> Result<()> {
         disk_listed: Once::new(),
         pool: Pool::new(job.state_memory_bytes())?.with_page_cache(job.page_cache_bytes()),
         read_ahead: source::read_ahead::ReadAhead::new(job.read_ahead_bytes()),
-        local: Arc::new(restore::local_copies::LocalCopies::find(job.settings.dir.join(restore::local_copies::FOLDER))),
+        local: Arc::new(restore::local_copies::LocalCopies::find(
+            job.settings.dir.join(restore::local_copies::FOLDER),
+            job.program.sieves(),
+        )),
         stored_files: tarn_state::StoredFiles::new(transfers.clone()).into(),
         lending: lending::Lending::new(job.usable_memory_bytes()).into(),
         doubts: health::store_probe::Doubts::default(),

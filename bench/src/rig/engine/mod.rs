@@ -66,16 +66,21 @@ impl Engine {
         Ok(())
     }
 
+    /// Waits for the launcher to exit.
+    pub fn await_exit(&self) -> Result<()> {
+        wait_for("`tarn run` to exit", || Ok(self.processes.ensure_supervised().err().map(drop)))
+    }
+
     /// Waits for the launcher to exit, if it has not, and starts it again at this parallelism.
     pub fn relaunch(&mut self, parallelism: u32) -> Result<()> {
-        wait_for("`tarn run` to exit", || Ok(self.processes.ensure_supervised().err().map(drop)))?;
+        self.await_exit()?;
         self.processes.set_parallelism(parallelism)?;
         self.launch()
     }
 
     /// Waits for the launcher to exit. From the next start on, gives `tarn run` these further flags, and a folder of its own unless `name` is empty.
     pub fn set_variant(&mut self, name: &str, flags: Vec<String>) -> Result<()> {
-        wait_for("`tarn run` to exit", || Ok(self.processes.ensure_supervised().err().map(drop)))?;
+        self.await_exit()?;
         // Another job counts its epochs apart.
         self.watcher.watch.lock().status.epoch = 0;
         self.processes.set_variant(name, flags)
@@ -103,6 +108,12 @@ impl Engine {
         }
         command.args(self.processes.set_version(version)?);
         Ok(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?)
+    }
+
+    /// Starts `tarn upgrade` to another parallelism, with the same code.
+    pub fn begin_rescale(&mut self, parallelism: u32) -> Result<Child> {
+        self.processes.set_parallelism(parallelism)?;
+        self.begin_command(&format!("upgrade --parallelism={parallelism} --dir={}", self.place_for("")?.display()))
     }
 
     /// Waits for such a command to succeed.

@@ -203,6 +203,15 @@ fn it_also_leaves_state_that_came_from_a_savepoint() {
     check_erasure(Site::start("--memory 256MiB"), restart, Site::erase_card);
 }
 
+/// Each heir's files still have the other's rows, until they are folded.
+#[test]
+fn it_also_leaves_both_heirs_of_a_spilled_task_that_was_split() {
+    let site = Site::start("--memory 16MiB");
+    let ballast = |card| json!({"card": card, "cents": -16_000, "second": EPOCH_S, "turn": 0});
+    site.send("payments", (100..1100).map(ballast));
+    check_erasure(site, |site| site.migrate("--parallelism 4"), Site::erase_card);
+}
+
 #[test]
 fn it_also_leaves_state_that_is_spilled_and_rescaled_though_workers_and_the_leader_die_meanwhile() {
     let site = Site::start("--memory 16MiB --finality local");

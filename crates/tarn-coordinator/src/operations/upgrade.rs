@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_connectors::transport::Socket;
-use tarn_plan::program::Plan;
 use tarn_protocol::{Epoch, JobPhase, Record, Tick, Version};
 use tarn_runtime::admission::Build;
 use tarn_runtime::admission::upgrade::Successor;
@@ -174,13 +173,6 @@ impl CoordinatorLoop {
 
     /// Has each task of a job that is reshaping placed where the files are of the task that it replaces.
     pub(crate) fn name_forebears(&mut self, record: &Record) {
-        let job = &self.process.job;
-        let Ok(former) = serde_json::from_str::<Plan>(&record.assignment.former_job) else { return };
-        let heirs = job.program.heirs(&former).unwrap_or_default();
-        let replaced = |task| {
-            let (vertex, index) = job.topology.locate(task);
-            job.plan.forebears(vertex, index, &former, &heirs).first().filter(|it| it.is_replaced).map(|it| it.task)
-        };
-        self.coordinator.set_forebears(job.topology.tasks().map(replaced).collect());
+        self.coordinator.set_forebears(self.process.job.replaced_tasks(&record.assignment.former_job));
     }
 }

@@ -69,9 +69,15 @@ pub trait Inheriting {
     /// meta to restore.
     fn vet_checkpoint(&mut self, legacy: Legacy<'_>) -> Result<Vec<u8>, Failure>;
 
-    /// In place of `restore`: makes the state of the task that it replaces its own. That reads and writes next to no rows,
-    /// unless the vertex `is_rescaled`. Then it removes the keys that now belong to other tasks.
+    /// In place of `restore`: makes the state of the task that it replaces its own. That reads and writes next to no rows.
+    /// If the vertex `is_rescaled`, it hides the keys that now belong to other tasks.
     fn adopt(&mut self, legacy: Legacy<'_>, is_rescaled: bool) -> Result<(), Failure>;
+
+    /// Whether [`check_rows`](Inheriting::check_rows) would read any.
+    fn has_rows_to_check(&self, former: &Plan, heirs: &BTreeSet<String>) -> bool;
+
+    /// After `adopt`, if other logic made the state: finds the values that do not fit although the plan does. It may read every row.
+    fn check_rows(&mut self, legacy: Legacy<'_>) -> Result<(), Failure>;
 
     /// Adds to `state` its share of what one task of a stopped job left. The runtime calls it off the worker's loop, on
     /// stages that have adopted a state or been restored from nothing, and keeps of those only what their next cut gives.

@@ -48,10 +48,10 @@ impl Checkpoints {
         if files.is_empty() {
             return Ok(base);
         }
-        let others =
-            Vec::from_iter(self.parts_read.lock().iter().filter(|it| it.0 == tick && it.1 != task).map(|it| it.1));
+        let read = self.all_stores.iter().chain([self]).flat_map(|store| store.parts_read.lock().clone());
+        let others = BTreeSet::from_iter(read.filter(|it| it.0 == tick && it.1 != task).map(|it| it.1));
         for owner in [task].into_iter().chain(others).filter(|_| tick != Tick::ZERO) {
-            let (part, written_at) = match self.read_dated_part(owner, tick).await {
+            let (part, written_at) = match self.holder_of(&task_folder(owner)).read_dated_part(owner, tick).await {
                 // The new checkpoint then does without it, and so ends the damage.
                 Err(Error::Checkpoint { .. }) => continue,
                 outcome => outcome?,

@@ -133,6 +133,11 @@ impl StoredPart {
         if let Some(reads) = reads {
             reads.await_restores().await;
         }
+        // Two heirs of one task share its files.
+        if segment.is_here() {
+            transfer.advance(segment.info().size_bytes as usize);
+            return Ok(());
+        }
         let wanted = Listed::of(&segment);
         let file = self.file(&wanted.name).filter(|(listed, _)| *listed == wanted);
         let file = file.ok_or_else(|| self.malformed(&format!("does not say where its file {} is", wanted.name)))?;

@@ -2,7 +2,7 @@
 //!
 //! Only names and lengths are compared. The bytes are checked by the primaries, which can send them again (`scrub.rs`).
 
-use super::layout::{FILES, Listed, store_in};
+use super::layout::{FILES, Listed, home_of};
 use super::{Checkpoints, LOOKS_MAX, unavailable};
 use crate::error::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -37,7 +37,7 @@ pub(super) struct Listings<'a> {
 
 impl Listings<'_> {
     fn get(&self, name: &str) -> Option<&ObjectMeta> {
-        self.all.get(store_in(name).unwrap_or(self.own))?.get(name)
+        self.all.get(home_of(name, self.all.len()).unwrap_or(self.own))?.get(name)
     }
 }
 

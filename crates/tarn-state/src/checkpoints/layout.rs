@@ -105,9 +105,17 @@ fn is_task_folder(name: &str) -> bool {
 }
 
 /// The store that a [scattered](super::scatter) object names, or its folder.
-pub(super) fn store_in(name: &str) -> Option<usize> {
+fn store_in(name: &str) -> Option<usize> {
     let (task, store) = name.split('/').next()?.split_once('-')?;
     store.parse().ok().filter(|_| is_task_folder(task))
+}
+
+/// Which of `count` stores has an object, or a folder of them. One that is not scattered is in the store of the task that wrote it,
+/// whichever task's part names it now.
+pub(super) fn home_of(name: &str, count: usize) -> Option<usize> {
+    let folder = name.split('/').next().filter(|folder| is_task_folder(folder));
+    let task = || Some(u32::from_str_radix(folder?, 16).ok()?.reverse_bits() as usize);
+    store_in(name).or_else(|| task()?.checked_rem(count))
 }
 
 /// The file that an object holds.

@@ -1,9 +1,9 @@
 //! Which of a job's several stores has an object.
 //!
 //! A task's parts and small files are in its own store. Its large files are scattered, since all its lenders would otherwise
-//! fetch from one machine. Such an object's folder has the number of its store, so objects that say nothing are where they always were.
+//! fetch from one machine. Such an object's folder has the number of its store, and any other's has that of the task that wrote it.
 
-use super::layout::{object_name, part_name, store_in, task_folder};
+use super::layout::{home_of, object_name, part_name, task_folder};
 use super::{Checkpoints, PIECE_BYTES};
 use crate::FileInfo;
 use std::sync::Arc;
@@ -25,7 +25,9 @@ impl Checkpoints {
 
     /// The store that has an object, or a folder of them, which a part in this store names. It keeps this one's limits and patience.
     pub(super) fn holder_of(&self, name: &str) -> Checkpoints {
-        let Some(other) = store_in(name).and_then(|place| self.all_stores.get(place)) else { return self.clone() };
+        let Some(other) = home_of(name, self.all_stores.len()).and_then(|place| self.all_stores.get(place)) else {
+            return self.clone();
+        };
         let is_patient = Arc::ptr_eq(&self.store, &self.patient_store);
         let other = if is_patient { other.patiently() } else { other.clone() };
         Checkpoints {

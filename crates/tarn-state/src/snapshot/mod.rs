@@ -91,6 +91,11 @@ impl PendingSnapshot {
         (promise, PendingSnapshot(pending))
     }
 
+    /// For a caller that knows the files to be written.
+    pub(crate) fn take(mut self) -> Result<Snapshot> {
+        self.0.try_recv().unwrap_or(Err(Error::Abandoned))
+    }
+
     /// Waits until the files are written. Gives [`Error::Abandoned`] if the state was dropped first.
     pub async fn ready(self) -> Result<Snapshot> {
         self.0.await.unwrap_or(Err(Error::Abandoned))

@@ -10,6 +10,7 @@ mod peek;
 mod purge;
 mod refill;
 mod scan;
+mod share;
 mod small;
 mod standby;
 mod step;
@@ -236,7 +237,11 @@ impl State {
         // The more stale rows a store has, the faster it replaces its files, and so the more of them a checkpoint pins.
         // A state in memory is rewritten now and then, so its share swings, and its average counts.
         let stale_bytes = stats.stored_bytes.saturating_sub(size_bytes);
-        let pinned_bytes = stale_bytes.saturating_sub(size_bytes / 10) / 2 * 3;
+        let pinned_bytes = match stats.has_foreign_rows {
+            // Each fold frees more than it writes.
+            true => size_bytes / 4,
+            false => stale_bytes.saturating_sub(size_bytes / 10) / 2 * 3,
+        };
         let excess_bytes = if self.sweeps.is_spilled { stale_bytes + pinned_bytes } else { size_bytes / 5 * 3 };
         Stats {
             cached_rows: self.cache.rows() as u64,

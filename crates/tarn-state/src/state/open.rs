@@ -5,8 +5,10 @@ use super::standby::Stored;
 use crate::error::Result;
 use crate::pool::Pool;
 use crate::snapshot::Snapshot;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
+use tarn_segments::View;
 
 /// Loading this much of the smallest rows takes about a fifth of a second.
 const PROMPT_BYTES_MAX: u64 = 16 << 20;
@@ -37,6 +39,11 @@ impl State {
     pub fn open_cold(pool: &Pool, snapshot: &Snapshot) -> Result<State> {
         let mut state = State::adopt(pool, snapshot)?;
         state.leave_rows_on_disk().map(|()| state)
+    }
+
+    /// While this is held, a state that is opened with the same files finds their patches, indexes and filters in memory.
+    pub fn tails(&self) -> Arc<View> {
+        self.store.view().0
     }
 
     fn adopt(pool: &Pool, snapshot: &Snapshot) -> Result<State> {

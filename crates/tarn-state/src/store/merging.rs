@@ -22,7 +22,7 @@ impl Shared {
     }
 
     fn may_merge(&self) -> bool {
-        self.check().is_ok() && (self.leads.load(Relaxed) || self.is_awaited())
+        self.check().is_ok() && (self.leads.load(Relaxed) && !self.puts_off_merges.load(Relaxed) || self.is_awaited())
     }
 
     fn next_merge(&self, changing: &mut Changing) -> Option<Merge> {

@@ -97,6 +97,8 @@ struct Shared {
     trail: Arc<Mutex<Trail>>,
     /// Whether the state is a primary's.
     leads: AtomicBool,
+    /// Whether it merges only what it must until its next snapshot, which a whole job is waiting for.
+    puts_off_merges: AtomicBool,
     /// After a failure the files lack something, so nothing more is written.
     failure: OnceLock<Error>,
     /// Last, so that the views above have let their files go.
@@ -154,6 +156,7 @@ impl Store {
             readings: Mutex::default(),
             trail: Arc::default(),
             leads: AtomicBool::new(false),
+            puts_off_merges: AtomicBool::new(false),
             failure: OnceLock::new(),
             _tidy: Tidy(pool.clone(), folder.clone()),
         }))
@@ -182,6 +185,10 @@ impl Store {
 
     pub fn set_leads(&self, leads: bool) {
         self.0.leads.store(leads, Relaxed);
+    }
+
+    pub fn put_off_merges(&self) {
+        self.0.puts_off_merges.store(true, Relaxed);
     }
 
     pub fn set_budget(&self, budget: Budget) {
@@ -304,6 +311,7 @@ impl Shared {
         match job {
             Job::Snapshot(promise, chore) => {
                 let mut snapshot = Snapshot::new(&self.segments.view());
+                self.puts_off_merges.store(false, Relaxed);
                 snapshot.graft = changing.grafting.runs();
                 // A standby that went on from files which are being purged would keep them.
                 if !changing.purges.need_folds() {

@@ -20,6 +20,7 @@ mod scripted;
 mod scrubs;
 #[path = "../../../tarn-connectors/tests/servers/mod.rs"]
 mod servers;
+mod shares;
 mod spool;
 mod standby;
 mod support;

@@ -30,7 +30,7 @@ use tarn_protocol::worker::{Backpressure, Driver};
 use tarn_protocol::{Assignment, Epoch, Role, TaskId, Tick, TraceEvent, WorkerId};
 use tarn_runtime::job::Instance;
 use tarn_runtime::net::{FromWorker, Phase};
-use tarn_state::{SnapshotId, State};
+use tarn_state::{SnapshotId, State, View};
 
 pub(crate) struct WorkerDriver {
     pub process: Arc<Process>,
@@ -41,6 +41,8 @@ pub(crate) struct WorkerDriver {
     /// Those of its roles.
     pub replicas: BTreeMap<Role, Replica>,
     pub caches: BroadcastCaches,
+    /// Of the states that a rollback has ended, where their tasks are about to be restored here.
+    pub tails: BTreeMap<TaskId, Arc<View>>,
     pub pacing: Pacing,
     pub scheduler: Scheduler,
     pub links: Links,

@@ -7,7 +7,7 @@ use crate::restore::snapshot_copy::{self, Source};
 use crate::restore::thin_copy::ThinCopy;
 use bytes::Bytes;
 use tarn_protocol::worker::{Changed, Replication};
-use tarn_protocol::{Role, Tick, WorkerId};
+use tarn_protocol::{Placement, Role, Tick, WorkerId};
 use tarn_runtime::threads::{BackgroundTask, die};
 use tarn_state::{Precedence, State};
 
@@ -35,7 +35,13 @@ impl WorkerDriver {
 
 impl Replication for WorkerDriver {
     fn retire(&mut self, role: Role) {
-        let Some(Replica { state, cache, .. }) = self.end(role) else { return };
+        let ended = self.end(role);
+        let tails = self.tails.remove(&role.task).or_else(|| Some(ended.as_ref()?.state.as_ref()?.tails()));
+        let is_restored_here = |it: &Placement| it.primary == self.process.me.id && it.incarnation > role.since;
+        if self.assignment.tasks.get(role.task.index()).is_some_and(is_restored_here) {
+            self.tails.extend(tails.map(|tails| (role.task, tails)));
+        }
+        let Some(Replica { state, cache, .. }) = ended else { return };
         self.caches.discard(cache);
         if let Some(state) = state {
             self.uploads.let_go(role.task, state);

@@ -44,12 +44,7 @@ impl EventLoop {
             if process.disk_space.spare_bytes().is_none() {
                 driver.replicas.values().filter_map(|it| it.state.as_ref()).for_each(|state| state.clear_trail());
             }
-            self.process.local.review(
-                &self.worker,
-                self.process.disk_space.spare_bytes(),
-                &self.process.pool,
-                &self.process.bulk,
-            );
+            self.process.local.review(&self.worker, &self.process);
         }
         has_more | self.queries.tend(&self.worker, &mut self.driver.replicas)
     }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tarn_protocol::lending::{Action, Borrower, Coverage, Piece};
-use tarn_protocol::{Time, WorkerId};
+use tarn_protocol::{TaskId, Time, WorkerId};
 use tarn_runtime::threads::BackgroundTask;
 use tarn_state::{Holder, Name, Segment, SnapshotId, StoredPart};
 use tokio::sync::Notify;
@@ -39,15 +39,20 @@ struct Books {
 }
 
 impl Borrowing {
-    /// Finds lenders for those of the `files` that `part` has in the store.
-    pub fn begin(process: &Arc<Process>, part: &StoredPart, files: impl Iterator<Item = Arc<Segment>>) -> Borrowing {
+    /// Finds lenders for those of a `borrower`'s files that `part` has in the store. That may be a forebear's part.
+    pub fn begin(
+        process: &Arc<Process>,
+        borrower: TaskId,
+        part: &StoredPart,
+        files: impl Iterator<Item = Arc<Segment>>,
+    ) -> Borrowing {
         let ((task, tick), instance) = (part.origin(), process.lending.assignment().instance);
         let id = SnapshotId { instance, tick, task };
         let with_object = |file: Arc<Segment>| part.object_name(file.info().name).map(|object| (file, object));
         let files = Vec::from_iter(files.filter_map(with_object));
         let places = files.iter().zip(0..).map(|((file, _), place)| (file.info().name, place)).collect();
         let sizes_bytes = Vec::from_iter(files.iter().map(|(file, _)| file.info().size_bytes));
-        let borrower = Borrower::new(process.me.id, id.task, &sizes_bytes, process.job.settings.lenders as usize);
+        let borrower = Borrower::new(process.me.id, borrower, &sizes_bytes, process.job.settings.lenders as usize);
         let books = Books { tally: (0, borrower.coverage()), borrower, lines: HashMap::new() }.into();
         let (began, has_news) = (Instant::now(), Notify::new());
         let loans = Arc::new(Loans { process: process.clone(), id, files, places, began, books, has_news });

@@ -9,6 +9,7 @@ use crate::lending::Borrowing;
 use crate::restore::loading::{Tally, download};
 use std::collections::HashSet;
 use std::sync::Arc;
+use tarn_protocol::TaskId;
 use tarn_runtime::status::Work;
 use tarn_state::{Name, Segment, Snapshot, SnapshotId, StoredPart};
 
@@ -44,6 +45,7 @@ impl LazyCopy {
     /// Gives `None` if it is better to wait for the files.
     pub fn begin(
         process: &Arc<Process>,
+        task: TaskId,
         part: &Arc<StoredPart>,
         snapshot: &Snapshot,
         is_primary: bool,
@@ -51,7 +53,7 @@ impl LazyCopy {
         is_worthwhile(process, snapshot, is_primary, |file| part.stores(file)).then(|| {
             process.stored_files.add(part);
             let lent = snapshot.view().missing().into_iter().filter(|file| !is_awaited(part, file));
-            let borrowing = Borrowing::begin(process, part, lent);
+            let borrowing = Borrowing::begin(process, task, part, lent);
             LazyCopy { part: part.clone(), snapshot: snapshot.clone(), is_primary, _borrowing: borrowing }
         })
     }

@@ -5,7 +5,7 @@ use crate::checkpoint::store_io::{off_the_loop, sort};
 use crate::inbox::Note;
 use crate::ledger::pages::LedgerPages;
 use crate::ledger::scan_ledger;
-use crate::restore::lazy_copy::LazyCopy;
+use crate::restore::lazy_copy::{LazyCopy, is_worthwhile};
 use crate::restore::salvage;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tarn_connectors::retry::persist;
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
-use tarn_protocol::{LedgerKey, Repairs, Role, Tick, unrestorable};
+use tarn_protocol::{LedgerKey, Repairs, Role, TaskId, Tick, unrestorable};
 use tarn_runtime::job::Instance;
 use tarn_runtime::status::Work;
 use tarn_runtime::threads::{die, run_on};
@@ -94,6 +94,25 @@ pub(crate) async fn load(
     fetch_and_open(process, id, &part, &snapshot, transfer, false).await
 }
 
+/// As [`load`], for an `heir` that has no other forebear. If the part that is shown to `reads_no_rows` allows it, the files may be left to a lazy copy.
+pub(crate) async fn load_lazily(
+    process: &Arc<Process>,
+    instance: &Instance,
+    (heir, id): (TaskId, SnapshotId),
+    transfer: &Transfer,
+    reads_no_rows: impl AsyncFnOnce(Bytes) -> bool,
+) -> Result<((State, Bytes), Option<LazyCopy>), String> {
+    let (part, snapshot) = locate(process, instance, id, transfer).await?;
+    if is_worthwhile(process, &snapshot, true, |file| part.stores(file))
+        && reads_no_rows(download(process, id, "read a checkpoint", || part.meta()).await?).await
+        && let Some(lazy) = LazyCopy::begin(process, heir, &part, &snapshot, true)
+        && let Some(opened) = open_lazily(process, id, &part, &snapshot, &lazy, transfer).await?
+    {
+        return Ok((opened, Some(lazy)));
+    }
+    Ok((fetch_and_open(process, id, &part, &snapshot, transfer, false).await?, None))
+}
+
 pub(crate) async fn read_part(process: &Process, instance: &Instance, id: SnapshotId) -> Result<Bytes, String> {
     download(process, id, "read a checkpoint", || instance.checkpoints.of(id.task).meta(id.task, id.tick)).await
 }
@@ -142,7 +161,7 @@ async fn open(
     };
     keep().await;
     if let Some(place) = lazy
-        && let Some(lazy) = LazyCopy::begin(process, &part, &snapshot, true)
+        && let Some(lazy) = LazyCopy::begin(process, id.task, &part, &snapshot, true)
         && let Some(opened) = open_lazily(process, id, &part, &snapshot, &lazy, transfer).await?
     {
         *place = Some(lazy);

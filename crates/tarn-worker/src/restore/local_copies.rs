@@ -10,6 +10,7 @@
 //! A block may also have been bad before its file's checksum was taken, and then every copy has it. So any bad block leaves
 //! the marker, and the next process reads every row of a checkpoint before it restores that.
 
+use crate::Process;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
@@ -17,10 +18,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use tarn_protocol::{TaskId, Tick, Worker, message};
+use tarn_protocol::{Epoch, TaskId, Tick, Worker, message};
 use tarn_runtime::threads::{self, die};
-use tarn_state::{Chore, Error, Folder, LocalCopy, Name, Pool, Result, Segment, Snapshot, SnapshotId, State};
-use tokio::runtime::Handle;
+use tarn_state::{Chore, Error, Folder, LocalCopy, Name, Result, Segment, Sieve, Snapshot, SnapshotId, State};
 
 /// In a worker's folder. It has the next three.
 pub(crate) const FOLDER: &str = "state";
@@ -55,10 +55,11 @@ pub(crate) struct LocalCopies {
 
 impl LocalCopies {
     /// Takes on the copies in `dir`, and removes whatever none of them names. Blocks.
-    pub fn find(dir: PathBuf) -> LocalCopies {
-        let was_marked = dir.join(MARKER).exists();
+    pub fn find(dir: PathBuf, sieves: fn(&[u8]) -> Option<Sieve>) -> LocalCopies {
+        let (was_marked, folder) = (dir.join(MARKER).exists(), Folder::new(dir.join(FILES)));
+        folder.set_sieves(sieves);
         let local = LocalCopies {
-            folder: Folder::new(dir.join(FILES)),
+            folder,
             dir,
             kept: Mutex::default(),
             has_news: false.into(),
@@ -126,6 +127,21 @@ impl LocalCopies {
         self.kept.lock().values().map(|(copy, _)| (copy.id.task, files(copy))).collect()
     }
 
+    /// Gives the copies from before the job was `reshaped` to the tasks that have `replaced` theirs. Those have other numbers, but
+    /// mostly the same files. Blocks.
+    fn bequeath(&self, reshaped: SnapshotId, replaced: &[Option<TaskId>]) {
+        let former =
+            Vec::from_iter(self.kept.lock().extract_if(.., |id, _| is_before(id, reshaped)).map(|(_, it)| it.0));
+        let latest = BTreeMap::from_iter(former.iter().map(|copy| (copy.id.task, copy)));
+        for (task, forebear) in (0..).map(TaskId).zip(replaced) {
+            if let Some(copy) = forebear.and_then(|it| latest.get(&it)) {
+                self.keep(SnapshotId { task, ..reshaped }, copy.is_primarys, &copy.snapshot);
+            }
+        }
+        self.has_news.store(true, Relaxed);
+        self.tidy(former);
+    }
+
     /// The task's latest snapshot.
     pub fn latest(&self, task: TaskId) -> Option<Snapshot> {
         self.all_of(task).pop()
@@ -191,13 +207,25 @@ impl LocalCopies {
     }
 
     /// Has `bulk` remove what is no longer needed, and check what is in use once no rollback is waiting for the disk.
-    pub fn review(self: &Arc<Self>, worker: &Worker, spare_bytes: Option<u64>, pool: &Pool, bulk: &Handle) {
-        let record = worker.record();
-        if !self.is_tidying.swap(true, Relaxed) {
+    pub fn review(self: &Arc<Self>, worker: &Worker, process: &Arc<Process>) {
+        let (record, spare_bytes, Process { pool, bulk, .. }) =
+            (worker.record(), process.disk_space.spare_bytes(), &**process);
+        let reshaped = first_id_since(record.assignment.instance, record.assignment.reshaped, TaskId(0));
+        let has_own_checkpoint = record.progress.checkpoint >= reshaped.tick;
+        if self.is_tidying.swap(true, Relaxed) {
+            // The last review's work is still under way.
+        } else if has_own_checkpoint && self.kept.lock().keys().any(|id| is_before(id, reshaped)) {
+            let (process, assignment) = (process.clone(), record.assignment.clone());
+            // New standbys are being seated by what this worker reports.
+            threads::hand_off(&process.transfers.clone(), move || {
+                process.local.bequeath(reshaped, &process.job.replaced_tasks(&assignment.former_job));
+                process.inbox.wake();
+            });
+        } else {
             let crowded_out = self.crowded_out(spare_bytes.unwrap_or(0), |task| worker.has_role_in(task));
             let superseded = self.superseded(record.progress.checkpoint);
             let is_unneeded = |id: &SnapshotId| {
-                !worker.needs_local_copy(id.instance, id.tick, id.task)
+                !(worker.needs_local_copy(id.instance, id.tick, id.task) || is_before(id, reshaped))
                     || (spare_bytes.is_none() && id.tick < record.progress.checkpoint)
                     || crowded_out.contains(&id.task)
                     || superseded.contains(id)
@@ -267,6 +295,15 @@ impl LocalCopies {
     }
 }
 
+/// For a copy that a task has from a forebear. It is earlier than any of the task's own.
+pub(super) fn first_id_since(instance: u64, reshaped: Epoch, task: TaskId) -> SnapshotId {
+    SnapshotId { instance, tick: Tick { epoch: reshaped, ..Tick::ZERO }, task }
+}
+
+fn is_before(id: &SnapshotId, reshaped: SnapshotId) -> bool {
+    id.instance == reshaped.instance && id.tick < reshaped.tick
+}
+
 /// Removes a file that fails.
 fn check(file: &Segment) -> Result<()> {
     Ok(file.check().inspect_err(|_| drop(file.discard()))?)
@@ -280,6 +317,7 @@ fn paths_in(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 mod tests {
     use super::*;
     use futures::FutureExt;
+    use tarn_state::Pool;
 
     fn snapshot_in(folder: &Folder) -> Snapshot {
         let (mut state, mut rows) = (State::new(&Pool::new(1 << 30).unwrap(), folder), Vec::new());
@@ -295,11 +333,11 @@ mod tests {
     fn a_copy_that_another_history_left_is_not_taken_for_the_checkpoint_of_the_same_tick() {
         let (dir, id) = (tempfile::tempdir().unwrap(), SnapshotId::default());
         // They stand for a process that was killed, and so released nothing.
-        let former = LocalCopies::find(dir.path().join("worker"));
+        let former = LocalCopies::find(dir.path().join("worker"), |_| None);
         let left = snapshot_in(&former.folder);
         former.keep_durably(id, true, &left);
 
-        let local = LocalCopies::find(dir.path().join("worker"));
+        let local = LocalCopies::find(dir.path().join("worker"), |_| None);
         let is_here = |stored: &Snapshot| {
             let snapshot = Snapshot::open(&local.folder, &stored.list()).unwrap();
             local.keep(id, true, &snapshot);
@@ -313,7 +351,8 @@ mod tests {
     #[test]
     fn a_copy_that_lacks_files_goes_once_it_has_a_successor_and_no_rollback_can_want_it() {
         let dir = tempfile::tempdir().unwrap();
-        let (local, store) = (LocalCopies::find(dir.path().join("worker")), Folder::new(dir.path().join("store")));
+        let (local, store) =
+            (LocalCopies::find(dir.path().join("worker"), |_| None), Folder::new(dir.path().join("store")));
         let ticks = [0, 1, 2, 3, 4].map(|span| Tick { span, ..Tick::ZERO });
         let id = |place: usize| SnapshotId { tick: ticks[place], ..SnapshotId::default() };
         local.keep(id(0), false, &snapshot_in(&local.folder));
@@ -325,9 +364,26 @@ mod tests {
     }
 
     #[test]
+    fn after_a_split_the_latest_copy_of_a_former_task_is_that_of_both_its_heirs() {
+        let dir = tempfile::tempdir().unwrap();
+        let local = LocalCopies::find(dir.path().join("worker"), |_| None);
+        let id = |epoch, span, task| SnapshotId {
+            instance: 0,
+            tick: Tick { epoch: Epoch(epoch), span, beat: 0 },
+            task: TaskId(task),
+        };
+        let [_, latest, own] = [id(1, 1, 1), id(1, 2, 1), id(3, 1, 1)]
+            .map(|id| local.keep(id, false, &snapshot_in(&local.folder)).snapshot.list());
+        local.bequeath(id(2, 0, 0), &[0, 0, 1, 1].map(|task| Some(TaskId(task))));
+        let lists = |task| Vec::from_iter(local.all_of(TaskId(task)).iter().map(Snapshot::list));
+        assert_eq!([0, 1, 2, 3].map(lists), [vec![], vec![own], vec![latest.clone()], vec![latest]]);
+    }
+
+    #[test]
     fn a_former_standbys_files_give_way_only_to_a_restore_that_lacks_room() {
         let dir = tempfile::tempdir().unwrap();
-        let (local, [own, former, lost]) = (LocalCopies::find(dir.path().join("worker")), [0, 1, 2].map(TaskId));
+        let (local, [own, former, lost]) =
+            (LocalCopies::find(dir.path().join("worker"), |_| None), [0, 1, 2].map(TaskId));
         let id = |task| SnapshotId { task, ..SnapshotId::default() };
         local.keep(id(own), true, &snapshot_in(&local.folder));
         local.keep(id(former), false, &snapshot_in(&local.folder));

@@ -1,13 +1,16 @@
 //! Making a task's state out of the stopping point of a job that had another version or parallelism.
 //!
-//! A task keeps the files of the one that it replaces, so only the rows that change owner are written anew.
+//! A task keeps the files of the one that it replaces, so only the rows that come to it from others are written anew. If the
+//! parallelism is doubled or stays the same, none do. It then reads no row, and need not wait for files that its disk lacks.
 
 use super::exchange::{Exchange, Put, READS_AT_ONCE};
+use super::lazy_copy::LazyCopy;
+use super::local_copies::first_id_since;
 use super::salvage::meta_of_lost;
 use super::salvage::siblings::{broadcast_stages, sound_sibling};
 use crate::Process;
 use crate::inbox::Note;
-use crate::restore::loading::{load, read_part};
+use crate::restore::loading::{load, load_lazily, read_part};
 use crate::task::{setting_of, stop_job};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,6 +24,7 @@ use tarn_protocol::{Repairs, Role, TaskId, Tick, Version, meta_at_rest};
 use tarn_runtime::admission::import::is_import;
 use tarn_runtime::admission::own_code_of;
 use tarn_runtime::job::Instance;
+use tarn_runtime::migration::reason_to_halt;
 use tarn_runtime::status::Work;
 use tarn_runtime::threads::die;
 use tarn_state::{SnapshotId, State};
@@ -61,6 +65,8 @@ pub(crate) async fn inherit(
     at: SnapshotId,
     repairs: Repairs,
 ) {
+    let (restoring, mut lazy) = (process.stored_files.note_restore(), None);
+    let id = first_id_since(at.instance, instance.generation, role.task);
     let work = async {
         let former: Plan = serde_json::from_str(&former_job).map_err(|error| error.to_string())?;
         let stages = process.job.program.heirs(&former)?;
@@ -82,23 +88,26 @@ pub(crate) async fn inherit(
             stopping_point: at.tick,
             repairs,
         }
-        .gather(at)
+        .gather(at, &mut lazy)
         .await
     };
+    let halt = |reason| process.inbox.post(Note::Halt(role, reason_to_halt(&former_job, reason)));
     match work.await {
         Ok(Inheritance { state, meta }) => {
             process.inbox.post(Note::Loaded(role, Box::new(state)));
             process.inbox.done(Event::Inherited { primary: role, meta });
         }
-        Err(reason) => {
-            process.inbox.post(Note::Halt(role, tarn_runtime::migration::reason_to_halt(&former_job, reason)))
-        }
+        Err(reason) => return halt(reason),
+    }
+    drop(restoring);
+    if let Some(lazy) = lazy {
+        lazy.fill(&process, id).await.unwrap_or_else(halt);
     }
 }
 
 impl Heir {
     /// Fetches what each forebear has left while the one before is sifted, on a thread of its own because stages cannot move.
-    async fn gather(self, checkpoint: SnapshotId) -> Result<Inheritance, String> {
+    async fn gather(self, checkpoint: SnapshotId, lazy: &mut Option<LazyCopy>) -> Result<Inheritance, String> {
         let (vertex, index) = self.process.job.topology.locate(self.role.task);
         let mut forebears = self.process.job.plan.forebears(vertex, index, &self.former, &self.stages);
         let is_lost = |task| self.repairs.lost_states.contains(&task) || self.repairs.lost_parts.contains(&task);
@@ -141,6 +150,7 @@ impl Heir {
             } else {
                 let (state, meta) = match dealt.remove(&forebear.task) {
                     Some(loaded) => loaded,
+                    None if self.is_sole(forebear, &forebears) => self.load_sole(forebear, checkpoint, lazy).await?,
                     None => self.load(forebear, checkpoint).await?,
                 };
                 place.send((*forebear, state, meta, None));
@@ -205,6 +215,41 @@ impl Heir {
         }
     }
 
+    /// Whether all the task's rows are one forebear's. Broadcast state is decoded whole, and a waiver may have to look at every row.
+    fn is_sole(&self, forebear: &Forebear, all: &[Forebear]) -> bool {
+        let (job, Repairs { lost_states, lost_parts, .. }) = (&self.process.job, &self.repairs);
+        let has_broadcast = || job.program.broadcast_cache(job.topology.locate(self.role.task).0).is_some();
+        all.len() == 1 && forebear.is_replaced && lost_states.is_empty() && lost_parts.is_empty() && !has_broadcast()
+    }
+
+    /// As [`load`](Heir::load), but it may leave the files to a `lazy` copy.
+    async fn load_sole(
+        &self,
+        forebear: &Forebear,
+        checkpoint: SnapshotId,
+        lazy: &mut Option<LazyCopy>,
+    ) -> Result<(State, Bytes), String> {
+        let transfer = self.process.pending_metrics.lock().begin(self.role.task, Work::Restore);
+        let (heir, ids) = (self.clone(), (self.role.task, SnapshotId { task: forebear.task, ..checkpoint }));
+        let reads_no_rows = async move |part: Bytes| {
+            let Ok(meta) = meta_at_rest(&part).and_then(|meta| open_meta(&meta)) else { return false };
+            let judge = move || {
+                let stages = heir.process.job.program.instantiate(setting_of(&heir.process, &heir.instance, heir.role));
+                stages.can_adopt(&heir.former, &heir.stages, &meta.stages)
+                    && !(heir.has_other_logic() && stages.has_rows_to_check(&heir.former, &heir.stages))
+            };
+            tokio::task::spawn_blocking(judge).await.unwrap_or_else(|panic| die(panic))
+        };
+        let ((state, part), copy) = load_lazily(&self.process, &self.instance, ids, &transfer, reads_no_rows).await?;
+        *lazy = copy;
+        Ok((state, meta_at_rest(&part)?))
+    }
+
+    /// The same logic has written every value itself, and would have gone on unchecked at the same parallelism.
+    fn has_other_logic(&self) -> bool {
+        !(self.is_same_logic && self.is_same_code)
+    }
+
     fn exchange(&self, former: TaskId) -> Exchange {
         Exchange::new(
             &self.process,
@@ -238,6 +283,7 @@ impl Heir {
         siblings: &BTreeSet<TaskId>,
         mut types: Vec<Bytes>,
     ) -> Result<Inheritance, String> {
+        let has_other_logic = self.has_other_logic();
         let Heir { process, instance, role, former, is_same_code, stages: heirs, .. } = self;
         let setting = setting_of(&process, &instance, role);
         let (index, parallelism) = (setting.index, setting.plan.vertices[setting.vertex.0].shape.parallelism);
@@ -264,9 +310,12 @@ impl Heir {
             let its_meta = stages.with_types_of(&its_meta, &std::mem::take(&mut types), &heirs).map_err(stop_job)?;
             let (version, hints) = (former.version, &former.terms.hints);
             let heirs = if siblings.contains(&forebear.task) { &broadcast } else { &heirs };
-            let legacy = Legacy { version, is_same_code, hints, heirs, meta: &its_meta, state: &mut left };
+            let mut legacy = Legacy { version, is_same_code, hints, heirs, meta: &its_meta, state: &mut left };
             if forebear.is_replaced && stages.can_adopt(&former, heirs, &its_meta) {
-                stages.adopt(legacy, forebear.is_rescaled).map_err(stop_job)?;
+                stages.adopt(legacy.reborrow(), forebear.is_rescaled).map_err(stop_job)?;
+                if has_other_logic {
+                    stages.check_rows(legacy).map_err(stop_job)?;
+                }
                 own = Some(left);
             } else {
                 let state = own.take().map_or_else(|| afresh(&mut *stages), Ok)?;

@@ -185,7 +185,7 @@ pub(crate) async fn copy(
             thin.end();
             return Ok(fetch.end());
         }
-        let lazy = part.and_then(|part| LazyCopy::begin(process, &part, fetch.snapshot(), false));
+        let lazy = part.and_then(|part| LazyCopy::begin(process, standby.task, &part, fetch.snapshot(), false));
         fetch.take(|file| lazy.as_ref().is_none_or(|it| it.awaits(file)), &transfer)?;
         let mut state = open(process, fetch.snapshot(), opener)?;
         *marking.lock() = fetch.is_shortened().then(|| state.mark());

@@ -215,7 +215,8 @@ impl Keeper {
     async fn fill_from(&self, part: Arc<StoredPart>, files: Vec<Arc<Segment>>) -> Result<(), String> {
         let process = &self.process;
         let transfer = process.pending_metrics.lock().begin(self.id.task, Work::Download);
-        let (_tally, _borrowing) = (Tally(process, &transfer), Borrowing::begin(process, &part, files.iter().cloned()));
+        let (_tally, _borrowing) =
+            (Tally(process, &transfer), Borrowing::begin(process, self.id.task, &part, files.iter().cloned()));
         let missing = || files.iter().filter(|file| !file.is_here()).cloned().collect();
         let fetch = || part.fetch_behind(&process.stored_files, missing(), &transfer);
         download(process, self.id, "download a checkpoint", fetch).await

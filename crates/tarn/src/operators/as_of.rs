@@ -4,7 +4,7 @@
 //! wait: each goes straight to its place among its key's versions.
 
 use super::deadlines::Deadlines;
-use super::sort::{Batch, Sorter, key_of_row};
+use super::sort::{Batch, SUFFIX_BYTES, Sorter};
 use super::timeline::{Neighbours, Timeline};
 use super::timers::{Purpose, Timers};
 use super::values::Slot;
@@ -215,8 +215,8 @@ impl<T: Data + Timed, K: Data, V: Data, U: Data, F: Fn(T, Option<&V>) -> U + 'st
         self.sorter.inherit(Bequest { meta, ..from })
     }
 
-    fn key_of_row<'a>(&self, row_key: &'a [u8]) -> &'a [u8] {
-        key_of_row(row_key)
+    fn suffix_bytes(&self) -> usize {
+        SUFFIX_BYTES
     }
 
     fn check_value(&self, _: &[u8], value: &[u8]) -> Result<()> {

@@ -113,9 +113,14 @@ pub(crate) trait Operator {
         unreachable!("its editor has nothing to set")
     }
 
+    /// How much longer the key of a row in its slot is than the key that the row belongs to.
+    fn suffix_bytes(&self) -> usize {
+        0
+    }
+
     /// The key that one of the rows in its slot belongs to.
     fn key_of_row<'a>(&self, row_key: &'a [u8]) -> &'a [u8] {
-        row_key
+        &row_key[..row_key.len().saturating_sub(self.suffix_bytes())]
     }
 
     /// Fails if it could not read this value in its slot.

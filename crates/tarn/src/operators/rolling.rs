@@ -4,7 +4,7 @@
 //! where in the queue that range starts. So a value is added once and retracted once for each range, and nothing is
 //! ever scanned.
 
-use super::sort::{Batch, Peers, Sorter, Suffix, damaged, key_of_row, row_key, row_of};
+use super::sort::{Batch, Peers, Sorter, Suffix, SUFFIX_BYTES, damaged, row_key, row_of};
 use super::timers::{Purpose, Timers};
 use super::values::Slot;
 use super::{Bequest, Operator, Order, Pipes, Restore};
@@ -276,8 +276,8 @@ impl<T: Data + Timed, V: Data, A: Accumulator<V>, F: Fn(&T) -> V + 'static> Oper
         self.sorter.inherit(Bequest { meta, ..from })
     }
 
-    fn key_of_row<'a>(&self, row_key: &'a [u8]) -> &'a [u8] {
-        key_of_row(row_key)
+    fn suffix_bytes(&self) -> usize {
+        SUFFIX_BYTES
     }
 
     fn check_value(&self, row_key: &[u8], value: &[u8]) -> Result<()> {

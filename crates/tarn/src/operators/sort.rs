@@ -48,10 +48,6 @@ pub(super) fn row_of(rows: &mut Rows<'_>, key: &[u8], suffix: Suffix) -> Result<
     rows.resolve(&row_key(key, suffix))
 }
 
-pub(super) fn key_of_row(row_key: &[u8]) -> &[u8] {
-    &row_key[..row_key.len().saturating_sub(SUFFIX_BYTES)]
-}
-
 fn key_and_time(timer: &[u8]) -> Result<(&[u8], u64)> {
     timer.split_last_chunk().map(|(key, time)| (key, u64::from_be_bytes(*time))).ok_or_else(damaged)
 }
@@ -318,8 +314,8 @@ impl<T: Data + Timed, O: Data + Ord, F: Fn(&T) -> O + 'static> Operator for Sort
         self.sorter.inherit(from)
     }
 
-    fn key_of_row<'a>(&self, row_key: &'a [u8]) -> &'a [u8] {
-        key_of_row(row_key)
+    fn suffix_bytes(&self) -> usize {
+        SUFFIX_BYTES
     }
 
     fn check_value(&self, _: &[u8], value: &[u8]) -> Result<()> {

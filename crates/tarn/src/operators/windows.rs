@@ -148,8 +148,8 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
         self.deadlines.inherit(from, |row_key| portion.has_key(key_of_row(row_key)).then(|| row_key.to_vec()))
     }
 
-    fn key_of_row<'a>(&self, row_key: &'a [u8]) -> &'a [u8] {
-        key_of_row(row_key)
+    fn suffix_bytes(&self) -> usize {
+        SUFFIX_BYTES
     }
 
     fn check_value(&self, _: &[u8], value: &[u8]) -> Result<()> {
@@ -241,6 +241,9 @@ pub(super) fn end_of(windows: Windows, start_us: u64) -> Option<u64> {
     windows.each_end(ends_us).filter(|end_us| windows.bounds(*end_us)[0] == start_us).last()
 }
 
+/// A row's key ends with its window's time.
+pub(super) const SUFFIX_BYTES: usize = size_of::<u64>();
+
 pub(super) fn key_of_row(row_key: &[u8]) -> &[u8] {
-    &row_key[..row_key.len().saturating_sub(size_of::<u64>())]
+    &row_key[..row_key.len().saturating_sub(SUFFIX_BYTES)]
 }

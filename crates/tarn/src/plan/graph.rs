@@ -384,6 +384,10 @@ impl Program for Graph {
         self.succession.heirs(former)
     }
 
+    fn sieves(&self) -> fn(&[u8]) -> Option<tarn_state::Sieve> {
+        crate::task::share::sieve_of
+    }
+
     fn table_sources(&self) -> BTreeMap<String, Vec<String>> {
         self.ports.table_sources.clone()
     }

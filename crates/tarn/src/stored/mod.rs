@@ -6,6 +6,7 @@
 mod assembly;
 mod disassembly;
 
+pub use crate::task::share::sieve_of;
 pub use assembly::{Assembly, Conflict};
 pub use disassembly::Disassembly;
 pub(crate) use disassembly::label_of_collection;

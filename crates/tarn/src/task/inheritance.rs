@@ -1,6 +1,7 @@
 //! Going on from the tasks of a stopped job. A task adopts the state of the one that it replaces, in place, and takes
 //! its share of any other's row by row. Slots differ between tasks, so all goes by stages' names.
 
+use super::share::{self, KeyShare};
 use super::{KeyTypes, Member, Meta, Slots, Task, read_meta};
 use crate::collections::{chain, check_entry, check_map_key};
 use crate::encoding::{put_field, take_field};
@@ -32,6 +33,7 @@ struct Heir<'a> {
     /// Whether the plan cannot vouch for its rows, so that each must be tried.
     is_opaque: bool,
     has_collections: bool,
+    suffix_bytes: usize,
     succession: &'a Succession,
     /// If its code is in another language.
     check: Option<Box<dyn StateCheck>>,
@@ -166,6 +168,18 @@ impl Inheriting for Task {
         self.in_interpreter(Occasion::Upgrade, |task| task.adopt_state(legacy, is_rescaled))
     }
 
+    fn has_rows_to_check(&self, former: &Plan, heirs: &BTreeSet<String>) -> bool {
+        let mut stages = self.stage_names().filter(|stage| heirs.contains(*stage));
+        stages.any(|stage| self.succession.is_opaque(stage) || self.succession.migrates(stage, former.version))
+    }
+
+    fn check_rows(&mut self, legacy: Legacy<'_>) -> Result<(), Failure> {
+        self.in_interpreter(Occasion::Upgrade, |task| {
+            let heirs = Heirs::of(task, Former::of(&legacy), &task.slots, task.succession.version)?;
+            heirs.check_values(&task.succession, legacy.version, legacy.state)
+        })
+    }
+
     fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure> {
         self.in_interpreter(Occasion::Upgrade, |task| task.take_share(legacy, state))
     }
@@ -243,11 +257,12 @@ impl Task {
         self.with_schemas(|schemas| schemas.restore(&mut slots, state))?;
         self.slots = slots;
 
-        let heirs = Heirs::of(self, former, &self.slots, self.succession.version)?;
         if !keeps_timers {
-            state.retain(|key, slot| heirs.owner_of(key, slot).is_some_and(|(_, key)| portion.has_key(key)))?;
+            let heirs = Heirs::of(self, former, &self.slots, self.succession.version)?;
+            let suffixes = heirs.0.iter().map(|(slot, heir)| (*slot, heir.suffix_bytes)).collect();
+            KeyShare { portion, suffixes }.apply(state, former_portion)?;
         }
-        heirs.check_values(&self.succession, version, state)
+        Ok(())
     }
 
     /// The same code makes the same keys, but may have yet to show that they are like those of the code before it.
@@ -438,19 +453,28 @@ impl<'a> Heirs<'a> {
             let (is_opaque, has_collections) = (succession.is_opaque(stage), task.processes.contains(stage));
             for (slot, until) in slots.of(stage) {
                 let (version, check) = (until.unwrap_or(version), blame(stage, || former.check_of(stage, succession))?);
-                let heir = Heir { stage, operator, version, is_opaque, has_collections, succession, check, key_types };
+                let suffix_bytes = operator.borrow().suffix_bytes();
+                let heir = Heir {
+                    stage,
+                    operator,
+                    version,
+                    is_opaque,
+                    has_collections,
+                    suffix_bytes,
+                    succession,
+                    check,
+                    key_types,
+                };
                 heirs.insert(slot, heir);
             }
         }
         Ok(Heirs(heirs))
     }
 
-    /// The stage and the key that a value belongs to. Timers and broadcast state have none: stages see to those.
+    /// The stage and the key that a value belongs to, if any.
     fn owner_of<'k>(&self, row_key: &'k [u8], slot: u8) -> Option<(&Heir<'a>, &'k [u8])> {
-        if slot == ENGINE_SLOT {
-            return chain::owner_of(row_key).and_then(|(slot, key)| Some((self.0.get(&slot)?, key)));
-        }
-        self.0.get(&slot).map(|heir| (heir, heir.operator.borrow().key_of_row(row_key)))
+        let (slot, key) = share::owner_of(row_key, slot, |slot| Some(self.0.get(&slot)?.suffix_bytes))?;
+        Some((&self.0[&slot], key))
     }
 
     /// Finds what the plan cannot, while `former_version` can still go on: any row of an opaque stage that does not fit,

@@ -9,6 +9,7 @@ mod key_sample;
 pub(crate) mod key_types;
 pub(crate) mod queryable;
 mod rounds;
+pub(crate) mod share;
 mod slots;
 pub(crate) mod spelling;
 pub(crate) mod spot_check;

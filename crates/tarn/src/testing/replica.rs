@@ -119,7 +119,7 @@ impl Replicated {
             let Replicated { recipe, changes, meta, .. } = &mut tasks[forebear.task.index()];
             let meta = &self.primary.stages.with_types_of(meta, &others, heirs)?;
             let mut state = recipe.standby(changes)?;
-            let legacy = Legacy {
+            let mut legacy = Legacy {
                 version: former.version,
                 is_same_code: recipe.program.own_code() == self.recipe.program.own_code(),
                 hints: &former.terms.hints,
@@ -129,7 +129,8 @@ impl Replicated {
             };
             if forebear.is_replaced && self.primary.stages.can_adopt(former, heirs, meta) {
                 self.primary.stages = self.recipe.program.instantiate(self.recipe.setting.clone());
-                self.primary.stages.adopt(legacy, forebear.is_rescaled)?;
+                self.primary.stages.adopt(legacy.reborrow(), forebear.is_rescaled)?;
+                self.primary.stages.check_rows(legacy)?;
                 self.primary.state = state;
             } else {
                 self.primary.stages.inherit(legacy, &mut self.primary.state)?;

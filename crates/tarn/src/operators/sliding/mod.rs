@@ -287,8 +287,8 @@ impl<T: Data + Timed, K: Data, A: Data + Default, F: Fn(&mut A, &T) + 'static> O
         self.store.inherit(from)
     }
 
-    fn key_of_row<'a>(&self, row_key: &'a [u8]) -> &'a [u8] {
-        key_of_row(row_key)
+    fn suffix_bytes(&self) -> usize {
+        super::windows::SUFFIX_BYTES
     }
 
     fn check_value(&self, row_key: &[u8], mut row: &[u8]) -> Result<()> {
