@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use tarn_protocol::{TaskId, Tick};
 use tarn_segments::Name;
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 
 /// A task's part of a checkpoint, which has been read. Its files are still in the store.
 pub struct StoredPart {
@@ -38,6 +38,13 @@ impl Checkpoints {
         self.note_read(task, tick);
         let places = part.files.iter().zip(0..).map(|((listed, _), place)| (listed.name.clone(), place)).collect();
         Ok(StoredPart { store: self.patiently(), part, places })
+    }
+
+    /// It is held while a file is being fetched.
+    fn lock_of(&self, file: Name) -> Arc<Mutex<()>> {
+        let mut locks = self.fetching.lock();
+        locks.retain(|_, lock| Arc::strong_count(lock) > 1);
+        locks.entry(file).or_default().clone()
     }
 
     /// Gives the task's snapshot and meta as of checkpoint `tick`, and fetches the files that `folder` lacks.
@@ -134,6 +141,7 @@ impl StoredPart {
             reads.await_restores().await;
         }
         // Two heirs of one task share its files.
+        let _fetching = self.store.lock_of(segment.info().name).lock_owned().await;
         if segment.is_here() {
             transfer.advance(segment.info().size_bytes as usize);
             return Ok(());

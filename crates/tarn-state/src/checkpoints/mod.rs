@@ -77,7 +77,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 #[cfg(feature = "s3")]
 use object_store::{aws::AmazonS3Builder, azure::MicrosoftAzureBuilder, gcp::GoogleCloudStorageBuilder};
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -122,6 +122,8 @@ pub struct Checkpoints {
     uploaded_bytes: Arc<AtomicU64>,
     /// The parts of the latest checkpoint that it has restored from.
     parts_read: Arc<Mutex<BTreeSet<(Tick, TaskId)>>>,
+    /// The files that are being downloaded.
+    fetching: Arc<Mutex<HashMap<Name, Arc<tokio::sync::Mutex<()>>>>>,
 }
 
 impl Checkpoints {
@@ -185,6 +187,7 @@ impl Checkpoints {
             distrusts_before: None,
             uploaded_bytes: Arc::default(),
             parts_read: Arc::default(),
+            fetching: Arc::default(),
             upload_memory: upload_memory(PIECE_BYTES * TRANSFERS_MAX as u64),
         }
     }

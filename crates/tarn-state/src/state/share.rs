@@ -12,7 +12,7 @@ impl State {
     }
 
     /// Hides at once all that it holds outside `share`, which its folder must have a [sieve](crate::Folder::set_sieves) for.
-    /// Folds then drop those rows, from its next snapshot on. Until then that snapshot has nearly the same files as the last.
+    /// Folds then drop those rows, but only after its next checkpoint, which so has nearly the same files as the last.
     ///
     /// It blocks, ends the step, and [forgets](State::absorb) the changes.
     pub fn keep(&mut self, share: Share) -> Result<()> {

@@ -97,7 +97,7 @@ struct Shared {
     trail: Arc<Mutex<Trail>>,
     /// Whether the state is a primary's.
     leads: AtomicBool,
-    /// Whether it merges only what it must until its next snapshot, which a whole job is waiting for.
+    /// Whether it merges only what it must until its next checkpoint, which a whole job is waiting for.
     puts_off_merges: AtomicBool,
     /// After a failure the files lack something, so nothing more is written.
     failure: OnceLock<Error>,
@@ -311,7 +311,7 @@ impl Shared {
         match job {
             Job::Snapshot(promise, chore) => {
                 let mut snapshot = Snapshot::new(&self.segments.view());
-                self.puts_off_merges.store(false, Relaxed);
+                self.puts_off_merges.fetch_and(chore != Chore::Checkpoint, Relaxed);
                 snapshot.graft = changing.grafting.runs();
                 // A standby that went on from files which are being purged would keep them.
                 if !changing.purges.need_folds() {

@@ -24,13 +24,19 @@ const PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Checkpointed {
     epoch: Epoch,
+    pub reshaped: Epoch,
     pub complete: Tick,
     uploading: Tick,
 }
 
 impl Checkpointed {
     pub fn of(Record { assignment, progress, .. }: &Record) -> Checkpointed {
-        Checkpointed { epoch: assignment.epoch, complete: progress.checkpoint, uploading: progress.uploading }
+        Checkpointed {
+            epoch: assignment.epoch,
+            reshaped: assignment.reshaped,
+            complete: progress.checkpoint,
+            uploading: progress.uploading,
+        }
     }
 
     /// Whether no checkpoint can complete any more that an earlier primary has a part in.

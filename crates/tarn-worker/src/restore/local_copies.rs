@@ -10,6 +10,7 @@
 //! A block may also have been bad before its file's checksum was taken, and then every copy has it. So any bad block leaves
 //! the marker, and the next process reads every row of a checkpoint before it restores that.
 
+use super::heirs::{Heirs, is_before};
 use crate::Process;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashSet};
@@ -18,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use tarn_protocol::{Epoch, TaskId, Tick, Worker, message};
+use tarn_protocol::{TaskId, Tick, Worker, message};
 use tarn_runtime::threads::{self, die};
 use tarn_state::{Chore, Error, Folder, LocalCopy, Name, Result, Segment, Sieve, Snapshot, SnapshotId, State};
 
@@ -37,6 +38,7 @@ pub(crate) struct LocalCopies {
     pub folder: Folder,
     /// Each with whether all its files are here.
     kept: Mutex<BTreeMap<SnapshotId, (LocalCopy, bool)>>,
+    heirs: Mutex<Heirs>,
     has_news: AtomicBool,
     /// The files that an earlier process left, until they have been checked or are about to be.
     found: Mutex<HashSet<Name>>,
@@ -62,6 +64,7 @@ impl LocalCopies {
             folder,
             dir,
             kept: Mutex::default(),
+            heirs: Mutex::default(),
             has_news: false.into(),
             found: Mutex::default(),
             to_check: Mutex::default(),
@@ -127,21 +130,6 @@ impl LocalCopies {
         self.kept.lock().values().map(|(copy, _)| (copy.id.task, files(copy))).collect()
     }
 
-    /// Gives the copies from before the job was `reshaped` to the tasks that have `replaced` theirs. Those have other numbers, but
-    /// mostly the same files. Blocks.
-    fn bequeath(&self, reshaped: SnapshotId, replaced: &[Option<TaskId>]) {
-        let former =
-            Vec::from_iter(self.kept.lock().extract_if(.., |id, _| is_before(id, reshaped)).map(|(_, it)| it.0));
-        let latest = BTreeMap::from_iter(former.iter().map(|copy| (copy.id.task, copy)));
-        for (task, forebear) in (0..).map(TaskId).zip(replaced) {
-            if let Some(copy) = forebear.and_then(|it| latest.get(&it)) {
-                self.keep(SnapshotId { task, ..reshaped }, copy.is_primarys, &copy.snapshot);
-            }
-        }
-        self.has_news.store(true, Relaxed);
-        self.tidy(former);
-    }
-
     /// The task's latest snapshot.
     pub fn latest(&self, task: TaskId) -> Option<Snapshot> {
         self.all_of(task).pop()
@@ -196,12 +184,16 @@ impl LocalCopies {
         let kept = self.kept.lock();
         // A primary may make checkpoints before its files have come.
         let is_whole = |(copy, was_whole): &&(LocalCopy, bool)| *was_whole || copy.snapshot.view().has_all_files();
-        let whole = Vec::from_iter(kept.values().filter(is_whole).map(|(copy, _)| copy));
-        let cuts = whole.chunk_by(|one, other| (one.id.instance, one.id.tick) == (other.id.instance, other.id.tick));
-        let describe = |copies: &[&LocalCopy]| message::LocalCopies {
-            instance: copies[0].id.instance,
-            cut: copies[0].id.tick,
-            tasks: copies.iter().map(|copy| (copy.id.task, copy.is_primarys)).collect(),
+        let ids_of = |(copy, _): &(LocalCopy, bool)| {
+            let is_primarys = copy.is_primarys;
+            self.heirs.lock().ids_of(copy.id).into_iter().map(move |id| (id, is_primarys))
+        };
+        let whole = Vec::from_iter(BTreeMap::from_iter(kept.values().filter(is_whole).flat_map(ids_of)));
+        let cuts = whole.chunk_by(|(one, _), (other, _)| (one.instance, one.tick) == (other.instance, other.tick));
+        let describe = |copies: &[(SnapshotId, bool)]| message::LocalCopies {
+            instance: copies[0].0.instance,
+            cut: copies[0].0.tick,
+            tasks: copies.iter().map(|(id, is_primarys)| (id.task, *is_primarys)).collect(),
         };
         cuts.map(describe).collect()
     }
@@ -210,22 +202,28 @@ impl LocalCopies {
     pub fn review(self: &Arc<Self>, worker: &Worker, process: &Arc<Process>) {
         let (record, spare_bytes, Process { pool, bulk, .. }) =
             (worker.record(), process.disk_space.spare_bytes(), &**process);
-        let reshaped = first_id_since(record.assignment.instance, record.assignment.reshaped, TaskId(0));
-        let has_own_checkpoint = record.progress.checkpoint >= reshaped.tick;
+        let since = (record.assignment.instance, record.assignment.reshaped);
+        let has_own_checkpoint = record.progress.checkpoint.epoch >= since.1;
+        let has_former_copies = self.kept.lock().keys().any(|id| is_before(since, id));
+        let are_primaries_placed = has_own_checkpoint || record.progress.target.is_some();
         if self.is_tidying.swap(true, Relaxed) {
             // The last review's work is still under way.
-        } else if has_own_checkpoint && self.kept.lock().keys().any(|id| is_before(id, reshaped)) {
-            let (process, assignment) = (process.clone(), record.assignment.clone());
-            // New standbys are being seated by what this worker reports.
+        } else if has_former_copies && are_primaries_placed && self.heirs.lock().since != since {
+            let (local, process, assignment) = (self.clone(), process.clone(), record.assignment.clone());
             threads::hand_off(&process.transfers.clone(), move || {
-                process.local.bequeath(reshaped, &process.job.replaced_tasks(&assignment.former_job));
-                process.inbox.wake();
+                let replaced = process.job.replaced_tasks(&assignment.former_job);
+                *local.heirs.lock() = Heirs { since, replaced };
+                local.has_news.store(true, Relaxed);
+                local.is_tidying.store(false, Relaxed);
             });
         } else {
             let crowded_out = self.crowded_out(spare_bytes.unwrap_or(0), |task| worker.has_role_in(task));
             let superseded = self.superseded(record.progress.checkpoint);
+            let is_needed = |id: &SnapshotId| {
+                self.heirs.lock().ids_of(*id).iter().any(|id| worker.needs_local_copy(id.instance, id.tick, id.task))
+            };
             let is_unneeded = |id: &SnapshotId| {
-                !(worker.needs_local_copy(id.instance, id.tick, id.task) || is_before(id, reshaped))
+                !(is_needed(id) || is_before(since, id) && !has_own_checkpoint)
                     || (spare_bytes.is_none() && id.tick < record.progress.checkpoint)
                     || crowded_out.contains(&id.task)
                     || superseded.contains(id)
@@ -295,15 +293,6 @@ impl LocalCopies {
     }
 }
 
-/// For a copy that a task has from a forebear. It is earlier than any of the task's own.
-pub(super) fn first_id_since(instance: u64, reshaped: Epoch, task: TaskId) -> SnapshotId {
-    SnapshotId { instance, tick: Tick { epoch: reshaped, ..Tick::ZERO }, task }
-}
-
-fn is_before(id: &SnapshotId, reshaped: SnapshotId) -> bool {
-    id.instance == reshaped.instance && id.tick < reshaped.tick
-}
-
 /// Removes a file that fails.
 fn check(file: &Segment) -> Result<()> {
     Ok(file.check().inspect_err(|_| drop(file.discard()))?)
@@ -361,22 +350,6 @@ mod tests {
         }
         assert_eq!(local.superseded(ticks[2]), [id(1)]);
         assert_eq!(local.superseded(ticks[4]), [id(1), id(2)]);
-    }
-
-    #[test]
-    fn after_a_split_the_latest_copy_of_a_former_task_is_that_of_both_its_heirs() {
-        let dir = tempfile::tempdir().unwrap();
-        let local = LocalCopies::find(dir.path().join("worker"), |_| None);
-        let id = |epoch, span, task| SnapshotId {
-            instance: 0,
-            tick: Tick { epoch: Epoch(epoch), span, beat: 0 },
-            task: TaskId(task),
-        };
-        let [_, latest, own] = [id(1, 1, 1), id(1, 2, 1), id(3, 1, 1)]
-            .map(|id| local.keep(id, false, &snapshot_in(&local.folder)).snapshot.list());
-        local.bequeath(id(2, 0, 0), &[0, 0, 1, 1].map(|task| Some(TaskId(task))));
-        let lists = |task| Vec::from_iter(local.all_of(TaskId(task)).iter().map(Snapshot::list));
-        assert_eq!([0, 1, 2, 3].map(lists), [vec![], vec![own], vec![latest.clone()], vec![latest]]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod exchange;
 pub(crate) mod graft;
+mod heirs;
 pub(crate) mod lazy_copy;
 pub(crate) mod loading;
 pub(crate) mod local_copies;

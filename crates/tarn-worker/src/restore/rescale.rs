@@ -4,8 +4,8 @@
 //! parallelism is doubled or stays the same, none do. It then reads no row, and need not wait for files that its disk lacks.
 
 use super::exchange::{Exchange, Put, READS_AT_ONCE};
+use super::heirs::first_id_since;
 use super::lazy_copy::LazyCopy;
-use super::local_copies::first_id_since;
 use super::salvage::meta_of_lost;
 use super::salvage::siblings::{broadcast_stages, sound_sibling};
 use crate::Process;
@@ -66,7 +66,7 @@ pub(crate) async fn inherit(
     repairs: Repairs,
 ) {
     let (restoring, mut lazy) = (process.stored_files.note_restore(), None);
-    let id = first_id_since(at.instance, instance.generation, role.task);
+    let id = first_id_since((at.instance, instance.generation), role.task);
     let work = async {
         let former: Plan = serde_json::from_str(&former_job).map_err(|error| error.to_string())?;
         let stages = process.job.program.heirs(&former)?;

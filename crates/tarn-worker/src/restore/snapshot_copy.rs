@@ -4,7 +4,7 @@
 //! standby needs the object store, though a [lazy copy](super::lazy_copy) starts sooner with it. One whose worker has an
 //! earlier snapshot starts from that and the changes since, and then follows its first cut as it would a checkpoint.
 
-use super::graft::Grafting;
+use super::graft::{Checkpointed, Grafting};
 use super::lazy_copy::{self, LazyCopy};
 use super::thin_copy::Joining;
 use crate::Process;
@@ -228,6 +228,11 @@ fn read_part(
     let patience = Duration::from_secs_f64((seconds / STORE_PATIENCE_DIVISOR).max(least).min(most));
     let read = async {
         let mut completed = process.checkpointed.subscribe();
+        // In a stopping point, the same number may be another task's. The job's first checkpoint is on its way.
+        let is_own = |it: &Checkpointed| it.complete.epoch >= it.reshaped;
+        if tick.epoch < completed.borrow().reshaped {
+            tick = completed.wait_for(is_own).await.ok()?.complete;
+        }
         loop {
             match store.part(task, tick).await {
                 Ok(part) => return Some(Arc::new(part)),

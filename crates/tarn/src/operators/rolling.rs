@@ -4,7 +4,7 @@
 //! where in the queue that range starts. So a value is added once and retracted once for each range, and nothing is
 //! ever scanned.
 
-use super::sort::{Batch, Peers, Sorter, Suffix, SUFFIX_BYTES, damaged, row_key, row_of};
+use super::sort::{Batch, Peers, SUFFIX_BYTES, Sorter, Suffix, damaged, row_key, row_of};
 use super::timers::{Purpose, Timers};
 use super::values::Slot;
 use super::{Bequest, Operator, Order, Pipes, Restore};

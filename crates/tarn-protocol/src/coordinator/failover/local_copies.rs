@@ -16,23 +16,28 @@ impl Coordinator {
     pub(crate) fn holders<'a>(&self, workers: impl IntoIterator<Item = &'a Member>) -> Holders {
         let Record { assignment, progress, .. } = &self.record;
         let (mut exact, mut holders): (BTreeMap<TaskId, Vec<_>>, BTreeMap<TaskId, Vec<_>>) = Default::default();
+        // In the checkpoint of a job of another shape, the same numbers are other tasks.
+        let (is_reshaping, mut heirs) = (progress.phase == JobPhase::Reshaping, BTreeMap::<_, Vec<_>>::new());
         for Member { id, .. } in workers.into_iter().filter(|_| progress.checkpoint != Tick::ZERO) {
             let report = self.contacts.get(*id).and_then(|contact| contact.report.as_ref());
             for copies in report.iter().flat_map(|it| &it.local).filter(|it| it.instance == assignment.instance) {
                 for (task, was_primary) in &copies.tasks {
                     match copies.cut == progress.checkpoint {
                         true => exact.entry(*task).or_default().push((*id, *was_primary)),
+                        false if is_reshaping && copies.cut.epoch >= assignment.reshaped => {
+                            heirs.entry(*task).or_default().push((*id, false))
+                        }
                         false => holders.entry(*task).or_default().push((*id, false)),
                     }
                 }
             }
         }
         holders.extend(exact);
-        // In the checkpoint of a job of another shape, the same numbers are other tasks.
-        let is_reshaping = self.record.progress.phase == JobPhase::Reshaping;
         let number =
             |task: TaskId| if is_reshaping { *self.lifecycle.forebears.get(task.index())? } else { Some(task) };
-        let holders_of = |task| number(task).and_then(|number| holders.get(&number).cloned()).unwrap_or_default();
+        let holders_of = |task| {
+            number(task).and_then(|number| holders.get(&number)).or(heirs.get(&task)).cloned().unwrap_or_default()
+        };
         Holders(self.topology.tasks().map(holders_of).collect())
     }
 }
