@@ -170,6 +170,7 @@ impl Coordinator {
         let is_relieving = have_files && self.relieve_heirs(&mut next, cut);
         // A worker that is being restarted is the best home for the standbys that are missing, so it gets a moment.
         let may_fill = changed || next.members.len() >= workers || quiet >= silence;
+        self.placer.loads.awaiting_thinning = self.tasks_awaiting_thinning();
         changed |= may_fill && standbys::fill(&mut next, &self.topology, &self.placer.loads, tolerate);
         changed |= is_relieving;
         self.thinning().mark_new(&mut next);

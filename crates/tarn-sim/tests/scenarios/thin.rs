@@ -69,3 +69,14 @@ fn a_thin_standby_that_is_left_alone_is_made_whole() {
     assert_eq!((sim.standbys(MIDDLE), thin_standbys(&sim, MIDDLE)), (vec![thin], vec![]));
     sim.finish();
 }
+
+#[test]
+fn a_job_that_goes_on_from_a_stop_seats_no_whole_second_standby_before_it_knows_its_sizes() {
+    let (mut sim, ..) = with_thin_standby(6);
+    crate::operations::stop(&mut sim);
+    sim.deploy(1);
+    sim.run_until_next(Moment::Operator(tarn_sim::Operation::Reshaping));
+    sim.run_until_protected();
+    assert_eq!(thin_standbys(&sim, MIDDLE).len(), 1);
+    sim.finish();
+}

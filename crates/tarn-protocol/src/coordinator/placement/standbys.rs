@@ -19,6 +19,10 @@ pub(crate) fn fill(next: &mut Assignment, topology: &Topology, loads: &TaskLoads
     for task in order {
         let placement = &mut next.tasks[task.index()];
         while placement.standbys.len() < placement.standbys_wanted(tolerate) {
+            let has_whole = placement.moving.is_none() && placement.standbys.iter().any(|seat| !seat.is_thin);
+            if has_whole && loads.awaiting_thinning.contains(&task) {
+                break;
+            }
             let chosen = match placement.moving {
                 Some(Move::PrimaryTo(worker)) if placement.seat(worker).is_none() => Some(worker),
                 _ => load.best_for_standby(task, placement, tolerate),

@@ -15,6 +15,10 @@ pub(crate) struct TaskLoads {
     weights: Vec<f32>,
     /// The size of each task's rows.
     pub sizes_bytes: Vec<u64>,
+    /// The tasks whose sizes it has been told.
+    pub measured: BTreeSet<TaskId>,
+    /// Those that are given no second standby yet, since it may have to be thin.
+    pub awaiting_thinning: BTreeSet<TaskId>,
     /// What a copy of each task takes on a disk.
     pub footprints_bytes: Vec<u64>,
     /// Those of newcomers too, since they are given copies as they join.
@@ -28,6 +32,7 @@ impl TaskLoads {
         self.weights.resize(assignment.tasks.len(), 0.0);
         self.disks.extend(effort.disk.map(|disk| (worker, disk)));
         let is_own = |task: TaskId| assignment.tasks.get(task.index()).is_some_and(|it| it.primary == worker);
+        self.measured.extend(effort.sizes.iter().map(|(task, _)| *task).filter(|task| is_own(*task)));
         for (known, reported) in
             [(&mut self.sizes_bytes, effort.sizes), (&mut self.footprints_bytes, effort.footprints)]
         {

@@ -6,6 +6,7 @@
 use super::task_load::TaskLoads;
 use crate::coordinator::Coordinator;
 use crate::{Assignment, JobPhase, Move, Placement, Progress, StandbySlot, TaskId, Tick};
+use std::collections::BTreeSet;
 
 /// Decides which standbys are thin.
 pub(crate) struct Thinning<'a> {
@@ -20,6 +21,20 @@ impl Coordinator {
         let Progress { phase, checkpoint, .. } = self.record.progress;
         let has_checkpoint = phase == JobPhase::Running && checkpoint != Tick::ZERO;
         Thinning { loads: &self.placer.loads, from_bytes: self.config.thin_from_bytes, has_checkpoint }
+    }
+
+    /// The tasks that have restored some state, where it cannot yet say whether their next standbys are thin. One that began
+    /// whole would fetch every file, and keep them all.
+    pub(crate) fn tasks_awaiting_thinning(&self) -> BTreeSet<TaskId> {
+        let (Progress { phase, checkpoint, .. }, thinning) = (&self.record.progress, self.thinning());
+        let Some(from_bytes) = thinning.from_bytes.filter(|_| *checkpoint != Tick::ZERO) else {
+            return BTreeSet::new();
+        };
+        let awaits = |task: &TaskId| {
+            !thinning.loads.measured.contains(task)
+                || !phase.has_own_state() && thinning.size_bytes(*task) >= from_bytes
+        };
+        self.topology.tasks().filter(awaits).collect()
     }
 }
 
