@@ -15,7 +15,7 @@ use tarn_state::{Name, Segment, Snapshot, SnapshotId, StoredPart};
 
 /// A snapshot's missing files are served for as long as this lasts.
 pub(crate) struct LazyCopy {
-    part: Arc<StoredPart>,
+    pub part: Arc<StoredPart>,
     snapshot: Snapshot,
     /// Whether it was restored, and not copied to a standby.
     is_primary: bool,

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::from_fn;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use tarn_plan::program::{Forebear, Legacy, Plan, Stages};
 use tarn_plan::task_meta::{Began, TaskMeta};
 use tarn_protocol::worker::Event;
@@ -27,7 +27,7 @@ use tarn_runtime::job::Instance;
 use tarn_runtime::migration::reason_to_halt;
 use tarn_runtime::status::Work;
 use tarn_runtime::threads::die;
-use tarn_state::{SnapshotId, State};
+use tarn_state::{SnapshotId, State, StoredPart};
 use tokio::sync::mpsc;
 
 /// Up to how many metas each heir reads by itself. Beyond that the cost would be the square of a wide job's parallelism.
@@ -45,6 +45,8 @@ struct Heir {
     stages: BTreeSet<String>,
     stopping_point: Tick,
     repairs: Repairs,
+    /// That of a lazy copy. Sifting goes on when its role has ended, and its reads must not fail then.
+    part: Arc<OnceLock<Arc<StoredPart>>>,
 }
 
 /// A forebear with its rows and its meta. If another task has dealt those rows, the state is empty and they arrive in sections.
@@ -87,6 +89,7 @@ pub(crate) async fn inherit(
             stages,
             stopping_point: at.tick,
             repairs,
+            part: Arc::default(),
         }
         .gather(at, &mut lazy)
         .await
@@ -241,7 +244,7 @@ impl Heir {
             tokio::task::spawn_blocking(judge).await.unwrap_or_else(|panic| die(panic))
         };
         let ((state, part), copy) = load_lazily(&self.process, &self.instance, ids, &transfer, reads_no_rows).await?;
-        *lazy = copy;
+        *lazy = copy.inspect(|copy| _ = self.part.set(copy.part.clone()));
         Ok((state, meta_at_rest(&part)?))
     }
 
@@ -284,7 +287,7 @@ impl Heir {
         mut types: Vec<Bytes>,
     ) -> Result<Inheritance, String> {
         let has_other_logic = self.has_other_logic();
-        let Heir { process, instance, role, former, is_same_code, stages: heirs, .. } = self;
+        let Heir { process, instance, role, former, is_same_code, stages: heirs, part: _part, .. } = self;
         let setting = setting_of(&process, &instance, role);
         let (index, parallelism) = (setting.index, setting.plan.vertices[setting.vertex.0].shape.parallelism);
         let start = setting.plan.vertices[setting.vertex.0].stages.first().and_then(|it| former.starts.get(it));
