@@ -4,13 +4,8 @@ use crate::Process;
 use crate::checkpoint::store_io::{off_the_loop, sort};
 use crate::inbox::Note;
 use crate::ledger::pages::LedgerPages;
-<<<<<<< HEAD
-use crate::ledger::scan_ledger;
-use crate::restore::lazy_copy::{LazyCopy, is_worthwhile};
-=======
 use crate::ledger::scans::Share;
-use crate::restore::lazy_copy::LazyCopy;
->>>>>>> integration
+use crate::restore::lazy_copy::{LazyCopy, is_worthwhile};
 use crate::restore::salvage;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -20,11 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tarn_connectors::retry::persist;
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::Event;
-<<<<<<< HEAD
-use tarn_protocol::{LedgerKey, Repairs, Role, TaskId, Tick, unrestorable};
-=======
-use tarn_protocol::{Repairs, Role, Tick, unrestorable};
->>>>>>> integration
+use tarn_protocol::{Repairs, Role, TaskId, Tick, unrestorable};
 use tarn_runtime::job::Instance;
 use tarn_runtime::status::Work;
 use tarn_runtime::threads::die;
