@@ -102,11 +102,14 @@ class LargeRound(HeavyRound):
             time.sleep(0.1)
 
     def storm(self) -> None:
+        self.prepare_storm()
+        super().storm()
+
+    def prepare_storm(self) -> None:
         if not self.tally["faults"] and self.wait_out(self.is_well, "the job to start"):
             self.touch_most_rows()
             self.operate("checkpoint")
             self.promote_a_thin_standby()
-        super().storm()
 
     def touch_most_rows(self) -> None:
         """A row is checked only when a record reads it."""
@@ -142,3 +145,26 @@ class LargeRound(HeavyRound):
         yield from (
             f"the rig: the round had no {name}" for name in (*COUNTERS, "thin standbys") if not self.tally[name]
         )
+
+
+class SplitRound(LargeRound):
+    """The large task is doubled twice running before the first storm and again before the next, and then made one again."""
+
+    MODE = "splits"
+
+    def adjust(self, it: Settings, flags: Settings) -> None:
+        super().adjust(it, flags)
+        it |= {"parallelism": 1, "ballast": 2000, "groups": ["processes", "disks", "wide"]}
+
+    def begin(self, it: Settings, flags: Settings, program: Any, *surroundings: Any) -> None:
+        super().begin(it, flags, lambda level: [*program(level), "--rescales"], *surroundings)
+
+    def prepare_storm(self) -> None:
+        super().prepare_storm()
+        for parallelism in [2, 4] if self.job.parallelism == 1 else [1 if self.job.parallelism == 8 else 8]:
+            if self.operate("stop")[0]:
+                self.tell(f"from parallelism {self.job.parallelism} to {parallelism}")
+                faults.replace_all(self, parallelism)
+                self.aim(self.draw, "reshaping")
+                self.wait_out(lambda: self.job.status().get("state") == "running", "the job to run")
+                self.tally["stops"] += 1

@@ -305,7 +305,7 @@ class Round:
                     self.storm()
                     self.recover(left == 0)
                 # A checkpoint that is not whole shows only when it is all that there is.
-                if not self.job.failure and not self.breaches and self.MODE in ("cluster", "launcher", "heavy", "saved", "savepoints", "edits", "changes", "large") and (left == 0 or self.draw.random() < 0.3):
+                if not self.job.failure and not self.breaches and self.MODE in ("cluster", "launcher", "heavy", "saved", "savepoints", "edits", "changes", "large", "splits") and (left == 0 or self.draw.random() < 0.3):
                     self.wipe_everything()
                     self.note_fault("wipe_everything")
                     self.tally["restores"] += 1

@@ -8,8 +8,8 @@ from pathlib import Path
 
 # A breach begins with the name of the check that found it.
 CHECKS = {
-    "P1 P56-P58 P60 P61 P64 P86 P89 P97 P194-P198 exactly once": ("inputs", "rejects", "missing", "wrong", "input"),
-    "P2 P4 P5 P7 P9 P10 P65 P68 P71 P74 P181-P186 one history, in order": ("links", "branches", "cloth", "diamond", "state", "order"),
+    "P1 P56-P58 P60 P61 P64 P86 P89 P97 P194 P195 P197 P198 exactly once": ("inputs", "rejects", "missing", "wrong", "input"),
+    "P2 P4 P5 P7 P9 P10 P65 P68 P71 P74 P181 P183 P186 P199 one history, in order": ("links", "branches", "cloth", "diamond", "state", "order"),
     "P2 P47 what readers saw stands": ("readers",),
     "P3 P18-P21 P26-P28 output resumes before healing": ("stall", "rivalry"),
     "P8 tarn state stands": ("tarn state",),

@@ -39,6 +39,9 @@ struct Arguments {
     /// Plants a fault for the checker to find: says that the calls only read, so that they do not wait for a commit
     #[arg(long)]
     planted: bool,
+    /// Gives the plain lanes the job's parallelism, in place of two tasks
+    #[arg(long)]
+    rescales: bool,
 }
 
 /// A service that never gives the same answer twice.
@@ -103,7 +106,7 @@ fn weave(branches: [Branch; 2], chain: &mut Chain, cx: &mut Context<String>) -> 
     Cloth { knot: chain.tie(branches[0].knot.sum.wrapping_sub(branches[1].knot.sum), cx), branches }
 }
 
-fn loom(Arguments { oracle, prefix, tables, ballast_words, stripes, planted }: Arguments) -> Job {
+fn loom(Arguments { oracle, prefix, tables, ballast_words, stripes, planted, rescales }: Arguments) -> Job {
     let named = |name: &str| format!("{prefix}{name}");
     let job = Job::new(named("loom"));
     let source = |side: &str| {
@@ -135,7 +138,8 @@ fn loom(Arguments { oracle, prefix, tables, ballast_words, stripes, planted }: A
             },
         )
         .map_with_state("asked", asked);
-    let plain = links.key_by(|link| format!("plain-{}", link.knot.draw % 4999)).parallelism(2).map_with_state(
+    let lanes = links.key_by(|link| format!("plain-{}", link.knot.draw % 4999));
+    let plain = if rescales { lanes } else { lanes.parallelism(2) }.map_with_state(
         "plain",
         move |link, (chain, pad, ballast): &mut (Chain, String, Ballast), cx| {
             let branch = plain(link, chain, pad, cx);
