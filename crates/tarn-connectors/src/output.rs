@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use tarn_protocol::{Role, Tick};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 /// An output stream's place in [`JobIdentity::outputs`].
 pub type StreamId = u16;
@@ -73,6 +73,12 @@ pub trait Output: Send + Sync {
     /// A store may refuse an incarnation older than one that it has seen, or may let the last caller win. The
     /// protocol is safe with either. A rollback's coordinator calls this too, and drops the writer.
     async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)>;
+
+    /// The same. If the store numbers the writer before it has done the rest, it tells `numbered` then: any open that begins
+    /// after that will fence this writer, and cannot be fenced by it.
+    async fn open_telling(&self, sink: Role, _numbered: &Notify) -> Result<(Box<dyn Writer>, Position)> {
+        self.open(sink).await
+    }
 
     /// The position of a sink that an earlier version of the job had, unless that wrote a table and this output has none.
     /// It may fence the task's writers, as [`open`](Output::open) does.

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tarn_protocol::append::Cursor;
 use tarn_protocol::{Epoch, Role, TaskId};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 /// A rollback opens every sink, and each open takes a connection, on which it mostly waits for replicas.
@@ -54,11 +55,15 @@ impl Output for Kafka {
     }
 
     async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
+        self.open_telling(sink, &Notify::new()).await
+    }
+
+    async fn open_telling(&self, sink: Role, numbered: &Notify) -> Result<(Box<dyn Writer>, Position)> {
         let at_once = OPENS_PER_BROKER * self.client.broker_count().max(1);
         let _turn = self.opens.acquire_many(OPENS_AT_ONCE_MAX.div_ceil(at_once) as u32).await;
         if !self.is_transactional {
             self.read_limits_once().await?;
-            return self.open_appending(sink.task).await;
+            return self.open_appending(sink.task, numbered).await;
         }
         let (outputs, positions) =
             (self.output_pins().await?, self.pins.get(&self.positions_name(self.job.instance)).await?);

@@ -28,6 +28,7 @@ use async_trait::async_trait;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tarn_protocol::{Epoch, Role, TaskId};
+use tokio::sync::Notify;
 
 /// The output of a job in which some tasks write tables, and the others streams.
 pub struct WithTables {
@@ -67,9 +68,13 @@ impl Output for WithTables {
     }
 
     async fn open(&self, sink: Role) -> Result<(Box<dyn Writer>, Position)> {
+        self.open_telling(sink, &Notify::new()).await
+    }
+
+    async fn open_telling(&self, sink: Role, numbered: &Notify) -> Result<(Box<dyn Writer>, Position)> {
         match self.tables.get(&sink.task) {
             Some(table) => server::in_time(sink::open(self, sink, table)).await,
-            None => self.streams.open(sink).await,
+            None => self.streams.open_telling(sink, numbered).await,
         }
     }
 

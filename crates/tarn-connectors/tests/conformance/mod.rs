@@ -55,6 +55,7 @@ macro_rules! stream_tests {
             a_waiting_reader_is_woken_by_a_commit,
             a_reader_says_that_there_is_nothing_more_only_at_the_end,
             a_new_incarnation_fences_the_old_and_learns_its_position,
+            an_open_that_begins_once_another_has_its_number_wins,
             opening_again_voids_the_same_incarnations_earlier_writer,
             a_commit_that_races_an_open_is_in_the_position_or_never_happens,
             a_settled_frontier_is_in_the_next_position_and_a_fenced_writer_settles_none,

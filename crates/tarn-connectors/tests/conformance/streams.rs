@@ -142,6 +142,26 @@ pub async fn a_new_incarnation_fences_the_old_and_learns_its_position(subject: &
     second_opening_fences_the_first(subject, role(0, 1), role(0, 2)).await;
 }
 
+/// A sink reads the control store at that moment. If it is the owner then, its successor must win.
+pub async fn an_open_that_begins_once_another_has_its_number_wins(subject: &impl Streams) {
+    let (job, clients) = start(subject).await;
+    let (successor, numbered) = (subject.connect(job), tokio::sync::Notify::new());
+    let earlier = async {
+        let opened = clients.output.open_telling(role(0, 1), &numbered).await;
+        numbered.notify_one();
+        opened
+    };
+    let later = async {
+        numbered.notified().await;
+        successor.output.open(role(0, 2)).await
+    };
+    let (earlier, later) = tokio::join!(earlier, later);
+    if let Ok((mut writer, _)) = earlier {
+        assert!(commit(&mut writer, "late", 1).await.is_err());
+    }
+    commit(&mut later.unwrap().0, "new", 1).await.unwrap();
+}
+
 pub async fn opening_again_voids_the_same_incarnations_earlier_writer(subject: &impl Streams) {
     second_opening_fences_the_first(subject, role(0, 1), role(0, 1)).await;
 }

@@ -38,7 +38,7 @@ pub(crate) struct Appender {
 
 impl Appender {
     pub fn new(world: &World, me: Node, sink: Role, found: Found) -> Appender {
-        let (Found { writer, generation, bookmark: (stored_in, bookmark), wire }, config) =
+        let (Found { writer, generation, bookmark: (stored_in, bookmark), wire, .. }, config) =
             (found, &world.setup.config);
         let bookmark = if stored_in == generation { bookmark } else { Default::default() };
         // Writers differ, so that some raise floors and drop partitions at every chance, and others seldom.

@@ -78,7 +78,8 @@ pub(crate) enum Cargo {
 #[derive(Clone, Debug)]
 pub(crate) enum Call {
     Read,
-    ReadOwner(Role),
+    /// With the record that the sink has read during its open, if it has.
+    ReadOwner(Role, Option<Box<Record>>),
     ReadAfterSeal(Role),
     Swap(Record),
     Append(u64, Vec<(TaskId, Bytes)>),
@@ -263,7 +264,7 @@ impl Packet {
 impl Call {
     pub fn store(&self) -> Store {
         match self {
-            Call::Read | Call::ReadOwner(_) | Call::ReadAfterSeal(_) | Call::Swap(_) => Store::Control,
+            Call::Read | Call::ReadOwner(..) | Call::ReadAfterSeal(_) | Call::Swap(_) => Store::Control,
             Call::Append(..) | Call::ReadLedger(..) | Call::MarkLedger | Call::TrimLedger(_) => Store::Ledger,
             Call::Open(_)
             | Call::Fence { .. }

@@ -10,7 +10,7 @@ use crate::job::{self, Trail};
 use std::collections::BTreeMap;
 use tarn_protocol::append::{self, Cursor};
 use tarn_protocol::worker::Event;
-use tarn_protocol::{Epoch, Role, Safeguard, TaskId, Tick};
+use tarn_protocol::{Epoch, Record, Role, Safeguard, TaskId, Tick};
 
 /// How often, in a thousand, a partition that may be emptied has forgotten its fence when a batch arrives.
 const FORGET_PERMILLE: u32 = 500;
@@ -29,6 +29,8 @@ pub(crate) struct Found {
     pub bookmark: (Epoch, Bookmark),
     /// The lowest that is not tripped.
     pub wire: u64,
+    /// A sink reads the control store once it has its number, and so before it has fenced anything.
+    pub owner_read: Box<Record>,
 }
 
 /// The end of a [`Write`].
@@ -82,6 +84,7 @@ pub(crate) struct Opening {
     sink: Role,
     writer: u64,
     generation: Epoch,
+    owner_read: Box<Record>,
     /// Read once it has been fenced.
     bookmark: Option<(Epoch, Bookmark)>,
     has_tripped: bool,
@@ -168,7 +171,17 @@ impl World {
     pub(super) fn begin_opening(&mut self, caller: Node, sink: Role, then: Option<Box<Call>>) -> Option<Reply> {
         self.shelf(sink).writers += 1;
         let (writer, generation) = (self.shelf(sink).writers, self.stores.record.assignment.generation());
-        let opening = Opening { sink, writer, generation, bookmark: None, has_tripped: false, unfenced: vec![], then };
+        let owner_read = Box::new(self.stores.record.clone());
+        let opening = Opening {
+            sink,
+            writer,
+            generation,
+            owner_read,
+            bookmark: None,
+            has_tripped: false,
+            unfenced: vec![],
+            then,
+        };
         self.call(caller, Call::Opening(opening));
         None
     }
@@ -194,7 +207,7 @@ impl World {
             self.call(caller, Call::Opening(opening));
             return None;
         }
-        let Opening { sink, writer, generation, bookmark, then, .. } = opening;
+        let Opening { sink, writer, generation, owner_read, bookmark, then, .. } = opening;
         let (stored_in, mut found) = bookmark.expect("the bookmark is fenced first");
         if stored_in != generation {
             found.listed.clear();
@@ -203,7 +216,8 @@ impl World {
             self.note(Moment::OpenFoundUnevenPartitions, Some(sink.task));
         }
         let Some(Call::Fence { rollback, sinks, highest }) = then.map(|call| *call) else {
-            let found = Found { writer, generation, bookmark: (stored_in, found), wire: self.lowest_wire() };
+            let found =
+                Found { writer, generation, bookmark: (stored_in, found), wire: self.lowest_wire(), owner_read };
             return Some(Reply::OpenedPartitions(sink, found));
         };
         let frontier = if self.keeps(Safeguard::PartialTarget) { found.frontier } else { self.whole_frontier(sink) };

@@ -92,7 +92,9 @@ impl World {
         let has_partitions = self.setup.fencing == Fencing::EachPartition;
         match call {
             Call::Read => Some(Reply::Stored(Some(record.clone()))),
-            Call::ReadOwner(sink) => Some(Reply::Event(Event::OwnerRead(sink, record.clone()))),
+            Call::ReadOwner(sink, early) => {
+                Some(Reply::Event(Event::OwnerRead(sink, early.map_or(record.clone(), |it| *it))))
+            }
             Call::ReadAfterSeal(primary) => Some(Reply::Event(Event::ReadAfterSeal(primary, record.clone()))),
             Call::Swap(next) => Some(Reply::Stored(Some(self.swap(caller, next)))),
             Call::Append(write, entries) => {

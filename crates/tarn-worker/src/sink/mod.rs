@@ -12,11 +12,11 @@ use tarn_connectors::retry::{self, Backoff};
 use tarn_connectors::{Error, Position, Writer};
 use tarn_protocol::message::Store;
 use tarn_protocol::worker::{Commit, Event};
-use tarn_protocol::{Role, Tick};
+use tarn_protocol::{Record, Role, Tick};
 use tarn_runtime::continuity::former_sinks::check_inherited;
 use tarn_runtime::job::Instance;
 use tarn_runtime::threads::BackgroundTask;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 /// Fewer appends than this for one commit of every sink are no load worth a warning.
 const SPREAD_APPENDS_MIN: u32 = 256;
@@ -54,6 +54,7 @@ impl Sink {
             instance,
             role,
             writer: None,
+            owner_read: None,
             warning: None,
             backoff: Backoff::new("commit"),
             is_preparing: is_preparing.clone(),
@@ -116,6 +117,8 @@ struct Caller {
     instance: Instance,
     role: Role,
     writer: Option<Box<dyn Writer>>,
+    /// The answer to the call that follows an open, which is read beside that.
+    owner_read: Option<Record>,
     /// The status shows it while it is kept.
     warning: Option<Arc<str>>,
     backoff: Backoff,
@@ -151,10 +154,13 @@ impl Caller {
     }
 
     async fn make(&mut self, call: Call) -> Result<Option<Event>, String> {
-        let role = self.role;
+        let (role, owner_read) = (self.role, self.owner_read.take());
         match call {
             Call::Open => self.open().await.map(Some),
-            Call::ReadOwner => Ok(Some(Event::OwnerRead(role, self.read_owner().await?))),
+            Call::ReadOwner => match owner_read {
+                Some(record) => Ok(Some(Event::OwnerRead(role, record))),
+                None => Ok(Some(Event::OwnerRead(role, self.read_owner().await?))),
+            },
             Call::Prepare => {
                 self.writer().prepare().await;
                 self.is_preparing.store(false, Ordering::Release);
@@ -222,8 +228,20 @@ impl Caller {
     async fn open(&mut self) -> Result<Event, String> {
         let mut backoff = Backoff::new("open a sink");
         loop {
-            match self.instance.stores.output.open(self.role).await {
-                Ok((writer, position)) => {
+            let (output, numbered, reading) = (self.instance.stores.output.clone(), Notify::new(), self.read_owner());
+            let role = self.role;
+            let open = async {
+                let opened = output.open_telling(role, &numbered).await?;
+                numbered.notify_one();
+                Ok(opened)
+            };
+            let read = async {
+                numbered.notified().await;
+                Ok(reading.await)
+            };
+            match tokio::try_join!(open, read) {
+                Ok(((writer, position), owner_read)) => {
+                    self.owner_read = Some(owner_read?);
                     self.check_inherited(position).await?;
                     self.prepares.store(writer.prepares(), Ordering::Release);
                     *self.recorded.lock() = writer.recorded();
@@ -251,10 +269,11 @@ impl Caller {
         retry::persist("check what earlier versions of the job have committed", check).await
     }
 
-    async fn read_owner(&mut self) -> Result<tarn_protocol::Record, String> {
+    fn read_owner(&self) -> impl Future<Output = Result<Record, String>> + use<> {
         let claims = &self.instance.stores.claims;
         // Rule 13: a copy of the control store would name its own sinks as the owners just as well.
-        let claim = if self.writes_table() { &claims.tables } else { &claims.streams };
-        ownership::read_record(&self.process, &self.instance, self.role, claim.as_deref()).await
+        let claim = if self.writes_table() { claims.tables.clone() } else { claims.streams.clone() };
+        let (process, instance, role) = (self.process.clone(), self.instance.clone(), self.role);
+        async move { ownership::read_record(&process, &instance, role, claim.as_deref()).await }
     }
 }

@@ -17,11 +17,12 @@ use crate::kafka::records::{Kind, RecordBatch};
 use crate::kafka::surplus::LastRecord;
 use crate::{Error, Position, Result, Writer};
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 use tarn_protocol::{Epoch, TaskId};
+use tokio::sync::Notify;
 
 /// After epoch 32,766 a transactional id gets another producer id, whose markers fence nobody. So no sink writes in the
 /// epochs just before, and whoever gets one of those fences with it and then uses them up.
@@ -32,7 +33,11 @@ const FENCE_TRIES: u32 = 5;
 const SETTINGS_AGE_MAX: Duration = Duration::from_secs(600);
 
 impl Kafka {
-    pub(in crate::kafka) async fn open_appending(&self, task: TaskId) -> Result<(Box<dyn Writer>, Position)> {
+    pub(in crate::kafka) async fn open_appending(
+        &self,
+        task: TaskId,
+        numbered: &Notify,
+    ) -> Result<(Box<dyn Writer>, Position)> {
         let (outputs, bookmarks) =
             (self.output_pins().await?, self.pins.get(&self.bookmarks_name(self.job.instance)).await?);
         let (lease, receipts_trusted_until) = (Lease::begin(self.lease_length().await?), delivery::trust_from_now());
@@ -43,6 +48,7 @@ impl Kafka {
             wires: &wires,
             bookmarks: bookmarks.partition_for(task),
             markers: HashMap::new(),
+            numbered,
         };
         let transactional_id = self.own_name(self.job.instance, task);
         let (producer, found, wire, now_ms) = Box::pin(opening.run(&transactional_id, self)).await?;
@@ -67,7 +73,8 @@ impl Kafka {
     pub(in crate::kafka) async fn fence_sink(&self, bookmarks: &Pin, task: TaskId) -> Result<Vec<Wire>> {
         let (wires, transactional_id) = (self.wires(bookmarks.instance), self.own_name(bookmarks.instance, task));
         let (bookmarks, markers) = (bookmarks.partition_for(task), HashMap::new());
-        let mut opening = Opening { client: &self.client, task, wires: &wires, bookmarks, markers };
+        let numbered = &Notify::new();
+        let mut opening = Opening { client: &self.client, task, wires: &wires, bookmarks, markers, numbered };
         Ok(opening.shut_out(&transactional_id, self).await?.1.wires)
     }
 
@@ -92,12 +99,15 @@ struct Opening<'a> {
     bookmarks: Partition,
     /// The partitions that have been fenced.
     markers: HashMap<Partition, Marker>,
+    /// Told once the producer has its epoch.
+    numbered: &'a Notify,
 }
 
 impl Opening<'_> {
     /// Fences the earlier writers. Gives the producer that did it, their last bookmark, and the marker after that.
     async fn shut_out(&mut self, transactional_id: &str, kafka: &Kafka) -> Result<(Producer, Bookmark, Marker)> {
-        let init = Producer::init(kafka.client.clone(), transactional_id.to_owned());
+        let init = Producer::init(kafka.client.clone(), transactional_id.to_owned())
+            .inspect_ok(|_| self.numbered.notify_one());
         // The last writer may name more partitions or wires until it is fenced, but seldom does, so one fence usually serves.
         let peek = async {
             let offsets =

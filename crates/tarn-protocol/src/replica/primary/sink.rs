@@ -7,6 +7,7 @@
 //!
 //! Some stores let whoever fences last win, even a zombie. So a sink writes only if the control store still named it
 //! *after* it fenced, and one that finds itself fenced asks whether it is still the owner, and if so starts over.
+//! Who wins is settled when the store numbers a writer, so the driver may read the control store from then on.
 
 use super::sent_log::{Sent, SentLog};
 use crate::cut::Tail;

@@ -13,7 +13,8 @@ impl Committing for SimDriver<'_> {
     }
 
     fn read_owner(&mut self, primary: Role) {
-        self.world.call(self.me, Call::ReadOwner(primary));
+        let early = self.replica(primary).owner_read.take();
+        self.world.call(self.me, Call::ReadOwner(primary, early));
     }
 
     fn prepare_commit(&mut self, _: Role) -> bool {

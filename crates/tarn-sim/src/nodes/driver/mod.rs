@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tarn_protocol::message::{Body, Message};
 use tarn_protocol::worker::{Driver, Event};
-use tarn_protocol::{Role, TaskId, Tick, TraceEvent, WorkerId, first_offset_in, meta_at_rest};
+use tarn_protocol::{Record, Role, TaskId, Tick, TraceEvent, WorkerId, first_offset_in, meta_at_rest};
 
 const CHANGED_HEIR_PERMILLE: u32 = 300;
 
@@ -58,6 +58,8 @@ pub(crate) struct Replica {
     is_inheriting: bool,
     /// The checkpoint that it restores.
     restored: Tick,
+    /// What its sink read during its last open, until the protocol asks for that.
+    owner_read: Option<Box<Record>>,
     writer: Option<u64>,
     /// In its place, if the output store has no transactions.
     appender: Option<Appender>,
@@ -169,7 +171,9 @@ impl SimDriver<'_> {
             Reply::OpenedPartitions(sink, found) => {
                 let (_, bookmark) = &found.bookmark;
                 let event = Event::SinkOpened(sink, bookmark.count..bookmark.frames_begun(), bookmark.frontier);
-                self.replicas.get_mut(&sink)?.appender = Some(Appender::new(self.world, self.me, sink, found));
+                let replica = self.replicas.get_mut(&sink)?;
+                replica.owner_read = Some(found.owner_read.clone());
+                replica.appender = Some(Appender::new(self.world, self.me, sink, found));
                 Some(event)
             }
             Reply::Answered { sink, writer, answer } => {
