@@ -52,3 +52,18 @@ On the 21 workers, six were kept from hearing the coordinators, one was killed, 
 
 - **That the slowest of 512 machines explained the long gatherings.** They came on 21 workers too, and only for hosts whose cells lay in two rows. How many of the large run's were of this kind is not known.
 - **That the backlog after a takeover passed slowly.** A fault's worst wait, 1.6 to 1.8 s in five of eight, was about a calm second's worst, 1.0 s, and the outage, 0.75 s. So nothing was changed there.
+
+## The owner's check, beside the fence
+
+A traced open waits for seven replicated writes in a row: the producer's epoch, two for the empty transaction, its marker, the probe that reads the claim, a bookmark, and the first batch. The trip of the wire runs beside the middle three.
+
+The check of the owner and the claim came after all the fences. But it only has to show that no successor can have a lower epoch, and that is settled by the first write. So it now begins there, and one write and four round trips are off the path.
+The simulator's sinks read the record at the very moment that they are numbered, which is the earliest that a real one can.
+
+| from the decision until the first commit, ms | three runs of five kills each, in turn: their medians | the worst |
+| --- | --- | --- |
+| After the fences | 425, 275, 264 | 578 |
+| Beside them | 285, 234, 239 | 323 |
+
+That is three workers and three brokers on four crowded cores, in lightly optimised builds that also differed in other changes. Followers fetched every 30 ms, to make writes as slow as at the target.
+The first run had cold brokers, so the gain is 25 to 40 ms. The bookmark cannot go beside the first batch, since it must name that batch's wire.

@@ -62,7 +62,8 @@ These are lightly optimised builds on four cores of a crowded machine, and the f
 | The brokers, for 30 s | not run | Nobody was evicted. Payments waited 31 s |
 
 The faults over two seconds were among each run's first four, on brokers that were still cold. The price of a takeover then stood at 560 to 800 ms, and the job took two seconds to be protected again. The first run was before waits beyond the bar counted at once.
-The later run ended at its fourth fault, since the case took a handover for a second eviction. That check is mended, and the case has not been run since.
+The later run ended at its fourth fault, since the case took a handover for a second eviction. That check is mended.
+One whole run since then, on 28 cores that other builds were using, passed with waits of 0.7 to 1.6 s in its ten faults. So those misses were of the four cores and the cold brokers, as far as one run can show, and nothing was changed for them.
 
 ## What is left
 

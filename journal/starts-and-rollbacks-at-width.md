@@ -9,7 +9,7 @@
 | Until the target was stored | 14 | The leader fenced 1,536 sinks, 32 at a time, and each fence waits for four replicated writes in a row |
 | Until the last task had its ledger | 15 | Every task read both partitions that it shares with 25 others. That is some 36 GB for a ledger of 0.7 (computed). The clients' own appends took up to 5.5 s meanwhile |
 | Replay | 7 | See below |
-| Until the first commit | 5 | The lead changed three times, just after 1,024 sources had gone live and read etcd. Each new leader must hear every task again |
+| Until the first commit | 5 | The lead changed three times just after the replay, and each new leader must hear every task again. A late etcd is the likely cause, but no log of it was kept |
 
 **The replay was not 16 s.** That figure counted from the median task's ledger, at 19.7 s. No task behind a shuffle can replay far without all its producers, and the last of those had its ledger at 28.7 s.
 For the same reason all machines end at once: each task's last steps need the slowest producer's. At the start, with nothing to replay, they all ended 23 ms after the last ledger had been read.
@@ -22,7 +22,7 @@ With 64 workers at parallelism 512, and all three members on one crowded core, t
 | --- | --- | --- |
 | 35f61899 | Every sink downloads the assignment, of 133 KB, unless its worker has done so before | Not started after 180 s |
 | Reads name the assignment that they expect | 2.7 KB on average | **Still not started.** Three answers in the last second that had any |
-| Those that ask the same share a request, and sources take turns to record their start | 6,362 reads of the record in the whole run, of which 204 were whole; 4 swaps of the sources' start, in place of 64 before the collapse | Started, and came through the fences and ledgers of a rollback |
+| Those that ask the same share a request, and sources take turns to record their start | 6,362 reads of the record in the whole run, of which 204 were whole; 4 swaps of the sources' start, in place of 64 before the collapse | Started. It was ended in a rollback, since the machine was out of memory |
 
 Size was our first guess, and only half of it. A call that is late is made again at every member, a swap ten times a second, and each waiting worker also greets etcd four times a second. etcd finishes what has been given up.
 So a burst that it cannot answer in two seconds becomes a load that it can never answer: about 13,000 requests a second at 600 workers, by the timers. Now a process has one request out for each question, and the same sum gives under 3,000.
