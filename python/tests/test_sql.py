@@ -194,6 +194,58 @@ def test_times_reach_the_end_of_9999(rehearsal: Rehearsal) -> None:
     ]
 
 
+def test_just_the_valid_objects_are_read_and_as_python_reads_them(rehearsal: Rehearsal) -> None:
+    sql = """SET dead_letters = 'failed'; CREATE TABLE t (k TEXT, n BIGINT); CREATE TABLE o (k TEXT, n BIGINT);
+        INSERT INTO o SELECT k, n FROM t"""
+    random, messages, expected = Random(1), [], []
+    values = [
+        "0",
+        "-0",
+        "-17",
+        "999999999999999999",
+        "-9223372036854775808",
+        "1.5e3",
+        "true",
+        "null",
+        '[1, {"k": "}"}]',
+    ]
+    values += [
+        json.dumps("abcdefghijklmnopqrs"[:size] + end, ensure_ascii=size == 9) for size in range(18) for end in 'é"\n\\'
+    ]
+    for _ in range(4000):
+        fields = [f'"k":{random.choice(values)}', f'"n":{random.choice(values[:5])}', f'"x" :\t{random.choice(values)}']
+        text = "{" + ",".join(random.sample(fields, random.randint(0, 3))) + "}"
+        at = random.randrange(len(text) + 1)
+        messages.append(
+            text := text[:at] + random.choice(["", "", *' \t\x01"\\,:{}[0-e']) + text[at + random.randrange(2) :]
+        )
+        try:
+            row = json.loads(text)
+            if isinstance(row, dict) and (
+                row.get("n") is None or (type(row["n"]) is int and -(2**63) <= row["n"] < 2**63)
+            ):
+                expected.append((row.get("k"), row.get("n")))
+        except ValueError:
+            pass
+    written = outputs(rehearsal, sql, messages)
+    assert len(written["o"]) == len(expected) > 1000 and len(written["failed"]) == len(messages) - len(expected) > 1000
+    for row, (k, n) in zip(written["o"], expected, strict=True):
+        assert (row["k"] if k is None or isinstance(k, str) else json.loads(row["k"]), row["n"]) == (k, n)
+
+
+def test_a_time_is_read_alike_in_its_usual_form_and_in_any_other(rehearsal: Rehearsal) -> None:
+    sql = """SET dead_letters = 'failed'; CREATE TABLE t (n INT, at TIMESTAMP); CREATE TABLE o (n INT, at TIMESTAMP);
+        INSERT INTO o SELECT n, at FROM t"""
+    random, times = Random(1), []
+    for _ in range(1000):
+        year, *rest = (random.randrange(it) for it in [10_000, 14, 33, 26, 62, 62])
+        times.append("{:04}-{:02}-{:02} {:02}:{:02}:{:02}".format(year, *rest) + ".1234567"[: random.randrange(9)])
+    usual, other = (
+        outputs(rehearsal, sql, [{"n": n, "at": it + end} for n, it in enumerate(times)]) for end in ["", "+00:00"]
+    )
+    assert usual["o"] == other["o"] and 300 < len(usual["o"]) < 900
+
+
 def test_options_and_listed_columns(rehearsal: Rehearsal) -> None:
     sql = """CREATE TABLE bids (`dateTime` TIMESTAMP) WITH ('stream' = 't', 'format' = 'json', 'timestamp_unit' = 'ms');
         CREATE TABLE o (rest INT, seenAt TIMESTAMP) WITH (stream = 'Out.1');

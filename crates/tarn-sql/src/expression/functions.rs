@@ -1,6 +1,6 @@
 //! The scalar functions. One belongs here only once python/tests/sql_oracle generates it.
 
-use super::{Typed, binary, case, doubles, program, unify};
+use super::{Typed, binary, case, doubles, patterns, program, unify};
 use crate::meaning::Meaning;
 use crate::refusal::{Refusal, Result, refuse};
 use crate::syntax::AS_OF;
@@ -313,17 +313,14 @@ fn regexp_matches(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
     made(name, &arguments, Boolean, regex::regexp_like().call(exprs(&arguments)))
 }
 
-/// DataFusion's own gives a list. So the whole text is replaced by the group, or by nothing if there is no match.
 fn regexp_extract(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
     if arguments.len() == 2 {
         arguments.push(Typed::literal(0i64.into(), BIGINT));
     }
     let [subject, pattern, group] = exactly(name, arguments)?;
     let Some(number @ 0..=9) = group.as_integer() else { refuse!("{name} takes a constant group, from 0 to 9") };
-    let whole = format!(r"\A(?:(?s:.*?)({})(?s:.*)|(?s:.*))\z", pattern_of(name, &pattern)?);
     let subject = subject.expect(Text, name)?;
-    let expr =
-        regex::regexp_replace().call(vec![subject.expr.clone(), lit(whole), lit(format!("${{{}}}", number + 1))]);
+    let expr = patterns::extracted(subject.expr.clone(), pattern_of(name, &pattern)?, number as usize)?;
     made(name, &[subject, pattern, group], Text, expr)
 }
 

@@ -6,6 +6,7 @@
 mod casts;
 mod doubles;
 pub mod functions;
+mod patterns;
 pub mod program;
 
 use crate::meaning::Meaning;

@@ -1,14 +1,12 @@
 //! A table's rows as JSON objects.
 
+use super::scan::{Form, Scanner, Token};
 use super::text::{parse, write_json};
 use super::{Row, Slot, Value, put};
 use crate::syntax::table::{Column, Table};
-use crate::types::Type;
-use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, Visitor};
-use serde_json::value::RawValue;
-use smallvec::{SmallVec, smallvec};
-use std::borrow::Cow;
-use std::fmt;
+use crate::types::{BIGINT, Type};
+use serde::de::IgnoredAny;
+use smallvec::SmallVec;
 use std::sync::Arc;
 use tarn::Error;
 use tarn::backfill::Wanted;
@@ -19,12 +17,14 @@ const EXCERPT_CHARS: usize = 40;
 
 pub struct Reader {
     table: Arc<Table>,
+    /// Each column's name and a colon, as JSON mostly has them.
+    names: Vec<String>,
     /// What a backfill makes of a file's row.
     wanted: Wanted,
 }
 
 /// The JSON of each column, in the table's order.
-type Found<'a> = SmallVec<[Option<&'a RawValue>; 24]>;
+type Found<'a> = SmallVec<[Option<Token<'a>>; 12]>;
 
 impl Reader {
     pub fn new(table: Arc<Table>) -> Reader {
@@ -39,31 +39,34 @@ impl Reader {
             _ => Wanted::Text,
         };
         let fields = table.columns.iter().map(|it| (it.slot.name.to_string(), Wanted::Optional(wanted_of(it).into())));
-        Reader { wanted: Wanted::Fields(fields.collect()), table }
+        let names = table.columns.iter().map(|it| format!("{}:", serde_json::Value::from(&*it.slot.name))).collect();
+        Reader { wanted: Wanted::Fields(fields.collect()), names, table }
     }
 
     pub fn read(&self, json: &[u8]) -> Result<Row, Error> {
-        let mut parser = serde_json::Deserializer::from_str(str::from_utf8(json)?);
-        let mut found: Found<'_> = smallvec![None; self.table.columns.len()];
-        parser.deserialize_map(Object { columns: &self.table.columns, found: &mut found })?;
-        parser.end()?;
+        let (json, mut found) = (str::from_utf8(json)?, Found::from_elem(None, self.names.len()));
+        self.find(json, &mut found).ok_or_else(|| flaw_in(json))?;
+        let time_column = self.table.watermark.as_ref().map(|it| it.column);
         Row::build(|fields| {
             let mut time_us = 0;
-            for (index, (Column { slot, is_required }, json)) in self.table.columns.iter().zip(found).enumerate() {
-                let Some(json) = json.map(RawValue::get).filter(|json| *json != "null") else {
+            for (index, (Column { slot, is_required }, token)) in self.table.columns.iter().zip(&found).enumerate() {
+                let Some(token) = token.filter(|it| !matches!(it.form, Form::Null)) else {
                     if *is_required {
                         return Err(format!("column {} is null or missing, and must not be", slot.name).into());
                     }
                     continue;
                 };
-                let text = unquoted(json)?;
-                let value = match slot.kind {
-                    Type::Text => Value::Text(text.as_bytes()),
-                    kind => parse(&text, kind, self.table.unit_us).ok_or_else(|| misfit(slot, json))?,
+                let value = match (token.form, slot.kind) {
+                    (Form::Integer(number), BIGINT) => Value::Word(number),
+                    (_, Type::Text) => {
+                        put(slot.tag, Value::Text(token.text()?.as_bytes()), fields);
+                        continue;
+                    }
+                    (_, kind) => {
+                        parse(&token.text()?, kind, self.table.unit_us).ok_or_else(|| misfit(slot, token.json))?
+                    }
                 };
-                if let (Some(watermark), Value::Word(us)) = (&self.table.watermark, value)
-                    && watermark.column == index
-                {
+                if let (true, Value::Word(us)) = (time_column == Some(index), value) {
                     time_us = us.try_into().map_err(|_| format!("the event time in {} is before 1970", slot.name))?;
                 }
                 put(slot.tag, value, fields);
@@ -71,14 +74,39 @@ impl Reader {
             Ok(time_us)
         })
     }
+
+    /// Of several fields for one column, the last whose name has the same case wins, or else the first.
+    #[inline]
+    fn find<'a>(&self, json: &'a str, found: &mut [Option<Token<'a>>]) -> Option<()> {
+        // Fields mostly come in the table's order.
+        let mut expected = 0;
+        Scanner::object(json, |scanner| {
+            let column = match self.names.get(expected).is_some_and(|name| scanner.takes(name)) {
+                true => Some((expected, true)),
+                false => {
+                    let name = scanner.name()?;
+                    self.table.position(&name).map(|index| (index, *self.table.columns[index].slot.name == *name))
+                }
+            };
+            let token = scanner.value()?;
+            if let Some((index, is_exact)) = column {
+                if is_exact || found[index].is_none() {
+                    found[index] = Some(token);
+                }
+                expected = index + 1;
+            }
+            Some(())
+        })
+    }
 }
 
-/// A string's text, or any other value's JSON.
-#[inline]
-fn unquoted(json: &str) -> serde_json::Result<Cow<'_, str>> {
-    match json.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
-        Some(text) if text.contains('\\') => serde_json::from_str(json).map(Cow::Owned),
-        text => Ok(text.unwrap_or(json).into()),
+/// Why it is no JSON object.
+#[cold]
+fn flaw_in(json: &str) -> Error {
+    match serde_json::from_str::<IgnoredAny>(json) {
+        Err(error) => error.into(),
+        Ok(_) if json.trim_start().starts_with('{') => "a field's name is no valid Unicode".into(),
+        Ok(_) => "expected an object".into(),
     }
 }
 
@@ -102,65 +130,6 @@ impl Decode<Row> for Reader {
     }
 }
 
-struct Object<'a, 'de> {
-    columns: &'a [Column],
-    found: &'a mut Found<'de>,
-}
-
-impl<'de> Visitor<'de> for Object<'_, 'de> {
-    type Value = ();
-
-    fn expecting(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.write_str("an object")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<(), A::Error> {
-        let mut expected = 0;
-        while let Some(column) = object.next_key_seed(Name { columns: self.columns, expected })? {
-            let json = object.next_value()?;
-            let Some((index, is_exact)) = column else { continue };
-            if is_exact || self.found[index].is_none() {
-                self.found[index] = Some(json);
-            }
-            expected = index + 1;
-        }
-        Ok(())
-    }
-}
-
-/// Finds the column of a field, and says whether their names have the same case too.
-struct Name<'a> {
-    columns: &'a [Column],
-    /// Fields mostly come in the table's order.
-    expected: usize,
-}
-
-impl<'de> DeserializeSeed<'de> for Name<'_> {
-    type Value = Option<(usize, bool)>;
-
-    #[inline]
-    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Self::Value, D::Error> {
-        deserializer.deserialize_str(self)
-    }
-}
-
-impl Visitor<'_> for Name<'_> {
-    type Value = Option<(usize, bool)>;
-
-    fn expecting(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.write_str("a name")
-    }
-
-    #[inline]
-    fn visit_str<E: de::Error>(self, name: &str) -> Result<Self::Value, E> {
-        if self.columns.get(self.expected).is_some_and(|it| *it.slot.name == *name) {
-            return Ok(Some((self.expected, true)));
-        }
-        let index = self.columns.iter().position(|it| it.slot.name.eq_ignore_ascii_case(name));
-        Ok(index.map(|index| (index, *self.columns[index].slot.name == *name)))
-    }
-}
-
 #[derive(Clone)]
 pub struct Writer {
     /// For each of the table's columns: what goes before its value, and the tag of that value.
@@ -178,7 +147,8 @@ impl Writer {
     }
 
     pub fn write(&self, row: &Row, out: &mut Vec<u8>) -> Result<(), Error> {
-        let fields = SmallVec::<[_; 24]>::from_iter(row.iter());
+        let mut fields = SmallVec::<[_; 12]>::new();
+        row.iter().for_each(|field| fields.push(field));
         for (start, tag, column) in &self.columns {
             let value = fields.iter().find(|(own, _)| own == tag).map(|(_, value)| *value);
             out.extend_from_slice(start.as_bytes());

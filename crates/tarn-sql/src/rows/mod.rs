@@ -8,6 +8,7 @@ pub mod arrays;
 pub mod avro;
 pub mod debezium;
 pub mod json;
+mod scan;
 pub mod text;
 
 use crate::meaning::Meaning;

@@ -1,14 +1,14 @@
 //! Values as text: in JSON, and in the keys of state.
 
+use super::scan::first_special;
 use super::{Row, Slot, Value, double_of};
 use crate::types::Type;
 use arrow::compute::kernels::cast_utils::parse_decimal;
-use arrow::datatypes::{Decimal128Type, DecimalType};
+use arrow::datatypes::Decimal128Type;
 use jiff::SignedDuration;
 use jiff::civil::{Date, DateTime, date};
 use jiff::fmt::temporal::{DateTimePrinter, Pieces};
 use jiff::tz::Offset;
-use std::io::Write;
 use tarn::Error;
 
 const EPOCH: Date = date(1970, 1, 1);
@@ -31,6 +31,7 @@ pub fn parse(text: &str, kind: Type, unit_us: Option<i64>) -> Option<Value<'stat
             Value::Wide(parse_decimal::<Decimal128Type>(text, digits, scale as i8).ok()?)
         }
         Type::Double => Value::double(text.parse().ok().filter(|number: &f64| number.is_finite())?),
+        Type::Timestamp if let Some(us) = usual_time(text.as_bytes()) => Value::Word(us),
         Type::Timestamp => Value::Word(match unit_us.and_then(|unit_us| Some((text.parse::<i64>().ok()?, unit_us))) {
             Some((count, unit_us)) => count.checked_mul(unit_us).filter(|us| time_at(*us).is_ok())?,
             None => {
@@ -49,6 +50,28 @@ pub fn parse(text: &str, kind: Type, unit_us: Option<i64>) -> Option<Value<'stat
     })
 }
 
+/// Reads only such as `2030-01-31T12:00:00.5Z`, perhaps with a space, no fraction or no `Z`.
+#[inline]
+fn usual_time(text: &[u8]) -> Option<i64> {
+    let (whole, fraction) = text.strip_suffix(b"Z").unwrap_or(text).split_first_chunk::<19>()?;
+    let number = |digits: &[u8]| {
+        digits.iter().try_fold(0, |sum, digit| digit.is_ascii_digit().then(|| 10 * sum + i64::from(digit - b'0')))
+    };
+    let ([b'-', b'-', b'T' | b' ', b':', b':'], [hour @ ..24, minute @ ..60, second @ ..60]) = (
+        [4, 7, 10, 13, 16].map(|at| whole[at]),
+        [number(&whole[11..13])?, number(&whole[14..16])?, number(&whole[17..])?],
+    ) else {
+        return None;
+    };
+    let us = match fraction {
+        [] => 0,
+        [b'.', digits @ ..] if (1..=6).contains(&digits.len()) => number(digits)? * 10i64.pow(6 - digits.len() as u32),
+        _ => return None,
+    };
+    let day = Date::new(number(&whole[..4])? as i16, number(&whole[5..7])? as i8, number(&whole[8..10])? as i8).ok()?;
+    Some((day.duration_since(EPOCH).as_secs() + 3600 * hour + 60 * minute + second) * 1_000_000 + us)
+}
+
 /// In UTC. A `Timestamp` would end a day before 9999-12-31, which warehouses write for "no end".
 fn time_at(us: i64) -> Result<DateTime, jiff::Error> {
     DateTime::from(EPOCH).checked_add(SignedDuration::from_micros(us))
@@ -65,9 +88,7 @@ fn write_plain(value: Value<'_>, kind: Type, out: &mut Vec<u8>) -> Result<(), Er
     let out_of_range = |_| "a time is beyond the year 9999";
     match (value, kind) {
         (Value::Text(text), _) => out.extend_from_slice(text),
-        (Value::Wide(digits), _) => {
-            out.write_all(Decimal128Type::format_decimal(digits, u8::MAX, kind.scale() as i8).as_bytes())?;
-        }
+        (Value::Wide(digits), _) => write_decimal(digits, kind.scale().into(), out)?,
         (Value::Word(word), Type::Boolean) => serde_json::to_writer(out, &(word != 0))?,
         (Value::Word(word), Type::Double) => serde_json::to_writer(out, &double_of(word))?,
         (Value::Word(us), Type::Timestamp) => {
@@ -83,12 +104,25 @@ fn write_plain(value: Value<'_>, kind: Type, out: &mut Vec<u8>) -> Result<(), Er
     Ok(())
 }
 
+fn write_decimal(digits: i128, scale: usize, out: &mut Vec<u8>) -> Result<(), Error> {
+    out.extend((digits < 0).then_some(b'-'));
+    let start = out.len();
+    serde_json::to_writer(&mut *out, &digits.unsigned_abs())?;
+    if scale > 0 {
+        (out.len() - start..=scale).for_each(|_| out.insert(start, b'0'));
+        out.insert(out.len() - scale, b'.');
+    }
+    Ok(())
+}
+
 #[inline]
 pub fn write_json(value: Option<Value<'_>>, kind: Type, out: &mut Vec<u8>) -> Result<(), Error> {
     match (value, kind) {
         (None, _) => out.extend_from_slice(b"null"),
-        (Some(Value::Text(text)), _) => serde_json::to_writer(out, str::from_utf8(text)?)?,
-        (Some(value), Type::Timestamp | Type::Date) => {
+        (Some(Value::Text(text)), _) if first_special(text).is_some() => {
+            serde_json::to_writer(out, str::from_utf8(text)?)?
+        }
+        (Some(value), Type::Text | Type::Timestamp | Type::Date) => {
             out.push(b'"');
             write_plain(value, kind, out)?;
             out.push(b'"');
