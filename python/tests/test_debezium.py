@@ -352,15 +352,15 @@ def test_tables_equal_the_databases_through_kills_and_in_a_backfill(
         )
         it.query(f"\\copy (SELECT {columns} FROM customers) TO '{tmp_path}/export.csv' CSV HEADER")
 
-    (tmp_path / "probes.jsonl").write_text("\n".join(json.dumps({"number": n, "id": n, "at": times[0]}) for n in KEYS))
+    (tmp_path / "probes.csv").write_text("number,id,at\n" + "".join(f"{key},{key},{times[0]}\n" for key in KEYS))
     for language, command in programs(tmp_path, ["avro"]).items():
         outputs = [f"{language}-{when}-avro" for when in (["then"] if language == "sql" else ["then", "now"])]
-        flags = ["--input=probes=probes.jsonl", *(f"--output={name}={name}" for name in outputs)]
+        flags = ["--input=probes=probes.csv", *(f"--output={name}={name}" for name in outputs)]
         if language == "sql":
             flags += ["--input=avro.public.customers=export.csv", "--null="]
         else:
             flags += [
-                "--input=asks=probes.jsonl",
+                "--input=asks=probes.csv",
                 "--input=avro.public.customers=export.jsonl",
                 "--key=avro.public.customers=id",
             ]

@@ -33,7 +33,7 @@ impl Reader {
             Type::Integer { .. } => Wanted::Integer,
             Type::Decimal { .. } => Wanted::Decimal,
             Type::Double => Wanted::Float,
-            Type::Timestamp if table.unit_us.is_some() => Wanted::Any,
+            Type::Timestamp if table.unit_us.is_some() => Wanted::CountOrTime,
             Type::Timestamp => Wanted::Time,
             Type::Date => Wanted::Date,
             _ => Wanted::Text,

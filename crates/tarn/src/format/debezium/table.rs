@@ -224,3 +224,6 @@ impl<R: DebeziumRows> Table<R> {
         gone.into_iter().map(delete).collect()
     }
 }
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_debezium_rows: Shard, Kept);

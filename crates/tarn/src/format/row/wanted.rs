@@ -16,6 +16,8 @@ pub enum Wanted {
     Integer,
     /// Microseconds since 1970.
     Micros,
+    /// A whole number as it is, or else a time with a zone or without.
+    CountOrTime,
     Float,
     /// An integer or a float, as it is written.
     Number,
@@ -84,6 +86,7 @@ fn write(row: Row<'_>, wanted: &Wanted, json: &mut Vec<u8>) -> Result<(), Misfit
         _ => row.scalar(|row| match wanted {
             Wanted::Boolean => put(row.boolean()?, json),
             Wanted::Integer => put(row.integer()?, json),
+            Wanted::CountOrTime if let Some(count) = row.whole_number() => put(count, json),
             Wanted::Micros => put(row.time_in(1000)?, json),
             Wanted::Number if !matches!(row.cell, Cell::Float(_)) && row.decimal()?.parse::<i128>().is_ok() => {
                 put(row.integer()?, json)
@@ -92,7 +95,7 @@ fn write(row: Row<'_>, wanted: &Wanted, json: &mut Vec<u8>) -> Result<(), Misfit
             Wanted::Float | Wanted::Number => Err(row.is_not("a finite number")),
             Wanted::Decimal => put(row.decimal()?, json),
             Wanted::Date => put(row.date()?.to_string(), json),
-            Wanted::Time => put(row.time_text()?, json),
+            Wanted::Time | Wanted::CountOrTime => put(row.time_text()?, json),
             Wanted::Instant => put(row.instant().and_then(|_| row.time_text())?, json),
             Wanted::Symbol(words) if row.is_null_among(words) => Err(row.is_not("text")),
             Wanted::Bytes => match row.cell {
