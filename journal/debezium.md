@@ -57,6 +57,13 @@ So a timed source stops if the two do pass each other. Debezium itself promises 
 A record that fails leaves no trace, so one record cannot both delete a key and be a dead letter. The stage gives two, and the next stage fails the second. A join then meets no row, which a rule must allow for anyway.
 Always stopping the job was the other choice. It would let one odd row stop all payments of a job that has asked for dead letters.
 
+## What a second pair of eyes found
+
+| found | cause | now |
+| --- | --- | --- |
+| A timed table went live from an export, and its topic had an older truncation. Every row was then gone for good | The truncation deleted the export's rows at the export's time, which outranked the inserts that had followed it | A row with no `lsn` outlasts a truncation that is older by time, and a key's next version is never earlier than its deletion |
+| `CREDIT NUMERIC(12,2)` in the list of columns, or a misspelt name, left `"AeJA"` in a text field | The name matched nothing | Case does not count. A name that neither the row nor the job's type has stops the job. The row alone would not do, since old messages lack a column that was added later |
+
 ## How it is checked
 
 `python/tests/test_debezium.py` runs three real connectors: JSON, Avro, and JSON without schemas in three partitions. After each of 150 random transactions it notes the table and the commit's time.

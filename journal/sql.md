@@ -66,25 +66,43 @@ After those fixes, 16,000 fresh seeds gave 21,351 queries, of which 15,710 had r
 
 The generator draws again when DuckDB itself overflows, since its integers and decimals are narrower. A sum of doubles, a mean, a variance and a transcendental function are compared to nine digits, and all else exactly.
 
-## Speed so far
+## Speed
 
-`bench/jobs/sql.py` sends bids of about 250 bytes to three workers with standbys, through the launcher's log, and checks every answer. These are thousands of bids for each core-second, in single runs on a machine with a load of over 100.
-Tarn was built with full optimisation, but incrementally. Flink 2.4.0 is only a yardstick: it read a file and wrote one, in one task, with object reuse, no checkpoints and no check of its answers, and this is the best of three runs in a warm JVM.
+A first, rough comparison had Tarn only equal to Flink on a filter and a window, and three times as fast with `OVER`. It had Flink read a file in one task, on a crowded machine. [The manual](../docs/sql.md#speed) has the proper one, of 86208b36 on a quiet machine.
 
-| query | Tarn | Flink | ratio |
+**Where the time went.** In q2 over a quarter of all samples were in reading JSON. `serde_json` found each value's end, and the value was then read again for its type. In q21 a quarter were in a backtracking search: `regexp_extract` was a `regexp_replace` of the whole text, which no literal prefix could skip through.
+
+| change | why |
+| --- | --- |
+| A scanner for flat objects, in `rows/scan.rs` | It takes names in the table's order, plain strings and integers in one pass, and leaves any other value to `serde_json`. The usual form of a time is read directly too. In q2's profile, reading fell from about 0.6 to 0.25 µs for each event |
+| Text with no escapes is copied to the output, and a decimal is written with no `String` | They were checked, escaped and allocated for nothing |
+| `regexp_extract` asks the `regex` crate for its group | The crate then finds the literal first |
+
+These are thousands of events for each core-second, in three runs each in turn, with the same engine on both sides. The three changes were timed together, but q2, q5, q7, q8, q11 and `OVER` write little and so show the first nearly alone, and only q21 has the third.
+
+| query | before, ca410708 | after, 86208b36 | gain |
 | --- | --- | --- | --- |
-| q0, pass through | 359 | 176 | 2.0 |
-| q1, a decimal product | 586 | 168 | 3.5 |
-| q2, a filter | 519, 430 | 431 | 1.2, 1.0 |
-| q22, three `split_part`s | 242 | 151 | 1.6 |
-| A tumbling count and maximum | 333, 284 | 291 | 1.1, 1.0 |
-| A sum with `OVER` | 131, 139 | 43 | 3.0, 3.2 |
+| q0 | 448, 490, 411 | 554, 750, 789 | 1.7 |
+| q1 | 388, 399, 386 | 520, 749, 633 | 1.6 |
+| q2 | 572, 635, 587 | 1,379, 1,431, 1,427 | 2.4 |
+| q5 | 254, 244, 233 | 347, 351, 335 | 1.4 |
+| q7 | 130, 159, 139 | 165, 180, 168 | 1.2 |
+| q8 | 1,261, 1,845, 1,828 | 3,300, 3,322, 3,175 | 1.8 |
+| q11 | 343, 407, 377 | 618, 727, 643 | 1.7 |
+| q14 | 479, 541, 425 | 958, 1,050, 978 | 2.0 |
+| q21 | 136, 155, 132 | 479, 541, 508 | 3.7 |
+| q22 | 372, 417, 360 | 532, 686, 642 | 1.7 |
+| `OVER` | 101, 115, 107 | 122, 141, 132 | 1.2 |
 
-So the goal is not met on the queries that read few columns. That q1 beats q0 shows how rough the figures are. In q2's profile, reading JSON is about half of the worker's own code, and no function that evaluates the condition has as much as 1%.
-So batches through Arrow are not what stands in the way. These are, in this order:
+Against Flink, the geometric mean went from 1.5 to 2.8. **The goal of three is missed, and so is twice on q5 and q7.** Four lanes ran side by side on the 32 cores, so they shared the memory's bandwidth. Flink ran beside only the second build, which left that build's runs less crowded by other runs of Tarn, and may flatter the gains above.
 
-1. Every column is decoded, even if no query reads it. Pruning must keep whole rows for dead letters and for a backfill's boundary.
-2. Each value is scanned twice, once by `serde_json` and once for its type.
-3. With `OVER`, finding rows of state leads. A sorter stores each row even if the same step's watermark will release it, which is always so after the first sort.
-4. A window without keys has one task, and nothing is added up before the shuffle.
-5. One failing row makes its whole step run a row at a time.
+**A wrong guess: that `OVER` was safe.** It is at 0.9 of Flink with a hot bidder and times in milliseconds, where the rough comparison had said 3.
+
+| planned, and not built | why not |
+| --- | --- |
+| Decode only the columns that are read | Finding a value's end is most of what is left, and copying it is little. A sort or a join would also lose the columns from which the next version may compute |
+| Add up before the shuffle | It would spare q5 a part of its cost, and let a window without keys use many tasks. But a late row that stands for many would be counted once, so the stage needs a way to count it for all |
+| Skip a sorter's storage of rows that the same step releases | It is the next step for `OVER`, whose rows are stored twice: once in the sort, and again in each column's range. It is a change to the engine's sorter |
+
+**What stands in the way,** by profiles on a crowded machine. In q7 each bid is a row of state under a key of its own, and goes to a standby too, which Flink's heap does not: the kernel takes 36% of the samples, much of it for fresh pages, and reading JSON 3%.
+In q5 no function has more than the allocator's 8%, and each auction makes five windows' rows that pass through a second window and a join. With `OVER`, finding rows of state leads, at 8%.

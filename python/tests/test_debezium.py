@@ -17,7 +17,9 @@ from uuid import UUID
 
 import msgspec
 import pytest
+import tarn
 from support import JOBS, PROGRAMS, ROOT, SERVERS, Launcher, server, wait_for
+from tarn.testing import JobFailed, TestRun
 
 KEYS = range(12)
 LARGE = ["notes", "tags", "counts", "extra", "photo"]
@@ -373,3 +375,50 @@ def test_tables_equal_the_databases_through_kills_and_in_a_backfill(
         for name in outputs:
             lines = b"".join(file.read_bytes() for file in (tmp_path / name).glob("*.jsonl"))
             assert answers_in(language, lines) == [(key, expected(language, table.get(key))) for key in KEYS], name
+
+
+class Credit(tarn.Record):
+    credit: str
+    since: date | None = None
+
+
+def credits(columns: str) -> TestRun:
+    job = tarn.Job("credits", dead_letters="failed")
+    job.source("in", tarn.Debezium(int, Credit, columns=columns)).sink("out")
+    run = TestRun(job)
+    run.send("in", b'{"op": "c", "after": {"credit": "AeJA"}, "source": {"ts_ms": 0}}', key='{"id": 7}')
+    return run
+
+
+def test_a_listed_column_may_be_in_any_case_or_yet_to_come_but_not_misspelt() -> None:
+    with contextlib.closing(credits("CREDIT NUMERIC(12,2), since date")) as run:
+        assert run.take("out") == [[7, {"credit": "1234.56", "since": None}]]
+    with (
+        contextlib.closing(credits("credt numeric(12, 2)")) as run,
+        pytest.raises(JobFailed, match="listed column `credt`"),
+    ):
+        run.step()
+
+
+def test_an_export_outlasts_an_older_truncation_in_its_topic(tmp_path: Path) -> None:
+    (tmp_path / "job.sql").write_text(
+        """CREATE TABLE p (id INT, at TIMESTAMP, WATERMARK FOR at AS at); CREATE TABLE o (id INT, n INT);
+        CREATE TABLE c (id INT PRIMARY KEY, n INT, at TIMESTAMP METADATA FROM 'source.timestamp', WATERMARK FOR at AS at)
+        WITH (format = 'debezium-json', debezium_columns = '');
+        INSERT INTO o SELECT p.id, n FROM p LEFT JOIN c FOR SYSTEM_TIME AS OF p.at ON p.id = c.id"""
+    )
+    (tmp_path / "c.csv").write_text("id,n,at\n" + "".join(f"{it},{it},2025-01-05T00:00:00Z\n" for it in [7, 8, 9]))
+    backfill = ["backfill", "--parallelism=1", "--input=c=c.csv", "--save=warm", "--no-overlap=c", "job.sql"]
+    subprocess.run([PROGRAMS / "tarn", *backfill], cwd=tmp_path, check=True)
+
+    def change(op: str, id: int, day: int) -> str:
+        source = {"ts_ms": int(datetime(2025, 1, day, tzinfo=UTC).timestamp()) * 1000, "lsn": day}
+        key = {} if op == "t" else {"key": json.dumps({"id": id})}
+        return json.dumps({**key, "value": {"op": op, "after": {"id": id, "n": id}, "source": source}})
+
+    changes = [("c", 7, 1), ("t", 0, 2), ("c", 7, 3), ("c", 8, 3), ("c", 9, 3), ("d", 9, 6), ("c", 0, 9)]
+    with Launcher(tmp_path, flags=["--from=warm", "--parallelism=1"], program="job.sql", workers=2) as job:
+        job.await_protection()
+        job.tarn("send", "c", input="\n".join(change(*it) for it in changes))
+        job.send("p", *({"id": it, "at": "2025-01-07"} for it in [7, 8, 9]), {"id": 0, "at": "2025-01-08"})
+        assert {it["id"]: it["n"] for it in job.values("o", 3)} == {7: 7, 8: 8, 9: None}

@@ -121,6 +121,17 @@ impl<R: DebeziumRows> Events<R> {
             || self.wanted.iter().any(|it| is_spelling_of(it, column))
     }
 
+    /// A listed column that nothing has, which would leave the one that was meant in base64. One that the job wants may
+    /// have been added to the table later.
+    fn misspelt<'a>(&self, kind: &'a Type, row: &[Field<'_>]) -> Option<&'a String> {
+        let is_listed = matches!(self.format.converter, Converter::Json { declared: Some(_), .. });
+        let is_known = |name: &str| {
+            row.iter().any(|it| it.0.eq_ignore_ascii_case(name))
+                || self.wanted.iter().any(|it| it.eq_ignore_ascii_case(name))
+        };
+        kind.field_names().find(|name| is_listed && !is_known(name))
+    }
+
     fn columns(&self, mut row: Vec<Field<'_>>, kind: &Type, arena: &Bump) -> Result<Bytes, Error> {
         row.retain(|it| self.is_wanted(&it.0));
         let read = |Field(name, cell)| {
@@ -155,6 +166,14 @@ impl<R: DebeziumRows> Events<R> {
             *position = Position { time_us, lsn: number("lsn"), is_snapshot: op == "r", ..*position };
             Ok(match (&*op, take(&mut envelope, "after")) {
                 ("r" | "c" | "u", Cell::Fields(row)) => {
+                    if let Some(name) = self.misspelt(kind.field("after"), &row) {
+                        self.halt(
+                            message,
+                            &format!(
+                                "neither its row nor the job's type has the listed column `{name}`; correct that name"
+                            ),
+                        );
+                    }
                     Action::Write(key(), self.columns(row, kind.field("after"), arena)?)
                 }
                 ("d", _) => Action::Delete(key()),

@@ -214,11 +214,18 @@ impl<R: DebeziumRows> Table<R> {
             return Vec::new();
         }
         shard.truncation = Some(truncation);
-        let mut rows = cx.map(Self::ROWS);
-        let gone = rows.iter().filter(|(_, it)| !truncation.is_through(it.position));
-        let gone = Vec::from_iter(gone.map(|(key, it)| (key, it.position.time_us.max(truncation.time_us))));
-        let delete = |(key, time_us)| {
-            rows.remove(&key);
+        // An export's row has only a time, and may be newer than a truncation that the topic still has.
+        let is_later =
+            |row: Position| truncation.is_through(row) || row.lsn.is_none() && row.time_us > truncation.time_us;
+        let gone =
+            Vec::from_iter(cx.map(Self::ROWS).iter().map(|(key, it)| (key, it.position)).filter(|it| !is_later(it.1)));
+        let delete = |(key, last): (R::Key, Position)| {
+            let time_us = last.time_us.max(truncation.time_us);
+            cx.map(Self::ROWS).remove(&key);
+            // The key's next version must not seem to be earlier than this deletion.
+            if time_us > truncation.time_us {
+                cx.map(Self::DELETED).insert(&key, &last);
+            }
             Outcome::Change(Change { key, value: None, time_us })
         };
         gone.into_iter().map(delete).collect()

@@ -135,7 +135,14 @@ impl Type {
     }
 
     pub fn field(&self, name: &str) -> &Type {
-        if let Type::Fields(fields) = self { fields.get(name).unwrap_or(&Type::Plain) } else { &Type::Plain }
+        let Type::Fields(fields) = self else { return &Type::Plain };
+        // A declared column's name is the same in any case, as it is in SQL.
+        let in_any_case = || fields.iter().find(|it| it.0.eq_ignore_ascii_case(name)).map(|it| it.1);
+        fields.get(name).or_else(in_any_case).unwrap_or(&Type::Plain)
+    }
+
+    pub fn field_names(&self) -> impl Iterator<Item = &String> {
+        (if let Type::Fields(fields) = self { Some(fields.keys()) } else { None }).into_iter().flatten()
     }
 
     /// What `cell` stands for. One that makes no sense is unreadable, which matters only if the job wants it.
