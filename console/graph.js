@@ -39,14 +39,14 @@ export function showGraph({ status, chosen }) {
   show(byId("bottleneck"), verdict(status, measured));
 }
 
-function verdict({ bottleneck, state, vertices, error, lag_ms }, measured) {
+function verdict({ bottleneck, state, vertices, error, lag_ms, lag_is_upper_bound }, measured) {
   const hot = vertices[bottleneck?.vertex]?.hot_keys[0];
   const key = hot && hot.key !== null && [" The hottest key is ", keyName(hot), `, with ${hot.percent}% of the vertex's records.`];
   if (bottleneck) return [html("b", "Bottleneck: "), bottleneck.words, key];
   if (error) return "No task is running.";
   if (state !== "running") return "Not every task is live.";
   if (lag_ms === undefined || measured.includes(false)) return "It is not known yet whether anything is held up.";
-  if (lag_ms >= NOTABLE_LAG_MS) return `Input has waited ${duration(lag_ms)}, and no one task has been found to hold it up so far.`;
+  if (lag_ms >= NOTABLE_LAG_MS) return `Input has waited ${lag_is_upper_bound ? "up to " : ""}${duration(lag_ms)}, and no one task has been found to hold it up so far.`;
   return "No bottleneck: nothing is held up, and every worker has time to spare.";
 }
 

@@ -50,12 +50,12 @@ function deadLetters({ dead_letters, stages }) {
   return figure("Dead letters", dead_letters === null ? "–" : short(dead_letters), note, recent > 0 && "warn");
 }
 
-function lag({ vertices, lag_ms, error }) {
+function lag({ vertices, lag_ms, lag_is_upper_bound, error }) {
   if (error) return figure("Lag", "–", "nothing is being read");
   const sources = vertices.filter((vertex) => vertex.source);
   const total = sum(sources, (source) => source.lag ?? 0);
   if (lag_ms === undefined) return figure("Lag", "–", "not known yet");
-  return figure("Lag", duration(lag_ms), total > 0 ? `${sources.some((it) => it.lag === null) ? "over" : "about"} ${short(total)} records wait` : "of the oldest input", lag_ms >= NOTABLE_LAG_MS && "warn");
+  return figure("Lag", `${lag_is_upper_bound ? "≤ " : ""}${duration(lag_ms)}`, total > 0 ? `${sources.some((it) => it.lag === null) ? "over" : "about"} ${short(total)} records wait` : "of the oldest input", lag_ms >= NOTABLE_LAG_MS && "warn");
 }
 
 function delay(_, { latencies, commit_delays, now_unix_ms }) {

@@ -44,6 +44,9 @@ and after a restart nobody had one.
 | Store the oldest origin in each task's memo | A reshaping would have to carry it, and the leader would not know it until a task ran |
 | **Store the job's oldest origin in the control record, with each cut (kept)** | Six bytes in a write that is made anyway. All restored frames count as old as the oldest, so the lag is too high while they drain, if they came over a long time |
 
+That figure was at first shown like any other, though it could be too high by as long as the restored frames had taken to come. It is now marked as an upper bound for as long as it rests on the stored origin.
+One error is left, which nothing stored could mend. Nobody saw the messages arrive that were there before the job's first start, and their timestamps may be event times, so they count from that start.
+
 The stored origin goes only into what is shown. Evictions and turns go by a second set of dates, to which nothing is older than the last start: otherwise an hour's outage would make every stall look cheap beside its replay.
 That guess used to reach the evictions by way of a sink's uncommitted frames, and no longer does.
 

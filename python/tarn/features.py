@@ -24,7 +24,8 @@ class Featured(Record, Generic[T]):
     """A record with its key's features, under names such as `count_1h`.
 
     A count, a sum or a distinct count of no records is 0. A mean, an extreme or a quantile of none is `None`.
-    So is any value that cannot be known, since its record is later than the stage's `lag`.
+    So is any value that cannot be known, since its record is later than the stage's `lag` or its range is still
+    filling.
     """
 
     record: T

@@ -95,7 +95,7 @@ def test_an_upgrade_keeps_sketches_and_refuses_another_field() -> None:
     run.send("payments", *(Payment("a", it) for it in range(100)))
     run.step()
     same = {"n": tarn.Count(), "kinds": tarn.Distinct(cleaned, meaning="value")}
-    run.restart_as(functools.partial(cards, same), parallelism=3)
+    run.restart_as(functools.partial(cards, same, while_filling="partial"), parallelism=3)
     run.send("payments", Payment("a", 5), Payment("a", 100))
     assert run.take("out")[-1] == {"n_1h": 2, "kinds_1h": 101}
     with pytest.raises(JobFailed, match=r'feature "kinds" has changed: it was a distinct count \(value\)'):

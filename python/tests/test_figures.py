@@ -124,6 +124,7 @@ def test_a_backlog_keeps_its_age_and_nobody_is_said_to_have_died_of_a_restart(
         sent_by = time.time()
         job.lines(output, 1)
         wait_for(lambda: job.status().get("lag_ms", 0) > 2500)
+        assert not job.status()["lag_is_upper_bound"]
         job.tarn("checkpoint")
         if event == "upgrade":
             job.tarn("upgrade", "--dir", str(tmp_path / "tarn-data"), "--parallelism", "2")
@@ -132,6 +133,7 @@ def test_a_backlog_keeps_its_age_and_nobody_is_said_to_have_died_of_a_restart(
         job.process.wait()
     with Launcher(tmp_path, JOB, flags=[*FLAGS[:-1], "2" if event == "upgrade" else "1"]) as job:
         wait_for(lag_is_right)
+        assert job.status()["lag_is_upper_bound"]
         assert event == "upgrade" or job.await_protection()["recoveries"][0]["cause"] == "the job was restarted"
         job.kill(0)
         wait_for(lag_is_right)

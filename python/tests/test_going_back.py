@@ -79,7 +79,8 @@ def test_the_first_command_does_not_bring_back_code_that_a_mended_upgrade_has_re
 
 FEATURE = """
 job = tarn.Job("cards", version={version}, dead_letters="failed")
-cards = job.source("in", int).key_by(lambda _: "a").features(dict({name}=tarn.Count()), over=["{range}"], name="card")
+keyed = job.source("in", int).key_by(lambda _: "a")
+cards = keyed.features(dict({name}=tarn.Count()), over=["{range}"], name="card", while_filling="partial")
 cards.map(lambda it: it.features["{name}_{range}"]).sink("out")
 """
 

@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyFloat, PyString};
 use std::sync::OnceLock;
 use std::time::Duration;
-use tarn::features::{Feature, Featured, Features, Number, Range};
+use tarn::features::{Feature, Featured, Features, Number, Range, WhileFilling};
 
 #[derive(FromPyObject)]
 pub enum GivenRange {
@@ -48,6 +48,7 @@ pub struct Given {
     time: Option<Function>,
     precision: f64,
     lag: Option<Duration>,
+    while_filling: Option<String>,
 }
 
 /// Calls `function` on a record, and has `convert` make a Rust value of the result.
@@ -84,6 +85,14 @@ fn source_time_us(record: &Record) -> u64 {
 
 pub fn features(py: Python<'_>, stream: Keyed, stage: &str, given: Given) -> PyResult<Stream> {
     let mut all = Features::over(None::<Range>).precision(given.precision);
+    all = match given.while_filling.as_deref() {
+        None => all,
+        Some("unknown") => all.while_filling(WhileFilling::Unknown),
+        Some("partial") => all.while_filling(WhileFilling::Partial),
+        Some(other) => {
+            return Err(PyValueError::new_err(format!("while_filling is {other:?}; give \"unknown\" or \"partial\"")));
+        }
+    };
     for GivenFeature { name, kind, value, rank, condition, over, meaning, code } in given.features {
         let feature = match (kind.as_str(), value) {
             ("count", _) => Feature::count(),

@@ -62,7 +62,10 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
     writeln!(out, "{takeovers}, {rollbacks}, {}, epoch {}", counted(status.checkpoints, "checkpoint"), status.epoch)?;
     match status.lag_ms {
         Some(0) => {}
-        Some(ms) => writeln!(out, "the oldest input that is not committed has waited {:.2} s", ms as f64 / 1e3)?,
+        Some(ms) => {
+            let bound = if status.lag_is_upper_bound { "at most " } else { "" };
+            writeln!(out, "the oldest input that is not committed has waited {bound}{:.2} s", ms as f64 / 1e3)?
+        }
         None => writeln!(out, "it is not known how long input has waited")?,
     }
     for ModelStatus { name, version, file, set_at_unix_ms, workers_behind, .. } in &status.models {

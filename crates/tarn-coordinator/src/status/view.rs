@@ -60,6 +60,7 @@ impl CoordinatorLoop {
             commit_delays: self.recent.all_delays.clone(),
             latencies: self.recent.all_latencies.clone(),
             lag_ms: self.coordinator.lag(self.process.clock.now()).map(|lag| lag.as_millis() as u64),
+            lag_is_upper_bound: self.coordinator.is_lag_a_bound(),
             queued_ms: self.coordinator.queued().as_millis() as u64,
             tick_interval_us: self.coordinator.tick_interval().as_micros() as u64,
             finality_us: self.coordinator.finality().as_micros() as u64,

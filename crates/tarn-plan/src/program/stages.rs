@@ -77,6 +77,9 @@ pub trait Inheriting {
     /// stages that have adopted a state or been restored from nothing, and keeps of those only what their next cut gives.
     fn inherit(&mut self, legacy: Legacy<'_>, state: &mut State) -> Result<(), Failure>;
 
+    /// Comes after the last legacy, also for a task that has had none.
+    fn end_inheriting(&mut self, former: &Plan, heirs: &BTreeSet<String>);
+
     /// Shows `put` each row of one task of a stopped job that other tasks of this vertex would inherit, until it answers
     /// false. A row comes with the index of its heir, or with none if all need it.
     fn deal(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure>;

@@ -113,6 +113,8 @@ pub struct Status {
     /// While it is not known it is left out, since earlier releases could not read a null.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lag_ms: Option<u64>,
+    /// Whether that is only the most that it can be, since the oldest input is from before the job last started.
+    pub lag_is_upper_bound: bool,
     /// The longest that any input has now waited for one task's step. Background work gives way as this rises.
     pub queued_ms: u64,
     /// The present time between ticks, and so between commits. It rises above `tick-interval` when `finality_us` does.

@@ -280,6 +280,7 @@ impl Heir {
             }
         }
         let mut state = own.map_or_else(|| afresh(&mut *stages), Ok)?;
+        stages.end_inheriting(&former, &heirs);
         meta.stages = stages.cut(&mut state).map_err(stop_job)?.into();
         state.absorb().unwrap_or_else(|error| die(error));
         let meta = postcard::to_stdvec(&meta).expect("a meta can always be encoded").into();

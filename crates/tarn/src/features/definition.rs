@@ -1,6 +1,7 @@
 //! How a job declares its features.
 
 use super::cell::Cell;
+use super::filling::WhileFilling;
 use super::number::ToNumber;
 use super::schema::{Aggregate, Range, Schema};
 use super::unseen::Unseen;
@@ -142,6 +143,7 @@ pub struct Features<T> {
     precision: f64,
     lag: Option<Duration>,
     unchanged_in: u32,
+    pub(super) while_filling: Option<WhileFilling>,
 }
 
 impl<T> Features<T> {
@@ -155,6 +157,7 @@ impl<T> Features<T> {
             precision: PRECISION,
             lag: None,
             unchanged_in: 0,
+            while_filling: None,
         }
     }
 
@@ -193,6 +196,12 @@ impl<T> Features<T> {
     /// may have lost records. An idle key is kept for this much longer too.
     pub fn lag(self, lag: Duration) -> Self {
         Features { lag: Some(lag), ..self }
+    }
+
+    /// Chooses what a feature gives that an upgrade adds, or a range that is longer than its feature's history, until that
+    /// range has filled. Such an upgrade is refused without this. It makes no difference to a new job.
+    pub fn while_filling(self, choice: WhileFilling) -> Self {
+        Features { while_filling: Some(choice), ..self }
     }
 
     /// Says that in `version` the features without a [meaning](Feature::meaning) take from a record what they took in the

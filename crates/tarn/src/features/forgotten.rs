@@ -2,6 +2,7 @@
 //!
 //! To tell such a key from a new one would take something for each, without bound. So keys share cells, by their hashes.
 
+use super::Filling;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -16,6 +17,9 @@ pub(crate) struct Forgotten {
     lacking_until_us: u64,
     /// The newest record of any of the cell's keys, in seconds that are rounded up.
     newest: BTreeMap<u16, u64>,
+    /// What the task has never had. The stage's meta has it after the rest, if there is any.
+    #[serde(skip)]
+    pub filling: Filling,
 }
 
 fn cell_of(key: &[u8]) -> u16 {
@@ -36,6 +40,7 @@ impl Forgotten {
     }
 
     pub fn absorb(&mut self, other: Forgotten) {
+        self.filling.absorb(other.filling);
         self.lacking_until_us = self.lacking_until_us.max(other.lacking_until_us);
         other.newest.into_iter().for_each(|(cell, seconds)| self.raise(cell, seconds));
     }

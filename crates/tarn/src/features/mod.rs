@@ -36,6 +36,7 @@
 
 mod cell;
 mod definition;
+mod filling;
 mod forgotten;
 mod history;
 mod imports;
@@ -50,6 +51,7 @@ mod unseen;
 mod values;
 
 pub use definition::{Feature, Features};
+pub use filling::WhileFilling;
 pub use number::{Number, ToNumber};
 pub use schema::Range;
 pub use values::{FeatureValues, Featured};
@@ -64,6 +66,7 @@ use crate::step::fault::Result;
 use crate::task::queryable::Inspection;
 use crate::upgrade::succession::{SESSIONS, WINDOWS};
 use cell::Cell;
+pub(crate) use filling::{Filling, Needs};
 pub(crate) use forgotten::Forgotten;
 use history::History;
 #[doc(hidden)]
@@ -96,6 +99,13 @@ impl<T: Data, K: Data> Stream<T, K> {
         features.note_meanings(name, &mut graph.succession);
         let histories_us = schema.columns.iter().map(|it| (it.name.clone(), it.longest_us() + schema.lag_us));
         graph.succession.histories_us.insert(name.to_owned(), histories_us.collect());
+        let sources = graph.ports.sources_of(&self.flow.feeds(), |port| graph.ports.changelogs.contains(port));
+        let needs = Needs {
+            longest_us: schema.columns.iter().map(|it| (it.name.clone(), it.longest_us())).collect(),
+            sources: sources.iter().filter_map(|it| graph.vertices[it.0].stages().next().map(String::from)).collect(),
+            choice: features.while_filling,
+        };
+        graph.succession.needs.insert(name.to_owned(), needs);
         drop(graph);
 
         let schema = Arc::new(schema);
@@ -113,7 +123,12 @@ impl<T: Data, K: Data> Stream<T, K> {
                 let (time_us, cells) = features.extract(&record);
                 unit_check.apply(time_us, history).unwrap_or_else(|fault| fault.escape());
                 let answer = add_and_answer(&for_records, history, time_us, cells, cx);
-                Some(Featured { record, features: answer.unwrap_or_else(|fault| fault.escape()) })
+                let mut answer = answer.unwrap_or_else(|fault| fault.escape());
+                // Code that no longer says what to do goes on as was chosen.
+                if features.while_filling != Some(WhileFilling::Partial) {
+                    cx.forgotten.filling.withhold(&for_records, time_us.unwrap_or(history.seen_us), &mut answer);
+                }
+                Some(Featured { record, features: answer })
             },
             move |history, cx| {
                 expire_if_idle(&for_timers, is_timed, follows_waits, history, cx);

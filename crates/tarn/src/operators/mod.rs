@@ -66,6 +66,9 @@ pub(crate) trait Operator {
         Ok(())
     }
 
+    /// Tells a stage with features what those lack, once it has inherited all that it will.
+    fn note_filling(&mut self, _filling: crate::features::Filling) {}
+
     /// Adds the rows, other than their own, that it would probably use for records with these keys. Queued records are
     /// not decoded for this, so a stage that goes by their times takes them to be close to the last that it saw.
     fn guess_rows(&self, _keys: &[&[u8]], _rows: &mut Vec<Vec<u8>>) {}

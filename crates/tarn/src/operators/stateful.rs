@@ -12,7 +12,7 @@ use super::{Bequest, Operator, Order, Restore};
 use crate::api::context::{Context, StateContext, Timer, TimerContext, TimerProgress};
 use crate::collections::{Catalog, Purges, Store, catalog};
 use crate::encoding::{Data, afresh, decode};
-use crate::features::Forgotten;
+use crate::features::{Filling, Forgotten};
 use crate::plan::graph::Wiring;
 use crate::step::fault::{Fault, Result};
 use crate::step::fusion::{Held, Receiver};
@@ -69,7 +69,7 @@ type Due = Vec<((Tag, Dated), ())>;
 type Dated = (Timer, u64);
 
 /// Its timers by the clock, its purges, its watermark and timers by that, and the shapes of its collections.
-/// [`TimerProgress::fired_us`] follows, unless that is 0, and then what it has [`Forgotten`], if anything.
+/// [`TimerProgress::fired_us`] follows, unless that is 0, and then what it has [`Forgotten`] and what is [`Filling`], if anything.
 pub(crate) type Meta<'a> = (&'a [u8], &'a [u8], &'a [u8], Vec<catalog::Entry>);
 
 /// All that the stage keeps.
@@ -461,7 +461,12 @@ where
     G: Fn(&mut S, &mut TimerContext<K>) -> J + 'static,
     J: IntoIterator<Item = U>,
 {
+    fn note_filling(&mut self, filling: Filling) {
+        self.memory.forgotten.filling.absorb(filling);
+    }
+
     fn begin(&mut self, step: &mut Step<'_>) -> Result<()> {
+        self.memory.forgotten.filling.begin_step(step.input.clock_us);
         match self.timer_kind {
             Some(TimerKind::ReadMark) => self.memory.values.begin_step(step),
             _ => self.fire_until(step, step.input.clock_us),
@@ -554,11 +559,15 @@ where
         let deadlines = self.memory.deadlines.as_mut().map_or(Ok(Vec::new()), |deadlines| deadlines.cut(state))?;
         let timers = (self.memory.timers.cut(state)?, self.memory.purges.timers.cut(state)?, deadlines);
         let (shapes, fired_us) = (&self.memory.catalog.entries, self.memory.progress.fired_us);
+        let forgotten = &self.memory.forgotten;
         Ok(match fired_us {
+            _ if forgotten.filling != Filling::default() => {
+                postcard::to_stdvec(&(timers, shapes, fired_us, forgotten, &forgotten.filling))?
+            }
             0 if timers == Default::default() && shapes.is_empty() => Vec::new(),
             0 => postcard::to_stdvec(&(timers, shapes))?,
-            _ if self.memory.forgotten == Forgotten::default() => postcard::to_stdvec(&(timers, shapes, fired_us))?,
-            _ => postcard::to_stdvec(&(timers, shapes, fired_us, &self.memory.forgotten))?,
+            _ if *forgotten == Forgotten::default() => postcard::to_stdvec(&(timers, shapes, fired_us))?,
+            _ => postcard::to_stdvec(&(timers, shapes, fired_us, forgotten))?,
         })
     }
 
@@ -583,7 +592,8 @@ where
         let overdue = self.memory.deadlines.as_ref().and_then(Deadlines::next_timer_us);
         let is_reached =
             |due_us: &u64| self.timer_kind != Some(TimerKind::ReadMark) || *due_us <= self.memory.progress.reached_us;
-        [self.memory.timers.next_us().filter(is_reached), self.memory.purges.timers.next_us(), overdue]
+        let at_once = self.memory.forgotten.filling.is_pending().then_some(0);
+        [self.memory.timers.next_us().filter(is_reached), self.memory.purges.timers.next_us(), overdue, at_once]
             .into_iter()
             .flatten()
             .min()
@@ -593,7 +603,12 @@ where
 fn read_meta(bytes: &[u8]) -> Result<(Meta<'_>, u64, Forgotten)> {
     let (meta, rest) = postcard::take_from_bytes(bytes)?;
     let (fired_us, rest) = if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest)? };
-    Ok((meta, fired_us, if rest.is_empty() { Forgotten::default() } else { postcard::from_bytes(rest)? }))
+    let (mut forgotten, rest) =
+        if rest.is_empty() { (Forgotten::default(), rest) } else { postcard::take_from_bytes(rest)? };
+    if !rest.is_empty() {
+        forgotten.filling = postcard::from_bytes(rest)?;
+    }
+    Ok((meta, fired_us, forgotten))
 }
 
 /// Shows the key's value, which is null while it is the default.

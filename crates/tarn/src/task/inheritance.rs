@@ -170,6 +170,14 @@ impl Inheriting for Task {
         self.in_interpreter(Occasion::Upgrade, |task| task.take_share(legacy, state))
     }
 
+    fn end_inheriting(&mut self, former: &Plan, heirs: &BTreeSet<String>) {
+        for (stage, mut operator) in Member::stages(&mut self.members) {
+            if let Some(needs) = self.succession.needs.get(stage) {
+                operator.note_filling(needs.filling(stage, former, heirs));
+            }
+        }
+    }
+
     fn deal(&self, legacy: Legacy<'_>, put: &mut dyn FnMut(Option<u32>, &[u8]) -> bool) -> Result<(), Failure> {
         self.deal_rows(legacy, put)
     }

@@ -135,6 +135,7 @@ impl Replicated {
                 self.primary.stages.inherit(legacy, &mut self.primary.state)?;
             }
         }
+        self.primary.stages.end_inheriting(former, heirs);
         self.cut()?;
         // Inheriting forgets changes as it goes, so the standby is made afresh of every row.
         let mut copy = self.recipe.standby(&[])?;

@@ -68,6 +68,8 @@ pub(crate) struct Succession {
     pub vet: Option<Vet>,
     /// For each stage with features, how long each feature's history is kept.
     pub histories_us: BTreeMap<String, BTreeMap<String, u64>>,
+    /// And what its features need of an earlier version.
+    pub needs: BTreeMap<String, crate::features::Needs>,
     /// For each stage whose keys' shape does not show that a stored key would be found again, what does.
     key_checks: BTreeMap<String, KeyCheck>,
     pub id_types: Vec<crate::serving::NotedId>,
@@ -364,6 +366,7 @@ impl Succession {
         self.check_changelogs(former, &heirs)?;
         let mut unseen = self.unseen_features.iter().filter(|it| heirs.contains(&it.stage));
         unseen.try_for_each(|it| it.check(self.version, former))?;
+        self.needs.iter().try_for_each(|(stage, needs)| needs.check(stage, former, &heirs))?;
         Ok(heirs)
     }
 

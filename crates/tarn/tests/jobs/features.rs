@@ -3,7 +3,7 @@
 use crate::{Outcome, send, take};
 use serde_json::{Value, json};
 use std::time::Duration;
-use tarn::features::{Feature, FeatureValues, Features};
+use tarn::features::{Feature, FeatureValues, Features, WhileFilling};
 use tarn::format::Json;
 use tarn::testing::TestRun;
 use tarn::{DeadLetter, Job};
@@ -136,7 +136,8 @@ fn an_upgrade_keeps_the_features_that_remain_and_refuses_another_meaning() -> Ou
     run.advance(2 * HOUR);
     pay(&mut run, [100]);
 
-    let second = || Features::over(["1h", "1d"]).with("shops", shops()).with("new", Feature::count().over(["1d"]));
+    let partial = || Features::over(["1h", "1d"]).while_filling(WhileFilling::Partial);
+    let second = || partial().with("shops", shops()).with("new", Feature::count().over(["1d"]));
     let mut run = run.restart_as(job(second()), 3)?;
     assert_eq!(pay(&mut run, [101]), json!({"shops_1h": 2, "shops_1d": 102, "new_1d": 1}));
 
@@ -158,7 +159,10 @@ fn an_upgrade_keeps_the_features_that_remain_and_refuses_another_meaning() -> Ou
 #[test]
 fn a_higher_version_must_vouch_for_functions_that_have_no_meaning() -> Outcome {
     let upgrade = |feature: fn() -> Feature<Payment>, name: &str, unchanged_in| {
-        let later = job(Features::over(["1h"]).with(name, feature()).unchanged_in(unchanged_in));
+        let later = job(Features::over(["1h"])
+            .with(name, feature())
+            .unchanged_in(unchanged_in)
+            .while_filling(WhileFilling::Partial));
         later.version(2);
         TestRun::new(job(Features::over(["1h"]).with("it", feature())), 1)?.restart_as(later, 1).map(drop)
     };
@@ -233,7 +237,8 @@ fn a_late_record_gets_every_feature_of_which_nothing_was_dropped() -> Outcome {
 #[test]
 fn what_was_dropped_stays_known_when_the_lag_is_raised_but_a_longer_range_just_fills() -> Outcome {
     let counting = |range, lag| {
-        job(Features::over([range]).time(|it: &Payment| it.1.unwrap() as u64).lag(lag).with("n", Feature::count()))
+        let features = Features::over([range]).time(|it: &Payment| it.1.unwrap() as u64).lag(lag);
+        job(features.while_filling(WhileFilling::Partial).with("n", Feature::count()))
     };
     let mut run = TestRun::new(counting("1h", HOUR), 1)?;
     let now_us = run.now_us() as i64;
@@ -363,8 +368,10 @@ fn a_record_that_comes_after_its_key_was_removed_as_idle_gets_no_value_that_lack
 
 #[test]
 fn what_was_removed_as_idle_costs_a_longer_range_no_punctual_answer() -> Outcome {
-    let counting =
-        |range| job(Features::over([range]).time(|it: &Payment| it.1.unwrap() as u64).with("n", Feature::count()));
+    let counting = |range| {
+        let features = Features::over([range]).time(|it: &Payment| it.1.unwrap() as u64);
+        job(features.while_filling(WhileFilling::Partial).with("n", Feature::count()))
+    };
     let mut run = TestRun::new(counting("1h"), 1)?;
     let then_us = run.now_us() as i64;
     pay(&mut run, [then_us]);
@@ -376,5 +383,81 @@ fn what_was_removed_as_idle_costs_a_longer_range_no_punctual_answer() -> Outcome
     let now_us = run.now_us() as i64;
     assert_eq!(pay(&mut run, [now_us]), json!({"n_30d": 1}));
     assert_eq!(pay(&mut run, [then_us]), json!({"n_30d": null}));
+    Ok(())
+}
+
+#[test]
+fn an_upgrade_must_choose_what_a_feature_gives_while_it_fills() -> Outcome {
+    let counting = |name, range| job(Features::over([range]).with(name, Feature::count()));
+    let bare = |source| {
+        let job = Job::new("cards");
+        job.source::<Payment>(source, "in", Json).sink("out", Json);
+        job
+    };
+    for (old, new) in [
+        (counting("n", "1h"), counting("m", "1h")),
+        (counting("n", "1h"), counting("n", "2h")),
+        (bare("read"), counting("n", "1h")),
+    ] {
+        let refusal = TestRun::new(old, 1)?.restart_as(new, 1).err().unwrap().to_string();
+        assert!(refusal.contains("is new or has a longer range") && refusal.contains("while_filling"), "{refusal}");
+    }
+    // Its source is new too, and so gives it all that a new job would get.
+    let afresh = counting("n", "1h");
+    afresh.version(1);
+    afresh.discard("other", 1);
+    assert_eq!(pay(&mut TestRun::new(bare("other"), 1)?.restart_as(afresh, 1)?, [1]), json!({"n_1h": 1}));
+    Ok(())
+}
+
+/// Each key is quiet, so a value is either exact or withheld.
+#[test]
+fn a_feature_is_unknown_just_until_its_range_is_full_through_failures_and_rescales() -> Outcome {
+    const HOUR_US: u64 = HOUR.as_micros() as u64;
+    let mut withheld = 0;
+    for seed in 0..30 {
+        let (mut rng, lag_h) = (fastrand::Rng::with_seed(seed), seed % 3);
+        let described = |hours: &[u64]| {
+            let features = Features::over([HOUR]).while_filling(WhileFilling::Unknown).lag(HOUR * lag_h as u32);
+            let features = if lag_h > 0 { features.time(|it: &Payment| it.1.unwrap() as u64) } else { features };
+            let count = |hours: u64| Feature::count().over([HOUR, HOUR * hours as u32]);
+            job(hours.iter().enumerate().fold(features, |all, (it, hours)| all.with(&format!("f{it}"), count(*hours))))
+        };
+        // For each feature, its longest range and the time from which it has every record.
+        let (mut hours, mut whole_from_us, mut sent) = (vec![2], vec![0], Vec::new());
+        let mut run = TestRun::with_faults(described(&hours), 2, seed)?;
+        for _ in 0..30 {
+            if rng.u8(0..5) == 0 {
+                let (index, more_h) = (rng.usize(0..=hours.len()), rng.u64(0..6));
+                if index == hours.len() {
+                    hours.push(2 + more_h);
+                    whole_from_us.push(run.now_us());
+                } else {
+                    if more_h > lag_h {
+                        let kept_from_us = run.now_us() - (hours[index] + lag_h) * HOUR_US;
+                        whole_from_us[index] = kept_from_us.max(whole_from_us[index]);
+                    }
+                    hours[index] += more_h;
+                }
+                run = run.restart_as(described(&hours), rng.u32(1..4))?;
+                run.step()?;
+            }
+            run.advance(Duration::from_secs(rng.u64(1..7200)));
+            let (card, now_us) = (rng.u8(0..3), run.now_us());
+            sent.push((card, now_us));
+            send(&mut run, "in", [(card, now_us)]);
+            run.step()?;
+            let answer: Value = take(&mut run, "out").remove(0);
+            for (index, range_h) in hours.iter().enumerate().flat_map(|(index, hours)| [(index, 1), (index, *hours)]) {
+                let start_us = now_us - range_h * HOUR_US;
+                let count = sent.iter().filter(|it| it.0 == card && it.1 >= start_us).count();
+                let expected = (start_us >= whole_from_us[index]).then_some(count);
+                withheld += usize::from(expected.is_none());
+                let name = if range_h % 24 == 0 { format!("{}d", range_h / 24) } else { format!("{range_h}h") };
+                assert_eq!(answer[format!("f{index}_{name}")], json!(expected), "seed {seed}: {answer}");
+            }
+        }
+    }
+    assert!(withheld > 100);
     Ok(())
 }

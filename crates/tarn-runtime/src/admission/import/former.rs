@@ -51,6 +51,10 @@ pub(super) async fn make_up(
         tables.any(|rest| rest.is_empty() || rest.starts_with('/'))
     };
     for (stage, kept) in job.plan.state.iter().filter(|(stage, _)| is_imported(stage)) {
+        // The files are to be all the history of its features.
+        if let Some(histories_us) = job.plan.terms.histories_us.get(stage) {
+            plan.terms.histories_us.insert(stage.clone(), histories_us.clone());
+        }
         if !plan.state.contains_key(stage) {
             // Its files are in this code's types, but all of a stopping point is of one version.
             let mut migrations = job.plan.changes.iter().filter(|it| it.stage == *stage && !it.is_discard);

@@ -1,0 +1,111 @@
+//! Features that an upgrade has added, or given a longer range, and that lack the records from before it.
+
+use super::schema::Schema;
+use super::values::FeatureValues;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use tarn_plan::program::Plan;
+
+/// What a value is for as long as its range reaches back to before the upgrade that added it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WhileFilling {
+    /// `None`, even for a count.
+    Unknown,
+    /// What the records since the upgrade give.
+    Partial,
+}
+
+/// What the description of a job notes of one stage with features.
+#[derive(Clone)]
+pub(crate) struct Needs {
+    /// Each feature's longest range.
+    pub longest_us: BTreeMap<String, u64>,
+    /// Those that give it records.
+    pub sources: Vec<String>,
+    pub choice: Option<WhileFilling>,
+}
+
+impl Needs {
+    /// The features of `stage` that need more history than `former` has kept, each with how much it has.
+    fn unmet<'a>(&'a self, stage: &str, former: &Plan, heirs: &BTreeSet<String>) -> BTreeMap<&'a String, u64> {
+        let kept_us = |feature: &String| match former.terms.histories_us.get(stage) {
+            // With sources that all start afresh, it has all the records that it would in a new job.
+            _ if !heirs.contains(stage) => self.sources.iter().any(|it| heirs.contains(it)).then_some(0),
+            Some(kept_us) => Some(kept_us.get(feature).copied().unwrap_or(0)),
+            // An import or an early release does not say how much it has of a feature.
+            None => former.shape(stage, &format!("feature {feature:?}")).is_none().then_some(0),
+        };
+        let unmet =
+            |(feature, longest_us): (&'a String, &u64)| Some((feature, kept_us(feature).filter(|it| it < longest_us)?));
+        self.longest_us.iter().filter_map(unmet).collect()
+    }
+
+    /// Refuses to go on from `former` with a feature that has to fill, unless the job has chosen what it gives meanwhile.
+    pub fn check(&self, stage: &str, former: &Plan, heirs: &BTreeSet<String>) -> Result<(), String> {
+        let unmet = self.unmet(stage, former, heirs).into_keys().next().filter(|_| self.choice.is_none());
+        unmet.map_or(Ok(()), |feature| {
+            Err(format!(
+                "in stage \"{stage}\" feature {feature:?} is new or has a longer range, and lacks the records from before now. \
+                 For None until its range is full, give the stage while_filling=\"unknown\" in Python, or \
+                 Features::while_filling(WhileFilling::Unknown) in Rust. For the values of the records so far, give \
+                 \"partial\" or WhileFilling::Partial. Or start with its history, by --import {stage}=FILES"
+            ))
+        })
+    }
+
+    /// What the stage must withhold as it goes on from `former`.
+    pub fn filling(&self, stage: &str, former: &Plan, heirs: &BTreeSet<String>) -> Filling {
+        let unmet = self.unmet(stage, former, heirs).into_iter().filter(|_| self.choice == Some(WhileFilling::Unknown));
+        Filling { pending: unmet.map(|(it, kept_us)| (it.clone(), kept_us)).collect(), ..Filling::default() }
+    }
+}
+
+/// What one task knows of the records that its features lack.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Filling {
+    /// How much history each feature had at an upgrade whose time is not known yet, since the task has taken no step.
+    pending: BTreeMap<String, u64>,
+    /// The time from which each has all records. It stays, since a late record may ask at any time.
+    whole_from_us: BTreeMap<String, u64>,
+}
+
+impl Filling {
+    /// Whether it wants a step, so that a quiet task does not take its first record's time for the upgrade's.
+    pub fn is_pending(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    #[inline]
+    pub fn begin_step(&mut self, clock_us: u64) {
+        while let Some((feature, kept_us)) = self.pending.pop_first() {
+            self.raise(feature, clock_us.saturating_sub(kept_us));
+        }
+    }
+
+    pub fn absorb(&mut self, other: Filling) {
+        for (feature, kept_us) in other.pending {
+            self.pending.entry(feature).and_modify(|own_us| *own_us = kept_us.min(*own_us)).or_insert(kept_us);
+        }
+        other.whole_from_us.into_iter().for_each(|(feature, from_us)| self.raise(feature, from_us));
+    }
+
+    fn raise(&mut self, feature: String, from_us: u64) {
+        let own_us = self.whole_from_us.entry(feature).or_default();
+        *own_us = from_us.max(*own_us);
+    }
+
+    /// Takes out of the answer for a record of this time the values whose ranges are not full.
+    #[inline]
+    pub(super) fn withhold(&self, schema: &Schema, time_us: u64, answer: &mut FeatureValues) {
+        for (feature, from_us) in
+            self.whole_from_us.iter().filter(|it| time_us.saturating_sub(schema.longest_us) < *it.1)
+        {
+            let ranges = schema.columns.iter().filter(|column| column.name == *feature).flat_map(|it| &it.ranges);
+            let lacking = ranges.filter(|(range_us, _)| time_us.saturating_sub(*range_us) < *from_us);
+            lacking.for_each(|(_, place)| answer.values[*place] = None);
+        }
+    }
+}
+
+#[cfg(test)]
+tarn_fuzz::golden!(Stored, golden_filling: Filling);
