@@ -67,7 +67,7 @@ def row_that_was_met(folder: Path, code: str, *more: str) -> int | str:
         (folder / f"{name}.jsonl").write_text("".join(json.dumps(it) + "\n" for it in lines))
         flags.append(f"--input={name}={name}.jsonl")
     program = script(folder, JOINED + code)
-    command = [PROGRAMS / "tarn", "backfill", *flags, "--", sys.executable, program]
+    command = [f"{PROGRAMS}/tarn", "backfill", *flags, "--", sys.executable, str(program)]
     if (done := subprocess.run(command, cwd=folder, capture_output=True, text=True)).returncode:
         return done.stderr
     [(row,)] = duckdb.execute(f"FROM '{folder}/rows/*.parquet'").fetchall()

@@ -12,7 +12,7 @@ job = tarn.Job("cards", version={version})
 payments = job.source("in", int).key_by(lambda _: "a")
 payments.sink("seen")
 def count(name, features, **choice):
-    return payments.features({{it: tarn.Count() for it in features}}, over=["1d"], name=name, time=int, **choice)
+    return payments.features(dict.fromkeys(features, tarn.Count()), over=["1d"], name=name, time=int, **choice)
 """
 OLD = JOB.format(version=1) + 'count("card", ["old"]).map(lambda it: it.features).sink("out")'
 NEW = (
@@ -20,7 +20,7 @@ NEW = (
     + """
 count("card", ["old", "new"], {choice}).map(lambda it: it.features).sink("out")
 shops = payments.key_by(lambda _: "b").features(dict(n=tarn.Count()), over=["1d"], name="shop", time=int, {choice})
-shops.map(lambda it: it.features["n_1d"]).sink("shops")
+shops.map(lambda it: it.features).sink("shops")
 """
 )
 HOUR_US = 3600 * 10**6
@@ -46,11 +46,11 @@ def test_a_new_feature_and_a_new_stage_are_unknown_until_full_through_a_kill_and
         job.kill(0)
         job.send("in", now_us + HOUR_US)
         assert job.values("out", 2)[1] == {"old_1d": 2, "new_1d": None}
-        assert job.values("shops", 1) == [None]
+        assert job.values("shops", 1) == [{"n_1d": None}]
         job.tarn("savepoint", str(tmp_path / "saved"))
         stop(job)
     with launch(tmp_path, chosen, "--from", "saved", "--yes", parallelism=2) as job:
         job.await_protection()
         job.send("in", now_us + 23 * HOUR_US, now_us + 49 * HOUR_US // 2)
         assert job.values("out", 4)[2:] == [{"old_1d": 3, "new_1d": None}, {"old_1d": 3, "new_1d": 3}]
-        assert job.values("shops", 3) == [None, None, 3]
+        assert [it["n_1d"] for it in job.values("shops", 3)] == [None, None, 3]
