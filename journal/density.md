@@ -124,3 +124,40 @@ This was written before any machine was borrowed. [Lenders](lenders.md), [deep r
 Placement keeps room for a thin standby to become whole, so each of the 96 replicas needs a 25 GB disk of its own.
 
 That run can be paid for only once. So a trial of one task on nine small machines comes first. It asks whether the import fits the disk, how long the start takes, and at what rate two cores can age a task.
+
+## What the third run showed
+
+[The results](../bench/results/density.md#the-third-run-32-tasks-of-133-gb) have the table. Nothing waits for a whole download any more, and every verdict was right. But a task without files is quick only once its lenders are ready, and they took 4 to 10 s where the model had 1.
+
+| | least that these machines allow | measured | waiting for what |
+| --- | --- | --- | --- |
+| Lenders fetch 13 GB | About 2 s (computed): 32 stores at 200 MB/s | 4 to 10 s | Not known. The stores were 22 to 34% busy on average, so probably the slowest of them |
+| A thin standby replays 0.2 s of input | 0.2 s, as a standby with ready lenders took | 1.6 to 4.6 s | Rows that no lender had yet |
+| A rollback, until all tasks are ready | 3 s (computed): 0.6 GB of tails | 4.2 to 6.4 s | Probably those tails, and the lost small tasks' files |
+| A rollback's replay of about 110,000 rows (estimated) | About 3 s (modelled) | 12.8 and 13.8 s | The heir's two cores |
+| A new standby can be promoted | 3 s of tails, and 2 s for a small task of 0.4 GB (computed) | 9 to 24 s | Not timed apart. Its lenders fetch from the same stores meanwhile |
+
+**A thin standby stands nearly still until its lenders have almost every piece.** We sampled one heir every 0.6 s. Its loop ran for 12% of the time and never stood still, so it was waiting for rows.
+
+| seconds after the loss | 1.3 | 3.2 | 5.1 | 5.7 | 8.2 | 10.1 | 10.7 | 12.6 | 13.9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Share of the files that was lent | 0% | 25% | 49% | 64% | 97% | 99% | 100% | 100% | 100% |
+| Rows read from lenders | 2 | 162 | 201 | 3,372 | 4,788 | 4,847 | 6,972 | 6,979 | 24,144 |
+
+The task needed 3,400 rows a second, and got them in bursts that were 3 to 5 s apart. By reading the code, a batch of reads ends only with its last row, and a row that is not lent goes to the store. Reads of the store start at 16 at once,
+and grow only while they stay quick, which they may not beside the lenders' fetches. Reads of the store have no counter, so this is not proven, and it does not explain the last pause, when all was lent.
+A whole standby that lacked files, but whose lenders had had 30 s, took over in 1.2 s. So the things to try are to end a batch row by row, and to have a thin standby's lenders ready before it is needed.
+
+**A rollback's replay competes with its own download.** The heir read 8,000 to 12,000 rows a second from lenders, on a machine that was 77% busy and lost another 19% to its host. No task commits until that one has replayed.
+The one rollback that met its goal had a fresh checkpoint, and replayed for 2.5 s. Holding the download back until the replay has ended is the thing to try.
+
+**Warming primaries were evicted,** 22 to 54 s after the fault, and each heir lacked files too. One was on a starved VM. The other three machines were 69 to 76% busy and lost about 20% to their hosts, while the task downloaded its files and had a new standby to serve.
+The leader excuses a wait for rows, but not a wait for a core that the worker's own transfers have taken. Two cores with a software tunnel are a hard case for that.
+
+**Wrong guesses.**
+
+- That an imported job would start with thin standbys. Sizes were unknown when standbys were seated, so all were whole, and those that became thin kept their files. Second standbys now wait for the sizes, which has not run at this size.
+  The four thin takeovers were by standbys that had been made later, and had no rows.
+- That an import opens each file three times. The benchmark first deleted its Parquet at the third opening, and the rehearsal failed, since a listing opens it too. It now goes by the order of the openings. The trial's disk then never had less than 10 GB free.
+- That folds would begin after 9 million payments for each task. They began after about 12 million.
+- That leaving out the four worst machines of a short trial would do. One that had passed it lost over half its time later, and held up the import for three minutes and the first protection for one.

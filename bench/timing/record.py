@@ -138,5 +138,7 @@ class Run:
             before = {(it["name"], it["pid"]): it["counters"] for it in within[0][1]["workers"]}
             for worker in within[-1][1]["workers"]:
                 for name, first in before.get((worker["name"], worker["pid"]), {}).items():
-                    rates[worker["host"]][name] += (worker["counters"][name] - first) / (within[-1][0] - within[0][0])
+                    # A worker that is being let in again has no counters.
+                    growth = worker["counters"].get(name, first) - first
+                    rates[worker["host"]][name] += growth / (within[-1][0] - within[0][0])
         return rates
