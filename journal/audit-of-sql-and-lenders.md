@@ -9,6 +9,7 @@
 | promise | how a client sees a breach | why so |
 | --- | --- | --- |
 | Lenders, thin standbys, missing files (P181, P183, P186) | Loom's 4,999 rows of 12 kB each check themselves, on workers of 16 MiB. Loans are overwritten, lenders are struck, and S3 is slowed | A round could pass without borrowing anything. So it reads the workers' counters, and fails if nothing was thin, lent or started lazily |
+| Doubling (P199) | The same rows, while their task goes from 1 to 2, 4 and 8, and back to 1 | Loom's large stage had a fixed parallelism, so no earlier rescale had ever split it |
 | Calls that write (P166) | The service has a call for a record that no output has | The old check looked only at the calls of committed records, so a call for a step that was taken back passed |
 | Models (P191, P192) | Each query says which model had been reported "done" when it was sent. Each answer names its version, and folds the model's value into a chain | No clock has to be compared |
 | Tables that reload (P190) | Keys change only while the job is stopped, and it starts once Kafka has dropped the tombstones. Each query says which change came last | A change that arrives while the job runs may rightly be met later |
@@ -31,6 +32,9 @@ Spoiling a sound record tests only the comparison. So two jobs also run with a r
 
 No safeguard was taken out of the engine itself, since a build took six to ten minutes on the crowded machine.
 
+**One planted round failed for another reason.** Its seed drew large records, workers of 32 MiB and the transactional sink. At a load of 170 each commit took 0.9 s, so the job fell behind, and the round ended before its calls were judged.
+Output never stopped. The same storm held on that build and on the day's first, side by side. The round was left as it is, so give the whole check quiet cores.
+
 ## SQL
 
 The compiler's generator had agreed with DuckDB on 21,000 queries. So the 394 that were tried here were written after reading the compiler, to be what a generator does not make: repeats, aliases that hide columns,
@@ -51,7 +55,7 @@ A generator draws each part by itself, so it never says one thing twice. That is
 
 ## Debezium
 
-This was tried with messages made by hand, after reading the code, and not with the real connector.
+This was tried with messages made by hand, after reading the code, and not with the real connector. Both bugs have been mended, and the same trials now pass.
 
 | found | cause |
 | --- | --- |
