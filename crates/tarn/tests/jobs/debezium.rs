@@ -181,7 +181,8 @@ fn a_key_has_all_the_primary_keys_columns() -> Outcome {
         let format = Debezium::json_without_schemas("day date")?;
         job.debezium_source::<K, Row>("table", "in", format).map("key", |it, _| it.0).sink("out", Json);
         let mut run = TestRun::new(job, 1)?;
-        feed(&mut run, [RawMessage { key: Some(br#"{"shop": 4, "day": 7305}"#.into()), ..write(1, 1, "") }])?;
+        let insert = change("c", None, 1, json!({"shop": 4, "day": 7305, "level": 1, "notes": ""}));
+        feed(&mut run, [RawMessage { key: Some(br#"{"shop": 4, "day": 7305}"#.into()), ..insert }])?;
         Ok(run.take_text("out"))
     }
     assert_eq!(keys_as::<(u8, String)>()?, [r#"[4,"1990-01-01"]"#]);
