@@ -17,7 +17,7 @@ use super::net::coordinator_client::CoordinatorClient;
 use super::net::links::Links;
 use super::net::sent_log_files::Archive;
 use super::net::urgency::Urgency;
-use super::pacing::{Pacing, Pause};
+use super::pacing::{Frames, Pacing, Pause};
 use super::replica::queries::Queries;
 use super::schedule::Scheduler;
 use super::schedule::maintenance::Maintenance;
@@ -257,17 +257,21 @@ impl EventLoop {
         driver.is_polling = false;
         let round = driver.pacing.end_steps(started, has_more, process.counters.records.get());
         driver.failed_starts.drain(..).for_each(|(primary, reason)| worker.halt(primary, reason));
-        let least = driver.pacing.take_turn_to_write(round, worker.awaits_standbys());
-        let writes = driver.links.flush(least);
-        driver.pacing.note_writes(round, least, writes);
+        let frames = Frames { are_ready: driver.links.has_frames, await_standbys: worker.awaits_standbys() };
+        let due = driver.pacing.take_turn_to_write(round, frames);
+        let writes = driver.links.flush(due);
+        driver.pacing.note_writes(round, due, writes);
         // However long this round has taken, nobody's silence is known of beyond its start.
         driver.coordinators.report(worker, heard_until);
         process.counters.rounds.add(1);
         let (next_round, is_paced) = driver.pacing.next_round(round, writes, self.meter.crowding());
         let is_between_steps = driver.pacing.is_between_steps();
+        let due_at = driver.pacing.next_due(round, driver.links.has_unwritten(), driver.links.has_frames);
+        // A write that is late misses the other workers' steps.
+        let next_round = due_at.filter(|_| is_between_steps).map_or(next_round, |at| at.min(next_round));
         // Until the period's last write, other workers are waiting for this one.
         let is_due =
-            !is_between_steps || least == Urgency::LastHop || self.has_chores || !self.queries.waiting.is_empty();
+            !is_between_steps || due.has(Urgency::LastHop) || self.has_chores || !self.queries.waiting.is_empty();
         let has_more = is_due && self.do_background_work(started, next_round);
         let next_try = self.driver.scheduler.take_next_try();
         let has_loans = || self.driver.replicas.values().any(|replica| replica.loan.is_some());
@@ -276,7 +280,7 @@ impl EventLoop {
         let at_least_until =
             if is_paced && !(has_more && self.has_pressing_background_work()) { next_round } else { started };
         if round.is_busy || has_more {
-            return Pause { at_least_until, at_most_until: at_least_until, is_between_steps: false };
+            return Pause::until(at_least_until);
         }
         let timers = self
             .driver
@@ -286,7 +290,6 @@ impl EventLoop {
             .filter_map(|replica| replica.startup.running()?.next_timer_us());
         let until_timer = timers.min().map(|due_us| due_us.saturating_sub(self.process.clock.unix_us()));
         let until_due = until_timer.map(Duration::from_micros).into_iter().chain(next_try).min();
-        let at_most_until = self.driver.pacing.idle_until(round, until_due, self.driver.links.has_unwritten());
-        Pause { at_least_until, at_most_until, is_between_steps }
+        self.driver.pacing.idle(at_least_until, due_at, until_due)
     }
 }

@@ -7,7 +7,7 @@
 use super::Process;
 use super::inbox::Note;
 use super::net::links::Links;
-use super::net::urgency::Urgency;
+use super::net::urgency::Urgencies;
 use std::cell::Cell;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
@@ -82,6 +82,6 @@ impl Intake {
                 message => self.kept_messages.push((peer, message)),
             }
         }
-        links.flush(Urgency::LastHop);
+        links.flush(Urgencies::ALL);
     }
 }

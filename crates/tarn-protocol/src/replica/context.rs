@@ -1,13 +1,14 @@
 //! The view of the world that a worker lends to one of its roles for the length of a call.
 
+use super::primary::Ends;
 use super::routes::Links;
 use super::uploads::Uploads;
 use crate::driver::Driver;
 use crate::lag::StampClock;
 use crate::message::{Body, Message, TaskMessage};
 use crate::{
-    Assignment, Config, Lag, Placement, Progress, Record, Role, Settling, Stamp, TaskId, Tick, Time, Topology,
-    Watermarks, WorkerId,
+    Assignment, Config, Lag, Placement, Progress, Record, Settling, Stamp, TaskId, Tick, Time, Topology, Watermarks,
+    WorkerId,
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -53,8 +54,8 @@ impl Shared {
 pub(crate) struct Outgoing {
     /// Those for roles on this same worker.
     pub local: VecDeque<TaskMessage>,
-    /// How much of its log is safe, as each primary that has run on this worker last said (rule 2).
-    pub safe_ends: BTreeMap<TaskId, (Role, u64)>,
+    /// What each primary that has run on this worker last said of its log (rule 2).
+    pub ends: BTreeMap<TaskId, Ends>,
     pub links: Links,
     pub uploads: Uploads,
     /// How many channels have been probed in this sweep.

@@ -48,7 +48,11 @@ impl LedgerWriter {
         let is_ahead = is_ending && !std::mem::replace(&mut self.has_written_ahead, true);
         let mut is_due = match config.finality {
             Finality::Global => *heard != self.written_at || is_ahead,
-            Finality::Local => self.outstanding.is_empty() || now >= self.sent_at + config.tick_interval,
+            Finality::Local => {
+                // Steps that come once in a tick interval must not miss their write by a hair.
+                let slack = if driver.is_step_time() { driver.until_next_steps() / 2 } else { Time::ZERO };
+                self.outstanding.is_empty() || now + slack >= self.sent_at + config.tick_interval
+            }
         };
         while is_due && self.outstanding.len() < WRITES_MAX {
             if !self.write(now, config.limits.log_window_bytes(), roles, driver) {

@@ -183,12 +183,12 @@ impl Worker {
         held.uncut_steps().filter(|_| held.role == primary)
     }
 
-    /// Whether the last [`poll`](Worker::poll) left frames waiting for a standby's word (rule 2).
+    /// Whether the last [`poll`](Worker::poll) left frames waiting for nothing but a standby's word (rule 2).
     pub fn awaits_standbys(&self) -> bool {
         self.roles
             .0
             .values()
-            .any(|role_state| matches!(role_state, RoleState::Primary(primary) if primary.awaits_standbys()))
+            .any(|role_state| matches!(role_state, RoleState::Primary(primary) if primary.awaits_standbys(&self.shared.config)))
     }
 
     /// Asks for the job to be stopped, because something that `primary` cannot do without is gone.

@@ -1,6 +1,8 @@
 //! Rule 2: a frame for a task with the same worker and the same standbys leaves at once.
 
 use super::*;
+use std::cell::Cell;
+use std::rc::Rc;
 use tarn_protocol::{Finality, Placement, TraceEvent};
 
 /// The first source's partner.
@@ -146,6 +148,27 @@ fn debts_pass_along_a_chain_of_three() {
         sim.finish();
         assert_eq!(sim.count(Moment::Rollback), 0, "at tolerate {tolerate}");
     }
+}
+
+#[test]
+fn a_partners_steps_reach_several_standbys_while_the_ledger_still_lacks_those_of_its_source() {
+    let mut setup = packed(&[1; 8], 2, 4);
+    setup.config.finality = Finality::Local;
+    let mut sim = Sim::protected(setup);
+    go_idle(&mut sim);
+    let outage = sim.hold(Packet::appends_to_ledger);
+    let sent = Rc::new(Cell::new(0));
+    let counted = sent.clone();
+    sim.hold(move |packet| {
+        counted.set(counted.get() + usize::from(has_steps_of(packet, PARTNER)));
+        false
+    });
+    feed_one_by_one(&mut sim, 1);
+    assert!(sent.get() >= 2, "the partner's step has been sent to both");
+    sim.crash(sim.primary(SOURCE));
+    sim.lift(outage);
+    sim.finish();
+    assert_eq!(sim.count(Moment::Rollback), 0);
 }
 
 /// With no standbys, only local finality makes debts. They wait for the ledger.

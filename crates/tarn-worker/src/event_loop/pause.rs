@@ -11,10 +11,13 @@ use tarn_runtime::threads::die;
 
 impl EventLoop {
     /// Returns when the next round should start.
-    pub(super) fn sit_out(&mut self, Pause { at_least_until, at_most_until, is_between_steps }: Pause) {
+    pub(super) fn sit_out(&mut self, Pause { at_least_until, sockets_from, at_most_until, is_between_steps }: Pause) {
         let EventLoop { process, driver, meter, .. } = self;
         meter.wait(at_least_until.max(at_most_until).saturating_duration_since(Instant::now()), || {
             std::thread::sleep(at_least_until.saturating_duration_since(Instant::now()));
+            if sockets_from > Instant::now() {
+                process.inbox.listen(Call::Work, |bell| await_any(bell.as_fd(), &[], sockets_from));
+            }
             if at_most_until > Instant::now() {
                 let mut sockets = driver.links.sockets(is_between_steps);
                 sockets.push(driver.coordinators.sockets());

@@ -8,7 +8,7 @@ use super::connection::{Connection, Ended};
 use super::dialer::Dialer;
 use super::outgoing::{Outgoing, PACKET_BYTES};
 use super::sockets;
-use super::urgency::{Urgency, is_awaited, marks_awaited_link, serves_recovery};
+use super::urgency::{Urgencies, Urgency, is_awaited, marks_awaited_link, serves_recovery};
 use crate::Process;
 use crate::inbox::Note;
 use crate::pacing::Size;
@@ -52,6 +52,8 @@ pub(crate) struct Links {
     /// Those of them that have steps for a standby. They are written first, so that a kill between two writes does not leave
     /// a consumer with the only copy of a decision.
     with_steps: Vec<WorkerId>,
+    /// Whether any of them has frames of this worker's, which have come since the first hops were last due.
+    pub has_frames: bool,
     /// The peers whose last connection has ended since the protocol was told.
     pub reset: Vec<WorkerId>,
     scratch: Box<[u8]>,
@@ -69,8 +71,8 @@ struct Link {
     dialer: Option<Dialer>,
     outgoing: Outgoing,
     dirty: bool,
-    /// That of the most urgent message in `outgoing`.
-    urgency: Urgency,
+    /// Those of the messages in `outgoing`.
+    urgencies: Urgencies,
 }
 
 impl Links {
@@ -88,6 +90,7 @@ impl Links {
             next_token: 0,
             dirty: Vec::new(),
             with_steps: Vec::new(),
+            has_frames: false,
             reset: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
             shrunk_at: Instant::now(),
@@ -141,8 +144,14 @@ impl Links {
 
     /// Queues a message, and returns its size.
     pub fn send(&mut self, peer: WorkerId, message: Message) -> usize {
-        if matches!(message, Message::Task(TaskMessage { body: Body::ToStandby(ToStandby::Steps { .. }), .. })) {
-            self.with_steps.push(peer);
+        match &message {
+            Message::Task(TaskMessage { body: Body::ToStandby(ToStandby::Steps { .. }), .. }) => {
+                self.with_steps.push(peer)
+            }
+            Message::Task(TaskMessage { body: Body::Frames(frames), .. }) => {
+                self.has_frames |= !frames.payloads.is_empty()
+            }
+            _ => {}
         }
         self.queue(peer, message, true)
     }
@@ -158,13 +167,13 @@ impl Links {
             return 0;
         }
         let before = link.outgoing.size_bytes();
-        if is_awaited(&message) || before >= PACKET_BYTES {
-            link.urgency = Urgency::Awaited;
-        } else if link.urgency < Urgency::Recovery && serves_recovery(&message, &self.assignment, self.final_epoch) {
-            link.urgency = Urgency::Recovery;
-        } else if is_own && link.urgency == Urgency::LastHop && self.relays.contains(&peer) {
-            link.urgency = Urgency::FirstHop;
-        }
+        let urgency = match () {
+            () if is_awaited(&message) || before >= PACKET_BYTES => Urgency::Awaited,
+            () if serves_recovery(&message, &self.assignment, self.final_epoch) => Urgency::Recovery,
+            () if is_own && self.relays.contains(&peer) => Urgency::FirstHop,
+            () => Urgency::LastHop,
+        };
+        link.urgencies = link.urgencies.with(urgency, true);
         link.outgoing.push(message);
         let size = link.outgoing.size_bytes() - before;
         if !std::mem::replace(&mut link.dirty, true) {
@@ -173,13 +182,14 @@ impl Links {
         size
     }
 
-    /// Writes what the sockets will take, on the links that are at `least` so urgent. Returns how many it wrote to.
-    pub fn flush(&mut self, least: Urgency) -> u32 {
+    /// Writes what the sockets will take, on the links that have a message which is `due`. Returns how many it wrote to.
+    pub fn flush(&mut self, due: Urgencies) -> u32 {
         let (mut writes, mut later) = (0, Vec::new());
+        self.has_frames &= !due.has(Urgency::FirstHop);
         self.dirty.append(&mut self.with_steps);
         while let Some(peer) = self.dirty.pop() {
             let Some(link) = self.links.get_mut(&peer).filter(|link| link.dirty) else { continue };
-            if link.urgency < least {
+            if !link.urgencies.meets(due) {
                 later.push(peer);
                 continue;
             }
@@ -192,7 +202,7 @@ impl Links {
             };
             writes += 1;
             match link.outgoing.write_to(&mut connection.stream) {
-                Ok(()) if link.outgoing.is_empty() => link.urgency = Urgency::LastHop,
+                Ok(()) if link.outgoing.is_empty() => link.urgencies = Urgencies::default(),
                 Ok(()) => self.is_streaming = true,
                 Err(error) => self.close(token, error.into()),
             }

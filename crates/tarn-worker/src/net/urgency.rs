@@ -3,11 +3,10 @@
 use tarn_protocol::message::{Body, FromStandby, Message, TaskMessage, ToStandby};
 use tarn_protocol::{Assignment, Epoch, TaskId};
 
-/// From the least urgent to the most.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// The kinds of message that have their own times to be written. A write takes along all that its link has.
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Urgency {
     /// The peer needs it only for its next step.
-    #[default]
     LastHop,
     /// It is the worker's own, and goes to one of its relays.
     FirstHop,
@@ -15,6 +14,26 @@ pub(crate) enum Urgency {
     Recovery,
     /// One of the few that many others wait for.
     Awaited,
+}
+
+/// A set of those.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Urgencies(u8);
+
+impl Urgencies {
+    pub const ALL: Urgencies = Urgencies(u8::MAX);
+
+    pub fn with(self, urgency: Urgency, is_in: bool) -> Urgencies {
+        Urgencies(self.0 | u8::from(is_in) << urgency as u8)
+    }
+
+    pub fn has(self, urgency: Urgency) -> bool {
+        self.0 & 1 << urgency as u8 != 0
+    }
+
+    pub fn meets(self, other: Urgencies) -> bool {
+        self.0 & other.0 != 0
+    }
 }
 
 /// Whether a message is [`Urgency::Awaited`].

@@ -4,9 +4,9 @@ mod pacer;
 pub(crate) mod step_budget;
 mod trickle;
 
-pub(crate) use pacer::Size;
+pub(crate) use pacer::{Frames, Size};
 
-use super::net::urgency::Urgency;
+use super::net::urgency::{Urgencies, Urgency};
 use pacer::{Intervals, Pacer};
 use std::time::{Duration, Instant};
 use step_budget::ROUND_TIME;
@@ -36,9 +36,18 @@ pub(crate) struct Round {
 /// The time between two rounds. Between its two ends, news starts the next.
 pub(crate) struct Pause {
     pub at_least_until: Instant,
+    /// Until then only another thread's news counts.
+    pub sockets_from: Instant,
     pub at_most_until: Instant,
     /// Whether input and frames are no such news, since no step could take them yet.
     pub is_between_steps: bool,
+}
+
+impl Pause {
+    /// One that no news ends.
+    pub fn until(end: Instant) -> Pause {
+        Pause { at_least_until: end, sockets_from: end, at_most_until: end, is_between_steps: false }
+    }
 }
 
 pub(crate) struct Pacing {
@@ -146,15 +155,18 @@ impl Pacing {
         Round { started, has_stepped, is_busy }
     }
 
-    /// How urgent a link must be for the round to write to it.
-    pub fn take_turn_to_write(&mut self, round: Round, awaits_standbys: bool) -> Urgency {
-        let least = self.pacer.take_turn_to_write(round.started, awaits_standbys);
-        if round.started >= self.recovery_writes_from { least.min(Urgency::Recovery) } else { least }
+    /// The messages that the round must write.
+    pub fn take_turn_to_write(&mut self, round: Round, frames: Frames) -> Urgencies {
+        let due = self.pacer.take_turn_to_write(round.started, frames).with(Urgency::Awaited, true);
+        due.with(
+            Urgency::Recovery,
+            due.has(Urgency::FirstHop) || due.has(Urgency::LastHop) || round.started >= self.recovery_writes_from,
+        )
     }
 
-    /// Notes that the round wrote to so many links that were at `least` so urgent.
-    pub fn note_writes(&mut self, round: Round, least: Urgency, writes: u32) {
-        if least == Urgency::Recovery {
+    /// Notes that the round wrote to so many links, for messages that were `due`.
+    pub fn note_writes(&mut self, round: Round, due: Urgencies, writes: u32) {
+        if due.has(Urgency::Recovery) && !due.has(Urgency::FirstHop) && !due.has(Urgency::LastHop) {
             let pause = self.flush_interval * writes / WRITES_PER_FLUSH_INTERVAL;
             self.recovery_writes_from = round.started + pause.min(self.flush_interval * RECOVERY_FLUSH_INTERVALS_MAX);
         }
@@ -174,12 +186,19 @@ impl Pacing {
         (if round.is_busy { round.started } else { next_round }, is_paced)
     }
 
-    /// Until when the next round may wait for something to happen, if this one has left nothing to do.
-    pub fn idle_until(&self, round: Round, until_timer: Option<Duration>, has_unwritten: bool) -> Instant {
+    /// When the next steps or writes are due, that the `round` has put off.
+    pub fn next_due(&self, round: Round, has_unwritten: bool, has_frames: bool) -> Option<Instant> {
+        let write = Some(self.recovery_writes_from).filter(|from| has_unwritten && *from > round.started);
+        self.pacer.next_due(round.started, has_unwritten, has_frames).into_iter().chain(write).min()
+    }
+
+    /// The pause after a round that has left nothing to do.
+    pub fn idle(&self, at_least_until: Instant, due_at: Option<Instant>, until_timer: Option<Duration>) -> Pause {
         // A timer that is overdue belongs to a task that is pushed back, and must not make the loop spin.
         let until_timer = until_timer.unwrap_or(Duration::MAX).max(Duration::from_millis(1));
-        let latest = Instant::now() + until_timer.min(self.silence / 8);
-        let write = Some(self.recovery_writes_from).filter(|from| has_unwritten && *from > round.started);
-        self.pacer.next_due(round.started, has_unwritten).into_iter().chain(write).fold(latest, Instant::min)
+        let at_most_until = due_at.into_iter().fold(Instant::now() + until_timer.min(self.silence / 8), Instant::min);
+        let is_between_steps = self.is_between_steps();
+        let sockets_from = at_most_until.min(self.started + self.pacer.sockets_pace() * is_between_steps.into());
+        Pause { at_least_until, sockets_from, at_most_until, is_between_steps }
     }
 }

@@ -8,10 +8,10 @@
 //! keep *in phase* by the leader's clock: they step, write to their relays, and then relay, all within one period. Each
 //! tick ends just after a step. `journal/in-phase.md` has the figures.
 //!
-//! Under local finality a frame also waits for the ledger, whose time varies far more than a standby's. So frames that are
-//! released late are written at once, and relays write a second time just before the next steps.
+//! Under local finality a frame also waits for the ledger, whose time varies far more than a standby's. So frames go to their
+//! relays whenever their write is confirmed, be it in the next period. Either way a link is written about once in a period.
 
-use crate::net::urgency::Urgency;
+use crate::net::urgency::{Urgencies, Urgency};
 use std::time::{Duration, Instant};
 
 /// A period has one flush interval for each so many links, or so many primaries, whichever gives more.
@@ -31,11 +31,15 @@ const LEDGER_TIME: Duration = Duration::from_millis(10);
 
 /// A tick ends this share of a period after the steps.
 const TICK_PHASE: f32 = 0.25;
-/// The latest write to the relays, and the relays' own write, as shares of what the ledger leaves of a period.
-const FIRST_HOP_PHASE: f32 = 0.55;
-const LAST_HOP_PHASE: f32 = 0.75;
-/// The relays' second write comes this long before the steps, which is about what one hop takes.
-const HOP_TIME: Duration = Duration::from_millis(2);
+/// In phase, a hop is given this share of a period, and no less than this time.
+const HOP_SHARE: f32 = 0.2;
+const HOP_TIME_MIN: Duration = Duration::from_millis(3);
+/// Out of phase, frames wait for a slow standby for this share of a period.
+const STANDBY_SHARE: f32 = 0.75;
+/// In phase, acknowledgements wait for frames to go with for this many periods.
+const RIDING_PERIODS_MAX: u32 = 2;
+/// While frames wait for the ledger anyway, a worker attends to its sockets only so many times in a period.
+const ROUNDS_WITH_LEDGER: u32 = 8;
 /// Input is fetched this long before the steps, which is more than most fetches take.
 const FETCH_TIME: Duration = Duration::from_millis(10);
 /// Each tick may move a worker's copy of the leader's clock, which must not bring the same point round again.
@@ -68,13 +72,21 @@ pub(super) struct Pacer {
     /// A recent moment, and what the leader's clock read then.
     leader_clock: Option<(Instant, Duration)>,
     pub steps_from: Instant,
-    first_hops_from: Instant,
+    /// Until when frames that are ready wait for those that are not, and when any were last written.
+    patient_until: Instant,
+    first_hops_at: Instant,
     last_hops_from: Instant,
     /// Whether it has stepped since it last wrote its frames.
     has_stepped: bool,
-    /// Whether that write left frames behind that may yet be in time for the next steps.
-    has_late_frames: bool,
-    late_hops_from: Option<Instant>,
+}
+
+/// What a round has left of the worker's own frames.
+#[derive(Clone, Copy)]
+pub(crate) struct Frames {
+    /// Whether some are ready to be written.
+    pub are_ready: bool,
+    /// Whether others lack only a standby's word.
+    pub await_standbys: bool,
 }
 
 impl Pacer {
@@ -86,11 +98,10 @@ impl Pacer {
             has_relays: false,
             leader_clock: None,
             steps_from: now,
-            first_hops_from: now,
+            patient_until: now,
+            first_hops_at: now,
             last_hops_from: now,
             has_stepped: false,
-            has_late_frames: false,
-            late_hops_from: None,
         }
     }
 
@@ -128,14 +139,15 @@ impl Pacer {
         self.leader_clock = leader_time.filter(|_| self.has_relays && self.has_period()).map(|time| (now, time));
     }
 
-    fn is_in_phase_with_ledger(&self) -> bool {
-        self.intervals.has_local_finality && self.leader_clock.is_some()
+    /// For how long after a round's start the sockets can wait.
+    pub fn sockets_pace(&self) -> Duration {
+        let awaits_ledger = self.intervals.has_local_finality && self.leader_clock.is_some();
+        self.period / ROUNDS_WITH_LEDGER * awaits_ledger.into()
     }
 
-    /// How long after the steps a write of this phase is due.
-    fn time_of(&self, phase: f32) -> Duration {
-        let for_ledger = LEDGER_TIME * self.is_in_phase_with_ledger().into();
-        for_ledger + self.period.saturating_sub(for_ledger).mul_f32(phase)
+    /// How long after the steps a write is due that leaves time for so many hops before the next.
+    fn time_for_hops(&self, hops: u32) -> Duration {
+        self.period.saturating_sub(self.period.mul_f32(HOP_SHARE).max(HOP_TIME_MIN) * hops)
     }
 
     /// If the worker is in phase, when it next comes to this point of a period.
@@ -165,48 +177,45 @@ impl Pacer {
         self.steps_from = if has_backlog { started } else { self.next_steps_after(started) };
         // A write that a slow standby has put off is not put off again.
         if !std::mem::replace(&mut self.has_stepped, true) {
-            let phase = if self.leader_clock.is_some() { FIRST_HOP_PHASE } else { LAST_HOP_PHASE };
-            self.first_hops_from = started + self.time_of(phase);
+            let is_in_phase = self.leader_clock.is_some();
+            self.patient_until =
+                started + if is_in_phase { self.time_for_hops(2) } else { self.period.mul_f32(STANDBY_SHARE) };
         }
     }
 
-    /// How urgent a link must be for this round to write to it.
-    pub fn take_turn_to_write(&mut self, now: Instant, awaits_standbys: bool) -> Urgency {
+    fn first_hops_from(&self, has_frames: bool) -> Instant {
+        let periods = if self.leader_clock.is_some() { RIDING_PERIODS_MAX } else { 1 };
+        let latest = self.first_hops_at + self.period * periods;
+        if has_frames { latest.min(self.patient_until) } else { latest }
+    }
+
+    /// Which hops this round writes.
+    pub fn take_turn_to_write(&mut self, now: Instant, frames: Frames) -> Urgencies {
         let are_first_hops_due =
-            now >= self.first_hops_from || (self.has_stepped || self.has_late_frames) && !awaits_standbys;
+            frames.are_ready && !frames.await_standbys || now >= self.first_hops_from(frames.are_ready);
         if are_first_hops_due {
-            (self.first_hops_from, self.has_stepped) = (now + self.period, false);
-            self.has_late_frames = awaits_standbys && self.is_in_phase_with_ledger();
+            (self.first_hops_at, self.has_stepped) = (now, false);
         }
         // A worker that had nothing to step on, or has a backlog, is out of phase.
-        let next_last_hops = self.next_at(self.time_of(LAST_HOP_PHASE), now);
-        let are_late_hops_due = self.late_hops_from.take_if(|from| now >= *from).is_some();
-        let are_all_due = match next_last_hops {
-            Some(_) => now >= self.last_hops_from || are_late_hops_due || are_first_hops_due && self.may_step(now),
+        let next_last_hops = self.next_at(self.time_for_hops(1), now);
+        let are_last_hops_due = match next_last_hops {
+            Some(_) => now >= self.last_hops_from || are_first_hops_due && self.may_step(now),
             None => are_first_hops_due,
         };
         if now >= self.last_hops_from {
             self.last_hops_from = next_last_hops.unwrap_or(now);
-            let before_steps = self.steps_from.checked_sub(HOP_TIME);
-            self.late_hops_from = before_steps.filter(|from| *from > now && self.is_in_phase_with_ledger());
         }
-        match (are_all_due || !self.has_period(), are_first_hops_due) {
-            (true, _) => Urgency::LastHop,
-            (false, true) => Urgency::FirstHop,
-            (false, false) => Urgency::Awaited,
-        }
+        let due = Urgencies::default().with(Urgency::FirstHop, are_first_hops_due || !self.has_period());
+        due.with(Urgency::LastHop, are_last_hops_due || !self.has_period())
     }
 
     /// When something that is being put off is due.
-    pub fn next_due(&self, started: Instant, has_unwritten: bool) -> Option<Instant> {
+    pub fn next_due(&self, started: Instant, has_unwritten: bool, has_frames: bool) -> Option<Instant> {
         let steps = Some(self.steps_from).filter(|from| *from > started);
         // Between its steps a worker sleeps through the letters that it is to relay.
         let last_hops =
             (self.leader_clock.is_some() && (has_unwritten || steps.is_some())).then_some(self.last_hops_from);
-        [steps, has_unwritten.then_some(self.first_hops_from), last_hops, self.late_hops_from]
-            .into_iter()
-            .flatten()
-            .min()
+        [steps, has_unwritten.then(|| self.first_hops_from(has_frames)), last_hops].into_iter().flatten().min()
     }
 }
 
@@ -224,8 +233,10 @@ mod tests {
         (pacer, now)
     }
 
-    fn writes_all(pacer: &mut Pacer, now: Instant, awaits_standbys: bool) -> bool {
-        pacer.take_turn_to_write(now, awaits_standbys) == Urgency::LastHop
+    /// It has frames ready unless it has just written them.
+    fn writes_all(pacer: &mut Pacer, now: Instant, await_standbys: bool) -> bool {
+        let due = pacer.take_turn_to_write(now, Frames { are_ready: pacer.has_stepped, await_standbys });
+        due.has(Urgency::FirstHop) && due.has(Urgency::LastHop)
     }
 
     #[test]
@@ -253,36 +264,44 @@ mod tests {
         assert!(writes_all(&mut pacer, now + 15 * MS, true));
     }
 
-    /// What a worker does whose first step is at `first_ms` by the leader's clock, from 60 ms on for a tick.
-    fn timetable(first_ms: u32, standby_answers_in_ms: u32, has_local_finality: bool) -> Vec<(u32, Option<Urgency>)> {
-        let ((mut pacer, start), mut events, mut stepped_ms) = (with_links(55, true), Vec::new(), 0);
+    /// What a worker does whose first step is at `first_ms` by the leader's clock, from 60 ms on for a tick. Half of each
+    /// step's frames are released after `quick_ms`, and the rest wait for a standby until `slow_ms`.
+    fn timetable(first_ms: u32, [quick_ms, slow_ms]: [u32; 2], has_local_finality: bool) -> Vec<(u32, &'static str)> {
+        let ((mut pacer, start), mut events, mut steps_ms) = (with_links(55, true), Vec::new(), Vec::new());
         pacer.intervals.has_local_finality = has_local_finality;
         pacer.resize(Size { links: 55, primaries: 6, has_relays: true });
+        let mut are_ready = false;
         for ms in first_ms..92 {
             let leader_time = ms * MS + MS / 10;
             let now = start + leader_time;
             pacer.follow_clock(now, Some(leader_time));
             if pacer.may_step(now) {
                 pacer.on_stepped(now, false);
-                stepped_ms = ms;
-                events.push((ms, None));
+                steps_ms.push(ms);
+                events.push((ms, "steps"));
             }
-            let least = pacer.take_turn_to_write(now, ms < stepped_ms + standby_answers_in_ms);
-            events.extend((least != Urgency::Awaited).then_some((ms, Some(least))));
+            are_ready |= steps_ms.iter().any(|at| [quick_ms, slow_ms].contains(&(ms - at)));
+            let await_standbys = steps_ms.iter().any(|at| (quick_ms..slow_ms).contains(&(ms - at)));
+            let due = pacer.take_turn_to_write(now, Frames { are_ready, await_standbys });
+            are_ready &= !due.has(Urgency::FirstHop);
+            events.extend(due.has(Urgency::FirstHop).then_some((ms, "first")));
+            events.extend(due.has(Urgency::LastHop).then_some((ms, "last")));
         }
         events.into_iter().filter(|(ms, _)| *ms >= 60).collect()
     }
 
     #[test]
-    fn under_local_finality_frames_that_wait_for_a_slow_ledger_still_reach_their_relays_in_time() {
-        let (first, last) = (Some(Urgency::FirstHop), Some(Urgency::LastHop));
-        assert_eq!(timetable(0, 21, true), [(77, first), (83, last), (86, last), (88, None)]);
+    fn under_local_finality_frames_go_to_their_relays_as_they_are_released_and_each_hop_is_written_once() {
+        for (released_ms, written_ms) in [(10, 66), (21, 77), (28, 84), (37, 61), (50, 74)] {
+            let mut wanted = [(written_ms, "first"), (82, "last"), (88, "steps")];
+            wanted.sort_unstable();
+            assert_eq!(timetable(0, [released_ms; 2], true), wanted);
+        }
     }
 
     #[test]
-    fn frames_that_the_ledger_releases_after_the_relays_have_written_are_still_relayed_before_the_next_steps() {
-        let (first, last) = (Some(Urgency::FirstHop), Some(Urgency::LastHop));
-        assert_eq!(timetable(0, 28, true), [(79, first), (83, last), (84, first), (86, last), (88, None)]);
+    fn acknowledgements_go_without_frames_once_in_two_periods() {
+        assert_eq!(timetable(0, [999; 2], true), [(64, "first"), (82, "last"), (88, "steps")]);
     }
 
     #[test]
@@ -297,16 +316,12 @@ mod tests {
 
     #[test]
     fn workers_with_relays_fall_into_phase_and_step_just_before_each_tick_ends() {
-        let (first, last) = (Some(Urgency::FirstHop), Some(Urgency::LastHop));
         for first_ms in 0..32 {
-            assert_eq!(
-                timetable(first_ms, 3, false),
-                [(60, None), (63, first), (72, last), (76, None), (79, first), (88, last)]
-            );
-            assert_eq!(
-                timetable(first_ms, 99, false),
-                [(60, None), (69, first), (72, last), (76, None), (85, first), (88, last)]
-            );
+            for (slow_ms, first_hop_ms) in [(3, 63), (999, 70)] {
+                let period = [(60, "steps"), (first_hop_ms, "first"), (73, "last")];
+                let both = [period, period.map(|(ms, event)| (ms + 16, event))].concat();
+                assert_eq!(timetable(first_ms, [1, slow_ms], false), both);
+            }
         }
     }
 }

@@ -49,7 +49,12 @@ impl<'a> Rule<'a> {
         self.safe_but_for(0)
     }
 
-    /// How much would be, but for so many of the slowest standbys.
+    /// How much of the log every standby has acknowledged.
+    pub fn on_standbys(&self) -> u64 {
+        self.acked.first().map_or(u64::MAX, |(acked, _)| *acked)
+    }
+
+    /// How much would be safe, but for so many of the slowest standbys.
     fn safe_but_for(&self, slowest: usize) -> u64 {
         self.acked.get(slowest).map_or(self.gate, |(acked, _)| self.gate.min(*acked))
     }

@@ -23,6 +23,7 @@ mod takeover;
 mod trade;
 mod watermarks;
 
+pub(crate) use debts::Ends;
 pub(crate) use ledger_reader::Survey;
 pub use ledger_reader::first_offset_in;
 
@@ -275,7 +276,9 @@ impl Primary {
         self.debts.settle(cx);
         self.standbys.send_steps(cx, &self.log, self.shared_end(), &self.debts);
         let rule = carry::Rule::new(cx, self.role.task, &self.log, &self.standbys, self.gate(cx.config()));
-        cx.post.safe_ends.insert(self.role.task, (self.role, rule.stable().min(self.log.end())));
+        let replicated = rule.on_standbys().min(self.debts.replicable_end()).min(self.log.end());
+        let ends = Ends { role: self.role, replicated, safe: rule.stable().min(self.log.end()) };
+        cx.post.ends.insert(self.role.task, ends);
         self.outputs.send(cx, &rule);
         self.inputs.send_acks(cx, self.seal.stage());
         if cx.driver.is_step_time() {

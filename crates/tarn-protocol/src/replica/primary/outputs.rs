@@ -145,8 +145,8 @@ impl Outputs {
         firsts.iter().for_each(|(channel, _)| self.uncut.insert(*channel));
     }
 
-    /// Whether, after a [`send`](Outputs::send), frames are left waiting for the standbys.
-    pub fn await_standbys(&self) -> bool {
+    /// Whether, after a [`send`](Outputs::send), frames are left waiting for rule 2.
+    pub fn are_held(&self) -> bool {
         !self.held.is_empty()
     }
 

@@ -48,8 +48,11 @@ impl Primary {
         self.log.memory_bytes()
     }
 
-    pub fn awaits_standbys(&self) -> bool {
-        self.outputs.await_standbys()
+    /// A standby that lacks only steps which the ledger lacks too holds nothing up, if frames wait for both.
+    pub fn awaits_standbys(&self, config: &Config) -> bool {
+        self.outputs.are_held()
+            && (config.finality == Finality::Global
+                || self.standbys.steps_acked().any(|(acked, _)| acked < self.in_ledger))
     }
 
     pub fn awaits_frontier(&self, shared: &Shared) -> bool {

@@ -165,8 +165,8 @@ impl Standbys {
             // A cut that completed before it was listed has let the log go without its word.
             flow.on_floor(log.first());
             // Rule 2: steps with debts go only to a sole standby, and not again once it may have refused them.
-            let takes_debts = is_sole && debts.free_end() >= standby.refused_end;
-            let end = if takes_debts { shared_end } else { debts.free_end().min(shared_end) };
+            let takes_debts = is_sole && debts.replicable_end() >= standby.refused_end;
+            let end = if takes_debts { shared_end } else { debts.replicable_end().min(shared_end) };
             if flow.sent >= end {
                 continue;
             }
