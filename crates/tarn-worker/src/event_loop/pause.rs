@@ -14,7 +14,11 @@ impl EventLoop {
     pub(super) fn sit_out(&mut self, Pause { at_least_until, sockets_from, at_most_until, is_between_steps }: Pause) {
         let EventLoop { process, driver, meter, .. } = self;
         meter.wait(at_least_until.max(at_most_until).saturating_duration_since(Instant::now()), || {
-            std::thread::sleep(at_least_until.saturating_duration_since(Instant::now()));
+            let keep_pace = || std::thread::sleep(at_least_until.saturating_duration_since(Instant::now()));
+            // Between steps news seldom comes so soon, and to sleep first would make two wake-ups of one.
+            if !is_between_steps {
+                keep_pace();
+            }
             if sockets_from > Instant::now() {
                 process.inbox.listen(Call::Work, |bell| await_any(bell.as_fd(), &[], sockets_from));
             }
@@ -24,6 +28,7 @@ impl EventLoop {
                 let heeds = if is_between_steps { Call::Work } else { Call::Input };
                 process.inbox.listen(heeds, |bell| await_any(bell.as_fd(), &sockets, at_most_until));
             }
+            keep_pace();
         });
     }
 }

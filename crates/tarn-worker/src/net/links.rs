@@ -170,7 +170,8 @@ impl Links {
         let urgency = match () {
             () if is_awaited(&message) || before >= PACKET_BYTES => Urgency::Awaited,
             () if serves_recovery(&message, &self.assignment, self.final_epoch) => Urgency::Recovery,
-            () if is_own && self.relays.contains(&peer) => Urgency::FirstHop,
+            // A ping and its answer have two periods in all, so they wait for no frames.
+            () if is_own && matches!(message, Message::Task(_)) && self.relays.contains(&peer) => Urgency::FirstHop,
             () => Urgency::LastHop,
         };
         link.urgencies = link.urgencies.with(urgency, true);

@@ -8,7 +8,7 @@ use tarn_protocol::{Assignment, Epoch, TaskId};
 pub(crate) enum Urgency {
     /// The peer needs it only for its next step.
     LastHop,
-    /// It is the worker's own, and goes to one of its relays.
+    /// It is from one of the worker's own tasks, and goes to one of its relays.
     FirstHop,
     /// A takeover or a rollback waits for it.
     Recovery,

@@ -64,6 +64,7 @@ pub(crate) struct Pacing {
     is_step_time: bool,
     first_step_at: Option<Instant>,
     has_backlog: bool,
+    awaits_standbys: bool,
 }
 
 impl Pacing {
@@ -85,6 +86,7 @@ impl Pacing {
             is_step_time: true,
             first_step_at: None,
             has_backlog: false,
+            awaits_standbys: false,
         }
     }
 
@@ -157,6 +159,7 @@ impl Pacing {
 
     /// The messages that the round must write.
     pub fn take_turn_to_write(&mut self, round: Round, frames: Frames) -> Urgencies {
+        self.awaits_standbys = frames.await_standbys;
         let due = self.pacer.take_turn_to_write(round.started, frames).with(Urgency::Awaited, true);
         due.with(
             Urgency::Recovery,
@@ -198,7 +201,8 @@ impl Pacing {
         let until_timer = until_timer.unwrap_or(Duration::MAX).max(Duration::from_millis(1));
         let at_most_until = due_at.into_iter().fold(Instant::now() + until_timer.min(self.silence / 8), Instant::min);
         let is_between_steps = self.is_between_steps();
-        let sockets_from = at_most_until.min(self.started + self.pacer.sockets_pace() * is_between_steps.into());
+        let sockets_from = at_most_until
+            .min(self.started + self.pacer.sockets_pace() * (is_between_steps && !self.awaits_standbys).into());
         Pause { at_least_until, sockets_from, at_most_until, is_between_steps }
     }
 }

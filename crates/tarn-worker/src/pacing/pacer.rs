@@ -32,14 +32,14 @@ const LEDGER_TIME: Duration = Duration::from_millis(10);
 /// A tick ends this share of a period after the steps.
 const TICK_PHASE: f32 = 0.25;
 /// In phase, a hop is given this share of a period, and no less than this time.
-const HOP_SHARE: f32 = 0.2;
+const HOP_SHARE: f32 = 1.0 / 6.0;
 const HOP_TIME_MIN: Duration = Duration::from_millis(3);
 /// Out of phase, frames wait for a slow standby for this share of a period.
 const STANDBY_SHARE: f32 = 0.75;
-/// In phase, acknowledgements wait for frames to go with for this many periods.
+/// In phase, acknowledgements wait this many periods for a step's frames, and go with those.
 const RIDING_PERIODS_MAX: u32 = 2;
 /// While frames wait for the ledger anyway, a worker attends to its sockets only so many times in a period.
-const ROUNDS_WITH_LEDGER: u32 = 8;
+const ROUNDS_WITH_LEDGER: u32 = 6;
 /// Input is fetched this long before the steps, which is more than most fetches take.
 const FETCH_TIME: Duration = Duration::from_millis(10);
 /// Each tick may move a worker's copy of the leader's clock, which must not bring the same point round again.
@@ -184,7 +184,7 @@ impl Pacer {
     }
 
     fn first_hops_from(&self, has_frames: bool) -> Instant {
-        let periods = if self.leader_clock.is_some() { RIDING_PERIODS_MAX } else { 1 };
+        let periods = if self.leader_clock.is_some() && self.has_stepped { RIDING_PERIODS_MAX } else { 1 };
         let latest = self.first_hops_at + self.period * periods;
         if has_frames { latest.min(self.patient_until) } else { latest }
     }
@@ -293,7 +293,7 @@ mod tests {
     #[test]
     fn under_local_finality_frames_go_to_their_relays_as_they_are_released_and_each_hop_is_written_once() {
         for (released_ms, written_ms) in [(10, 66), (21, 77), (28, 84), (37, 61), (50, 74)] {
-            let mut wanted = [(written_ms, "first"), (82, "last"), (88, "steps")];
+            let mut wanted = [(written_ms, "first"), (83, "last"), (88, "steps")];
             wanted.sort_unstable();
             assert_eq!(timetable(0, [released_ms; 2], true), wanted);
         }
@@ -301,7 +301,7 @@ mod tests {
 
     #[test]
     fn acknowledgements_go_without_frames_once_in_two_periods() {
-        assert_eq!(timetable(0, [999; 2], true), [(64, "first"), (82, "last"), (88, "steps")]);
+        assert_eq!(timetable(0, [999; 2], true), [(64, "first"), (83, "last"), (88, "steps")]);
     }
 
     #[test]
