@@ -220,6 +220,7 @@ impl EventLoop {
                 *self.process.taken_over_at.lock() = Instant::now();
             }
             self.driver.assignment = record.assignment.clone();
+            job.announced.set(&record.assignment);
             self.process.death_notes.follow(&record.assignment);
             let instance = self.driver.instance.as_ref().expect("it has just been compared");
             self.process.lending.follow(&record.assignment, &instance.checkpoints);
