@@ -71,3 +71,4 @@ These times are computed, for writes that are log-normal with that mean and a σ
 
 A write that takes longer than that still costs the whole next period.
 In [the last run](the-target.md#d-last) a worker sent 5,600 packets a second, against 4,800 before, which is probably this change's price. Its gain has not been timed by itself.
+The second write has [since been removed](released-frames.md).

@@ -57,3 +57,39 @@ A payment costs about 65 µs, five times the model. The profile is flat, and is 
 
 Having the event loop drive the stores' runtime was estimated at 7%, but input would wait a round longer, which costs about as much to win back. It was not built.
 A large gain needs hops that wait for no standby, and so frames that carry their producers' producers' decisions.
+
+## Each layer by itself
+
+A later aim was 1.5 times 519d9e4a's work at this load, with no worse p99. **Nothing that was tried gains at the same wait, and nothing was changed.**
+
+These are single runs of 35f61899, with four workers at 4,200 payments a second each, and the broker and the clients on the same four cores of a busy EPYC VM. Times are ms of CPU for one worker and second. Equal runs differ by a tenth.
+
+| | event loop | of that, steps | Kafka's threads | lookups | coordinators | median, p99 in ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| As it is: 400 rounds, 1,880 steps, 1,200 writes to links and 530 requests | 153 | 48 | 69 | 19 | 18 | 26, 53 |
+| Half the ticks, and so half the ledger's writes and the commits | 170 | 57 | 69 | 21 | 16 | 32, 60 |
+| No decisions carried | 156 | 52 | 71 | 19 | 19 | 30, 57 |
+| A tenth of the cuts | 152 | 49 | 68 | 18 | 18 | 26, 55 |
+| No lookups | 164 | 48 | 82 | 0 | 21 | 26, 38 |
+| 110 rounds, and a third of the fetches | 96 | 32 | 50 | 17 | 19 | 67, 102 |
+| 64 rounds, and half the ticks | 67 | 25 | 32 | 15 | 15 | 104, 154 |
+
+So a round costs about 220 µs, of which 55 are its steps, and a fetch about 90. Ticks, cuts and carrying do not show. Heartbeats and the watchdog take 5 ms. A worker's threads wake 2,200 times a second.
+**The bar needs a third as many rounds, which more than doubles the median.**
+
+A trial build then switched these at random each second, within one run. One standard error is about 12 ms of CPU, so most rows show only that there is no large gain. The waits end at the sink's write.
+
+| trial | CPU of all those threads | median, p99 |
+| --- | --- | --- |
+| None | 282 | 24, 50 |
+| A cache of freed blocks in front of the allocator, which gives the warmest back first | 297 | 25, 50 |
+| Fetches 5 ms apart, in place of 2 | 270 | 26, 53 |
+| Fetches 9 ms apart | 262 | 28, 55 |
+| The frontier ends a pause, for a commit and nothing else | 309 | 23, 49 |
+| So does the ledger's answer, for a report | 297 | 22, 49 |
+| Both, and rounds of 3.3 ms | 295 | 27, 55 |
+
+Putting the program's code in huge pages, for every other worker in two runs, gained nothing either. Each of these trades CPU for waiting at about the same rate as the round's length does.
+
+**What stands in the way** is that a payment's wait grows by 5.7 ms for each millisecond of a round: the source's wait, three hops, and the ledger, the report and the frontier each take a part of one.
+And a round is dear because its code and data are cold, and not because of any one function.

@@ -269,7 +269,9 @@ impl EventLoop {
         let is_between_steps = driver.pacing.is_between_steps();
         let due_at = driver.pacing.next_due(round, driver.links.has_unwritten(), driver.links.has_frames);
         // A write that is late misses the other workers' steps.
-        let next_round = due_at.filter(|_| is_between_steps).map_or(next_round, |at| at.min(next_round));
+        let next_round = due_at
+            .filter(|_| is_between_steps && driver.pacing.is_in_phase())
+            .map_or(next_round, |at| at.min(next_round));
         // Until the period's last write, other workers are waiting for this one.
         let is_due =
             !is_between_steps || due.has(Urgency::LastHop) || self.has_chores || !self.queries.waiting.is_empty();

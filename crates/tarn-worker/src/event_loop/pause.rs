@@ -15,8 +15,8 @@ impl EventLoop {
         let EventLoop { process, driver, meter, .. } = self;
         meter.wait(at_least_until.max(at_most_until).saturating_duration_since(Instant::now()), || {
             let keep_pace = || std::thread::sleep(at_least_until.saturating_duration_since(Instant::now()));
-            // Between steps news seldom comes so soon, and to sleep first would make two wake-ups of one.
-            if !is_between_steps {
+            // A wait for another thread's news mostly outlasts the pace, and to sleep first would add a wake-up.
+            if sockets_from <= at_least_until {
                 keep_pace();
             }
             if sockets_from > Instant::now() {

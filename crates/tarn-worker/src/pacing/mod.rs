@@ -125,6 +125,11 @@ impl Pacing {
         !self.pacer.may_step(self.started) && !self.is_recovering
     }
 
+    /// Whether it steps and writes at the same moments as all other workers.
+    pub fn is_in_phase(&self) -> bool {
+        self.pacer.is_in_phase()
+    }
+
     /// Whether this round may take live steps.
     pub fn is_step_time(&self) -> bool {
         self.is_step_time

@@ -135,13 +135,17 @@ impl Pacer {
         !self.period.is_zero()
     }
 
+    pub fn is_in_phase(&self) -> bool {
+        self.leader_clock.is_some()
+    }
+
     pub fn follow_clock(&mut self, now: Instant, leader_time: Option<Duration>) {
         self.leader_clock = leader_time.filter(|_| self.has_relays && self.has_period()).map(|time| (now, time));
     }
 
     /// For how long after a round's start the sockets can wait.
     pub fn sockets_pace(&self) -> Duration {
-        let awaits_ledger = self.intervals.has_local_finality && self.leader_clock.is_some();
+        let awaits_ledger = self.intervals.has_local_finality && self.is_in_phase();
         self.period / ROUNDS_WITH_LEDGER * awaits_ledger.into()
     }
 
@@ -177,14 +181,13 @@ impl Pacer {
         self.steps_from = if has_backlog { started } else { self.next_steps_after(started) };
         // A write that a slow standby has put off is not put off again.
         if !std::mem::replace(&mut self.has_stepped, true) {
-            let is_in_phase = self.leader_clock.is_some();
             self.patient_until =
-                started + if is_in_phase { self.time_for_hops(2) } else { self.period.mul_f32(STANDBY_SHARE) };
+                started + if self.is_in_phase() { self.time_for_hops(2) } else { self.period.mul_f32(STANDBY_SHARE) };
         }
     }
 
     fn first_hops_from(&self, has_frames: bool) -> Instant {
-        let periods = if self.leader_clock.is_some() && self.has_stepped { RIDING_PERIODS_MAX } else { 1 };
+        let periods = if self.is_in_phase() && self.has_stepped { RIDING_PERIODS_MAX } else { 1 };
         let latest = self.first_hops_at + self.period * periods;
         if has_frames { latest.min(self.patient_until) } else { latest }
     }
@@ -213,8 +216,7 @@ impl Pacer {
     pub fn next_due(&self, started: Instant, has_unwritten: bool, has_frames: bool) -> Option<Instant> {
         let steps = Some(self.steps_from).filter(|from| *from > started);
         // Between its steps a worker sleeps through the letters that it is to relay.
-        let last_hops =
-            (self.leader_clock.is_some() && (has_unwritten || steps.is_some())).then_some(self.last_hops_from);
+        let last_hops = (self.is_in_phase() && (has_unwritten || steps.is_some())).then_some(self.last_hops_from);
         [steps, has_unwritten.then(|| self.first_hops_from(has_frames)), last_hops].into_iter().flatten().min()
     }
 }
