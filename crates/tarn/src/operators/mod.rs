@@ -66,6 +66,9 @@ pub(crate) trait Operator {
         Ok(())
     }
 
+    /// Tells a stage with features what those lack, once it has inherited all that it will.
+    fn note_filling(&mut self, _filling: crate::features::Filling) {}
+
     /// Adds the rows, other than their own, that it would probably use for records with these keys. Queued records are
     /// not decoded for this, so a stage that goes by their times takes them to be close to the last that it saw.
     fn guess_rows(&self, _keys: &[&[u8]], _rows: &mut Vec<Vec<u8>>) {}
@@ -113,9 +116,14 @@ pub(crate) trait Operator {
         unreachable!("its editor has nothing to set")
     }
 
+    /// How much longer the key of a row in its slot is than the key that the row belongs to.
+    fn suffix_bytes(&self) -> usize {
+        0
+    }
+
     /// The key that one of the rows in its slot belongs to.
     fn key_of_row<'a>(&self, row_key: &'a [u8]) -> &'a [u8] {
-        row_key
+        &row_key[..row_key.len().saturating_sub(self.suffix_bytes())]
     }
 
     /// Fails if it could not read this value in its slot.
