@@ -32,13 +32,15 @@ The write's time is what the workers measured, and it grows with the machine's l
 
 | | a write, ms | a shuffle's mean, ms: before; after | median wait, ms: before; after |
 | --- | --- | --- | --- |
-| A period of 30 ms | 27 to 33 | 70, 61, 81, 79; **61, 52, 62, 64** | 320, 268, 365, 356; **291, 230, 297, 299** |
+| A period of 30 ms | 27 to 33 | 70, 61, 81, 79, 70; **61, 52, 62, 64, 60** | 320, 268, 365, 356, 301; **291, 230, 297, 299, 283** |
 | The same with two standbys | 22 to 35 | 88, 102; **52, 85** | 338, 422; **237, 385** |
 | A period of 25 ms and a quick store | 12 to 17 | 35, 48, 39; 31, 40, 43 | 166, 218, 179; 149, 209, 218 |
+| Two earlier pairs of those, of which the first had the draft | 12 to 26 | 29, 58; 31, 59 | 133, 283; 148, 328 |
 | After only, with a period of 40 ms | 26, 30 | 53, 61 | 242, 295 |
 
-So a slow write costs a sixth less, and with a quick one nothing can be told apart. **Packets did not fall by much:** writes to links changed by −9 to +9%. These workers have only seven neighbours, and over half of their writes are to standbys.
-With 48 neighbours it should be more, but that was not measured. The event loop took 3 to 18% more CPU on the crowded cores, since it now keeps its times there. Under global finality one pair of runs showed no change.
+So with a slow write a shuffle takes a sixth less and the median 6 to 19% less, and with a quick one nothing can be told apart. **Packets did not fall by much:** writes to links changed by −15 to +9%. These workers have only seven neighbours, and over half of their writes are to standbys.
+With 48 neighbours it should be more, but that was not measured. The event loop took from 7% less CPU to 18% more on the crowded cores, where it now keeps its times.
+Under global finality, four pairs had medians of 239, 196, 218 and 240 ms before, and 254, 315, 201 and 203 after. They followed the write's time, which was 23 ms in the slowest run and 16 to 19 in the rest. Three pairs without relays were 2 to 9% slower, each with a slower write too.
 
 **A period of 40 ms waited no longer than one of 30** at this store's speed, with a fifth fewer packets and a quarter fewer requests. That is the first thing to try at the target, by `--tick-interval 40ms`. It is not the default, since real brokers have not been asked.
 
