@@ -44,7 +44,7 @@ Under global finality, four pairs had medians of 239, 196, 218 and 240 ms before
 
 **A period of 40 ms waited no longer than one of 30** at this store's speed, with a fifth fewer packets and a quarter fewer requests. That is the first thing to try at the target, by `--tick-interval 40ms`. It is not the default, since real brokers have not been asked.
 
-Three pauses had worst waits of 0.74 to 1.10 s, against 0.75 to 1.00 before. Four kills had 0.98 to 1.02 s, against 0.67 to 1.25, in runs whose medians were 320 and 245 ms while other work came and went. That is too noisy to show that kills cost no more.
+Three pauses had worst waits of 0.74 to 1.10 s, against 0.75 to 1.00 before. Twelve kills in three runs had 0.62 to 1.24 s with a median of 1.00, against 0.54 to 1.28 with a median of 0.79. The runs' own medians were 257 to 367 ms against 245 to 303, while other work came and went. In the one pair that had equal medians, the kills' means were 0.70 s against 0.72. So it is not shown that kills cost no more, and that needs a quiet machine.
 
 ## Options that were turned down
 
