@@ -85,7 +85,7 @@ const CASES: &[Case] = &[
     long("lenders-erased", lenders::erased, "an erasure ends the loans of older checkpoints"),
     long("lenders-timed", lenders::timed, "takeovers and rollbacks are right with any number of lenders"),
     long("split", split::under_faults, "a doubled job starts from its parents' files, wherever they are and whatever dies"),
-    long("split-timed", split::timed, "a job that is doubled twice downloads nothing"),
+    long("split-timed", split::timed, "a job that is doubled twice fetches next to nothing"),
     long("thin-standbys-erased", thin::erased, "an erasure reaches thin standbys, which can take over afterwards"),
     long("kill-during-recovery", workers::kill_during_recovery, "a second death, at any point, gives no wrong answer"),
     long("risk-outage", outages::risk_service, "lookups time out only after the whole timeout, and then resume"),

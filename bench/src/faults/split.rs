@@ -53,19 +53,21 @@ pub fn timed(name: &str, mut options: Options) -> Result<Report> {
     })
 }
 
-/// Fails if a tenth of the state is downloaded.
+/// Fails if the heirs, or their standbys, fetch much of the state. Those of a standby that lacked files would have to.
 fn double(run: &mut Run, parallelism: u32) -> Result<()> {
-    let before_bytes = count(run, "downloaded_bytes");
+    run.engine.await_status("every standby to have its files", |status| status.protected)?;
+    let fetched_bytes = |run: &Run| count(run, "downloaded_bytes") + count(run, "copied_bytes");
+    let before_bytes = fetched_bytes(run);
     run.strike(&format!("tarn upgrade --parallelism {parallelism}"), |run| {
         let upgrading = run.engine.begin_rescale(parallelism)?;
         run.engine.finish_command(upgrading)?;
         await_parallelism(run, parallelism)
     })?;
-    let size_bytes = count(run, "downloaded_bytes") - before_bytes;
-    run.note(format!("the doubling to {parallelism} downloaded {} MB", size_bytes / 1_000_000));
-    ensure!(
-        size_bytes < run.options.shape.cards * run.options.parameters.profile_bytes / 10,
-        "it downloaded its state"
-    );
+    // Downloads are counted as they end.
+    run.engine.await_status("every copy to have its files", |status| status.protected && !is_downloading(status))?;
+    let (size_bytes, state_bytes) =
+        (fetched_bytes(run) - before_bytes, run.options.shape.cards * run.options.parameters.profile_bytes);
+    run.note(format!("the doubling to {parallelism} fetched {} MB", size_bytes / 1_000_000));
+    ensure!(size_bytes < state_bytes / 4, "it fetched much of its state");
     Ok(())
 }

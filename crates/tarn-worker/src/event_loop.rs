@@ -67,7 +67,7 @@ pub(crate) fn run(process: Arc<Process>, notes: Receiver<Note>, coordinators: Co
         needs_cut: false,
         lacks_room: false,
         is_polling: false,
-        is_stopping: false,
+        awaits_checkpoint: false,
         is_verifying_stop: false,
         checkpoint: Default::default(),
     };
@@ -241,8 +241,9 @@ impl EventLoop {
     fn finish(&mut self, started: Instant, heard_until: Time) -> Pause {
         self.tell_of_local_copies();
         let EventLoop { process, worker, driver, .. } = self;
-        driver.is_stopping = worker.record().progress.is_stopping();
-        driver.is_verifying_stop = worker.record().progress.is_verifying_stop();
+        let progress = &worker.record().progress;
+        driver.awaits_checkpoint = progress.is_stopping() || progress.phase.awaits_checkpoint();
+        driver.is_verifying_stop = progress.is_verifying_stop();
         let checkpointed = crate::restore::graft::Checkpointed::of(worker.record());
         driver.checkpoint = checkpointed.complete;
         process.checkpointed.send_if_modified(|known| std::mem::replace(known, checkpointed) != checkpointed);

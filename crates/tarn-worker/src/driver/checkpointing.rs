@@ -64,8 +64,7 @@ impl Checkpointing for WorkerDriver {
         let kept = self.process.snapshots.get(primary.task, checkpoint).expect("it has just been kept");
         let (process, (name_base, base)) = (self.process.clone(), tokio::sync::oneshot::channel());
         let store = self.instance().checkpoints.of(primary.task).clone().with_count(process.uploaded_bytes.clone());
-        // Output waits for a stopping point.
-        let (store, runtime) = match self.is_stopping {
+        let (store, runtime) = match self.awaits_checkpoint {
             true => (store, self.process.transfers.clone()),
             false => (store.with_scrub_over(process.job.settings.checkpoint_interval), self.process.bulk.clone()),
         };

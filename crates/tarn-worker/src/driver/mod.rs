@@ -59,8 +59,8 @@ pub(crate) struct WorkerDriver {
     pub lacks_room: bool,
     /// Whether the round has delivered all its messages. Until then, any that were read and kept could be overtaken.
     pub is_polling: bool,
-    /// Whether the job is on its way to a stopping point.
-    pub is_stopping: bool,
+    /// Whether output waits for a checkpoint: a stopping point, or the first after one.
+    pub awaits_checkpoint: bool,
     /// Whether an operator has asked that the stopping point be read back from the store.
     pub is_verifying_stop: bool,
     /// The last complete one.
