@@ -63,7 +63,11 @@ pub(crate) fn take(
             .account(process.disk_probe.is_stuck() || !is_member && process.disk_probe.has_held_task_up()),
     );
     process.counters.primary_bytes.set(sizes.iter().map(|(_, size_bytes)| size_bytes).sum());
-    let effort = LoadReport { sizes, footprints, disk, ..meter.take(stepping, waits, is_behind) };
+    let mut effort = LoadReport { sizes, footprints, disk, ..meter.take(stepping, waits, is_behind) };
+    // Its own download and the copy to its new standby crowd its cores. An heir would have the same to do, from the start.
+    if driver.replicas.values().any(Replica::leads_without_files) {
+        effort.lost_percent = 0;
+    }
     driver.coordinators.mention(FromWorker::LoadReport(Box::new(effort)));
     if let Some(tallies) = worker.tallies(process.clock.now()) {
         driver.coordinators.mention(FromWorker::Tallies(tallies));

@@ -211,6 +211,11 @@ impl Replica {
         self.state.as_ref().is_some_and(can_read) && self.is_up_to_date()
     }
 
+    /// Whether it is a primary whose files have yet to come.
+    pub fn leads_without_files(&self) -> bool {
+        self.startup.is_running() && self.lacks_files()
+    }
+
     fn lacks_files(&self) -> bool {
         self.state.as_ref().is_some_and(|state| !state.has_all_files())
     }
