@@ -87,3 +87,20 @@ Two things flatter lenders here. Rows take about a quarter of the link to the bu
 
 **A whole copy where a lazy one was due.** One run of the fault case had that. A new standby looked for the checkpoint that was the last when it was seated. After a takeover the next often completes at once, and the first is pruned, which would leave the standby to copy for a minute. It now tries the later one.
 A promoted standby that has not yet followed a checkpoint has the same effect, since no part has its files. The first run with the symptom could have had either cause. A later one showed the second, which [has since been mended](merging-without-files.md#a-standby-that-is-promoted-before-it-has-followed-a-checkpoint): its primary was killed while the standby was fetching the checkpoint that followed a bulk load. The cases now wait until that fetch has ended.
+
+## On MinIO
+
+**One machine.** One task of 4.3 GB was aged by 2.6 million payments, and then took 2,800 a second. It had eight workers with links of 70 MB/s and one MinIO, all on four crowded cores, at 35f61899. In one run, every verdict was right.
+A takeover by a whole standby made payments wait 0.4 s. A second loss 6 s later made them wait **7.5 s,** when its six lenders had fetched under half of the files. A rollback took **24 s.**
+
+**32 tasks of 13.3 GB,** on 100 machines of two cores with 32 MinIOs, at 8482639e. A standby that had been borrowing for 30 s took over in 1.2 s, and a rollback took 11.2 s. But three takeovers by thin standbys made payments wait **6.9, 10.1 and 11.8 s,** where the goal is 3.
+
+| what was seen | what it means |
+| --- | --- |
+| The stores gave 64 lenders 1.7 GB/s, so all was lent only after 7 to 9 s | The model had supposed a store that feeds every lender at once, and 1.1 s |
+| With 44% lent, only 184 reads had been borrowed. A replay of 0.2 s of input took 2 s | Input is taken in order, so a window of reads waits for its last. That one waits for a store whose queue is full of lenders' pieces (inferred) |
+| The heir's new standby borrows the same files from the same stores, a few seconds later | The reads that a step waits for have no precedence over those |
+| Three warming primaries were evicted as far too slow | Their own download and the copy to their new standby filled both cores. Only waits for rows had been excused |
+
+The last is mended: a worker reports no lost time while one of its primaries lacks files. That has not been run on those machines.
+The next things to try are to hold a standby's loans back until its primary's are complete, and to let lenders fetch only as fast as leaves the store's small reads quick, as the [reader's depth](deep-reads.md#the-design) does.

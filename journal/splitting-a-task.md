@@ -36,10 +36,25 @@ The first run of the fault case had no standby for over two minutes. It now wait
 
 **Second standbys began whole** after an import or a stop, since the leader knew no sizes yet, and a standby that becomes thin keeps its files. A rehearsal had 3.0 times the state on its disks. They are now seated once sizes are known.
 
+## Measured
+
+`tarn-bench faults split-timed --import-cards --preload 1 --rate 500 --parallelism 1` doubles one task, and then its two heirs. It has three workers, and a bucket with S3's latency whose links take a minute over the task.
+They shared four cores of a machine with a load of 140. Only the first row's build was fully optimised. Each cell is one run, and every verdict was right in the runs that went to their end.
+
+| gaps, s | 0.4 GB | 2 GB | 4 GB |
+| --- | --- | --- | --- |
+| Before, at 35f61899, which ends the case at the first doubling | | | 84.3 |
+| With adoption | 3.1 and 4.4; 4.9 and 4.6 | 4.3 and 4.8 | 6.0 and 5.7 |
+| The same, with the first checkpoint at ordinary priority | | | 3.7 and 4.0 |
+
+In the second row's run at 2 GB, the stop took 0.3 s, the new processes and the adoption 1.1 s, and **the first checkpoint 2.7 s,** although it uploaded next to nothing.
+It ran on the threads of any other checkpoint, which get only idle cores, and read old objects back. It is now treated as a stopping point is.
+The last row's case also waits until every standby has its files, so the gain is not that change's alone. Its two doublings fetched 0 and 120 MB in all, standbys included. The state was not aged, and no doubling has been timed at 13 GB or on separate machines.
+
 ## Tails through a rollback
 
 A rollback drops every state, and a task that stays on its worker then read all its patches and indexes from the disk again: 2 s for 600 MB at 300 MB/s (computed). The worker now holds the old view until the new state is open, and the two share what they have in common.
-It does so only where it is the task's next primary. A former standby's would be memory that nothing counts, for as long as it waits for a seat.
+It does so only where it is the task's next primary. A former standby's would be memory that nothing counts, for as long as it waits for a seat. The gain has not been measured.
 
 ## What was left out
 
