@@ -93,14 +93,15 @@ A promoted standby that has not yet followed a checkpoint has the same effect, s
 **One machine.** One task of 4.3 GB was aged by 2.6 million payments, and then took 2,800 a second. It had eight workers with links of 70 MB/s and one MinIO, all on four crowded cores, at 35f61899. In one run, every verdict was right.
 A takeover by a whole standby made payments wait 0.4 s. A second loss 6 s later made them wait **7.5 s,** when its six lenders had fetched under half of the files. A rollback took **24 s.**
 
-**32 tasks of 13.3 GB,** on 100 machines of two cores with 32 MinIOs, at 8482639e. A standby that had been borrowing for 30 s took over in 1.2 s, and a rollback took 11.2 s. But three takeovers by thin standbys made payments wait **6.9, 10.1 and 11.8 s,** where the goal is 3.
+**32 tasks of 13.3 GB,** on 100 machines of two cores with 32 MinIOs, at 8482639e. Standbys that had been borrowing for 30 and 12 s took over in 1.2 and 3.5 s. But takeovers by thin standbys made payments wait **6.9, 10.1, 11.8 and 5.8 s,** where the goal is 3. Rollbacks took 11.2, **23.7 and 21.2 s,** where it is 12.
 
 | what was seen | what it means |
 | --- | --- |
 | The stores gave 64 lenders 1.7 GB/s, so all was lent only after 7 to 9 s | The model had supposed a store that feeds every lender at once, and 1.1 s |
 | With 44% lent, only 184 reads had been borrowed. A replay of 0.2 s of input took 2 s | Input is taken in order, so a window of reads waits for its last. That one waits for a store whose queue is full of lenders' pieces (inferred) |
 | The heir's new standby borrows the same files from the same stores, a few seconds later | The reads that a step waits for have no precedence over those |
-| Three warming primaries were evicted as far too slow | Their own download and the copy to their new standby filled both cores. Only waits for rows had been excused |
+| After a rollback the replay read only 8,000 to 12,000 rows a second from lenders, and its worker's cores were full | The task's own download takes the processor from the replay |
+| Four warming primaries were evicted as far too slow | Their own download and the copy to their new standby filled both cores. Only waits for rows had been excused |
 
 The last is mended: a worker reports no lost time while one of its primaries lacks files. That has not been run on those machines.
-The next things to try are to hold a standby's loans back until its primary's are complete, and to let lenders fetch only as fast as leaves the store's small reads quick, as the [reader's depth](deep-reads.md#the-design) does.
+The next things to try are to hold the download back until the replay has ended, to hold a standby's loans back until its primary's are complete, and to let lenders fetch only as fast as leaves the store's small reads quick, as the [reader's depth](deep-reads.md#the-design) does.
