@@ -78,6 +78,8 @@ A first, rough comparison had Tarn only equal to Flink on a filter and a window,
 | Text with no escapes is copied to the output, and a decimal is written with no `String` | They were checked, escaped and allocated for nothing |
 | `regexp_extract` asks the `regex` crate for its group | The crate then finds the literal first |
 
+No other library was tried for the scanner, such as `sonic-rs` or `simd-json`, so it is not known whether one would do as well. Two seeded tests in `test_sql.py` hold the handwritten parts to others' readers: 4,000 documents, most of them damaged at one place, against Python's `json`, and 1,000 times against `jiff`.
+
 These are thousands of events for each core-second, in three runs each in turn, with the same engine on both sides. The three changes were timed together, but q2, q5, q7, q8, q11 and `OVER` write little and so show the first nearly alone, and only q21 has the third.
 
 | query | before, ca410708 | after, 86208b36 | gain |
