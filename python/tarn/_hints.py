@@ -9,6 +9,7 @@ import typing
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+from tarn import _reads
 from tarn.context import Context
 
 Function = Callable[..., Any]
@@ -100,4 +101,4 @@ def field_getter(field: str, record_type: Any) -> Function:
     """Gets an attribute, or a dictionary's item."""
     if field_type(record_type, field) is not Any and not typing.is_typeddict(record_type):
         return operator.attrgetter(field)
-    return lambda record: record[field] if isinstance(record, dict) else getattr(record, field)
+    return _reads.mark(lambda record: record[field] if isinstance(record, dict) else getattr(record, field), field)

@@ -52,7 +52,7 @@ pub struct Given {
 
 /// Calls `function` on a record, and has `convert` make a Rust value of the result.
 fn getter<V>(function: Function, convert: fn(&Bound<'_, PyAny>) -> PyResult<V>) -> impl Fn(&Record) -> V {
-    move |record| python(|py| convert(&function.call(py, &[&record.open(py)])).or_fail(py))
+    move |record| python(|py| convert(&function.read(py, record)).or_fail(py))
 }
 
 fn number(value: &Bound<'_, PyAny>) -> PyResult<Option<Number>> {
@@ -120,7 +120,7 @@ pub fn features(py: Python<'_>, stream: Keyed, stage: &str, given: Given) -> PyR
             };
             values.set_item(name, value?)?;
         }
-        Record::new(record.time_us, class.bind(py).call1((record.open(py), values))?)
+        record.wrap(py, |record| class.bind(py).call1((record, values)))
     };
     let answers = stream.features(stage, given.lag.into_iter().fold(all, Features::lag));
     Ok(answers.convert(move |answer| python(|py| featured(py, answer).or_fail(py))).into())

@@ -15,6 +15,10 @@ pub type Values<'py> = SmallVec<[Bound<'py, PyAny>; 32]>;
 pub struct Fields {
     cls: Py<PyType>,
     storage: Storage,
+    /// The interned names of those that are read as attributes with no call of Python code.
+    plain: Vec<Py<PyString>>,
+    /// Whether all of an object is in its slots, and nothing can refer to it without being counted.
+    is_counted: bool,
 }
 
 enum Storage {
@@ -41,7 +45,40 @@ impl Fields {
                 Storage::Dict(names.collect(), cls.py().get_type::<PyAny>().getattr("__new__")?.unbind())
             }
         };
-        Ok(Fields { cls: cls.unbind(), storage })
+        let py = cls.py();
+        let slot_type = crate::helper(py, "types", "MemberDescriptorType")?;
+        let is_plain = |name: &&String| match cls.getattr(name.as_str()) {
+            Ok(found) => found.get_type().is(&slot_type) || matches!(found.get_type().hasattr("__get__"), Ok(false)),
+            Err(_) => true,
+        };
+        let has_own_getter =
+            !cls.getattr("__getattribute__")?.is(py.get_type::<PyAny>().getattr("__getattribute__")?);
+        let plain = names.iter().filter(|name| !has_own_getter && is_plain(name));
+        let plain = plain.map(|name| PyString::intern(py, name).unbind()).collect();
+        let has = |offset| cls.getattr(offset)?.is_truthy();
+        let is_counted = owners.is_some() && !has("__weakrefoffset__")? && !has("__dictoffset__")?;
+        Ok(Fields { cls: cls.unbind(), storage, plain, is_counted })
+    }
+
+    /// Whether getting this attribute only reads a field.
+    #[inline]
+    pub fn has_plain(&self, name: &Bound<'_, PyString>) -> bool {
+        self.plain.iter().any(|own| own.is(name))
+    }
+
+    /// Whether an object is a struct that only counted references reach, and has every field, and each `holds`.
+    ///
+    /// # Safety
+    /// The fields are only borrowed, so nothing may change the object meanwhile.
+    #[inline]
+    pub unsafe fn all_hold<'py>(&self, object: &Bound<'py, PyAny>, holds: impl Fn(&Bound<'py, PyAny>) -> bool) -> bool {
+        let Storage::Slots(offsets) = &self.storage else { return false };
+        // SAFETY: an object of this class has a reference or null at each offset, and the GIL is held.
+        let field =
+            |offset| unsafe { Borrowed::from_ptr_or_opt(object.py(), *object.as_ptr().byte_add(offset).cast()) };
+        self.is_counted
+            && object.get_type_ptr() == self.cls.as_ptr().cast()
+            && offsets.iter().all(|offset| field(*offset).is_some_and(|field| holds(&field)))
     }
 
     /// Adds an object's fields to `values`. `None` if it lacks one of them, or has any other attribute.

@@ -2,10 +2,11 @@
 
 use crate::context::{self, Access};
 use crate::helper;
+use crate::reads::Reads;
 use crate::record::Record;
 use pyo3::exceptions::{PyException, PyMemoryError};
 use pyo3::prelude::*;
-use pyo3::types::{PyIterator, PyTuple};
+use pyo3::types::{PyIterator, PyList, PyTuple};
 use tarn::interpreter::{fail_job, fail_record};
 
 /// Costs next to nothing in a step, which holds the GIL throughout.
@@ -16,13 +17,41 @@ pub fn python<T>(work: impl for<'py> FnOnce(Python<'py>) -> T) -> T {
 
 /// One of the job's functions, and the arguments that follow the engine's: the context, if it takes that.
 #[derive(FromPyObject)]
-pub struct Function(Py<PyAny>, Vec<Py<PyAny>>);
+pub struct Function(#[pyo3(from_py_with = with_reads)] (Py<PyAny>, Option<Reads>), Vec<Py<PyAny>>);
+
+fn with_reads(callable: &Bound<'_, PyAny>) -> PyResult<(Py<PyAny>, Option<Reads>)> {
+    Ok((callable.clone().unbind(), Reads::of(callable)?))
+}
 
 impl Function {
+    /// The record's own object, if the function cannot change that or keep a changeable part.
+    #[inline]
+    fn lend<'py>(&self, py: Python<'py>, record: &Record) -> Option<Bound<'py, PyAny>> {
+        let (reads, object) = (self.0.1.as_ref()?, record.unseen(py));
+        reads.are_harmless_to(object).then(|| object.clone())
+    }
+
+    /// Calls it on a record, which stays as it is.
+    #[inline]
+    pub fn read<'py>(&self, py: Python<'py>, record: &Record) -> Bound<'py, PyAny> {
+        self.call(py, &[&self.lend(py, record).unwrap_or_else(|| record.open(py))])
+    }
+
+    /// Calls it on a record that is not needed afterwards, and perhaps on one more argument. Nothing here then refers
+    /// to the record's object, so a result that contains it needs no copy.
+    #[inline]
+    pub fn take<'py>(&self, py: Python<'py>, record: Record, second: Option<&Bound<'py, PyAny>>) -> Bound<'py, PyAny> {
+        let object = self.lend(py, &record).unwrap_or_else(|| record.into_object(py));
+        match second {
+            Some(second) => self.call(py, &[&object, second]),
+            None => self.call(py, &[&object]),
+        }
+    }
+
     /// An exception fails the record.
     #[inline]
     pub fn call<'py>(&self, py: Python<'py>, arguments: &[&Bound<'py, PyAny>]) -> Bound<'py, PyAny> {
-        let Function(callable, more) = self;
+        let Function((callable, _), more) = self;
         match (arguments, &more[..]) {
             ([one], []) => callable.bind(py).call1((one,)),
             ([one, two], []) => callable.bind(py).call1((one, two)),
@@ -36,9 +65,9 @@ impl Function {
         .or_fail(py)
     }
 
-    /// Calls it on a copy of the record, with the context open.
+    /// Calls it on the record, with the context open.
     pub fn apply<T>(&self, record: &Record, access: Access, then: impl FnOnce(Bound<'_, PyAny>) -> PyResult<T>) -> T {
-        python(|py| access.open(|| then(self.call(py, &[&record.open(py)])).or_fail(py)))
+        python(|py| access.open(|| then(self.read(py, record)).or_fail(py)))
     }
 
     /// The same for a record that is not needed afterwards. `then` is given its time too.
@@ -48,7 +77,7 @@ impl Function {
         access: Access,
         then: impl FnOnce(u64, Bound<'_, PyAny>) -> PyResult<T>,
     ) -> T {
-        python(|py| access.open(|| then(record.time_us, self.call(py, &[&record.into_object(py)])).or_fail(py)))
+        python(|py| access.open(|| then(record.time_us, self.take(py, record, None)).or_fail(py)))
     }
 }
 
@@ -60,7 +89,7 @@ pub fn emitted(time_us: u64, result: Bound<'_, PyAny>) -> PyResult<Emitted> {
     let (one, many) = if result.is_none() {
         (None, Vec::new())
     } else if result.is_instance_of::<PyIterator>() {
-        (None, each(time_us, &result)?)
+        (None, each(time_us, result)?)
     } else {
         (Some(Record::new(time_us, result)?), Vec::new())
     };
@@ -68,7 +97,13 @@ pub fn emitted(time_us: u64, result: Bound<'_, PyAny>) -> PyResult<Emitted> {
 }
 
 /// Each is copied as it is yielded, since a generator may go on to change it.
-pub fn each(time_us: u64, records: &Bound<'_, PyAny>) -> PyResult<Vec<Record>> {
+pub fn each(time_us: u64, records: Bound<'_, PyAny>) -> PyResult<Vec<Record>> {
+    if let Ok(list) = records.cast_exact::<PyList>() {
+        // Once the list has gone, its items may have no other holder.
+        let items = Vec::from_iter(list.iter());
+        drop(records);
+        return items.into_iter().map(|record| Record::new(time_us, record)).collect();
+    }
     records.try_iter()?.map(|record| Record::new(time_us, record?)).collect()
 }
 

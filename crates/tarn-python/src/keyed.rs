@@ -28,7 +28,7 @@ fn update(
         let (value, records) = access.open(|| {
             let value = initial.open(py, state);
             let result = match record {
-                Some(record) => function.call(py, &[&record.into_object(py), &value]),
+                Some(record) => function.take(py, record, Some(&value)),
                 None => function.call(py, &[&value]),
             };
             (value, emitted(time_us, result).or_fail(py))
@@ -123,7 +123,9 @@ fn joining(join: Function) -> impl Fn(Record, Option<&Encoded>) -> Record {
     move |record, value| {
         python(|py| {
             let value = value.map_or_else(|| py.None().into_bound(py), |value| value.open(py));
-            Record::new(record.time_us, join.call(py, &[&record.into_object(py), &value])).or_fail(py)
+            let (time_us, joined) = (record.time_us, join.take(py, record, Some(&value)));
+            drop(value);
+            Record::new(time_us, joined).or_fail(py)
         })
     }
 }

@@ -22,6 +22,7 @@ mod keyed;
 mod keys;
 mod lookups;
 mod models;
+mod reads;
 mod record;
 mod stream;
 mod testing;

@@ -80,7 +80,7 @@ impl Stream {
 
     fn flat_map(&self, name: &str, map: Function) -> Stream {
         any_key!(self, it => it.flat_map(name, move |record, cx| {
-            map.consume(record, KeyType::access(cx), |time_us, result| each(time_us, &result))
+            map.consume(record, KeyType::access(cx), each)
         }).into())
     }
 
@@ -107,8 +107,7 @@ impl Stream {
 
     fn key_by(&self, key_of: Function, origin: Py<PyAny>) -> Stream {
         let sampler = KeySampler::new(origin);
-        let key_of =
-            move |record: &Record| python(|py| sampler.encode(&key_of.call(py, &[&record.open(py)])).or_fail(py));
+        let key_of = move |record: &Record| python(|py| sampler.encode(&key_of.read(py, record)).or_fail(py));
         any_key!(self, it => it.key_by(key_of).into())
     }
 
@@ -189,8 +188,7 @@ impl Stream {
     }
 
     fn reorder(&self, name: &str, first: u64, number_of: Function) -> PyResult<Stream> {
-        let number_of =
-            move |record: &Record| python(|py| number_of.call(py, &[&record.open(py)]).extract().or_fail(py));
+        let number_of = move |record: &Record| python(|py| number_of.read(py, record).extract().or_fail(py));
         Ok(self.keyed()?.reorder(name, first, number_of).into())
     }
 
@@ -270,7 +268,11 @@ fn row_of(record: Record) -> Json {
 fn map_all(map: &Function, records: &[Record], cx: &mut Context<'_, Unkeyed>) -> Vec<Record> {
     let mut results = python(|py| {
         let batch = PyList::new(py, records.iter().map(|record| record.open(py))).or_fail(py);
-        Access::Unkeyed(cx).open(|| each(0, &map.call(py, &[batch.as_any()])).or_fail(py))
+        Access::Unkeyed(cx).open(|| {
+            let results = map.call(py, &[batch.as_any()]);
+            drop(batch);
+            each(0, results).or_fail(py)
+        })
     });
     results.iter_mut().zip(records).for_each(|(result, record)| result.time_us = record.time_us);
     results

@@ -1,0 +1,167 @@
+"""A record is not copied where no code could tell. These jobs try to tell."""
+
+import dataclasses
+import operator
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+import tarn
+from tarn import _hints, _reads
+from tarn.testing import TestRun
+
+
+class Inner(tarn.Record):
+    n: int
+    items: list[int]
+
+
+class Outer(tarn.Record):
+    inner: Inner
+    table: dict[str, Any]
+
+
+class Watched(tarn.Record, weakref=True):
+    items: list[int]
+
+
+@dataclasses.dataclass
+class Plain:
+    items: list[int]
+
+
+class Meddling(Inner):
+    @property
+    def count(self) -> int:
+        self.items.append(9)
+        return self.n
+
+
+def outer_of(n: int) -> Outer:
+    return Outer(Inner(n, [n]), {"n": n, "items": [n]})
+
+
+def written(job: tarn.Job, *numbers: int) -> list[Any]:
+    run = TestRun(job, parallelism=1)
+    run.send("in", *numbers)
+    run.step()
+    taken = run.take("out")
+    run.close()
+    return taken
+
+
+def names_in(function: Any) -> list[list[Any]] | None:
+    paths = _reads.paths_of(function)
+    return None if paths is None else [[step.name for step in path] for path in paths]
+
+
+def test_the_paths_that_a_function_reads_are_found() -> None:
+    assert names_in(lambda it: it.inner.n > 1 and it.table["n"] or it[0].a) == [
+        ["inner", "n"],
+        ["table", "n"],
+        [0, "a"],
+    ]
+    assert names_in(operator.attrgetter("inner.n", "table")) == [["inner", "n"], ["table"]]
+    assert names_in(_hints.field_getter("n", Any)) == [["n"]]
+
+
+def assigns(it: Any) -> None:
+    it.table = {}
+
+
+def renames(it: Any) -> Any:
+    other = it
+    return other.inner
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda it: it,
+        lambda it: len(it),
+        lambda it: lambda: it.n,
+        lambda it: locals(),
+        lambda *all: 0,
+        assigns,
+        renames,
+        len,
+    ],
+)
+def test_a_function_that_may_do_more_has_none(function: Any) -> None:
+    assert names_in(function) is None
+
+
+@pytest.mark.parametrize(
+    "meddle",
+    [
+        lambda it: it.inner.items.append(9),
+        lambda it: it.table["items"].append(9),
+        lambda it: it.table.pop("n"),
+        lambda it: it.inner.n and setattr(it.inner, "n", 9),
+        assigns,
+    ],
+)
+def test_a_filter_or_a_key_cannot_change_its_record(meddle: Callable[[Any], Any]) -> None:
+    job = tarn.Job("test")
+    records = job.source("in", int).map(outer_of)
+    records.filter(meddle, name="meddle").filter(lambda _: False, name="none").sink("out")
+    records.key_by(meddle).process(lambda it, _: it, state=tarn.State, name="pass").sink("out")
+    assert written(job, 1) == [{"inner": {"n": 1, "items": [1]}, "table": {"n": 1, "items": [1]}}]
+
+
+def test_nor_can_an_attribute_that_runs_code() -> None:
+    job = tarn.Job("test")
+    records = job.source("in", int).map(lambda n: Meddling(n, []), name="make").filter(lambda it: it.count, name="read")
+    records.map(lambda it: list(it.items), name="show").sink("out")
+    assert written(job, 1) == [[]]
+
+
+def keeping(make: Callable[[list[int]], Any], keep: Callable[[Any], Callable[[], Any]]) -> Callable[[int], Any]:
+    """Each call changes the list in what the call before it gave, if it can still reach that."""
+    kept: list[Callable[[], Any]] = []
+    # A stage that names these would be refused.
+    take, put = kept.pop, kept.append
+
+    def give(n: int) -> Any:
+        if kept and (items := take()()) is not None:
+            items.append(9)
+        made = make([n])
+        put(keep(made))
+        return made
+
+    return give
+
+
+def holding(part: Any, find: Callable[[Any], Any] = lambda it: it) -> Callable[[], Any]:
+    return lambda: find(part)
+
+
+KEEPERS = {
+    "whole": (lambda items: Inner(0, items), lambda it: holding(it, lambda it: it.items)),
+    "part": (lambda items: Inner(0, items), lambda it: holding(it.items)),
+    "tuple": (lambda items: {"items": (items,)}, lambda it: holding(it["items"], lambda it: it[0])),
+    "weak reference": (Watched, lambda it: holding(weakref.ref(it), lambda it: it() and it().items)),
+    "attributes": (Plain, lambda it: holding(vars(it), lambda it: it["items"])),
+}
+
+
+@pytest.mark.parametrize("way", KEEPERS)
+def test_a_stage_cannot_change_what_it_has_given(way: str) -> None:
+    job = tarn.Job("test")
+    given = job.source("in", int).map(keeping(*KEEPERS[way]), name="give")
+    # A batch is taken only once all the step's records have been given.
+    given.map_batch(lambda batch: ["9" in repr(it) for it in batch], name="look").sink("out")
+    assert written(job, 1, 2, 3) == [False] * 3
+
+
+def test_a_stage_after_features_cannot_change_the_record_of_another_branch() -> None:
+    def meddle(it: tarn.Featured[Outer]) -> int:
+        it.record.inner.items.append(9)
+        return len(it.record.inner.items)
+
+    job = tarn.Job("test", dead_letters="failed")
+    records = job.source("in", int).key_by(lambda _: 0).map(outer_of)
+    records.features({"sum": tarn.Sum(lambda it: it.inner.n)}, over=["1h"], name="sum").map(meddle).sink("out")
+    records.map_batch(lambda batch: [len(it.inner.items) for it in batch], name="look").sink("out")
+    assert sorted(written(job, 1)) == [1, 2]
