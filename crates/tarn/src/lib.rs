@@ -42,8 +42,6 @@
 //! relied on, whatever its hasher, so use a `BTreeMap` where order matters. A running job tries a sample of its
 //! records again, and warns of a stage that breaks the rule. A replay whose output or state differs stops the job.
 
-#[cfg(feature = "mimalloc")]
-mod allocator;
 mod api;
 #[doc(hidden)]
 pub mod backfill;
@@ -95,4 +93,4 @@ pub type Error = Box<dyn std::error::Error + Send + Sync>;
 
 #[cfg(all(feature = "mimalloc", not(test)))]
 #[global_allocator]
-static ALLOCATOR: allocator::Recycling = allocator::Recycling;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -93,12 +93,10 @@ impl Stepping for WorkerDriver {
         let (intake, links) = (&mut self.intake, &mut self.links);
         let answer_pings = RefCell::new(|| intake.answer_pings(links, self.process.me.id));
         let answer_pings = || answer_pings.borrow_mut()();
-        let taken_before = running.taken_bytes;
         let step = || running.run(state, decisions, frames, &answer_pings);
         let made = stay_in_touch(&self.process, &answer_pings, step)?;
         let (is_live, was_full) = (running.is_live, running.was_full);
         self.pacing.note_backlog(was_full);
-        self.pacing.note_taken((running.taken_bytes - taken_before) as usize);
         if is_live && !was_full && std::mem::take(&mut self.replica(primary).is_catching_up) {
             self.coordinators.mention(FromWorker::Reached(primary.since, Phase::CaughtUp));
         }

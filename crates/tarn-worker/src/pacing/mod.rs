@@ -54,14 +54,11 @@ pub(crate) struct Pacing {
     recovery_writes_from: Instant,
     is_step_time: bool,
     first_step_at: Option<Instant>,
-    /// What this round's steps have taken, and what ends the round.
-    round_bytes: usize,
-    round_bytes_max: usize,
     has_backlog: bool,
 }
 
 impl Pacing {
-    pub fn new(Job { settings, plan, topology, .. }: &Job, now: Instant) -> Pacing {
+    pub fn new(Job { settings, plan, .. }: &Job, now: Instant) -> Pacing {
         let intervals = Intervals {
             flush: settings.flush_interval,
             tick: settings.tick_interval,
@@ -78,8 +75,6 @@ impl Pacing {
             recovery_writes_from: now,
             is_step_time: true,
             first_step_at: None,
-            round_bytes: 0,
-            round_bytes_max: step_budget::round_bytes_max(topology.task_count() as u32 / settings.workers),
             has_backlog: false,
         }
     }
@@ -126,11 +121,7 @@ impl Pacing {
 
     /// Whether this round may start another task's steps.
     pub fn has_time(&self) -> bool {
-        self.first_step_at.is_none_or(|at| at.elapsed() < ROUND_TIME) && self.round_bytes < self.round_bytes_max
-    }
-
-    pub fn note_taken(&mut self, size_bytes: usize) {
-        self.round_bytes += size_bytes;
+        self.first_step_at.is_none_or(|at| at.elapsed() < ROUND_TIME)
     }
 
     pub fn note_step(&mut self) {
@@ -147,7 +138,6 @@ impl Pacing {
     pub fn end_steps(&mut self, started: Instant, has_more: bool, records: u64) -> Round {
         let is_busy = has_more | std::mem::take(&mut self.has_backlog);
         let has_stepped = self.first_step_at.take().is_some();
-        self.round_bytes = 0;
         self.trickle.iter_mut().for_each(|trickle| trickle.note_round(has_stepped, records));
         // A replay steps at any time, and must not keep putting off the live tasks' turn.
         if has_stepped && self.is_step_time {

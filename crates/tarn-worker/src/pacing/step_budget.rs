@@ -25,13 +25,6 @@ const FIRST_TIMERS: usize = 8;
 const BURST_FACTOR: f64 = 4.0;
 const HALF_LIFE: Duration = Duration::from_millis(250);
 
-/// A round starts no more steps once it has taken this much. Acknowledgements, reports and cuts move only between rounds, and
-/// after a cut, output waits for about ten of those. A worker with more primaries has more to look at in each.
-pub(crate) fn round_bytes_max(primaries_per_worker: u32) -> usize {
-    const ROUND_BYTES_PER_PRIMARY: usize = 64 << 10;
-    ROUND_BYTES_PER_PRIMARY * primaries_per_worker.max(PRIMARIES_AT_FULL_STEP) as usize
-}
-
 pub(crate) struct Budget {
     bytes: Allowance,
     timers: Allowance,

@@ -10,7 +10,7 @@ use super::values::Slot;
 use super::{Bequest, ENGINE_SLOT, Operator, Order, Pipes, Restore};
 use crate::api::time::{AHEAD_MAX, Timed, micros, time_of};
 use crate::encoding::fingerprint::{self, Tolerance};
-use crate::encoding::{Data, Keeper, afresh, decode};
+use crate::encoding::{Data, afresh, decode, encode_checked};
 use crate::plan::graph::Wiring;
 use crate::step::fault::{Fault, Result, catch};
 use crate::step::fusion::Held;
@@ -34,16 +34,9 @@ pub(crate) const SUFFIX_BYTES: usize = size_of::<u64>() + size_of::<u32>();
 /// How many sets of peers are released at a time. Their rows and records fit in the processor's cache.
 const BATCH_PEERS: usize = 96;
 
-/// Between steps, a buffer keeps no more memory than this.
-const KEPT_BYTES_MAX: usize = 1 << 20;
-
 #[inline]
 pub(super) fn row_key(key: &[u8], (major, minor): Suffix) -> SmallVec<[u8; 64]> {
-    // Clearing all of an array needs no call.
-    let mut bytes = match key.len() + SUFFIX_BYTES {
-        size_bytes @ ..=64 => SmallVec::from_buf_and_len([0; 64], size_bytes),
-        size_bytes => SmallVec::from_elem(0, size_bytes),
-    };
+    let mut bytes = SmallVec::from_elem(0, key.len() + SUFFIX_BYTES);
     let (start, suffix) = bytes.split_at_mut(key.len());
     start.copy_from_slice(key);
     suffix[..size_of::<u64>()].copy_from_slice(&major.to_be_bytes());
@@ -74,9 +67,7 @@ pub(super) struct Sorter<T, E> {
     /// Only if its own records reach a stage that goes by it. A task has one mark, for all its branches.
     holds_read_mark: bool,
     batch: Batch<T, E>,
-    keepers: (Keeper<T>, Keeper<E>),
     row_keys: Packed,
-    values: Packed,
 }
 
 /// Records that are released together.
@@ -110,8 +101,7 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
     pub fn new(wiring: &Wiring<'_>) -> Self {
         let batch = Batch { peers: Vec::new(), records: Vec::new() };
         let holds_read_mark = wiring.destinations.iter().any(|port| wiring.graph.ports.leads_to_mark_reader(*port));
-        let (deadlines, row_keys, values) = Default::default();
-        Sorter { slot: 0, deadlines, holds_read_mark, batch, keepers: (Keeper::new(), Keeper::new()), row_keys, values }
+        Sorter { slot: 0, deadlines: Deadlines::default(), holds_read_mark, batch, row_keys: Packed::default() }
     }
 
     /// Stores the step's records, and gives how many there were.
@@ -134,15 +124,12 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
         late: &Pipe<T>,
         extract: &Arc<impl Fn(&T) -> E + 'static>,
     ) -> Result<usize> {
-        let (count, mut late, row_keys, values) = (records.len(), late.write(), &mut self.row_keys, &mut self.values);
-        row_keys.clear();
-        values.clear();
-        // Records are only lent to the job's code, so a dead letter needs no copy.
-        let mut admit = |step: &mut Step<'_>, tag: Tag, record: &T| {
-            let time_us = time_of(record);
+        let (count, mut row_keys, mut values) = (records.len(), Packed::default(), Packed::default());
+        step.attempt_each(records, &mut late.write(), |step, late, tag, record| {
+            let time_us = time_of(&record);
             if time_us < oldest_us(step.keys.bytes(tag.key), self.deadlines.watermark_of(step, tag.key)) {
                 step.count_late();
-                late.push(tag, record.clone());
+                late.push(tag, record);
                 return Ok(());
             }
             if step.wants_spot_check() {
@@ -152,30 +139,23 @@ impl<T: Data + Timed, E: Data> Sorter<T, E> {
                     Ok(())
                 })?;
             }
-            let (header, extracted): (Header, _) = ((1, step.lineage_to_store(tag.lineage)), extract(record));
-            let (key, mut kept) = (step.keys.bytes(tag.key), 0);
+            let (header, extracted): (Header, _) = ((1, step.lineage_to_store(tag.lineage)), extract(&record));
+            let key = step.keys.bytes(tag.key);
+            step.rows.note_kept(key, fingerprint::of_value(&(&record, &extracted)));
             values.try_push(|value| {
                 *value = postcard::to_extend(&header, std::mem::take(value))?;
-                kept = self.keepers.0.encode(record, value)?;
-                self.keepers.1.encode(&extracted, value).map(|print| kept ^= print.rotate_left(1))
+                encode_checked(&record, value)?;
+                encode_checked(&extracted, value)
             })?;
-            step.rows.note_kept(key, kept);
-            row_keys.push([key, &time_us.to_be_bytes(), &0u32.to_be_bytes()]);
+            row_keys.push([&row_key(key, (time_us, 0))]);
             Ok(())
-        };
-        step.start_sampling();
-        for (tag, record) in records {
-            step.keep_alive();
-            step.attempt_lent(tag.key, &record, |step| admit(step, tag, &record))?;
-        }
-        let (row_keys, values) = (std::mem::take(row_keys), std::mem::take(values));
+        })?;
         if row_keys.len() > 0 {
             let firsts = step.rows.resolve_all(&row_keys.slices())?.to_vec();
             for ((first, row_key), value) in firsts.into_iter().zip(row_keys.iter()).zip(values.iter()) {
                 self.store(&mut step.rows, first, &row_key[..row_key.len() - size_of::<u32>()], value)?;
             }
         }
-        (self.row_keys, self.values) = (row_keys.within(KEPT_BYTES_MAX), values.within(KEPT_BYTES_MAX));
         Ok(count)
     }
 

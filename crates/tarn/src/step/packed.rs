@@ -17,12 +17,6 @@ impl Packed {
         self.ends.clear();
     }
 
-    /// An empty list, which has this one's memory unless that is more than `most_bytes`.
-    pub fn within(mut self, most_bytes: usize) -> Packed {
-        self.clear();
-        if self.bytes.capacity() > most_bytes { Packed::default() } else { self }
-    }
-
     /// Adds one string, which is all the `parts` together.
     #[inline(always)]
     pub fn push<const N: usize>(&mut self, parts: [&[u8]; N]) {

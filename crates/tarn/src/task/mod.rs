@@ -300,8 +300,6 @@ impl Stages for Task {
             let occasion = Occasion::Step { clock_us: input.clock_us, secret: input.secret };
             return self.in_interpreter(occasion, |task| task.run(input, state, output));
         }
-        #[cfg(feature = "mimalloc")]
-        crate::allocator::recycle_on_this_thread();
         let _models = self.use_models(&mut input.answers)?;
         self.with_schemas(|schemas| schemas.learn(&mut input.answers))?;
         if input.timers_max != Some(0) {

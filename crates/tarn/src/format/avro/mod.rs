@@ -4,7 +4,6 @@ mod branches;
 mod builder;
 mod datum;
 mod defaults;
-mod flat;
 mod lenient;
 mod linking;
 mod place;
@@ -37,7 +36,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stack::{calls_for, with_room};
 use std::fmt::Display;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 pub use value::{AvroShape, AvroValue};
 
 /// How many records, arrays and maps may be within each other, as in JSON. Reading and writing are recursive.
@@ -89,8 +88,6 @@ struct OwnSchema {
 struct Decoder {
     readers: Vec<Reader>,
     calls: usize,
-    /// Whether its data are [flat], for the one format that has it.
-    is_flat: OnceLock<bool>,
 }
 
 self_cell!(
@@ -254,7 +251,6 @@ impl Decoder {
         Ok(Decoder {
             calls: readers.iter().map(|it| calls_for(&it.borrow_owner().schema)).fold(0, usize::max),
             readers,
-            is_flat: OnceLock::new(),
         })
     }
 
@@ -267,12 +263,6 @@ impl Decoder {
     }
 
     fn resolve<'a>(&self, id: WriterId, datum: &[u8], own: &'a OwnSchema) -> Result<Datum<'a>, Error> {
-        let is_flat = || matches!(&self.readers[..], [only] if flat::suits(only.borrow_owner().root(), own.root()));
-        if *self.is_flat.get_or_init(is_flat)
-            && let Some(resolved) = flat::read(datum, own.root())
-        {
-            return Ok(resolved);
-        }
         let (mut agreed, mut damage) = (None, None);
         for reader in &self.readers {
             // A reading under which the bytes are no datum is not the one that wrote them.
