@@ -3,6 +3,7 @@
 import dis
 import operator
 import sys
+from collections.abc import Callable
 from types import FunctionType
 from typing import Any, NamedTuple
 
@@ -22,7 +23,7 @@ class Step(NamedTuple):
 Path = list[Step]
 
 
-def mark(getter: Any, field: str) -> Any:
+def mark(getter: Callable[..., Any], field: str) -> Callable[..., Any]:
     """Vouches for a function that gives an attribute of its argument, or a dictionary's item."""
     setattr(getter, FIELD, sys.intern(str(field)))
     return getter

@@ -98,7 +98,7 @@ def test_a_function_that_may_do_more_has_none(function: Any) -> None:
         lambda it: it.inner.items.append(9),
         lambda it: it.table["items"].append(9),
         lambda it: it.table.pop("n"),
-        lambda it: it.inner.n and setattr(it.inner, "n", 9),
+        lambda it: it.inner.n and it.inner.__setattr__("n", 9),
         assigns,
     ],
 )

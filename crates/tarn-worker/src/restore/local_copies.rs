@@ -10,6 +10,8 @@
 //! A block may also have been bad before its file's checksum was taken, and then every copy has it. So any bad block leaves
 //! the marker, and the next process reads every row of a checkpoint before it restores that.
 
+use super::heirs::{Heirs, is_before};
+use crate::Process;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
@@ -19,8 +21,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tarn_protocol::{TaskId, Tick, Worker, message};
 use tarn_runtime::threads::{self, die};
-use tarn_state::{Chore, Error, Folder, LocalCopy, Name, Pool, Result, Segment, Snapshot, SnapshotId, State};
-use tokio::runtime::Handle;
+use tarn_state::{Chore, Error, Folder, LocalCopy, Name, Result, Segment, Sieve, Snapshot, SnapshotId, State};
 
 /// In a worker's folder. It has the next three.
 pub(crate) const FOLDER: &str = "state";
@@ -37,6 +38,7 @@ pub(crate) struct LocalCopies {
     pub folder: Folder,
     /// Each with whether all its files are here.
     kept: Mutex<BTreeMap<SnapshotId, (LocalCopy, bool)>>,
+    heirs: Mutex<Heirs>,
     has_news: AtomicBool,
     /// The files that an earlier process left, until they have been checked or are about to be.
     found: Mutex<HashSet<Name>>,
@@ -55,12 +57,14 @@ pub(crate) struct LocalCopies {
 
 impl LocalCopies {
     /// Takes on the copies in `dir`, and removes whatever none of them names. Blocks.
-    pub fn find(dir: PathBuf) -> LocalCopies {
-        let was_marked = dir.join(MARKER).exists();
+    pub fn find(dir: PathBuf, sieves: fn(&[u8]) -> Option<Sieve>) -> LocalCopies {
+        let (was_marked, folder) = (dir.join(MARKER).exists(), Folder::new(dir.join(FILES)));
+        folder.set_sieves(sieves);
         let local = LocalCopies {
-            folder: Folder::new(dir.join(FILES)),
+            folder,
             dir,
             kept: Mutex::default(),
+            heirs: Mutex::default(),
             has_news: false.into(),
             found: Mutex::default(),
             to_check: Mutex::default(),
@@ -180,24 +184,46 @@ impl LocalCopies {
         let kept = self.kept.lock();
         // A primary may make checkpoints before its files have come.
         let is_whole = |(copy, was_whole): &&(LocalCopy, bool)| *was_whole || copy.snapshot.view().has_all_files();
-        let whole = Vec::from_iter(kept.values().filter(is_whole).map(|(copy, _)| copy));
-        let cuts = whole.chunk_by(|one, other| (one.id.instance, one.id.tick) == (other.id.instance, other.id.tick));
-        let describe = |copies: &[&LocalCopy]| message::LocalCopies {
-            instance: copies[0].id.instance,
-            cut: copies[0].id.tick,
-            tasks: copies.iter().map(|copy| (copy.id.task, copy.is_primarys)).collect(),
+        let ids_of = |(copy, _): &(LocalCopy, bool)| {
+            let is_primarys = copy.is_primarys;
+            self.heirs.lock().ids_of(copy.id).into_iter().map(move |id| (id, is_primarys))
+        };
+        let whole = Vec::from_iter(BTreeMap::from_iter(kept.values().filter(is_whole).flat_map(ids_of)));
+        let cuts = whole.chunk_by(|(one, _), (other, _)| (one.instance, one.tick) == (other.instance, other.tick));
+        let describe = |copies: &[(SnapshotId, bool)]| message::LocalCopies {
+            instance: copies[0].0.instance,
+            cut: copies[0].0.tick,
+            tasks: copies.iter().map(|(id, is_primarys)| (id.task, *is_primarys)).collect(),
         };
         cuts.map(describe).collect()
     }
 
     /// Has `bulk` remove what is no longer needed, and check what is in use once no rollback is waiting for the disk.
-    pub fn review(self: &Arc<Self>, worker: &Worker, spare_bytes: Option<u64>, pool: &Pool, bulk: &Handle) {
-        let record = worker.record();
-        if !self.is_tidying.swap(true, Relaxed) {
+    pub fn review(self: &Arc<Self>, worker: &Worker, process: &Arc<Process>) {
+        let (record, spare_bytes, Process { pool, bulk, .. }) =
+            (worker.record(), process.disk_space.spare_bytes(), &**process);
+        let since = (record.assignment.instance, record.assignment.reshaped);
+        let has_own_checkpoint = record.progress.checkpoint.epoch >= since.1;
+        let has_former_copies = self.kept.lock().keys().any(|id| is_before(since, id));
+        let are_primaries_placed = has_own_checkpoint || record.progress.target.is_some();
+        if self.is_tidying.swap(true, Relaxed) {
+            // The last review's work is still under way.
+        } else if has_former_copies && are_primaries_placed && self.heirs.lock().since != since {
+            let (local, process, assignment) = (self.clone(), process.clone(), record.assignment.clone());
+            threads::hand_off(&process.transfers.clone(), move || {
+                let replaced = process.job.replaced_tasks(&assignment.former_job);
+                *local.heirs.lock() = Heirs { since, replaced };
+                local.has_news.store(true, Relaxed);
+                local.is_tidying.store(false, Relaxed);
+            });
+        } else {
             let crowded_out = self.crowded_out(spare_bytes.unwrap_or(0), |task| worker.has_role_in(task));
             let superseded = self.superseded(record.progress.checkpoint);
+            let is_needed = |id: &SnapshotId| {
+                self.heirs.lock().ids_of(*id).iter().any(|id| worker.needs_local_copy(id.instance, id.tick, id.task))
+            };
             let is_unneeded = |id: &SnapshotId| {
-                !worker.needs_local_copy(id.instance, id.tick, id.task)
+                !(is_needed(id) || is_before(since, id) && !has_own_checkpoint)
                     || (spare_bytes.is_none() && id.tick < record.progress.checkpoint)
                     || crowded_out.contains(&id.task)
                     || superseded.contains(id)
@@ -280,6 +306,7 @@ fn paths_in(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 mod tests {
     use super::*;
     use futures::FutureExt;
+    use tarn_state::Pool;
 
     fn snapshot_in(folder: &Folder) -> Snapshot {
         let (mut state, mut rows) = (State::new(&Pool::new(1 << 30).unwrap(), folder), Vec::new());
@@ -295,11 +322,11 @@ mod tests {
     fn a_copy_that_another_history_left_is_not_taken_for_the_checkpoint_of_the_same_tick() {
         let (dir, id) = (tempfile::tempdir().unwrap(), SnapshotId::default());
         // They stand for a process that was killed, and so released nothing.
-        let former = LocalCopies::find(dir.path().join("worker"));
+        let former = LocalCopies::find(dir.path().join("worker"), |_| None);
         let left = snapshot_in(&former.folder);
         former.keep_durably(id, true, &left);
 
-        let local = LocalCopies::find(dir.path().join("worker"));
+        let local = LocalCopies::find(dir.path().join("worker"), |_| None);
         let is_here = |stored: &Snapshot| {
             let snapshot = Snapshot::open(&local.folder, &stored.list()).unwrap();
             local.keep(id, true, &snapshot);
@@ -313,7 +340,8 @@ mod tests {
     #[test]
     fn a_copy_that_lacks_files_goes_once_it_has_a_successor_and_no_rollback_can_want_it() {
         let dir = tempfile::tempdir().unwrap();
-        let (local, store) = (LocalCopies::find(dir.path().join("worker")), Folder::new(dir.path().join("store")));
+        let (local, store) =
+            (LocalCopies::find(dir.path().join("worker"), |_| None), Folder::new(dir.path().join("store")));
         let ticks = [0, 1, 2, 3, 4].map(|span| Tick { span, ..Tick::ZERO });
         let id = |place: usize| SnapshotId { tick: ticks[place], ..SnapshotId::default() };
         local.keep(id(0), false, &snapshot_in(&local.folder));
@@ -327,7 +355,8 @@ mod tests {
     #[test]
     fn a_former_standbys_files_give_way_only_to_a_restore_that_lacks_room() {
         let dir = tempfile::tempdir().unwrap();
-        let (local, [own, former, lost]) = (LocalCopies::find(dir.path().join("worker")), [0, 1, 2].map(TaskId));
+        let (local, [own, former, lost]) =
+            (LocalCopies::find(dir.path().join("worker"), |_| None), [0, 1, 2].map(TaskId));
         let id = |task| SnapshotId { task, ..SnapshotId::default() };
         local.keep(id(own), true, &snapshot_in(&local.folder));
         local.keep(id(former), false, &snapshot_in(&local.folder));

@@ -4,7 +4,7 @@
 //! standby needs the object store, though a [lazy copy](super::lazy_copy) starts sooner with it. One whose worker has an
 //! earlier snapshot starts from that and the changes since, and then follows its first cut as it would a checkpoint.
 
-use super::graft::Grafting;
+use super::graft::{Checkpointed, Grafting};
 use super::lazy_copy::{self, LazyCopy};
 use super::thin_copy::Joining;
 use crate::Process;
@@ -185,7 +185,7 @@ pub(crate) async fn copy(
             thin.end();
             return Ok(fetch.end());
         }
-        let lazy = part.and_then(|part| LazyCopy::begin(process, &part, fetch.snapshot(), false));
+        let lazy = part.and_then(|part| LazyCopy::begin(process, standby.task, &part, fetch.snapshot(), false));
         fetch.take(|file| lazy.as_ref().is_none_or(|it| it.awaits(file)), &transfer)?;
         let mut state = open(process, fetch.snapshot(), opener)?;
         *marking.lock() = fetch.is_shortened().then(|| state.mark());
@@ -228,6 +228,11 @@ fn read_part(
     let patience = Duration::from_secs_f64((seconds / STORE_PATIENCE_DIVISOR).max(least).min(most));
     let read = async {
         let mut completed = process.checkpointed.subscribe();
+        // In a stopping point, the same number may be another task's. The job's first checkpoint is on its way.
+        let is_own = |it: &Checkpointed| it.complete.epoch >= it.reshaped;
+        if tick.epoch < completed.borrow().reshaped {
+            tick = completed.wait_for(is_own).await.ok()?.complete;
+        }
         loop {
             match store.part(task, tick).await {
                 Ok(part) => return Some(Arc::new(part)),
