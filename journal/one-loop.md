@@ -4,7 +4,7 @@
 had gained little. A study of 519d9e4a then took the layers out one at a time. With no standby at all, Tarn was only 1.3 times as fast. With Kestrel's stages and lookups written
 by hand on the same runtime it was 1.85 times, and a model that was written by hand throughout was five times. So the aim was to redesign what each record passes, and to reach 1.6 times.
 
-**The outcome is a miss.** Saturated, Kestrel does 1.18 to 1.28 times as much as 519d9e4a did, and most of that comes from larger steps.
+**The outcome is a miss.** Saturated, Kestrel does 1.18 to 1.28 times as much as 519d9e4a did, and most of that came from larger steps. Those were [later taken back](#small-steps-again).
 
 ## What was built
 
@@ -73,6 +73,38 @@ Each Kestrel had six workers on six cores, through Kafka, and every verdict was 
 
 **Not measured:** kills near the peak rate, a light load, jobs in Python, `tarn optimize`, Flink and the first version. Nor are there figures for the other cases of `bench/jobs`. In the run of the small ones,
 the check of the stream `out` failed for both commits, with `--seed 7`. That was the case `opaque`, and the check was wrong: it spread one key's messages over partitions, and still expected them in one order.
+
+## Small steps again
+
+Large steps made the longest gap in a saturated job's output two or three times as long, and a wait comes before the cost of a record. Each row is three saturated runs of 12 s, with four workers on four cores of a quiet EPYC VM, through Kafka.
+Three such jobs ran side by side, memory was touched beforehand, and every verdict was right. There were checkpoints in the measured time unless a row says otherwise.
+
+| KiB in a step, and at a source | thousands for each core-second | longest gap, ms |
+| --- | --- | --- |
+| **192, 80** | 103, 123, 123 | **59, 63, 62** |
+| 320, 128 | 125, 136, 134 | 113, 126, 120 |
+| 256, 240 | 112, 139, 133 | 115, 92, 117 |
+| 512, 240 | 123, 137, 144 | 181, 185, 157 |
+| 768, 160 | 126, 137, 141 | 185, 142, 185 |
+| 512, 240, with 512 KiB of unsent frames in place of 4 MiB | 136, 150, 140 | 143, 122, 178 |
+| 1,024, 240, with 1 MiB of those | 151, 146, 147 | 166, 143, 165 |
+| 192, 80, with no checkpoint | 154, 147, 130 | 65, 46, 54 |
+| 512, 240, with no checkpoint | 153, 154, 148 | 167, 155, 163 |
+
+The gap grows with the step, whatever the checkpoints and the queues do. The guess was that it is about ten rounds of the event loop, since acknowledgements and cuts move only between rounds. So 0daec091 also ended a round after so many bytes. **That guess was wrong,** or is not all:
+
+| on another such VM | thousands for each core-second | longest gap, ms |
+| --- | --- | --- |
+| 519d9e4a | 116, 110, 116 | 67, 67, 65 |
+| 0daec091, with steps of 512 and 240 KiB and no bound on a round | 136, 139, 134 | 185, 154, 154 |
+| The same, with rounds of 512 KiB | 140, 130, 133 | 197, 130, 131 |
+| The same, with rounds of 256 KiB | 132, 145, 131 | 168, 131, 114 |
+
+So steps take 192 and 80 KiB again. That gives up about 1.15, and leaves about 1.05 times 519d9e4a, computed from the two tables. Whoever finds what output waits for can have the larger steps back.
+At a steady 50,000 a second for each worker, 0daec091 did 75, 75 and 74 thousand for each core-second, against 71, 72 and 71. Its p99 waits were 88, 75 and 76 ms, against 87, 87 and 81.
+
+In a profile at that rate, all the stages with their hops were 8% of the time, finding rows 7%, the lookups' thread 8%, Kafka's client 17% and the kernel, in all threads, 18%. So passing whole runs between stages could gain a few hundredths at most, and was not built.
+Nor were lookups in batches. A third of their thread's time is in the kernel, which a batch would not spare, since each answer comes by itself.
 
 ## How far each layer is from its roofline
 
