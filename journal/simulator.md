@@ -118,6 +118,9 @@ At `da650b3` all million pass.
 **After the bug fixes,** at `05c4ca5`, seeds 9,000,000 to 9,999,999 all passed, with overflow checks: 600,000 plain, 200,000 with `--operated`, 100,000 with `--event-time`
 and 100,000 with both. Drills were not among them: of some 60,000 at that commit and just before, one failed, [by its own fault](bugs/wide-45-drill-stalls-too-soon.md).
 
+**Under local finality,** with [the early check of a sink's owner](a-wide-takeover.md#the-owners-check-beside-the-fence), 64,000 new seeds from 1,700,000,000 on all passed, without overflow checks.
+Three in eight had no other flag, and the rest one each of `--operated`, `--event-time`, `--calling`, `--zoned` and `--thin`. The million are still to be run.
+
 **At `52b77b7e`,** seeds 610,000,000 to 610,283,999 all passed, without overflow checks. The protocol's stepping has changed since, and at `12dd8b33` only 2,000 new seeds have run, which passed too.
 
 | flags | seeds at `52b77b7e` | at `12dd8b33` |

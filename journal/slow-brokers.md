@@ -61,6 +61,12 @@ That fits a follower which asks the new leader before that knows of its election
 - Resets at 1,500 payments a second cost the old client 1.5 s at most. A busy partition's fetch is answered at once, so the request is still unacknowledged, and the kernel's own retry draws the reset. Only a fetch that is *held* is lost unheard, so that fault now has a low rate. Even so, five such faults did not show the ten seconds that the first report had.
 - The first run of the scenario found a panic that the client's tests had not: a probe for tripwires that had been prodded was followed by a write on the same connection.
 
+## The reproducers, and the soak
+
+The two reproducers of a frozen broker could not tell, in all but one of their first four runs, while builds had the machine at a load of 200 to 300: calm waits were over three seconds, and starved workers were evicted.
+In that one, the case of the group passed and that of the hand-back failed, with a false eviction during the freeze, which is the case below. Run one at a time, at a load of 100 to 190, both then passed three times running, and once without their triggers.
+The soak passed, with 256 faults in 31 minutes and no growth. It ran before [the early check of the owner](a-wide-takeover.md#the-owners-check-beside-the-fence).
+
 ## What is left
 
 A sink that is itself taken over waited for the frozen broker in 10 of 10 faults, for 7.9 to 9.9 s with Kafka's defaults. Its open needs its transaction coordinator and a write to the job's claims.

@@ -51,6 +51,19 @@ Sinks in PostgreSQL keep their limit, since each takes a session.
 A worker now reads each partition once for all its tasks, which at the target is five times less. The two partitions of a pair are still read one after the other, since pages that mixed them would not be in order.
 Five workers still share a pair. A pair for each worker would be 3,600 more replicas.
 
+## Measured
+
+The machine was too crowded to time a wide job, so this has eight workers at parallelism 128 and 2,000 payments a second. Three brokers had their followers fetch every 60 ms, to make writes slow. That allows 85 fences at once in place of 32, and the ledger is tiny.
+35f61899 was optimised, and the new build only lightly. They took turns, and four workers were killed in each run. Times are from the leader's decision.
+
+| | the first task has its ledger | the last has | the median sink commits | the worst wait |
+| --- | --- | --- | --- | --- |
+| 35f61899 | 4.7, 4.6, 4.7 s | 5.8, 5.5, 5.8 s | 8.2, 7.0, 7.3 s | Not reported, 8.8, 9.6 s |
+| Now | 3.6, 4.0, 3.6 s | 4.3, 4.7, 4.5 s | 6.3, 6.6, 6.9 s | 8.6, 9.4, 10.4 s |
+
+So the fences gained a second, which is the first column, and the scans about 0.3 s, which is the way from there to the second. **The worst wait did not fall.** It includes the time until the decision, and the catching up of a slower build.
+Every verdict was right in the five runs that reported. The first was cut off during its closing payments.
+
 ## What is left
 
 None of this has run at 600 workers. By the parts above a rollback there should take about 2 + 3 + 7 + 1 s, after a wait of one for restarted workers. That is computed, and only just under the 15 s that are wanted.
