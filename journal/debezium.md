@@ -27,6 +27,9 @@ Unchanged columns, repeats and truncations all need state.
 | A stage keyed by the row's key | `tarn erase` reaches it | No stage can list its keys, so nothing can delete them all |
 | **A stage keyed by one of 1,024 shards, each with a map of its rows** | Made of `process` and collections, so nothing in the protocol or the operators changes | A second shuffle, and a second copy of the columns that could be large |
 
+The shards were at first called by their bare numbers. By reading the code, erasing card 7 from all stages of a Rust job would then have emptied shard 7, and a later truncation would have left its rows standing. A Python job did not show that, since it reads keys otherwise. They now have a prefix.
+An erasure still misses the row's own copy. To mend that, the leader must route such a key to its shard, and the stage must remove one entry of a map.
+
 Only the columns that the job's type asks for are kept. An empty row is read once as the job is described, to learn their names.
 
 ## Types

@@ -67,7 +67,8 @@ pub(super) fn follow<R: DebeziumRows>(
     events.graph.borrow_mut().succession.discard_together(name, &stage);
     let changes = events
         .flat_map(&format!("{name}-shard"), |event, _| shards_of(&event).map(move |shard| (shard, event.clone())))
-        .key_by(|(shard, _)| shard.to_string())
+        // A bare number would be erased with the job's own key of that number, by `tarn erase --all-stages`.
+        .key_by(|(shard, _)| format!("tarn-shard-{shard}"))
         .try_process(&stage, move |(_, event), shard, cx| table.apply(event, shard, cx))
         .try_map(&format!("{name}-check"), |outcome, _| match outcome {
             Outcome::Change(change) => Ok(change),
